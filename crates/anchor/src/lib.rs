@@ -1,0 +1,1 @@
+//! The trusted server that decides every token.

@@ -1,0 +1,1 @@
+//! Load, simulated fleets, faults, history checking and reports.

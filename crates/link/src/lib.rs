@@ -1,0 +1,1 @@
+//! Authenticated, framed connections between anchors and gateways.

@@ -1,0 +1,64 @@
+//! What an anchor asks of a model: one pass over many streams, each with a tree of drafts.
+
+use std::sync::Arc;
+
+use crate::{Token, Tokenizer};
+
+/// Names one stream's cache inside a model. A slot that was never used is empty.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Slot(pub u32);
+
+/// One stream's share of a pass.
+#[derive(Clone, Debug)]
+pub struct Segment {
+    /// The cache to read and extend.
+    pub slot: Slot,
+    /// How many cached tokens precede the trunk. Any beyond these are forgotten first.
+    pub cached: usize,
+    /// Known text, which joins the cache: part of a prompt, or the newest verified token.
+    pub trunk: Vec<Token>,
+    /// Guesses at what follows the trunk, parents before children.
+    pub branches: Vec<Branch>,
+    /// False for a piece of a prompt that has more to come, which needs no logits.
+    pub samples: bool,
+}
+
+/// A guessed token, which sees only the cache, the trunk and its own ancestors.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Branch {
+    /// The guess.
+    pub token: Token,
+    /// The index of the branch that it follows, or `None` if it follows the trunk.
+    pub parent: Option<usize>,
+}
+
+/// The scores of the tokens that may come next. A token that is not listed is impossible.
+pub type Logits = Vec<(Token, f32)>;
+
+/// The model whose word is final.
+///
+/// Its logits must be a function of the text before them and of nothing else: bit for bit the same
+/// in any batch, in any tree, and however that text was cut into trunks.
+pub trait Model: Send {
+    /// The vocabulary that it speaks.
+    fn tokenizer(&self) -> Arc<dyn Tokenizer>;
+
+    /// The most tokens that one stream may hold, prompt and reply together.
+    fn context_tokens(&self) -> usize;
+
+    /// A digest of its weights.
+    fn weights_fingerprint(&self) -> crate::Fingerprint;
+
+    /// Runs one pass. No two segments share a slot, and no trunk is empty.
+    fn forward(&mut self, batch: &[Segment]);
+
+    /// What the last pass says follows a branch of its `segment`th segment, or follows the trunk.
+    fn logits(&mut self, segment: usize, after: Option<usize>) -> &Logits;
+
+    /// Adds a path of the last pass's branches to that segment's cache, and forgets the others.
+    /// Called once for each segment that had branches, after its logits have been read.
+    fn keep(&mut self, segment: usize, path: &[usize]);
+
+    /// Frees a cache.
+    fn release(&mut self, slot: Slot);
+}

@@ -1,0 +1,31 @@
+//! Text to tokens and back.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Message;
+
+/// An entry of the vocabulary.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Token(pub u32);
+
+/// A digest that two nodes compare to learn whether they compute alike.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fingerprint(pub [u8; 16]);
+
+/// A model's vocabulary and chat template.
+pub trait Tokenizer: Send + Sync {
+    /// The tokens of a conversation, ending where the assistant's reply begins.
+    fn encode_chat(&self, messages: &[Message]) -> Vec<Token>;
+
+    /// The bytes of one token, which may end inside a UTF-8 character. Control tokens have none.
+    fn bytes(&self, token: Token) -> &[u8];
+
+    /// The token with which the model ends a reply.
+    fn end_of_reply(&self) -> Token;
+
+    /// Every token is below this.
+    fn vocabulary_size(&self) -> u32;
+
+    /// Equal for two tokenizers only if their tokens mean the same.
+    fn fingerprint(&self) -> Fingerprint;
+}

@@ -1,0 +1,1 @@
+//! The desktop that guesses ahead.

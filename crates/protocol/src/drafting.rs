@@ -1,0 +1,137 @@
+//! What an anchor and a peer say to each other: one binary WebSocket message each.
+//!
+//! A peer holds one job at a time. A job's text only grows, so the text's length serves as its
+//! *version*: a draft names the version that it continues, and the anchor can tell by comparison
+//! how much of a late one is still of use.
+
+use std::time::Duration;
+
+use model::{Fingerprint, Guess, Sampling, Token};
+use serde::{Deserialize, Serialize};
+
+use crate::{Address, JobId, Position};
+
+/// Raised whenever a message here changes.
+pub const VERSION: u32 = 1;
+/// The largest message that a peer may send.
+pub const MAX_MESSAGE_BYTES: usize = 16 * 1024;
+/// The most steps in one draft.
+pub const MAX_STEPS: usize = 64;
+/// The most guesses in one step.
+pub const MAX_GUESSES: usize = 4;
+/// The longest path that a step may follow.
+pub const MAX_DEPTH: usize = 32;
+
+/// From a peer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum FromPeer {
+    /// The first message, and only the first.
+    Hello(Hello),
+    /// Guesses for the current job.
+    Draft(Draft),
+}
+
+/// A peer asks to join.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hello {
+    /// The peer's [`VERSION`].
+    pub version: u32,
+    /// The operator's join token.
+    pub join_token: String,
+    /// The fingerprint of its tokenizer.
+    pub vocabulary: Fingerprint,
+    /// What the operator calls this machine. Only ever displayed.
+    pub name: String,
+}
+
+/// What a peer has guessed since its last draft.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Draft {
+    /// The job that it answers.
+    pub job: JobId,
+    /// The length of the text that its steps continue.
+    pub version: Position,
+    /// Parents before children.
+    pub steps: Vec<Step>,
+}
+
+/// The guesses at one place in the tree of possible continuations.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Step {
+    /// The tokens between the end of the text and this place.
+    pub path: Vec<Token>,
+    /// What may come next, best first.
+    pub guesses: Vec<Guess>,
+}
+
+/// To a peer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ToPeer {
+    /// The peer has joined.
+    Welcome {
+        /// Where else to join if this anchor goes away.
+        anchors: Vec<Address>,
+    },
+    /// The peer may not join; the connection closes.
+    Refused {
+        /// Why not, for the operator to read.
+        reason: String,
+    },
+    /// Another anchor needs the peer more; the connection closes.
+    Move {
+        /// Where to join.
+        anchor: Address,
+    },
+    /// Work.
+    Job(Job),
+}
+
+/// A change to what a peer should be drafting.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Job {
+    /// Drop any other job and take this one.
+    Start {
+        /// Goes on every draft for it.
+        id: JobId,
+        /// How the anchor will draw its tokens.
+        sampling: Sampling,
+        /// The text so far.
+        text: Vec<Token>,
+        /// What to draft.
+        orders: Orders,
+    },
+    /// The text has grown, or the orders have changed.
+    Renew {
+        /// The text's version, with `tokens` added.
+        version: Position,
+        /// What was verified since the last message.
+        tokens: Vec<Token>,
+        /// What to draft now.
+        orders: Orders,
+    },
+    /// The job is over.
+    Stop,
+}
+
+/// What to draft, and when to send it. Orders are short: a peer that hears nothing more soon rests.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Orders {
+    /// Draft only continuations that begin with these tokens.
+    pub branch: Vec<Token>,
+    /// Which of them.
+    pub shape: Shape,
+    /// Rest after guessing at this many places.
+    pub steps: u16,
+    /// Send one draft this long after the orders arrive, to be in time for the next pass.
+    /// `None` asks for a draft after every step.
+    pub due_in: Option<Duration>,
+}
+
+/// How a peer chooses the next place to guess at.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Shape {
+    /// Follow first choices only.
+    Chain,
+    /// Always extend the likeliest leaves, whichever choices led to them.
+    Tree,
+}

@@ -1,0 +1,79 @@
+//! Names for things.
+
+use std::fmt;
+use std::ops::Add;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! id {
+    ($(#[$doc:meta])* $name:ident($inner:ty), $format:literal) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Serialize, Deserialize)]
+        pub struct $name(pub $inner);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(formatter, $format, self.0)
+            }
+        }
+    };
+}
+
+id! {
+    /// An anchor, as the operator numbered it.
+    AnchorId(u32), "anchor-{}"
+}
+
+id! {
+    /// One reply. Never shown to a peer.
+    StreamId(u128), "{:032x}"
+}
+
+id! {
+    /// Whoever holds one API key. Never shown to a peer.
+    CallerId(u64), "{:016x}"
+}
+
+id! {
+    /// A digest of a caller and a conversation's opening, the same for all its turns.
+    ChatId(u64), "{:016x}"
+}
+
+id! {
+    /// Counts a stream's owners. Only the newest may append.
+    Epoch(u32), "{}"
+}
+
+id! {
+    /// One peer's work on one text. It means nothing beyond that peer's connection.
+    JobId(u64), "{}"
+}
+
+id! {
+    /// A place in a sequence of tokens: the number of tokens before it.
+    Position(u32), "{}"
+}
+
+impl Position {
+    /// The place just after `tokens`.
+    pub fn after<T>(tokens: &[T]) -> Self {
+        Self::default() + tokens.len()
+    }
+
+    /// This place as an index into the sequence.
+    pub fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+impl Add<usize> for Position {
+    type Output = Self;
+
+    fn add(self, tokens: usize) -> Self {
+        Self(u32::try_from(self.index() + tokens).expect("no text has four billion tokens"))
+    }
+}
+
+/// Where a node listens, as `host:port`.
+pub type Address = String;

@@ -1,0 +1,25 @@
+//! The ids and messages that pass between nodes.
+
+pub mod drafting;
+mod ids;
+pub mod serving;
+
+pub use ids::{Address, AnchorId, CallerId, ChatId, Epoch, JobId, Position, StreamId};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// Bytes that are not a message.
+#[derive(Debug, thiserror::Error)]
+#[error("malformed message: {0}")]
+pub struct Malformed(#[from] postcard::Error);
+
+/// A message's bytes on the wire.
+pub fn encode(message: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(message).expect("every message can be encoded")
+}
+
+/// The message that `bytes` hold.
+pub fn decode<M: DeserializeOwned>(bytes: &[u8]) -> Result<M, Malformed> {
+    Ok(postcard::from_bytes(bytes)?)
+}

@@ -1,0 +1,163 @@
+//! What a gateway and an anchor say to each other.
+//!
+//! Every anchor holds a replica of the ledger, so a gateway may open or follow any stream through
+//! any anchor. Each message can be repeated without harm.
+
+use std::time::Duration;
+
+use model::{Chat, Finish, Token};
+use serde::{Deserialize, Serialize};
+
+use crate::{AnchorId, CallerId, Position, StreamId};
+
+/// From a gateway.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum FromGateway {
+    /// Start a stream, or find it if it has been started. Answered by [`ToGateway::Answer`].
+    Open {
+        /// Comes back with the answer.
+        ticket: u64,
+        /// What to start.
+        opening: Opening,
+    },
+    /// Send a stream's committed tokens, now and as they come. Replaces an earlier `Follow`.
+    Follow {
+        /// The stream.
+        stream: StreamId,
+        /// The first token wanted, counted from the start of the reply.
+        from: Position,
+    },
+    /// Stop sending a stream's tokens. If no one follows it for a while, it is abandoned.
+    Unfollow(StreamId),
+    /// End a stream that no client can come back to.
+    Cancel(StreamId),
+}
+
+/// A caller's request for a stream.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Opening {
+    /// Derived from the caller and its idempotency key if it gave one; otherwise random.
+    pub stream: StreamId,
+    /// Who asks.
+    pub caller: CallerId,
+    /// What they ask.
+    pub chat: Chat,
+    /// Show the text to no peer.
+    pub private: bool,
+    /// The caller has seen part of this stream, so it must be found and never started.
+    pub resuming: bool,
+}
+
+/// To a gateway.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ToGateway {
+    /// The first message, and again whenever it changes.
+    Status(Status),
+    /// The answer to an `Open`.
+    Answer {
+        /// As in the `Open`.
+        ticket: u64,
+        /// What the ledger said.
+        outcome: Result<Opened, Refusal>,
+    },
+    /// News of followed streams.
+    Deliveries(Vec<Delivery>),
+    /// A followed stream is not in the ledger: it has been erased.
+    Gone(StreamId),
+}
+
+/// How an anchor is doing.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// Which anchor this is.
+    pub anchor: AnchorId,
+    /// The name of the model that it serves.
+    pub model: String,
+    /// It is in touch with a quorum, and has caught up. If not, ask another.
+    pub serving: bool,
+}
+
+/// A stream that the ledger holds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Opened {
+    /// The anchor that runs it for now.
+    pub owner: AnchorId,
+    /// The seed that fixes its text.
+    pub seed: i64,
+    /// The length of its prompt.
+    pub prompt_tokens: u32,
+    /// When it was first opened, in seconds since 1970.
+    pub created: u64,
+    /// How many tokens had been committed when this answer was made.
+    pub committed: Position,
+}
+
+/// Why there is no stream.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// The request can never be served.
+    #[error("{message}")]
+    Invalid {
+        /// The field of the request that is at fault.
+        field: String,
+        /// What is wrong with it.
+        message: String,
+    },
+    /// The stream exists, with another request.
+    #[error("this idempotency key was used for a different request")]
+    Conflict,
+    /// The stream existed and has been erased, or was to be resumed and is unknown.
+    #[error("this stream has been erased")]
+    Erased,
+    /// There is no room, for anyone or for this caller.
+    #[error("the service is full")]
+    Full {
+        /// When there is likely to be room.
+        retry_after: Duration,
+    },
+    /// This anchor could not reach a quorum. The stream may or may not have been opened.
+    #[error("the ledger has no quorum")]
+    Unavailable,
+}
+
+/// Committed tokens of one stream.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Delivery {
+    /// The stream.
+    pub stream: StreamId,
+    /// Where the first piece belongs, counted from the start of the reply.
+    pub from: Position,
+    /// The tokens, in order.
+    pub pieces: Vec<Piece>,
+    /// Set if no token will follow these. A finished reply's last piece always comes with its end.
+    pub end: Option<End>,
+}
+
+/// A token and its text, so that a gateway needs no tokenizer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    /// The token.
+    pub token: Token,
+    /// Its bytes, which may end inside a UTF-8 character.
+    pub bytes: Vec<u8>,
+}
+
+/// How a stream ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum End {
+    /// The reply is complete.
+    Finished(Finish, DraftCounts),
+    /// It was cancelled or abandoned, and the reply is not complete.
+    Cancelled,
+}
+
+/// What peers did for a stream, on the anchor that finished it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DraftCounts {
+    /// Passes that gave it tokens.
+    pub passes: u32,
+    /// Guesses that entered a pass.
+    pub drafted: u32,
+    /// Those of them that were right.
+    pub accepted: u32,
+}

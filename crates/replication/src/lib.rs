@@ -1,0 +1,1 @@
+//! A state machine kept alike on every anchor, by openraft over redb.

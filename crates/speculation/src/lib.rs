@@ -1,0 +1,1 @@
+//! Draft trees, verification, the pass planner, trust and peer assignment.
