@@ -1,1 +1,48 @@
 //! Authenticated, framed connections between anchors and gateways.
+//!
+//! [`Links`] dials and listens on a [`Network`], which is the real one or a simulated one. Both
+//! ends of a [`Link`] have proved that they know the cluster's [`Secret`], and each learns within
+//! about a second that the other has gone.
+
+mod frames;
+mod handshake;
+mod links;
+mod network;
+#[cfg(feature = "simulation")]
+mod simulation;
+
+pub use frames::{Link, MAX_MESSAGE_BYTES, Receiver, Sender};
+pub use handshake::{Purpose, Secret};
+pub use links::{Incoming, Links};
+pub use network::{Io, Listener, Network, Tcp};
+#[cfg(feature = "simulation")]
+pub use simulation::Simulated;
+
+/// Why a link could not be made, or is of no more use.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The network failed.
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+    /// The other end hung up.
+    #[error("the link is closed")]
+    Closed,
+    /// The other end is paused, dead or cut off.
+    #[error("the other end has gone silent")]
+    Silent,
+    /// The other end is some other program.
+    #[error("the other end is not a draftmesh anchor or gateway; check the address")]
+    Stranger,
+    /// The other end is of a release that this one cannot talk to.
+    #[error("the other end speaks link version {0}; run the same release on both")]
+    Version(u8),
+    /// The two ends hold different secrets.
+    #[error("the other end has a different cluster-secret; copy the same one to every node")]
+    Secret,
+    /// A message is longer than [`MAX_MESSAGE_BYTES`].
+    #[error("a message of {0} bytes is too long")]
+    TooLong(usize),
+    /// The other end sent something that is not the expected kind of message.
+    #[error(transparent)]
+    Malformed(#[from] protocol::Malformed),
+}

@@ -1,0 +1,214 @@
+//! Messages over a connection: each is a length and that many bytes. An empty frame says "still here".
+
+use std::marker::PhantomData;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Buf, BufMut, BytesMut};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::{Error, Io};
+
+/// The longest message that a link carries.
+pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
+
+const KEEP_ALIVE: Duration = Duration::from_millis(200);
+const SILENCE: Duration = Duration::from_secs(1);
+/// How long a link that no one wants any more may take to send what it was given.
+const LINGER: Duration = Duration::from_secs(1);
+const QUEUED_MESSAGES: usize = 16;
+const HEADER_BYTES: usize = size_of::<u32>();
+const READ_BYTES: usize = 16 << 10;
+
+/// A connection whose other end knows the cluster's secret.
+pub struct Link {
+    reader: ReadHalf<Box<dyn Io>>,
+    queue: mpsc::Sender<Vec<u8>>,
+    unwanted: CancellationToken,
+    wanted: Arc<DropGuard>,
+}
+
+impl Link {
+    pub(crate) fn new(io: Box<dyn Io>) -> Self {
+        let (reader, writer) = tokio::io::split(io);
+        let (queue, queued) = mpsc::channel(QUEUED_MESSAGES);
+        let unwanted = CancellationToken::new();
+        tokio::spawn(write_while_wanted(writer, queued, unwanted.clone()));
+        Self { reader, queue, wanted: Arc::new(unwanted.clone().drop_guard()), unwanted }
+    }
+
+    /// Its two directions. Dropping the sender closes the link, after what was sent has left.
+    pub fn split<Out: Serialize, In: DeserializeOwned>(self) -> (Sender<Out>, Receiver<In>) {
+        let Self { reader, queue, unwanted, wanted } = self;
+        let sender = Sender {
+            queue,
+            unwanted: unwanted.clone(),
+            _wanted: wanted.clone(),
+            message: PhantomData,
+        };
+        let receiver = Receiver {
+            reader,
+            buffer: BytesMut::new(),
+            heard: Instant::now(),
+            unwanted,
+            _wanted: wanted,
+            message: PhantomData,
+        };
+        (sender, receiver)
+    }
+}
+
+/// The outward direction of a link.
+pub struct Sender<Out> {
+    queue: mpsc::Sender<Vec<u8>>,
+    unwanted: CancellationToken,
+    _wanted: Arc<DropGuard>,
+    message: PhantomData<fn(Out)>,
+}
+
+impl<Out: Serialize> Sender<Out> {
+    /// Queues a message, and waits while the other end is not reading.
+    /// If cancelled, it has sent the whole message or none of it.
+    pub async fn send(&mut self, message: &Out) -> Result<(), Error> {
+        let bytes = protocol::encode(message);
+        if bytes.len() > MAX_MESSAGE_BYTES {
+            return Err(Error::TooLong(bytes.len()));
+        }
+        match self.unwanted.run_until_cancelled(self.queue.send(bytes)).await {
+            Some(Ok(())) => Ok(()),
+            _ => Err(Error::Closed),
+        }
+    }
+}
+
+/// The inward direction of a link.
+pub struct Receiver<In> {
+    reader: ReadHalf<Box<dyn Io>>,
+    buffer: BytesMut,
+    heard: Instant,
+    unwanted: CancellationToken,
+    _wanted: Arc<DropGuard>,
+    message: PhantomData<fn() -> In>,
+}
+
+impl<In: DeserializeOwned> Receiver<In> {
+    /// The next message. Fails after about a second of silence, and any failure closes the link.
+    /// Cancelling this loses nothing.
+    pub async fn recv(&mut self) -> Result<In, Error> {
+        self.next_message().await.inspect_err(|_| self.unwanted.cancel())
+    }
+
+    async fn next_message(&mut self) -> Result<In, Error> {
+        loop {
+            match self.buffered_frame()? {
+                Some(frame) if frame.is_empty() => {}
+                Some(frame) => return Ok(protocol::decode(&frame)?),
+                None => self.read_more().await?,
+            }
+        }
+    }
+
+    fn buffered_frame(&mut self) -> Result<Option<BytesMut>, Error> {
+        let Some(header) = self.buffer.first_chunk() else { return Ok(None) };
+        let length = u32::from_be_bytes(*header) as usize;
+        if length > MAX_MESSAGE_BYTES {
+            return Err(Error::TooLong(length));
+        }
+        if self.buffer.len() < HEADER_BYTES + length {
+            return Ok(None);
+        }
+        self.buffer.advance(HEADER_BYTES);
+        Ok(Some(self.buffer.split_to(length)))
+    }
+
+    /// Counts silence in bytes, not frames, so that a long message on a slow network is no failure.
+    async fn read_more(&mut self) -> Result<(), Error> {
+        self.buffer.reserve(READ_BYTES);
+        let reading = timeout_at(self.heard + SILENCE, self.reader.read_buf(&mut self.buffer));
+        if reading.await.map_err(|_| Error::Silent)?? == 0 {
+            return Err(Error::Closed);
+        }
+        self.heard = Instant::now();
+        Ok(())
+    }
+}
+
+async fn write_while_wanted(
+    writer: WriteHalf<Box<dyn Io>>,
+    queued: mpsc::Receiver<Vec<u8>>,
+    unwanted: CancellationToken,
+) {
+    let lingered = async {
+        unwanted.cancelled().await;
+        sleep(LINGER).await;
+    };
+    tokio::select! {
+        biased;
+        _ = write_frames(writer, queued) => {}
+        () = lingered => {}
+    }
+}
+
+async fn write_frames(
+    mut writer: WriteHalf<Box<dyn Io>>,
+    mut queued: mpsc::Receiver<Vec<u8>>,
+) -> std::io::Result<()> {
+    loop {
+        let mut messages = Vec::new();
+        match timeout(KEEP_ALIVE, queued.recv_many(&mut messages, QUEUED_MESSAGES)).await {
+            Ok(0) => return writer.shutdown().await,
+            Ok(_) => {}
+            Err(_idle) => messages.push(Vec::new()),
+        }
+        let mut frames = Vec::new();
+        for message in messages {
+            frames.put_u32(message.len() as u32);
+            frames.put_slice(&message);
+        }
+        writer.write_all(&frames).await?;
+        writer.flush().await?;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn ends<T: Serialize + DeserializeOwned>(io: impl Io) -> (Sender<T>, Receiver<T>) {
+        Link::new(Box::new(io)).split()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_idle_link_stays_open_and_a_long_message_arrives_whole() {
+        let (near, far) = tokio::io::duplex(64);
+        let ((mut sender, _near), (_far, mut receiver)) = (ends(near), ends::<String>(far));
+        assert!(timeout(10 * SILENCE, receiver.recv()).await.is_err());
+        let message = "long ".repeat(10_000);
+        sender.send(&message).await.unwrap();
+        drop(sender);
+        assert_eq!(receiver.recv().await.unwrap(), message);
+        assert!(matches!(receiver.recv().await, Err(Error::Closed)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn silence_fails_the_receiver_and_frees_a_blocked_sender() {
+        let (near, _paused) = tokio::io::duplex(64);
+        let (mut sender, mut receiver) = ends::<u64>(near);
+        let sending = async { while sender.send(&u64::MAX).await.is_ok() {} };
+        let (received, ()) = tokio::join!(receiver.recv(), sending);
+        assert!(matches!(received, Err(Error::Silent)));
+    }
+
+    #[tokio::test]
+    async fn a_huge_length_is_refused_before_its_bytes_arrive() {
+        let (near, mut far) = tokio::io::duplex(64);
+        let (_sender, mut receiver) = ends::<u64>(near);
+        far.write_u32(u32::MAX).await.unwrap();
+        assert!(matches!(receiver.recv().await, Err(Error::TooLong(_))));
+    }
+}

@@ -1,0 +1,73 @@
+//! The one door to the network, so that a simulation can stand behind it.
+
+use std::io;
+
+use async_trait::async_trait;
+use protocol::Address;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+/// Every peer of a dead anchor dials the survivors at once.
+const BACKLOG: u32 = 4096;
+
+/// A connection: ordered bytes, both ways.
+pub trait Io: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Io for T {}
+
+/// Makes connections.
+#[async_trait]
+pub trait Network: Send + Sync {
+    /// Starts to take connections at `address`.
+    async fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>>;
+
+    /// Connects to whoever listens at `address`.
+    async fn connect(&self, address: &Address) -> io::Result<Box<dyn Io>>;
+}
+
+/// Takes connections.
+#[async_trait]
+pub trait Listener: Send + Sync {
+    /// The next connection. Cancelling this loses none.
+    async fn accept(&mut self) -> io::Result<Box<dyn Io>>;
+
+    /// Where it listens, with the port that was chosen if it was given port 0.
+    fn address(&self) -> io::Result<Address>;
+}
+
+/// The real network.
+#[derive(Clone, Copy, Debug)]
+pub struct Tcp;
+
+#[async_trait]
+impl Network for Tcp {
+    async fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>> {
+        let found = tokio::net::lookup_host(address).await?.next();
+        let address = found.ok_or(io::ErrorKind::AddrNotAvailable)?;
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        // A restarted node must get its port back while its old connections linger.
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        Ok(Box::new(socket.listen(BACKLOG)?))
+    }
+
+    async fn connect(&self, address: &Address) -> io::Result<Box<dyn Io>> {
+        without_delay(TcpStream::connect(address).await?)
+    }
+}
+
+#[async_trait]
+impl Listener for TcpListener {
+    async fn accept(&mut self) -> io::Result<Box<dyn Io>> {
+        without_delay(TcpListener::accept(self).await?.0)
+    }
+
+    fn address(&self) -> io::Result<Address> {
+        Ok(self.local_addr()?.to_string())
+    }
+}
+
+fn without_delay(connection: TcpStream) -> io::Result<Box<dyn Io>> {
+    connection.set_nodelay(true)?;
+    Ok(Box::new(connection))
+}
