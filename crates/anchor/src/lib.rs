@@ -1,1 +1,3 @@
 //! The trusted server that decides every token.
+
+pub mod peers;

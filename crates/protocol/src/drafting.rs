@@ -76,6 +76,8 @@ pub enum ToPeer {
     Refused {
         /// Why not, for the operator to read.
         reason: String,
+        /// Asking again will not help until the operator changes something.
+        lasting: bool,
     },
     /// Another anchor needs the peer more; the connection closes.
     Move {

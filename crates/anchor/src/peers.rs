@@ -1,0 +1,198 @@
+//! The anchor's door for peers: WebSockets in, [`PeerEvent`]s out.
+//!
+//! No peer is trusted, so everything that one can make an anchor spend has a bound here, and the
+//! pass loop sees only well-formed drafts from peers that knew the join token.
+
+mod admission;
+mod conversation;
+mod throttle;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use link::{Io, Listener};
+use model::Fingerprint;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::registry::Registry;
+use protocol::drafting::{Draft, ToPeer};
+use speculation::PeerId;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use tokio_tungstenite::{WebSocketStream, tungstenite};
+
+use self::admission::Admitted;
+use self::throttle::{Allowance, Throttled};
+
+/// Connections that have yet to say Hello. Any more wait in the listen backlog.
+const MAX_HANDSHAKES: usize = 1024;
+/// Two round trips on a very poor network, with time to spare.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Bounds the work that peers can cause by leaving and coming back.
+const ACCEPT_PRICE: Duration = Duration::from_micros(500);
+/// Accepting fails when file descriptors run out, and trying again at once would only spin.
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+/// How many messages a peer may fall behind.
+const OUTBOX_MESSAGES: usize = 128;
+
+/// Who may join.
+#[derive(Clone)]
+pub struct Door {
+    /// The secret that the operator gives to peers.
+    pub join_token: String,
+    /// The fingerprint of the anchor's tokenizer.
+    pub vocabulary: Fingerprint,
+    /// The most peers joined at once.
+    pub max_peers: usize,
+}
+
+/// What peers do, as the pass loop sees it.
+#[derive(Debug)]
+pub enum PeerEvent {
+    /// A peer was let in, and waits for [`ToPeer::Welcome`].
+    Joined {
+        /// New for each connection.
+        peer: PeerId,
+        /// What it calls itself: short and printable, but no more to be trusted than the rest.
+        name: String,
+        /// Dropping this hangs up, once what it holds has been sent.
+        outbox: mpsc::Sender<ToPeer>,
+    },
+    /// A draft of a sound shape. Its job, version and tokens may still be anything.
+    Drafted {
+        /// Who sent it.
+        peer: PeerId,
+        /// What it sent.
+        draft: Draft,
+    },
+    /// The last event of every peer that joined, whichever side hung up.
+    Left {
+        /// Who left.
+        peer: PeerId,
+    },
+}
+
+type Socket = WebSocketStream<Throttled<Box<dyn Io>>>;
+
+/// Why a connection ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Parting {
+    Refused,
+    SlowHandshake,
+    Malformed,
+    /// It answered no ping, or read nothing.
+    Unresponsive,
+    /// The peer hung up.
+    Closed,
+    /// The pass loop hung up.
+    Dismissed,
+}
+
+impl Parting {
+    fn label(self) -> &'static str {
+        match self {
+            Self::Refused => "refused",
+            Self::SlowHandshake => "slow_handshake",
+            Self::Malformed => "malformed",
+            Self::Unresponsive => "unresponsive",
+            Self::Closed => "closed",
+            Self::Dismissed => "dismissed",
+        }
+    }
+}
+
+impl From<tungstenite::Error> for Parting {
+    fn from(error: tungstenite::Error) -> Self {
+        use tungstenite::Error::{AlreadyClosed, ConnectionClosed, Io, Protocol};
+        use tungstenite::error::ProtocolError::ResetWithoutClosingHandshake;
+        match error {
+            AlreadyClosed | ConnectionClosed | Io(_) | Protocol(ResetWithoutClosingHandshake) => {
+                Self::Closed
+            }
+            _ => Self::Malformed,
+        }
+    }
+}
+
+/// What all connections share.
+struct Hall {
+    door: Door,
+    seats: Arc<Semaphore>,
+    events: mpsc::Sender<PeerEvent>,
+    drafts: Counter,
+    partings: Family<[(&'static str, &'static str); 1], Counter>,
+}
+
+/// Lets peers in and carries their messages. Dropping the future hangs up on them all.
+///
+/// While `events` is full, peers are not read, and they take turns when it has room again.
+pub fn serve(
+    mut listener: Box<dyn Listener>,
+    door: Door,
+    events: mpsc::Sender<PeerEvent>,
+    registry: &mut Registry,
+) -> impl Future<Output = ()> + use<> {
+    let hall = Arc::new(Hall::new(door, events, registry));
+    async move {
+        let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
+        let mut allowance = Allowance::new();
+        let mut connections = JoinSet::new();
+        for peer in (0..).map(PeerId) {
+            let turn = handshakes.clone().acquire_owned().await.expect("it is never closed");
+            allowance.spend(ACCEPT_PRICE);
+            allowance.wait().await;
+            match listener.accept().await {
+                Ok(io) => drop(connections.spawn(hall.clone().attend(peer, io, turn))),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a peer");
+                    sleep(ACCEPT_RETRY).await;
+                }
+            }
+            while connections.try_join_next().is_some() {}
+        }
+    }
+}
+
+impl Hall {
+    fn new(door: Door, events: mpsc::Sender<PeerEvent>, registry: &mut Registry) -> Self {
+        let seats = Arc::new(Semaphore::new(door.max_peers.min(Semaphore::MAX_PERMITS)));
+        let (drafts, partings) = (Counter::default(), Family::default());
+        registry.register("draftmesh_peer_drafts_read", "Drafts read from peers", drafts.clone());
+        registry.register(
+            "draftmesh_peer_partings",
+            "Connections from peers that ended, by reason",
+            partings.clone(),
+        );
+        Self { door, seats, events, drafts, partings }
+    }
+
+    /// Sees one connection through from start to end.
+    async fn attend(self: Arc<Self>, peer: PeerId, io: Box<dyn Io>, turn: OwnedSemaphorePermit) {
+        let handshake = timeout(HANDSHAKE_TIMEOUT, admission::admit(io, &self.door, &self.seats));
+        let admitted = handshake.await.unwrap_or(Err(Parting::SlowHandshake));
+        drop(turn);
+        match admitted {
+            Ok(admitted) => self.host(peer, admitted).await,
+            Err(parting) => self.count(peer, parting),
+        }
+    }
+
+    async fn host(&self, peer: PeerId, Admitted { socket, name, seat }: Admitted) {
+        let (outbox, letters) = mpsc::channel(OUTBOX_MESSAGES);
+        if self.events.send(PeerEvent::Joined { peer, name, outbox }).await.is_err() {
+            return;
+        }
+        self.count(peer, conversation::hold(socket, peer, letters, self).await);
+        // The seat is kept until the pass loop can be told, which bounds the tasks that wait here.
+        if let Ok(room) = self.events.reserve().await {
+            drop(seat);
+            room.send(PeerEvent::Left { peer });
+        }
+    }
+
+    fn count(&self, peer: PeerId, parting: Parting) {
+        tracing::debug!(peer = peer.0, reason = parting.label(), "a peer's connection ended");
+        self.partings.get_or_create(&[("reason", parting.label())]).inc();
+    }
+}

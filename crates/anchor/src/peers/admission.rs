@@ -1,0 +1,80 @@
+//! From a bare connection to a peer that has a seat, or has been told why not.
+
+use std::sync::Arc;
+
+use futures::{SinkExt, StreamExt};
+use link::Io;
+use protocol::drafting::{FromPeer, MAX_MESSAGE_BYTES, ToPeer, VERSION};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio_tungstenite::accept_async_with_config;
+use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+
+use super::throttle::Throttled;
+use super::{Door, Parting, Socket};
+
+/// The library's default is 128 KiB, which thousands of peers would multiply.
+const BUFFER_BYTES: usize = 2 * 1024;
+/// Room for the longest text that a job can start with.
+const MAX_UNSENT_BYTES: usize = 1024 * 1024;
+const MAX_NAME_CHARACTERS: usize = 64;
+
+pub(super) struct Admitted {
+    pub(super) socket: Socket,
+    pub(super) name: String,
+    pub(super) seat: OwnedSemaphorePermit,
+}
+
+pub(super) async fn admit(
+    io: Box<dyn Io>,
+    door: &Door,
+    seats: &Arc<Semaphore>,
+) -> Result<Admitted, Parting> {
+    let limits = WebSocketConfig::default()
+        .read_buffer_size(BUFFER_BYTES)
+        .write_buffer_size(BUFFER_BYTES)
+        .max_write_buffer_size(MAX_UNSENT_BYTES)
+        .max_frame_size(Some(MAX_MESSAGE_BYTES))
+        .max_message_size(Some(MAX_MESSAGE_BYTES));
+    let mut socket = accept_async_with_config(Throttled::new(io), Some(limits)).await?;
+    let Message::Binary(first) = socket.next().await.ok_or(Parting::Closed)?? else {
+        return Err(Parting::Malformed);
+    };
+    let refusal = match (judge(&first, door)?, seats.clone().try_acquire_owned()) {
+        (Ok(name), Ok(seat)) => return Ok(Admitted { socket, name, seat }),
+        (Ok(_), Err(_)) => {
+            let reason = format!("this anchor is full: it takes {} peers", door.max_peers);
+            ToPeer::Refused { reason, lasting: false }
+        }
+        (Err(reason), _) => ToPeer::Refused { reason, lasting: true },
+    };
+    socket.feed(Message::binary(protocol::encode(&refusal))).await?;
+    socket.close(None).await?;
+    Err(Parting::Refused)
+}
+
+/// The name in a Hello, or the reason to refuse it.
+fn judge(first: &[u8], door: &Door) -> Result<Result<String, String>, Parting> {
+    // Only a Hello's tag and version are sure to be the same in every release.
+    let Ok((0, version)) = protocol::decode::<(u32, u32)>(first) else {
+        return Err(Parting::Malformed);
+    };
+    if version != VERSION {
+        return Ok(Err(format!(
+            "this anchor speaks protocol version {VERSION} and the peer speaks {version}; \
+             install the same release on both"
+        )));
+    }
+    let Ok(FromPeer::Hello(hello)) = protocol::decode(first) else {
+        return Err(Parting::Malformed);
+    };
+    // Digests compare in constant time, and hide the token's length as well.
+    let digest = |token: &str| blake3::hash(token.as_bytes());
+    Ok(if digest(&hello.join_token) != digest(&door.join_token) {
+        Err("the join token is wrong; use the one in the anchors' secrets folder".into())
+    } else if hello.vocabulary != door.vocabulary {
+        Err("the peer's vocabulary is not the anchor's; give both the same --corpus".into())
+    } else {
+        Ok(hello.name.chars().filter(|c| !c.is_control()).take(MAX_NAME_CHARACTERS).collect())
+    })
+}
