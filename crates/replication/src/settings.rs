@@ -1,0 +1,40 @@
+//! How a replica is set up.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use model::Fingerprint;
+use protocol::{Address, AnchorId};
+
+/// More voters than this slow every commit and add little safety.
+const MOST_VOTERS: usize = 5;
+
+/// What a replica is told when it starts.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// This replica.
+    pub id: AnchorId,
+    /// Every replica, this one included, and where it listens.
+    pub anchors: BTreeMap<AnchorId, Address>,
+    /// Who votes in a new cluster; the rest only learn. By default, the five lowest ids.
+    pub voters: Option<BTreeSet<AnchorId>>,
+    /// Replicas serve together only if they agree on this.
+    pub model: Fingerprint,
+    /// What the machine has dropped is gone from the disk within twice this time.
+    pub compact_every: Duration,
+    /// The source of all randomness. Outside a simulation it must differ at every start.
+    pub seed: u64,
+}
+
+impl Settings {
+    /// The usual settings, with a seed of zero.
+    pub fn new(id: AnchorId, anchors: BTreeMap<AnchorId, Address>, model: Fingerprint) -> Self {
+        Self { id, anchors, voters: None, model, compact_every: Duration::from_secs(300), seed: 0 }
+    }
+
+    /// The voters of a new cluster.
+    pub fn founders(&self) -> BTreeSet<AnchorId> {
+        let lowest = || self.anchors.keys().copied().take(MOST_VOTERS).collect();
+        self.voters.clone().unwrap_or_else(lowest)
+    }
+}
