@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Sampling, Token};
+use crate::{Sampling, Token, Tokenizer, noise};
+
+/// The longest reply to a chat that sets no limit of its own.
+const DEFAULT_MAX_TOKENS: u32 = 1024;
 
 /// Who spoke.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +46,76 @@ pub struct Chat {
     pub stop: Vec<String>,
     /// Go on where the model would have ended the reply.
     pub ignore_eos: bool,
+}
+
+impl Chat {
+    /// Turns the chat into tokens, and settles everything that the caller left open.
+    pub fn prepare(
+        &self,
+        tokenizer: &dyn Tokenizer,
+        context_tokens: usize,
+        fallback_seed: i64,
+    ) -> Result<Request, Unservable> {
+        self.check_settings()?;
+        let prompt = tokenizer.encode_chat(&self.messages);
+        let max_tokens = self.reply_limit(prompt.len(), context_tokens)?;
+        let seed = self.seed.unwrap_or(fallback_seed);
+        let sampling = Sampling {
+            key: noise::hash(0, seed.cast_unsigned()),
+            temperature: self.temperature,
+            top_k: self.top_k,
+            top_p: self.top_p,
+            banned: self.ignore_eos.then(|| tokenizer.end_of_reply()),
+        };
+        Ok(Request { prompt, seed, sampling, max_tokens, stop: self.stop.clone() })
+    }
+
+    fn check_settings(&self) -> Result<(), Unservable> {
+        let (field, message) = if self.messages.is_empty() {
+            ("messages", "A chat needs at least one message.")
+        } else if !(self.temperature.is_finite() && self.temperature >= 0.0) {
+            ("temperature", "temperature must be a number, 0 or more.")
+        } else if !(0.0..=1.0).contains(&self.top_p) {
+            ("top_p", "top_p must be from 0 to 1.")
+        } else if self.max_tokens == Some(0) {
+            ("max_tokens", "max_tokens must be at least 1.")
+        } else {
+            return Ok(());
+        };
+        Err(Unservable { field, message: message.to_owned() })
+    }
+
+    fn reply_limit(&self, prompt_tokens: usize, context_tokens: usize) -> Result<u32, Unservable> {
+        let room = u32::try_from(context_tokens.saturating_sub(prompt_tokens)).unwrap_or(u32::MAX);
+        let usage = || {
+            format!(
+                "The model's context holds {context_tokens} tokens, and the messages take \
+                 {prompt_tokens}."
+            )
+        };
+        match self.max_tokens {
+            _ if room == 0 => Err(Unservable {
+                field: "messages",
+                message: format!("{} Shorten them to leave room for a reply.", usage()),
+            }),
+            Some(wanted) if wanted > room => Err(Unservable {
+                field: "max_tokens",
+                message: format!("{} Set max_tokens to {room} or less.", usage()),
+            }),
+            Some(wanted) => Ok(wanted),
+            None => Ok(room.min(DEFAULT_MAX_TOKENS)),
+        }
+    }
+}
+
+/// Why a chat cannot be answered as it stands.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{field}: {message}")]
+pub struct Unservable {
+    /// The field of the request that is at fault.
+    pub field: &'static str,
+    /// What is wrong with it, and what would do instead.
+    pub message: String,
 }
 
 /// Everything that fixes a reply: two equal requests yield equal tokens.

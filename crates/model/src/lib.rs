@@ -3,13 +3,21 @@
 //! Nothing here does I/O or reads a clock.
 
 mod chat;
+mod cost;
 mod drafter;
+mod noise;
+mod oracle;
 mod pass;
+mod reply;
 mod sampler;
+pub mod stand_in;
 mod tokenizer;
 
-pub use chat::{Chat, Finish, Message, Request, Role};
+pub use chat::{Chat, Finish, Message, Request, Role, Unservable};
+pub use cost::Cost;
 pub use drafter::{Drafter, Guess};
+pub use oracle::{Reply, fingerprint, generate};
 pub use pass::{Branch, Logits, Model, Segment, Slot};
+pub use reply::{Ending, ReplyText};
 pub use sampler::Sampling;
 pub use tokenizer::{Fingerprint, Token, Tokenizer};

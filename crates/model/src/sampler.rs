@@ -1,8 +1,14 @@
 //! The seeded sampler.
+//!
+//! Adding Gumbel noise to logits and taking the best draws from exactly their softmax. The noise is
+//! a hash of the key, the position and the token, so there is no generator whose state a batch, a
+//! draft or a failover could disturb.
+
+use std::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Logits, Token};
+use crate::{Logits, Token, noise};
 
 /// Everything that turns logits into a token. A peer is given this, and so draws the same noise.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -21,7 +27,67 @@ pub struct Sampling {
 
 impl Sampling {
     /// The token that follows `index` earlier ones, the prompt's included.
-    pub fn sample(&self, logits: &Logits, _index: usize) -> Token {
-        logits[0].0
+    ///
+    /// # Panics
+    /// If the logits list no token but the banned one.
+    pub fn sample(&self, logits: &Logits, index: usize) -> Token {
+        best(&self.scores(logits, index)).expect("a model offers a token that is not banned")
     }
+
+    /// The tokens that could be drawn, in no order, with their noise added. The best is the one drawn.
+    pub(crate) fn scores(&self, logits: &Logits, index: usize) -> Logits {
+        let allowed = |&(token, _): &(Token, f32)| Some(token) != self.banned;
+        let mut scores = self.draw(logits.clone(), index);
+        if self.banned.is_some() && best(&scores) == self.banned {
+            return self.draw(logits.iter().copied().filter(allowed).collect(), index);
+        }
+        scores.retain(allowed);
+        scores
+    }
+
+    fn draw(&self, mut logits: Logits, index: usize) -> Logits {
+        self.narrow(&mut logits);
+        let position = noise::hash(self.key, index as u64);
+        for (token, score) in &mut logits {
+            // Ranks as `logit / temperature + noise` does, and needs no special case near zero.
+            *score += self.temperature * noise::gumbel(noise::hash(position, token.0.into()));
+        }
+        logits
+    }
+
+    /// Applies `top_k`, then `top_p`. The likeliest token always stays.
+    fn narrow(&self, logits: &mut Logits) {
+        let has_nucleus = self.top_p < 1.0 && self.temperature > 0.0;
+        if self.top_k == 0 && !has_nucleus {
+            return;
+        }
+        logits.sort_unstable_by(best_first);
+        if self.top_k > 0 {
+            logits.truncate(self.top_k as usize);
+        }
+        if has_nucleus {
+            logits.truncate(self.nucleus_size(logits));
+        }
+    }
+
+    fn nucleus_size(&self, sorted: &Logits) -> usize {
+        let mut total = 0.0;
+        let running_totals: Vec<f64> = sorted
+            .iter()
+            .map(|(_, logit)| {
+                total += libm::exp(f64::from(logit - sorted[0].1) / f64::from(self.temperature));
+                total
+            })
+            .collect();
+        running_totals.partition_point(|&so_far| so_far < total * f64::from(self.top_p)) + 1
+    }
+}
+
+/// Orders by score and then by token, so that a tie never depends on how the logits were listed.
+pub(crate) fn best_first(left: &(Token, f32), right: &(Token, f32)) -> Ordering {
+    right.1.total_cmp(&left.1).then(left.0.cmp(&right.0))
+}
+
+fn best(scores: &Logits) -> Option<Token> {
+    scores.iter().copied().min_by(best_first).map(|(token, _)| token)
 }

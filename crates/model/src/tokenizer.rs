@@ -12,6 +12,12 @@ pub struct Token(pub u32);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fingerprint(pub [u8; 16]);
 
+impl From<blake3::Hash> for Fingerprint {
+    fn from(hash: blake3::Hash) -> Self {
+        Self(std::array::from_fn(|index| hash.as_bytes()[index]))
+    }
+}
+
 /// A model's vocabulary and chat template.
 pub trait Tokenizer: Send + Sync {
     /// The tokens of a conversation, ending where the assistant's reply begins.

@@ -1,0 +1,44 @@
+//! What a pass of the stand-in is charged, so that it takes as long as a real model's would.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// A cost profile, as in `benchmark/cost-*.json`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Cost {
+    /// Charged once for a pass.
+    pub pass_ms: f64,
+    /// Charged for each token in the pass, whether prompt, reply or draft.
+    pub token_ms: f64,
+    /// Charged for each cached token of the streams in the pass.
+    pub context_token_ms: f64,
+    /// The most tokens that an anchor may cache at once.
+    pub cache_tokens: usize,
+}
+
+impl Cost {
+    /// Charges nothing. For tests.
+    pub const FREE: Self =
+        Self { pass_ms: 0.0, token_ms: 0.0, context_token_ms: 0.0, cache_tokens: 400_000 };
+
+    /// The profile called `reference`, `fast`, `compute-bound` or `free`.
+    pub fn named(name: &str) -> Option<Self> {
+        let profile = match name {
+            "reference" => include_str!("../../../benchmark/cost-reference.json"),
+            "fast" => include_str!("../../../benchmark/cost-fast.json"),
+            "compute-bound" => include_str!("../../../benchmark/cost-compute-bound.json"),
+            "free" => return Some(Self::FREE),
+            _ => return None,
+        };
+        Some(serde_json::from_str(profile).expect("the built-in cost profiles are well formed"))
+    }
+
+    /// The price of a pass over `tokens`, for streams that have `context_tokens` cached.
+    pub fn pass(&self, tokens: usize, context_tokens: usize) -> Duration {
+        let ms = self.pass_ms
+            + self.token_ms * tokens as f64
+            + self.context_token_ms * context_tokens as f64;
+        Duration::from_secs_f64(ms.max(0.0) / 1000.0)
+    }
+}

@@ -1,0 +1,100 @@
+//! The plainest way to run a model, with which every faster way must agree.
+
+use crate::{
+    Chat, Ending, Fingerprint, Finish, Logits, Message, Model, ReplyText, Request, Role, Segment,
+    Slot, Token,
+};
+
+const SLOT: Slot = Slot(0);
+
+/// A complete reply.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Reply {
+    /// Every token drawn, including the one that ended it.
+    pub tokens: Vec<Token>,
+    /// What they say, without the stop string.
+    pub text: String,
+    /// Why there are no more.
+    pub finish: Finish,
+}
+
+/// Answers one token at a time, with no batch and no drafts. Uses slot 0, and leaves it empty.
+pub fn generate(model: &mut dyn Model, request: &Request) -> Reply {
+    generate_watching(model, request, |_| {})
+}
+
+/// A digest of the model's weights, and of its logits and tokens on fixed inputs.
+///
+/// It covers what is computed rather than how, so two releases that compute alike may serve
+/// together. Uses slot 0, and leaves it empty.
+pub fn fingerprint(model: &mut dyn Model) -> Fingerprint {
+    let tokenizer = model.tokenizer();
+    let mut digest = blake3::Hasher::new();
+    digest.update(&model.weights_fingerprint().0).update(&tokenizer.fingerprint().0);
+    for chat in fixed_chats() {
+        let request = chat
+            .prepare(&*tokenizer, model.context_tokens(), 1)
+            .expect("any model has room for the fixed inputs");
+        let reply = generate_watching(model, &request, |logits| {
+            let mut by_token = logits.clone();
+            by_token.sort_unstable_by_key(|&(token, _)| token);
+            for (token, logit) in by_token {
+                digest.update(&token.0.to_le_bytes()).update(&logit.to_le_bytes());
+            }
+        });
+        for token in request.prompt.iter().chain(&reply.tokens) {
+            digest.update(&token.0.to_le_bytes());
+        }
+    }
+    digest.finalize().into()
+}
+
+/// Between them, these take every path through the template and the sampler.
+fn fixed_chats() -> [Chat; 3] {
+    let messages = [
+        (Role::System, "You work at a library's help desk."),
+        (Role::User, "Is the café open at 9:30? 📚"),
+        (Role::Assistant, "Yes."),
+        (Role::User, "How do I renew a book?"),
+    ]
+    .map(|(role, content)| Message { role, content: content.to_owned() });
+    [(0.0, 0, 1.0), (0.7, 0, 1.0), (1.5, 8, 0.9)].map(|(temperature, top_k, top_p)| Chat {
+        messages: messages.to_vec(),
+        temperature,
+        top_k,
+        top_p,
+        seed: None,
+        max_tokens: Some(32),
+        stop: Vec::new(),
+        ignore_eos: true,
+    })
+}
+
+fn generate_watching(
+    model: &mut dyn Model,
+    request: &Request,
+    mut watch: impl FnMut(&Logits),
+) -> Reply {
+    let tokenizer = model.tokenizer();
+    let mut ending = Ending::new(request, tokenizer.clone());
+    let mut tokens = Vec::new();
+    let mut trunk = request.prompt.clone();
+    let finish = loop {
+        let index = request.prompt.len() + tokens.len();
+        let cached = index - trunk.len();
+        model.forward(&[Segment { slot: SLOT, cached, trunk, branches: vec![], samples: true }]);
+        let logits = model.logits(0, None);
+        watch(logits);
+        let token = request.sampling.sample(logits, index);
+        tokens.push(token);
+        if let Some(finish) = ending.push(token) {
+            break finish;
+        }
+        trunk = vec![token];
+    };
+    model.release(SLOT);
+
+    let bytes: Vec<u8> = tokens.iter().flat_map(|&token| tokenizer.bytes(token)).copied().collect();
+    let mut text = ReplyText::new(&request.stop);
+    Reply { tokens, text: text.push(&bytes) + &text.finish(), finish }
+}

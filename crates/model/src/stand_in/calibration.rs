@@ -1,0 +1,118 @@
+//! How a guesser errs, and how much error gives the agreement that was asked for.
+//!
+//! The amount is measured on the weights' own text, so an agreement means the same for any corpus.
+
+use super::weights::{Entry, Weights};
+use crate::sampler::best_first;
+use crate::{Logits, Token, noise};
+
+/// Agreement is defined at this temperature.
+const TEMPERATURE: f32 = 0.7;
+/// Enough to put an agreement within about 0.01.
+const POSITIONS: usize = 12_000;
+
+/// The weakest real draft model that was measured. More blur than its own would leave the answer
+/// among the runners-up far more often than a weak drafter does, so below this a guesser is instead
+/// lost at the hardest positions.
+const WEAKEST_BLURRED: f32 = 0.64;
+
+/// The weights of the error that all draft models share and of a model's own. Their squares sum to 1.
+const SHARED_ERROR: f32 = 0.8;
+const OWN_ERROR: f32 = 0.6;
+
+/// What sets a draft model apart from the target.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Handicap {
+    /// The standard deviation of the error in each logit.
+    pub(super) blur: f32,
+    /// The model is lost wherever the target's choice wins by less than this.
+    pub(super) least_margin: f32,
+}
+
+/// A sample of the positions in the target's text, the most forgiving first.
+pub(super) struct Calibration(Vec<Position>);
+
+struct Position {
+    /// The blur at which a guesser's first choice stops being right.
+    tolerance: f32,
+    margin: f32,
+}
+
+impl Calibration {
+    pub(super) fn measure(weights: &Weights) -> Self {
+        let sampling = weights.endless_sampling(0, TEMPERATURE);
+        let mut logits = Logits::new();
+        let text = weights.ramble(sampling).take(POSITIONS).enumerate();
+        let mut positions: Vec<_> = text
+            .map(|(index, (entry, _))| {
+                weights.logits(entry, &mut logits);
+                let scores = sampling.scores(&logits, index);
+                Position {
+                    tolerance: tolerance(&scores, &Errors::new(entry, 0)),
+                    margin: margin(&scores),
+                }
+            })
+            .collect();
+        positions.sort_by(|left, right| right.tolerance.total_cmp(&left.tolerance));
+        Self(positions)
+    }
+
+    pub(super) fn handicap(&self, agreement: f32) -> Handicap {
+        let share = |agreement: f32| (agreement * POSITIONS as f32) as usize;
+        let (forgiving, unforgiving) = self.0.split_at(share(agreement.max(WEAKEST_BLURRED)));
+        let blur = unforgiving.first().map_or(0.0, |position| position.tolerance);
+        if agreement >= WEAKEST_BLURRED {
+            return Handicap { blur, least_margin: 0.0 };
+        }
+        let mut margins: Vec<f32> = forgiving.iter().map(|position| position.margin).collect();
+        let least_margin = match share(agreement) {
+            0 => f32::INFINITY,
+            right => *margins.select_nth_unstable_by(right - 1, |a, b| b.total_cmp(a)).1,
+        };
+        Handicap { blur, least_margin }
+    }
+}
+
+/// One draft model's errors after one prefix, each with a standard deviation of 1.
+pub(super) struct Errors {
+    shared: u64,
+    own: u64,
+}
+
+impl Errors {
+    pub(super) fn new(entry: Entry, draft_model: u32) -> Self {
+        // Counters above any token's, so that these keys are no entry's digest.
+        let shared = noise::hash(entry.digest, 1 << 32);
+        Self { shared, own: noise::hash(entry.digest, (2 << 32) + u64::from(draft_model)) }
+    }
+
+    pub(super) fn of(&self, token: Token) -> f32 {
+        let bell = |key| noise::bell(noise::hash(key, token.0.into()));
+        SHARED_ERROR * bell(self.shared) + OWN_ERROR * bell(self.own)
+    }
+}
+
+/// Stands for "no rival comes close", and keeps the arithmetic finite.
+const UNRIVALLED: f32 = 100.0;
+
+/// How far the best score is ahead of the next.
+pub(super) fn margin(scores: &Logits) -> f32 {
+    leads(scores).map(|(_, _, lead)| lead).fold(UNRIVALLED, f32::min)
+}
+
+/// Scores are linear in the blur, so the blur at which each rival overtakes can be solved for.
+fn tolerance(scores: &Logits, errors: &Errors) -> f32 {
+    leads(scores)
+        .map(|(winner, rival, lead)| (lead, errors.of(rival) - errors.of(winner)))
+        .filter(|&(_, gain)| gain > 0.0)
+        .map(|(lead, gain)| lead / gain)
+        .fold(UNRIVALLED, f32::min)
+}
+
+/// For each token but the best: the best, that token, and the gap between their scores.
+fn leads(scores: &Logits) -> impl Iterator<Item = (Token, Token, f32)> {
+    scores.iter().copied().min_by(best_first).into_iter().flat_map(|(winner, best)| {
+        let rivals = scores.iter().filter(move |&&(token, _)| token != winner);
+        rivals.map(move |&(rival, score)| (winner, rival, best - score))
+    })
+}

@@ -1,0 +1,134 @@
+//! The stand-in's tokenizer: byte-level byte-pair encoding, and a chat template.
+//!
+//! Tokens 0 to 255 are the bytes, so any text can be spelt. Four control tokens follow, which no
+//! text can spell, and then the merges in the order in which they were learnt.
+
+use std::collections::HashMap;
+
+use super::merges::{Pair, Trainer, spell};
+use crate::{Fingerprint, Message, Role, Token, Tokenizer};
+
+/// Closes every message, and so ends a reply.
+pub(super) const END: Token = Token(256);
+const SYSTEM: Token = Token(257);
+const USER: Token = Token(258);
+/// Opens the assistant's message.
+pub(super) const ASSISTANT: Token = Token(259);
+
+const MAX_VOCABULARY: usize = 32_768;
+
+/// Longer words are cut up. Merging is quadratic in a word's length, so this keeps it linear in
+/// the text's.
+const MAX_WORD_BYTES: usize = 32;
+
+/// A vocabulary learnt from a corpus.
+pub(super) struct Subwords {
+    spellings: Vec<Vec<u8>>,
+    merges: HashMap<Pair, Token>,
+    fingerprint: Fingerprint,
+}
+
+impl Subwords {
+    pub(super) fn train(corpus: &str) -> Self {
+        let mut spellings: Vec<Vec<u8>> = (0..=u8::MAX).map(|byte| vec![byte]).collect();
+        spellings.resize(ASSISTANT.0 as usize + 1, Vec::new());
+        let mut merges = HashMap::new();
+        let mut digest = blake3::Hasher::new();
+        let mut trainer = Trainer::new(words(corpus.as_bytes()));
+        while spellings.len() < MAX_VOCABULARY
+            && let Some((pair, count)) = trainer.pop_commonest()
+        {
+            let spelling = [pair.0, pair.1].map(|part| &spellings[part.0 as usize][..]).concat();
+            // A small corpus holds most ordinary words only once, so once is enough. Rare characters
+            // stay in pieces, as in a real vocabulary, so that replies do split them over tokens.
+            if count > 1 || spelling.is_ascii() {
+                let joined = Token(spellings.len() as u32);
+                trainer.merge(pair, joined);
+                merges.insert(pair, joined);
+                spellings.push(spelling);
+                digest.update(&pair.0.0.to_le_bytes()).update(&pair.1.0.to_le_bytes());
+            }
+        }
+        Self { spellings, merges, fingerprint: digest.finalize().into() }
+    }
+
+    pub(super) fn encode(&self, text: &str) -> impl Iterator<Item = Token> {
+        words(text.as_bytes()).flat_map(|word| self.encode_word(word))
+    }
+
+    /// Whether `right`, written after `left`, goes on with the same word.
+    pub(super) fn same_word(&self, left: Token, right: Token) -> bool {
+        match (self.bytes(left).last(), self.bytes(right).first()) {
+            (Some(&left), Some(&right)) => same_word(left, right),
+            _ => false,
+        }
+    }
+
+    /// Replays the merges that apply, oldest first.
+    fn encode_word(&self, word: &[u8]) -> Vec<Token> {
+        let merged = |left, right| self.merges.get(&(left, right)).copied();
+        let mut tokens = spell(word);
+        let mut joints: Vec<_> =
+            tokens.array_windows().map(|&[left, right]| merged(left, right)).collect();
+        while let Some((joined, at)) =
+            joints.iter().enumerate().filter_map(|(at, joint)| Some(((*joint)?, at))).min()
+        {
+            tokens[at] = joined;
+            tokens.remove(at + 1);
+            joints.remove(at);
+            for beside in at.saturating_sub(1)..joints.len().min(at + 1) {
+                joints[beside] = merged(tokens[beside], tokens[beside + 1]);
+            }
+        }
+        tokens
+    }
+}
+
+impl Tokenizer for Subwords {
+    fn encode_chat(&self, messages: &[Message]) -> Vec<Token> {
+        let mut tokens = Vec::new();
+        for message in messages {
+            tokens.push(match message.role {
+                Role::System => SYSTEM,
+                Role::User => USER,
+                Role::Assistant => ASSISTANT,
+            });
+            tokens.extend(self.encode(&message.content));
+            tokens.push(END);
+        }
+        tokens.push(ASSISTANT);
+        tokens
+    }
+
+    fn bytes(&self, token: Token) -> &[u8] {
+        self.spellings.get(token.0 as usize).map_or(&[], Vec::as_slice)
+    }
+
+    fn end_of_reply(&self) -> Token {
+        END
+    }
+
+    fn vocabulary_size(&self) -> u32 {
+        self.spellings.len() as u32
+    }
+
+    fn fingerprint(&self) -> Fingerprint {
+        self.fingerprint
+    }
+}
+
+/// Cuts text into the stretches that no token may cross.
+fn words(text: &[u8]) -> impl Iterator<Item = &[u8]> {
+    text.chunk_by(|&left, &right| same_word(left, right))
+        .flat_map(|word| word.chunks(MAX_WORD_BYTES))
+}
+
+/// A word is a run of letters, digits or line breaks, or one mark, with the space before it.
+fn same_word(left: u8, right: u8) -> bool {
+    let is_letter = |byte: u8| byte.is_ascii_alphanumeric() || byte == b'\'' || !byte.is_ascii();
+    match (left, right) {
+        (b'\n', b'\n') => true,
+        (b' ', _) => !right.is_ascii_whitespace(),
+        _ => is_letter(left) && is_letter(right),
+    }
+}

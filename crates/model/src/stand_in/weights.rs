@@ -1,0 +1,185 @@
+//! The stand-in as a function: from a prefix to its cache entry, and from that to logits.
+
+use std::sync::{Arc, LazyLock, OnceLock};
+
+use super::calibration::Calibration;
+use super::ngrams::Ngrams;
+use super::subwords::{ASSISTANT, END, Subwords};
+use crate::{Fingerprint, Logits, Sampling, Token, Tokenizer, noise};
+
+const MIN_CORPUS_WORDS: usize = 20;
+const PARAGRAPH_BREAK: &str = "\n\n";
+
+/// How far the whole prefix moves each logit. This is what keeps even a greedy reply from looping.
+const PREFIX_SWAY: f32 = 1.5;
+
+/// After a sentence, the logit of ending is zero at this length of reply...
+const ENDING_ONSET_TOKENS: f32 = 40.0;
+/// ...and rises by one for each further stretch of this length.
+const ENDING_RAMP_TOKENS: f32 = 12.0;
+/// A reply this long may end in mid-sentence: a corpus need not have any full stops.
+const OVERLONG_TOKENS: u32 = 600;
+
+/// Everything that the stand-ins learn from a corpus.
+pub struct Weights {
+    subwords: Arc<Subwords>,
+    ngrams: Ngrams,
+    /// The corpus in tokens, each paragraph followed by a break.
+    text: Vec<Token>,
+    fingerprint: Fingerprint,
+    /// Measured when the first guesser is made, since anchors have no use for it.
+    calibration: OnceLock<Calibration>,
+}
+
+/// The corpus is too short to learn from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the corpus has {words} words; give plain text of at least {MIN_CORPUS_WORDS}")]
+pub struct UnusableCorpus {
+    words: usize,
+}
+
+/// What is cached for one token. Each entry is made from the one before, so a single wrong or
+/// misplaced entry spoils all that follow, as it would in a transformer.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Entry {
+    /// A hash of the whole prefix.
+    pub(super) digest: u64,
+    /// The last two tokens that the corpus knows.
+    recent: [Token; 2],
+    /// Tokens since the assistant last began to speak.
+    reply_tokens: u32,
+}
+
+impl Weights {
+    /// Learnt, once in a process, from the library-help corpus.
+    pub fn built_in() -> Arc<Self> {
+        static BUILT_IN: LazyLock<Arc<Weights>> = LazyLock::new(|| {
+            Weights::from_corpus(include_str!("../../corpus.txt"))
+                .expect("the built-in corpus is long enough")
+        });
+        Arc::clone(&BUILT_IN)
+    }
+
+    /// Learns from plain text whose paragraphs are separated by blank lines.
+    pub fn from_corpus(corpus: &str) -> Result<Arc<Self>, UnusableCorpus> {
+        let words = corpus.split_whitespace().count();
+        if words < MIN_CORPUS_WORDS {
+            return Err(UnusableCorpus { words });
+        }
+        let corpus = reflow(corpus);
+        let subwords = Arc::new(Subwords::train(&corpus));
+        let text: Vec<Token> = subwords.encode(&corpus).collect();
+        Ok(Arc::new(Self {
+            ngrams: Ngrams::count(&text, &subwords),
+            subwords,
+            text,
+            fingerprint: blake3::hash(corpus.as_bytes()).into(),
+            calibration: OnceLock::new(),
+        }))
+    }
+
+    /// The vocabulary that was learnt.
+    pub fn tokenizer(&self) -> Arc<dyn Tokenizer> {
+        self.subwords.clone()
+    }
+
+    /// Fresh English of about `tokens` tokens, fixed by `seed`. It may stop in mid-sentence.
+    pub fn prose(&self, seed: u64, tokens: usize) -> String {
+        let bytes: Vec<u8> = self
+            .ramble(self.endless_sampling(seed, 1.0))
+            .take(tokens)
+            .flat_map(|(_, token)| self.subwords.bytes(token))
+            .copied()
+            .collect();
+        bytes.utf8_chunks().map(|chunk| chunk.valid()).collect()
+    }
+
+    pub(super) fn endless_sampling(&self, seed: u64, temperature: f32) -> Sampling {
+        Sampling { key: noise::hash(1, seed), temperature, top_k: 0, top_p: 1.0, banned: Some(END) }
+    }
+
+    /// Writes without a prompt, yielding each token with the entry from which it was drawn.
+    pub(super) fn ramble(&self, sampling: Sampling) -> impl Iterator<Item = (Entry, Token)> {
+        let mut entry = Entry { digest: sampling.key, ..self.start() };
+        let mut logits = Logits::new();
+        (0..).map(move |index| {
+            self.logits(entry, &mut logits);
+            let token = sampling.sample(&logits, index);
+            let before = entry;
+            entry = self.advance(before, token);
+            (before, token)
+        })
+    }
+
+    pub(super) fn fingerprint(&self) -> Fingerprint {
+        self.fingerprint
+    }
+
+    pub(super) fn calibration(&self) -> &Calibration {
+        self.calibration.get_or_init(|| Calibration::measure(self))
+    }
+
+    /// The entry for the empty prefix, which stands where a paragraph begins.
+    pub(super) fn start(&self) -> Entry {
+        Entry { digest: 0, recent: self.pair_at(self.text.len() - 2), reply_tokens: 0 }
+    }
+
+    /// The entry for one more token.
+    pub(super) fn advance(&self, entry: Entry, token: Token) -> Entry {
+        let digest = noise::hash(entry.digest, token.0.into());
+        if token == ASSISTANT {
+            return Entry { digest, ..self.start() };
+        }
+        let recent = if self.ngrams.knows(token) { [entry.recent[1], token] } else { entry.recent };
+        Entry { digest, recent, reply_tokens: entry.reply_tokens.saturating_add(1) }
+    }
+
+    /// Adds the entries for `tokens` to a cache.
+    pub(super) fn extend(&self, cache: &mut Vec<Entry>, tokens: &[Token]) {
+        let mut entry = cache.last().copied().unwrap_or_else(|| self.start());
+        cache.extend(tokens.iter().map(|&token| {
+            entry = self.advance(entry, token);
+            entry
+        }));
+    }
+
+    /// An entry for some other text altogether, fixed by this one.
+    pub(super) fn elsewhere(&self, entry: Entry) -> Entry {
+        let digest = noise::hash(entry.digest, u64::MAX);
+        let at = digest % (self.text.len() as u64 - 1);
+        Entry { digest, recent: self.pair_at(at as usize), reply_tokens: 0 }
+    }
+
+    /// Replaces `logits` with those that follow `entry`. They always hold more than the ending.
+    pub(super) fn logits(&self, entry: Entry, logits: &mut Logits) {
+        self.ngrams.followers(entry.recent, entry.digest, logits);
+        let after_sentence =
+            matches!(self.subwords.bytes(entry.recent[1]).last(), Some(b'.' | b'?' | b'!'));
+        if after_sentence || entry.reply_tokens >= OVERLONG_TOKENS {
+            let length = entry.reply_tokens as f32;
+            logits.push((END, (length - ENDING_ONSET_TOKENS) / ENDING_RAMP_TOKENS));
+        }
+        // Not the digest itself, whose hash with a token is the next entry's digest.
+        let sway = !entry.digest;
+        for (token, logit) in logits {
+            *logit += PREFIX_SWAY * noise::bell(noise::hash(sway, token.0.into()));
+        }
+    }
+
+    fn pair_at(&self, index: usize) -> [Token; 2] {
+        [self.text[index], self.text[index + 1]]
+    }
+}
+
+/// Puts each paragraph on one line, so that neither wrapping nor line endings change the weights.
+fn reflow(corpus: &str) -> String {
+    let lines: Vec<&str> = corpus.lines().map(str::trim).collect();
+    lines
+        .split(|line| line.is_empty())
+        .filter(|paragraph| !paragraph.is_empty())
+        .map(|paragraph| {
+            let words: Vec<_> = paragraph.iter().flat_map(|line| line.split_whitespace()).collect();
+            words.join(" ") + PARAGRAPH_BREAK
+        })
+        .collect()
+}
