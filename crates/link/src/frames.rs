@@ -12,13 +12,12 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::{Error, Io};
+use crate::{Error, Io, Purpose};
 
 /// The longest message that a link carries.
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 
-const KEEP_ALIVE: Duration = Duration::from_millis(200);
-const SILENCE: Duration = Duration::from_secs(1);
+const KEEP_ALIVE: Duration = Duration::from_millis(100);
 /// How long a link that no one wants any more may take to send what it was given.
 const LINGER: Duration = Duration::from_secs(1);
 const QUEUED_MESSAGES: usize = 16;
@@ -28,23 +27,30 @@ const READ_BYTES: usize = 16 << 10;
 /// A connection whose other end knows the cluster's secret.
 pub struct Link {
     reader: ReadHalf<Box<dyn Io>>,
+    patience: Duration,
     queue: mpsc::Sender<Vec<u8>>,
     unwanted: CancellationToken,
     wanted: Arc<DropGuard>,
 }
 
 impl Link {
-    pub(crate) fn new(io: Box<dyn Io>) -> Self {
+    pub(crate) fn new(io: Box<dyn Io>, purpose: Purpose) -> Self {
+        let patience = match purpose {
+            // Clients wait for as long as a gateway waits for a paused anchor.
+            Purpose::Gateway => Duration::from_millis(400),
+            // Raft notices a silent leader by itself.
+            Purpose::Replication => Duration::from_secs(1),
+        };
         let (reader, writer) = tokio::io::split(io);
         let (queue, queued) = mpsc::channel(QUEUED_MESSAGES);
         let unwanted = CancellationToken::new();
         tokio::spawn(write_while_wanted(writer, queued, unwanted.clone()));
-        Self { reader, queue, wanted: Arc::new(unwanted.clone().drop_guard()), unwanted }
+        Self { reader, patience, queue, wanted: Arc::new(unwanted.clone().drop_guard()), unwanted }
     }
 
     /// Its two directions. Dropping the sender closes the link, after what was sent has left.
     pub fn split<Out: Serialize, In: DeserializeOwned>(self) -> (Sender<Out>, Receiver<In>) {
-        let Self { reader, queue, unwanted, wanted } = self;
+        let Self { reader, patience, queue, unwanted, wanted } = self;
         let sender = Sender {
             queue,
             unwanted: unwanted.clone(),
@@ -54,6 +60,7 @@ impl Link {
         let receiver = Receiver {
             reader,
             buffer: BytesMut::new(),
+            patience,
             heard: Instant::now(),
             unwanted,
             _wanted: wanted,
@@ -90,6 +97,7 @@ impl<Out: Serialize> Sender<Out> {
 pub struct Receiver<In> {
     reader: ReadHalf<Box<dyn Io>>,
     buffer: BytesMut,
+    patience: Duration,
     heard: Instant,
     unwanted: CancellationToken,
     _wanted: Arc<DropGuard>,
@@ -97,7 +105,7 @@ pub struct Receiver<In> {
 }
 
 impl<In: DeserializeOwned> Receiver<In> {
-    /// The next message. Fails after about a second of silence, and any failure closes the link.
+    /// The next message. Fails after at most a second of silence, and any failure closes the link.
     /// Cancelling this loses nothing.
     pub async fn recv(&mut self) -> Result<In, Error> {
         self.next_message().await.inspect_err(|_| self.unwanted.cancel())
@@ -129,7 +137,8 @@ impl<In: DeserializeOwned> Receiver<In> {
     /// Counts silence in bytes, not frames, so that a long message on a slow network is no failure.
     async fn read_more(&mut self) -> Result<(), Error> {
         self.buffer.reserve(READ_BYTES);
-        let reading = timeout_at(self.heard + SILENCE, self.reader.read_buf(&mut self.buffer));
+        let reading =
+            timeout_at(self.heard + self.patience, self.reader.read_buf(&mut self.buffer));
         if reading.await.map_err(|_| Error::Silent)?? == 0 {
             return Err(Error::Closed);
         }
@@ -180,14 +189,14 @@ mod tests {
     use super::*;
 
     fn ends<T: Serialize + DeserializeOwned>(io: impl Io) -> (Sender<T>, Receiver<T>) {
-        Link::new(Box::new(io)).split()
+        Link::new(Box::new(io), Purpose::Gateway).split()
     }
 
     #[tokio::test(start_paused = true)]
     async fn an_idle_link_stays_open_and_a_long_message_arrives_whole() {
         let (near, far) = tokio::io::duplex(64);
         let ((mut sender, _near), (_far, mut receiver)) = (ends(near), ends::<String>(far));
-        assert!(timeout(10 * SILENCE, receiver.recv()).await.is_err());
+        assert!(timeout(Duration::from_secs(60), receiver.recv()).await.is_err());
         let message = "long ".repeat(10_000);
         sender.send(&message).await.unwrap();
         drop(sender);

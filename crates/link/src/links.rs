@@ -32,7 +32,7 @@ impl Links {
         let dialling = async {
             let mut io = self.network.connect(address).await?;
             handshake::as_dialler(&mut *io, &self.secret, purpose).await?;
-            Ok(Link::new(io))
+            Ok(Link::new(io, purpose))
         };
         timeout(HANDSHAKE_TIMEOUT, dialling).await.map_err(|_| Error::Silent)?
     }
@@ -91,5 +91,5 @@ impl Incoming {
 async fn greet(mut io: Box<dyn Io>, secret: Secret) -> Result<(Purpose, Link), Error> {
     let greeting = timeout(HANDSHAKE_TIMEOUT, handshake::as_listener(&mut *io, &secret));
     let purpose = greeting.await.map_err(|_| Error::Silent)??;
-    Ok((purpose, Link::new(io)))
+    Ok((purpose, Link::new(io, purpose)))
 }
