@@ -1,0 +1,59 @@
+//! A map that forgets.
+
+use std::time::Duration;
+
+use imbl::{OrdMap, OrdSet};
+use serde::{Deserialize, Serialize};
+
+/// More than thirty anchors finish in a quarter of an hour. Past this the oldest go early.
+const MOST_ENTRIES: usize = 500_000;
+
+/// A bounded map whose entries are dropped in the order in which they were last written.
+///
+/// Its clones share their memory, so that an image of the ledger costs the same however many
+/// finished streams it holds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Expiring<K: Ord + Clone, V: Clone> {
+    entries: OrdMap<K, (Duration, V)>,
+    by_age: OrdSet<(Duration, K)>,
+}
+
+impl<K: Ord + Clone, V: Clone> Default for Expiring<K, V> {
+    fn default() -> Self {
+        Self { entries: OrdMap::new(), by_age: OrdSet::new() }
+    }
+}
+
+impl<K: Ord + Copy, V: Clone> Expiring<K, V> {
+    pub(crate) fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub(crate) fn get(&self, key: K) -> Option<&V> {
+        self.entries.get(&key).map(|(_, value)| value)
+    }
+
+    pub(crate) fn contains(&self, key: K) -> bool {
+        self.entries.contains_key(&key)
+    }
+
+    pub(crate) fn insert(&mut self, key: K, value: V, now: Duration) {
+        if let Some((written, _)) = self.entries.insert(key, (now, value)) {
+            self.by_age.remove(&(written, key));
+        }
+        self.by_age.insert((now, key));
+    }
+
+    /// Drops the entries that have been kept for `keep`, and returns their keys.
+    pub(crate) fn expire(&mut self, keep: Duration, now: Duration) -> Vec<K> {
+        let mut expired = Vec::new();
+        while let Some(&(written, key)) = self.by_age.get_min()
+            && (now - written >= keep || self.len() > MOST_ENTRIES)
+        {
+            self.by_age.remove_min();
+            self.entries.remove(&key);
+            expired.push(key);
+        }
+        expired
+    }
+}

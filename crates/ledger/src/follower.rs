@@ -1,0 +1,167 @@
+//! Reading streams as they are committed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, OptionFuture};
+use model::Token;
+use protocol::serving::End;
+use protocol::{Position, StreamId};
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use crate::command::Tenure;
+use crate::local::{Local, Replica};
+
+/// Keeps one batch of news, and the time that the state is locked for it, small.
+const TOKENS_AT_ONCE: usize = 16_384;
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(50);
+
+/// Tokens that a quorum has synced, and that a client may therefore see. Only the ledger makes these.
+#[derive(Debug, PartialEq)]
+pub struct Committed {
+    stream: StreamId,
+    from: Position,
+    tokens: Vec<Token>,
+    end: Option<End>,
+}
+
+impl Committed {
+    /// Their stream.
+    pub fn stream(&self) -> StreamId {
+        self.stream
+    }
+
+    /// Where the first belongs, counted from the start of the reply.
+    pub fn from(&self) -> Position {
+        self.from
+    }
+
+    /// The tokens, in order.
+    pub fn tokens(&self) -> &[Token] {
+        &self.tokens
+    }
+
+    /// Set if no token will follow these.
+    pub fn end(&self) -> Option<End> {
+        self.end
+    }
+}
+
+/// What has happened to the followed streams. One that has ended or gone is followed no longer.
+#[derive(Debug, Default, PartialEq)]
+pub struct News {
+    /// New tokens and ends.
+    pub committed: Vec<Committed>,
+    /// Streams that the ledger does not hold.
+    pub gone: Vec<StreamId>,
+}
+
+/// One reader's place in each stream that it follows. A slow reader costs no more than that.
+///
+/// A stream is not abandoned while it is followed on any anchor.
+pub struct Follower {
+    local: Arc<Local>,
+    replica: Replica,
+    changes: watch::Receiver<Option<Tenure>>,
+    cursors: BTreeMap<StreamId, Cursor>,
+    catching_up: Option<BoxFuture<'static, ()>>,
+    catch_ups_done: u64,
+}
+
+struct Cursor {
+    next: Position,
+    /// The stream may have been opened elsewhere a moment ago. Its absence from this replica means
+    /// something only after this many catch-ups, the last of which began after the follow did.
+    certain_after: u64,
+}
+
+impl Follower {
+    pub(crate) fn new(local: Arc<Local>, replica: Replica) -> Self {
+        let (changes, cursors) = (local.changes(), BTreeMap::new());
+        Self { local, replica, changes, cursors, catching_up: None, catch_ups_done: 0 }
+    }
+
+    /// How many streams it follows.
+    pub fn following(&self) -> usize {
+        self.cursors.len()
+    }
+
+    /// Follows a stream from a position in its reply, in place of any earlier follow.
+    pub fn follow(&mut self, stream: StreamId, from: Position) {
+        let certain_after = self.catch_ups_done + u64::from(self.catching_up.is_some()) + 1;
+        if self.cursors.insert(stream, Cursor { next: from, certain_after }).is_none() {
+            self.local.outbox.follow(stream);
+        }
+    }
+
+    /// Stops following a stream.
+    pub fn unfollow(&mut self, stream: StreamId) {
+        if self.cursors.remove(&stream).is_some() {
+            self.local.outbox.unfollow(stream, true);
+        }
+    }
+
+    /// Waits for news. Cancelling this loses none.
+    pub async fn next(&mut self) -> News {
+        loop {
+            let joined = self.changes.borrow_and_update().is_some();
+            let news = if joined { self.read() } else { News::default() };
+            if news != News::default() {
+                return news;
+            }
+            tokio::select! {
+                biased;
+                Some(()) = OptionFuture::from(self.catching_up.as_mut()) => {
+                    self.catching_up = None;
+                    self.catch_ups_done += 1;
+                }
+                _ = self.changes.changed() => {}
+            }
+        }
+    }
+
+    fn read(&mut self) -> News {
+        let (mut news, mut tokens_read, mut in_doubt) = (News::default(), 0, false);
+        let state = self.local.state();
+        for (&stream, cursor) in &mut self.cursors {
+            match state.reply(stream) {
+                None if cursor.certain_after <= self.catch_ups_done => news.gone.push(stream),
+                None => in_doubt = true,
+                Some((reply, None)) if reply.len() <= cursor.next.index() => {}
+                Some(_) if tokens_read >= TOKENS_AT_ONCE => break,
+                Some((reply, end)) => {
+                    let from = cursor.next.min(Position::after(reply));
+                    let tokens = reply[from.index()..].to_vec();
+                    cursor.next = Position::after(reply);
+                    tokens_read += tokens.len();
+                    news.committed.push(Committed { stream, from, tokens, end });
+                }
+            }
+        }
+        drop(state);
+        let ended = news.committed.iter().filter(|committed| committed.end.is_some());
+        for stream in ended.map(Committed::stream).chain(news.gone.iter().copied()) {
+            self.cursors.remove(&stream);
+            self.local.outbox.unfollow(stream, false);
+        }
+        if in_doubt && self.catching_up.is_none() {
+            self.catching_up = Some(catch_up(self.replica.clone()).boxed());
+        }
+        news
+    }
+}
+
+impl Drop for Follower {
+    fn drop(&mut self) {
+        self.cursors.keys().for_each(|&stream| self.local.outbox.unfollow(stream, true));
+    }
+}
+
+async fn catch_up(replica: Replica) {
+    while replica.catch_up().await.is_err() {
+        sleep(PAUSE_AFTER_FAILURE).await;
+    }
+}

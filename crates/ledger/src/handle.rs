@@ -1,0 +1,176 @@
+//! What the rest of an anchor holds.
+
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use link::{Link, Links};
+use model::Fingerprint;
+use prometheus_client::registry::Registry;
+use protocol::StreamId;
+use protocol::serving::{Opened, Refusal};
+use replication::{Disk, Standing};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout};
+
+use crate::command::{Command, Open, Outcome};
+use crate::heartbeat::{Departure, Heartbeat};
+use crate::local::{Applier, Local, Replica};
+use crate::metrics::Metrics;
+use crate::{Append, Application, Duties, Follower, Member, Settings};
+
+/// A lost quorum is noticed far sooner. This bounds the wait on one that has merely stalled.
+const OPEN_TIMEOUT: Duration = Duration::from_secs(3);
+/// For each step of leaving. Without a quorum there is no one to hand anything to.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// One anchor's handle on the ledger. The anchor's heartbeat stops when the last clone is dropped.
+#[derive(Clone)]
+pub struct Ledger {
+    settings: Arc<Settings>,
+    started: Instant,
+    local: Arc<Local>,
+    replica: Replica,
+    serving: watch::Receiver<bool>,
+    departure: watch::Sender<Departure>,
+    _tasks: Arc<JoinSet<()>>,
+}
+
+impl Ledger {
+    /// Starts this anchor's replica, which joins the others by itself once it has caught up.
+    pub async fn start(
+        settings: Settings,
+        model: Fingerprint,
+        links: Links,
+        disk: Arc<dyn Disk>,
+        registry: &mut Registry,
+    ) -> Result<(Self, Duties), replication::Error> {
+        let started = Instant::now();
+        let local = Arc::new(Local::new(settings.id, Metrics::new(registry)));
+        let duties = Duties::new(local.clone());
+        let machine = Applier(local.clone());
+        let replica = Replica::start(settings.replication(model), machine, links, disk).await?;
+        replica.register(registry);
+
+        let departure = watch::Sender::new(Departure::Staying);
+        let (announce, serving) = watch::channel(false);
+        let mut tasks = JoinSet::new();
+        let heartbeat =
+            Heartbeat::new(settings.clone(), local.clone(), replica.clone(), departure.clone());
+        tasks.spawn(heartbeat.run());
+        tasks.spawn(track_serving(
+            local.clone(),
+            replica.standing(),
+            departure.subscribe(),
+            announce,
+        ));
+        let (settings, _tasks) = (Arc::new(settings), Arc::new(tasks));
+        Ok((Self { settings, started, local, replica, serving, departure, _tasks }, duties))
+    }
+
+    /// Serves a link that another anchor dialled for replication.
+    pub fn accept(&self, link: Link) {
+        self.replica.accept(link);
+    }
+
+    /// Whether this anchor has joined, is in touch with a quorum, and is not leaving.
+    pub fn serving(&self) -> watch::Receiver<bool> {
+        self.serving.clone()
+    }
+
+    /// Starts a stream, or finds it if it has been started.
+    pub async fn open(&self, application: Application) -> Result<Opened, Refusal> {
+        let date = self.settings.started + self.started.elapsed();
+        let created = date.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+        let open = Open { application, created, capacity: self.settings.capacity() };
+        let answer = timeout(OPEN_TIMEOUT, self.decide(open)).await;
+        let answer = answer.ok().flatten().unwrap_or(Err(Refusal::Unavailable));
+        answer.inspect_err(|refusal| self.local.metrics.refused(refusal))
+    }
+
+    /// `None` if there is no quorum.
+    async fn decide(&self, open: Open) -> Option<Result<Opened, Refusal>> {
+        if !*self.serving.borrow() {
+            return None;
+        }
+        // A refusal changes nothing, so a flood of them need not pass through every anchor's disk.
+        if self.local.state().consider(&open).is_err() {
+            self.replica.catch_up().await.ok()?;
+            if let Err(refusal) = self.local.state().consider(&open) {
+                return Some(Err(refusal));
+            }
+        }
+        match self.replica.propose(Command::Open(open)).await.ok()? {
+            Outcome::Answer(answer) => Some(answer),
+            Outcome::Seated(_) | Outcome::Unseated => unreachable!("an open yields an answer"),
+        }
+    }
+
+    /// Commits verified tokens, in the order given. Never waits: what cannot be sent now is merged
+    /// with what follows, and sent again through any change of leader.
+    pub fn append(&self, appends: Vec<Append>) {
+        self.local.outbox.append(appends);
+    }
+
+    /// Ends a running stream, with the next beat.
+    pub fn cancel(&self, stream: StreamId) {
+        self.local.outbox.cancel(stream);
+    }
+
+    /// A new reader of committed tokens.
+    pub fn follower(&self) -> Follower {
+        Follower::new(self.local.clone(), self.replica.clone())
+    }
+
+    /// Tells the other anchors what this one's peers are worth, with the next beat.
+    pub fn advertise(&self, drafting_power: u32) {
+        self.local.outbox.advertise(drafting_power);
+    }
+
+    /// Every anchor that has ever joined, by id.
+    pub fn roster(&self) -> Vec<Member> {
+        self.local.state().seats().members().cloned().collect()
+    }
+
+    /// Stops serving, and hands over this anchor's streams and any leadership. Takes a bounded time.
+    pub async fn leave(&self) {
+        self.departure.send_replace(Departure::Leaving);
+        let mut departure = self.departure.subscribe();
+        let left = departure.wait_for(|&departure| departure == Departure::Left);
+        if timeout(HANDOVER_TIMEOUT, left).await.is_err() {
+            tracing::warn!("no quorum took this anchor's streams; they will move when one forms");
+        }
+        if timeout(HANDOVER_TIMEOUT, self.replica.resign()).await.is_err() {
+            tracing::warn!("no anchor took the leadership over");
+        }
+    }
+
+    /// Resolves if the replica stops for good.
+    pub async fn failed(&self) -> replication::Error {
+        self.replica.failed().await
+    }
+}
+
+async fn track_serving(
+    local: Arc<Local>,
+    mut standing: watch::Receiver<Standing>,
+    mut departure: watch::Receiver<Departure>,
+    announce: watch::Sender<bool>,
+) {
+    let _ = local.changes().wait_for(Option::is_some).await;
+    loop {
+        let staying = *departure.borrow_and_update() == Departure::Staying;
+        let serving = staying && standing.borrow_and_update().serving;
+        local.metrics.serving.set(serving.into());
+        if serving != *announce.borrow() {
+            tracing::info!("{}", if serving { "serving" } else { "not serving" });
+            announce.send_replace(serving);
+        }
+        tokio::select! {
+            biased;
+            Ok(()) = standing.changed() => {}
+            Ok(()) = departure.changed() => {}
+            else => return,
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! The ledger's metrics.
+
+use std::time::Duration;
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::{Metric, Registry};
+use protocol::serving::Refusal;
+
+use crate::state::{Event, State};
+
+pub(crate) struct Metrics {
+    pub serving: Gauge,
+    commit_seconds: Histogram,
+    running_streams: Gauge,
+    ended_streams: Gauge,
+    reserved_tokens: Gauge,
+    live_anchors: Gauge,
+    evictions: Counter,
+    moved_streams: Counter,
+    abandoned_streams: Counter,
+    alarms: Counter,
+    refusals: Family<[(&'static str, &'static str); 1], Counter>,
+}
+
+impl Metrics {
+    pub(crate) fn new(registry: &mut Registry) -> Self {
+        let registry = registry.sub_registry_with_prefix("draftmesh");
+        let serving = add(registry, "serving", "1 while this anchor can serve gateways");
+        let registry = registry.sub_registry_with_prefix("ledger");
+        let commit_seconds = Histogram::new(exponential_buckets(0.000_25, 2.0, 15));
+        let help = "Time from proposing tokens until a quorum has synced them";
+        registry.register("commit_seconds", help, commit_seconds.clone());
+        Self {
+            serving,
+            commit_seconds,
+            running_streams: add(registry, "running_streams", "Streams running on any anchor"),
+            ended_streams: add(registry, "ended_streams", "Ended streams kept for a resume"),
+            reserved_tokens: add(registry, "reserved_tokens", "Cache reserved by running streams"),
+            live_anchors: add(registry, "live_anchors", "Anchors that may be given streams"),
+            evictions: add(registry, "evictions", "Anchors evicted for their silence"),
+            moved_streams: add(registry, "moved_streams", "Streams given to another anchor"),
+            abandoned_streams: add(registry, "abandoned_streams", "Streams that no one followed"),
+            alarms: add(registry, "alarms", "Appends that only a faulty anchor could have made"),
+            refusals: add(registry, "refusals", "Requests that this anchor refused"),
+        }
+    }
+
+    pub(crate) fn observe(&self, state: &State) {
+        self.running_streams.set(state.running().len() as i64);
+        self.ended_streams.set(state.ended_streams() as i64);
+        self.reserved_tokens.set(state.room().reserved() as i64);
+        self.live_anchors.set(state.seats().members().filter(|member| member.alive).count() as i64);
+    }
+
+    pub(crate) fn count(&self, event: Event) {
+        let counter = match event {
+            Event::Joined(_) | Event::Left(_) => return,
+            Event::Evicted(_) => &self.evictions,
+            Event::Moved(_) => &self.moved_streams,
+            Event::Abandoned(_) => &self.abandoned_streams,
+            Event::Alarm(..) => &self.alarms,
+        };
+        counter.inc();
+    }
+
+    pub(crate) fn committed(&self, took: Duration) {
+        self.commit_seconds.observe(took.as_secs_f64());
+    }
+
+    pub(crate) fn refused(&self, refusal: &Refusal) {
+        let reason = match refusal {
+            Refusal::Invalid { .. } => "invalid",
+            Refusal::Conflict => "conflict",
+            Refusal::Erased => "erased",
+            Refusal::Full { .. } => "full",
+            Refusal::Unavailable => "unavailable",
+        };
+        self.refusals.get_or_create(&[("reason", reason)]).inc();
+    }
+}
+
+fn add<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
+    let metric = M::default();
+    registry.register(name, help, metric.clone());
+    metric
+}

@@ -1,0 +1,173 @@
+//! What this anchor has yet to tell the ledger. It holds one entry a stream, however long it waits.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
+use std::sync::{Mutex, MutexGuard};
+
+use protocol::StreamId;
+use tokio::sync::Notify;
+
+use crate::Append;
+use crate::command::Beat;
+
+/// Past this, a cancelled stream is left to be abandoned and a follower's last moments go unreported.
+const MOST_NOTES: usize = 65_536;
+
+#[derive(Default)]
+pub(crate) struct Outbox {
+    contents: Mutex<Contents>,
+    urgent: Notify,
+}
+
+#[derive(Default)]
+struct Contents {
+    appends: BTreeMap<StreamId, Append>,
+    cancelled: BTreeSet<StreamId>,
+    /// How many gateways follow each stream through this anchor.
+    followers: BTreeMap<StreamId, usize>,
+    /// Followed at some time since the last report, though perhaps no longer.
+    lately_followed: BTreeSet<StreamId>,
+    drafting_power: u32,
+}
+
+impl Outbox {
+    pub(crate) fn append(&self, appends: Vec<Append>) {
+        if !appends.is_empty() {
+            self.contents().add(appends);
+            self.urgent.notify_one();
+        }
+    }
+
+    pub(crate) fn cancel(&self, stream: StreamId) {
+        note(&mut self.contents().cancelled, stream);
+    }
+
+    pub(crate) fn advertise(&self, drafting_power: u32) {
+        self.contents().drafting_power = drafting_power;
+    }
+
+    pub(crate) fn follow(&self, stream: StreamId) {
+        *self.contents().followers.entry(stream).or_default() += 1;
+    }
+
+    /// `running` is false for a stream that has ended, and so has no grace to be counted from now.
+    pub(crate) fn unfollow(&self, stream: StreamId, running: bool) {
+        let mut contents = self.contents();
+        if let Entry::Occupied(mut followers) = contents.followers.entry(stream) {
+            *followers.get_mut() -= 1;
+            if *followers.get() == 0 {
+                followers.remove();
+            }
+        }
+        if running {
+            note(&mut contents.lately_followed, stream);
+        }
+    }
+
+    /// Resolves when there are tokens to commit.
+    pub(crate) async fn urgent(&self) {
+        self.urgent.notified().await;
+    }
+
+    /// Empties the outbox into a beat, whose other fields are the caller's to fill in.
+    pub(crate) fn take(&self, with_followed: bool) -> Beat {
+        let mut contents = self.contents();
+        let mut followed = BTreeSet::new();
+        if with_followed {
+            followed = take(&mut contents.lately_followed);
+            followed.extend(contents.followers.keys());
+        }
+        Beat {
+            drafting_power: contents.drafting_power,
+            appends: take(&mut contents.appends).into_values().collect(),
+            cancelled: take(&mut contents.cancelled).into_iter().collect(),
+            followed: followed.into_iter().collect(),
+            ..Beat::default()
+        }
+    }
+
+    /// Takes back a beat that may not have been applied, ahead of what has come since.
+    pub(crate) fn put_back(&self, beat: Beat) {
+        let mut contents = self.contents();
+        let since = take(&mut contents.appends);
+        contents.add(beat.appends.into_iter().chain(since.into_values()));
+        beat.cancelled.into_iter().for_each(|stream| note(&mut contents.cancelled, stream));
+        beat.followed.into_iter().for_each(|stream| note(&mut contents.lately_followed, stream));
+    }
+
+    fn contents(&self) -> MutexGuard<'_, Contents> {
+        self.contents.lock().expect("the outbox was left half changed")
+    }
+}
+
+impl Contents {
+    fn add(&mut self, appends: impl IntoIterator<Item = Append>) {
+        for append in appends {
+            match self.appends.get_mut(&append.stream) {
+                Some(earlier) if earlier.epoch > append.epoch => {}
+                Some(earlier) if earlier.epoch == append.epoch => {
+                    let next = earlier.from + earlier.tokens.len();
+                    assert_eq!(append.from, next, "an epoch's appends follow one another");
+                    earlier.tokens.extend(append.tokens);
+                    earlier.finish = append.finish;
+                }
+                _ => drop(self.appends.insert(append.stream, append)),
+            }
+        }
+    }
+}
+
+fn note(notes: &mut BTreeSet<StreamId>, stream: StreamId) {
+    if notes.len() < MOST_NOTES {
+        notes.insert(stream);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use model::Token;
+    use protocol::{Epoch, Position};
+
+    use super::*;
+
+    fn append(epoch: u32, tokens: std::ops::Range<u32>) -> Vec<Append> {
+        let (stream, epoch, from) = (StreamId(1), Epoch(epoch), Position(tokens.start));
+        vec![Append { stream, epoch, from, tokens: tokens.map(Token).collect(), finish: None }]
+    }
+
+    #[test]
+    fn a_failed_beat_is_sent_again_ahead_of_newer_tokens() {
+        let outbox = Outbox::default();
+        outbox.append(append(0, 0..2));
+        let failed = outbox.take(false);
+        outbox.append(append(0, 2..3));
+        outbox.append(append(0, 3..5));
+        outbox.put_back(failed);
+        assert_eq!(outbox.take(false).appends, append(0, 0..5));
+    }
+
+    #[test]
+    fn a_newer_epoch_replaces_the_tokens_of_an_older_one() {
+        let outbox = Outbox::default();
+        outbox.append(append(0, 0..4));
+        let failed = outbox.take(false);
+        outbox.append(append(1, 2..3));
+        outbox.put_back(failed);
+        outbox.append(append(0, 4..5));
+        assert_eq!(outbox.take(false).appends, append(1, 2..3));
+    }
+
+    #[test]
+    fn a_stream_is_reported_once_more_after_its_last_follower_goes() {
+        let (outbox, stream) = (Outbox::default(), StreamId(1));
+        outbox.follow(stream);
+        outbox.follow(stream);
+        outbox.unfollow(stream, true);
+        assert_eq!(outbox.take(true).followed, [stream]);
+        assert_eq!(outbox.take(true).followed, [stream]);
+        outbox.unfollow(stream, true);
+        assert_eq!(outbox.take(true).followed, [stream]);
+        assert_eq!(outbox.take(true).followed, []);
+    }
+}

@@ -1,0 +1,62 @@
+//! How an anchor's ledger is set up.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
+
+use model::Fingerprint;
+use protocol::{Address, AnchorId};
+
+/// Erased text leaves the disks within this time, or within the retention if that is shorter.
+const LONGEST_STAY_ON_DISK: Duration = Duration::from_secs(15 * 60);
+
+/// What an anchor's ledger is told when it starts.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// This anchor.
+    pub id: AnchorId,
+    /// Every anchor, this one included, and where the others reach it.
+    pub anchors: BTreeMap<AnchorId, Address>,
+    /// Where peers reach this anchor.
+    pub peer_address: Address,
+    /// The most tokens that this anchor can cache.
+    pub cache_tokens: u64,
+    /// How long a stream is kept after it ends. The leader's setting is the one that counts.
+    pub retention: Duration,
+    /// How long a stream runs on with no one following it. Again the leader's counts.
+    pub grace: Duration,
+    /// The date now, by which streams are stamped. The ledger reads no calendar of its own.
+    pub started: SystemTime,
+    /// The source of all randomness. Outside a simulation it must differ at every start.
+    pub seed: u64,
+}
+
+impl Settings {
+    /// The usual settings, with no address for peers, the date 1970 and a seed of zero.
+    pub fn new(id: AnchorId, anchors: BTreeMap<AnchorId, Address>, cache_tokens: u64) -> Self {
+        Self {
+            id,
+            anchors,
+            peer_address: Address::new(),
+            cache_tokens,
+            retention: Duration::from_secs(15 * 60),
+            grace: Duration::from_secs(30),
+            started: SystemTime::UNIX_EPOCH,
+            seed: 0,
+        }
+    }
+
+    /// What all the anchors but one could cache, or what a lone one can.
+    pub(crate) fn capacity(&self) -> u64 {
+        let survivors = self.anchors.len().saturating_sub(1).max(1);
+        self.cache_tokens.saturating_mul(survivors as u64)
+    }
+
+    pub(crate) fn replication(&self, model: Fingerprint) -> replication::Settings {
+        replication::Settings {
+            // Text outlives two compactions at most. The third is slack for writing them.
+            compact_every: self.retention.min(LONGEST_STAY_ON_DISK) / 3,
+            seed: self.seed,
+            ..replication::Settings::new(self.id, self.anchors.clone(), model)
+        }
+    }
+}

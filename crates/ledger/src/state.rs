@@ -1,0 +1,263 @@
+//! The replicated state, and what each command does to it. No I/O, and no clock but its own.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use model::Token;
+use protocol::serving::{End, Opened, Refusal};
+use protocol::{AnchorId, ChatId, Epoch, StreamId};
+use serde::{Deserialize, Serialize};
+
+use crate::command::{Beat, Command, Join, Open, Outcome, Tick};
+use crate::expiring::Expiring;
+use crate::room::Room;
+use crate::seats::Seats;
+use crate::stream::{Alarm, Ended, Rejection, Running};
+use crate::{Append, Application};
+
+/// The most that one tick moves the clock. A pause, an election or a lost quorum therefore takes
+/// almost none of the ledger's time, and evicts and abandons nothing.
+const LONGEST_TICK: Duration = Duration::from_millis(100);
+/// How long a repeat of an erased stream is told that it was erased.
+const TOMBSTONE_LIFE: Duration = Duration::from_secs(60 * 60);
+/// How long after its last turn a private chat is known for one.
+const PRIVACY_MEMORY: Duration = Duration::from_secs(24 * 60 * 60);
+/// A full service finishes dozens of streams in this time.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// All that the anchors agree on. Cheap to clone.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct State {
+    now: Duration,
+    /// The term and the leader of the latest tick.
+    timekeeper: Option<(u64, AnchorId)>,
+    seats: Seats,
+    room: Room,
+    running: BTreeMap<StreamId, Running>,
+    ended: Expiring<StreamId, Arc<Ended>>,
+    tombstones: Expiring<StreamId, ()>,
+    /// The anchor that finished each chat's latest turn.
+    chat_homes: Expiring<ChatId, AnchorId>,
+    private_chats: Expiring<ChatId, ()>,
+}
+
+/// Something that an operator would want to know of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Event {
+    Joined(AnchorId),
+    Left(AnchorId),
+    Evicted(AnchorId),
+    Moved(StreamId),
+    Abandoned(StreamId),
+    Alarm(AnchorId, StreamId, Alarm),
+}
+
+/// What an `Open` that is not refused comes to.
+pub(crate) enum Admission {
+    Found(Opened),
+    Start { owner: AnchorId },
+}
+
+impl State {
+    pub(crate) fn seats(&self) -> &Seats {
+        &self.seats
+    }
+
+    pub(crate) fn room(&self) -> &Room {
+        &self.room
+    }
+
+    pub(crate) fn running(&self) -> &BTreeMap<StreamId, Running> {
+        &self.running
+    }
+
+    pub(crate) fn ended_streams(&self) -> usize {
+        self.ended.len()
+    }
+
+    /// A stream's committed tokens, and its end if it has one.
+    pub(crate) fn reply(&self, stream: StreamId) -> Option<(&[Token], Option<End>)> {
+        match self.running.get(&stream) {
+            Some(running) => Some((&running.reply, None)),
+            None => self.ended.get(stream).map(|ended| (&*ended.reply, Some(ended.end))),
+        }
+    }
+
+    /// What applying `open` would do.
+    pub(crate) fn consider(&self, open: &Open) -> Result<Admission, Refusal> {
+        let application = &open.application;
+        if let Some(opened) = self.find(application)? {
+            return Ok(Admission::Found(opened));
+        }
+        let tokens = application.reservation();
+        let capacity = open.capacity.min(self.seats.live_cache_tokens());
+        let home = self.chat_homes.get(application.chat).filter(|_| application.later_turn);
+        match self.seats.choose(tokens, home.copied()) {
+            Some(owner) if self.room.admits(application.caller, tokens, capacity) => {
+                Ok(Admission::Start { owner })
+            }
+            _ => Err(Refusal::Full { retry_after: RETRY_AFTER }),
+        }
+    }
+
+    fn find(&self, application: &Application) -> Result<Option<Opened>, Refusal> {
+        let stream = application.stream;
+        let (body, opened) = if let Some(running) = self.running.get(&stream) {
+            (running.application.body, running.opened())
+        } else if let Some(ended) = self.ended.get(stream) {
+            (ended.body, ended.opened.clone())
+        } else if application.resuming || self.tombstones.contains(stream) {
+            return Err(Refusal::Erased);
+        } else {
+            return Ok(None);
+        };
+        if body == application.body { Ok(Some(opened)) } else { Err(Refusal::Conflict) }
+    }
+
+    pub(crate) fn apply(&mut self, command: Command, events: &mut Vec<Event>) -> Outcome {
+        match command {
+            Command::Join(join) => self.join(join, events),
+            Command::Beat(beat) => self.beat(beat, events),
+            Command::Open(open) => Outcome::Answer(self.open(open)),
+        }
+    }
+
+    fn join(&mut self, join: Join, events: &mut Vec<Event>) -> Outcome {
+        let anchor = join.anchor;
+        let tenure = self.seats.join(join, self.now);
+        events.push(Event::Joined(anchor));
+        // It may have restarted before anyone missed it.
+        for stream in self.running.values_mut().filter(|stream| stream.owner == anchor) {
+            stream.begin_epoch(anchor);
+        }
+        Outcome::Seated(tenure)
+    }
+
+    fn open(&mut self, open: Open) -> Result<Opened, Refusal> {
+        let admission = self.consider(&open)?;
+        let Open { mut application, created, .. } = open;
+        let owner = match admission {
+            Admission::Start { owner } => owner,
+            Admission::Found(opened) => {
+                self.mark_followed(application.stream);
+                return Ok(opened);
+            }
+        };
+        application.private |= self.private_chats.contains(application.chat);
+        if application.private {
+            self.private_chats.insert(application.chat, (), self.now);
+        }
+        self.room.reserve(application.caller, application.reservation());
+        self.seats.load(owner, application.reservation());
+        let (id, epoch, followed) = (application.stream, Epoch::default(), self.now);
+        let stream = Running { application, created, owner, epoch, reply: Vec::new(), followed };
+        Ok(self.running.entry(id).or_insert(stream).opened())
+    }
+
+    fn beat(&mut self, beat: Beat, events: &mut Vec<Event>) -> Outcome {
+        let anchor = beat.anchor;
+        for append in &beat.appends {
+            if let Err(Rejection::Alarm(alarm)) = self.append(append) {
+                events.push(Event::Alarm(anchor, append.stream, alarm));
+            }
+        }
+        beat.followed.into_iter().for_each(|stream| self.mark_followed(stream));
+        beat.cancelled.into_iter().for_each(|stream| self.end(stream, End::Cancelled));
+
+        let seated = self.seats.tenure(anchor) == Some(beat.tenure);
+        if seated && beat.leaving {
+            self.seats.vacate(anchor);
+            events.push(Event::Left(anchor));
+            self.rehome_orphans(events);
+        } else if seated {
+            self.seats.renew(anchor, beat.drafting_power, self.now);
+        }
+        if let Some(tick) = beat.tick {
+            self.tick(anchor, tick, events);
+        }
+        if seated && !beat.leaving { Outcome::Seated(beat.tenure) } else { Outcome::Unseated }
+    }
+
+    fn append(&mut self, append: &Append) -> Result<(), Rejection> {
+        let stream = self.running.get_mut(&append.stream).ok_or(Rejection::Stale)?;
+        let appended = stream.append(append);
+        match (appended, append.finish) {
+            (Ok(()), Some((finish, counts))) => {
+                self.end(append.stream, End::Finished(finish, counts));
+            }
+            // The owner has lost track of the text. A new epoch has it start from what is committed.
+            (Err(Rejection::Alarm(_)), _) => stream.begin_epoch(stream.owner),
+            (Ok(()), None) | (Err(Rejection::Stale), _) => {}
+        }
+        appended
+    }
+
+    fn mark_followed(&mut self, stream: StreamId) {
+        if let Some(stream) = self.running.get_mut(&stream) {
+            stream.followed = self.now;
+        }
+    }
+
+    fn end(&mut self, id: StreamId, end: End) {
+        let Some(stream) = self.running.remove(&id) else { return };
+        let application = &stream.application;
+        self.room.release(application.caller, application.reservation());
+        self.seats.unload(stream.owner, application.reservation());
+        self.chat_homes.insert(application.chat, stream.owner, self.now);
+        self.ended.insert(id, Arc::new(stream.into_ended(end)), self.now);
+    }
+
+    fn tick(&mut self, leader: AnchorId, tick: Tick, events: &mut Vec<Event>) {
+        match self.timekeeper {
+            Some((term, _)) if tick.term < term => return,
+            Some((_, earlier)) if earlier != leader => self.seats.depose(earlier, self.now),
+            _ => self.now += tick.elapsed.min(LONGEST_TICK),
+        }
+        self.timekeeper = Some((tick.term, leader));
+        for anchor in self.seats.silent(self.now) {
+            self.seats.vacate(anchor);
+            events.push(Event::Evicted(anchor));
+        }
+        self.abandon_unfollowed(tick.grace, events);
+        self.rehome_orphans(events);
+        self.forget(tick.retention);
+    }
+
+    fn abandon_unfollowed(&mut self, grace: Duration, events: &mut Vec<Event>) {
+        let unfollowed =
+            self.running.iter().filter(|(_, stream)| self.now - stream.followed > grace);
+        for id in unfollowed.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.end(id, End::Cancelled);
+            events.push(Event::Abandoned(id));
+        }
+    }
+
+    /// Spreads the streams of the dead over the living. One that fits nowhere waits for a later
+    /// tick, so that no anchor is ever given more than it can cache.
+    fn rehome_orphans(&mut self, events: &mut Vec<Event>) {
+        if self.seats.members().all(|member| member.alive || member.streams == 0) {
+            return;
+        }
+        for (&id, stream) in &mut self.running {
+            let tokens = stream.application.reservation();
+            if self.seats.tenure(stream.owner).is_none()
+                && let Some(heir) = self.seats.choose(tokens, None)
+            {
+                self.seats.unload(stream.owner, tokens);
+                self.seats.load(heir, tokens);
+                stream.begin_epoch(heir);
+                events.push(Event::Moved(id));
+            }
+        }
+    }
+
+    fn forget(&mut self, retention: Duration) {
+        for stream in self.ended.expire(retention, self.now) {
+            self.tombstones.insert(stream, (), self.now);
+        }
+        self.tombstones.expire(TOMBSTONE_LIFE, self.now);
+        self.chat_homes.expire(retention, self.now);
+        self.private_chats.expire(PRIVACY_MEMORY, self.now);
+    }
+}
