@@ -1,0 +1,171 @@
+//! The anchor's loop: plan a pass, run it, and give what it verified to the ledger.
+
+mod meters;
+mod runner;
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::time::{Duration, Instant};
+
+use ledger::{Append, Duties, Duty, Ledger};
+use model::{Cost, Model};
+use prometheus_client::registry::Registry;
+use protocol::drafting::ToPeer;
+use speculation::{Assignment, Engine, PeerId, Policy, Scripts, Verified};
+use tokio::sync::mpsc;
+use tokio::time::{Interval, MissedTickBehavior, interval};
+
+use self::meters::Meters;
+pub use self::runner::Pacing;
+use self::runner::Runner;
+use crate::peers::PeerEvent;
+
+/// How often the gauges are refreshed, and auditions are looked after when there are no passes.
+const CHORES: Duration = Duration::from_millis(100);
+/// The most peer events taken in between two passes, so that no flood can hold up the model.
+const EVENTS_BETWEEN_PASSES: usize = 128;
+
+/// How an anchor runs its passes.
+#[derive(Clone, Debug)]
+pub struct PassSettings {
+    /// What a pass is charged.
+    pub cost: Cost,
+    /// How it is charged.
+    pub pacing: Pacing,
+    /// How to speculate.
+    pub policy: Policy,
+    /// Chooses the auditions' texts.
+    pub seed: u64,
+}
+
+/// Sets up the loop, which runs for as long as the returned future does.
+pub fn start(
+    settings: PassSettings,
+    mut model: Box<dyn Model>,
+    ledger: Ledger,
+    duties: Duties,
+    peer_events: mpsc::Receiver<PeerEvent>,
+    registry: &mut Registry,
+) -> impl Future<Output = ()> + use<> {
+    let PassSettings { cost, pacing, policy, seed } = settings;
+    let scripts = Scripts::write(&mut *model, seed);
+    let engine = Engine::new(policy, model.tokenizer(), cost.cache_tokens, scripts);
+    let runner = Runner::new(model, cost, pacing);
+    let mut chores = interval(CHORES);
+    chores.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let (outboxes, meters) = (BTreeMap::new(), Meters::register(registry));
+    Anchor { engine, ledger, duties, peer_events, outboxes, chores, meters }.run(runner)
+}
+
+struct Anchor {
+    engine: Engine,
+    ledger: Ledger,
+    duties: Duties,
+    peer_events: mpsc::Receiver<PeerEvent>,
+    outboxes: BTreeMap<PeerId, mpsc::Sender<ToPeer>>,
+    chores: Interval,
+    meters: Meters,
+}
+
+impl Anchor {
+    async fn run(mut self, mut runner: Runner) {
+        loop {
+            self.catch_up();
+            let Some(plan) = self.engine.plan(now()) else {
+                self.attend().await;
+                continue;
+            };
+            let pass = runner.start(plan);
+            self.engine.dispatch(now());
+            let (verdict, elapsed) = self.attend_until(pass).await;
+            let progress = self.engine.advance(verdict, elapsed, now());
+            self.meters.count_pass(&progress.tally, elapsed);
+            // Clients see these tokens only once a standby has them. The next pass does not wait.
+            self.ledger.append(progress.verified.into_iter().map(append).collect());
+        }
+    }
+
+    /// Takes in what has already arrived, and waits for nothing.
+    fn catch_up(&mut self) {
+        while let Some(duty) = self.duties.try_recv() {
+            self.on_duty(duty);
+        }
+        for _ in 0..EVENTS_BETWEEN_PASSES {
+            let Ok(event) = self.peer_events.try_recv() else { break };
+            self.on_peer(event);
+        }
+    }
+
+    /// Sees to peers and the ledger while the model works.
+    async fn attend_until<T>(&mut self, pass: impl Future<Output = T>) -> T {
+        let mut pass = pin!(pass);
+        loop {
+            tokio::select! {
+                biased;
+                outcome = &mut pass => return outcome,
+                () = self.attend() => {}
+            }
+        }
+    }
+
+    /// Sends what is ready, then sees to the next thing that happens.
+    async fn attend(&mut self) {
+        while let Some((peer, job)) = self.engine.poll_job() {
+            self.send(peer, ToPeer::Job(job));
+        }
+        tokio::select! {
+            biased;
+            Some(duty) = self.duties.recv() => self.on_duty(duty),
+            _ = self.chores.tick() => self.do_chores(),
+            Some(event) = self.peer_events.recv() => self.on_peer(event),
+        }
+    }
+
+    fn on_duty(&mut self, duty: Duty) {
+        match duty {
+            Duty::Take { stream, epoch, chat, private, request, reply } => {
+                self.engine.take(Assignment { stream, epoch, chat, private, request, reply }, now());
+            }
+            Duty::Release(stream) => self.engine.release(stream),
+        }
+    }
+
+    fn on_peer(&mut self, event: PeerEvent) {
+        match event {
+            PeerEvent::Joined { peer, outbox, .. } => {
+                self.outboxes.insert(peer, outbox);
+                self.engine.peer_joined(peer, now());
+                let anchors = self.ledger.roster().into_iter().map(|member| member.peer_address).collect();
+                self.send(peer, ToPeer::Welcome { anchors });
+            }
+            PeerEvent::Drafted { peer, draft } => self.engine.peer_drafted(peer, &draft, now()),
+            PeerEvent::Left { peer } => self.hang_up(peer),
+        }
+    }
+
+    fn do_chores(&mut self) {
+        self.engine.hold_auditions(now());
+        self.meters.read(&mut self.engine);
+    }
+
+    /// A peer that does not keep up with what it is sent is of no use, and is never waited for.
+    fn send(&mut self, peer: PeerId, message: ToPeer) {
+        if self.outboxes.get(&peer).is_some_and(|outbox| outbox.try_send(message).is_err()) {
+            self.hang_up(peer);
+        }
+    }
+
+    fn hang_up(&mut self, peer: PeerId) {
+        self.outboxes.remove(&peer);
+        self.engine.peer_left(peer);
+    }
+}
+
+fn append(Verified { stream, epoch, from, tokens, finish }: Verified) -> Append {
+    Append { stream, epoch, from, tokens, finish }
+}
+
+/// The runtime's clock, which a simulation can own.
+fn now() -> Instant {
+    tokio::time::Instant::now().into_std()
+}

@@ -1,0 +1,88 @@
+//! Where the anchor's time goes, for Prometheus.
+
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::{Metric, Registry};
+use speculation::{Engine, Tally};
+
+type By<M> = Family<[(&'static str, &'static str); 1], M>;
+
+pub(super) struct Meters {
+    passes: Counter,
+    seconds: Counter<f64, AtomicU64>,
+    context_tokens: Counter,
+    tokens: By<Counter>,
+    drafted: Counter,
+    accepted: Counter,
+    steps: By<Counter>,
+    peers: By<Gauge>,
+    running: Gauge,
+    waiting: Gauge,
+    cache_usage: Gauge<f64, AtomicU64>,
+}
+
+impl Meters {
+    pub(super) fn register(registry: &mut Registry) -> Self {
+        fn add<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
+            let metric = M::default();
+            registry.register(name, help, metric.clone());
+            metric
+        }
+        Self {
+            passes: add(registry, "draftmesh_passes", "Passes of the model"),
+            seconds: add(registry, "draftmesh_pass_seconds", "Time spent in passes"),
+            context_tokens: add(registry, "draftmesh_pass_context_tokens", "Cached tokens that passes attended to"),
+            tokens: add(registry, "draftmesh_pass_tokens", "Tokens that passes processed"),
+            drafted: add(registry, "vllm:spec_decode_num_draft_tokens", "Guesses that entered a pass"),
+            accepted: add(registry, "vllm:spec_decode_num_accepted_tokens", "Guesses that were right"),
+            steps: add(registry, "draftmesh_draft_steps", "Steps that seated peers sent, by their fate"),
+            peers: add(registry, "draftmesh_peers", "Peers, by where they stand"),
+            running: add(registry, "vllm:num_requests_running", "Streams in the cache"),
+            waiting: add(registry, "vllm:num_requests_waiting", "Streams that wait for room in the cache"),
+            cache_usage: add(registry, "vllm:kv_cache_usage_perc", "The share of the cache that is reserved"),
+        }
+    }
+
+    pub(super) fn count_pass(&self, tally: &Tally, elapsed: Duration) {
+        let Tally { prompt, decode, draft_accepted, draft_rejected, context } = *tally;
+        self.passes.inc();
+        self.seconds.inc_by(elapsed.as_secs_f64());
+        self.context_tokens.inc_by(context as u64);
+        self.drafted.inc_by((draft_accepted + draft_rejected) as u64);
+        self.accepted.inc_by(draft_accepted as u64);
+        let kinds = [
+            ("prompt", prompt),
+            ("decode", decode),
+            ("draft_accepted", draft_accepted),
+            ("draft_rejected", draft_rejected),
+        ];
+        for (kind, tokens) in kinds {
+            self.tokens.get_or_create(&[("kind", kind)]).inc_by(tokens as u64);
+        }
+    }
+
+    pub(super) fn read(&self, engine: &mut Engine) {
+        let fate = engine.take_fate();
+        for (fate, steps) in [("merged", fate.merged), ("late", fate.late), ("unwanted", fate.unwanted)] {
+            self.steps.get_or_create(&[("fate", fate)]).inc_by(steps);
+        }
+        let census = engine.census();
+        let states = [
+            ("auditioning", census.auditioning),
+            ("benched", census.benched),
+            ("idle", census.idle),
+            ("drafting", census.drafting),
+        ];
+        for (state, peers) in states {
+            self.peers.get_or_create(&[("state", state)]).set(peers as i64);
+        }
+        let (running, waiting) = engine.stream_counts();
+        self.running.set(running as i64);
+        self.waiting.set(waiting as i64);
+        self.cache_usage.set(engine.cache_usage());
+    }
+}

@@ -1,0 +1,212 @@
+//! A peer's side of a job: which place in the tree to guess at next, and when to report.
+
+use std::time::Instant;
+
+use model::{Drafter, Sampling, Token};
+use protocol::drafting::{Draft, Job, MAX_DEPTH, MAX_STEPS, Orders, Shape, Step};
+use protocol::{JobId, Position};
+
+use crate::tree::{NodeId, Tree};
+
+/// A long text is read in pieces, so that a peer soon notices that its job has changed.
+const READ_TOKENS: usize = 32;
+/// The most leaves that one step extends.
+const WIDTH: usize = 4;
+/// What each further leaf in a step costs, as a share of the first. Measured on a CPU.
+const FURTHER_LEAF_COST: f32 = 0.55;
+/// A deep leaf is worth less than its chance, since there will be time for it later.
+const DEPTH_DISCOUNT: f32 = 0.95;
+/// A guess or a leaf less likely than this is not worth anyone's time.
+const NEGLIGIBLE: f32 = 0.02;
+const MAX_NODES: usize = 1024;
+
+/// What one step asked of the draft model.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Work {
+    /// Tokens from the anchor that it had not seen before.
+    pub read: usize,
+    /// Leaves at which it guessed.
+    pub extended: usize,
+}
+
+/// A peer's mind: jobs go in, and drafts come out.
+pub struct Drafting {
+    drafter: Box<dyn Drafter>,
+    /// Outlives its job, since a chat's next turn begins with the same text.
+    text: Vec<Token>,
+    /// How much of the text the drafter has been given.
+    given: usize,
+    /// How much of the text it has done the work for, as text or as its own guesses.
+    known: usize,
+    task: Option<Task>,
+}
+
+struct Task {
+    id: JobId,
+    sampling: Sampling,
+    orders: Orders,
+    due: Option<Instant>,
+    tree: Tree<Place>,
+    /// Steps that the drafter is still busy with.
+    running: Vec<Step>,
+    unreported: Vec<Step>,
+}
+
+#[derive(Default)]
+struct Place {
+    confidence: f32,
+    first_choice: bool,
+    /// The drafter has done the work for this token.
+    known: bool,
+    extended: bool,
+}
+
+impl Drafting {
+    /// A peer with no job.
+    pub fn new(drafter: Box<dyn Drafter>) -> Self {
+        Self { drafter, text: Vec::new(), given: 0, known: 0, task: None }
+    }
+
+    /// Takes in what the anchor said. A message that makes no sense ends the job.
+    pub fn handle(&mut self, job: Job, now: Instant) {
+        self.task = match (job, self.task.take()) {
+            (Job::Start { id, sampling, text, orders }, _) if !text.is_empty() => {
+                let shared =
+                    self.text.iter().zip(&text).take_while(|(old, new)| old == new).count();
+                self.given = self.given.min(shared);
+                self.known = self.known.min(shared);
+                self.text = text;
+                let (tree, running, unreported) = Default::default();
+                Some(Task { id, sampling, orders, due: None, tree, running, unreported })
+            }
+            (Job::Renew { version, tokens, orders }, Some(mut task))
+                if version.index() == self.text.len() + tokens.len() =>
+            {
+                self.advance(&mut task, &tokens);
+                Some(Task { orders, ..task })
+            }
+            _ => None,
+        };
+        if let Some(task) = &mut self.task {
+            task.due = task.orders.due_in.and_then(|due_in| now.checked_add(due_in));
+        }
+    }
+
+    fn advance(&mut self, task: &mut Task, tokens: &[Token]) {
+        if self.known == self.text.len() {
+            let nodes = tokens.iter().scan(NodeId::ROOT, |node, &token| {
+                *node = task.tree.child(*node, token)?;
+                Some(*node)
+            });
+            self.known += nodes.take_while(|&node| task.tree[node].known).count();
+        }
+        self.text.extend(tokens);
+        task.tree.advance(tokens);
+        for steps in [&mut task.running, &mut task.unreported] {
+            steps.retain(|step| step.path.starts_with(tokens));
+            steps.iter_mut().for_each(|step| drop(step.path.drain(..tokens.len())));
+        }
+    }
+
+    /// Runs the drafter once, or returns `None` if there is nothing to do until the next message.
+    pub fn begin_step(&mut self) -> Option<Work> {
+        let task = self.task.as_mut()?;
+        // The text's last token is the tree's root, and is worked on as part of the tree.
+        let unread = (self.text.len() - 1).saturating_sub(self.known);
+        let mut read = unread.min(READ_TOKENS);
+        self.known += read;
+        let leaves = if unread > READ_TOKENS { Vec::new() } else { task.choose_leaves() };
+        if !leaves.is_empty() {
+            read += task.learn_paths(&leaves, self.known == self.text.len());
+            self.known = self.text.len();
+        }
+        if self.given < self.known {
+            self.drafter.read(self.given, &self.text[self.given..self.known]);
+            self.given = self.known;
+        }
+        if leaves.is_empty() {
+            return (read > 0).then_some(Work { read, extended: 0 });
+        }
+        let paths: Vec<_> = leaves.iter().map(|&leaf| task.tree.path(leaf)).collect();
+        let guesses = self.drafter.guess(&paths, &task.sampling);
+        let steps = paths.into_iter().zip(guesses).map(|(path, guesses)| Step { path, guesses });
+        task.running = steps.collect();
+        task.orders.steps -= leaves.len() as u16;
+        Some(Work { read, extended: leaves.len() })
+    }
+
+    /// The step that was begun is over, and its guesses exist.
+    pub fn end_step(&mut self) {
+        let Some(task) = &mut self.task else { return };
+        for mut step in std::mem::take(&mut task.running) {
+            let Some(leaf) = task.tree.find(&step.path) else { continue };
+            let unlikely =
+                step.guesses.iter().skip(1).position(|guess| guess.confidence < NEGLIGIBLE);
+            step.guesses.truncate(unlikely.map_or(usize::MAX, |others| others + 1));
+            for (rank, guess) in step.guesses.iter().enumerate() {
+                let child = task.tree.grow(leaf, guess.token);
+                task.tree[child].confidence = guess.confidence;
+                task.tree[child].first_choice = rank == 0;
+            }
+            task.unreported.push(step);
+        }
+    }
+
+    /// When the next draft is to be sent, if the anchor set a time.
+    pub fn due(&self) -> Option<Instant> {
+        let task = self.task.as_ref()?;
+        task.due.filter(|_| !task.unreported.is_empty())
+    }
+
+    /// A draft to send now, if there is one.
+    pub fn poll_draft(&mut self, now: Instant) -> Option<Draft> {
+        let task = self.task.as_mut()?;
+        let wanted = task.orders.due_in.is_none() || task.due.is_some_and(|due| due <= now);
+        if !wanted || task.unreported.is_empty() {
+            return None;
+        }
+        task.due = None;
+        let steps = task.unreported.drain(..task.unreported.len().min(MAX_STEPS)).collect();
+        Some(Draft { job: task.id, version: Position::after(&self.text), steps })
+    }
+}
+
+impl Task {
+    /// The leaves whose extension is worth the most for the time that it takes.
+    fn choose_leaves(&mut self) -> Vec<NodeId> {
+        let Orders { branch, shape, steps, .. } = &self.orders;
+        if *steps == 0 || branch.len() > MAX_DEPTH || self.tree.len() > MAX_NODES {
+            return Vec::new();
+        }
+        let top = branch.iter().fold(NodeId::ROOT, |node, &token| self.tree.grow(node, token));
+        let worth = self.tree.products(top, |place| match shape {
+            Shape::Chain => f32::from(place.first_choice),
+            Shape::Tree => place.confidence * DEPTH_DISCOUNT,
+        });
+        let worth = |node: &NodeId| worth[node.index()];
+        let open = |node: &NodeId| !self.tree[*node].extended && worth(node) >= NEGLIGIBLE;
+        let mut leaves: Vec<NodeId> = self.tree.nodes().filter(open).collect();
+        leaves.sort_by(|a, b| worth(b).total_cmp(&worth(a)));
+        leaves.truncate(WIDTH.min(usize::from(*steps)));
+        leaves.retain(|&leaf| self.tree.path(leaf).len() <= MAX_DEPTH);
+        let best = leaves.first().map_or(0.0, worth);
+        leaves.retain(|leaf| worth(leaf) >= FURTHER_LEAF_COST * best);
+        leaves
+    }
+
+    /// Marks `leaves` as extended, and counts the tokens above them that had to be read first.
+    fn learn_paths(&mut self, leaves: &[NodeId], root_is_known: bool) -> usize {
+        self.tree[NodeId::ROOT].known = root_is_known;
+        let mut read = 0;
+        for &leaf in leaves {
+            self.tree[leaf].extended = true;
+            self.tree[leaf].known = true;
+            let mut node = leaf;
+            while let Some((parent, _)) = self.tree.edge(node) {
+                read += usize::from(!std::mem::replace(&mut self.tree[parent].known, true));
+                node = parent;
+            }
+        }
+        read
+    }
+}

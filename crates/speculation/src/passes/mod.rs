@@ -1,0 +1,13 @@
+//! What goes into a pass, and what comes out.
+
+mod cache;
+mod cost;
+mod plan;
+mod planner;
+mod prompts;
+mod waste;
+
+pub(crate) use cache::Cache;
+pub(crate) use plan::Part;
+pub use plan::{Plan, Tally, Verdict};
+pub(crate) use planner::Planner;

@@ -1,0 +1,123 @@
+//! One pass, and the only place where a token is decided.
+
+use std::ops::AddAssign;
+use std::time::Duration;
+
+use model::{Model, Sampling, Segment, Slot, Token};
+use protocol::StreamId;
+
+/// The work of one pass.
+#[derive(Debug, Default)]
+pub struct Plan {
+    /// Caches to free first.
+    pub(crate) released: Vec<Slot>,
+    pub(crate) batch: Vec<Segment>,
+    /// One for each segment.
+    pub(crate) parts: Vec<Part>,
+    /// How long the planner thinks that it will take.
+    pub(crate) expected: Duration,
+}
+
+/// Whose a segment is.
+#[derive(Debug)]
+pub(crate) struct Part {
+    pub(crate) stream: StreamId,
+    pub(crate) sampling: Sampling,
+}
+
+/// A pass that has run.
+#[derive(Debug)]
+pub struct Verdict {
+    pub(crate) plan: Plan,
+    /// The tokens that follow each segment's trunk: none for an unfinished prompt.
+    pub(crate) tokens: Vec<Vec<Token>>,
+}
+
+/// What a pass was spent on, in tokens.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    /// Prompts, and text read again after a failover.
+    pub prompt: usize,
+    /// One for each stream that got a token without anyone's help.
+    pub decode: usize,
+    /// Guesses that were right, each of which gave its stream one more token.
+    pub draft_accepted: usize,
+    /// Guesses that gave nothing.
+    pub draft_rejected: usize,
+    /// Tokens already cached for the streams in the pass.
+    pub context: usize,
+}
+
+impl Tally {
+    /// Counts a segment that gave its stream `gained` tokens.
+    pub(crate) fn add(&mut self, segment: &Segment, gained: usize) {
+        let (decode, accepted) = (usize::from(segment.samples), gained.saturating_sub(1));
+        self.prompt += segment.trunk.len() - decode;
+        self.decode += decode;
+        self.draft_accepted += accepted;
+        self.draft_rejected += segment.branches.len() - accepted;
+        self.context += segment.cached;
+    }
+}
+
+impl AddAssign for Tally {
+    fn add_assign(&mut self, other: Self) {
+        self.prompt += other.prompt;
+        self.decode += other.decode;
+        self.draft_accepted += other.draft_accepted;
+        self.draft_rejected += other.draft_rejected;
+        self.context += other.context;
+    }
+}
+
+impl Plan {
+    /// The tokens that the model must process.
+    pub fn tokens(&self) -> usize {
+        self.batch.iter().map(|segment| segment.trunk.len() + segment.branches.len()).sum()
+    }
+
+    /// The cached tokens that they attend to.
+    pub fn context_tokens(&self) -> usize {
+        self.batch.iter().map(|segment| segment.cached).sum()
+    }
+
+    /// Runs the pass, and verifies its drafts.
+    pub fn run(self, model: &mut dyn Model) -> Verdict {
+        self.released.iter().for_each(|&slot| model.release(slot));
+        model.forward(&self.batch);
+        let segments = self.batch.iter().zip(&self.parts).enumerate();
+        let tokens =
+            segments.map(|(index, (segment, part))| verify(model, index, segment, &part.sampling));
+        Verdict { tokens: tokens.collect(), plan: self }
+    }
+}
+
+/// Samples token after token, for as long as the pass holds logits for the text so far.
+///
+/// Every token comes from the anchor's own sampler. A draft cannot change one: all that a right
+/// guess does is to have the *next* token's logits ready in the same pass.
+fn verify(
+    model: &mut dyn Model,
+    index: usize,
+    segment: &Segment,
+    sampling: &Sampling,
+) -> Vec<Token> {
+    let mut tokens = Vec::new();
+    let mut path = Vec::new();
+    while segment.samples && tokens.len() == path.len() {
+        let parent = path.last().copied();
+        let position = segment.cached + segment.trunk.len() + path.len();
+        let token = sampling.sample(model.logits(index, parent), position);
+        tokens.push(token);
+        path.extend(
+            segment
+                .branches
+                .iter()
+                .position(|guess| guess.parent == parent && guess.token == token),
+        );
+    }
+    if !segment.branches.is_empty() {
+        model.keep(index, &path);
+    }
+    tokens
+}

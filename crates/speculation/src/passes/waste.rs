@@ -1,0 +1,28 @@
+//! The hard cap on time lost to drafts, which holds whatever peers do and however wrong the
+//! planner's estimates are.
+
+/// The share of its time that an anchor may lose to drafts for ever.
+const STAKE: f64 = 0.02;
+/// The most winnings that can be saved up, and so lost at once when trusted peers turn.
+const MAX_SECONDS: f64 = 0.2;
+
+/// An account from which every draft is paid before it runs.
+///
+/// It earns the time that accepted drafts really saved, plus a small stake. So over any period the
+/// net loss is at most [`MAX_SECONDS`] plus [`STAKE`] of that period.
+#[derive(Debug, Default)]
+pub(crate) struct WasteCap {
+    seconds: f64,
+}
+
+impl WasteCap {
+    /// The most that the next pass may spend on drafts.
+    pub(crate) fn allowance(&self) -> f64 {
+        self.seconds.max(0.0)
+    }
+
+    /// Settles a pass that would have taken `plain` seconds without drafts.
+    pub(crate) fn settle(&mut self, plain: f64, spent: f64, saved: f64) {
+        self.seconds = (self.seconds + STAKE * plain + saved - spent).min(MAX_SECONDS);
+    }
+}

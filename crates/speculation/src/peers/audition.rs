@@ -1,0 +1,188 @@
+//! A newcomer's trial, on text that belongs to no patron. It costs the model nothing, and tells
+//! the anchor how well and how fast the peer guesses.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use model::{Chat, Message, Model, Role, Sampling, Token};
+use protocol::drafting::{Draft, Job, Orders, Shape};
+use protocol::{JobId, Position};
+
+use super::speed::Speed;
+use super::{PeerId, Record};
+use crate::drafts::{Author, Drafts, Fate};
+use crate::tree::NodeId;
+
+const SCRIPTS: u64 = 8;
+const QUESTION: &str = "Good evening. I have just moved to the town and would like to join the library. \
+    What should I bring with me, how many books may I borrow at a time, and for how long? My daughter needs a \
+    quiet place to study after school, and my father would like help with the computers and the printer. I \
+    would also like to know whether you can order a book from another branch, and what happens if I am late \
+    in bringing one back.";
+/// The tokens that a peer must guess at.
+const GUESSES: usize = 48;
+/// The steps asked for at once. Their spacing shows the peer's speed apart from its distance.
+const STEPS: usize = 4;
+/// A peer that takes longer than this over the prompt or over a round is too slow to be of use.
+const ROUND_TIME: Duration = Duration::from_secs(2);
+const TOTAL_TIME: Duration = Duration::from_secs(10);
+
+/// Texts whose continuation the anchor has already worked out.
+#[derive(Clone, Debug)]
+pub struct Scripts(Vec<Arc<Script>>);
+
+#[derive(Debug)]
+struct Script {
+    sampling: Sampling,
+    text: Vec<Token>,
+    prompt_tokens: usize,
+}
+
+impl Scripts {
+    /// Has the model write them, once, before it serves. With a secret `seed`, no peer can know
+    /// them beforehand.
+    pub fn write(model: &mut dyn Model, seed: u64) -> Self {
+        let script = |number| {
+            let chat = Chat {
+                messages: vec![Message { role: Role::User, content: QUESTION.into() }],
+                temperature: 0.7,
+                top_k: 0,
+                top_p: 1.0,
+                seed: None,
+                max_tokens: Some((GUESSES + STEPS) as u32),
+                stop: Vec::new(),
+                ignore_eos: true,
+            };
+            let request = chat.prepare(
+                &*model.tokenizer(),
+                model.context_tokens(),
+                seed.wrapping_add(number) as i64,
+            );
+            let request = request.expect("every model has room for an audition");
+            let text = [request.prompt.clone(), model::generate(model, &request).tokens].concat();
+            Arc::new(Script {
+                sampling: request.sampling,
+                text,
+                prompt_tokens: request.prompt.len(),
+            })
+        };
+        Self((0..SCRIPTS).map(script).collect())
+    }
+}
+
+pub(crate) struct Audition {
+    job: JobId,
+    script: Arc<Script>,
+    revealed: usize,
+    drafts: Drafts,
+    began: Instant,
+    round_began: Instant,
+    steps_left: usize,
+    /// For each round, how long its first step took to arrive, and how long all of them.
+    rounds: Vec<(Duration, Duration)>,
+}
+
+/// Where an audition stands.
+pub(crate) enum Turn {
+    Waiting,
+    Next(Job),
+    Passed(Speed),
+    Failed,
+}
+
+impl Audition {
+    pub(crate) fn begin(job: JobId, scripts: &Scripts, now: Instant) -> (Self, Job) {
+        let script = Arc::clone(&scripts.0[(job.0 % SCRIPTS) as usize]);
+        let revealed = script.prompt_tokens;
+        let text = script.text[..revealed].to_vec();
+        let start = Job::Start { id: job, sampling: script.sampling, text, orders: orders() };
+        let (drafts, rounds) = Default::default();
+        (
+            Self {
+                job,
+                script,
+                revealed,
+                drafts,
+                began: now,
+                round_began: now,
+                steps_left: STEPS,
+                rounds,
+            },
+            start,
+        )
+    }
+
+    pub(crate) fn is_overdue(&self, now: Instant) -> bool {
+        now > self.round_began + ROUND_TIME || now > self.began + TOTAL_TIME
+    }
+
+    pub(crate) fn hear(
+        &mut self,
+        peer: PeerId,
+        draft: &Draft,
+        record: &mut Record,
+        now: Instant,
+    ) -> Turn {
+        if draft.job != self.job || draft.steps.is_empty() {
+            return Turn::Waiting;
+        }
+        let waited = now.saturating_duration_since(self.round_began);
+        match self.rounds.last_mut() {
+            Some((_, all)) if self.steps_left < STEPS => *all = waited,
+            _ => self.rounds.push((waited, waited)),
+        }
+        // These guesses will never reach the model, so any token will do.
+        let author =
+            Author { peer, record, allowance: &mut self.steps_left, vocabulary_size: u32::MAX };
+        self.drafts.merge(&self.script.text[..self.revealed], draft, author, &mut Fate::default());
+        if self.steps_left > 0 {
+            return Turn::Waiting;
+        }
+        self.end_round(record, now)
+    }
+
+    fn end_round(&mut self, record: &mut Record, now: Instant) -> Turn {
+        let truth = &self.script.text[self.revealed..][..STEPS];
+        let was_guessed_at = |&depth: &usize| {
+            self.drafts
+                .tree()
+                .find(&truth[..depth])
+                .is_some_and(|node| self.drafts.is_extended(node))
+        };
+        let tokens = truth[..(0..STEPS).take_while(was_guessed_at).count()].to_vec();
+        let answered = self.drafts.is_extended(NodeId::ROOT);
+        self.drafts.reveal(&tokens, |_, claim, right| record.score(claim, right));
+        self.revealed += tokens.len();
+        (self.round_began, self.steps_left) = (now, STEPS);
+        if !answered || record.is_discredited() {
+            Turn::Failed
+        } else if self.revealed >= self.script.prompt_tokens + GUESSES {
+            Turn::Passed(self.speed())
+        } else {
+            Turn::Next(Job::Renew {
+                version: Position::default() + self.revealed,
+                tokens,
+                orders: orders(),
+            })
+        }
+    }
+
+    fn speed(&self) -> Speed {
+        let (opening, later) = self.rounds.split_first().expect("an audition has rounds");
+        let step = median(later.iter().map(|&(first, all)| all.saturating_sub(first)))
+            / (STEPS as u32 - 1);
+        let answer = median(later.iter().map(|&(first, _)| first));
+        let read = opening.0.saturating_sub(answer) / self.script.prompt_tokens as u32;
+        Speed { round_trip: answer.saturating_sub(step), step, read }
+    }
+}
+
+fn orders() -> Orders {
+    Orders { branch: Vec::new(), shape: Shape::Chain, steps: STEPS as u16, due_in: None }
+}
+
+fn median(durations: impl Iterator<Item = Duration>) -> Duration {
+    let mut durations: Vec<Duration> = durations.collect();
+    durations.sort();
+    durations[durations.len() / 2]
+}

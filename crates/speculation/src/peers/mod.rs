@@ -1,0 +1,15 @@
+//! Who the peers are, how far each is trusted, and which stream each drafts for.
+
+mod assignment;
+mod audition;
+mod pool;
+mod record;
+mod seat;
+mod speed;
+
+pub(crate) use assignment::assign;
+pub use audition::Scripts;
+pub use pool::{Census, PeerId};
+pub(crate) use pool::{Pool, Post};
+pub(crate) use record::{Claim, Record};
+pub(crate) use seat::Seat;

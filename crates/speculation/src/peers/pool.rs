@@ -1,0 +1,196 @@
+//! Every peer of one anchor, and where each stands: benched, auditioning, idle or seated.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::{Duration, Instant};
+
+use protocol::drafting::{Draft, Job};
+use protocol::{JobId, StreamId};
+
+use super::audition::{Audition, Turn};
+use super::speed::Speed;
+use super::{Claim, Record, Scripts, Seat};
+
+/// Auditions are chatty, so only this many run at once.
+const MAX_AUDITIONS: usize = 96;
+/// A peer's first spell on the bench. Each further one is four times as long.
+const BENCH_TIME: Duration = Duration::from_millis(500);
+const MAX_STRIKES: u32 = 5;
+/// This many right guesses wipe out one strike.
+const GUESSES_TO_FORGIVE: u32 = 1000;
+
+/// One connection from a peer. A peer that connects again is a stranger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PeerId(pub u64);
+
+/// How many peers stand where.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Census {
+    /// New, and in or waiting for their first audition.
+    pub auditioning: usize,
+    /// Failed or lapsed, and in or waiting for another audition.
+    pub benched: usize,
+    /// Trusted, with no job.
+    pub idle: usize,
+    /// Trusted, and drafting for a stream.
+    pub drafting: usize,
+}
+
+/// Where a trusted peer works.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Post {
+    Idle,
+    Seated(StreamId),
+}
+
+#[derive(Default)]
+pub(crate) struct Peer {
+    pub(crate) record: Record,
+    pub(super) speed: Speed,
+    /// `None` until it has passed an audition.
+    pub(crate) post: Option<Post>,
+    strikes: u32,
+    right_since_strike: u32,
+}
+
+impl Peer {
+    pub(super) fn worth(&self, pass: Duration) -> f32 {
+        self.speed.worth(self.record.accuracy(), pass)
+    }
+}
+
+pub(crate) struct Pool {
+    peers: BTreeMap<PeerId, Peer>,
+    /// Peers that wait for an audition, by when they may have it.
+    bench: BTreeSet<(Instant, PeerId)>,
+    auditions: BTreeMap<PeerId, Audition>,
+    scripts: Scripts,
+    jobs_started: u64,
+    pub(crate) outbox: VecDeque<(PeerId, Job)>,
+}
+
+impl Pool {
+    pub(crate) fn new(scripts: Scripts) -> Self {
+        let (peers, bench, auditions, outbox) = Default::default();
+        Self { peers, bench, auditions, scripts, jobs_started: 0, outbox }
+    }
+
+    pub(crate) fn get(&self, peer: PeerId) -> Option<&Peer> {
+        self.peers.get(&peer)
+    }
+
+    pub(super) fn idle(&self) -> impl Iterator<Item = (PeerId, &Peer)> {
+        self.peers
+            .iter()
+            .filter(|(_, peer)| peer.post == Some(Post::Idle))
+            .map(|(&id, peer)| (id, peer))
+    }
+
+    pub(crate) fn join(&mut self, peer: PeerId, now: Instant) {
+        self.peers.insert(peer, Peer::default());
+        self.bench.insert((now, peer));
+    }
+
+    /// Forgets a peer, and says where it worked.
+    pub(crate) fn leave(&mut self, id: PeerId) -> Option<Post> {
+        let post = self.peers.remove(&id)?.post;
+        if post.is_none() && self.auditions.remove(&id).is_none() {
+            self.bench.retain(|&(_, waiting)| waiting != id);
+        }
+        post
+    }
+
+    /// Fails the auditions that have run out of time, and begins those for which there is room.
+    pub(crate) fn hold_auditions(&mut self, now: Instant) {
+        let overdue = self.auditions.iter().filter(|(_, audition)| audition.is_overdue(now));
+        for peer in overdue.map(|(&peer, _)| peer).collect::<Vec<_>>() {
+            self.send_to_bench(peer, now);
+        }
+        while self.auditions.len() < MAX_AUDITIONS
+            && let Some(&(from, peer)) = self.bench.first()
+            && from <= now
+        {
+            self.bench.pop_first();
+            let (audition, start) = Audition::begin(self.next_job(), &self.scripts, now);
+            self.auditions.insert(peer, audition);
+            self.outbox.push_back((peer, start));
+        }
+    }
+
+    /// Takes a draft from a peer that has no seat.
+    pub(crate) fn hear_audition(&mut self, id: PeerId, draft: &Draft, now: Instant) {
+        let (Some(audition), Some(peer)) = (self.auditions.get_mut(&id), self.peers.get_mut(&id))
+        else {
+            return;
+        };
+        match audition.hear(id, draft, &mut peer.record, now) {
+            Turn::Waiting => {}
+            Turn::Next(renewal) => self.outbox.push_back((id, renewal)),
+            Turn::Failed => self.send_to_bench(id, now),
+            Turn::Passed(speed) => {
+                peer.speed = speed;
+                peer.record.enter_shadow();
+                self.auditions.remove(&id);
+                self.unseat(id);
+            }
+        }
+    }
+
+    pub(crate) fn score(&mut self, peer: PeerId, claim: Claim, right: bool) {
+        let Some(peer) = self.peers.get_mut(&peer) else { return };
+        peer.record.score(claim, right);
+        peer.right_since_strike += u32::from(right);
+        if peer.right_since_strike >= GUESSES_TO_FORGIVE {
+            (peer.strikes, peer.right_since_strike) = (peer.strikes.saturating_sub(1), 0);
+        }
+    }
+
+    /// Gives a trusted peer a job on a stream, of whose text it has `unread` tokens to read.
+    pub(super) fn seat(
+        &mut self,
+        id: PeerId,
+        stream: StreamId,
+        unread: usize,
+        now: Instant,
+    ) -> Seat {
+        let job = self.next_job();
+        let peer = self.peers.get_mut(&id).expect("only known peers are seated");
+        assert!(peer.post.is_some(), "a patron's text is only for peers that have auditioned");
+        peer.post = Some(Post::Seated(stream));
+        Seat::new(id, job, peer.speed, unread, now)
+    }
+
+    /// Ends a peer's job, with no blame.
+    pub(crate) fn unseat(&mut self, id: PeerId) {
+        if let Some(peer) = self.peers.get_mut(&id) {
+            peer.post = Some(Post::Idle);
+            self.outbox.push_back((id, Job::Stop));
+        }
+    }
+
+    /// Ends a peer's job and all trust in it. It may audition again after a while.
+    pub(crate) fn send_to_bench(&mut self, id: PeerId, now: Instant) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        self.bench.insert((now + BENCH_TIME * 4_u32.pow(peer.strikes), id));
+        *peer = Peer { strikes: MAX_STRIKES.min(peer.strikes + 1), ..Peer::default() };
+        self.auditions.remove(&id);
+        self.outbox.push_back((id, Job::Stop));
+    }
+
+    fn next_job(&mut self) -> JobId {
+        self.jobs_started += 1;
+        JobId(self.jobs_started)
+    }
+
+    pub(crate) fn census(&self) -> Census {
+        let mut census = Census::default();
+        for peer in self.peers.values() {
+            *match peer.post {
+                None if peer.strikes == 0 => &mut census.auditioning,
+                None => &mut census.benched,
+                Some(Post::Idle) => &mut census.idle,
+                Some(Post::Seated(_)) => &mut census.drafting,
+            } += 1;
+        }
+        census
+    }
+}

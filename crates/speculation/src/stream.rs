@@ -1,0 +1,118 @@
+//! One reply in the making.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use model::{Ending, Finish, Request, Slot, Token, Tokenizer};
+use protocol::serving::DraftCounts;
+use protocol::{ChatId, Epoch, Position, StreamId};
+
+use crate::drafts::Drafts;
+use crate::peers::Seat;
+
+/// A stream for this anchor to run.
+#[derive(Clone, Debug)]
+pub struct Assignment {
+    /// Which.
+    pub stream: StreamId,
+    /// Goes on everything verified for it.
+    pub epoch: Epoch,
+    /// The conversation that it is a turn of.
+    pub chat: ChatId,
+    /// No peer may see it.
+    pub private: bool,
+    /// What fixes its text.
+    pub request: Arc<Request>,
+    /// The tokens that earlier owners committed.
+    pub reply: Vec<Token>,
+}
+
+/// Tokens that a pass has decided. No client may see them until the ledger has.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Verified {
+    /// Whose they are.
+    pub stream: StreamId,
+    /// As in the [`Assignment`].
+    pub epoch: Epoch,
+    /// Where the first belongs in the reply.
+    pub from: Position,
+    /// Never empty.
+    pub tokens: Vec<Token>,
+    /// Set if they complete the reply.
+    pub finish: Option<(Finish, DraftCounts)>,
+}
+
+pub(crate) struct Stream {
+    pub(crate) id: StreamId,
+    epoch: Epoch,
+    pub(crate) private: bool,
+    pub(crate) request: Arc<Request>,
+    /// The prompt, then the reply so far.
+    pub(crate) text: Vec<Token>,
+    ending: Ending,
+    pub(crate) arrived: Instant,
+    /// `None` while it waits for room in the cache.
+    pub(crate) slot: Option<Slot>,
+    /// How much of the text the model has read. Never all: the last token starts the next pass.
+    pub(crate) cached: usize,
+    pub(crate) drafts: Drafts,
+    /// The peers that draft for it.
+    pub(crate) crew: Vec<Seat>,
+    pub(crate) counts: DraftCounts,
+}
+
+impl Stream {
+    pub(crate) fn new(assignment: Assignment, tokenizer: Arc<dyn Tokenizer>, now: Instant) -> Self {
+        let Assignment { stream, epoch, private, request, reply, .. } = assignment;
+        let mut ending = Ending::new(&request, tokenizer);
+        for &token in &reply {
+            assert!(ending.push(token).is_none(), "stream {stream} was handed over after its end");
+        }
+        Self {
+            id: stream,
+            epoch,
+            private,
+            text: [request.prompt.as_slice(), &reply].concat(),
+            request,
+            ending,
+            arrived: now,
+            slot: None,
+            cached: 0,
+            drafts: Drafts::default(),
+            crew: Vec::new(),
+            counts: DraftCounts::default(),
+        }
+    }
+
+    /// The most cache that it can come to need.
+    pub(crate) fn reservation(&self) -> usize {
+        self.request.prompt.len() + self.request.max_tokens as usize
+    }
+
+    /// What the model must read before it can give the next token.
+    pub(crate) fn unread(&self) -> &[Token] {
+        &self.text[self.cached..]
+    }
+
+    /// It has had its first token here, so every pass gives it at least one more.
+    pub(crate) fn is_decoding(&self) -> bool {
+        self.counts.passes > 0
+    }
+
+    /// Adds a pass's tokens to the text, as far as the reply goes.
+    pub(crate) fn extend(&mut self, mut tokens: Vec<Token>, drafted: usize) -> Verified {
+        let from = Position::after(&self.text[self.request.prompt.len()..]);
+        let end =
+            tokens.iter().enumerate().find_map(|(at, &token)| Some((at, self.ending.push(token)?)));
+        if let Some((last, _)) = end {
+            tokens.truncate(last + 1);
+        }
+        self.text.extend(&tokens);
+        self.cached = self.text.len() - 1;
+        self.counts.passes += 1;
+        self.counts.drafted += drafted as u32;
+        self.counts.accepted += tokens.len() as u32 - 1;
+        let finish = end.map(|(_, finish)| (finish, self.counts));
+        Verified { stream: self.id, epoch: self.epoch, from, tokens, finish }
+    }
+}

@@ -1,0 +1,142 @@
+//! A tree of tokens, rooted at the end of a text.
+
+use std::iter::successors;
+use std::ops::{Index, IndexMut};
+
+use model::Token;
+
+/// A node of a [`Tree`]. Good until the tree's root next moves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct NodeId(u32);
+
+impl NodeId {
+    /// The text's own last token.
+    pub(crate) const ROOT: Self = Self(0);
+
+    pub(crate) fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+/// Possible continuations of a text, with a `T` on each node. Parents come before their children.
+#[derive(Debug)]
+pub(crate) struct Tree<T> {
+    nodes: Vec<Node<T>>,
+}
+
+#[derive(Debug, Default)]
+struct Node<T> {
+    /// The parent, and the token that leads here from it. Only the root has none.
+    edge: Option<(NodeId, Token)>,
+    newest_child: Option<NodeId>,
+    older_sibling: Option<NodeId>,
+    value: T,
+}
+
+impl<T: Default> Default for Tree<T> {
+    fn default() -> Self {
+        Self { nodes: vec![Node::default()] }
+    }
+}
+
+impl<T: Default> Tree<T> {
+    pub(crate) fn len(&self) -> usize {
+        self.nodes.len()
+    }
+
+    /// Every node, parents first.
+    pub(crate) fn nodes(&self) -> impl Iterator<Item = NodeId> + use<T> {
+        (0..self.nodes.len() as u32).map(NodeId)
+    }
+
+    pub(crate) fn edge(&self, node: NodeId) -> Option<(NodeId, Token)> {
+        self.nodes[node.index()].edge
+    }
+
+    pub(crate) fn children(&self, node: NodeId) -> impl Iterator<Item = (NodeId, Token)> {
+        let newest = self.nodes[node.index()].newest_child;
+        successors(newest, |child| self.nodes[child.index()].older_sibling)
+            .filter_map(|child| Some((child, self.edge(child)?.1)))
+    }
+
+    pub(crate) fn child(&self, node: NodeId, token: Token) -> Option<NodeId> {
+        self.children(node).find(|&(_, edge)| edge == token).map(|(child, _)| child)
+    }
+
+    pub(crate) fn find(&self, path: &[Token]) -> Option<NodeId> {
+        path.iter().try_fold(NodeId::ROOT, |node, &token| self.child(node, token))
+    }
+
+    pub(crate) fn path(&self, node: NodeId) -> Vec<Token> {
+        let edges = successors(self.edge(node), |&(parent, _)| self.edge(parent));
+        let mut path: Vec<Token> = edges.map(|(_, token)| token).collect();
+        path.reverse();
+        path
+    }
+
+    /// The child of `parent` for `token`, which is added if it is new.
+    pub(crate) fn grow(&mut self, parent: NodeId, token: Token) -> NodeId {
+        self.child(parent, token).unwrap_or_else(|| self.push(parent, token, T::default()))
+    }
+
+    fn push(&mut self, parent: NodeId, token: Token, value: T) -> NodeId {
+        let node = NodeId(self.nodes.len() as u32);
+        let older_sibling = self.nodes[parent.index()].newest_child.replace(node);
+        let edge = Some((parent, token));
+        self.nodes.push(Node { edge, newest_child: None, older_sibling, value });
+        node
+    }
+
+    /// The text has grown by `tokens`: keeps what continues them, and drops what contradicts them.
+    pub(crate) fn advance(&mut self, tokens: &[Token]) {
+        match self.find(tokens) {
+            Some(NodeId::ROOT) => {}
+            Some(root) => self.keep(root, |_| true),
+            None => *self = Self::default(),
+        }
+    }
+
+    /// Keeps only `root`, and those of its descendants that are `wanted` along with their ancestors.
+    pub(crate) fn keep(&mut self, root: NodeId, wanted: impl Fn(&T) -> bool) {
+        let old = std::mem::take(self).nodes;
+        let mut moved_to = vec![None; old.len()];
+        for (index, Node { edge, value, .. }) in old.into_iter().enumerate().skip(root.index()) {
+            if index == root.index() {
+                self[NodeId::ROOT] = value;
+                moved_to[index] = Some(NodeId::ROOT);
+            } else if let Some((parent, token)) = edge
+                && let Some(parent) = moved_to[parent.index()]
+                && wanted(&value)
+            {
+                moved_to[index] = Some(self.push(parent, token, value));
+            }
+        }
+    }
+
+    /// For each node, the product of `factor` over the path from `top` down to it: one for `top`
+    /// itself, and zero for a node that is not under it.
+    pub(crate) fn products(&self, top: NodeId, factor: impl Fn(&T) -> f32) -> Vec<f32> {
+        let mut products = vec![0.0; self.len()];
+        products[top.index()] = 1.0;
+        for (index, node) in self.nodes.iter().enumerate().skip(top.index() + 1) {
+            if let Some((parent, _)) = node.edge {
+                products[index] = products[parent.index()] * factor(&node.value);
+            }
+        }
+        products
+    }
+}
+
+impl<T> Index<NodeId> for Tree<T> {
+    type Output = T;
+
+    fn index(&self, node: NodeId) -> &T {
+        &self.nodes[node.index()].value
+    }
+}
+
+impl<T> IndexMut<NodeId> for Tree<T> {
+    fn index_mut(&mut self, node: NodeId) -> &mut T {
+        &mut self.nodes[node.index()].value
+    }
+}

@@ -1,0 +1,183 @@
+//! Promise 1: whatever peers send, however passes are batched and prompts are cut, and wherever a
+//! stream is handed over, its tokens are those of `generate`.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use draftmesh_speculation::{Assignment, Engine, PeerId, Policy, Scripts, Tally};
+use model::stand_in::{Target, Weights};
+use model::{Chat, Cost, Guess, Message, Model, Request, Role, Sampling, Token};
+use proptest::prelude::*;
+use proptest::strategy::ValueTree;
+use proptest::test_runner::{RngAlgorithm, TestRng};
+use protocol::drafting::{Draft, Job, Step};
+use protocol::{ChatId, Epoch, JobId, Position, StreamId};
+
+/// A peer that knows every answer, so that it is trusted and its lies reach the passes.
+struct Trickster {
+    job: JobId,
+    sampling: Sampling,
+    text: Vec<Token>,
+}
+
+impl Trickster {
+    /// A tree of true and false guesses, for a version that may be old or may not exist.
+    fn draft(&self, rng: &mut TestRng, lies: f64) -> Draft {
+        let mut model = Target::new(Weights::built_in());
+        let version =
+            self.text.len() - if rng.random_bool(lies) { rng.random_range(0..4) } else { 0 };
+        let prompt = self.text[..version].to_vec();
+        let request =
+            Request { prompt, seed: 0, sampling: self.sampling, max_tokens: 8, stop: Vec::new() };
+        let mut truth = model::generate(&mut model, &request).tokens;
+        let mut steps = Vec::new();
+        for depth in 0..truth.len() {
+            let mut tokens = vec![truth[depth]];
+            while tokens.len() < 4 && rng.random_bool(lies) {
+                let lie = Token(if rng.random_bool(0.95) {
+                    rng.random_range(0..600)
+                } else {
+                    rng.random()
+                });
+                tokens.insert(rng.random_range(0..=tokens.len()), lie);
+            }
+            // Sometimes the rest hangs under a lie: right tokens in the wrong place.
+            truth[depth] = tokens[0];
+            let guesses =
+                tokens.into_iter().map(|token| Guess { token, confidence: 0.6 }).collect();
+            steps.push(Step { path: truth[..depth].to_vec(), guesses });
+        }
+        let version = Position(version as u32 + u32::from(rng.random_bool(lies / 4.0)));
+        Draft { job: self.job, version, steps }
+    }
+}
+
+struct Anchor {
+    engine: Engine,
+    model: Target,
+    peers: BTreeMap<PeerId, Trickster>,
+    now: Instant,
+}
+
+impl Anchor {
+    fn new(policy: Policy, cache_tokens: usize, peers: u64) -> Self {
+        let mut model = Target::new(Weights::built_in());
+        let scripts = Scripts::write(&mut model, 0);
+        let mut engine = Engine::new(policy, model.tokenizer(), cache_tokens, scripts);
+        let now = Instant::now();
+        (0..peers).for_each(|peer| engine.peer_joined(PeerId(peer), now));
+        Self { engine, model, peers: BTreeMap::new(), now }
+    }
+
+    fn let_peers_answer(&mut self, rng: &mut TestRng, lies: f64) {
+        self.engine.hold_auditions(self.now);
+        for _ in 0..200 {
+            let Some((peer, job)) = self.engine.poll_job() else { break };
+            match job {
+                Job::Start { id, sampling, text, .. } => {
+                    self.peers.insert(peer, Trickster { job: id, sampling, text });
+                }
+                Job::Renew { tokens, .. } => self.peers.get_mut(&peer).unwrap().text.extend(tokens),
+                Job::Stop => continue,
+            }
+            self.engine.peer_drafted(peer, &self.peers[&peer].draft(rng, lies), self.now);
+        }
+    }
+}
+
+/// Runs the requests to their ends, and returns their replies and what the passes were spent on.
+fn serve(
+    requests: &[Request],
+    anchor: &mut Anchor,
+    rng: &mut TestRng,
+    lies: f64,
+) -> (Vec<Vec<Token>>, Tally) {
+    let cost = Cost::named("reference").unwrap();
+    let mut replies = vec![Vec::new(); requests.len()];
+    let mut unfinished: BTreeMap<usize, bool> =
+        (0..requests.len()).map(|index| (index, false)).collect();
+    let mut total = Tally::default();
+    while !unfinished.is_empty() {
+        let plan = anchor.engine.plan(anchor.now);
+        anchor.engine.dispatch(anchor.now);
+        // Streams arrive, and are handed over afresh, in the middle of passes.
+        for (&index, taken) in &mut unfinished {
+            if rng.random_bool(if *taken { 0.02 } else { 0.3 }) {
+                *taken = true;
+                let assignment = Assignment {
+                    stream: StreamId(index as u128),
+                    epoch: Epoch(0),
+                    chat: ChatId(index as u64 % 2),
+                    private: false,
+                    request: Arc::new(requests[index].clone()),
+                    reply: replies[index].clone(),
+                };
+                anchor.engine.take(assignment, anchor.now);
+            }
+        }
+        anchor.let_peers_answer(rng, lies);
+        anchor.now += Duration::from_millis(30);
+        let Some(plan) = plan else { continue };
+        let elapsed = cost.pass(plan.tokens(), plan.context_tokens());
+        let progress = anchor.engine.advance(plan.run(&mut anchor.model), elapsed, anchor.now);
+        total += progress.tally;
+        for verified in progress.verified {
+            let index = verified.stream.0 as usize;
+            assert_eq!(verified.from, Position::after(&replies[index]));
+            replies[index].extend(verified.tokens);
+            if verified.finish.is_some() {
+                unfinished.remove(&index);
+            }
+        }
+    }
+    (replies, total)
+}
+
+fn requests() -> impl Strategy<Value = Request> {
+    let sampling =
+        (prop_oneof![Just(0.0), 0.2_f32..1.5], prop_oneof![Just(0), 1_u32..20], 0.3_f32..=1.0);
+    let stop = prop::sample::subsequence(vec![". The".to_string(), "ook".to_string()], 0..=1);
+    (0_u64..3, 1_usize..400, sampling, any::<i64>(), 1_u32..120, stop, any::<bool>()).prop_map(
+        |(text, length, (temperature, top_k, top_p), seed, max_tokens, stop, ignore_eos)| {
+            let weights = Weights::built_in();
+            let messages = vec![Message { role: Role::User, content: weights.prose(text, length) }];
+            let (seed, max_tokens) = (Some(seed), Some(max_tokens));
+            let chat =
+                Chat { messages, temperature, top_k, top_p, seed, max_tokens, stop, ignore_eos };
+            chat.prepare(&*weights.tokenizer(), 8192, 0).unwrap()
+        },
+    )
+}
+
+fn oracle(requests: &[Request]) -> Vec<Vec<Token>> {
+    let mut model = Target::new(Weights::built_in());
+    requests.iter().map(|request| model::generate(&mut model, request).tokens).collect()
+}
+
+proptest! {
+    #[test]
+    fn output_equals_generate_for_any_drafts_batches_and_chunks(
+        requests in prop::collection::vec(requests(), 1..10),
+        prompt_tokens in prop_oneof![8_usize..40, 40_usize..1000],
+        cache_tokens in 1_000_usize..6_000,
+        peers in 0_u64..16,
+        lies in 0.0..0.5,
+        seed in any::<[u8; 32]>(),
+    ) {
+        let mut anchor = Anchor::new(Policy { prompt_tokens, ..Policy::default() }, cache_tokens, peers);
+        let rng = &mut TestRng::from_seed(RngAlgorithm::ChaCha, &seed);
+        prop_assert_eq!(serve(&requests, &mut anchor, rng, lies).0, oracle(&requests));
+    }
+}
+
+/// The property would also hold of an anchor that ignored every draft.
+#[test]
+fn the_tricksters_truths_and_lies_do_reach_the_passes() {
+    let mut runner = proptest::test_runner::TestRunner::deterministic();
+    let requests = prop::collection::vec(requests(), 20).new_tree(&mut runner).unwrap().current();
+    let mut anchor = Anchor::new(Policy::default(), 100_000, 20);
+    let (replies, tally) = serve(&requests, &mut anchor, runner.rng(), 0.25);
+    assert_eq!(replies, oracle(&requests));
+    assert!(tally.draft_accepted > 100 && tally.draft_rejected > 100, "{tally:?}");
+}
