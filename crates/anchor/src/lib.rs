@@ -1,3 +1,4 @@
 //! The trusted server that decides every token.
 
+pub mod passes;
 pub mod peers;

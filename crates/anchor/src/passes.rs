@@ -115,7 +115,7 @@ impl Anchor {
         }
         tokio::select! {
             biased;
-            Some(duty) = self.duties.recv() => self.on_duty(duty),
+            duty = self.duties.recv() => self.on_duty(duty),
             _ = self.chores.tick() => self.do_chores(),
             Some(event) = self.peer_events.recv() => self.on_peer(event),
         }
@@ -124,7 +124,8 @@ impl Anchor {
     fn on_duty(&mut self, duty: Duty) {
         match duty {
             Duty::Take { stream, epoch, chat, private, request, reply } => {
-                self.engine.take(Assignment { stream, epoch, chat, private, request, reply }, now());
+                self.engine
+                    .take(Assignment { stream, epoch, chat, private, request, reply }, now());
             }
             Duty::Release(stream) => self.engine.release(stream),
         }
@@ -135,7 +136,8 @@ impl Anchor {
             PeerEvent::Joined { peer, outbox, .. } => {
                 self.outboxes.insert(peer, outbox);
                 self.engine.peer_joined(peer, now());
-                let anchors = self.ledger.roster().into_iter().map(|member| member.peer_address).collect();
+                let anchors =
+                    self.ledger.roster().into_iter().map(|member| member.peer_address).collect();
                 self.send(peer, ToPeer::Welcome { anchors });
             }
             PeerEvent::Drafted { peer, draft } => self.engine.peer_drafted(peer, &draft, now()),

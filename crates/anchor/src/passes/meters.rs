@@ -35,15 +35,39 @@ impl Meters {
         Self {
             passes: add(registry, "draftmesh_passes", "Passes of the model"),
             seconds: add(registry, "draftmesh_pass_seconds", "Time spent in passes"),
-            context_tokens: add(registry, "draftmesh_pass_context_tokens", "Cached tokens that passes attended to"),
+            context_tokens: add(
+                registry,
+                "draftmesh_pass_context_tokens",
+                "Cached tokens that passes attended to",
+            ),
             tokens: add(registry, "draftmesh_pass_tokens", "Tokens that passes processed"),
-            drafted: add(registry, "vllm:spec_decode_num_draft_tokens", "Guesses that entered a pass"),
-            accepted: add(registry, "vllm:spec_decode_num_accepted_tokens", "Guesses that were right"),
-            steps: add(registry, "draftmesh_draft_steps", "Steps that seated peers sent, by their fate"),
+            drafted: add(
+                registry,
+                "vllm:spec_decode_num_draft_tokens",
+                "Guesses that entered a pass",
+            ),
+            accepted: add(
+                registry,
+                "vllm:spec_decode_num_accepted_tokens",
+                "Guesses that were right",
+            ),
+            steps: add(
+                registry,
+                "draftmesh_draft_steps",
+                "Steps that seated peers sent, by their fate",
+            ),
             peers: add(registry, "draftmesh_peers", "Peers, by where they stand"),
             running: add(registry, "vllm:num_requests_running", "Streams in the cache"),
-            waiting: add(registry, "vllm:num_requests_waiting", "Streams that wait for room in the cache"),
-            cache_usage: add(registry, "vllm:kv_cache_usage_perc", "The share of the cache that is reserved"),
+            waiting: add(
+                registry,
+                "vllm:num_requests_waiting",
+                "Streams that wait for room in the cache",
+            ),
+            cache_usage: add(
+                registry,
+                "vllm:kv_cache_usage_perc",
+                "The share of the cache that is reserved",
+            ),
         }
     }
 
@@ -67,7 +91,9 @@ impl Meters {
 
     pub(super) fn read(&self, engine: &mut Engine) {
         let fate = engine.take_fate();
-        for (fate, steps) in [("merged", fate.merged), ("late", fate.late), ("unwanted", fate.unwanted)] {
+        for (fate, steps) in
+            [("merged", fate.merged), ("late", fate.late), ("unwanted", fate.unwanted)]
+        {
             self.steps.get_or_create(&[("fate", fate)]).inc_by(steps);
         }
         let census = engine.census();

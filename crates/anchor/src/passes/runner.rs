@@ -44,7 +44,10 @@ impl Runner {
     }
 
     /// Begins a pass at once. The future yields its verdict, and how long it took.
-    pub(super) fn start(&mut self, plan: Plan) -> impl Future<Output = (Verdict, Duration)> + use<> {
+    pub(super) fn start(
+        &mut self,
+        plan: Plan,
+    ) -> impl Future<Output = (Verdict, Duration)> + use<> {
         match self {
             Self::Thread(plans) => {
                 let (reply, outcome) = oneshot::channel();
