@@ -1,4 +1,166 @@
 //! The trusted server that decides every token.
+//!
+//! [`gateways`] opens streams in the ledger, which gives each to an anchor. There [`passes`] runs it,
+//! with the drafts that come in through [`peers`], and appends what it verifies. Once that is
+//! committed, [`gateways`] delivers it. This file only wires those parts together.
 
+pub mod gateways;
 pub mod passes;
 pub mod peers;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledger::Ledger;
+use link::{Incoming, Links, Listener, Network, Purpose, Secret};
+use model::{Cost, Model};
+use prometheus_client::registry::Registry;
+use protocol::Address;
+use replication::Disk;
+use speculation::Policy;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use self::gateways::{Desk, Intake, Tokenizing};
+pub use self::passes::Pacing;
+use self::passes::PassSettings;
+use self::peers::Door;
+
+/// Room for every peer's drafts during a long pass.
+const PEER_EVENTS: usize = 4096;
+/// Lets gateways hear that this anchor has stopped serving, and get its last answers.
+const FAREWELL: Duration = Duration::from_millis(100);
+
+/// What an anchor is told when it starts.
+#[derive(Clone)]
+pub struct Settings {
+    /// Who it is, who the others are, and the ledger's terms.
+    pub ledger: ledger::Settings,
+    /// Where it takes links from gateways and other anchors.
+    pub listen: Address,
+    /// Where it takes peers.
+    pub peer_listen: Address,
+    /// What the anchors and gateways know.
+    pub secret: Secret,
+    /// What peers know.
+    pub join_token: String,
+    /// The most peers joined at once.
+    pub max_peers: usize,
+    /// What clients call the model.
+    pub model_name: String,
+    /// What a pass is charged.
+    pub cost: Cost,
+    /// How it is charged. [`Pacing::Simulated`] also keeps the anchor from starting any thread.
+    pub pacing: Pacing,
+    /// How to speculate.
+    pub policy: Policy,
+}
+
+/// Why an anchor cannot run.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// An address is taken, or is not this machine's.
+    #[error("cannot listen at {address}: {reason}; give {flag} a free address of this machine")]
+    Listen {
+        /// The setting at fault.
+        flag: &'static str,
+        /// Its value.
+        address: Address,
+        /// What the network said.
+        reason: std::io::Error,
+    },
+    /// Its replica of the ledger has stopped.
+    #[error(transparent)]
+    Ledger(#[from] replication::Error),
+    /// A part that should run for ever has not. This is a bug.
+    #[error("a part of the anchor stopped; please report this, with the log")]
+    Broken,
+}
+
+/// A running anchor. Dropping it stops it as a crash would.
+pub struct Anchor {
+    ledger: Ledger,
+    parts: JoinSet<()>,
+}
+
+impl Anchor {
+    /// Starts an anchor, without waiting for the others.
+    pub async fn start(
+        settings: Settings,
+        mut model: Box<dyn Model>,
+        network: Arc<dyn Network>,
+        disk: Arc<dyn Disk>,
+        registry: &mut Registry,
+    ) -> Result<Self, Error> {
+        let Settings { join_token, max_peers, model_name, cost, pacing, policy, .. } = settings;
+        let (id, seed) = (settings.ledger.id, settings.ledger.seed);
+        let fingerprint = model::fingerprint(&mut *model);
+        let link_listener = listen(&*network, "--listen", settings.listen).await?;
+        let peer_listener = listen(&*network, "--peer-listen", settings.peer_listen).await?;
+        let links = Links::new(network, settings.secret);
+        let incoming = links.incoming(link_listener);
+        let (ledger, duties) =
+            Ledger::start(settings.ledger, fingerprint, links, disk, registry).await?;
+
+        let tokenizing = match pacing {
+            Pacing::Simulated => Tokenizing::Inline,
+            Pacing::Spin | Pacing::Sleep => Tokenizing::OnThreads,
+        };
+        let intake = Intake::new(model.tokenizer(), model.context_tokens(), tokenizing);
+        let desk = Desk { anchor: id, model_name, ledger: ledger.clone(), intake };
+        let door = Door { join_token, vocabulary: model.tokenizer().fingerprint(), max_peers };
+        let pass_settings = PassSettings { cost, pacing, policy, seed };
+        let (events, peer_events) = mpsc::channel(PEER_EVENTS);
+
+        let mut parts = JoinSet::new();
+        parts.spawn(take_links(incoming, Arc::new(desk)));
+        parts.spawn(peers::serve(peer_listener, door, events, registry));
+        parts.spawn(passes::start(
+            pass_settings,
+            model,
+            ledger.clone(),
+            duties,
+            peer_events,
+            registry,
+        ));
+        Ok(Self { ledger, parts })
+    }
+
+    /// Its replica of the ledger.
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    /// Serves until `stop` resolves, and then hands its streams to the other anchors.
+    pub async fn run(mut self, stop: impl Future) -> Result<(), Error> {
+        tokio::select! {
+            biased;
+            error = self.ledger.failed() => return Err(error.into()),
+            _ = self.parts.join_next() => return Err(Error::Broken),
+            _ = stop => {}
+        }
+        self.ledger.leave().await;
+        sleep(FAREWELL).await;
+        Ok(())
+    }
+}
+
+async fn listen(
+    network: &dyn Network,
+    flag: &'static str,
+    address: Address,
+) -> Result<Box<dyn Listener>, Error> {
+    network.listen(&address).await.map_err(|reason| Error::Listen { flag, address, reason })
+}
+
+async fn take_links(mut incoming: Incoming, desk: Arc<Desk>) {
+    let mut gateways = JoinSet::new();
+    loop {
+        match incoming.next().await {
+            (Purpose::Replication, link) => desk.ledger.accept(link),
+            (Purpose::Gateway, link) => drop(gateways.spawn(gateways::serve(desk.clone(), link))),
+        }
+        while gateways.try_join_next().is_some() {}
+    }
+}

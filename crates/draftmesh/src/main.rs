@@ -1,5 +1,7 @@
 //! The command line: parses, wires, prints.
 
+mod anchor;
+
 use clap::{Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
 
@@ -12,12 +14,17 @@ struct Cli {
 }
 
 #[derive(Subcommand)]
-enum Command {}
+enum Command {
+    /// Run the model, and a replica of the ledger
+    Anchor(anchor::Flags),
+}
 
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
     let filter =
         EnvFilter::try_from_env("DRAFTMESH_LOG").unwrap_or_else(|_| "info,openraft=off".into());
     tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).init();
-    match Cli::parse().command {}
+    match Cli::parse().command {
+        Command::Anchor(flags) => anchor::run(flags).await,
+    }
 }

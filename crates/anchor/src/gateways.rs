@@ -1,0 +1,147 @@
+//! The anchor's door for gateways: it opens streams and delivers what has been committed.
+
+mod intake;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledger::{Committed, Follower, Ledger, News};
+use link::{Link, Sender};
+use model::Tokenizer;
+use protocol::AnchorId;
+use protocol::serving::{Delivery, FromGateway, Opening, Piece, Refusal, Status, ToGateway};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+pub use self::intake::{Intake, Tokenizing};
+
+/// A gateway that reads nothing for this long is hung up on, and can follow its streams afresh.
+const SEND_TIMEOUT: Duration = Duration::from_secs(2);
+/// The most requests of one gateway that may await their answers.
+const MAX_OPENINGS: usize = 2048;
+/// Far more than can run at once.
+const MAX_FOLLOWS: usize = 65_536;
+const BUSY: Refusal = Refusal::Full { retry_after: Duration::from_secs(1) };
+
+/// What all of an anchor's gateways share.
+pub struct Desk {
+    /// This anchor.
+    pub anchor: AnchorId,
+    /// The name of the model that it serves.
+    pub model_name: String,
+    /// Its replica of the ledger.
+    pub ledger: Ledger,
+    /// Turns chats into tokens.
+    pub intake: Intake,
+}
+
+/// Why a gateway's link ended.
+#[derive(Debug, thiserror::Error)]
+enum Parting {
+    #[error(transparent)]
+    Link(#[from] link::Error),
+    #[error("it stopped reading")]
+    Stuck,
+    #[error("it follows too many streams")]
+    TooManyFollows,
+}
+
+/// Serves one gateway until its link ends.
+pub async fn serve(desk: Arc<Desk>, link: Link) {
+    let (sender, receiver) = link.split();
+    let follower = desk.ledger.follower();
+    let conversation = Conversation { desk, sender, follower, answers: JoinSet::new() };
+    let Err(reason) = conversation.run(receiver).await;
+    tracing::info!(%reason, "a gateway's link ended");
+}
+
+/// Nothing is queued for a gateway. While it is slow its cursors stand still, and no one else waits.
+struct Conversation {
+    desk: Arc<Desk>,
+    sender: Sender<ToGateway>,
+    follower: Follower,
+    answers: JoinSet<ToGateway>,
+}
+
+impl Conversation {
+    async fn run(
+        mut self,
+        mut receiver: link::Receiver<FromGateway>,
+    ) -> Result<std::convert::Infallible, Parting> {
+        let mut serving = self.desk.ledger.serving();
+        serving.mark_changed();
+        loop {
+            tokio::select! {
+                biased;
+                Ok(()) = serving.changed() => {
+                    let serving = *serving.borrow_and_update();
+                    self.send_status(serving).await?;
+                }
+                Some(answer) = self.answers.join_next() => {
+                    self.send(answer.expect("opening a stream never panics")).await?;
+                }
+                message = receiver.recv() => self.on_message(message?).await?,
+                news = self.follower.next() => self.deliver(news).await?,
+            }
+        }
+    }
+
+    async fn on_message(&mut self, message: FromGateway) -> Result<(), Parting> {
+        match message {
+            FromGateway::Open { ticket, .. } if self.answers.len() >= MAX_OPENINGS => {
+                self.send(ToGateway::Answer { ticket, outcome: Err(BUSY) }).await?;
+            }
+            FromGateway::Open { ticket, opening } => {
+                self.answers.spawn(answer(self.desk.clone(), ticket, opening));
+            }
+            FromGateway::Follow { .. } if self.follower.following() >= MAX_FOLLOWS => {
+                return Err(Parting::TooManyFollows);
+            }
+            FromGateway::Follow { stream, from } => self.follower.follow(stream, from),
+            FromGateway::Unfollow(stream) => self.follower.unfollow(stream),
+            FromGateway::Cancel(stream) => self.desk.ledger.cancel(stream),
+        }
+        Ok(())
+    }
+
+    async fn deliver(&mut self, news: News) -> Result<(), Parting> {
+        if !news.committed.is_empty() {
+            let tokenizer = self.desk.intake.tokenizer();
+            let deliveries = news.committed.iter().map(|committed| spell(committed, tokenizer));
+            self.send(ToGateway::Deliveries(deliveries.collect())).await?;
+        }
+        for stream in news.gone {
+            self.send(ToGateway::Gone(stream)).await?;
+        }
+        Ok(())
+    }
+
+    async fn send_status(&mut self, serving: bool) -> Result<(), Parting> {
+        let (anchor, model) = (self.desk.anchor, self.desk.model_name.clone());
+        self.send(ToGateway::Status(Status { anchor, model, serving })).await
+    }
+
+    async fn send(&mut self, message: ToGateway) -> Result<(), Parting> {
+        let sent = timeout(SEND_TIMEOUT, self.sender.send(&message)).await;
+        Ok(sent.map_err(|_| Parting::Stuck)??)
+    }
+}
+
+async fn answer(desk: Arc<Desk>, ticket: u64, opening: Opening) -> ToGateway {
+    let outcome = match desk.intake.prepare(opening).await {
+        Ok(application) => desk.ledger.open(application).await,
+        Err(refusal) => Err(refusal),
+    };
+    ToGateway::Answer { ticket, outcome }
+}
+
+/// The only place where a [`Delivery`] is made.
+fn spell(committed: &Committed, tokenizer: &dyn Tokenizer) -> Delivery {
+    let piece = |&token| Piece { token, bytes: tokenizer.bytes(token).to_vec() };
+    Delivery {
+        stream: committed.stream(),
+        from: committed.from(),
+        pieces: committed.tokens().iter().map(piece).collect(),
+        end: committed.end(),
+    }
+}

@@ -1,0 +1,189 @@
+//! `draftmesh anchor`: runs the model, and a replica of the ledger.
+
+use std::collections::BTreeMap;
+use std::fs::read_to_string;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anchor::{Anchor, Pacing, Settings};
+use anyhow::{Context, Result, anyhow, ensure};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use link::{Secret, Tcp};
+use model::stand_in::{Target, Weights};
+use model::{Cost, Model};
+use prometheus_client::registry::Registry;
+use protocol::{Address, AnchorId};
+use replication::Folder;
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+
+/// The flags of `draftmesh anchor`.
+#[derive(clap::Args)]
+pub struct Flags {
+    /// This anchor's number in --anchors
+    #[arg(long, value_name = "N")]
+    id: u32,
+    /// Every anchor, this one included, and where the others reach its --listen
+    #[arg(long, required = true, value_delimiter = ',', value_name = "N=HOST:PORT,..")]
+    #[arg(value_parser = numbered_address)]
+    anchors: Vec<(AnchorId, Address)>,
+    /// Where to listen for gateways and other anchors
+    #[arg(long, value_name = "ADDR")]
+    listen: SocketAddr,
+    /// Where to listen for peers
+    #[arg(long, value_name = "ADDR")]
+    peer_listen: SocketAddr,
+    /// Where peers reach --peer-listen [default: that port on this anchor's host in --anchors]
+    #[arg(long, value_name = "HOST:PORT")]
+    peer_address: Option<Address>,
+    /// Where to serve Prometheus metrics
+    #[arg(long, value_name = "ADDR")]
+    metrics_listen: SocketAddr,
+    /// The folder for this anchor's replica of the ledger
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// The folder that holds `cluster-secret` and `join-token`
+    #[arg(long, value_name = "DIR")]
+    secrets: PathBuf,
+    /// What a pass is charged: reference, fast, compute-bound, free, or a JSON file
+    #[arg(long, default_value = "reference", value_name = "NAME|FILE")]
+    cost: String,
+    /// Whether the model's thread spins or sleeps for that time
+    #[arg(long, default_value = "spin", value_parser = pacing())]
+    pacing: Pacing,
+    /// Build the stand-in model from this text. Every anchor and peer needs the same
+    #[arg(long, value_name = "FILE")]
+    corpus: Option<PathBuf>,
+    /// How long a finished stream can be resumed before it is erased
+    #[arg(long, default_value = "15m", value_parser = humantime::parse_duration, value_name = "TIME")]
+    retention: Duration,
+    /// How long a stream runs on after its client has gone
+    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration, value_name = "TIME")]
+    grace: Duration,
+    /// The most peers that may be joined to this anchor
+    #[arg(long, default_value_t = 4096, value_name = "N")]
+    max_peers: usize,
+    /// Run as the only anchor. If its disk is lost, so are tokens that clients have seen
+    #[arg(long)]
+    no_standby: bool,
+    /// Overrides of the speculation policy
+    #[arg(long, value_name = "JSON")]
+    policy: Option<String>,
+}
+
+/// Serves until SIGTERM or SIGINT, and then hands its streams to the other anchors.
+pub async fn run(flags: Flags) -> Result<()> {
+    let model = Box::new(Target::new(flags.weights()?));
+    let settings = flags.settings(&*model)?;
+    let metrics_listener = TcpListener::bind(flags.metrics_listen)
+        .await
+        .with_context(|| format!("cannot listen at --metrics-listen {}", flags.metrics_listen))?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+
+    let mut registry = Registry::default();
+    let disk = Arc::new(Folder::new(flags.data));
+    let anchor = Anchor::start(settings, model, Arc::new(Tcp), disk, &mut registry).await?;
+    tokio::spawn(metrics::serve(metrics_listener, registry));
+    let stop = async {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    };
+    Ok(anchor.run(stop).await?)
+}
+
+impl Flags {
+    fn settings(&self, model: &dyn Model) -> Result<Settings> {
+        let cost = self.cost()?;
+        ensure!(
+            cost.cache_tokens >= model.context_tokens(),
+            "--cost: cache_tokens must be at least the model's context, {}",
+            model.context_tokens()
+        );
+        let policy = self.policy.as_deref().map(serde_json::from_str).transpose();
+        Ok(Settings {
+            ledger: self.ledger(cost.cache_tokens as u64)?,
+            listen: self.listen.to_string(),
+            peer_listen: self.peer_listen.to_string(),
+            secret: Secret::new(&secret(&self.secrets, "cluster-secret")?),
+            join_token: secret(&self.secrets, "join-token")?,
+            max_peers: self.max_peers,
+            model_name: "stand-in".into(),
+            cost,
+            pacing: self.pacing,
+            policy: policy.context("cannot use --policy")?.unwrap_or_default(),
+        })
+    }
+
+    fn ledger(&self, cache_tokens: u64) -> Result<ledger::Settings> {
+        let id = AnchorId(self.id);
+        let anchors: BTreeMap<_, _> = self.anchors.iter().cloned().collect();
+        ensure!(anchors.len() == self.anchors.len(), "--anchors gives two anchors the same number");
+        let own =
+            anchors.get(&id).with_context(|| format!("add {}=HOST:PORT to --anchors", id.0))?;
+        ensure!(
+            anchors.len() > 1 || self.no_standby,
+            "a lone anchor has no standby to record its tokens; list three in --anchors, \
+             or pass --no-standby"
+        );
+        ensure!(anchors.len() == 1 || !self.no_standby, "--no-standby is only for a lone anchor");
+        ensure!(self.retention >= Duration::from_secs(1), "--retention must be at least 1s");
+        ensure!(self.grace >= Duration::from_secs(1), "--grace must be at least 1s");
+
+        let host = own.rsplit_once(':').map_or(own.as_str(), |(host, _)| host);
+        let usual_peer_address = format!("{host}:{}", self.peer_listen.port());
+        Ok(ledger::Settings {
+            id,
+            anchors,
+            peer_address: self.peer_address.clone().unwrap_or(usual_peer_address),
+            cache_tokens,
+            retention: self.retention,
+            grace: self.grace,
+            started: SystemTime::now(),
+            seed: rand::random(),
+        })
+    }
+
+    fn cost(&self) -> Result<Cost> {
+        if let Some(cost) = Cost::named(&self.cost) {
+            return Ok(cost);
+        }
+        let profile = read_to_string(&self.cost).with_context(|| {
+            format!("--cost {} is not reference, fast, compute-bound, free or a file", self.cost)
+        })?;
+        serde_json::from_str(&profile).with_context(|| format!("cannot use --cost {}", self.cost))
+    }
+
+    fn weights(&self) -> Result<Arc<Weights>> {
+        let Some(path) = &self.corpus else { return Ok(Weights::built_in()) };
+        let corpus = read_to_string(path)
+            .with_context(|| format!("cannot read --corpus {}", path.display()))?;
+        Weights::from_corpus(&corpus).map_err(|error| anyhow!("cannot use --corpus: {error}"))
+    }
+}
+
+fn secret(folder: &Path, name: &str) -> Result<String> {
+    let path = folder.join(name);
+    let fix = || format!("put a long random text in {}, or change --secrets", path.display());
+    let text = read_to_string(&path).with_context(|| format!("cannot read {name}; {}", fix()))?;
+    ensure!(!text.trim().is_empty(), "{name} is empty; {}", fix());
+    Ok(text.trim().to_owned())
+}
+
+fn numbered_address(text: &str) -> Result<(AnchorId, Address), &'static str> {
+    let parse = || {
+        let (id, address) = text.split_once('=')?;
+        address.rsplit_once(':')?.1.parse::<u16>().ok()?;
+        Some((AnchorId(id.parse().ok()?), address.to_owned()))
+    };
+    parse().ok_or("write each anchor as N=HOST:PORT")
+}
+
+fn pacing() -> impl TypedValueParser<Value = Pacing> {
+    PossibleValuesParser::new(["spin", "sleep"])
+        .map(|name| if name == "spin" { Pacing::Spin } else { Pacing::Sleep })
+}
