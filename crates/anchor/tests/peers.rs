@@ -1,0 +1,331 @@
+//! What a peer can and cannot do to an anchor through its socket.
+//!
+//! Most of these run over pipes on a paused clock, so their times are exact on any machine.
+
+use std::io;
+use std::time::Duration;
+
+use draftmesh_anchor::peers::{self, Door, PeerEvent};
+use futures::{SinkExt, StreamExt};
+use link::{Io, Listener, Network, Tcp};
+use model::{Fingerprint, Guess, Token};
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use prometheus_client::registry::Registry;
+use protocol::drafting::*;
+use protocol::{Address, JobId, Position};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::{WebSocketStream, client_async};
+
+const PIPE_BYTES: usize = 16 * 1024;
+const SECOND: Duration = Duration::from_secs(1);
+
+type Socket = WebSocketStream<DuplexStream>;
+
+struct Pipes(mpsc::UnboundedReceiver<DuplexStream>);
+
+#[async_trait::async_trait]
+impl Listener for Pipes {
+    async fn accept(&mut self) -> io::Result<Box<dyn Io>> {
+        Ok(Box::new(self.0.recv().await.ok_or(io::ErrorKind::BrokenPipe)?))
+    }
+
+    fn address(&self) -> io::Result<Address> {
+        Ok("pipes".into())
+    }
+}
+
+struct Anchor {
+    backlog: mpsc::UnboundedSender<DuplexStream>,
+    events: mpsc::Receiver<PeerEvent>,
+}
+
+impl Anchor {
+    fn new(max_peers: usize) -> Self {
+        let (backlog, pipes) = mpsc::unbounded_channel();
+        Self { backlog, events: serve(Box::new(Pipes(pipes)), max_peers) }
+    }
+
+    fn connect(&self) -> DuplexStream {
+        let (near, far) = tokio::io::duplex(PIPE_BYTES);
+        self.backlog.send(far).unwrap();
+        near
+    }
+
+    async fn join(&mut self) -> (Socket, mpsc::Sender<ToPeer>) {
+        let socket = greet(self.connect(), protocol::encode(&FromPeer::Hello(hello()))).await;
+        match self.event().await {
+            PeerEvent::Joined { outbox, .. } => (socket, outbox),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    async fn refusal(&self, first: Vec<u8>) -> (String, bool) {
+        match hear(&mut greet(self.connect(), first).await).await {
+            Some(ToPeer::Refused { reason, lasting }) => (reason, lasting),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    async fn event(&mut self) -> PeerEvent {
+        timeout(60 * SECOND, self.events.recv()).await.unwrap().unwrap()
+    }
+
+    /// How long it takes for the next event, which must be a peer's leaving.
+    async fn time_to_leave(&mut self) -> Duration {
+        let start = Instant::now();
+        let event = self.event().await;
+        assert!(matches!(event, PeerEvent::Left { .. }), "{event:?}");
+        start.elapsed()
+    }
+}
+
+fn serve(listener: Box<dyn Listener>, max_peers: usize) -> mpsc::Receiver<PeerEvent> {
+    let door = Door { join_token: hello().join_token, vocabulary: hello().vocabulary, max_peers };
+    let (sender, events) = mpsc::channel(8);
+    tokio::spawn(peers::serve(listener, door, sender, &mut Registry::default()));
+    events
+}
+
+fn hello() -> Hello {
+    let (join_token, name) = ("open sesame".into(), "desk".into());
+    Hello { version: VERSION, join_token, vocabulary: Fingerprint([7; 16]), name }
+}
+
+fn draft(steps: usize, depth: usize, guesses: usize, confidence: f32) -> Message {
+    let guesses = vec![Guess { token: Token(1), confidence }; guesses];
+    let steps = vec![Step { path: vec![Token(1); depth], guesses }; steps];
+    let draft = Draft { job: JobId(1), version: Position(9), steps };
+    Message::binary(protocol::encode(&FromPeer::Draft(draft)))
+}
+
+async fn greet<T: Io>(io: T, first: Vec<u8>) -> WebSocketStream<T> {
+    let (mut socket, _) = client_async("ws://anchor/", io).await.unwrap();
+    socket.send(Message::binary(first)).await.unwrap();
+    socket
+}
+
+/// The next message, or `None` once the anchor has hung up. Answers pings meanwhile.
+async fn hear(socket: &mut Socket) -> Option<ToPeer> {
+    loop {
+        if let Message::Binary(bytes) = socket.next().await?.ok()? {
+            return Some(protocol::decode(&bytes).unwrap());
+        }
+    }
+}
+
+/// How many bytes of a repeated `frame` the anchor takes in two seconds.
+async fn bytes_taken(opening: &[u8], frame: &[u8]) -> usize {
+    let mut anchor = Anchor::new(1);
+    let (socket, _outbox) = anchor.join().await;
+    let (mut replies, mut io) = tokio::io::split(socket.into_inner());
+    tokio::spawn(async move { tokio::io::copy(&mut replies, &mut tokio::io::sink()).await });
+    tokio::spawn(async move { while anchor.events.recv().await.is_some() {} });
+    io.write_all(opening).await.unwrap();
+    let mut written = 0;
+    let flood = async {
+        while written < 10_000_000 {
+            io.write_all(frame).await.unwrap();
+            written += frame.len();
+        }
+    };
+    timeout(2 * SECOND, flood).await.ok();
+    written - PIPE_BYTES
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_joins_hears_drafts_and_leaves() {
+    let mut anchor = Anchor::new(1);
+    let (mut socket, outbox) = anchor.join().await;
+    outbox.try_send(ToPeer::Job(Job::Stop)).unwrap();
+    assert_eq!(hear(&mut socket).await, Some(ToPeer::Job(Job::Stop)));
+
+    socket.send(draft(MAX_STEPS, MAX_DEPTH, MAX_GUESSES, 1.0)).await.unwrap();
+    let event = anchor.event().await;
+    assert!(matches!(event, PeerEvent::Drafted { draft, .. } if draft.steps.len() == MAX_STEPS));
+
+    drop(socket);
+    assert!(anchor.time_to_leave().await < SECOND);
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_refusal_gives_its_reason() {
+    let anchor = Anchor::new(1);
+    let encode = |hello| protocol::encode(&FromPeer::Hello(hello));
+    for (first, word) in [
+        (encode(Hello { join_token: "open sesam".into(), ..hello() }), "join token"),
+        (encode(Hello { vocabulary: Fingerprint([8; 16]), ..hello() }), "vocabulary"),
+        // A later release's Hello may share nothing with ours but its first two fields.
+        (protocol::encode(&(0_u32, VERSION + 1)), "version"),
+    ] {
+        let (reason, lasting) = anchor.refusal(first).await;
+        assert!(reason.contains(word) && lasting, "{reason}");
+    }
+    assert!(anchor.events.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_anchor_refuses_until_a_seat_is_free() {
+    let mut anchor = Anchor::new(1);
+    let seated = anchor.join().await;
+    let (reason, lasting) = anchor.refusal(protocol::encode(&FromPeer::Hello(hello()))).await;
+    assert!(reason.contains("full") && !lasting, "{reason}");
+
+    drop(seated);
+    anchor.time_to_leave().await;
+    anchor.join().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_name_is_cut_short_and_cannot_forge_a_log_line() {
+    let mut anchor = Anchor::new(1);
+    let hello = Hello { name: "é\n".repeat(1000), ..hello() };
+    let _socket = greet(anchor.connect(), protocol::encode(&FromPeer::Hello(hello))).await;
+    assert!(
+        matches!(anchor.event().await, PeerEvent::Joined { name, .. } if name == "é".repeat(64))
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn anything_malformed_is_hung_up_on_and_goes_no_further() {
+    let mut anchor = Anchor::new(1);
+    for message in [
+        draft(MAX_STEPS + 1, 0, 1, 0.5),
+        draft(1, MAX_DEPTH + 1, 1, 0.5),
+        draft(1, 0, MAX_GUESSES + 1, 0.5),
+        draft(1, 0, 1, f32::NAN),
+        draft(1, 0, 1, 1.01),
+        draft(1, 0, 1, -0.01),
+        Message::binary(draft(1, 0, 1, 0.5).into_data().slice(..6)),
+        Message::binary([&draft(1, 0, 1, 0.5).into_data()[..], &[0; MAX_MESSAGE_BYTES]].concat()),
+        Message::binary(protocol::encode(&(1_u32, 1_u64, 9_u32, 1_u64 << 60))),
+        Message::binary(protocol::encode(&FromPeer::Hello(hello()))),
+        Message::text("hello"),
+    ] {
+        let (mut socket, _outbox) = anchor.join().await;
+        socket.send(message).await.ok();
+        assert!(anchor.time_to_leave().await < SECOND);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn dropping_the_outbox_sends_what_it_holds_and_then_hangs_up() {
+    let mut anchor = Anchor::new(1);
+    let (mut socket, outbox) = anchor.join().await;
+    let last = ToPeer::Move { anchor: "elsewhere:1".into() };
+    outbox.try_send(last.clone()).unwrap();
+    drop(outbox);
+
+    assert_eq!(hear(&mut socket).await, Some(last));
+    assert_eq!(hear(&mut socket).await, None);
+    assert!(anchor.time_to_leave().await < SECOND);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_peer_stays_while_it_answers_pings_and_goes_soon_after_it_stops() {
+    let mut anchor = Anchor::new(1);
+    let (mut socket, _outbox) = anchor.join().await;
+    assert!(timeout(60 * SECOND, hear(&mut socket)).await.is_err());
+    assert!(anchor.time_to_leave().await <= 4 * SECOND);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_that_never_reads_cannot_pass_for_alive() {
+    let mut anchor = Anchor::new(1);
+    let (mut socket, outbox) = anchor.join().await;
+    outbox.try_send(ToPeer::Job(Job::Stop)).unwrap();
+    tokio::spawn(async move {
+        while socket.send(Message::Pong(vec![0; 8].into())).await.is_ok() {
+            sleep(SECOND / 10).await;
+        }
+    });
+    assert!(anchor.time_to_leave().await <= 4 * SECOND);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_that_lets_its_socket_fill_holds_a_bounded_backlog_for_a_bounded_time() {
+    let mut anchor = Anchor::new(1);
+    let (_socket, outbox) = anchor.join().await;
+    let mut taken = 0;
+    while outbox.try_send(ToPeer::Move { anchor: "x".repeat(PIPE_BYTES) }).is_ok() {
+        taken += 1;
+        assert!(taken < 200);
+        tokio::task::yield_now().await;
+    }
+    assert!(anchor.time_to_leave().await <= 2 * SECOND);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_draft_after_every_step_of_a_fast_peer_is_never_held_up() {
+    let mut anchor = Anchor::new(1);
+    let (mut socket, _outbox) = anchor.join().await;
+    let mut steps = tokio::time::interval(SECOND / 400);
+    for _ in 0..1000 {
+        steps.tick().await;
+        let sent = Instant::now();
+        socket.send(draft(4, 8, MAX_GUESSES, 0.5)).await.unwrap();
+        assert!(matches!(anchor.event().await, PeerEvent::Drafted { .. }));
+        assert_eq!(sent.elapsed(), Duration::ZERO);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn floods_of_drafts_pings_or_empty_fragments_are_read_at_a_bounded_rate() {
+    let frame = |kind: u8, payload: &[u8]| {
+        [&[kind, 0x80 | payload.len() as u8, 0, 0, 0, 0], payload].concat()
+    };
+    for message in [frame(0x82, &draft(1, 0, 1, 0.5).into_data()), frame(0x89, &[])] {
+        let messages = bytes_taken(&[], &message).await / message.len();
+        assert!((900..1600).contains(&messages), "{messages}");
+    }
+    let bytes = bytes_taken(&frame(0x02, &[]), &frame(0x00, &[]).repeat(100)).await;
+    assert!(bytes < 1_200_000, "{bytes}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn unfinished_handshakes_are_capped_and_timed_out_so_that_others_get_in() {
+    let mut anchor = Anchor::new(1);
+    let start = Instant::now();
+    let mut idlers: Vec<_> = (0..1500).map(|_| anchor.connect()).collect();
+    anchor.join().await;
+
+    assert!((3 * SECOND..4 * SECOND).contains(&start.elapsed()), "{:?}", start.elapsed());
+    assert_eq!(idlers[0].read(&mut [0]).await.unwrap(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_is_reported_gone_even_if_the_events_were_backed_up() {
+    let mut anchor = Anchor::new(1);
+    let (mut socket, outbox) = anchor.join().await;
+    for _ in 0..100 {
+        socket.send(draft(1, 0, 1, 0.5)).await.unwrap();
+    }
+    outbox.closed().await;
+    while !matches!(anchor.event().await, PeerEvent::Left { .. }) {}
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_whole_county_can_connect_at_once() {
+    const PEERS: usize = 2400;
+    let (_, most) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
+    setrlimit(Resource::RLIMIT_NOFILE, most.min(10_240), most).unwrap();
+    let listener = Tcp.listen(&"127.0.0.1:0".into()).await.unwrap();
+    let address = listener.address().unwrap();
+    let mut events = serve(listener, PEERS);
+    for address in vec![address; PEERS] {
+        tokio::spawn(async move {
+            let io = Tcp.connect(&address).await.unwrap();
+            let mut socket = greet(io, protocol::encode(&FromPeer::Hello(hello()))).await;
+            while socket.next().await.is_some() {}
+        });
+    }
+    let mut outboxes = Vec::new();
+    while outboxes.len() < PEERS {
+        match timeout(60 * SECOND, events.recv()).await.unwrap() {
+            Some(PeerEvent::Joined { outbox, .. }) => outboxes.push(outbox),
+            other => panic!("{other:?}"),
+        }
+    }
+}
