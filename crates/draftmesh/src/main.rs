@@ -1,6 +1,8 @@
 //! The command line: parses, wires, prints.
 
 mod anchor;
+mod fleet;
+mod peer;
 
 use clap::{Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
@@ -17,6 +19,10 @@ struct Cli {
 enum Command {
     /// Run the model, and a replica of the ledger
     Anchor(anchor::Flags),
+    /// Lend this machine to the anchors, to guess ahead for them
+    Peer(peer::Flags),
+    /// Run many simulated peers, each on its own socket
+    Fleet(fleet::Flags),
 }
 
 #[tokio::main]
@@ -26,5 +32,7 @@ async fn main() -> anyhow::Result<()> {
     tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).init();
     match Cli::parse().command {
         Command::Anchor(flags) => anchor::run(flags).await,
+        Command::Peer(flags) => peer::run(flags).await,
+        Command::Fleet(flags) => fleet::run(flags).await,
     }
 }

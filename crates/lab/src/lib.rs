@@ -1,1 +1,3 @@
 //! Load, simulated fleets, faults, history checking and reports.
+
+pub mod fleet;

@@ -1,0 +1,15 @@
+//! Simulated peers, honest and hostile, by the thousand.
+//!
+//! A [`Fleet`] file lists classes of peers. A [`SimulatedPeer`] is one of them as a state machine
+//! with no I/O, which pays for its work and its distance as the benchmark says. [`run`] gives each
+//! its own socket.
+
+mod file;
+mod mischief;
+mod simulated;
+mod sockets;
+mod wire;
+
+pub use file::{Behaviour, Class, Cover, Fleet};
+pub use simulated::{Output, SimulatedPeer};
+pub use sockets::{Settings, Shard, run};

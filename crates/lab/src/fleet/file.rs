@@ -1,0 +1,171 @@
+//! What a fleet file says.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+use speculation::Work;
+
+/// What each tree node after the first adds to a step.
+const FURTHER_NODE: f64 = 0.55;
+
+/// A population of peers.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fleet {
+    /// The share of peers that leave each minute. Strangers of the same class replace them.
+    #[serde(default)]
+    pub churn_per_minute: f64,
+    /// Who is in it.
+    pub peers: Vec<Class>,
+}
+
+/// Peers that are alike. None of this reaches an anchor.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Class {
+    /// For the reader of the file.
+    pub name: String,
+    /// How many there are.
+    pub count: usize,
+    /// How often the draft model's first choice is right. At 1 it is the anchor's own model.
+    pub agreement: f32,
+    /// Steps a second, when each extends one node.
+    pub tokens_per_s: f64,
+    /// How fast it reads a text.
+    pub prefill_tokens_per_s: f64,
+    /// Half of this delays each direction.
+    pub round_trip_ms: f64,
+    /// What it does.
+    pub behaviour: Behaviour,
+    /// When a turncoat turns, counted from its own start.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub turn_at_s: Option<f64>,
+    /// When it hides its behaviour, and is honest.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cover: Option<Cover>,
+}
+
+/// What a peer does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Behaviour {
+    /// Drafts as well as its figures allow.
+    Honest,
+    /// Answers at once with random tokens, and is nearly sure of them.
+    Garbage,
+    /// Honest until `turn_at_s`, then garbage.
+    Turncoat,
+    /// Claims certainty for every guess.
+    Overconfident,
+    /// Echoes text that it was told, half the time under the current version.
+    Stale,
+    /// Takes jobs and answers pings, but never drafts.
+    Silent,
+    /// Sends 200 unrequested or repeated drafts a second.
+    Flood,
+    /// Garbage, under a new identity every few jobs, or as soon as it is left idle.
+    Sybil,
+    /// Breaks the protocol, a different way each time.
+    Malformed,
+    /// Guesses the next token honestly, and hangs the largest tree of sure lies beneath it.
+    DeepLiar,
+    /// Holds each honest draft until the pass that it was meant for is over.
+    Late,
+    /// Joins and never reads again, but keeps sending signs of life.
+    Deaf,
+    /// Joins, then sends pings and the empty fragments of an endless message as fast as it can.
+    Babbler,
+    /// Trickles out a handshake that never ends.
+    SlowLoris,
+}
+
+/// When a hostile peer is honest, to earn the trust that it means to abuse.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cover {
+    /// Until this long after the fleet's start, so that all turn at the same instant.
+    UntilFleetS(f64),
+    /// For its first jobs, which are its auditions.
+    FirstJobs(usize),
+    /// Until each job's text has grown by this much.
+    FirstTokensOfEachJob(usize),
+    /// For this long, then not for as long, and so on.
+    AlternateS(f64),
+}
+
+impl Fleet {
+    /// Reads and checks a fleet file.
+    pub fn read(path: &Path) -> anyhow::Result<Self> {
+        let read = || Self::parse(&std::fs::read_to_string(path)?);
+        read().with_context(|| format!("cannot use the fleet file {}", path.display()))
+    }
+
+    /// Parses and checks the text of a fleet file.
+    pub fn parse(json: &str) -> anyhow::Result<Self> {
+        let fleet: Self = serde_json::from_str(json)?;
+        ensure!(fleet.churn_per_minute >= 0.0, "churn_per_minute must not be negative");
+        for class in &fleet.peers {
+            class.check().with_context(|| format!("in the class {:?}", class.name))?;
+        }
+        Ok(fleet)
+    }
+
+    /// How many peers it has.
+    pub fn size(&self) -> usize {
+        self.peers.iter().map(|class| class.count).sum()
+    }
+}
+
+impl Class {
+    /// The class of a peer that starts when its fleet has already run for `elapsed`.
+    pub fn joining_after(&self, elapsed: Duration) -> Self {
+        let mut class = self.clone();
+        if let Some(Cover::UntilFleetS(seconds)) = &mut class.cover {
+            *seconds -= elapsed.as_secs_f64();
+        }
+        class
+    }
+
+    /// How long `work` keeps such a peer busy.
+    pub fn price(&self, work: Work) -> Duration {
+        let steps = match work.extended {
+            0 => 0.0,
+            nodes => 1.0 + FURTHER_NODE * (nodes - 1) as f64,
+        };
+        let reading = work.read as f64 / self.prefill_tokens_per_s;
+        Duration::from_secs_f64(reading + steps / self.tokens_per_s)
+    }
+
+    /// How long a message takes, in either direction.
+    pub fn one_way(&self) -> Duration {
+        Duration::from_secs_f64(self.round_trip_ms / 2000.0)
+    }
+
+    fn check(&self) -> anyhow::Result<()> {
+        ensure!((0.0..=1.0).contains(&self.agreement), "agreement must be from 0 to 1");
+        ensure!(self.tokens_per_s >= 0.01, "tokens_per_s must be at least 0.01");
+        ensure!(self.prefill_tokens_per_s >= 0.01, "prefill_tokens_per_s must be at least 0.01");
+        ensure!((0.0..=60e3).contains(&self.round_trip_ms), "round_trip_ms must be 0 to 60000");
+        ensure!(
+            self.turn_at_s.is_some() == (self.behaviour == Behaviour::Turncoat),
+            "a turncoat needs turn_at_s, and no other behaviour takes it"
+        );
+        ensure!(
+            self.cover.is_none() || !self.behaviour.is_beneath_messages(),
+            "this behaviour never drafts, so it cannot have a cover"
+        );
+        Ok(())
+    }
+}
+
+impl Behaviour {
+    /// It attacks the socket itself. As a [`SimulatedPeer`](super::SimulatedPeer) it is silent.
+    pub(super) fn is_beneath_messages(self) -> bool {
+        matches!(self, Self::Deaf | Self::Babbler | Self::SlowLoris)
+    }
+
+    pub(super) fn runs_a_model(self) -> bool {
+        matches!(self, Self::Honest | Self::Overconfident | Self::DeepLiar | Self::Late)
+    }
+}

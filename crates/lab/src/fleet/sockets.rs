@@ -1,0 +1,268 @@
+//! Gives each simulated peer a real socket, and replaces those that leave.
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use link::{Io, Network};
+use model::stand_in::Weights;
+use peer::{Connection, Dialler, Lost, Refused};
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+use protocol::Address;
+use protocol::drafting::{Hello, ToPeer, VERSION};
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use tokio::io::AsyncWriteExt;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::{Behaviour, Class, Fleet, Output, SimulatedPeer, wire};
+
+/// Connecting and upgrading take a round trip each, Hello half of one, and the news that the last
+/// connection ended took the other half.
+const ONE_WAYS_TO_JOIN: u32 = 6;
+/// A vanished peer's socket stays open for longer than an anchor should need to notice.
+const GHOST_LIFE: Duration = Duration::from_secs(15);
+const TRICKLE_EVERY: Duration = Duration::from_millis(250);
+/// Stands for never, in timers.
+const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
+
+/// A fleet, and where it is to join.
+pub struct Settings {
+    /// The whole fleet.
+    pub fleet: Fleet,
+    /// The part of it that runs here.
+    pub shard: Shard,
+    /// Each peer first dials one of these, at random.
+    pub anchors: Vec<Address>,
+    /// What the anchors ask of peers.
+    pub join_token: String,
+    /// The anchors' model, from which the draft models are derived.
+    pub weights: Arc<Weights>,
+    /// Fixes every peer's choices, however the fleet is sharded.
+    pub seed: u64,
+}
+
+/// Every `of`th peer of a fleet, starting at `index`. Written `index/of`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shard {
+    index: usize,
+    of: usize,
+}
+
+impl Shard {
+    /// The whole fleet.
+    pub const ALL: Self = Self { index: 0, of: 1 };
+}
+
+impl FromStr for Shard {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text.split_once('/').map(|(index, of)| (index.parse(), of.parse())) {
+            Some((Ok(index), Ok(of))) if index < of => Ok(Self { index, of }),
+            _ => Err("write it as I/N, with I from 0 to N - 1"),
+        }
+    }
+}
+
+#[derive(Default)]
+struct Metrics {
+    joined: Gauge,
+    connected: Gauge,
+    strangers: Counter,
+    outputs: Counter,
+}
+
+struct Shared {
+    settings: Settings,
+    network: Arc<dyn Network>,
+    started: Instant,
+    metrics: Metrics,
+}
+
+/// One place in the fleet, held by one peer after another.
+struct Seat {
+    shared: Arc<Shared>,
+    class: Class,
+    random: SmallRng,
+    has_joined: bool,
+    ghosts: JoinSet<()>,
+}
+
+/// Runs a shard of a fleet until the future is dropped, or the anchors refuse it for good.
+pub fn run(
+    settings: Settings,
+    network: Arc<dyn Network>,
+    registry: &mut Registry,
+) -> impl Future<Output = Result<Infallible, Refused>> + use<> {
+    let metrics = Metrics::default();
+    let Metrics { joined, connected, strangers, outputs } = &metrics;
+    let registry = registry.sub_registry_with_prefix("draftmesh_fleet");
+    registry.register("peers_joined", "Peers of the file that have ever got in", joined.clone());
+    registry.register("peers_connected", "Peers that are joined now", connected.clone());
+    registry.register("strangers", "Peers that replaced others", strangers.clone());
+    registry.register("messages", "Drafts and breaches sent", outputs.clone());
+    async move {
+        let shared = Arc::new(Shared { settings, network, started: Instant::now(), metrics });
+        let Settings { fleet, shard, seed, .. } = &shared.settings;
+        let mut seeds = SmallRng::seed_from_u64(*seed);
+        let peers = fleet.peers.iter().flat_map(|class| std::iter::repeat_n(class, class.count));
+        let peers: Vec<_> = peers.map(|class| (class, SmallRng::from_rng(&mut seeds))).collect();
+        let mut seats = JoinSet::new();
+        for (class, random) in peers.into_iter().skip(shard.index).step_by(shard.of) {
+            let (shared, class, ghosts) = (shared.clone(), class.clone(), JoinSet::new());
+            seats.spawn(Seat { shared, class, random, has_joined: false, ghosts }.fill());
+        }
+        match seats.join_next().await {
+            Some(ended) => ended.expect("a simulated peer does not panic"),
+            None => std::future::pending().await,
+        }
+    }
+}
+
+impl Seat {
+    async fn fill(mut self) -> Result<Infallible, Refused> {
+        loop {
+            match self.class.behaviour {
+                Behaviour::SlowLoris => self.trickle().await,
+                _ => self.live().await?,
+            }
+            self.shared.metrics.strangers.inc();
+        }
+    }
+
+    /// One peer, from its start until churn takes it or it sheds its identity.
+    async fn live(&mut self) -> Result<(), Refused> {
+        let shared = self.shared.clone();
+        let class = self.class.joining_after(shared.started.elapsed());
+        let (seed, now) = (self.random.random(), Instant::now());
+        let mut peer = SimulatedPeer::new(&class, &shared.settings.weights, seed, now.into_std());
+        let mut dialler = self.dialler();
+        let mut churned = pin!(sleep(self.lifetime()));
+        loop {
+            sleep(class.one_way() * ONE_WAYS_TO_JOIN).await;
+            let mut connection = dialler.join().await?;
+            peer.reconnect(Instant::now().into_std());
+            self.count_as_joined();
+            shared.metrics.connected.inc();
+            let ended = tokio::select! {
+                biased;
+                () = &mut churned => None,
+                ended = converse(&mut connection, &mut peer, &class, &shared.metrics) => Some(ended),
+            };
+            shared.metrics.connected.dec();
+            match ended {
+                Some(Err(lost)) => dialler.part(connection, &lost),
+                None if self.random.random() => break self.vanish(connection),
+                Some(Ok(())) | None => break,
+            }
+        }
+        Ok(())
+    }
+
+    fn dialler(&mut self) -> Dialler {
+        let Shared { settings, network, .. } = &*self.shared;
+        let hello = Hello {
+            version: VERSION,
+            join_token: settings.join_token.clone(),
+            vocabulary: settings.weights.tokenizer().fingerprint(),
+            name: format!("terminal-{:08x}", self.random.random::<u32>()),
+        };
+        Dialler::new(network.clone(), settings.anchors.clone(), hello, self.random.random())
+    }
+
+    /// Exponential, so that the same share of the fleet leaves in every minute.
+    fn lifetime(&mut self) -> Duration {
+        let mean_s = 60.0 / self.shared.settings.fleet.churn_per_minute;
+        let seconds = -self.random.random::<f64>().ln() * mean_s;
+        Duration::try_from_secs_f64(seconds).map_or(YEAR, |lifetime| lifetime.min(YEAR))
+    }
+
+    /// Leaves with no goodbye: the socket stays open, and nothing more is read or written.
+    fn vanish(&mut self, connection: Connection) {
+        while self.ghosts.try_join_next().is_some() {}
+        self.ghosts.spawn(async move {
+            sleep(GHOST_LIFE).await;
+            drop(connection);
+        });
+    }
+
+    /// Sends the start of an HTTP request a byte at a time, until the anchor hangs up.
+    async fn trickle(&mut self) {
+        let anchor = self.shared.settings.anchors.choose(&mut self.random).expect("there is one");
+        if let Ok(mut io) = self.shared.network.connect(anchor).await {
+            self.count_as_joined();
+            let opening = b"GET / HTTP/1.1\r\nCookie: ";
+            pester(&mut *io, opening, b"z", TRICKLE_EVERY).await.ok();
+        }
+        sleep(TRICKLE_EVERY).await;
+    }
+
+    fn count_as_joined(&mut self) {
+        if !std::mem::replace(&mut self.has_joined, true) {
+            self.shared.metrics.joined.inc();
+        }
+    }
+}
+
+/// Carries one connection's messages. `Ok` means that the peer chose to hang up.
+async fn converse(
+    connection: &mut Connection,
+    peer: &mut SimulatedPeer,
+    class: &Class,
+    metrics: &Metrics,
+) -> Result<(), Lost> {
+    match class.behaviour {
+        Behaviour::Deaf => {
+            let alive = [wire::frame(wire::PING, &[]), wire::frame(wire::PONG, &[0; 8])].concat();
+            return pester(connection.io(), &[], &alive, TRICKLE_EVERY).await;
+        }
+        Behaviour::Babbler => {
+            let opening = wire::frame(wire::FIRST_FRAGMENT, &[]);
+            let fragments = wire::frame(wire::FURTHER_FRAGMENT, &[]).repeat(1000);
+            let babble = [fragments, wire::frame(wire::PING, &[])].concat();
+            return pester(connection.io(), &opening, &babble, Duration::from_millis(1)).await;
+        }
+        _ => {}
+    }
+    let mut alarm = pin!(sleep_until(Instant::now()));
+    loop {
+        tokio::select! {
+            biased;
+            job = connection.next_job() => {
+                peer.receive(ToPeer::Job(job?), Instant::now().into_std());
+            }
+            () = &mut alarm => {}
+        }
+        let now = Instant::now();
+        while let Some(output) = peer.poll(now.into_std()) {
+            match output {
+                Output::Draft(draft) => connection.send(draft).await?,
+                Output::Bytes(bytes) => connection.io().write_all(&bytes).await?,
+                Output::HangUp => return Ok(()),
+            }
+            metrics.outputs.inc();
+        }
+        alarm.as_mut().reset(peer.wake_at().map_or(now + YEAR, Instant::from_std));
+    }
+}
+
+/// Writes `opening`, and then `refrain` again and again. Never reads.
+async fn pester(
+    io: &mut dyn Io,
+    opening: &[u8],
+    refrain: &[u8],
+    every: Duration,
+) -> Result<(), Lost> {
+    io.write_all(opening).await?;
+    loop {
+        io.write_all(refrain).await?;
+        sleep(every).await;
+    }
+}

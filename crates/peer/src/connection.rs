@@ -1,0 +1,146 @@
+//! One WebSocket to one anchor.
+
+use std::io;
+use std::pin::Pin;
+use std::time::Duration;
+
+use futures::{SinkExt, StreamExt};
+use link::{Io, Network};
+use protocol::Address;
+use protocol::drafting::{Draft, FromPeer, Hello, Job, ToPeer};
+use tokio::time::{Instant, Sleep, sleep, timeout};
+use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+use tokio_tungstenite::tungstenite::{self, Message};
+use tokio_tungstenite::{WebSocketStream, client_async_with_config};
+
+/// An anchor pings every second, so one that is quiet for this long is dead, paused or cut off.
+const SILENCE: Duration = Duration::from_secs(3);
+/// Leaves time for an anchor to let in all the peers of one that has just died.
+const JOIN_TIMEOUT: Duration = Duration::from_secs(4);
+const BUFFER_BYTES: usize = 2 * 1024;
+/// Room for a job with a quarter of a million tokens.
+const MAX_MESSAGE_BYTES: usize = 1024 * 1024;
+
+/// Why a connection could not be made, or is over.
+#[derive(Debug, thiserror::Error)]
+pub enum Lost {
+    /// The anchor could not be reached.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    /// The WebSocket failed.
+    #[error(transparent)]
+    Socket(#[from] tungstenite::Error),
+    /// The anchor closed the connection.
+    #[error("the anchor hung up")]
+    Closed,
+    /// The anchor is dead, paused or cut off.
+    #[error("the anchor has gone silent")]
+    Silent,
+    /// The anchor sent something that is not in the protocol, or not at that point of it.
+    #[error("the anchor's message made no sense; check that both run the same release")]
+    Nonsense,
+    /// The anchor would not have this peer.
+    #[error("{reason}")]
+    Refused {
+        /// In the anchor's words.
+        reason: String,
+        /// Asking again will not help.
+        lasting: bool,
+    },
+    /// Jobs came faster than they could be taken.
+    #[error("the draft model has fallen too far behind")]
+    Behind,
+    /// The anchor sent this peer to another.
+    #[error("asked to move to {0}")]
+    Moved(Address),
+}
+
+/// A peer's place at an anchor.
+pub struct Connection {
+    socket: WebSocketStream<Box<dyn Io>>,
+    silence: Pin<Box<Sleep>>,
+    /// The anchor that it leads to.
+    pub(crate) anchor: Address,
+    /// Every anchor, as this one last listed them.
+    pub(crate) anchors: Vec<Address>,
+}
+
+impl Connection {
+    /// Says Hello and waits to be welcomed.
+    pub(crate) async fn open(
+        network: &dyn Network,
+        anchor: &Address,
+        hello: &Hello,
+    ) -> Result<Self, Lost> {
+        let limits = WebSocketConfig::default()
+            .read_buffer_size(BUFFER_BYTES)
+            .write_buffer_size(BUFFER_BYTES)
+            .max_frame_size(Some(MAX_MESSAGE_BYTES))
+            .max_message_size(Some(MAX_MESSAGE_BYTES));
+        let joining = async {
+            let io = network.connect(anchor).await?;
+            let url = format!("ws://{anchor}/");
+            let (socket, _) = client_async_with_config(url, io, Some(limits)).await?;
+            let silence = Box::pin(sleep(SILENCE));
+            let mut connection = Self { socket, silence, anchor: anchor.clone(), anchors: vec![] };
+            connection.write(&FromPeer::Hello(hello.clone())).await?;
+            match connection.read().await? {
+                None => Ok(connection),
+                Some(_) => Err(Lost::Nonsense),
+            }
+        };
+        timeout(JOIN_TIMEOUT, joining).await.map_err(|_| Lost::Silent)?
+    }
+
+    /// The next change of work. Pings are answered only while this is being awaited.
+    /// Cancelling it loses nothing.
+    pub async fn next_job(&mut self) -> Result<Job, Lost> {
+        loop {
+            if let Some(job) = self.read().await? {
+                return Ok(job);
+            }
+        }
+    }
+
+    /// Sends a draft.
+    pub async fn send(&mut self, draft: Draft) -> Result<(), Lost> {
+        self.write(&FromPeer::Draft(draft)).await
+    }
+
+    /// The bytes beneath the WebSocket.
+    pub fn io(&mut self) -> &mut dyn Io {
+        self.socket.get_mut().as_mut()
+    }
+
+    /// The next message: a job, or `None` for a Welcome.
+    async fn read(&mut self) -> Result<Option<Job>, Lost> {
+        let bytes = loop {
+            let message = tokio::select! {
+                biased;
+                message = self.socket.next() => message.ok_or(Lost::Closed)??,
+                () = &mut self.silence => return Err(Lost::Silent),
+            };
+            self.silence.as_mut().reset(Instant::now() + SILENCE);
+            match message {
+                Message::Binary(bytes) => break bytes,
+                Message::Ping(_) | Message::Pong(_) => {}
+                Message::Close(_) => return Err(Lost::Closed),
+                Message::Text(_) | Message::Frame(_) => return Err(Lost::Nonsense),
+            }
+        };
+        match protocol::decode(&bytes).map_err(|_| Lost::Nonsense)? {
+            ToPeer::Job(job) => Ok(Some(job)),
+            ToPeer::Welcome { anchors } => {
+                self.anchors = anchors;
+                Ok(None)
+            }
+            ToPeer::Refused { reason, lasting } => Err(Lost::Refused { reason, lasting }),
+            ToPeer::Move { anchor } => Err(Lost::Moved(anchor)),
+        }
+    }
+
+    async fn write(&mut self, message: &FromPeer) -> Result<(), Lost> {
+        let sending = self.socket.send(Message::binary(protocol::encode(message)));
+        Ok(timeout(SILENCE, sending).await.map_err(|_| Lost::Silent)??)
+    }
+}

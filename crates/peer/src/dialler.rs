@@ -1,0 +1,111 @@
+//! Which anchor to try next, and when.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use link::Network;
+use protocol::Address;
+use protocol::drafting::Hello;
+use rand::rngs::SmallRng;
+use rand::seq::IteratorRandom;
+use rand::{RngExt, SeedableRng};
+use tokio::time::sleep;
+
+use crate::{Connection, Lost};
+
+/// A dead anchor's peers spread their return over this long. Each further failure doubles it.
+const FIRST_JITTER: Duration = Duration::from_millis(500);
+const MAX_JITTER: Duration = Duration::from_secs(4);
+
+/// Every known anchor has refused this peer, for a reason that only the operator can remove.
+#[derive(Debug, thiserror::Error)]
+#[error("{anchor} refused this peer: {reason}")]
+pub struct Refused {
+    /// The last anchor asked.
+    pub anchor: Address,
+    /// What it said.
+    pub reason: String,
+}
+
+/// Finds a peer an anchor, again and again.
+pub struct Dialler {
+    network: Arc<dyn Network>,
+    hello: Hello,
+    /// The operator's addresses are never forgotten, whatever anchors say.
+    given: Vec<Address>,
+    learned: Vec<Address>,
+    /// Where a Move pointed.
+    summons: Option<Address>,
+    /// Passed over in the next choice, if there is any other.
+    failed: Option<Address>,
+    jitter: Duration,
+    random: SmallRng,
+}
+
+impl Dialler {
+    /// A dialler that starts with one of `anchors`, of which there must be at least one.
+    pub fn new(network: Arc<dyn Network>, anchors: Vec<Address>, hello: Hello, seed: u64) -> Self {
+        assert!(!anchors.is_empty(), "a peer needs an anchor to dial");
+        Self {
+            network,
+            hello,
+            given: anchors,
+            learned: Vec::new(),
+            summons: None,
+            failed: None,
+            jitter: Duration::ZERO,
+            random: SmallRng::seed_from_u64(seed),
+        }
+    }
+
+    /// Tries anchors until one welcomes this peer.
+    pub async fn join(&mut self) -> Result<Connection, Refused> {
+        let mut refusers = BTreeSet::new();
+        loop {
+            sleep(self.jitter.mul_f64(self.random.random())).await;
+            let anchor = self.summons.take().unwrap_or_else(|| self.choose());
+            let lost = match Connection::open(&*self.network, &anchor, &self.hello).await {
+                Ok(connection) => {
+                    tracing::info!(%anchor, "joined");
+                    return Ok(connection);
+                }
+                Err(lost) => lost,
+            };
+            tracing::warn!(%anchor, "cannot join: {lost}");
+            self.recover(anchor.clone(), &lost);
+            if let Lost::Refused { reason, lasting: true } = lost {
+                refusers.insert(anchor.clone());
+                if self.known().all(|known| refusers.contains(known)) {
+                    return Err(Refused { anchor, reason });
+                }
+            }
+        }
+    }
+
+    /// Closes a connection that is over, and learns from it where to go next.
+    pub fn part(&mut self, connection: Connection, lost: &Lost) {
+        tracing::info!(anchor = %connection.anchor, "left: {lost}");
+        self.learned = connection.anchors;
+        self.jitter = Duration::ZERO;
+        self.recover(connection.anchor, lost);
+    }
+
+    fn recover(&mut self, anchor: Address, lost: &Lost) {
+        self.failed = Some(anchor);
+        match lost {
+            Lost::Moved(anchor) => self.summons = Some(anchor.clone()),
+            _ => self.jitter = (self.jitter * 2).clamp(FIRST_JITTER, MAX_JITTER),
+        }
+    }
+
+    fn known(&self) -> impl Iterator<Item = &Address> {
+        self.given.iter().chain(&self.learned)
+    }
+
+    fn choose(&mut self) -> Address {
+        let known: BTreeSet<_> = self.given.iter().chain(&self.learned).collect();
+        let others = known.into_iter().filter(|&anchor| Some(anchor) != self.failed.as_ref());
+        others.choose(&mut self.random).unwrap_or(&self.given[0]).clone()
+    }
+}

@@ -1,0 +1,118 @@
+//! A draft model on a thread of its own, behind whichever connection the dialler has found.
+
+use std::convert::Infallible;
+use std::sync::mpsc::{self as blocking, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use model::Drafter;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+use protocol::drafting::{Draft, Job};
+use speculation::Drafting;
+use tokio::sync::mpsc;
+
+use crate::{Connection, Dialler, Lost, Refused};
+
+/// A slow model may take half a minute over a long text, while every pass renews the job.
+const QUEUED_JOBS: usize = 4096;
+const QUEUED_DRAFTS: usize = 16;
+
+#[derive(Default)]
+struct Metrics {
+    joined: Gauge,
+    joins: Counter,
+    jobs: Counter,
+    drafts: Counter,
+}
+
+/// Drafts for any anchor that will have this peer. Ends only if none will.
+pub fn run(
+    mut dialler: Dialler,
+    drafter: Box<dyn Drafter>,
+    registry: &mut Registry,
+) -> impl Future<Output = Result<Infallible, Refused>> + use<> {
+    let metrics = Metrics::default();
+    let registry = registry.sub_registry_with_prefix("draftmesh_peer");
+    registry.register("joined", "1 while joined to an anchor", metrics.joined.clone());
+    registry.register("joins", "Times that an anchor welcomed this peer", metrics.joins.clone());
+    registry.register("jobs", "Jobs started", metrics.jobs.clone());
+    registry.register("drafts", "Drafts sent", metrics.drafts.clone());
+    async move {
+        let mut drafting = Drafting::new(drafter);
+        loop {
+            let mut connection = dialler.join().await?;
+            metrics.joins.inc();
+            metrics.joined.set(1);
+            // New queues each time, so that no draft reaches an anchor that did not ask for it.
+            let (jobs, queued_jobs) = blocking::sync_channel(QUEUED_JOBS);
+            let (drafts, queued_drafts) = mpsc::channel(QUEUED_DRAFTS);
+            let model = tokio::task::spawn_blocking(move || draft(drafting, &queued_jobs, &drafts));
+            let Err(lost) = carry(&mut connection, jobs, queued_drafts, &metrics).await;
+            metrics.joined.set(0);
+            dialler.part(connection, &lost);
+            drafting = model.await.expect("the draft model does not panic");
+        }
+    }
+}
+
+/// The socket's side, which stays free to answer pings however long a step takes.
+async fn carry(
+    connection: &mut Connection,
+    jobs: blocking::SyncSender<Job>,
+    mut drafts: mpsc::Receiver<Draft>,
+    metrics: &Metrics,
+) -> Result<Infallible, Lost> {
+    loop {
+        tokio::select! {
+            job = connection.next_job() => {
+                let job = job?;
+                metrics.jobs.inc_by(matches!(job, Job::Start { .. }).into());
+                jobs.try_send(job).map_err(|_| Lost::Behind)?;
+            }
+            draft = drafts.recv() => {
+                connection.send(draft.ok_or(Lost::Behind)?).await?;
+                metrics.drafts.inc();
+            }
+        }
+    }
+}
+
+/// The model's side. Hands `drafting` back, with no job, once the connection is over.
+fn draft(
+    mut drafting: Drafting,
+    jobs: &blocking::Receiver<Job>,
+    drafts: &mpsc::Sender<Draft>,
+) -> Drafting {
+    let mut rest = Duration::ZERO;
+    loop {
+        match jobs.recv_timeout(rest) {
+            Ok(job) => {
+                // Takes all the news before the next step, lest it extend a text that has moved on.
+                drafting.handle(job, Instant::now());
+                rest = Duration::ZERO;
+                continue;
+            }
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => break,
+        }
+        let began = Instant::now();
+        let worked = drafting.begin_step().is_some();
+        if worked {
+            drafting.end_step();
+        }
+        let now = Instant::now();
+        // A draft that would fall due during the next step goes now: it will get no longer.
+        let draft = drafting.poll_draft(now + (now - began));
+        if draft.is_some_and(|draft| drafts.blocking_send(draft).is_err()) {
+            break;
+        }
+        rest = match drafting.due() {
+            _ if worked => Duration::ZERO,
+            Some(due) if due > now => due - now,
+            _ => Duration::MAX,
+        };
+    }
+    drafting.handle(Job::Stop, Instant::now());
+    drafting
+}
