@@ -42,3 +42,21 @@ impl Cost {
         Duration::from_secs_f64(ms.max(0.0) / 1000.0)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pass_costs_what_the_benchmarks_formula_says() {
+        let pass = Cost::named("reference").unwrap().pass(100, 50_000);
+        assert!((pass.as_secs_f64() * 1000.0 - (21.27 + 6.3 + 5.85)).abs() < 1e-5);
+        assert_eq!(Cost::named("free").unwrap().pass(100, 50_000), Duration::ZERO);
+    }
+
+    #[test]
+    fn only_the_published_profiles_have_names() {
+        assert!(Cost::named("fast").is_some() && Cost::named("compute-bound").is_some());
+        assert_eq!(Cost::named("cheap"), None);
+    }
+}

@@ -14,16 +14,19 @@ const POSITIONS: usize = 12_000;
 /// The weakest real draft model that was measured. More blur than its own would leave the answer
 /// among the runners-up far more often than a weak drafter does, so below this a guesser is instead
 /// lost at the hardest positions.
-const WEAKEST_BLURRED: f32 = 0.64;
+pub(super) const WEAKEST_BLURRED: f32 = 0.64;
 
 /// The weights of the error that all draft models share and of a model's own. Their squares sum to 1.
 const SHARED_ERROR: f32 = 0.8;
 const OWN_ERROR: f32 = 0.6;
+/// How much the size of the errors varies from one prefix to the next, as the deviation of its
+/// logarithm. A drafter cannot see this, which is why a wide margin sometimes misleads it.
+const UNEVENNESS: f32 = 0.5;
 
 /// What sets a draft model apart from the target.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Handicap {
-    /// The standard deviation of the error in each logit.
+    /// The typical size of the error in a logit.
     pub(super) blur: f32,
     /// The model is lost wherever the target's choice wins by less than this.
     pub(super) least_margin: f32,
@@ -73,22 +76,24 @@ impl Calibration {
     }
 }
 
-/// One draft model's errors after one prefix, each with a standard deviation of 1.
+/// One draft model's errors after one prefix, in units of blur.
 pub(super) struct Errors {
     shared: u64,
     own: u64,
+    size: f32,
 }
 
 impl Errors {
     pub(super) fn new(entry: Entry, draft_model: u32) -> Self {
         // Counters above any token's, so that these keys are no entry's digest.
         let shared = noise::hash(entry.digest, 1 << 32);
-        Self { shared, own: noise::hash(entry.digest, (2 << 32) + u64::from(draft_model)) }
+        let own = noise::hash(entry.digest, (2 << 32) + u64::from(draft_model));
+        Self { shared, own, size: libm::expf(UNEVENNESS * noise::bell(shared)) }
     }
 
     pub(super) fn of(&self, token: Token) -> f32 {
         let bell = |key| noise::bell(noise::hash(key, token.0.into()));
-        SHARED_ERROR * bell(self.shared) + OWN_ERROR * bell(self.own)
+        self.size * (SHARED_ERROR * bell(self.shared) + OWN_ERROR * bell(self.own))
     }
 }
 

@@ -1,8 +1,9 @@
 //! The stand-in that peers run.
 
+use std::iter;
 use std::sync::Arc;
 
-use super::calibration::{Errors, Handicap, margin};
+use super::calibration::{Errors, Handicap, WEAKEST_BLURRED, margin};
 use super::weights::{Entry, Weights};
 use crate::sampler::best_first;
 use crate::{Drafter, Guess, Logits, Sampling, Token};
@@ -10,7 +11,9 @@ use crate::{Drafter, Guess, Logits, Sampling, Token};
 const MAX_GUESSES: usize = 4;
 
 /// The gap between two scores, in units of blur, that makes one `e` times as likely to be right.
-const DOUBT: f32 = 0.9;
+const DOUBT: f32 = 0.88;
+/// The odds of each choice after the second, against the one before, for each unit of disagreement.
+const FALLOFF: f32 = 1.6;
 
 /// A draft model: the target's logits with errors added, put through the target's sampler.
 ///
@@ -18,7 +21,7 @@ const DOUBT: f32 = 0.9;
 /// are the same model and guess alike.
 pub struct Guesser {
     weights: Arc<Weights>,
-    draft_model: u32,
+    agreement: f32,
     handicap: Handicap,
     context: Vec<Entry>,
     logits: Logits,
@@ -32,22 +35,23 @@ impl Guesser {
         Self {
             handicap: weights.calibration().handicap(agreement),
             weights,
-            draft_model: agreement.to_bits(),
+            agreement,
             context: Vec::new(),
             logits: Logits::new(),
         }
     }
 
     fn guess_after(&mut self, path: &[Token], sampling: &Sampling) -> Vec<Guess> {
-        let index = self.context.len() + path.len();
+        let mut index = self.context.len() + path.len();
         let root = self.context.last().copied().unwrap_or_else(|| self.weights.start());
         let mut entry = path.iter().fold(root, |entry, &token| self.weights.advance(entry, token));
         self.weights.logits(entry, &mut self.logits);
         if self.is_lost(sampling, index) {
-            entry = self.weights.elsewhere(entry);
+            // It guesses for another place in another text, as sure of itself as ever.
+            (entry, index) = (self.weights.elsewhere(entry), !index);
             self.weights.logits(entry, &mut self.logits);
         }
-        let errors = Errors::new(entry, self.draft_model);
+        let errors = Errors::new(entry, self.agreement.max(WEAKEST_BLURRED).to_bits());
         for (token, logit) in &mut self.logits {
             *logit += self.handicap.blur * errors.of(*token);
         }
@@ -59,21 +63,23 @@ impl Guesser {
         least_margin > 0.0 && margin(&sampling.scores(&self.logits, index)) < least_margin
     }
 
-    /// The best few, with a softmax of the guesser's own scores for confidence: it knows how
-    /// blurred it is, as a real drafter can learn, but nothing of the answer.
+    /// The best few. Their confidences come from the margin between the first two and nothing else,
+    /// because that is the one clue whose worth was measured in a real drafter.
     fn rank(&self, mut scores: Logits) -> Vec<Guess> {
+        let scale = (DOUBT * self.handicap.blur).max(f32::MIN_POSITIVE);
+        let second_odds = libm::expf(-margin(&scores) / scale);
+        let falloff = FALLOFF * (1.0 - self.agreement.max(WEAKEST_BLURRED));
+        let later_odds = iter::successors(Some(second_odds), |odds| Some(odds * falloff));
+        let all_odds = 1.0 + second_odds / (1.0 - falloff);
+        let not_lost = (self.agreement / WEAKEST_BLURRED).min(1.0);
+
         if scores.len() > MAX_GUESSES {
             scores.select_nth_unstable_by(MAX_GUESSES, best_first);
+            scores.truncate(MAX_GUESSES);
         }
-        let guesses = scores.len().min(MAX_GUESSES);
-        scores[..guesses].sort_unstable_by(best_first);
-
-        let scale = (DOUBT * self.handicap.blur).max(f32::MIN_POSITIVE);
-        let odds = |score: f32| libm::expf((score - scores[0].1) / scale);
-        let total: f32 = scores.iter().map(|&(_, score)| odds(score)).sum();
-        scores[..guesses]
-            .iter()
-            .map(|&(token, score)| Guess { token, confidence: odds(score) / total })
+        scores.sort_unstable_by(best_first);
+        iter::zip(scores, iter::once(1.0).chain(later_odds))
+            .map(|((token, _), odds)| Guess { token, confidence: not_lost * odds / all_odds })
             .collect()
     }
 }

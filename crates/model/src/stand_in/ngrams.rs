@@ -12,12 +12,9 @@ const MAX_FOLLOWERS: usize = 24;
 const CONNECTIVES: usize = 8;
 
 /// How much a follower gains for having been seen after the last two tokens, not just the last.
-const TRIGRAM_BONUS: f32 = 3.0;
+const TRIGRAM_BONUS: f32 = 2.5;
 /// The logit of a connective that the corpus never has in this place.
 const CONNECTIVE_LOGIT: f32 = -4.0;
-/// Below 1, to favour rare phrases: in a corpus so small, the common ones would otherwise recur
-/// more often than in real text, and be too easy to guess from the context.
-const COUNT_WEIGHT: f32 = 0.5;
 
 /// The corpus's runs of two and three tokens.
 pub(super) struct Ngrams {
@@ -108,7 +105,7 @@ fn tally<Context: Ord + Copy>(
     let mut tallies = BTreeMap::<_, Logits>::new();
     for alike in sightings.chunk_by(PartialEq::eq) {
         let (context, token) = alike[0];
-        let logit = bonus + COUNT_WEIGHT * libm::logf(alike.len() as f32);
+        let logit = bonus + libm::logf(alike.len() as f32);
         tallies.entry(context).or_default().push((token, logit));
     }
     tallies

@@ -11,7 +11,7 @@ const MIN_CORPUS_WORDS: usize = 20;
 const PARAGRAPH_BREAK: &str = "\n\n";
 
 /// How far the whole prefix moves each logit. This is what keeps even a greedy reply from looping.
-const PREFIX_SWAY: f32 = 1.5;
+const PREFIX_SWAY: f32 = 1.0;
 
 /// After a sentence, the logit of ending is zero at this length of reply...
 const ENDING_ONSET_TOKENS: f32 = 40.0;
@@ -121,7 +121,9 @@ impl Weights {
 
     /// The entry for the empty prefix, which stands where a paragraph begins.
     pub(super) fn start(&self) -> Entry {
-        Entry { digest: 0, recent: self.pair_at(self.text.len() - 2), reply_tokens: 0 }
+        // The corpus never has two breaks in a row, so no one opening is favoured.
+        let paragraph_break = self.text[self.text.len() - 1];
+        Entry { digest: 0, recent: [paragraph_break; 2], reply_tokens: 0 }
     }
 
     /// The entry for one more token.
@@ -146,8 +148,8 @@ impl Weights {
     /// An entry for some other text altogether, fixed by this one.
     pub(super) fn elsewhere(&self, entry: Entry) -> Entry {
         let digest = noise::hash(entry.digest, u64::MAX);
-        let at = digest % (self.text.len() as u64 - 1);
-        Entry { digest, recent: self.pair_at(at as usize), reply_tokens: 0 }
+        let at = (digest % (self.text.len() as u64 - 1)) as usize;
+        Entry { digest, recent: [self.text[at], self.text[at + 1]], reply_tokens: 0 }
     }
 
     /// Replaces `logits` with those that follow `entry`. They always hold more than the ending.
@@ -164,10 +166,6 @@ impl Weights {
         for (token, logit) in logits {
             *logit += PREFIX_SWAY * noise::bell(noise::hash(sway, token.0.into()));
         }
-    }
-
-    fn pair_at(&self, index: usize) -> [Token; 2] {
-        [self.text[index], self.text[index + 1]]
     }
 }
 

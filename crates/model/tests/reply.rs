@@ -1,0 +1,121 @@
+//! From a chat to a request, and from a reply's tokens to its end and its text.
+
+use draftmesh_model::stand_in::Weights;
+use draftmesh_model::{Chat, Ending, Finish, Message, ReplyText, Request, Role, Token, Unservable};
+use proptest::prelude::*;
+
+/// Four tokens, with the template's.
+fn chat() -> Chat {
+    Chat {
+        messages: vec![Message { role: Role::User, content: "?".to_owned() }],
+        temperature: 1.0,
+        top_k: 0,
+        top_p: 1.0,
+        seed: None,
+        max_tokens: None,
+        stop: Vec::new(),
+        ignore_eos: false,
+    }
+}
+
+fn prepare(chat: Chat, context_tokens: usize) -> Result<Request, Unservable> {
+    chat.prepare(&*Weights::built_in().tokenizer(), context_tokens, 77)
+}
+
+#[test]
+fn a_reply_may_fill_the_context_but_not_overflow_it() {
+    let limit = |max_tokens, context_tokens| {
+        let prepared = prepare(Chat { max_tokens, ..chat() }, context_tokens);
+        prepared.map(|request| request.max_tokens).map_err(|error| error.field)
+    };
+    assert_eq!(limit(None, 8192), Ok(1024));
+    assert_eq!(limit(None, 5), Ok(1));
+    assert_eq!(limit(None, 4), Err("messages"));
+    assert_eq!(limit(Some(6), 10), Ok(6));
+    assert_eq!(limit(Some(7), 10), Err("max_tokens"));
+    assert_eq!(limit(Some(0), 10), Err("max_tokens"));
+}
+
+#[test]
+fn a_bad_setting_is_refused_by_name() {
+    let field = |chat| prepare(chat, 100).unwrap_err().field;
+    assert_eq!(field(Chat { messages: Vec::new(), ..chat() }), "messages");
+    for bad in [-0.1, f32::NAN, f32::INFINITY] {
+        assert_eq!(field(Chat { temperature: bad, ..chat() }), "temperature");
+        assert_eq!(field(Chat { top_p: bad, ..chat() }), "top_p");
+    }
+}
+
+#[test]
+fn a_chat_without_a_seed_is_given_one_that_replays_it() {
+    let with_seed = |seed| prepare(Chat { seed, ..chat() }, 100).unwrap();
+    assert_eq!(with_seed(None), with_seed(Some(77)));
+    assert_ne!(with_seed(None).sampling.key, with_seed(Some(-77)).sampling.key);
+}
+
+/// The position and the reason at which a reply of these tokens ends.
+fn end(chat: Chat, tokens: impl IntoIterator<Item = Token>) -> Option<(usize, Finish)> {
+    let mut ending = Ending::new(&prepare(chat, 100).unwrap(), Weights::built_in().tokenizer());
+    tokens.into_iter().enumerate().find_map(|(at, token)| Some((at, ending.push(token)?)))
+}
+
+/// The stand-in's first tokens are the bytes.
+fn spelt(text: &str) -> impl Iterator<Item = Token> {
+    text.bytes().map(|byte| Token(byte.into()))
+}
+
+#[test]
+fn a_reply_ends_at_its_limit_unless_that_token_stops_it() {
+    let three = Chat { max_tokens: Some(3), stop: vec!["!".to_owned()], ..chat() };
+    let end_of_reply = Weights::built_in().tokenizer().end_of_reply();
+    assert_eq!(end(three.clone(), spelt("ab")), None);
+    assert_eq!(end(three.clone(), spelt("abcd")), Some((2, Finish::Length)));
+    assert_eq!(end(three.clone(), spelt("ab!")), Some((2, Finish::Stop)));
+    assert_eq!(end(three, spelt("ab").chain([end_of_reply])), Some((2, Finish::Stop)));
+}
+
+#[test]
+fn a_reply_ends_with_the_last_byte_of_a_stop_string() {
+    let chat = Chat { stop: vec![String::new(), "fé".to_owned()], ..chat() };
+    assert_eq!(end(chat, spelt("a café here")), Some((6, Finish::Stop)));
+}
+
+#[test]
+fn a_split_character_waits_for_its_last_byte() {
+    let mut text = ReplyText::new(&[]);
+    assert_eq!(text.push(b"a\xf0\x9f"), "a");
+    assert_eq!(text.push(b"\x93"), "");
+    assert_eq!(text.push(b"\x9a\xc3"), "📚");
+    assert_eq!(text.finish(), "\u{fffd}");
+}
+
+#[test]
+fn text_is_held_back_only_while_it_could_begin_a_stop_string() {
+    let mut text = ReplyText::new(&["aab".to_owned()]);
+    assert_eq!(text.push(b"xa"), "x");
+    assert_eq!(text.push(b"aa"), "a");
+    assert_eq!(text.push(b"c a"), "aac ");
+    assert_eq!(text.clone().finish(), "a");
+    assert_eq!(text.push(b"ab and more"), "");
+    assert_eq!(text.finish(), "");
+}
+
+proptest! {
+    #[test]
+    fn however_the_bytes_are_cut_the_text_is_what_precedes_the_first_stop_string(
+        pieces in prop::collection::vec(
+            prop::collection::vec(prop::sample::select(&b"aab\xc3\xa9\xf0\x9f\xff"[..]), 0..4),
+            0..30,
+        ),
+        stop in prop::collection::vec("[abé]{1,4}", 0..3),
+    ) {
+        let whole = String::from_utf8_lossy(&pieces.concat()).into_owned();
+        let first_completed =
+            stop.iter().filter_map(|stop| whole.find(stop).map(|at| (at + stop.len(), at))).min();
+        let expected = &whole[..first_completed.map_or(whole.len(), |(_, at)| at)];
+
+        let mut text = ReplyText::new(&stop);
+        let streamed: String = pieces.iter().map(|piece| text.push(piece)).collect();
+        prop_assert_eq!(streamed + &text.finish(), expected);
+    }
+}

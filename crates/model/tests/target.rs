@@ -1,0 +1,237 @@
+//! The stand-in target: its logits depend on the text and nothing else, and its replies are usable.
+
+use std::collections::BTreeSet;
+
+use draftmesh_model::stand_in::{Target, Weights};
+use draftmesh_model::{
+    Branch, Chat, Finish, Logits, Message, Model, Reply, Request, Role, Segment, Slot, Token,
+    fingerprint, generate,
+};
+use proptest::prelude::*;
+use proptest::sample::Index;
+
+fn target() -> Target {
+    Target::new(Weights::built_in())
+}
+
+fn trunk(slot: u32, cached: usize, tokens: &[Token]) -> Segment {
+    Segment { slot: Slot(slot), cached, trunk: tokens.to_vec(), branches: vec![], samples: true }
+}
+
+/// From a fresh model that reads the text in one piece.
+fn logits_after(text: &[Token]) -> Logits {
+    let mut target = target();
+    target.forward(&[trunk(0, 0, text)]);
+    target.logits(0, None).clone()
+}
+
+fn chat(temperature: f32) -> Chat {
+    Chat {
+        messages: vec![Message { role: Role::User, content: "How do I renew a book?".to_owned() }],
+        temperature,
+        top_k: 0,
+        top_p: 1.0,
+        seed: None,
+        max_tokens: None,
+        stop: Vec::new(),
+        ignore_eos: false,
+    }
+}
+
+fn answer(target: &mut Target, chat: &Chat, seed: i64) -> (Request, Reply) {
+    let request = chat.prepare(&*target.tokenizer(), target.context_tokens(), seed).unwrap();
+    let reply = generate(target, &request);
+    (request, reply)
+}
+
+/// What one stream does in one pass.
+#[derive(Clone, Debug)]
+struct Move {
+    /// How many cached tokens it takes back first.
+    rewind: usize,
+    trunk: Vec<Token>,
+    branches: Vec<Branch>,
+    /// Picks the branch whose path it keeps.
+    kept: Index,
+}
+
+fn tokens() -> impl Strategy<Value = Token> {
+    (0..Weights::built_in().tokenizer().vocabulary_size()).prop_map(Token)
+}
+
+prop_compose! {
+    fn moves()(
+        rewind in prop_oneof![3 => Just(0), 1 => 0..20_usize],
+        trunk in prop::collection::vec(tokens(), 1..20),
+        guesses in prop::collection::vec((tokens(), any::<Index>()), 0..10),
+        kept: Index,
+    ) -> Move {
+        let branch = |(at, (token, parent)): (usize, (Token, Index))| {
+            Branch { token, parent: parent.index(at + 1).checked_sub(1) }
+        };
+        Move { rewind, trunk, branches: guesses.into_iter().enumerate().map(branch).collect(), kept }
+    }
+}
+
+fn path_to(branches: &[Branch], last: Option<usize>) -> Vec<usize> {
+    let mut path: Vec<_> = std::iter::successors(last, |&at| branches[at].parent).collect();
+    path.reverse();
+    path
+}
+
+proptest! {
+    #[test]
+    fn logits_are_the_same_in_any_batch_any_tree_and_any_chunking(
+        passes in prop::collection::vec(prop::collection::btree_map(0..4_u32, moves(), 1..4), 1..8),
+    ) {
+        let mut target = target();
+        let mut texts = vec![Vec::new(); 4];
+        for pass in passes {
+            let mut batch = Vec::new();
+            for (&slot, next) in &pass {
+                let text = &mut texts[slot as usize];
+                text.truncate(text.len().saturating_sub(next.rewind));
+                let branches = next.branches.clone();
+                batch.push(Segment { branches, ..trunk(slot, text.len(), &next.trunk) });
+                text.extend(&next.trunk);
+            }
+            target.forward(&batch);
+
+            for (segment, (&slot, Move { branches, kept, .. })) in pass.iter().enumerate() {
+                let text_to = |last| -> Vec<Token> {
+                    let guessed = path_to(branches, last).into_iter().map(|at| branches[at].token);
+                    texts[slot as usize].iter().copied().chain(guessed).collect()
+                };
+                for after in (0..branches.len()).map(Some).chain([None]) {
+                    prop_assert_eq!(target.logits(segment, after), &logits_after(&text_to(after)));
+                }
+                let last_kept = kept.index(branches.len() + 1).checked_sub(1);
+                target.keep(segment, &path_to(branches, last_kept));
+                texts[slot as usize] = text_to(last_kept);
+            }
+        }
+    }
+
+    #[test]
+    fn one_wrong_missing_or_misplaced_token_changes_the_logits_long_after(
+        text in prop::collection::vec(tokens(), 300),
+        at in 0..200_usize,
+    ) {
+        prop_assume!(text[at] != text[at + 1]);
+        let [mut wrong, mut missing, mut misplaced] = [(); 3].map(|()| text.clone());
+        wrong[at] = text[at + 1];
+        missing.remove(at);
+        misplaced.swap(at, at + 1);
+        for spoilt in [wrong, missing, misplaced] {
+            prop_assert_ne!(logits_after(&spoilt), logits_after(&text));
+        }
+    }
+
+    #[test]
+    fn a_reply_ends_by_itself_whatever_the_corpus(corpus in "([abé]{1,40}( |\n|\n\n)){20,40}") {
+        let mut target = Target::new(Weights::from_corpus(&corpus).unwrap());
+        prop_assert_eq!(answer(&mut target, &chat(1.0), 0).1.finish, Finish::Stop);
+    }
+}
+
+#[test]
+#[should_panic(expected = "has 0 tokens cached, not 1")]
+fn a_released_cache_cannot_be_read() {
+    let mut target = target();
+    target.forward(&[trunk(0, 0, &[Token(1)])]);
+    target.release(Slot(0));
+    target.forward(&[trunk(0, 1, &[Token(1)])]);
+}
+
+#[test]
+#[should_panic(expected = "share a slot")]
+fn two_segments_cannot_share_a_cache() {
+    target().forward(&[3, 1, 3].map(|slot| trunk(slot, 0, &[Token(1)])));
+}
+
+#[test]
+#[should_panic(expected = "parent to child")]
+fn siblings_cannot_both_be_kept() {
+    let mut target = target();
+    let branches = [2, 3].map(|token| Branch { token: Token(token), parent: None }).to_vec();
+    target.forward(&[Segment { branches, ..trunk(0, 0, &[Token(1)]) }]);
+    target.keep(0, &[0, 1]);
+}
+
+/// Two hundred different questions, so that even greedy replies differ.
+fn exchanges(temperature: f32) -> impl Iterator<Item = (Chat, Request, Reply)> {
+    (0..200).map(move |seed| {
+        let mut chat = chat(temperature);
+        chat.messages[0].content = Weights::built_in().prose(seed, 20);
+        let (request, reply) = answer(&mut target(), &chat, seed.cast_signed());
+        (chat, request, reply)
+    })
+}
+
+#[test]
+fn replies_end_by_themselves_after_a_whole_sentence_at_any_temperature() {
+    for temperature in [0.0, 0.7, 1.0, 2.0] {
+        let mut lengths = Vec::new();
+        for (_, _, reply) in exchanges(temperature) {
+            assert_eq!(reply.finish, Finish::Stop);
+            assert!(reply.text.ends_with(['.', '?', '!']), "{}", reply.text);
+            lengths.push(reply.tokens.len());
+        }
+        lengths.sort_unstable();
+        let [shortest, median, longest] = [0, 100, 199].map(|rank| lengths[rank]);
+        println!("at {temperature}: {shortest} to {longest} tokens, median {median}");
+        assert!(median >= 50 && longest <= 500);
+    }
+}
+
+#[test]
+fn the_next_turns_prompt_extends_the_last_prompt_and_its_reply() {
+    let tokenizer = Weights::built_in().tokenizer();
+    let extended = exchanges(0.7).filter(|(chat, request, reply)| {
+        let mut messages = chat.messages.clone();
+        messages.push(Message { role: Role::Assistant, content: reply.text.clone() });
+        messages.push(Message { role: Role::User, content: "Thank you.".to_owned() });
+        tokenizer.encode_chat(&messages).starts_with(&[&request.prompt[..], &reply.tokens].concat())
+    });
+    assert_eq!(extended.count(), 200);
+}
+
+#[test]
+fn with_the_ending_banned_a_reply_fills_the_context_without_looping() {
+    for temperature in [0.0, 0.7] {
+        let (request, short) = answer(&mut target(), &chat(temperature), 1);
+        let room = 8192 - request.prompt.len();
+        let endless = Chat { ignore_eos: true, max_tokens: Some(room as u32), ..chat(temperature) };
+        let (_, long) = answer(&mut target(), &endless, 1);
+
+        assert_eq!((long.tokens.len(), long.finish), (room, Finish::Length));
+        assert!(long.text.starts_with(&short.text));
+        let distinct_runs: BTreeSet<_> = long.tokens.windows(32).collect();
+        assert!(distinct_runs.len() > room * 99 / 100);
+    }
+}
+
+#[test]
+fn a_stop_string_cuts_the_reply_short() {
+    let (_, whole) = answer(&mut target(), &chat(0.7), 1);
+    let (_, cut) = answer(&mut target(), &Chat { stop: vec!["e ".to_owned()], ..chat(0.7) }, 1);
+    assert_eq!(cut.text, whole.text.split_once("e ").unwrap().0);
+    assert!(cut.tokens.len() < whole.tokens.len() && whole.tokens.starts_with(&cut.tokens));
+}
+
+/// If this fails on one machine only, that machine computes differently. If it fails everywhere,
+/// this release cannot serve beside the last one, and its notes must say so.
+#[test]
+fn the_fingerprint_is_the_same_on_every_machine() {
+    let digest = u128::from_be_bytes(fingerprint(&mut target()).0);
+    assert_eq!(format!("{digest:x}"), "bd47e1917f573fa8cf55dadbf78924de");
+}
+
+#[test]
+fn the_weights_depend_on_the_corpus_but_not_on_its_line_endings() {
+    let corpus = include_str!("../corpus.txt");
+    let of = |corpus: &str| fingerprint(&mut Target::new(Weights::from_corpus(corpus).unwrap()));
+    assert_eq!(of(&corpus.replace('\n', "\r\n")), fingerprint(&mut target()));
+    assert_ne!(of(&corpus.replace("turtle", "tortoise")), fingerprint(&mut target()));
+    assert!(Weights::from_corpus("Too short.").is_err());
+}
