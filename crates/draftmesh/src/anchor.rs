@@ -21,7 +21,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 /// The flags of `draftmesh anchor`.
 #[derive(clap::Args)]
-pub struct Flags {
+pub(crate) struct Flags {
     /// This anchor's number in --anchors
     #[arg(long, value_name = "N")]
     id: u32,
@@ -74,7 +74,7 @@ pub struct Flags {
 }
 
 /// Serves until SIGTERM or SIGINT, and then hands its streams to the other anchors.
-pub async fn run(flags: Flags) -> Result<()> {
+pub(crate) async fn run(flags: Flags) -> Result<()> {
     let model = Box::new(Target::new(flags.weights()?));
     let settings = flags.settings(&*model)?;
     let metrics_listener = TcpListener::bind(flags.metrics_listen)
