@@ -261,3 +261,6 @@ impl State {
         self.private_chats.expire(PRIVACY_MEMORY, self.now);
     }
 }
+
+#[cfg(test)]
+mod tests;

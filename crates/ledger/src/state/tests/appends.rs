@@ -1,0 +1,68 @@
+use super::*;
+
+fn with_five_tokens() -> Cluster {
+    let mut cluster = Cluster::new();
+    cluster.open(&opening(1)).unwrap();
+    cluster.append(append(1, 0, 0..5));
+    cluster
+}
+
+#[test]
+fn a_repeated_or_overlapping_append_is_harmless() {
+    let mut cluster = with_five_tokens();
+    for positions in [0..5, 1..3, 3..8] {
+        cluster.append(append(1, 0, positions));
+    }
+    assert_eq!(cluster.running(1).reply, (0..8).map(Token).collect::<Vec<_>>());
+    assert_eq!(cluster.alarms(), []);
+}
+
+#[test]
+fn an_append_that_cannot_be_right_raises_an_alarm_and_restarts_its_owner() {
+    let different = Append { from: Position(4), ..append(1, 0, 7..10) };
+    for (wrong, alarm) in [
+        (different, Alarm::DifferentToken),
+        (append(1, 0, 6..7), Alarm::Gap),
+        (append(1, 0, 5..MAX_TOKENS), Alarm::WrongEnd),
+        (ending(Finish::Length, append(1, 0, 5..6)), Alarm::WrongEnd),
+        (ending(Finish::Stop, append(1, 0, 5..MAX_TOKENS + 1)), Alarm::WrongEnd),
+        (ending(Finish::Stop, append(1, 0, 4..5)), Alarm::WrongEnd),
+    ] {
+        let mut cluster = with_five_tokens();
+        cluster.append(wrong);
+        assert_eq!(cluster.alarms(), [alarm]);
+        assert_eq!(cluster.progress(1), Some((5, None)));
+        assert_eq!(cluster.running(1).epoch, Epoch(1));
+    }
+}
+
+#[test]
+fn only_the_current_epoch_may_append() {
+    let mut cluster = with_five_tokens();
+    cluster.run(Duration::from_secs(1), &[1, 2]);
+    cluster.append(append(1, 0, 5..9));
+    cluster.append(append(1, 2, 5..9));
+    assert_eq!(cluster.progress(1), Some((5, None)));
+    cluster.append(append(1, 1, 5..6));
+    assert_eq!(cluster.progress(1), Some((6, None)));
+    assert_eq!(cluster.alarms(), []);
+}
+
+#[test]
+fn a_finished_stream_never_changes() {
+    let mut cluster = with_five_tokens();
+    cluster.append(ending(Finish::Length, append(1, 0, 5..MAX_TOKENS)));
+    cluster.append(append(1, 0, MAX_TOKENS..MAX_TOKENS + 1));
+    cluster.apply(Command::Beat(Beat { cancelled: vec![StreamId(1)], ..cluster.beat(0) }));
+    assert_eq!(cluster.progress(1), Some((MAX_TOKENS as usize, finished(Finish::Length))));
+}
+
+#[test]
+fn a_cancelled_or_unknown_stream_takes_no_tokens() {
+    let mut cluster = with_five_tokens();
+    cluster.apply(Command::Beat(Beat { cancelled: vec![StreamId(1)], ..cluster.beat(2) }));
+    cluster.append(append(1, 0, 5..6));
+    cluster.append(append(2, 0, 0..1));
+    assert_eq!(cluster.progress(1), Some((5, Some(End::Cancelled))));
+    assert_eq!(cluster.progress(2), None);
+}

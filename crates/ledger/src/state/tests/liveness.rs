@@ -1,0 +1,73 @@
+use super::*;
+use crate::seats::{DEPOSED_LEASE, LEASE};
+
+fn busy() -> Cluster {
+    let mut cluster = Cluster::new();
+    cluster.open_many(0, 0..30);
+    cluster.run(Duration::from_secs(1), &[0, 1, 2]);
+    cluster
+}
+
+#[test]
+fn a_silent_anchors_streams_spread_evenly_when_its_lease_ends() {
+    let mut cluster = busy();
+    cluster.run(LEASE - 2 * TICK, &[0, 1]);
+    assert_eq!(cluster.loads(), [10, 10, 10]);
+    cluster.run(TICK, &[0, 1]);
+    assert_eq!(cluster.loads(), [15, 15, 0]);
+    assert_eq!((cluster.running(0).epoch, cluster.running(2).epoch), (Epoch(0), Epoch(1)));
+}
+
+#[test]
+fn a_new_leader_soon_evicts_the_old_one_unless_it_beats() {
+    for (beating, alive) in [(&[1, 2][..], &[1, 2][..]), (&[1, 2, 0], &[0, 1, 2])] {
+        let mut cluster = busy();
+        cluster.term += 1;
+        cluster.run(TICK + DEPOSED_LEASE, beating);
+        assert_eq!(cluster.alive(), alive);
+    }
+}
+
+#[test]
+fn a_leader_that_wakes_from_a_long_pause_evicts_and_abandons_nothing() {
+    let mut cluster = busy();
+    cluster.tick(0, Duration::from_secs(3600));
+    assert_eq!(cluster.alive(), [0, 1, 2]);
+    assert_eq!(cluster.loads(), [10, 10, 10]);
+}
+
+#[test]
+fn ticks_from_an_earlier_term_move_no_clock() {
+    let mut cluster = busy();
+    cluster.term -= 1;
+    cluster.run(2 * LEASE, &[1]);
+    assert_eq!(cluster.alive(), [0, 1, 2]);
+}
+
+#[test]
+fn an_evicted_anchor_must_join_again_and_then_gets_the_new_streams() {
+    let mut cluster = busy();
+    let old_beat = Command::Beat(cluster.beat(2));
+    cluster.run(LEASE, &[0, 1]);
+    assert_eq!(cluster.apply(old_beat.clone()), Outcome::Unseated);
+    cluster.join(2);
+    assert_eq!(cluster.apply(old_beat), Outcome::Unseated);
+    cluster.open_many(0, 100..115);
+    assert_eq!(cluster.loads(), [15, 15, 15]);
+}
+
+#[test]
+fn an_anchor_that_restarts_unnoticed_keeps_its_streams_under_a_new_epoch() {
+    let mut cluster = busy();
+    cluster.join(2);
+    assert_eq!((cluster.running(2).owner, cluster.running(2).epoch), (AnchorId(2), Epoch(1)));
+}
+
+#[test]
+fn a_leaving_anchor_commits_its_last_tokens_and_hands_over_at_once() {
+    let mut cluster = busy();
+    let appends = vec![append(2, 0, 0..3)];
+    cluster.apply(Command::Beat(Beat { appends, leaving: true, ..cluster.beat(2) }));
+    assert_eq!(cluster.loads(), [15, 15, 0]);
+    assert_eq!(cluster.progress(2), Some((3, None)));
+}
