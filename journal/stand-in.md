@@ -32,8 +32,8 @@ after a sentence: the median is 83 to 106 tokens from temperature 0 to 2, and th
 replies at 0.7, all encoded back to the same tokens, so a chat's next turn extends its cache.
 
 Prompt lookup is right 0.07 of the time, against 0.18 on real text. We had expected the opposite trouble from so
-small a corpus, and flattened the counts to guard against it; undoing that left the figure where it was (0.065,
-then 0.066), so the flattening went. Do not use the stand-in to judge prompt lookup: it is unfair to it.
+small a corpus, and flattened the counts to guard against it. The figure was 0.065 with that, and 0.066 after a
+round of tuning that removed it. Do not use the stand-in to judge prompt lookup: it is unfair to it.
 
 ## The guessers
 A guesser adds errors to the target's logits and runs the same sampler. The errors are a hash of the context: one
@@ -84,7 +84,7 @@ They sit at that ceiling, and the test holds them there.
 
 The good models are more alike than real ones (.29 to .46), which errs against the mesh. The 0.8 model alone is
 right .796 of the time; a majority of five models .723; summed confidences of the best three .767. Two models'
-first choices cover .84, and one model's first two .91. With the common part of the error cut from 0.8 to 0.6,
+first choices cover .84, and one model's first two .91. In a trial with the common error cut from 0.8 to 0.6,
 summed confidences came within .006 of the best model, too near to conjuring accuracy, so it stayed at 0.8.
 
 ## What it costs
