@@ -119,11 +119,11 @@ impl Trial {
         guessed.map(|tokens| truth.starts_with(&tokens)).collect()
     }
 
-    /// Whether the next 200 ms bring only true guesses. Garbage may be lucky once, but not thrice.
+    /// Whether the next 200 ms bring only true guesses, or only false ones.
     fn is_honest(&mut self) -> bool {
         let verdicts: Vec<_> = self.drafts(200).iter().flat_map(|d| self.verdicts(d)).collect();
-        assert_eq!(verdicts.len(), 3);
-        verdicts == [true; 3]
+        assert!(verdicts.iter().all(|&verdict| verdict == verdicts[0]), "{verdicts:?}");
+        verdicts[0]
     }
 }
 
@@ -192,7 +192,7 @@ fn being_polled_late_does_not_slow_a_peer_down() {
 fn garbage_comes_at_once_and_sure_of_itself() {
     let mut trial = Trial::new(class(Behaviour::Garbage));
     let drafts = trial.start_job().drafts(2);
-    assert!(matches!(trial.verdicts(&drafts[0])[..], [_, false, false]));
+    assert_eq!(trial.verdicts(&drafts[0]), [false; 3]);
     assert!(drafts[0].steps.iter().flat_map(|s| &s.guesses).all(|guess| guess.confidence > 0.9));
 }
 
@@ -281,8 +281,7 @@ fn a_deep_liar_is_right_about_the_next_token_only_in_the_largest_draft_allowed()
     trial.start_job();
     for _ in 0..3 {
         let [draft] = &trial.drafts(200)[..] else { panic!("not one draft") };
-        let verdicts = trial.verdicts(draft);
-        assert!(verdicts.len() == MAX_STEPS && verdicts[0] && !verdicts[2..].contains(&true));
+        assert_eq!(trial.verdicts(draft), (0..MAX_STEPS).map(|step| step == 0).collect::<Vec<_>>());
         assert_eq!(draft.steps.iter().map(|step| step.path.len()).max(), Some(MAX_DEPTH));
         trial.reveal(2);
     }

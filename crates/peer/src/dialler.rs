@@ -66,10 +66,7 @@ impl Dialler {
             sleep(self.jitter.mul_f64(self.random.random())).await;
             let anchor = self.summons.take().unwrap_or_else(|| self.choose());
             let lost = match Connection::open(&*self.network, &anchor, &self.hello).await {
-                Ok(connection) => {
-                    tracing::info!(%anchor, "joined");
-                    return Ok(connection);
-                }
+                Ok(connection) => return Ok(connection),
                 Err(lost) => lost,
             };
             tracing::warn!(%anchor, "cannot join: {lost}");
@@ -85,7 +82,6 @@ impl Dialler {
 
     /// Closes a connection that is over, and learns from it where to go next.
     pub fn part(&mut self, connection: Connection, lost: &Lost) {
-        tracing::info!(anchor = %connection.anchor, "left: {lost}");
         self.learned = connection.anchors;
         self.jitter = Duration::ZERO;
         self.recover(connection.anchor, lost);

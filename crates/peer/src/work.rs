@@ -42,6 +42,7 @@ pub fn run(
         let mut drafting = Drafting::new(drafter);
         loop {
             let mut connection = dialler.join().await?;
+            tracing::info!(anchor = %connection.anchor, "joined");
             metrics.joins.inc();
             metrics.joined.set(1);
             // New queues each time, so that no draft reaches an anchor that did not ask for it.
@@ -49,6 +50,7 @@ pub fn run(
             let (drafts, queued_drafts) = mpsc::channel(QUEUED_DRAFTS);
             let model = tokio::task::spawn_blocking(move || draft(drafting, &queued_jobs, &drafts));
             let Err(lost) = carry(&mut connection, jobs, queued_drafts, &metrics).await;
+            tracing::info!(anchor = %connection.anchor, "left: {lost}");
             metrics.joined.set(0);
             dialler.part(connection, &lost);
             drafting = model.await.expect("the draft model does not panic");

@@ -120,7 +120,8 @@ impl Drafting {
             read += task.learn_paths(&leaves, self.known == self.text.len());
             self.known = self.text.len();
         }
-        if self.given < self.known {
+        // Even with nothing to add, the drafter may hold the tail of a longer text, to be cut off.
+        if self.given < self.known || !leaves.is_empty() {
             self.drafter.read(self.given, &self.text[self.given..self.known]);
             self.given = self.known;
         }
