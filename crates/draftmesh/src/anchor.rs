@@ -3,21 +3,23 @@
 use std::collections::BTreeMap;
 use std::fs::read_to_string;
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anchor::{Anchor, Pacing, Settings};
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use link::{Secret, Tcp};
-use model::stand_in::{Target, Weights};
+use model::stand_in::Target;
 use model::{Cost, Model};
 use prometheus_client::registry::Registry;
 use protocol::{Address, AnchorId};
 use replication::Folder;
 use tokio::net::TcpListener;
-use tokio::signal::unix::{SignalKind, signal};
+
+use crate::files::{secret, weights};
+use crate::stop;
 
 /// The flags of `draftmesh anchor`.
 #[derive(clap::Args)]
@@ -75,24 +77,17 @@ pub(crate) struct Flags {
 
 /// Serves until SIGTERM or SIGINT, and then hands its streams to the other anchors.
 pub(crate) async fn run(flags: Flags) -> Result<()> {
-    let model = Box::new(Target::new(flags.weights()?));
+    let model = Box::new(Target::new(weights(flags.corpus.as_deref())?));
     let settings = flags.settings(&*model)?;
     let metrics_listener = TcpListener::bind(flags.metrics_listen)
         .await
         .with_context(|| format!("cannot listen at --metrics-listen {}", flags.metrics_listen))?;
-    let mut terminate = signal(SignalKind::terminate())?;
-    let mut interrupt = signal(SignalKind::interrupt())?;
+    let stop = stop::signal()?;
 
     let mut registry = Registry::default();
     let disk = Arc::new(Folder::new(flags.data));
     let anchor = Anchor::start(settings, model, Arc::new(Tcp), disk, &mut registry).await?;
     tokio::spawn(metrics::serve(metrics_listener, registry));
-    let stop = async {
-        tokio::select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
-        }
-    };
     Ok(anchor.run(stop).await?)
 }
 
@@ -157,21 +152,6 @@ impl Flags {
         })?;
         serde_json::from_str(&profile).with_context(|| format!("cannot use --cost {}", self.cost))
     }
-
-    fn weights(&self) -> Result<Arc<Weights>> {
-        let Some(path) = &self.corpus else { return Ok(Weights::built_in()) };
-        let corpus = read_to_string(path)
-            .with_context(|| format!("cannot read --corpus {}", path.display()))?;
-        Weights::from_corpus(&corpus).map_err(|error| anyhow!("cannot use --corpus: {error}"))
-    }
-}
-
-fn secret(folder: &Path, name: &str) -> Result<String> {
-    let path = folder.join(name);
-    let fix = || format!("put a long random text in {}, or change --secrets", path.display());
-    let text = read_to_string(&path).with_context(|| format!("cannot read {name}; {}", fix()))?;
-    ensure!(!text.trim().is_empty(), "{name} is empty; {}", fix());
-    Ok(text.trim().to_owned())
 }
 
 fn numbered_address(text: &str) -> Result<(AnchorId, Address), &'static str> {

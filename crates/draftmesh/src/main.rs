@@ -1,8 +1,12 @@
 //! The command line: parses, wires, prints.
 
 mod anchor;
+mod files;
 mod fleet;
+mod gateway;
+mod generate;
 mod peer;
+mod stop;
 
 use clap::{Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
@@ -19,6 +23,10 @@ struct Cli {
 enum Command {
     /// Run the model, and a replica of the ledger
     Anchor(anchor::Flags),
+    /// Serve the OpenAI API to clients, in front of the anchors
+    Gateway(gateway::Flags),
+    /// Answer one request a line, with no cluster: the text that every cluster must match
+    Generate(generate::Flags),
     /// Lend this machine to the anchors, to guess ahead for them
     Peer(peer::Flags),
     /// Run many simulated peers, each on its own socket
@@ -32,6 +40,8 @@ async fn main() -> anyhow::Result<()> {
     tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).init();
     match Cli::parse().command {
         Command::Anchor(flags) => anchor::run(flags).await,
+        Command::Gateway(flags) => gateway::run(flags).await,
+        Command::Generate(flags) => generate::run(flags),
         Command::Peer(flags) => peer::run(flags).await,
         Command::Fleet(flags) => fleet::run(flags).await,
     }

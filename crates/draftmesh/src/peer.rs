@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, anyhow};
+use anyhow::Context;
 use model::stand_in::{Guesser, Weights};
 use peer::Dialler;
 use prometheus_client::registry::Registry;
@@ -73,10 +73,7 @@ impl Joining {
 
     /// The stand-in model that the anchors run.
     pub(crate) fn weights(&self) -> anyhow::Result<Arc<Weights>> {
-        let Some(path) = &self.corpus else { return Ok(Weights::built_in()) };
-        let corpus = std::fs::read_to_string(path)
-            .with_context(|| format!("cannot read --corpus {}", path.display()))?;
-        Weights::from_corpus(&corpus).map_err(|error| anyhow!("cannot use --corpus: {error}"))
+        crate::files::weights(self.corpus.as_deref())
     }
 
     /// Serves `registry` in the background, if that was asked for.

@@ -1,1 +1,77 @@
 //! The OpenAI-compatible front door.
+//!
+//! A gateway keeps nothing that outlives a request. It holds the client's socket while anchors come
+//! and go behind it, so that a stock client sees a failover only as a pause.
+//!
+//! `streams` opens and follows streams and knows nothing of HTTP; `chat` is one wire format over
+//! it and knows nothing of anchors.
+
+mod body;
+mod chat;
+mod connections;
+mod error;
+mod keys;
+mod meters;
+mod routes;
+mod streams;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use link::{Links, Network, Secret};
+use prometheus_client::registry::Registry;
+use protocol::Address;
+
+pub use chat::{finish_reason, parse_chat};
+pub use error::ApiError;
+pub use keys::ApiKeys;
+
+use crate::meters::Meters;
+use crate::streams::Streams;
+
+/// How a gateway is set up.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// Where clients connect.
+    pub listen: Address,
+    /// Where the anchors take links.
+    pub anchors: Vec<Address>,
+    /// Who may ask.
+    pub keys: ApiKeys,
+    /// Names the streams that have no idempotency key. No two runs of any gateways may share one.
+    pub seed: u64,
+    /// Clients beyond this many wait to be accepted.
+    pub max_connections: usize,
+    /// How long running replies may take to finish once the gateway is told to stop.
+    pub drain: Duration,
+}
+
+impl Settings {
+    /// The usual limits.
+    pub fn new(listen: Address, anchors: Vec<Address>, keys: ApiKeys, seed: u64) -> Self {
+        Self { listen, anchors, keys, seed, max_connections: 8192, drain: Duration::from_secs(30) }
+    }
+}
+
+/// Serves clients until `stop` resolves and their replies have finished. Fails if it cannot listen.
+///
+/// The registry is filled at once, so that it can be served while the gateway runs.
+pub fn run<Stop: Future<Output = ()>>(
+    settings: Settings,
+    network: Arc<dyn Network>,
+    secret: Secret,
+    registry: &mut Registry,
+    stop: Stop,
+) -> impl Future<Output = io::Result<()>> + use<Stop> {
+    let meters = Arc::new(Meters::new(registry));
+    async move {
+        let listener = network.listen(&settings.listen).await?;
+        tracing::info!(address = listener.address()?, "the gateway is listening");
+        let streams = Arc::new(Streams::new(&settings, meters.clone()));
+        let _lines = streams.connect(&Links::new(network, secret), &settings.anchors);
+        let router = routes::router(streams, settings.keys.clone(), meters.clone());
+        connections::serve(listener, router, &settings, &meters, stop).await;
+        Ok(())
+    }
+}

@@ -1,0 +1,185 @@
+//! A chat completion on the wire: whole, or as one server-sent event for each token.
+
+use model::{Finish, Token};
+use protocol::serving::{DraftCounts, Opened};
+use protocol::{Position, StreamId};
+use serde::Serialize;
+use serde_json::{Value, json};
+
+use super::request::Extras;
+use crate::ApiError;
+use crate::streams::{Completion, Progress, Step};
+
+const CHUNK: &str = "chat.completion.chunk";
+
+/// What the API calls a way to finish.
+pub fn finish_reason(finish: Finish) -> &'static str {
+    match finish {
+        Finish::Stop => "stop",
+        Finish::Length => "length",
+    }
+}
+
+/// Writes one reply. Everything in it comes from the ledger, so every gateway writes the same bytes.
+pub(super) struct Format {
+    id: String,
+    opened: Opened,
+    model: String,
+    extras: Extras,
+}
+
+#[derive(Serialize)]
+struct Envelope<'a> {
+    id: &'a str,
+    object: &'static str,
+    created: u64,
+    model: &'a str,
+    seed: i64,
+    choices: &'a [Choice<'a>],
+    #[serde(skip_serializing_if = "Option::is_none")]
+    usage: Option<Usage>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    metrics: Option<Value>,
+}
+
+#[derive(Serialize)]
+struct Choice<'a> {
+    index: u32,
+    #[serde(flatten)]
+    content: Content<'a>,
+    logprobs: (),
+    finish_reason: Option<&'static str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    token_ids: Option<&'a [Token]>,
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "lowercase")]
+enum Content<'a> {
+    Message {
+        role: &'static str,
+        content: &'a str,
+        refusal: (),
+    },
+    Delta {
+        #[serde(skip_serializing_if = "Option::is_none")]
+        role: Option<&'static str>,
+        content: &'a str,
+    },
+}
+
+#[derive(Serialize)]
+struct Usage {
+    prompt_tokens: u32,
+    completion_tokens: u32,
+    total_tokens: u64,
+}
+
+impl Format {
+    pub(super) fn new(stream: StreamId, opened: &Opened, model: String, extras: Extras) -> Self {
+        Self { id: format!("chatcmpl-{stream}"), opened: opened.clone(), model, extras }
+    }
+
+    /// The body of a reply that was not streamed.
+    pub(super) fn whole(&self, steps: &[Step], completion: Completion) -> Vec<u8> {
+        let text: String = steps.iter().map(|step| step.text.as_str()).collect();
+        let tokens: Vec<Token> = steps.iter().map(|step| step.token).collect();
+        let message = Content::Message { role: "assistant", content: &text, refusal: () };
+        let choices = [self.choice(message, &tokens, Some(completion))];
+        let usage = Some(completion.tokens);
+        let envelope = self.envelope("chat.completion", &choices, usage, Some(completion));
+        serde_json::to_vec(&envelope).expect("every reply is valid JSON")
+    }
+
+    /// The events that tell of `progress`.
+    pub(super) fn events(&self, progress: &Progress) -> Vec<u8> {
+        let mut events = Vec::with_capacity(320 * progress.steps.len());
+        let completion = progress.end.and_then(Result::ok);
+        for step in &progress.steps {
+            let last = completion.filter(|completion| completion.tokens == step.position);
+            self.token_event(&mut events, step, last);
+        }
+        match progress.end {
+            None => {}
+            Some(Err(broken)) => data(&mut events, &ApiError::from(broken).to_json()),
+            Some(Ok(Completion { tokens, .. })) => {
+                if self.extras.final_usage {
+                    data(&mut events, &self.envelope(CHUNK, &[], Some(tokens), completion));
+                }
+                events.extend_from_slice(b"data: [DONE]\n\n");
+            }
+        }
+        events
+    }
+
+    /// The role rides on the first token and the finish on the last. In events of their own they
+    /// would have no position, and a client that resumed could miss them or get them twice.
+    fn token_event(&self, events: &mut Vec<u8>, step: &Step, last: Option<Completion>) {
+        let role = (step.position == Position(1)).then_some("assistant");
+        let tokens = [step.token];
+        let choices = [self.choice(Content::Delta { role, content: &step.text }, &tokens, last)];
+        let usage = self.extras.running_usage.then_some(step.position);
+        events.extend_from_slice(format!("id: {}\n", step.position).as_bytes());
+        data(events, &self.envelope(CHUNK, &choices, usage, last));
+    }
+
+    fn choice<'a>(
+        &self,
+        content: Content<'a>,
+        tokens: &'a [Token],
+        completion: Option<Completion>,
+    ) -> Choice<'a> {
+        Choice {
+            index: 0,
+            content,
+            logprobs: (),
+            finish_reason: completion.map(|completion| finish_reason(completion.finish)),
+            token_ids: self.extras.token_ids.then_some(tokens),
+        }
+    }
+
+    fn envelope<'a>(
+        &'a self,
+        object: &'static str,
+        choices: &'a [Choice<'a>],
+        usage_up_to: Option<Position>,
+        completion: Option<Completion>,
+    ) -> Envelope<'a> {
+        let Opened { created, seed, prompt_tokens, .. } = self.opened;
+        let usage = usage_up_to.map(|Position(completion_tokens)| Usage {
+            prompt_tokens,
+            completion_tokens,
+            total_tokens: u64::from(prompt_tokens) + u64::from(completion_tokens),
+        });
+        let metrics = completion.map(|completion| draft_statistics(completion.drafts));
+        Envelope {
+            id: &self.id,
+            object,
+            created,
+            model: &self.model,
+            seed,
+            choices,
+            usage,
+            metrics,
+        }
+    }
+}
+
+/// Under vLLM's names.
+fn draft_statistics(DraftCounts { passes, drafted, accepted }: DraftCounts) -> Value {
+    let accepted_per = |count: u32| f64::from(accepted) / f64::from(count.max(1));
+    json!({"speculative_decoding": {
+        "mean_acceptance_length": 1.0 + accepted_per(passes),
+        "draft_acceptance_rate": accepted_per(drafted),
+        "num_spec_steps": passes,
+        "num_draft_tokens": drafted,
+        "num_verified_tokens": drafted,
+        "num_accepted_draft_tokens": accepted,
+    }})
+}
+
+fn data(events: &mut Vec<u8>, json: &impl Serialize) {
+    events.extend_from_slice(b"data: ");
+    serde_json::to_writer(&mut *events, json).expect("every event is valid JSON");
+    events.extend_from_slice(b"\n\n");
+}

@@ -1,0 +1,106 @@
+//! The paths that a gateway answers, and who may use them.
+
+use std::sync::Arc;
+
+use axum::extract::rejection::PathRejection;
+use axum::extract::{FromRequestParts, Path, State};
+use axum::http::request::Parts;
+use axum::http::{StatusCode, header};
+use axum::middleware::map_response_with_state;
+use axum::response::Response;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use protocol::CallerId;
+use protocol::serving::Refusal;
+use serde_json::{Value, json};
+
+use crate::meters::Meters;
+use crate::streams::Streams;
+use crate::{ApiError, ApiKeys, chat};
+
+/// What every route can reach.
+pub(crate) struct Api {
+    pub(crate) streams: Arc<Streams>,
+    keys: ApiKeys,
+}
+
+impl Api {
+    /// The name of the model being served, provided that it is the one `wanted`.
+    pub(crate) async fn model(&self, wanted: Option<&str>) -> Result<String, ApiError> {
+        let served = self.streams.model().await?;
+        if wanted.is_some_and(|wanted| wanted != served) {
+            let message = format!("there is no such model; this service has `{served}`");
+            let error = ApiError::new(StatusCode::NOT_FOUND, "model_not_found", message);
+            return Err(error.about("model"));
+        }
+        Ok(served)
+    }
+}
+
+/// Someone who has shown a valid API key.
+pub(crate) struct Caller(pub(crate) CallerId);
+
+impl FromRequestParts<Arc<Api>> for Caller {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, ApiError> {
+        let caller = bearer_token(request).and_then(|key| api.keys.caller(key));
+        caller.map(Self).ok_or_else(|| {
+            let message = "send a valid API key, as `Authorization: Bearer KEY`";
+            ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", message)
+        })
+    }
+}
+
+fn bearer_token(request: &Parts) -> Option<&str> {
+    let credentials = request.headers.get(header::AUTHORIZATION)?.to_str().ok()?;
+    let (scheme, token) = credentials.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
+}
+
+pub(crate) fn router(streams: Arc<Streams>, keys: ApiKeys, meters: Arc<Meters>) -> Router {
+    Router::new()
+        .route("/health", get(health))
+        .route("/v1/models", get(models))
+        .route("/v1/models/{*name}", get(one_model))
+        .route("/v1/chat/completions", post(chat::complete))
+        .fallback(async || {
+            let message = "there is no such path; try POST /v1/chat/completions";
+            ApiError::new(StatusCode::NOT_FOUND, "unknown_url", message)
+        })
+        .method_not_allowed_fallback(async || {
+            let message = "this path does not take that method";
+            ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", message)
+        })
+        .layer(map_response_with_state(meters, count))
+        .with_state(Arc::new(Api { streams, keys }))
+}
+
+async fn count(State(meters): State<Arc<Meters>>, response: Response) -> Response {
+    meters.responses.get_or_create(&[("status", response.status().as_u16())]).inc();
+    response
+}
+
+async fn health(State(api): State<Arc<Api>>) -> Result<Json<Value>, ApiError> {
+    match api.streams.anchors_serving() {
+        0 => Err(Refusal::Unavailable.into()),
+        anchors => Ok(Json(json!({"status": "ok", "anchors_serving": anchors}))),
+    }
+}
+
+async fn models(State(api): State<Arc<Api>>, _: Caller) -> Result<Json<Value>, ApiError> {
+    Ok(Json(json!({"object": "list", "data": [describe(api.model(None).await?)]})))
+}
+
+async fn one_model(
+    State(api): State<Arc<Api>>,
+    _: Caller,
+    name: Result<Path<String>, PathRejection>,
+) -> Result<Json<Value>, ApiError> {
+    let name = name.map(|Path(name)| name).unwrap_or_default();
+    Ok(Json(describe(api.model(Some(&name)).await?)))
+}
+
+fn describe(model: String) -> Value {
+    json!({"id": model, "object": "model", "created": 0, "owned_by": "draftmesh"})
+}

@@ -1,0 +1,152 @@
+//! Opening streams and following them, through whichever anchors serve.
+
+mod line;
+mod opening;
+mod reply;
+mod switchboard;
+mod transcript;
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use link::Links;
+use model::Chat;
+use protocol::serving::{Opening, Refusal};
+use protocol::{Address, CallerId, Position, StreamId};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+
+pub(crate) use reply::{Completion, Progress, Reply, Step};
+pub(crate) use transcript::Broken;
+
+use self::switchboard::Switchboard;
+use crate::Settings;
+use crate::meters::Meters;
+
+/// How long a new request waits for a quorum: several elections' worth.
+const PATIENCE: Duration = Duration::from_secs(4);
+/// How often gaps are repaired and unwanted tickets forgotten.
+const TIDY_EVERY: Duration = Duration::from_millis(100);
+
+/// A caller's wish for a reply, whichever API it came through.
+pub(crate) struct Wish {
+    pub(crate) caller: CallerId,
+    pub(crate) chat: Chat,
+    pub(crate) private: bool,
+    /// Lets the caller come back to this stream.
+    pub(crate) idempotency_key: Option<Vec<u8>>,
+    /// How much of the reply the caller has already.
+    pub(crate) seen: Position,
+}
+
+/// The cluster's streams, as this gateway can reach them.
+pub(crate) struct Streams {
+    switchboard: Mutex<Switchboard>,
+    /// An opening outlives a client that hangs up, so the limit on clients does not bound them.
+    openings: Arc<Semaphore>,
+    seed: u64,
+    wishes: AtomicU64,
+    meters: Arc<Meters>,
+    /// The most messages that may wait for one anchor.
+    outbox_capacity: usize,
+}
+
+impl Streams {
+    pub(crate) fn new(settings: &Settings, meters: Arc<Meters>) -> Self {
+        Self {
+            switchboard: Mutex::new(Switchboard::new(settings.anchors.len(), meters.clone())),
+            openings: Arc::new(Semaphore::new(settings.max_connections)),
+            seed: settings.seed,
+            wishes: AtomicU64::new(0),
+            meters,
+            // Every client's open, follow and cancel may fall on one anchor at once.
+            outbox_capacity: 4 * settings.max_connections,
+        }
+    }
+
+    /// Keeps a link to each anchor for as long as the result is kept.
+    pub(crate) fn connect(self: &Arc<Self>, links: &Links, anchors: &[Address]) -> JoinSet<()> {
+        let mut tasks = JoinSet::new();
+        for (index, address) in anchors.iter().enumerate() {
+            tasks.spawn(line::keep(
+                self.clone(),
+                line::LineId(index),
+                links.clone(),
+                address.clone(),
+            ));
+        }
+        let streams = self.clone();
+        tasks.spawn(async move {
+            loop {
+                sleep(TIDY_EVERY).await;
+                streams.switchboard().repair_gaps();
+                streams.switchboard().sweep_tickets();
+            }
+        });
+        tasks
+    }
+
+    pub(crate) fn anchors_serving(&self) -> usize {
+        self.switchboard().anchors_serving()
+    }
+
+    /// The name of the anchors' model. Waits only if no anchor has ever been heard from.
+    pub(crate) async fn model(&self) -> Result<String, Refusal> {
+        let mut model = self.switchboard().model();
+        match timeout(PATIENCE, model.wait_for(Option::is_some)).await {
+            Ok(Ok(model)) => model.clone().ok_or(Refusal::Unavailable),
+            _ => Err(Refusal::Unavailable),
+        }
+    }
+
+    /// Starts the stream that `wish` describes, or finds it, and follows it.
+    pub(crate) async fn open(self: &Arc<Self>, wish: Wish) -> Result<Reply, Refusal> {
+        let full = |_| Refusal::Full { retry_after: Duration::from_secs(1) };
+        let permit = self.openings.clone().try_acquire_owned().map_err(full)?;
+        let streams = self.clone();
+        // In a task of its own, so that if the client leaves meanwhile there is still a `Reply`
+        // to drop, which cancels the stream.
+        let opening = tokio::spawn(async move {
+            let _permit = permit;
+            streams.open_and_follow(wish).await
+        });
+        opening.await.unwrap_or(Err(Refusal::Unavailable))
+    }
+
+    async fn open_and_follow(self: Arc<Self>, wish: Wish) -> Result<Reply, Refusal> {
+        let asked = Instant::now();
+        let number = self.wishes.fetch_add(1, Ordering::Relaxed);
+        let resumable = wish.idempotency_key.is_some();
+        let stream = match &wish.idempotency_key {
+            Some(key) => stream_id("draftmesh keyed stream", wish.caller.0, key),
+            None => stream_id("draftmesh keyless stream", self.seed, &number.to_le_bytes()),
+        };
+        let Wish { caller, chat, private, seen, .. } = wish;
+        let opening = Opening { stream, caller, chat, private, resuming: seen > Position(0) };
+        let opened = opening::open(&self, &opening, number as usize).await;
+        if !resumable && opened == Err(Refusal::Unavailable) {
+            // It may have been opened all the same.
+            self.switchboard().cancel(stream);
+        }
+        let opened = opened?;
+        if seen > opened.committed {
+            let message = format!("this stream has only {} tokens so far", opened.committed);
+            return Err(Refusal::Invalid { field: "Last-Event-ID".to_owned(), message });
+        }
+        let transcript = self.switchboard().follow(stream, opened.owner, resumable);
+        Ok(Reply::new(self, &opening, opened, transcript, seen, asked))
+    }
+
+    fn switchboard(&self) -> MutexGuard<'_, Switchboard> {
+        self.switchboard.lock().expect("nothing panics while it holds the switchboard")
+    }
+}
+
+fn stream_id(kind: &str, scope: u64, name: &[u8]) -> StreamId {
+    let mut hasher = blake3::Hasher::new_derive_key(kind);
+    let mut id = [0; 16];
+    hasher.update(&scope.to_le_bytes()).update(name).finalize_xof().fill(&mut id);
+    StreamId(u128::from_le_bytes(id))
+}

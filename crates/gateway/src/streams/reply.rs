@@ -1,0 +1,146 @@
+//! One client's reading of a stream: tokens in, text out, at that client's own pace.
+
+use std::sync::Arc;
+
+use model::{Finish, ReplyText, Token};
+use protocol::serving::{DraftCounts, Opened, Opening};
+use protocol::{Position, StreamId};
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use super::Streams;
+use super::transcript::{Broken, Transcript};
+use crate::finish_reason;
+
+/// Keeps each write to a client who is far behind to a modest size.
+const MAX_STEPS: usize = 128;
+
+/// A stream being read. Dropping it lets the stream go, or cancels it if no one can come back.
+pub(crate) struct Reply {
+    pub(crate) stream: StreamId,
+    pub(crate) opened: Opened,
+    streams: Arc<Streams>,
+    transcript: watch::Receiver<Transcript>,
+    text: ReplyText,
+    /// How much of the transcript has gone through `text`.
+    read: Position,
+    /// Tokens up to here are read only to learn what text they held back.
+    seen: Position,
+    asked: Instant,
+    /// When the first token and the latest were read.
+    times: Option<(Instant, Instant)>,
+}
+
+/// One token and the text that it settles. These depend on the reply's tokens and stop strings
+/// alone, never on how the tokens arrived or where a client resumed.
+pub(crate) struct Step {
+    /// The number of tokens up to and including this one.
+    pub(crate) position: Position,
+    pub(crate) token: Token,
+    pub(crate) text: String,
+}
+
+/// How a whole reply ended.
+#[derive(Clone, Copy)]
+pub(crate) struct Completion {
+    pub(crate) tokens: Position,
+    pub(crate) finish: Finish,
+    pub(crate) drafts: DraftCounts,
+}
+
+/// What was ready together.
+pub(crate) struct Progress {
+    pub(crate) steps: Vec<Step>,
+    /// Set if nothing follows. A completion comes with the last step, unless that was seen before.
+    pub(crate) end: Option<Result<Completion, Broken>>,
+}
+
+impl Reply {
+    pub(super) fn new(
+        streams: Arc<Streams>,
+        opening: &Opening,
+        opened: Opened,
+        transcript: watch::Receiver<Transcript>,
+        seen: Position,
+        asked: Instant,
+    ) -> Self {
+        Self {
+            stream: opening.stream,
+            opened,
+            streams,
+            transcript,
+            text: ReplyText::new(&opening.chat.stop),
+            read: Position(0),
+            seen,
+            asked,
+            times: None,
+        }
+    }
+
+    /// Waits, through any outage, for new tokens or the end. Cancelling this loses nothing.
+    pub(crate) async fn next(&mut self) -> Progress {
+        loop {
+            let read = self.read;
+            let news =
+                |transcript: &Transcript| transcript.length() > read || transcript.end().is_some();
+            drop(self.transcript.wait_for(news).await.expect("a follow lasts until it ends"));
+            let progress = self.read_on();
+            if !progress.steps.is_empty() || progress.end.is_some() {
+                self.measure(&progress);
+                return progress;
+            }
+        }
+    }
+
+    fn read_on(&mut self) -> Progress {
+        let transcript = self.transcript.borrow();
+        let mut steps = Vec::new();
+        for piece in transcript.pieces()[self.read.index()..].iter().take(MAX_STEPS) {
+            self.read = self.read + 1;
+            let text = self.text.push(&piece.bytes);
+            if self.read > self.seen {
+                steps.push(Step { position: self.read, token: piece.token, text });
+            }
+        }
+        let end = transcript.end().filter(|_| self.read == transcript.length());
+        if let (Some(Ok(_)), Some(last)) = (end, steps.last_mut()) {
+            last.text += &self.text.finish();
+        }
+        let completion = |(finish, drafts)| Completion { tokens: self.read, finish, drafts };
+        Progress { steps, end: end.map(|end| end.map(completion)) }
+    }
+
+    fn measure(&mut self, progress: &Progress) {
+        let meters = &self.streams.meters;
+        meters.tokens.inc_by(progress.steps.len() as u64);
+        match progress.end {
+            Some(Ok(Completion { finish, .. })) => {
+                meters.finished.get_or_create(&[("finished_reason", finish_reason(finish))]).inc();
+            }
+            Some(Err(_)) => _ = meters.broken.inc(),
+            None => {}
+        }
+        // The pace of a replay says nothing about the cluster's.
+        if self.seen > Position(0) || progress.steps.is_empty() {
+            return;
+        }
+        let now = Instant::now();
+        let (first, latest) = self.times.unwrap_or((now, now));
+        match self.times.replace((first, now)) {
+            None => meters.first_token.observe((now - self.asked).as_secs_f64()),
+            Some(_) => meters.between_tokens.observe((now - latest).as_secs_f64()),
+        }
+        if let Some(Ok(Completion { tokens, .. })) = progress.end {
+            meters.whole_reply.observe((now - self.asked).as_secs_f64());
+            if let Some(mean) = (now - first).checked_div(tokens.0 - 1) {
+                meters.time_per_token.observe(mean.as_secs_f64());
+            }
+        }
+    }
+}
+
+impl Drop for Reply {
+    fn drop(&mut self) {
+        self.streams.switchboard().leave(self.stream, &self.transcript);
+    }
+}

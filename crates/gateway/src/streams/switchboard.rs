@@ -1,0 +1,252 @@
+//! Which anchor each request and each followed stream goes through. Nothing here waits.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use protocol::serving::{Delivery, FromGateway, Opened, Opening, Refusal, Status, ToGateway};
+use protocol::{AnchorId, StreamId};
+use tokio::sync::{mpsc, watch};
+
+use super::line::{Line, LineId};
+use super::transcript::{Broken, Fit, Transcript};
+use crate::meters::Meters;
+
+/// What became of one attempt to open a stream.
+pub(super) type Answer = (LineId, Result<Opened, Refusal>);
+
+pub(super) struct Switchboard {
+    lines: Vec<Line>,
+    /// Only streams that have not ended.
+    follows: BTreeMap<StreamId, Follow>,
+    /// Each is answered exactly once: by its anchor, or for it when its line goes down.
+    tickets: BTreeMap<u64, (LineId, mpsc::Sender<Answer>)>,
+    next_ticket: u64,
+    model: watch::Sender<Option<String>>,
+    meters: Arc<Meters>,
+}
+
+/// One stream, followed once for all the clients who read it here.
+struct Follow {
+    transcript: watch::Sender<Transcript>,
+    readers: usize,
+    /// Whether a client who has left could come back.
+    resumable: bool,
+    owner: AnchorId,
+    /// The line that was last asked for its tokens, if that is still up.
+    via: Option<LineId>,
+    /// The last delivery began beyond the end of the transcript.
+    gap: bool,
+}
+
+impl Switchboard {
+    pub(super) fn new(anchors: usize, meters: Arc<Meters>) -> Self {
+        Self {
+            lines: (0..anchors).map(|_| Line::default()).collect(),
+            follows: BTreeMap::new(),
+            tickets: BTreeMap::new(),
+            next_ticket: 0,
+            model: watch::Sender::new(None),
+            meters,
+        }
+    }
+
+    pub(super) fn model(&self) -> watch::Receiver<Option<String>> {
+        self.model.subscribe()
+    }
+
+    pub(super) fn anchors_serving(&self) -> usize {
+        serving(&self.lines, 0).count()
+    }
+
+    pub(super) fn line_up(&mut self, line: LineId, outbox: mpsc::Sender<FromGateway>) {
+        self.lines[line.0].outbox = Some(outbox);
+    }
+
+    pub(super) fn line_down(&mut self, line: LineId) {
+        self.lines[line.0] = Line::default();
+        for (_, (_, answers)) in self.tickets.extract_if(.., |_, (asked, _)| *asked == line) {
+            answers.try_send((line, Err(Refusal::Unavailable))).ok();
+        }
+        for follow in self.follows.values_mut() {
+            follow.via.take_if(|via| *via == line);
+        }
+        self.reroute();
+    }
+
+    pub(super) fn handle(&mut self, line: LineId, message: ToGateway) {
+        match message {
+            ToGateway::Status(status) => self.hear_status(line, status),
+            ToGateway::Answer { ticket, outcome } => {
+                if let Some((asked, answers)) = self.tickets.remove(&ticket) {
+                    answers.try_send((asked, outcome)).ok();
+                }
+            }
+            ToGateway::Deliveries(deliveries) => {
+                deliveries.into_iter().for_each(|delivery| self.deliver(delivery));
+            }
+            ToGateway::Gone(stream) => {
+                if self.follows.get(&stream).is_some_and(|follow| follow.via == Some(line)) {
+                    self.abort(stream, Broken::Erased);
+                }
+            }
+        }
+    }
+
+    /// Sends `opening` down the first serving line from `first` onward that is not `busy`.
+    pub(super) fn ask(
+        &mut self,
+        opening: &Opening,
+        first: usize,
+        busy: &[LineId],
+        answers: &mpsc::Sender<Answer>,
+    ) -> Option<LineId> {
+        let line = serving(&self.lines, first).find(|line| !busy.contains(line))?;
+        let ticket = self.next_ticket;
+        self.next_ticket += 1;
+        self.tickets.insert(ticket, (line, answers.clone()));
+        self.lines[line.0].send(FromGateway::Open { ticket, opening: opening.clone() });
+        Some(line)
+    }
+
+    /// Forgets the tickets that no one waits for any more.
+    pub(super) fn sweep_tickets(&mut self) {
+        self.tickets.retain(|_, (_, answers)| !answers.is_closed());
+    }
+
+    /// Adds a reader to a stream. It must later [`leave`](Self::leave).
+    pub(super) fn follow(
+        &mut self,
+        stream: StreamId,
+        owner: AnchorId,
+        resumable: bool,
+    ) -> watch::Receiver<Transcript> {
+        let follow = self.follows.entry(stream).or_insert_with(|| Follow {
+            transcript: watch::Sender::default(),
+            readers: 0,
+            resumable,
+            owner,
+            via: None,
+            gap: false,
+        });
+        follow.readers += 1;
+        follow.route(stream, &mut self.lines);
+        let transcript = follow.transcript.subscribe();
+        self.meters.followed.set(self.follows.len() as i64);
+        transcript
+    }
+
+    pub(super) fn leave(&mut self, stream: StreamId, transcript: &watch::Receiver<Transcript>) {
+        // An ended follow is gone already, and any that is here now belongs to later readers.
+        if transcript.borrow().end().is_some() {
+            return;
+        }
+        let follow = self.follows.get_mut(&stream).expect("a follow lasts until it ends");
+        follow.readers -= 1;
+        if follow.readers == 0 {
+            let resumable = follow.resumable;
+            self.unfollow(stream);
+            if !resumable {
+                self.cancel(stream);
+            }
+        }
+    }
+
+    /// If this is lost, the ledger ends the stream anyway when its grace period is over.
+    pub(super) fn cancel(&mut self, stream: StreamId) {
+        let line = serving(&self.lines, stream.0 as usize).next();
+        if let Some(line) = line {
+            self.lines[line.0].send(FromGateway::Cancel(stream));
+        }
+    }
+
+    /// Asks again for what is missing. Doing so at each gap would ask once for every delivery that
+    /// was already on its way.
+    pub(super) fn repair_gaps(&mut self) {
+        for (&stream, follow) in &mut self.follows {
+            if let (true, Some(line)) = (follow.gap, follow.via) {
+                follow.ask(stream, line, &mut self.lines);
+            }
+        }
+    }
+
+    fn hear_status(&mut self, line: LineId, status: Status) {
+        if status.serving || self.model.borrow().is_none() {
+            self.model.send_replace(Some(status.model.clone()));
+        }
+        self.lines[line.0].status = Some(status);
+        self.reroute();
+    }
+
+    fn reroute(&mut self) {
+        self.meters.anchors_serving.set(self.anchors_serving() as i64);
+        for (&stream, follow) in &mut self.follows {
+            if follow.route(stream, &mut self.lines) {
+                self.meters.moves.inc();
+            }
+        }
+    }
+
+    /// Takes tokens from any line: what is committed is the same wherever it is read.
+    fn deliver(&mut self, delivery: Delivery) {
+        let stream = delivery.stream;
+        let Some(follow) = self.follows.get_mut(&stream) else { return };
+        let mut fit = Fit::Repeat;
+        follow.transcript.send_if_modified(|transcript| {
+            fit = transcript.add(delivery);
+            matches!(fit, Fit::Grew | Fit::Ended)
+        });
+        match fit {
+            Fit::Repeat => {}
+            Fit::Grew => follow.gap = false,
+            Fit::Gap => follow.gap = true,
+            Fit::Ended => self.unfollow(stream),
+            Fit::Contradiction => {
+                tracing::error!(%stream, "anchors disagree about a stream's committed tokens");
+                self.abort(stream, Broken::Contradicted);
+            }
+        }
+    }
+
+    fn abort(&mut self, stream: StreamId, why: Broken) {
+        self.follows[&stream].transcript.send_modify(|transcript| transcript.abort(why));
+        self.unfollow(stream);
+    }
+
+    fn unfollow(&mut self, stream: StreamId) {
+        if let Some(line) = self.follows.remove(&stream).and_then(|follow| follow.via) {
+            self.lines[line.0].send(FromGateway::Unfollow(stream));
+        }
+        self.meters.followed.set(self.follows.len() as i64);
+    }
+}
+
+impl Follow {
+    /// Moves to a serving anchor, unless it is on one or there is none. Says whether it moved.
+    fn route(&mut self, stream: StreamId, lines: &mut [Line]) -> bool {
+        if self.via.is_some_and(|via| lines[via.0].serving().is_some()) {
+            return false;
+        }
+        let owner = lines.iter().position(|line| line.serving() == Some(self.owner)).map(LineId);
+        let Some(line) = owner.or_else(|| serving(lines, stream.0 as usize).next()) else {
+            return false;
+        };
+        if let Some(old) = self.via {
+            lines[old.0].send(FromGateway::Unfollow(stream));
+        }
+        self.ask(stream, line, lines);
+        true
+    }
+
+    fn ask(&mut self, stream: StreamId, line: LineId, lines: &mut [Line]) {
+        let from = self.transcript.borrow().length();
+        lines[line.0].send(FromGateway::Follow { stream, from });
+        self.via = Some(line);
+        self.gap = false;
+    }
+}
+
+/// The lines that serve, in a circle that starts at `first`.
+fn serving(lines: &[Line], first: usize) -> impl Iterator<Item = LineId> {
+    let circle = (0..lines.len()).map(move |step| (first % lines.len() + step) % lines.len());
+    circle.filter(|&index| lines[index].serving().is_some()).map(LineId)
+}
