@@ -1,3 +1,4 @@
 //! Load, simulated fleets, faults, history checking and reports.
 
 pub mod fleet;
+pub mod workload;
