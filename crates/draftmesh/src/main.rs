@@ -6,6 +6,7 @@ mod fleet;
 mod gateway;
 mod generate;
 mod peer;
+mod up;
 mod stop;
 
 use clap::{Parser, Subcommand};
@@ -21,6 +22,8 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Start a whole cluster on this machine, until interrupted
+    Up(up::Flags),
     /// Run the model, and a replica of the ledger
     Anchor(anchor::Flags),
     /// Serve the OpenAI API to clients, in front of the anchors
@@ -41,6 +44,7 @@ async fn main() -> anyhow::Result<()> {
     #[cfg(unix)]
     allow_many_sockets();
     match Cli::parse().command {
+        Command::Up(flags) => up::run(flags).await,
         Command::Anchor(flags) => anchor::run(flags).await,
         Command::Gateway(flags) => gateway::run(flags).await,
         Command::Generate(flags) => generate::run(flags),

@@ -1,4 +1,12 @@
 //! Load, simulated fleets, faults, history checking and reports.
 
+pub mod client;
+pub mod cluster;
 pub mod fleet;
+mod http;
+pub mod load;
+pub mod oracle;
+pub mod scrape;
 pub mod workload;
+
+pub use cluster::Cluster;

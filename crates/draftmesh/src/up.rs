@@ -1,0 +1,133 @@
+//! `draftmesh up`: a whole cluster on this machine.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use lab::cluster::{Cluster, Manifest, Role, SMALL_FLEET, Settings};
+use tokio::signal::unix::{SignalKind, signal};
+
+#[derive(clap::Args)]
+pub(crate) struct Flags {
+    /// How many anchors. A single one has no standby.
+    #[arg(long, value_name = "N", default_value_t = 3)]
+    anchors: usize,
+    /// How many gateways.
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    gateways: usize,
+    /// The simulated peers [default: two dozen, a few of them hostile].
+    #[arg(long, value_name = "FILE|none")]
+    fleet: Option<String>,
+    /// What a pass costs: reference, fast, compute-bound, free, or a file.
+    #[arg(long, value_name = "NAME|FILE", default_value = "reference")]
+    cost: String,
+    /// A real model's file. This build serves only the stand-in.
+    #[arg(long, value_name = "FILE")]
+    model: Option<PathBuf>,
+    /// The folder for ledgers, secrets, logs and cluster.json.
+    #[arg(long, value_name = "DIR", default_value = "draftmesh-data")]
+    data: PathBuf,
+    /// The first gateway's address; the others take the next ports. Port 0 picks free ones.
+    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:8080")]
+    listen: SocketAddr,
+    /// Build the stand-in from this text.
+    #[arg(long, value_name = "FILE")]
+    corpus: Option<PathBuf>,
+    /// Whether anchors spin or sleep through the cost of a pass.
+    #[arg(long, value_parser = ["spin", "sleep"])]
+    pacing: Option<String>,
+    /// How long a finished stream is kept, such as 15m.
+    #[arg(long, value_name = "DURATION")]
+    retention: Option<String>,
+    /// How long a stream runs with no reader, such as 30s.
+    #[arg(long, value_name = "DURATION")]
+    grace: Option<String>,
+    /// Changes to the anchors' speculation policy.
+    #[arg(long, value_name = "JSON")]
+    policy: Option<String>,
+}
+
+impl Flags {
+    fn settings(self) -> Result<Settings> {
+        ensure!(
+            self.model.is_none(),
+            "--model: this build serves only the stand-in model; leave the flag out, \
+             or give the stand-in your own text with --corpus"
+        );
+        let fleet = match self.fleet.as_deref() {
+            None => Some(SMALL_FLEET.into()),
+            Some("none") => None,
+            Some(path) => Some(
+                std::fs::read_to_string(path)
+                    .with_context(|| format!("--fleet: cannot read {path}"))?,
+            ),
+        };
+        let passed_on = [
+            ("--pacing", self.pacing),
+            ("--retention", self.retention),
+            ("--grace", self.grace),
+            ("--policy", self.policy),
+        ];
+        let given = passed_on.into_iter().filter_map(|(flag, value)| Some([flag.into(), value?]));
+        Ok(Settings {
+            anchors: self.anchors,
+            gateways: self.gateways,
+            listen: self.listen,
+            fleet,
+            cost: self.cost,
+            corpus: self.corpus,
+            anchor_flags: given.flatten().collect(),
+            ..Settings::new(std::env::current_exe()?, self.data)
+        })
+    }
+}
+
+pub(crate) async fn run(flags: Flags) -> Result<()> {
+    let settings = flags.settings()?;
+    let mut stop = std::pin::pin!(interrupted()?);
+    eprintln!("Starting the cluster...");
+    let cluster = tokio::select! {
+        cluster = Cluster::start(&settings) => cluster?,
+        () = &mut stop => return Ok(()),
+    };
+    greet(&cluster).await;
+    loop {
+        tokio::select! {
+            death = cluster.next_death() => {
+                eprintln!("{death}\nIts command in cluster.json starts it again.");
+            }
+            () = &mut stop => break,
+        }
+    }
+    cluster.stop().await;
+    Ok(())
+}
+
+/// Resolves on SIGINT or SIGTERM.
+pub(crate) fn interrupted() -> Result<impl Future<Output = ()>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}
+
+async fn greet(cluster: &Cluster) {
+    let Manifest { url, urls, api_key, model, nodes, .. } = cluster.manifest();
+    let anchors = nodes.iter().filter(|node| node.role == Role::Anchor).count();
+    let peers = cluster.scrape_all(Role::Anchor).await.sum("draftmesh_peers");
+    let question = r#"[{"role":"user","content":"How do I renew a book?"}]"#;
+    println!(
+        "draftmesh is serving at {}\n\
+         anchors: {anchors}, peers: {peers}; keys, logs and metrics are listed in {}\n\n\
+         curl -N {url}/v1/chat/completions -H 'Authorization: Bearer {api_key}' \
+         -H 'Content-Type: application/json' \
+         -d '{{\"model\":\"{model}\",\"stream\":true,\"messages\":{question}}}'\n\n\
+         Press Ctrl-C to stop.",
+        urls.join(" and "),
+        cluster.manifest_path().display(),
+    );
+}

@@ -1,0 +1,302 @@
+//! A whole cluster on this machine, each node a process of its own.
+
+mod layout;
+mod ports;
+mod process;
+mod secrets;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::{join_all, select_all};
+pub use nix::sys::signal::Signal;
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use self::ports::Ports;
+pub use self::process::raise_file_limit;
+use self::process::{Process, Watchdog};
+use crate::http::Http;
+use crate::scrape::Metrics;
+
+/// Two dozen peers, a few of them hostile: what a cluster has unless told otherwise.
+pub const SMALL_FLEET: &str = include_str!("../../../benchmark/fleet-small.json");
+
+/// Generous, since a busy two-core machine may be starting several clusters at once.
+const START_TIMEOUT: Duration = Duration::from_secs(120);
+const STOP_TIMEOUT: Duration = Duration::from_secs(3);
+const POLL: Duration = Duration::from_millis(50);
+
+/// What to start.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// The `draftmesh` binary.
+    pub program: PathBuf,
+    /// Holds the anchors' folders, `secrets`, `logs` and `cluster.json`.
+    pub data: PathBuf,
+    /// How many anchors.
+    pub anchors: usize,
+    /// How many gateways.
+    pub gateways: usize,
+    /// The first gateway's address. The others take the ports after it; port 0 picks free ones.
+    pub listen: SocketAddr,
+    /// The text of a fleet file, or `None` for no peers.
+    pub fleet: Option<String>,
+    /// Seeds the simulated peers.
+    pub seed: u64,
+    /// The name of a cost profile, or the path of one.
+    pub cost: String,
+    /// The text that the stand-in is built from, if not its own.
+    pub corpus: Option<PathBuf>,
+    /// More flags for every anchor, such as `["--pacing", "sleep"]`.
+    pub anchor_flags: Vec<String>,
+}
+
+impl Settings {
+    /// Three anchors at the reference cost, a gateway on a free port, and the small fleet.
+    pub fn new(program: impl Into<PathBuf>, data: impl Into<PathBuf>) -> Self {
+        Self {
+            program: program.into(),
+            data: data.into(),
+            anchors: 3,
+            gateways: 1,
+            listen: (Ipv4Addr::LOCALHOST, 0).into(),
+            fleet: Some(SMALL_FLEET.into()),
+            seed: 0,
+            cost: "reference".into(),
+            corpus: None,
+            anchor_flags: Vec::new(),
+        }
+    }
+}
+
+/// How to reach a cluster: the contents of `cluster.json`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The first gateway.
+    pub url: String,
+    /// Every gateway.
+    pub urls: Vec<String>,
+    /// The first key.
+    pub api_key: String,
+    /// Every key.
+    pub api_keys: Vec<String>,
+    /// The name to ask for.
+    pub model: String,
+    /// Anchors, then gateways, then fleets.
+    pub nodes: Vec<Node>,
+}
+
+/// One process of a cluster.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Node {
+    /// Its role and number, such as `anchor-0`.
+    pub name: String,
+    /// What it does.
+    pub role: Role,
+    /// Its process, when this cluster last started it.
+    pub pid: u32,
+    /// The folder of an anchor's ledger. No other node keeps anything.
+    pub data: Option<PathBuf>,
+    /// Where its output goes.
+    pub log: PathBuf,
+    /// The URL of its metrics.
+    pub metrics: String,
+    /// Starts it, on the same ports every time, from any folder.
+    pub command: Vec<String>,
+}
+
+/// What a node does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// Runs the model and holds the ledger.
+    Anchor,
+    /// Holds clients' sockets.
+    Gateway,
+    /// Runs a share of the simulated peers.
+    Fleet,
+}
+
+/// Running nodes. Dropping this kills them, and so does the death of this process.
+pub struct Cluster {
+    manifest: Manifest,
+    manifest_path: PathBuf,
+    processes: Mutex<BTreeMap<String, Process>>,
+    http: Http,
+    watchdog: Watchdog,
+    _ports: Ports,
+}
+
+impl Cluster {
+    /// Returns once the cluster serves, its peers have joined, and `cluster.json` is written.
+    pub async fn start(settings: &Settings) -> Result<Self> {
+        raise_file_limit();
+        let layout = layout::lay_out(settings)?;
+        let cluster = Self {
+            manifest: layout.manifest,
+            manifest_path: layout.manifest_path,
+            processes: Mutex::default(),
+            http: Http::new(),
+            watchdog: Watchdog::start()?,
+            _ports: layout.ports,
+        };
+        cluster.nodes(Role::Anchor).try_for_each(|node| cluster.spawn(node))?;
+        cluster.nodes(Role::Gateway).try_for_each(|node| cluster.spawn(node))?;
+        cluster.starting("the cluster to serve", cluster.until_serving()).await?;
+        // Peers come last so that none backs off, and so that their clocks start with the service.
+        cluster.nodes(Role::Fleet).try_for_each(|node| cluster.spawn(node))?;
+        cluster.starting("the peers to join", cluster.until_joined(layout.peers)).await?;
+        cluster.write_manifest()?;
+        Ok(cluster)
+    }
+
+    /// How to reach the cluster, with each node's latest process id.
+    pub fn manifest(&self) -> Manifest {
+        let mut manifest = self.manifest.clone();
+        let processes = self.processes();
+        for node in &mut manifest.nodes {
+            node.pid = processes.get(&node.name).map_or(0, Process::pid);
+        }
+        manifest
+    }
+
+    /// Where `cluster.json` is.
+    pub fn manifest_path(&self) -> &Path {
+        &self.manifest_path
+    }
+
+    /// Sends a node a signal: `SIGSTOP` pauses it, for instance, and `SIGCONT` wakes it.
+    pub fn signal(&self, name: &str, signal: Signal) -> Result<()> {
+        self.process(name)?.signal(signal);
+        Ok(())
+    }
+
+    /// Kills a node, and returns once it is gone.
+    pub async fn kill(&self, name: &str) -> Result<()> {
+        self.signal(name, Signal::SIGKILL)?;
+        self.until_exited(name).await
+    }
+
+    /// Returns once a node's process is gone.
+    pub async fn until_exited(&self, name: &str) -> Result<()> {
+        self.process(name)?.exited().await;
+        Ok(())
+    }
+
+    /// Whether the process that this cluster last started for a node still exists.
+    pub fn is_running(&self, name: &str) -> bool {
+        self.process(name).is_ok_and(|process| process.is_running())
+    }
+
+    /// Runs a dead node's command again. Does not wait for it to serve.
+    pub fn restart(&self, name: &str) -> Result<()> {
+        ensure!(!self.is_running(name), "{name} is still running");
+        self.spawn(self.node(name)?)?;
+        self.write_manifest()
+    }
+
+    /// Reads a node's metrics.
+    pub async fn scrape(&self, name: &str) -> Result<Metrics> {
+        let text = self.http.get(&self.node(name)?.metrics).await;
+        Ok(Metrics::parse(&text.with_context(|| format!("cannot read {name}'s metrics"))?))
+    }
+
+    /// The metrics of all the nodes of one role that answer, added up.
+    pub async fn scrape_all(&self, role: Role) -> Metrics {
+        let scrapes = join_all(self.nodes(role).map(|node| self.scrape(&node.name))).await;
+        scrapes.into_iter().flatten().fold(Metrics::default(), |sum, one| sum.plus(&one))
+    }
+
+    /// Returns once every anchor and every gateway serves.
+    pub async fn until_serving(&self) {
+        let anchors = self.nodes(Role::Anchor).count() as f64;
+        while self.scrape_all(Role::Anchor).await.sum("draftmesh_serving") < anchors {
+            sleep(POLL).await;
+        }
+        for url in &self.manifest.urls {
+            while self.http.get(&format!("{url}/health")).await.is_err() {
+                sleep(POLL).await;
+            }
+        }
+    }
+
+    /// Waits until one of the running nodes exits, and describes its death.
+    pub async fn next_death(&self) -> String {
+        let mut running = self.processes().clone();
+        running.retain(|_, process| process.is_running());
+        first_death(running).await
+    }
+
+    /// Asks every node to stop, and kills those that linger.
+    pub async fn stop(self) {
+        let processes: Vec<Process> = self.processes().values().cloned().collect();
+        for signal in [Signal::SIGTERM, Signal::SIGKILL] {
+            processes.iter().for_each(|process| process.signal(signal));
+            let _ = timeout(STOP_TIMEOUT, join_all(processes.iter().map(Process::exited))).await;
+        }
+        let _ = fs::remove_file(&self.manifest_path);
+    }
+
+    /// Asks the fleets and not the anchors, since hostile peers leave as fast as they join.
+    async fn until_joined(&self, peers: usize) {
+        while self.scrape_all(Role::Fleet).await.sum("draftmesh_fleet_peers_joined") < peers as f64
+        {
+            sleep(POLL).await;
+        }
+    }
+
+    async fn starting(&self, awaited: &str, condition: impl Future<Output = ()>) -> Result<()> {
+        let started = self.processes().clone();
+        tokio::select! {
+            () = condition => Ok(()),
+            death = first_death(started) => bail!("{death}"),
+            () = sleep(START_TIMEOUT) => {
+                let logs = self.manifest_path.with_file_name("logs");
+                bail!("waited {START_TIMEOUT:?} for {awaited}; see the logs in {}", logs.display())
+            }
+        }
+    }
+
+    fn spawn(&self, node: &Node) -> Result<()> {
+        let process = Process::start(node, &self.watchdog)?;
+        self.processes().insert(node.name.clone(), process);
+        Ok(())
+    }
+
+    /// Tools wait for this file to appear, so it must appear whole.
+    fn write_manifest(&self) -> Result<()> {
+        let draft = self.manifest_path.with_extension("new");
+        secrets::write_private(&draft, &serde_json::to_string_pretty(&self.manifest())?)?;
+        Ok(fs::rename(draft, &self.manifest_path)?)
+    }
+
+    fn nodes(&self, role: Role) -> impl Iterator<Item = &Node> {
+        self.manifest.nodes.iter().filter(move |node| node.role == role)
+    }
+
+    fn node(&self, name: &str) -> Result<&Node> {
+        let node = self.manifest.nodes.iter().find(|node| node.name == name);
+        node.with_context(|| format!("no node is named {name}"))
+    }
+
+    fn process(&self, name: &str) -> Result<Process> {
+        self.processes().get(name).cloned().with_context(|| format!("no node is named {name}"))
+    }
+
+    fn processes(&self) -> MutexGuard<'_, BTreeMap<String, Process>> {
+        self.processes.lock().expect("nothing panics while holding this")
+    }
+}
+
+async fn first_death(processes: BTreeMap<String, Process>) -> String {
+    if processes.is_empty() {
+        return std::future::pending().await;
+    }
+    select_all(processes.values().map(|process| Box::pin(process.obituary()))).await.0
+}

@@ -1,0 +1,182 @@
+//! From settings to folders, ports and the command line of every node.
+
+use std::fs;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use model::Cost;
+
+use super::ports::Ports;
+use super::{Manifest, Node, Role, Settings, secrets};
+use crate::fleet::Fleet;
+
+/// Enough processes that simulated peers do not queue behind one another.
+const PEERS_PER_PROCESS: usize = 300;
+
+/// A cluster that is ready to start.
+pub(super) struct Layout {
+    pub(super) manifest: Manifest,
+    pub(super) manifest_path: PathBuf,
+    pub(super) peers: usize,
+    pub(super) ports: Ports,
+}
+
+pub(super) fn lay_out(settings: &Settings) -> Result<Layout> {
+    ensure!(settings.anchors > 0, "--anchors must be at least 1");
+    ensure!(settings.gateways > 0, "--gateways must be at least 1");
+    fs::create_dir_all(settings.data.join("logs"))
+        .with_context(|| format!("--data: cannot write in {}", settings.data.display()))?;
+    let data = absolute("--data", &settings.data)?;
+    let mut ports = Ports::claim(Path::new(&data))?;
+    let api_keys = secrets::ensure(&settings.data.join("secrets"))?;
+    let manifest_path = Path::new(&data).join("cluster.json");
+    let _ = fs::remove_file(&manifest_path);
+
+    let corpus = settings.corpus.as_deref().map(|path| absolute("--corpus", path)).transpose()?;
+    let mut plan = Plan {
+        settings,
+        program: absolute("the program", &settings.program)?,
+        corpus: corpus.map_or_else(Vec::new, |path| vec!["--corpus".into(), path]),
+        data,
+        links: ports.take_many(settings.anchors)?,
+        doors: ports.take_many(settings.anchors)?,
+        ports,
+        nodes: Vec::new(),
+    };
+    plan.add_anchors()?;
+    let urls = plan.add_gateways()?;
+    let peers = settings.fleet.as_deref().map_or(Ok(0), |fleet| plan.add_fleet(fleet))?;
+
+    let manifest = Manifest {
+        url: urls[0].clone(),
+        urls,
+        api_key: api_keys[0].clone(),
+        api_keys,
+        model: "stand-in".into(),
+        nodes: plan.nodes,
+    };
+    Ok(Layout { manifest, manifest_path, peers, ports: plan.ports })
+}
+
+struct Plan<'a> {
+    settings: &'a Settings,
+    program: String,
+    data: String,
+    /// The `--corpus` flag, or nothing.
+    corpus: Vec<String>,
+    /// Where each anchor listens for gateways and other anchors.
+    links: Vec<String>,
+    /// Where each anchor listens for peers.
+    doors: Vec<String>,
+    ports: Ports,
+    nodes: Vec<Node>,
+}
+
+impl Plan<'_> {
+    fn add_anchors(&mut self) -> Result<()> {
+        let Settings { anchors, cost, anchor_flags, .. } = self.settings;
+        let cost = match Cost::named(cost) {
+            Some(_) => cost.clone(),
+            None => absolute("--cost is reference, fast, compute-bound, free or a file", cost)?,
+        };
+        let members: Vec<_> = (0..*anchors).map(|id| format!("{id}={}", self.links[id])).collect();
+        for id in 0..*anchors {
+            let data = format!("{}/anchor-{id}", self.data);
+            let mut flags = flags([
+                ("--id", id.to_string()),
+                ("--anchors", members.join(",")),
+                ("--listen", self.links[id].clone()),
+                ("--peer-listen", self.doors[id].clone()),
+                ("--data", data.clone()),
+                ("--secrets", format!("{}/secrets", self.data)),
+                ("--cost", cost.clone()),
+            ]);
+            flags.extend(self.corpus.iter().chain(anchor_flags).cloned());
+            flags.extend((*anchors == 1).then(|| "--no-standby".into()));
+            self.add(Role::Anchor, id, flags)?.data = Some(data.into());
+        }
+        Ok(())
+    }
+
+    /// Returns their URLs.
+    fn add_gateways(&mut self) -> Result<Vec<String>> {
+        let mut urls = Vec::new();
+        for number in 0..self.settings.gateways {
+            let mut listen = self.settings.listen;
+            listen.set_port(match listen.port() {
+                0 => self.ports.take()?.port(),
+                first => u16::try_from(usize::from(first) + number).context("--listen")?,
+            });
+            // Checked here, or whatever holds the port might answer for the gateway's health.
+            std::net::TcpListener::bind(listen).with_context(|| {
+                format!("--listen: cannot use {listen}; choose another port, or 0 for a free one")
+            })?;
+            let flags = flags([
+                ("--anchors", self.links.join(",")),
+                ("--listen", listen.to_string()),
+                ("--secrets", format!("{}/secrets", self.data)),
+            ]);
+            self.add(Role::Gateway, number, flags)?;
+            if listen.ip().is_unspecified() {
+                listen = SocketAddr::from((Ipv4Addr::LOCALHOST, listen.port()));
+            }
+            urls.push(format!("http://{listen}"));
+        }
+        Ok(urls)
+    }
+
+    /// Returns how many peers the fleet has.
+    fn add_fleet(&mut self, fleet: &str) -> Result<usize> {
+        let peers = Fleet::parse(fleet).context("--fleet")?.size();
+        let file = format!("{}/fleet.json", self.data);
+        fs::write(&file, fleet)?;
+        let shards = peers.div_ceil(PEERS_PER_PROCESS);
+        for shard in 0..shards {
+            let mut flags = flags([
+                ("--fleet", file.clone()),
+                ("--join", self.doors.join(",")),
+                ("--join-token-file", format!("{}/secrets/join-token", self.data)),
+                ("--shard", format!("{shard}/{shards}")),
+                ("--seed", self.settings.seed.to_string()),
+            ]);
+            flags.extend(self.corpus.iter().cloned());
+            self.add(Role::Fleet, shard, flags)?;
+        }
+        Ok(peers)
+    }
+
+    fn add(&mut self, role: Role, number: usize, flags: Vec<String>) -> Result<&mut Node> {
+        let subcommand = match role {
+            Role::Anchor => "anchor",
+            Role::Gateway => "gateway",
+            Role::Fleet => "fleet",
+        };
+        let name = format!("{subcommand}-{number}");
+        let metrics = self.ports.take()?;
+        let mut command = vec![self.program.clone(), subcommand.into()];
+        command.extend(flags);
+        command.extend(["--metrics-listen".into(), metrics.to_string()]);
+        Ok(self.nodes.push_mut(Node {
+            role,
+            pid: 0,
+            data: None,
+            log: format!("{}/logs/{name}.log", self.data).into(),
+            metrics: format!("http://{metrics}/metrics"),
+            name,
+            command,
+        }))
+    }
+}
+
+fn flags<const N: usize>(pairs: [(&str, String); N]) -> Vec<String> {
+    pairs.into_iter().flat_map(|(flag, value)| [flag.into(), value]).collect()
+}
+
+/// A node's command may be run from any folder, so it holds no relative path.
+fn absolute(setting: &str, path: impl AsRef<Path>) -> Result<String> {
+    let path = path.as_ref();
+    let found = path.canonicalize();
+    let found = found.with_context(|| format!("{setting}: cannot find {}", path.display()))?;
+    Ok(found.to_str().with_context(|| format!("{setting}: the path must be UTF-8"))?.into())
+}

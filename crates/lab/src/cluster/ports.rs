@@ -1,0 +1,81 @@
+//! Ports that stay a node's own while it is down.
+//!
+//! Port 0 will not do: the kernel lends those ports to outgoing connections too, and thousands of
+//! peers soon take the one that a killed node needs back. These come from below that range. Each is
+//! reserved by holding the *UDP* port of the same number, which keeps other clusters away, leaves
+//! the TCP port free for the node, and lapses by itself when this process ends.
+
+use std::fs::File;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::ops::Range;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+
+/// Linux lends ports from 32768 up; other systems start higher.
+const RANGE: Range<u16> = 12_000..32_000;
+
+/// The ports of the one cluster that runs in a folder.
+pub(super) struct Ports {
+    next: usize,
+    reservations: Vec<UdpSocket>,
+    _folder_lock: File,
+}
+
+impl Ports {
+    /// The search starts at a place that depends on the folder, so that a cluster which is
+    /// started again usually gets the ports it had.
+    pub(super) fn claim(folder: &Path) -> Result<Self> {
+        let lock = File::create(folder.join("cluster.lock"))?;
+        lock.try_lock().ok().with_context(|| {
+            format!(
+                "a cluster is running in {}; stop it, or choose another --data",
+                folder.display()
+            )
+        })?;
+        let mut hasher = DefaultHasher::new();
+        folder.hash(&mut hasher);
+        let next = hasher.finish() as usize % RANGE.len();
+        Ok(Self { next, reservations: Vec::new(), _folder_lock: lock })
+    }
+
+    pub(super) fn take(&mut self) -> Result<SocketAddr> {
+        for _ in RANGE {
+            self.next = (self.next + 1) % RANGE.len();
+            let address = SocketAddr::from((Ipv4Addr::LOCALHOST, RANGE.start + self.next as u16));
+            if let Ok(reservation) = UdpSocket::bind(address)
+                && TcpListener::bind(address).is_ok()
+            {
+                self.reservations.push(reservation);
+                return Ok(address);
+            }
+        }
+        anyhow::bail!("no port in {RANGE:?} is free")
+    }
+
+    pub(super) fn take_many(&mut self, count: usize) -> Result<Vec<String>> {
+        (0..count).map(|_| Ok(self.take()?.to_string())).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_port_with_no_listener_yet_is_not_given_to_a_second_cluster() {
+        let folders = [tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap()];
+        let mut first = Ports::claim(folders[0].path()).unwrap();
+        let mut second = Ports::claim(folders[1].path()).unwrap();
+        second.next = first.next;
+        assert_ne!(first.take().unwrap(), second.take().unwrap());
+    }
+
+    #[test]
+    fn two_clusters_cannot_share_a_folder() {
+        let folder = tempfile::tempdir().unwrap();
+        let _first = Ports::claim(folder.path()).unwrap();
+        assert!(Ports::claim(folder.path()).is_err());
+    }
+}

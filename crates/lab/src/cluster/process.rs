@@ -1,0 +1,113 @@
+//! A node's process, which never outlives whoever started it.
+
+use std::fs::{self, OpenOptions};
+use std::path::PathBuf;
+use std::process::Stdio;
+
+use anyhow::{Context, Result};
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use tokio::process::{Child, Command};
+use tokio::sync::watch;
+
+use super::Node;
+
+const LOG_LINES_SHOWN: usize = 12;
+
+/// Lets this process and its children open as many sockets as the system allows. The usual
+/// starting limit, 1,024, is less than a fleet needs.
+pub fn raise_file_limit() {
+    if let Ok((soft, hard)) = getrlimit(Resource::RLIMIT_NOFILE) {
+        // Some systems call the hard limit infinite, and refuse it.
+        let _ = setrlimit(Resource::RLIMIT_NOFILE, hard, hard)
+            .or_else(|_| setrlimit(Resource::RLIMIT_NOFILE, soft.max(10_240), hard));
+    }
+}
+
+/// Leads the nodes' process group, and kills it when its input closes.
+///
+/// Only this process holds the other end of that pipe, so the kernel closes it however this
+/// process dies, even by a signal that it cannot catch.
+pub(super) struct Watchdog {
+    group: i32,
+    _shell: Child,
+}
+
+impl Watchdog {
+    pub(super) fn start() -> Result<Self> {
+        let shell = Command::new("sh")
+            // A group that is orphaned while a member is paused is sent SIGHUP.
+            .args(["-c", "trap '' HUP; read _; kill -s KILL 0"])
+            .process_group(0)
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .spawn()
+            .context("cannot run sh")?;
+        Ok(Self { group: shell.id().context("sh exited at once")? as i32, _shell: shell })
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct Process {
+    name: String,
+    pid: u32,
+    log: PathBuf,
+    /// How it ended, once it has.
+    exit: watch::Receiver<Option<String>>,
+}
+
+impl Process {
+    pub(super) fn start(node: &Node, watchdog: &Watchdog) -> Result<Self> {
+        let log = OpenOptions::new().create(true).append(true).open(&node.log)?;
+        let mut child = Command::new(&node.command[0])
+            .args(&node.command[1..])
+            .env("NO_COLOR", "1")
+            .process_group(watchdog.group)
+            .stdin(Stdio::null())
+            .stdout(log.try_clone()?)
+            .stderr(log)
+            .spawn()
+            .with_context(|| format!("cannot start {}", node.name))?;
+        let pid = child.id().context("a child has an id until it is waited for")?;
+        let (report, exit) = watch::channel(None);
+        // Reaped at once, so that a tool which kills a node sees its process id vanish.
+        tokio::spawn(async move {
+            let how = child.wait().await.map_or_else(|e| e.to_string(), |exit| exit.to_string());
+            report.send_replace(Some(how));
+        });
+        Ok(Self { name: node.name.clone(), pid, log: node.log.clone(), exit })
+    }
+
+    pub(super) fn pid(&self) -> u32 {
+        self.pid
+    }
+
+    pub(super) fn is_running(&self) -> bool {
+        self.exit.borrow().is_none()
+    }
+
+    pub(super) fn signal(&self, signal: Signal) {
+        // A dead node's id may be someone else's by now.
+        if self.is_running() {
+            let _ = kill(Pid::from_raw(self.pid as i32), signal);
+        }
+    }
+
+    /// Waits for the end, and says how it came.
+    pub(super) async fn exited(&self) -> String {
+        let mut exit = self.exit.clone();
+        exit.wait_for(Option::is_some).await.ok().and_then(|how| how.clone()).unwrap_or_default()
+    }
+
+    /// Waits for the end, and describes it with the last lines of the log.
+    pub(super) async fn obituary(&self) -> String {
+        let how = self.exited().await;
+        let log = fs::read(&self.log).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        let lines: Vec<&str> = log.lines().collect();
+        let last = lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n    ");
+        format!("{} exited ({how}). The end of {}:\n    {last}", self.name, self.log.display())
+    }
+}

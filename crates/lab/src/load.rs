@@ -1,0 +1,161 @@
+//! Many clients at once, working through the workload's numbered requests.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::{sleep, sleep_until};
+use tokio_util::sync::CancellationToken;
+
+use crate::client::{Client, Exchange};
+use crate::workload::{Ask, Workload, arrivals};
+
+/// Clients start this far apart: slowly enough that their first prompts do not queue.
+const STAGGER: Duration = Duration::from_millis(20);
+
+/// Keeps a refused client from burning through requests.
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(250);
+
+/// When requests are sent.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Traffic {
+    /// Each client asks again as its reply ends.
+    Closed {
+        /// How many clients.
+        clients: usize,
+        /// How many turns each of their chats has.
+        turns: usize,
+    },
+    /// Requests arrive in bursts, however the earlier ones fare.
+    Open {
+        /// The mean rate.
+        per_second: f64,
+    },
+}
+
+/// Running clients. They hang up when this is dropped.
+pub struct Load {
+    crowd: Arc<Crowd>,
+    ended: mpsc::Receiver<Exchange>,
+}
+
+/// What all the clients share.
+struct Crowd {
+    client: Client,
+    workload: Workload,
+    chats_begun: AtomicU64,
+    hang_up: CancellationToken,
+}
+
+impl Load {
+    /// Starts sending. Chats are begun in the order of their numbers, from zero.
+    pub fn start(client: Client, workload: Workload, traffic: Traffic) -> Self {
+        let hang_up = CancellationToken::new();
+        let crowd = Arc::new(Crowd { client, workload, chats_begun: 0.into(), hang_up });
+        let (report, ended) = mpsc::channel(4_096);
+        match traffic {
+            Traffic::Closed { clients, turns } => {
+                for place in 0..clients as u32 {
+                    tokio::spawn(crowd.clone().keep_asking(place, clients, turns, report.clone()));
+                }
+            }
+            Traffic::Open { per_second } => {
+                tokio::spawn(crowd.clone().keep_arriving(per_second, report));
+            }
+        }
+        Self { crowd, ended }
+    }
+
+    /// How many chats have been begun.
+    pub fn chats_begun(&self) -> u64 {
+        self.crowd.chats_begun.load(Ordering::Relaxed)
+    }
+
+    /// The next exchange to end. Cancel-safe.
+    pub async fn next(&mut self) -> Exchange {
+        self.ended.recv().await.expect("clients keep asking until they are stopped")
+    }
+
+    /// Hangs up, and returns every exchange that [`Self::next`] has not.
+    pub async fn stop(mut self) -> Vec<Exchange> {
+        self.crowd.hang_up.cancel();
+        let mut rest = Vec::new();
+        while let Some(exchange) = self.ended.recv().await {
+            rest.push(exchange);
+        }
+        rest
+    }
+}
+
+impl Drop for Load {
+    fn drop(&mut self) {
+        self.crowd.hang_up.cancel();
+    }
+}
+
+impl Crowd {
+    async fn keep_asking(
+        self: Arc<Self>,
+        place: u32,
+        clients: usize,
+        turns: usize,
+        report: mpsc::Sender<Exchange>,
+    ) {
+        self.hang_up.run_until_cancelled(sleep(place * STAGGER)).await;
+        while !self.hang_up.is_cancelled() {
+            let opening = self.begin_chat().await;
+            // The first chats vary in length, or all clients would reach their last turn together.
+            let first_round = opening.number < clients as u64;
+            let turns = if first_round { 1 + opening.number as usize % turns } else { turns };
+            let mut next = Some(opening);
+            while let Some(ask) = next.take() {
+                let exchange = self.client.send(ask, &self.hang_up).await;
+                if !exchange.is_finished() {
+                    self.hang_up.run_until_cancelled(sleep(PAUSE_AFTER_FAILURE)).await;
+                } else if exchange.ask.turn + 1 < turns {
+                    let (ask, reply) = (exchange.ask.clone(), exchange.text.clone());
+                    next = Some(self.write(move |workload| workload.follow_up(&ask, &reply)).await);
+                }
+                let _ = report.send(exchange).await;
+            }
+        }
+    }
+
+    async fn keep_arriving(self: Arc<Self>, per_second: f64, report: mpsc::Sender<Exchange>) {
+        let mut clients = JoinSet::new();
+        for arrival in arrivals(self.workload.seed(), per_second) {
+            let due = sleep_until(self.client.epoch() + arrival);
+            if self.hang_up.run_until_cancelled(due).await.is_none() {
+                break;
+            }
+            let (crowd, report, ask) = (self.clone(), report.clone(), self.begin_chat().await);
+            clients.spawn(async move {
+                let mut exchange = crowd.client.send(ask, &crowd.hang_up).await;
+                // If this generator runs late, the wait still counts from when the patron came.
+                exchange.sent = arrival;
+                let _ = report.send(exchange).await;
+            });
+            while clients.try_join_next().is_some() {}
+        }
+        clients.join_all().await;
+    }
+
+    async fn begin_chat(&self) -> Ask {
+        let number = self.chats_begun.fetch_add(1, Ordering::Relaxed);
+        self.write(move |workload| workload.ask(number)).await
+    }
+
+    /// Writing a long prompt takes milliseconds, which must not delay anyone's timestamps.
+    async fn write(&self, ask: impl FnOnce(&Workload) -> Ask + Send + 'static) -> Ask {
+        let workload = self.workload.clone();
+        match spawn_blocking(move || ask(&workload)).await {
+            Ok(ask) => ask,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            Err(_runtime_is_stopping) => std::future::pending().await,
+        }
+    }
+}

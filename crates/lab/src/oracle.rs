@@ -1,0 +1,104 @@
+//! What each reply should have been, according to `draftmesh generate`.
+
+use std::num::NonZero;
+use std::path::Path;
+use std::process::Stdio;
+
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
+use serde::Deserialize;
+use tokio::io::AsyncWriteExt;
+use tokio::process::Command;
+
+use crate::client::{Exchange, Outcome};
+
+#[derive(Deserialize)]
+struct Reply {
+    token_ids: Vec<u32>,
+    text: String,
+    finish_reason: String,
+}
+
+/// Describes each exchange that differs from what `program generate` says.
+///
+/// A finished reply must be equal to the oracle's; any other must be a prefix of it.
+pub async fn mismatches(program: &Path, exchanges: &[Exchange]) -> Result<Vec<String>> {
+    let cores = std::thread::available_parallelism().map_or(1, NonZero::get).min(8);
+    let shares = exchanges.chunks(exchanges.len().div_ceil(cores).max(1));
+    let replies = try_join_all(shares.map(|share| generate(program, share))).await?;
+    let pairs = exchanges.iter().zip(replies.iter().flatten());
+    Ok(pairs.filter_map(|(exchange, truth)| mismatch(exchange, truth)).collect())
+}
+
+async fn generate(program: &Path, exchanges: &[Exchange]) -> Result<Vec<Reply>> {
+    let mut oracle = Command::new(program)
+        .arg("generate")
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
+        .kill_on_drop(true)
+        .spawn()
+        .context("cannot run the oracle")?;
+    let bodies: String = exchanges.iter().map(|each| format!("{}\n", each.ask.body())).collect();
+    let mut input = oracle.stdin.take().expect("it was piped");
+    let write = async move { input.write_all(bodies.as_bytes()).await };
+    let (_, output) = tokio::try_join!(write, oracle.wait_with_output()).context("the oracle")?;
+    ensure!(output.status.success(), "the oracle failed ({})", output.status);
+    let replies = serde_json::Deserializer::from_slice(&output.stdout).into_iter();
+    let replies: Vec<Reply> = replies.collect::<Result<_, _>>().context("the oracle's output")?;
+    ensure!(replies.len() == exchanges.len(), "the oracle skipped a request");
+    Ok(replies)
+}
+
+fn mismatch(exchange: &Exchange, truth: &Reply) -> Option<String> {
+    let agreed = exchange.tokens.iter().zip(&truth.token_ids).take_while(|(a, b)| a == b).count();
+    let finish = match &exchange.outcome {
+        Outcome::Finished(reason) => Some(reason),
+        _ => None,
+    };
+    let fault = if agreed < exchange.tokens.len() {
+        format!("token {agreed} is wrong")
+    } else if finish.is_some() && agreed < truth.token_ids.len() {
+        format!("it finished after {agreed} of {} tokens", truth.token_ids.len())
+    } else if !truth.text.starts_with(&exchange.text)
+        || finish.is_some() && exchange.text != truth.text
+    {
+        "its text is wrong".into()
+    } else if finish.is_some_and(|reason| *reason != truth.finish_reason) {
+        "its finish reason is wrong".into()
+    } else {
+        return None;
+    };
+    Some(format!("chat {}, turn {}: {fault}", exchange.ask.number, exchange.ask.turn))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::client::tests::timed;
+
+    fn passes(tokens: &[u32], text: &str, outcome: Outcome) -> bool {
+        let truth =
+            Reply { token_ids: vec![1, 2], text: "ab".into(), finish_reason: "length".into() };
+        let exchange =
+            Exchange { tokens: tokens.into(), text: text.into(), outcome, ..timed(0, []) };
+        mismatch(&exchange, &truth).is_none()
+    }
+
+    #[test]
+    fn a_finished_reply_must_be_equal_in_every_way() {
+        let finished = || Outcome::Finished("length".into());
+        assert!(passes(&[1, 2], "ab", finished()));
+        assert!(!passes(&[1, 3], "ab", finished()));
+        assert!(!passes(&[1], "ab", finished()));
+        assert!(!passes(&[1, 2, 2], "ab", finished()));
+        assert!(!passes(&[1, 2], "a", finished()));
+        assert!(!passes(&[1, 2], "ab", Outcome::Finished("stop".into())));
+    }
+
+    #[test]
+    fn an_unfinished_reply_must_be_a_prefix() {
+        assert!(passes(&[1], "a", Outcome::Cut));
+        assert!(!passes(&[2], "a", Outcome::Cut));
+        assert!(!passes(&[1], "b", Outcome::Cut));
+    }
+}
