@@ -1,13 +1,14 @@
 //! The command line: parses, wires, prints.
 
 mod anchor;
+mod bench;
 mod files;
 mod fleet;
 mod gateway;
 mod generate;
 mod peer;
-mod up;
 mod stop;
+mod up;
 
 use clap::{Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
@@ -24,6 +25,8 @@ struct Cli {
 enum Command {
     /// Start a whole cluster on this machine, until interrupted
     Up(up::Flags),
+    /// Measure time per token with peers and without, on a cluster on this machine
+    Bench(bench::Flags),
     /// Run the model, and a replica of the ledger
     Anchor(anchor::Flags),
     /// Serve the OpenAI API to clients, in front of the anchors
@@ -41,28 +44,14 @@ async fn main() -> anyhow::Result<()> {
     let filter =
         EnvFilter::try_from_env("DRAFTMESH_LOG").unwrap_or_else(|_| "info,openraft=off".into());
     tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).init();
-    #[cfg(unix)]
-    allow_many_sockets();
+    lab::cluster::raise_file_limit();
     match Cli::parse().command {
         Command::Up(flags) => up::run(flags).await,
+        Command::Bench(flags) => bench::run(flags).await,
         Command::Anchor(flags) => anchor::run(flags).await,
         Command::Gateway(flags) => gateway::run(flags).await,
         Command::Generate(flags) => generate::run(flags),
         Command::Peer(flags) => peer::run(flags).await,
         Command::Fleet(flags) => fleet::run(flags).await,
-    }
-}
-
-/// Each peer takes a file descriptor, and a shell's usual limit is 1,024 of them.
-#[cfg(unix)]
-fn allow_many_sockets() {
-    use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit, setrlimit};
-    // macOS reports no hard limit, yet refuses more than this.
-    const ALWAYS_ALLOWED: u64 = 10_240;
-    if let Ok((soft, hard)) = getrlimit(RLIMIT_NOFILE) {
-        let modest = soft.max(ALWAYS_ALLOWED).min(hard);
-        setrlimit(RLIMIT_NOFILE, hard, hard)
-            .or_else(|_| setrlimit(RLIMIT_NOFILE, modest, hard))
-            .ok();
     }
 }

@@ -5,7 +5,6 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use lab::cluster::{Cluster, Manifest, Role, SMALL_FLEET, Settings};
-use tokio::signal::unix::{SignalKind, signal};
 
 #[derive(clap::Args)]
 pub(crate) struct Flags {
@@ -84,7 +83,7 @@ impl Flags {
 
 pub(crate) async fn run(flags: Flags) -> Result<()> {
     let settings = flags.settings()?;
-    let mut stop = std::pin::pin!(interrupted()?);
+    let mut stop = std::pin::pin!(crate::stop::signal()?);
     eprintln!("Starting the cluster...");
     let cluster = tokio::select! {
         cluster = Cluster::start(&settings) => cluster?,
@@ -101,18 +100,6 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
     }
     cluster.stop().await;
     Ok(())
-}
-
-/// Resolves on SIGINT or SIGTERM.
-pub(crate) fn interrupted() -> Result<impl Future<Output = ()>> {
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
-    Ok(async move {
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-        }
-    })
 }
 
 async fn greet(cluster: &Cluster) {

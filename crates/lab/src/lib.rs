@@ -1,5 +1,6 @@
 //! Load, simulated fleets, faults, history checking and reports.
 
+pub mod bench;
 pub mod client;
 pub mod cluster;
 pub mod fleet;

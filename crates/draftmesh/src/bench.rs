@@ -1,0 +1,62 @@
+//! `draftmesh bench`: the same requests with peers and without.
+
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail};
+use lab::bench::{self, Options, Report, Scenario};
+
+#[derive(clap::Args)]
+pub(crate) struct Flags {
+    /// What to measure.
+    #[arg(required_unless_present = "from")]
+    scenario: Option<Scenario>,
+    /// Write every figure to this file.
+    #[arg(long, value_name = "FILE")]
+    json: Option<PathBuf>,
+    /// Draw the results on a page that needs nothing else.
+    #[arg(long, value_name = "FILE")]
+    html: Option<PathBuf>,
+    /// Run nothing: report on these earlier --json files together.
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["scenario", "Options"])]
+    from: Vec<PathBuf>,
+    #[command(flatten)]
+    options: Options,
+}
+
+impl Flags {
+    fn save(&self, report: &Report) -> Result<()> {
+        if let Some(path) = &self.json {
+            fs::write(path, serde_json::to_string(report)?)
+                .with_context(|| format!("--json: cannot write {}", path.display()))?;
+        }
+        if let Some(path) = &self.html {
+            fs::write(path, report.page())
+                .with_context(|| format!("--html: cannot write {}", path.display()))?;
+        }
+        Ok(())
+    }
+}
+
+pub(crate) async fn run(flags: Flags) -> Result<()> {
+    let mut report = Report::default();
+    for path in &flags.from {
+        let read = || anyhow::Ok(serde_json::from_str(&fs::read_to_string(path)?)?);
+        report.merge(read().with_context(|| format!("--from: cannot read {}", path.display()))?);
+    }
+    // Now, so that a wrong path shows before a long run and not after it.
+    flags.save(&report)?;
+    if let Some(scenario) = flags.scenario {
+        let program = std::env::current_exe()?;
+        report = tokio::select! {
+            report = bench::run(&program, scenario, &flags.options, |so_far| flags.save(so_far)) => report?,
+            () = crate::stop::signal()? => bail!("interrupted"),
+        };
+    }
+    println!("{report}");
+    if report.mismatches() > 0 {
+        // With no more words, so that the last line stays last.
+        std::process::exit(1);
+    }
+    Ok(())
+}

@@ -1,0 +1,53 @@
+//! The benchmark: the same requests to the same anchors, with peers and without.
+//!
+//! A [`Scenario`] is a list of points. A trial runs one arm of one point on a fresh cluster and
+//! yields its figures. A [`Report`] compares the arms, and holds them to the rules.
+
+mod chart;
+mod counters;
+mod failover;
+mod figures;
+mod formula;
+mod goodput;
+mod page;
+mod progress;
+mod report;
+mod rules;
+mod scenario;
+mod text;
+mod timeline;
+mod trial;
+
+use anyhow::Result;
+
+use self::report::Comparison;
+pub use self::report::Report;
+pub use self::scenario::{Arm, Options, Scenario};
+use self::trial::Trial;
+use crate::load::Traffic;
+
+/// Runs a scenario with `program`'s nodes. `on_point` sees the report so far after each point.
+pub async fn run(
+    program: &std::path::Path,
+    scenario: Scenario,
+    options: &Options,
+    mut on_point: impl FnMut(&Report) -> Result<()>,
+) -> Result<Report> {
+    let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    let mut report = Report::default();
+    for point in scenario.points(options, seed)? {
+        let mut comparison = Comparison::new(point.clone());
+        for &arm in &options.arm {
+            let trial = Trial { program, point: &point, arm, traffic: point.traffic };
+            let figures = match (report.peerless_figures(&point, arm), point.traffic) {
+                (Some(known), _) => known.clone(),
+                (None, Traffic::Closed { .. }) => trial.run().await?,
+                (None, Traffic::Open { .. }) => goodput::search(trial).await?,
+            };
+            comparison.arms.insert(arm, figures);
+        }
+        report.add(comparison);
+        on_point(&report)?;
+    }
+    Ok(report)
+}

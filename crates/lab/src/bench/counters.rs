@@ -1,0 +1,190 @@
+//! What the nodes say they did.
+
+use std::collections::BTreeMap;
+use std::fs;
+
+use anyhow::Result;
+use futures::future::try_join_all;
+use model::Cost;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use super::figures::ratio;
+use super::formula::Mix;
+use crate::client::Exchange;
+use crate::cluster::{Cluster, Node, Role};
+use crate::scrape::Metrics;
+
+const MODEL_THREAD: &str = "model";
+const MODEL_THREAD_CPU: &str = "model_thread_cpu_seconds";
+
+/// Linux reports CPU time in hundredths of a second, whatever its real tick.
+const TICKS_PER_S: f64 = 100.0;
+
+/// Every node's counters at one moment.
+#[derive(Clone)]
+pub(super) struct Reading {
+    at: Instant,
+    pub(super) nodes: BTreeMap<String, (Role, Metrics)>,
+}
+
+impl Reading {
+    pub(super) async fn take(cluster: &Cluster) -> Result<Self> {
+        let read = async |node: Node| {
+            let thread = format!("{MODEL_THREAD_CPU} {}", model_thread_cpu_s(node.pid));
+            let metrics = cluster.scrape(&node.name).await?.plus(&Metrics::parse(&thread));
+            anyhow::Ok((node.name, (node.role, metrics)))
+        };
+        let nodes = try_join_all(cluster.manifest().nodes.into_iter().map(read)).await?;
+        Ok(Self { at: Instant::now(), nodes: nodes.into_iter().collect() })
+    }
+
+    /// Adds what a node had counted when it was killed, since it starts again from zero.
+    pub(super) fn carry(&mut self, name: &str, last_words: &Self) {
+        if let Some((_, metrics)) = self.nodes.get_mut(name) {
+            *metrics = last_words.nodes[name].1.clone().plus(metrics);
+        }
+    }
+
+    pub(super) fn usage_since(&self, earlier: &Self, cost: &Cost) -> Vec<Usage> {
+        let wall_s = (self.at - earlier.at).as_secs_f64();
+        let usage = |(name, (role, metrics)): (&String, &(Role, Metrics))| {
+            let grown = metrics.clone().since(&earlier.nodes[name].1);
+            Usage {
+                name: name.clone(),
+                wall_s,
+                cpu_s: grown.sum("process_cpu_seconds_total"),
+                model_thread_cpu_s: grown.sum(MODEL_THREAD_CPU),
+                passes: (*role == Role::Anchor).then(|| Passes::from(&grown, cost)),
+            }
+        };
+        self.nodes.iter().map(usage).collect()
+    }
+
+    /// What all the anchors did since `earlier`.
+    pub(super) fn passes_since(&self, earlier: &Self, cost: &Cost) -> Passes {
+        let total = |reading: &Self| {
+            reading.nodes.values().fold(Metrics::default(), |sum, (_, node)| sum.plus(node))
+        };
+        Passes::from(&total(self).since(&total(earlier)), cost)
+    }
+}
+
+/// Zero where there is no `/proc`.
+fn model_thread_cpu_s(pid: u32) -> f64 {
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let ticks = threads.filter_map(|thread| {
+        let stat = fs::read_to_string(thread.path().join("stat")).ok()?;
+        let (_, fields) = stat.split_once(&format!("({MODEL_THREAD}) "))?;
+        let user_and_system = fields.split(' ').skip(11).take(2);
+        user_and_system.map(|ticks| ticks.parse::<f64>().ok()).sum::<Option<f64>>()
+    });
+    ticks.fold(0.0, f64::max) / TICKS_PER_S
+}
+
+/// One node's work over a span of time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Usage {
+    pub(super) name: String,
+    pub(super) wall_s: f64,
+    pub(super) cpu_s: f64,
+    pub(super) model_thread_cpu_s: f64,
+    pub(super) passes: Option<Passes>,
+}
+
+impl Usage {
+    /// Cores used, not counting an anchor's model thread.
+    pub(super) fn other_cores(&self) -> f64 {
+        ratio(self.cpu_s - self.model_thread_cpu_s, self.wall_s)
+    }
+}
+
+/// The passes of one anchor, or of all.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Passes {
+    pub(super) count: f64,
+    pub(super) seconds: f64,
+    /// What the cost formula charges for these counts.
+    pub(super) formula_seconds: f64,
+    pub(super) context_tokens: f64,
+    pub(super) prompt_tokens: f64,
+    pub(super) decode_tokens: f64,
+    pub(super) accepted_tokens: f64,
+    pub(super) rejected_tokens: f64,
+}
+
+impl Passes {
+    fn from(metrics: &Metrics, cost: &Cost) -> Self {
+        let kind = |kind| metrics.sum_where("draftmesh_pass_tokens_total", &format!("\"{kind}\""));
+        let mut passes = Self {
+            count: metrics.sum("draftmesh_passes_total"),
+            seconds: metrics.sum("draftmesh_pass_seconds_total"),
+            formula_seconds: 0.0,
+            context_tokens: metrics.sum("draftmesh_pass_context_tokens_total"),
+            prompt_tokens: kind("prompt"),
+            decode_tokens: kind("decode"),
+            accepted_tokens: kind("draft_accepted"),
+            rejected_tokens: kind("draft_rejected"),
+        };
+        passes.formula_seconds = passes.charges_s(cost).iter().sum();
+        passes
+    }
+
+    /// The formula's terms: the passes themselves, context, then each kind of token in turn.
+    pub(super) fn charges_s(&self, cost: &Cost) -> [f64; 6] {
+        [
+            self.count * cost.pass_ms,
+            self.context_tokens * cost.context_token_ms,
+            self.prompt_tokens * cost.token_ms,
+            self.decode_tokens * cost.token_ms,
+            self.accepted_tokens * cost.token_ms,
+            self.rejected_tokens * cost.token_ms,
+        ]
+        .map(|ms| ms / 1e3)
+    }
+
+    pub(super) fn drafted_tokens(&self) -> f64 {
+        self.accepted_tokens + self.rejected_tokens
+    }
+}
+
+/// The anchors' account of a whole trial, beside the clients'.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Audit {
+    pub(super) anchors: Passes,
+    /// Streams that got a token. The pass that ends a prompt yields the first.
+    pub(super) streams: f64,
+    pub(super) received_tokens: f64,
+    /// Prompt tokens that no cache could have held: all but a chat's earlier turns and the opening.
+    pub(super) fresh_prompt_tokens: f64,
+    pub(super) mean_context: f64,
+}
+
+impl Audit {
+    /// No system prompt and its template is longer.
+    const SHARED_OPENING_TOKENS: usize = 24;
+
+    /// `exchanges` are in order of chat and turn.
+    pub(super) fn new(anchors: Passes, exchanges: &[Exchange]) -> Self {
+        let answered = || exchanges.iter().filter(|each| !each.tokens.is_empty());
+        let mix = Mix::of(answered().map(|each| (each.ask.prompt_tokens, each.tokens.len())));
+        let (mut fresh, mut history) = (0, 0);
+        for Exchange { ask, tokens, .. } in answered() {
+            let known = if ask.turn == 0 { Self::SHARED_OPENING_TOKENS } else { history };
+            fresh += ask.prompt_tokens.saturating_sub(known);
+            history = ask.prompt_tokens + tokens.len();
+        }
+        Self {
+            anchors,
+            streams: mix.streams,
+            received_tokens: mix.reply_tokens,
+            fresh_prompt_tokens: fresh as f64,
+            mean_context: mix.mean_context(),
+        }
+    }
+
+    /// The reply tokens that the anchors paid for.
+    pub(super) fn produced_tokens(&self) -> f64 {
+        self.streams + self.anchors.decode_tokens + self.anchors.accepted_tokens
+    }
+}

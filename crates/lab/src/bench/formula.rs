@@ -1,0 +1,81 @@
+//! What the cost formula predicts for anchors that decode one token a pass.
+
+use anyhow::{Result, ensure};
+use model::Cost;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use super::figures::{GOOD_PER_TOKEN, milliseconds};
+use super::scenario::ANCHORS;
+use crate::workload::{prompt_tokens, reply_tokens};
+
+/// Totals over some streams.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Mix {
+    pub(super) streams: f64,
+    pub(super) prompt_tokens: f64,
+    pub(super) reply_tokens: f64,
+    /// The length of the text before each reply token, summed.
+    context_tokens: f64,
+}
+
+impl Mix {
+    /// From each stream's prompt and reply lengths.
+    pub(super) fn of(lengths: impl IntoIterator<Item = (usize, usize)>) -> Self {
+        let mut mix = Self::default();
+        for (prompt, reply) in lengths {
+            let (prompt, reply) = (prompt as f64, reply as f64);
+            mix.streams += 1.0;
+            mix.prompt_tokens += prompt;
+            mix.reply_tokens += reply;
+            mix.context_tokens += reply * (prompt + reply / 2.0);
+        }
+        mix
+    }
+
+    /// The workload's long-run mix.
+    fn usual() -> Self {
+        let rng = &mut StdRng::seed_from_u64(0);
+        Self::of((0..20_000).map(|_| (prompt_tokens(rng), reply_tokens(rng))))
+    }
+
+    /// The context of a running stream. Long replies run longer, so they count for more.
+    pub(super) fn mean_context(&self) -> f64 {
+        self.context_tokens / self.reply_tokens.max(1.0)
+    }
+
+    /// The time per token with `clients` streams spread evenly.
+    pub(super) fn per_token_ms(&self, cost: &Cost, clients: usize) -> f64 {
+        cost.pass_ms + (clients as f64 / ANCHORS as f64).max(1.0) * self.per_stream_ms(cost)
+    }
+
+    /// What a running stream adds to each pass: its token, its share of a prompt, its context.
+    fn per_stream_ms(&self, cost: &Cost) -> f64 {
+        cost.token_ms * (1.0 + self.prompt_tokens / self.reply_tokens.max(1.0))
+            + cost.context_token_ms * self.mean_context()
+    }
+}
+
+/// Nine tenths of the arrival rate at which the *mean* stream would just be served well.
+pub(super) fn likely_goodput(cost: &Cost) -> Result<f64> {
+    let (mix, limit_ms) = (Mix::usual(), milliseconds(GOOD_PER_TOKEN));
+    let running = ANCHORS as f64 * (limit_ms - cost.pass_ms) / mix.per_stream_ms(cost);
+    let lifetime_s = mix.reply_tokens / mix.streams * limit_ms / 1e3;
+    ensure!(
+        running.is_finite() && running > 0.0,
+        "--cost: goodput needs a pass under {limit_ms} ms, and tokens that cost something"
+    );
+    Ok(0.9 * running / lifetime_s)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_reference_cost_gives_45_ms_at_peak_and_22_when_quiet() {
+        let predict =
+            |clients| Mix::usual().per_token_ms(&Cost::named("reference").unwrap(), clients);
+        assert_eq!((predict(400).round(), predict(12).round()), (45.0, 22.0));
+    }
+}

@@ -1,0 +1,81 @@
+//! The search for the highest arrival rate that is served well.
+//!
+//! Each rate takes a trial of a minute or more, so the search starts from the formula's estimate,
+//! and a trial stops at the miss that fails it.
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+
+use super::figures::Figures;
+use super::scenario::Arm;
+use super::trial::Trial;
+use crate::load::Traffic;
+
+/// The rate moves by this factor until one has passed and one has failed.
+const STRIDE: f64 = 1.2;
+/// The search ends when those two are this close, which takes two halvings of a stride.
+const PRECISION: f64 = 1.05;
+/// Drafts are expected to help by about this much, so their search starts there.
+const HEAD_START: f64 = 1.4;
+const MOST_ATTEMPTS: usize = 10;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Attempt {
+    pub(super) per_second: f64,
+    pub(super) passed: bool,
+}
+
+/// One request in a hundred may miss.
+pub(super) fn allowed_misses(streams: usize) -> usize {
+    streams / 100
+}
+
+/// Returns the figures of the best rate that passed, or of the lowest if none did.
+pub(super) async fn search(trial: Trial<'_>) -> Result<Figures> {
+    let Traffic::Open { per_second: estimate } = trial.traffic else { return trial.run().await };
+    let mut next = Some(if trial.arm == Arm::NoPeers { estimate } else { HEAD_START * estimate });
+    let (mut best, mut search) = (Figures::default(), Vec::<Attempt>::new());
+    let (mut mismatches, mut broken) = (Vec::new(), Vec::new());
+    while let Some(per_second) = next {
+        let mut figures = Trial { traffic: Traffic::Open { per_second }, ..trial }.run().await?;
+        // A wrong or broken reply voids the run at whatever rate it came.
+        mismatches.append(&mut figures.mismatches);
+        broken.append(&mut figures.broken);
+        let passed = figures.misses <= allowed_misses(trial.point.streams);
+        if passed || !search.iter().any(|attempt| attempt.passed) {
+            best = figures;
+        }
+        search.push(Attempt { per_second, passed });
+        next = next_rate(&search);
+    }
+    Ok(Figures { search, mismatches, broken, ..best })
+}
+
+fn next_rate(attempts: &[Attempt]) -> Option<f64> {
+    let rates = |passed| attempts.iter().filter(move |a| a.passed == passed).map(|a| a.per_second);
+    let next = match (rates(true).reduce(f64::max), rates(false).reduce(f64::min)) {
+        (Some(good), Some(bad)) => (bad / good > PRECISION).then(|| (good * bad).sqrt()),
+        (Some(good), None) => Some(good * STRIDE),
+        (None, bad) => bad.map(|bad| bad / STRIDE),
+    };
+    next.filter(|_| attempts.len() < MOST_ATTEMPTS)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_search_closes_in_from_either_side_in_a_few_trials() {
+        for limit in [14.5, 19.0, 20.0, 27.0] {
+            let (mut attempts, mut next) = (Vec::new(), Some(20.0));
+            while let Some(per_second) = next {
+                attempts.push(Attempt { per_second, passed: per_second <= limit });
+                next = next_rate(&attempts);
+            }
+            assert!(attempts.len() <= 5);
+            let found = Figures { search: attempts, ..Figures::default() }.goodput().unwrap();
+            assert!(found <= limit && limit <= found * PRECISION, "{found} for {limit}");
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! The results of a run, as `--json` writes them.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::figures::{Figures, Speedup};
+use super::rules::{self, Rule};
+use super::scenario::{Arm, Point};
+
+/// Every point that was measured.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    pub(super) points: Vec<Comparison>,
+}
+
+/// The arms of one point, side by side.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Comparison {
+    #[serde(flatten)]
+    pub(super) point: Point,
+    /// Whether every rule holds.
+    pub(super) counts: bool,
+    /// Over the no-peer arm.
+    pub(super) speedups: BTreeMap<Arm, Speedup>,
+    pub(super) rules: Vec<Rule>,
+    pub(super) arms: BTreeMap<Arm, Figures>,
+}
+
+impl Comparison {
+    pub(super) fn new(point: Point) -> Self {
+        let (speedups, rules, arms) = Default::default();
+        Self { point, counts: false, speedups, rules, arms }
+    }
+
+    /// The arm that speaks for this point: the mesh, if it ran.
+    fn subject(&self) -> Option<(&Arm, &Figures)> {
+        self.arms.get_key_value(&Arm::Mesh).or(self.arms.last_key_value())
+    }
+
+    fn speedup(&self) -> Option<Speedup> {
+        self.speedups.get(self.subject()?.0).copied()
+    }
+
+    fn judge(&mut self) {
+        self.rules = rules::check(self);
+        self.counts = self.rules.iter().all(|rule| rule.holds);
+        let base = self.arms.get(&Arm::NoPeers);
+        let others = self.arms.iter().filter(|(arm, _)| **arm != Arm::NoPeers);
+        self.speedups =
+            others.filter_map(|(&arm, it)| Some((arm, it.all.speedup_over(&base?.all)))).collect();
+    }
+}
+
+impl Report {
+    /// Adds another report's points. Arms of one point that were run apart come together.
+    pub fn merge(&mut self, other: Self) {
+        other.points.into_iter().for_each(|comparison| self.add(comparison));
+    }
+
+    /// How many outputs differed from the oracle's.
+    pub fn mismatches(&self) -> usize {
+        let arms = self.points.iter().flat_map(|comparison| comparison.arms.values());
+        arms.map(|figures| figures.mismatches.len()).sum()
+    }
+
+    /// The line that tools read. Of several points, it gives the one with the least p99 speed-up.
+    /// A speed-up that would need an arm which did not run is `NaN`.
+    pub fn last_line(&self) -> String {
+        let unknown = Speedup { p50: f64::NAN, p99: f64::NAN };
+        let lines = self.points.iter().filter_map(|comparison| {
+            Some((
+                comparison.subject()?.1.all.per_token_ms,
+                comparison.speedup().unwrap_or(unknown),
+            ))
+        });
+        let worst = lines.min_by(|(_, a), (_, b)| a.p99.total_cmp(&b.p99));
+        let (times, speedup) = worst.unwrap_or((Default::default(), unknown));
+        format!(
+            "p99_ms={:.2} p50_ms={:.2} p99_speedup={:.3} p50_speedup={:.3} mismatches={}",
+            times.p99,
+            times.p50,
+            speedup.p99,
+            speedup.p50,
+            self.mismatches()
+        )
+    }
+
+    pub(super) fn add(&mut self, mut comparison: Comparison) {
+        let lacks = |known: &Comparison| {
+            known.point == comparison.point
+                && comparison.arms.keys().all(|arm| !known.arms.contains_key(arm))
+        };
+        if let Some(place) = self.points.iter().position(lacks) {
+            comparison.arms.extend(self.points.remove(place).arms);
+        }
+        comparison.judge();
+        self.points.push(comparison);
+    }
+
+    /// An arm without peers need not run again for a point that differs only in its fleet.
+    pub(super) fn peerless_figures(&self, point: &Point, arm: Arm) -> Option<&Figures> {
+        let same = |known: &&Comparison| {
+            (known.point.traffic, known.point.cost) == (point.traffic, point.cost)
+        };
+        self.points.iter().find(same)?.arms.get(&arm).filter(|_| arm != Arm::Mesh)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::bench::Scenario;
+    use crate::bench::rules::tests::sound;
+
+    fn saved(arm: Arm) -> Report {
+        let mut comparison = sound(Scenario::Peak);
+        comparison.arms.retain(|&kept, _| kept == arm);
+        let mut report = Report::default();
+        report.add(comparison);
+        serde_json::from_str(&serde_json::to_string(&report).unwrap()).unwrap()
+    }
+
+    #[test]
+    fn arms_that_were_saved_apart_are_compared_when_merged() {
+        let mut report = saved(Arm::Mesh);
+        assert!(report.last_line().contains("p99_speedup=NaN"));
+        report.merge(saved(Arm::NoPeers));
+        let line = "p99_ms=25.50 p50_ms=22.50 p99_speedup=1.882 p50_speedup=2.000 mismatches=0";
+        assert_eq!(report.last_line(), line);
+    }
+
+    #[test]
+    fn arms_that_got_different_requests_are_never_compared() {
+        let (mut report, mut other) = (saved(Arm::Mesh), saved(Arm::NoPeers));
+        other.points[0].point.seed += 1;
+        report.merge(other);
+        assert!(report.points.iter().all(|comparison| comparison.speedups.is_empty()));
+    }
+}

@@ -1,0 +1,230 @@
+//! The conditions under which a run counts.
+
+use model::Cost;
+use serde::{Deserialize, Serialize};
+
+use super::counters::Audit;
+use super::figures::{Figures, ratio};
+use super::report::Comparison;
+use super::scenario::{Arm, PEAK, Point, QUIET, Scenario};
+
+/// The most that useless peers may slow a stream.
+const WORST_SLOWDOWN: f64 = 1.2;
+
+/// One condition, and how the run stood to it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Rule {
+    pub(super) arm: Arm,
+    pub(super) name: String,
+    pub(super) holds: bool,
+    pub(super) found: String,
+}
+
+/// A rule's name, whether it holds, and the figures that say so.
+type Finding = (&'static str, bool, String);
+
+pub(super) fn check(Comparison { point, arms, .. }: &Comparison) -> Vec<Rule> {
+    let mut rules = Vec::new();
+    for (&arm, figures) in arms {
+        let mut findings = service(point, figures);
+        findings.extend(accounts(point, arm, &figures.audit));
+        match (arm, arms.get(&Arm::NoPeers)) {
+            (Arm::NoPeers, _) => findings.extend(fair_baseline(point, figures)),
+            // The arms of a search end at different rates, so their waits do not compare.
+            (_, Some(base)) if point.scenario != Scenario::Goodput => {
+                findings.extend(first_tokens(figures, base));
+                if point.scenario == Scenario::AllBad {
+                    findings.extend(bounded_harm(point, figures, base));
+                }
+            }
+            _ => {}
+        }
+        let rule = |(name, holds, found): Finding| Rule { arm, name: name.into(), holds, found };
+        rules.extend(findings.into_iter().map(rule));
+    }
+    rules
+}
+
+fn service(point: &Point, figures: &Figures) -> Vec<Finding> {
+    let Figures { mismatches, broken, refusals, requests, .. } = figures;
+    let none = |name, faults: &[String]| {
+        let example = faults.first().map(|fault| format!(", such as {fault}")).unwrap_or_default();
+        (name, faults.is_empty(), format!("{} of {requests}{example}", faults.len()))
+    };
+    let mut findings =
+        vec![none("no output differs", mismatches), none("no stream breaks", broken)];
+    if point.scenario == Scenario::Goodput {
+        let rate = figures.goodput().unwrap_or(0.0);
+        findings.push(("some rate is served well", rate > 0.0, format!("{rate:.1} a second")));
+    } else {
+        findings.push(("nothing is refused", *refusals == 0, format!("{refusals} of {requests}")));
+    }
+    if point.swept.is_none() {
+        let needed = if point.steady_clients() == Some(QUIET) { 200 } else { 1_000 };
+        let searched = point.scenario == Scenario::Goodput;
+        let streams = if searched { point.streams } else { figures.all.streams };
+        findings.push((
+            "enough streams",
+            streams >= needed,
+            format!("{streams}, at least {needed}"),
+        ));
+    }
+    findings
+}
+
+fn first_tokens(figures: &Figures, base: &Figures) -> [Finding; 3] {
+    let (waits, base) = (figures.all.first_token_ms, base.all.first_token_ms);
+    [
+        at_most_ms("first token at p50", waits.p50, base.p50 + 75.0),
+        at_most_ms("first token at p90", waits.p90, base.p90 + 300.0),
+        at_most_ms("first token at p99", waits.p99, (1.2 * base.p99).max(1_500.0)),
+    ]
+}
+
+/// A speed-up over a slow baseline means nothing.
+fn fair_baseline(point: &Point, figures: &Figures) -> Vec<Finding> {
+    let times = figures.all.per_token_ms;
+    let limit = match point.steady_clients() {
+        Some(PEAK) => Some(52.0),
+        Some(QUIET) => Some(25.0),
+        _ => None,
+    };
+    let limit = limit.filter(|_| Some(point.cost) == Cost::named("reference"));
+    let prediction = figures.predicted_ms.filter(|&ms| ms > 0.0).map(|predicted| {
+        let found = format!("{:.1} ms, within a tenth of {predicted:.1}", times.p50);
+        ("as fast as predicted at p50", (times.p50 / predicted - 1.0).abs() <= 0.1, found)
+    });
+    let limit = limit.map(|limit| at_most_ms("time per token at p99", times.p99, limit));
+    limit.into_iter().chain(prediction).collect()
+}
+
+/// Everything that the clients got was paid for.
+///
+/// The counters are read just after the clients hang up, and a draft may be accepted beyond the end
+/// of a reply, so the anchors may count a little more than the clients did, but hardly less.
+fn accounts(point: &Point, arm: Arm, audit: &Audit) -> Vec<Finding> {
+    let anchors = &audit.anchors;
+    let covers = |name, counted: f64, due: f64, share: f64| {
+        (name, counted >= share * due, format!("{counted:.0} for {due:.0}"))
+    };
+    let (produced, received) = (audit.produced_tokens(), audit.received_tokens);
+    // With no cost, anchors run whole replies ahead of their clients.
+    let balanced =
+        produced >= 0.99 * received && (produced <= 1.05 * received || point.cost.pass_ms == 0.0);
+    let (seconds, formula) = (anchors.seconds, anchors.formula_seconds);
+    let context = ratio(anchors.context_tokens, anchors.decode_tokens);
+    let mut findings = vec![
+        (
+            "passes take their cost",
+            seconds >= 0.995 * formula,
+            format!("{seconds:.1} s for {formula:.1}"),
+        ),
+        ("reply tokens are charged", balanced, format!("{produced:.0} for {received:.0} received")),
+        covers("prompt tokens are charged", anchors.prompt_tokens, audit.fresh_prompt_tokens, 0.99),
+        // Drafts carry some streams through in fewer passes than others, which shifts the mean.
+        covers("context is charged", context, audit.mean_context, 0.85),
+    ];
+    if arm == Arm::NoPeers {
+        let drafted = anchors.drafted_tokens();
+        findings.push(("nothing is guessed", drafted == 0.0, format!("{drafted} drafts")));
+    }
+    findings
+}
+
+fn bounded_harm(point: &Point, figures: &Figures, base: &Figures) -> Vec<Finding> {
+    let within = |name, slowdown: f64| {
+        (name, slowdown <= WORST_SLOWDOWN, format!("{slowdown:.3} times, at most {WORST_SLOWDOWN}"))
+    };
+    let slowdown = base.all.speedup_over(&figures.all);
+    let mut findings =
+        vec![within("slowdown at p50", slowdown.p50), within("slowdown at p99", slowdown.p99)];
+    // With a dozen streams, a window mostly shows which of them happened to be running.
+    if point.steady_clients() == Some(PEAK) {
+        let worst = figures.timeline.worst_window_over(&base.timeline);
+        findings.extend(worst.map(|worst| within("slowdown in the worst window", worst)));
+    }
+    findings
+}
+
+fn at_most_ms(name: &'static str, found: f64, limit: f64) -> Finding {
+    (name, found <= limit, format!("{found:.1} ms, at most {limit:.1}"))
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use super::*;
+    use crate::bench::counters::Passes;
+    use crate::bench::figures::Spread;
+    use crate::bench::scenario::tests::points;
+
+    /// A comparison that breaks no rule, with the mesh at half the time per token.
+    pub(in crate::bench) fn sound(scenario: Scenario) -> Comparison {
+        let arm = |ms: f64, accepted_tokens: f64| {
+            let mut figures = Figures { predicted_ms: Some(45.0), ..Figures::default() };
+            figures.all.streams = 1_000;
+            figures.all.per_token_ms = Spread { p50: ms, p90: ms, p99: ms + 3.0, max: 60.0 };
+            figures.all.first_token_ms = Spread { p50: 60.0, p90: 90.0, p99: 350.0, max: 400.0 };
+            let decode_tokens = 990.0 - accepted_tokens;
+            figures.audit = Audit {
+                anchors: Passes {
+                    count: 100.0,
+                    seconds: 4.5,
+                    formula_seconds: 4.5,
+                    context_tokens: 500.0 * decode_tokens,
+                    prompt_tokens: 3_000.0,
+                    decode_tokens,
+                    accepted_tokens,
+                    rejected_tokens: 0.0,
+                },
+                streams: 10.0,
+                received_tokens: 1_000.0,
+                fresh_prompt_tokens: 2_800.0,
+                mean_context: 500.0,
+            };
+            figures
+        };
+        let mut comparison = Comparison::new(points(scenario, &[]).remove(0));
+        comparison.arms = [(Arm::NoPeers, arm(45.0, 0.0)), (Arm::Mesh, arm(22.5, 500.0))].into();
+        comparison
+    }
+
+    #[track_caller]
+    fn breaks(scenario: Scenario, arm: Arm, rule: &str, spoil: fn(&mut Figures)) {
+        let mut comparison = sound(scenario);
+        assert!(check(&comparison).iter().all(|rule| rule.holds));
+        spoil(comparison.arms.get_mut(&arm).unwrap());
+        let broken: Vec<_> = check(&comparison).into_iter().filter(|rule| !rule.holds).collect();
+        assert_eq!(broken.iter().map(|rule| rule.name.as_str()).collect::<Vec<_>>(), [rule]);
+    }
+
+    #[test]
+    fn each_way_of_flattering_the_mesh_breaks_a_rule() {
+        let mesh = |rule, spoil| breaks(Scenario::Peak, Arm::Mesh, rule, spoil);
+        mesh("no output differs", |it| it.mismatches.push("token 3".into()));
+        mesh("no stream breaks", |it| it.broken.push("reset".into()));
+        mesh("nothing is refused", |it| it.refusals = 1);
+        mesh("enough streams", |it| it.all.streams = 999);
+        mesh("first token at p50", |it| it.all.first_token_ms.p50 = 136.0);
+        mesh("first token at p90", |it| it.all.first_token_ms.p90 = 391.0);
+        mesh("first token at p99", |it| it.all.first_token_ms.p99 = 1_501.0);
+        mesh("passes take their cost", |it| it.audit.anchors.seconds = 4.4);
+        mesh("reply tokens are charged", |it| it.audit.anchors.accepted_tokens = 450.0);
+        mesh("prompt tokens are charged", |it| it.audit.anchors.prompt_tokens = 2_000.0);
+        mesh("context is charged", |it| it.audit.anchors.context_tokens /= 2.0);
+    }
+
+    #[test]
+    fn a_weak_no_peer_arm_breaks_a_rule() {
+        let base = |rule, spoil| breaks(Scenario::Peak, Arm::NoPeers, rule, spoil);
+        base("time per token at p99", |it| it.all.per_token_ms.p99 = 52.1);
+        base("as fast as predicted at p50", |it| it.all.per_token_ms.p50 = 50.0);
+        base("nothing is guessed", |it| it.audit.anchors.rejected_tokens = 1.0);
+    }
+
+    #[test]
+    fn bad_peers_may_cost_a_fifth_and_no_more() {
+        let mesh = |rule, spoil| breaks(Scenario::AllBad, Arm::Mesh, rule, spoil);
+        mesh("slowdown at p50", |it| it.all.per_token_ms.p50 = 54.1);
+        mesh("slowdown at p99", |it| it.all.per_token_ms.p99 = 57.7);
+    }
+}

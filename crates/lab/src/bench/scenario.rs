@@ -1,0 +1,312 @@
+//! What is measured: each scenario, as a list of points.
+
+use std::fmt;
+use std::num::NonZero;
+
+use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
+use model::Cost;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use super::formula;
+use crate::load::Traffic;
+use crate::workload::TURNS;
+
+pub(super) const ANCHORS: usize = 3;
+pub(super) const PEAK: usize = 400;
+pub(super) const QUIET: usize = 12;
+
+const FLEET_600: &str = include_str!("../../../../benchmark/fleet-600.json");
+const FLEET_2400: &str = include_str!("../../../../benchmark/fleet-2400.json");
+const FLEET_ALL_BAD: &str = include_str!("../../../../benchmark/fleet-all-bad.json");
+
+/// A named load, fleet and cost, or a series of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Scenario {
+    /// 400 clients and 600 peers: the headline.
+    Peak,
+    /// 400 clients and 2,400 peers.
+    FullPool,
+    /// 12 clients and 600 peers.
+    Quiet,
+    /// 400 clients in four-turn chats, and 2,400 peers.
+    Chat,
+    /// No peer is worth using: at peak and when quiet, under all three costs.
+    AllBad,
+    /// As peak, but an anchor is killed, and restarted 20 s later.
+    Failover,
+    /// The highest rate of bursty arrivals at which 99% of requests are served well.
+    Goodput,
+    /// From 1 to 600 clients.
+    LoadSweep,
+    /// From 150 to 2,400 peers.
+    PoolSweep,
+    /// 600 honest peers, as their agreement, round trip and speed vary.
+    PeerSweep,
+}
+
+/// Who drafts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Arm {
+    /// No one.
+    NoPeers,
+    /// The fleet.
+    Mesh,
+    /// Each anchor, for itself.
+    SelfDraft,
+}
+
+impl fmt::Display for Scenario {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.pad(self.to_possible_value().expect("none is hidden").get_name())
+    }
+}
+
+impl fmt::Display for Arm {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.pad(self.to_possible_value().expect("none is hidden").get_name())
+    }
+}
+
+/// Changes to a scenario.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// Fixes the requests and the peers [default: a fresh one].
+    #[arg(long, value_name = "N")]
+    pub seed: Option<u64>,
+    /// The arms to run.
+    #[arg(long, value_delimiter = ',', default_value = "no-peers,mesh")]
+    pub arm: Vec<Arm>,
+    /// Run just this point of a scenario that has several. A wrong name lists them.
+    #[arg(long, value_name = "NAME")]
+    pub point: Option<String>,
+    /// Another cost: reference, fast, compute-bound, free, or a file.
+    #[arg(long, value_name = "NAME|FILE")]
+    pub cost: Option<String>,
+    /// Another fleet.
+    #[arg(long, value_name = "FILE")]
+    pub fleet: Option<String>,
+    /// Another number of clients.
+    #[arg(long, value_name = "N")]
+    pub clients: Option<NonZero<usize>>,
+    /// Another number of measured streams.
+    #[arg(long, value_name = "N")]
+    pub streams: Option<NonZero<usize>>,
+    /// Changes to the anchors' speculation policy, in every arm.
+    #[arg(long, value_name = "JSON", default_value = "{}")]
+    pub policy: String,
+    /// The share of chats that no peer may see, from 0 to 1.
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
+    pub private: f64,
+    /// Whether anchors spin or sleep through the cost of a pass.
+    #[arg(long, value_parser = ["spin", "sleep"], default_value = "spin")]
+    pub pacing: String,
+}
+
+/// Everything that the arms of one comparison share.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Point {
+    pub(super) scenario: Scenario,
+    pub(super) name: String,
+    /// In a sweep: what varies, and its value here.
+    pub(super) swept: Option<(String, f64)>,
+    pub(super) seed: u64,
+    /// For open traffic, where the search starts.
+    pub(super) traffic: Traffic,
+    /// How many are measured.
+    pub(super) streams: usize,
+    pub(super) private_share: f64,
+    pub(super) cost_name: String,
+    pub(super) cost: Cost,
+    pub(super) pacing: String,
+    pub(super) policy: serde_json::Map<String, Value>,
+    /// The fleet file.
+    pub(super) fleet: Value,
+}
+
+impl Scenario {
+    pub(super) fn points(self, options: &Options, seed: u64) -> Result<Vec<Point>> {
+        let clients = |usual: &[usize]| options.clients.map_or(usual.into(), |n| vec![n.get()]);
+        let costs = |usual: &[&str]| match &options.cost {
+            Some(cost) => vec![cost.clone()],
+            None => usual.iter().map(|&cost| cost.into()).collect(),
+        };
+        let (loads, costs) = match self {
+            Self::Quiet => (clients(&[QUIET]), costs(&["reference"])),
+            Self::AllBad => {
+                (clients(&[PEAK, QUIET]), costs(&["reference", "fast", "compute-bound"]))
+            }
+            Self::LoadSweep => {
+                (clients(&[1, 3, 12, 48, 120, 240, 400, 600]), costs(&["reference"]))
+            }
+            _ => (clients(&[PEAK]), costs(&["reference"])),
+        };
+        let mut points = Vec::new();
+        for clients in loads {
+            for cost in &costs {
+                points.extend(self.vary(self.point(options, seed, clients, cost)?, clients));
+            }
+        }
+        if let Some(wanted) = &options.point {
+            let names: Vec<_> = points.iter().map(|point| point.name.clone()).collect();
+            points.retain(|point| point.name == *wanted);
+            ensure!(!points.is_empty(), "--point: {self} has these: {}", names.join(", "));
+        }
+        Ok(points)
+    }
+
+    fn point(self, options: &Options, seed: u64, clients: usize, cost_name: &str) -> Result<Point> {
+        ensure!((0.0..=1.0).contains(&options.private), "--private must be from 0 to 1");
+        let cost = Cost::named(cost_name).map_or_else(|| read("--cost", cost_name), Ok)?;
+        let fleet = match (&options.fleet, self) {
+            (Some(path), _) => read("--fleet", path)?,
+            (None, Self::FullPool | Self::Chat) => FLEET_2400.parse()?,
+            (None, Self::AllBad) => FLEET_ALL_BAD.parse()?,
+            (None, _) => FLEET_600.parse()?,
+        };
+        let traffic = match self {
+            Self::Goodput => Traffic::Open { per_second: formula::likely_goodput(&cost)? },
+            Self::Chat => Traffic::Closed { clients, turns: TURNS },
+            _ => Traffic::Closed { clients, turns: 1 },
+        };
+        // A thousand streams would take a lone client hours. This gives each about as long as
+        // the benchmark gives `quiet`, which measures 200.
+        let streams = (16 * clients + 8).min(1_000);
+        Ok(Point {
+            scenario: self,
+            name: self.to_string(),
+            swept: None,
+            seed,
+            traffic,
+            streams: options.streams.map_or(streams, NonZero::get),
+            private_share: options.private,
+            cost_name: cost_name.into(),
+            cost,
+            pacing: options.pacing.clone(),
+            policy: serde_json::from_str(&options.policy).context("--policy is a JSON object")?,
+            fleet,
+        })
+    }
+
+    fn vary(self, base: Point, clients: usize) -> Vec<Point> {
+        let swept = |axis: &str, value: f64, fleet: Value| Point {
+            name: format!("{axis}={value}"),
+            swept: Some((axis.into(), value)),
+            fleet,
+            ..base.clone()
+        };
+        match self {
+            Self::AllBad => {
+                vec![Point { name: format!("clients={clients},cost={}", base.cost_name), ..base }]
+            }
+            Self::LoadSweep => vec![swept("clients", clients as f64, base.fleet.clone())],
+            Self::PoolSweep => [150.0, 300.0, 600.0, 1_200.0, 2_400.0]
+                .map(|peers| swept("peers", peers, resized(&base, peers)))
+                .into(),
+            Self::PeerSweep => [
+                ("agreement", [0.25, 0.5, 0.64, 0.8, 0.9]),
+                ("round_trip_ms", [2.0, 10.0, 25.0, 75.0, 200.0]),
+                ("tokens_per_s", [25.0, 50.0, 100.0, 200.0, 400.0]),
+            ]
+            .into_iter()
+            .flat_map(|(axis, values)| values.map(|x| swept(axis, x, honest_fleet(axis, x))))
+            .collect(),
+            _ => vec![base],
+        }
+    }
+}
+
+impl Point {
+    pub(super) fn peers(&self) -> u64 {
+        let classes = self.fleet["peers"].as_array().into_iter().flatten();
+        classes.filter_map(|class| class["count"].as_u64()).sum()
+    }
+
+    /// The number of clients, if this is the plain job: single turns, and no anchor killed.
+    pub(super) fn steady_clients(&self) -> Option<usize> {
+        match self.traffic {
+            Traffic::Closed { clients, turns: 1 } if self.scenario != Scenario::Failover => {
+                Some(clients)
+            }
+            _ => None,
+        }
+    }
+}
+
+/// The same mix of classes, at about `peers` in all.
+fn resized(point: &Point, peers: f64) -> Value {
+    let mut fleet = point.fleet.clone();
+    for class in fleet["peers"].as_array_mut().into_iter().flatten() {
+        let share = class["count"].as_f64().unwrap_or(0.0) / point.peers() as f64;
+        class["count"] = json!((share * peers).round() as u64);
+    }
+    fleet
+}
+
+/// 600 peers like the benchmark's `recent` class, but for one figure.
+fn honest_fleet(figure: &str, value: f64) -> Value {
+    let mut fleet: Value = FLEET_600.parse().expect("the built-in fleets are well formed");
+    let mut class = fleet["peers"][0].take();
+    if figure == "tokens_per_s" {
+        // A slower desktop reads more slowly too.
+        let speed = |figure: &str| class[figure].as_f64().expect("every class has speeds");
+        class["prefill_tokens_per_s"] =
+            json!(speed("prefill_tokens_per_s") * value / speed(figure));
+    }
+    class["count"] = json!(600);
+    class[figure] = json!(value);
+    fleet["about"] = json!(format!("Honest peers with {figure} at {value}."));
+    fleet["peers"] = json!([class]);
+    fleet
+}
+
+fn read<T: serde::de::DeserializeOwned>(flag: &str, path: &str) -> Result<T> {
+    let text =
+        std::fs::read_to_string(path).with_context(|| format!("{flag}: cannot read {path}"))?;
+    serde_json::from_str(&text).with_context(|| format!("{flag}: {path} is not valid"))
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use clap::{Args, Command, FromArgMatches};
+
+    use super::*;
+
+    pub(in crate::bench) fn points(scenario: Scenario, flags: &[&str]) -> Vec<Point> {
+        let command = Options::augment_args(Command::new("bench").no_binary_name(true));
+        let options = Options::from_arg_matches(&command.get_matches_from(flags)).unwrap();
+        scenario.points(&options, 1).unwrap()
+    }
+
+    #[test]
+    fn the_scenarios_are_those_of_the_benchmark() {
+        for (scenario, clients, turns, peers, streams) in [
+            (Scenario::Peak, 400, 1, 600, 1_000),
+            (Scenario::FullPool, 400, 1, 2_400, 1_000),
+            (Scenario::Quiet, 12, 1, 600, 200),
+            (Scenario::Chat, 400, 4, 2_400, 1_000),
+            (Scenario::Failover, 400, 1, 600, 1_000),
+        ] {
+            let [point] = &points(scenario, &[])[..] else { panic!("{scenario} is one point") };
+            assert_eq!(point.traffic, Traffic::Closed { clients, turns });
+            assert_eq!((point.peers(), point.streams), (peers, streams));
+            assert_eq!(Some(point.cost), Cost::named("reference"));
+        }
+        assert_eq!(points(Scenario::AllBad, &[]).len(), 6);
+    }
+
+    #[test]
+    fn one_point_of_a_sweep_can_be_chosen() {
+        let [point] = &points(Scenario::PoolSweep, &["--point", "peers=2400"])[..] else {
+            panic!()
+        };
+        assert_eq!(point.fleet["peers"], FLEET_2400.parse::<Value>().unwrap()["peers"]);
+        let [point] = &points(Scenario::PeerSweep, &["--point", "tokens_per_s=100"])[..] else {
+            panic!()
+        };
+        assert_eq!(point.fleet["peers"][0]["prefill_tokens_per_s"], 650.0);
+    }
+}

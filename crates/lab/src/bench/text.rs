@@ -1,0 +1,192 @@
+//! A report in words and columns.
+
+use std::fmt::{self, Display, Formatter};
+
+use super::figures::{Figures, Latencies, Spread, ratio};
+use super::report::{Comparison, Report};
+use super::scenario::{ANCHORS, Arm, Point};
+use crate::load::Traffic;
+
+impl Display for Report {
+    fn fmt(&self, out: &mut Formatter) -> fmt::Result {
+        self.points.iter().try_for_each(|comparison| writeln!(out, "{comparison}"))?;
+        write!(out, "{}", self.last_line())
+    }
+}
+
+impl Display for Point {
+    fn fmt(&self, out: &mut Formatter) -> fmt::Result {
+        match self.traffic {
+            Traffic::Closed { clients, turns: 1 } => write!(out, "{clients} clients")?,
+            Traffic::Closed { clients, turns } => write!(out, "{clients} chats of {turns} turns")?,
+            Traffic::Open { .. } => write!(out, "bursty arrivals")?,
+        }
+        let Self { cost_name, seed, .. } = self;
+        write!(out, ", {} peers, {ANCHORS} anchors at the {cost_name} cost", self.peers())?;
+        if self.pacing == "sleep" {
+            write!(out, ", sleeping through their passes")?;
+        }
+        if !self.policy.is_empty() {
+            write!(out, ", policy {}", serde_json::Value::Object(self.policy.clone()))?;
+        }
+        write!(out, ", seed {seed}")
+    }
+}
+
+impl Display for Spread {
+    fn fmt(&self, out: &mut Formatter) -> fmt::Result {
+        write!(out, "{:9.1}{:9.1}{:9.1}{:9.1}", self.p50, self.p90, self.p99, self.max)
+    }
+}
+
+impl Display for Comparison {
+    fn fmt(&self, out: &mut Formatter) -> fmt::Result {
+        writeln!(out, "== {}: {}", self.point.name, self.point)?;
+        for (arm, figures) in &self.arms {
+            writeln!(out, "\n-- {arm}")?;
+            streams(out, figures)?;
+            nodes(out, figures)?;
+        }
+        writeln!(out, "\n-- rules")?;
+        for rule in &self.rules {
+            let verdict = if rule.holds { "ok" } else { "BROKEN" };
+            writeln!(out, "{verdict:<7}{:<11}{:<30}{}", rule.arm, rule.name, rule.found)?;
+        }
+        writeln!(out)?;
+        if let Some(base) = self.arms.get(&Arm::NoPeers) {
+            for arm in self.speedups.keys() {
+                gains(out, *arm, &self.arms[arm], base)?;
+            }
+        }
+        writeln!(out, "{}", self.verdict())
+    }
+}
+
+impl Comparison {
+    pub(super) fn verdict(&self) -> String {
+        let broken = self.rules.iter().filter(|rule| !rule.holds);
+        let broken: Vec<_> = broken.map(|rule| format!("{} ({})", rule.name, rule.arm)).collect();
+        match broken[..] {
+            [] if self.speedups.is_empty() => {
+                "No rule is broken, but no arms were compared.".into()
+            }
+            [] => "Every rule holds: this run counts.".into(),
+            _ => format!("This run does not count. Broken: {}.", broken.join("; ")),
+        }
+    }
+}
+
+fn streams(out: &mut Formatter, figures: &Figures) -> fmt::Result {
+    latencies(out, "streams", &figures.all)?;
+    figures.private.iter().try_for_each(|group| latencies(out, "private streams", group))?;
+    figures.others.iter().try_for_each(|group| latencies(out, "other streams", group))?;
+    if let Some(it) = &figures.failover {
+        let role = if it.led_the_ledger { ", the ledger's leader," } else { "" };
+        let (killed, restarted) = (it.killed_s, it.restarted_s);
+        writeln!(
+            out,
+            "{}{role} was killed at {killed:.1} s and restarted at {restarted:.1} s",
+            it.victim
+        )?;
+        writeln!(
+            out,
+            "  {:<34}{}",
+            format!("longest gap, {} that moved", it.moved),
+            it.moved_gap_ms
+        )?;
+        writeln!(out, "  {:<34}{}", "longest gap, all others", it.unmoved_gap_ms)?;
+        let from = (2.0 * killed) as usize - 2;
+        let rates = figures.timeline.tokens.iter().skip(from).take(16).map(|&n| f64::from(2 * n));
+        writeln!(
+            out,
+            "tokens a second, by half seconds from {} s:{}",
+            from as f64 / 2.0,
+            row(rates, 0)
+        )?;
+    }
+    if let Some(goodput) = figures.goodput() {
+        let tried = figures.search.iter().map(|attempt| {
+            format!(
+                "{:.1} {}",
+                attempt.per_second,
+                if attempt.passed { "passed" } else { "failed" }
+            )
+        });
+        writeln!(out, "goodput: {goodput:.1} a second ({})", tried.collect::<Vec<_>>().join(", "))?;
+    }
+    let (from, to) = figures.measured_s;
+    writeln!(out, "ms a token in each 10 s:{}", row(figures.timeline.windows_ms(), 1))?;
+    writeln!(
+        out,
+        "measured from {from:.0} s to {to:.0} s; {} requests in all, {} refused; \
+         the clients' clock ran up to {:.1} ms late at p99",
+        figures.requests, figures.refusals, figures.generator_lag_ms.p99
+    )
+}
+
+fn latencies(out: &mut Formatter, group: &str, it: &Latencies) -> fmt::Result {
+    let title = format!("{} {group}, in ms", it.streams);
+    writeln!(out, "{title:<36}{:>9}{:>9}{:>9}{:>9}", "p50", "p90", "p99", "max")?;
+    [
+        ("time per token", it.per_token_ms),
+        ("the same, counted from the request", it.per_token_overall_ms),
+        ("first token", it.first_token_ms),
+        ("longest gap", it.longest_gap_ms),
+    ]
+    .iter()
+    .try_for_each(|(name, spread)| writeln!(out, "  {name:<34}{spread}"))
+}
+
+fn nodes(out: &mut Formatter, figures: &Figures) -> fmt::Result {
+    writeln!(out, "node       cores* in passes  ms/pass   prompt   decode accepted rejected")?;
+    for node in &figures.nodes {
+        write!(out, "{:<11}{:>5.2}", node.name, node.other_cores())?;
+        if let Some(it) = node.passes {
+            let (busy, pass_ms) =
+                (ratio(it.seconds, node.wall_s), 1e3 * ratio(it.seconds, it.count));
+            write!(out, "{:>10.1}%{pass_ms:>9.1}", 100.0 * busy)?;
+            [it.prompt_tokens, it.decode_tokens, it.accepted_tokens, it.rejected_tokens]
+                .iter()
+                .try_for_each(|tokens| write!(out, "{tokens:>9}"))?;
+            if it.drafted_tokens() > 0.0 {
+                let accepted = 100.0 * it.accepted_tokens / it.drafted_tokens();
+                let gain = 1.0 + ratio(it.accepted_tokens, it.decode_tokens);
+                write!(out, "  {accepted:.0}% accepted, {gain:.2} tokens a pass")?;
+            }
+        }
+        writeln!(out)?;
+    }
+    writeln!(out, "* beyond an anchor's model thread")
+}
+
+fn gains(out: &mut Formatter, arm: Arm, figures: &Figures, base: &Figures) -> fmt::Result {
+    if let Some((rate, base)) = figures.goodput().zip(base.goodput()) {
+        let gain = ratio(rate, base);
+        return writeln!(
+            out,
+            "{arm}: goodput {rate:.1} a second against {base:.1}, {gain:.2} times"
+        );
+    }
+    let groups = [
+        ("all", Some((&figures.all, &base.all))),
+        ("private", figures.private.as_ref().zip(base.private.as_ref())),
+        ("other", figures.others.as_ref().zip(base.others.as_ref())),
+    ];
+    for (group, pair) in groups {
+        if let Some(speedup) = pair.map(|(these, base)| these.speedup_over(base)) {
+            writeln!(
+                out,
+                "{arm}, {group} streams: speed-up {:.3} at p50, {:.3} at p99",
+                speedup.p50, speedup.p99
+            )?;
+        }
+    }
+    let worst = figures.timeline.worst_window_over(&base.timeline);
+    worst.iter().try_for_each(|worst| {
+        writeln!(out, "{arm}, worst 10 s window: {worst:.3} times the no-peer time per token")
+    })
+}
+
+fn row(values: impl IntoIterator<Item = f64>, decimals: usize) -> String {
+    values.into_iter().map(|value| format!(" {value:.decimals$}")).collect()
+}

@@ -1,0 +1,274 @@
+//! One arm of one point: a fresh cluster, warmed up, measured, and checked against the oracle.
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use model::stand_in::Weights;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use super::counters::{Audit, Reading};
+use super::failover::Outage;
+use super::figures::{Figures, Latencies, Sample, Spread, measured_chats, was_served_well};
+use super::formula::Mix;
+use super::goodput::allowed_misses;
+use super::progress::Progress;
+use super::scenario::{ANCHORS, Arm, Point, Scenario};
+use super::timeline::Timeline;
+use crate::client::{Client, Exchange, Outcome};
+use crate::cluster::{Cluster, Role, Settings};
+use crate::load::{Load, Traffic};
+use crate::oracle;
+use crate::workload::Workload;
+
+/// Short enough that the load is at its height before the earliest turncoats turn, at 12 s.
+const AUDITION_WAIT: Duration = Duration::from_secs(3);
+const POLL: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy)]
+pub(super) struct Trial<'a> {
+    pub(super) program: &'a Path,
+    pub(super) point: &'a Point,
+    pub(super) arm: Arm,
+    pub(super) traffic: Traffic,
+}
+
+impl Trial<'_> {
+    pub(super) async fn run(&self) -> Result<Figures> {
+        let folder = tempfile::Builder::new().prefix("draftmesh-bench-").tempdir_in(real_disk())?;
+        match self.run_in(folder.path()).await {
+            Ok(figures) if figures.mismatches.is_empty() && figures.broken.is_empty() => {
+                Ok(figures)
+            }
+            trouble => {
+                eprintln!(
+                    "Something went wrong; the nodes' logs are in {}",
+                    folder.keep().display()
+                );
+                trouble
+            }
+        }
+    }
+
+    async fn run_in(&self, folder: &Path) -> Result<Figures> {
+        let mut progress = Progress::new(self.title());
+        progress.show("starting", 0, 1);
+        let cluster = Cluster::start(&self.settings(folder)).await?;
+        let _ = timeout(AUDITION_WAIT, until_auditioned(&cluster)).await;
+        let (figures, exchanges) = self.measure(&cluster, &mut progress).await?;
+        drop(cluster);
+
+        progress.show("checking outputs", 0, exchanges.len() as u64);
+        let mismatches = oracle::mismatches(self.program, &exchanges).await?;
+        let Spread { p50, p99, .. } = figures.all.per_token_ms;
+        progress.finish(&match self.traffic {
+            Traffic::Open { .. } if self.is_lost(figures.misses) => "too many misses".into(),
+            _ => format!("{p50:.1} ms a token at p50, {p99:.1} at p99"),
+        });
+        Ok(Figures { mismatches, ..figures })
+    }
+
+    async fn measure(
+        &self,
+        cluster: &Cluster,
+        progress: &mut Progress,
+    ) -> Result<(Figures, Vec<Exchange>)> {
+        let Point { seed, private_share, cost, scenario, .. } = self.point;
+        let workload = Workload::new(Weights::built_in(), *seed).with_private_share(*private_share);
+        let at_rest = Reading::take(cluster).await?;
+        let manifest = cluster.manifest();
+        let client = Client::new(&manifest.urls, &manifest.api_keys);
+        let epoch = client.epoch();
+        let load = Load::start(client, workload, self.traffic);
+        let mut run = Run { trial: self, cluster, progress, load, exchanges: Vec::new() };
+
+        run.warm_up().await?;
+        let warm = Reading::take(cluster).await?;
+        let over = CancellationToken::new();
+        let lag = tokio::spawn(timer_lag(over.clone()));
+        let stop_timing = over.drop_guard();
+        let outage = async {
+            match scenario {
+                Scenario::Failover => Outage::cause(cluster, epoch).await.map(Some),
+                _ => Ok(None),
+            }
+        };
+        let (misses, outage) = tokio::try_join!(run.finish_measured(), outage)?;
+        drop(stop_timing);
+
+        let end_s = epoch.elapsed().as_secs_f64();
+        let mut exchanges = run.exchanges;
+        exchanges.extend(run.load.stop().await);
+        exchanges.sort_by_key(|each| (each.ask.number, each.ask.turn));
+        let mut end = Reading::take(cluster).await?;
+        outage.iter().for_each(|outage| end.carry(&outage.victim, &outage.last_words));
+        let figures = Figures {
+            misses,
+            nodes: end.usage_since(&warm, cost),
+            audit: Audit::new(end.passes_since(&at_rest, cost), &exchanges),
+            generator_lag_ms: lag.await?,
+            failover: outage.map(|outage| outage.effect_on(&exchanges)),
+            ..self.clients_view(&exchanges, end_s)
+        };
+        Ok((figures, exchanges))
+    }
+
+    fn clients_view(&self, exchanges: &[Exchange], end_s: f64) -> Figures {
+        let chats = self.measured();
+        let measured = || exchanges.iter().filter(|each| chats.contains(&each.ask.number));
+        let apart = |private: bool| {
+            let group = measured().filter(|each| each.ask.private == private);
+            (self.point.private_share > 0.0).then(|| Latencies::of(group))
+        };
+        let mix = Mix::of(measured().map(|each| (each.ask.prompt_tokens, each.tokens.len())));
+        let outcomes = || exchanges.iter().map(|each| &each.outcome);
+        let broken = exchanges.iter().filter_map(|each| match &each.outcome {
+            Outcome::Broken(why) => Some(format!("chat {}: {why}", each.ask.number)),
+            _ => None,
+        });
+        let first_sent = measured().map(|each| each.sent).min().unwrap_or_default();
+        Figures {
+            all: Latencies::of(measured()),
+            private: apart(true),
+            others: apart(false),
+            predicted_ms: self
+                .point
+                .steady_clients()
+                .map(|n| mix.per_token_ms(&self.point.cost, n)),
+            requests: exchanges.len(),
+            refusals: outcomes().filter(|outcome| matches!(outcome, Outcome::Refused(_))).count(),
+            broken: broken.collect(),
+            measured_s: (first_sent.as_secs_f64(), end_s),
+            timeline: Timeline::of(exchanges, end_s),
+            ..Figures::default()
+        }
+    }
+
+    fn settings(&self, folder: &Path) -> Settings {
+        let mut policy = self.point.policy.clone();
+        if self.arm == Arm::SelfDraft {
+            policy.insert("self_draft".into(), true.into());
+        }
+        let policy = serde_json::Value::Object(policy).to_string();
+        Settings {
+            anchors: ANCHORS,
+            fleet: (self.arm == Arm::Mesh).then(|| self.point.fleet.to_string()),
+            seed: self.point.seed,
+            cost: self.point.cost_name.clone(),
+            anchor_flags: ["--pacing", &self.point.pacing, "--policy", &policy]
+                .map(Into::into)
+                .into(),
+            ..Settings::new(self.program, folder)
+        }
+    }
+
+    fn measured(&self) -> Range<u64> {
+        measured_chats(self.traffic, self.point.streams)
+    }
+
+    /// A rate that has already failed needs no more time.
+    fn is_lost(&self, misses: usize) -> bool {
+        matches!(self.traffic, Traffic::Open { .. }) && misses > allowed_misses(self.point.streams)
+    }
+
+    fn title(&self) -> String {
+        let Self { point, arm, .. } = self;
+        match self.traffic {
+            Traffic::Open { per_second } => format!("{}, {arm}, {per_second:.1}/s", point.name),
+            Traffic::Closed { .. } => format!("{}, {arm}", point.name),
+        }
+    }
+}
+
+/// A trial under load.
+struct Run<'a> {
+    trial: &'a Trial<'a>,
+    cluster: &'a Cluster,
+    progress: &'a mut Progress,
+    load: Load,
+    exchanges: Vec<Exchange>,
+}
+
+impl Run<'_> {
+    /// Returns when the first measured chat begins.
+    async fn warm_up(&mut self) -> Result<()> {
+        let first = self.trial.measured().start;
+        while self.load.chats_begun() <= first {
+            self.progress.show("warming up", self.load.chats_begun(), first);
+            if let Ok(exchange) = timeout(POLL, self.next()).await {
+                exchange?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Keeps the load on until the last measured chat ends. Returns how many requests missed.
+    async fn finish_measured(&mut self) -> Result<usize> {
+        let chats = self.trial.measured();
+        let turns = match self.trial.traffic {
+            Traffic::Closed { turns, .. } => turns,
+            Traffic::Open { .. } => 1,
+        };
+        let (mut seen, mut ended, mut misses) = (0, 0, 0);
+        while ended < chats.end - chats.start && !self.trial.is_lost(misses) {
+            // A measured request can end, by a refusal, before the warm-up is seen to be over.
+            if seen == self.exchanges.len() {
+                self.progress.show("measuring", ended, chats.end - chats.start);
+                self.next().await?;
+            }
+            let exchange = &self.exchanges[seen];
+            seen += 1;
+            if chats.contains(&exchange.ask.number) {
+                misses += usize::from(!was_served_well(exchange));
+                ended += u64::from(exchange.ask.turn + 1 == turns || !exchange.is_finished());
+            }
+        }
+        Ok(misses)
+    }
+
+    /// Records the next exchange to end. Cancel-safe.
+    async fn next(&mut self) -> Result<()> {
+        let planned = self.trial.point.scenario == Scenario::Failover;
+        tokio::select! {
+            exchange = self.load.next() => self.exchanges.push(exchange),
+            // In a failover, a second death shows when that node's counters cannot be read.
+            death = self.cluster.next_death(), if !planned => bail!("{death}"),
+        }
+        Ok(())
+    }
+}
+
+/// Some peers never pass, so most will do.
+async fn until_auditioned(cluster: &Cluster) {
+    loop {
+        let anchors = cluster.scrape_all(Role::Anchor).await;
+        let waiting = anchors.sum_where("draftmesh_peers", "\"auditioning\"");
+        if waiting <= anchors.sum("draftmesh_peers") / 4.0 {
+            return;
+        }
+        sleep(POLL).await;
+    }
+}
+
+/// How late this process wakes, until `over`. A token's timestamp can be as late.
+async fn timer_lag(over: CancellationToken) -> Spread {
+    let mut lags = Vec::new();
+    while !over.is_cancelled() {
+        let due = Instant::now() + POLL / 5;
+        tokio::time::sleep_until(due).await;
+        lags.push(due.elapsed());
+    }
+    Sample::of(lags).spread()
+}
+
+/// `/tmp` is often memory, where a sync costs nothing.
+fn real_disk() -> PathBuf {
+    let usual = Path::new("/var/tmp");
+    if std::env::var_os("TMPDIR").is_none() && usual.is_dir() {
+        usual.into()
+    } else {
+        std::env::temp_dir()
+    }
+}
