@@ -23,7 +23,7 @@ use tokio::time::{sleep, timeout};
 use tokio_tungstenite::{WebSocketStream, tungstenite};
 
 use self::admission::Admitted;
-use self::throttle::{Allowance, Throttled};
+use self::throttle::{Commons, Throttled};
 
 /// Connections that have yet to say Hello. Any more wait in the listen backlog.
 const MAX_HANDSHAKES: usize = 1024;
@@ -107,6 +107,7 @@ impl From<tungstenite::Error> for Parting {
         use tungstenite::Error::{AlreadyClosed, ConnectionClosed, Io, Protocol};
         use tungstenite::error::ProtocolError::ResetWithoutClosingHandshake;
         match error {
+            Io(error) if error.kind() == std::io::ErrorKind::InvalidData => Self::Malformed,
             AlreadyClosed | ConnectionClosed | Io(_) | Protocol(ResetWithoutClosingHandshake) => {
                 Self::Closed
             }
@@ -119,6 +120,7 @@ impl From<tungstenite::Error> for Parting {
 struct Hall {
     door: Door,
     seats: Arc<Semaphore>,
+    commons: Commons,
     events: mpsc::Sender<PeerEvent>,
     drafts: Counter,
     partings: Family<[(&'static str, &'static str); 1], Counter>,
@@ -136,12 +138,11 @@ pub fn serve(
     let hall = Arc::new(Hall::new(door, events, registry));
     async move {
         let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
-        let mut allowance = Allowance::new();
+        let mut allowance = hall.commons.allowance();
         let mut connections = JoinSet::new();
         for peer in (0..).map(PeerId) {
             let turn = handshakes.clone().acquire_owned().await.expect("it is never closed");
-            allowance.spend(ACCEPT_PRICE);
-            allowance.wait().await;
+            allowance.pay(ACCEPT_PRICE).await;
             match listener.accept().await {
                 Ok(io) => drop(connections.spawn(hall.clone().attend(peer, io, turn))),
                 Err(error) => {
@@ -164,11 +165,12 @@ impl Hall {
             "Connections from peers that ended, by reason",
             partings.clone(),
         );
-        Self { door, seats, events, drafts, partings }
+        Self { door, seats, commons: Commons::new(), events, drafts, partings }
     }
 
     /// Sees one connection through from start to end.
     async fn attend(self: Arc<Self>, peer: PeerId, io: Box<dyn Io>, turn: OwnedSemaphorePermit) {
+        let io = Throttled::new(io, self.commons.allowance());
         let handshake = timeout(HANDSHAKE_TIMEOUT, admission::admit(io, &self.door, &self.seats));
         let admitted = handshake.await.unwrap_or(Err(Parting::SlowHandshake));
         drop(turn);

@@ -116,23 +116,37 @@ async fn hear(socket: &mut Socket) -> Option<ToPeer> {
     }
 }
 
-/// How many bytes of a repeated `frame` the anchor takes in two seconds.
-async fn bytes_taken(opening: &[u8], frame: &[u8]) -> usize {
-    let mut anchor = Anchor::new(1);
-    let (socket, _outbox) = anchor.join().await;
-    let (mut replies, mut io) = tokio::io::split(socket.into_inner());
-    tokio::spawn(async move { tokio::io::copy(&mut replies, &mut tokio::io::sink()).await });
+/// A small WebSocket frame from a client, whose first byte is `kind`.
+fn frame(kind: u8, payload: &[u8]) -> Vec<u8> {
+    [&[kind, 0x80 | payload.len() as u8, 0, 0, 0, 0], payload].concat()
+}
+
+/// How many `messages` each of `peers` can push into the anchor in two seconds.
+async fn messages_taken(peers: usize, message: Message) -> Vec<usize> {
+    let mut anchor = Anchor::new(peers);
+    let mut joined = Vec::new();
+    for _ in 0..peers {
+        joined.push(anchor.join().await);
+    }
     tokio::spawn(async move { while anchor.events.recv().await.is_some() {} });
-    io.write_all(opening).await.unwrap();
-    let mut written = 0;
-    let flood = async {
-        while written < 10_000_000 {
-            io.write_all(frame).await.unwrap();
-            written += frame.len();
-        }
-    };
-    timeout(2 * SECOND, flood).await.ok();
-    written - PIPE_BYTES
+    // The header of a frame of under 126 bytes, or of a larger one.
+    let frame_bytes = message.len() + if message.len() < 126 { 6 } else { 8 };
+    let floods = joined.into_iter().map(|(socket, outbox)| {
+        let (message, (mut sink, stream)) = (message.clone(), socket.split());
+        tokio::spawn(stream.count());
+        tokio::spawn(async move {
+            let (mut sent, _outbox) = (0, outbox);
+            let flood = async {
+                while sent < 100_000 {
+                    sink.send(message.clone()).await.unwrap();
+                    sent += 1;
+                }
+            };
+            timeout(2 * SECOND, flood).await.ok();
+            sent - PIPE_BYTES / frame_bytes
+        })
+    });
+    futures::future::try_join_all(floods).await.unwrap()
 }
 
 #[tokio::test(start_paused = true)]
@@ -272,16 +286,32 @@ async fn a_draft_after_every_step_of_a_fast_peer_is_never_held_up() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn floods_of_drafts_pings_or_empty_fragments_are_read_at_a_bounded_rate() {
-    let frame = |kind: u8, payload: &[u8]| {
-        [&[kind, 0x80 | payload.len() as u8, 0, 0, 0, 0], payload].concat()
-    };
-    for message in [frame(0x82, &draft(1, 0, 1, 0.5).into_data()), frame(0x89, &[])] {
-        let messages = bytes_taken(&[], &message).await / message.len();
+async fn floods_of_drafts_pings_or_bytes_are_read_at_a_bounded_rate() {
+    for message in [draft(1, 0, 1, 0.5), Message::Ping(Vec::new().into())] {
+        let messages = messages_taken(1, message).await[0];
         assert!((900..1600).contains(&messages), "{messages}");
     }
-    let bytes = bytes_taken(&frame(0x02, &[]), &frame(0x00, &[]).repeat(100)).await;
-    assert!(bytes < 1_200_000, "{bytes}");
+    let large = draft(MAX_STEPS, MAX_DEPTH, MAX_GUESSES, 0.5);
+    let bytes = large.len() * messages_taken(1, large).await[0];
+    assert!((800_000..1_200_000).contains(&bytes), "{bytes}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_flooders_share_one_limit_evenly() {
+    let taken = messages_taken(600, draft(8, 8, MAX_GUESSES, 0.5)).await;
+    let (least, most) = (taken.iter().min().unwrap(), taken.iter().max().unwrap());
+    assert!(taken.iter().sum::<usize>() < 300_000 && *most < 2 * least, "{least} to {most}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_message_of_endless_empty_fragments_is_hung_up_on_even_with_pings_between() {
+    let mut anchor = Anchor::new(1);
+    let (socket, _outbox) = anchor.join().await;
+    let mut io = socket.into_inner();
+    io.write_all(&frame(0x02, &[])).await.unwrap();
+    let babble = [frame(0x00, &[]).repeat(100), frame(0x89, &[])].concat();
+    tokio::spawn(async move { while io.write_all(&babble).await.is_ok() {} });
+    assert!(anchor.time_to_leave().await < SECOND);
 }
 
 #[tokio::test(start_paused = true)]

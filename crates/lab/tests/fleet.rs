@@ -138,7 +138,7 @@ async fn peers_that_attack_the_socket_are_thrown_out_and_come_back() {
     tokio::join!(
         attack(Behaviour::Malformed, "\"malformed\""),
         attack(Behaviour::Deaf, "\"unresponsive\""),
-        attack(Behaviour::Babbler, "\"unresponsive\""),
+        attack(Behaviour::Babbler, "\"malformed\""),
         attack(Behaviour::SlowLoris, "\"slow_handshake\""),
     );
 }

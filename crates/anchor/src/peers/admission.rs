@@ -26,7 +26,7 @@ pub(super) struct Admitted {
 }
 
 pub(super) async fn admit(
-    io: Box<dyn Io>,
+    io: Throttled<Box<dyn Io>>,
     door: &Door,
     seats: &Arc<Semaphore>,
 ) -> Result<Admitted, Parting> {
@@ -36,7 +36,7 @@ pub(super) async fn admit(
         .max_write_buffer_size(MAX_UNSENT_BYTES)
         .max_frame_size(Some(MAX_MESSAGE_BYTES))
         .max_message_size(Some(MAX_MESSAGE_BYTES));
-    let mut socket = accept_async_with_config(Throttled::new(io), Some(limits)).await?;
+    let mut socket = accept_async_with_config(io, Some(limits)).await?;
     let Message::Binary(first) = socket.next().await.ok_or(Parting::Closed)?? else {
         return Err(Parting::Malformed);
     };

@@ -5,21 +5,22 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::{Sink, SinkExt, Stream, StreamExt};
+use futures::{Sink, SinkExt, Stream, StreamExt, TryStreamExt};
 use protocol::drafting::{Draft, FromPeer, MAX_DEPTH, MAX_GUESSES, MAX_STEPS, Step, ToPeer};
 use speculation::PeerId;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 use tokio_tungstenite::tungstenite::{self, Message};
 
-use super::throttle::Allowance;
 use super::{Hall, Parting, PeerEvent, Socket};
 
 const PING_EVERY: Duration = Duration::from_secs(1);
 /// How many pings' time a peer has to answer one.
 const PATIENCE: u32 = 3;
 const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long, and for how many more messages, a dismissed peer is given to hang up too.
 const LINGER: Duration = Duration::from_millis(500);
+const LINGER_MESSAGES: usize = 256;
 /// 500 messages a second, of any kind: room for a draft after every step of a very fast peer.
 const MESSAGE_PRICE: Duration = Duration::from_millis(2);
 /// No ping carries this, since a count of bytes sent starts above it.
@@ -31,7 +32,9 @@ pub(super) async fn hold(
     letters: mpsc::Receiver<ToPeer>,
     hall: &Hall,
 ) -> Parting {
-    let (sink, mut stream) = socket.split();
+    let unexplained = socket.get_ref().unexplained.clone();
+    let (sink, stream) = socket.split();
+    let mut stream = stream.inspect_ok(|message| unexplained.explain(message.len()));
     let open_ping = AtomicU64::new(ANSWERED);
     let Err(parting) = tokio::select! {
         biased;
@@ -40,8 +43,7 @@ pub(super) async fn hold(
     };
     if parting == Parting::Dismissed {
         // Closing with drafts unread resets the connection, which could lose a last `Move`.
-        let drained = async { while let Some(Ok(_)) = stream.next().await {} };
-        timeout(LINGER, drained).await.ok();
+        timeout(LINGER, stream.take(LINGER_MESSAGES).count()).await.ok();
     }
     parting
 }
@@ -92,10 +94,9 @@ async fn listen(
     hall: &Hall,
     open_ping: &AtomicU64,
 ) -> Result<Infallible, Parting> {
-    let mut allowance = Allowance::new();
+    let mut allowance = hall.commons.allowance();
     loop {
-        allowance.spend(MESSAGE_PRICE);
-        allowance.wait().await;
+        allowance.pay(MESSAGE_PRICE).await;
         match stream.next().await.ok_or(Parting::Closed)?? {
             Message::Binary(bytes) => {
                 let drafted = PeerEvent::Drafted { peer, draft: read_draft(&bytes)? };

@@ -1,11 +1,16 @@
-//! Limits how fast a peer is read. What is not read stays in the peer's own buffers.
+//! Limits how fast peers are read, one by one and all together. What is not read stays in their
+//! own buffers.
 
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use protocol::drafting::MAX_MESSAGE_BYTES;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep_until};
 
@@ -15,32 +20,62 @@ const BURST: Duration = Duration::from_millis(250);
 const BYTE_PRICE: Duration = Duration::from_micros(2);
 /// A read costs the anchor a system call, however few bytes it yields.
 const READ_PRICE: Duration = Duration::from_micros(500);
+/// All peers together get as much as this many would at their limits: 95,000 small drafts a second.
+const SHARES: u32 = 256;
+/// The largest message, and room to read ahead.
+const MAX_UNEXPLAINED_BYTES: usize = MAX_MESSAGE_BYTES + 4096;
+/// The most that a peer's WebSocket frame adds to a message of a legal size.
+const FRAME_HEADER_BYTES: usize = 8;
 
-/// A rate limit kept in time: everything has a price, and a second passes in each second.
-pub(super) struct Allowance {
+/// A rate limit kept in time: everything has a price, and a second is paid off in each second.
+struct Debt {
     paid_off_at: Instant,
+}
+
+impl Debt {
+    /// Returns when no more than a burst will be owed.
+    fn add(&mut self, price: Duration, now: Instant) -> Option<Instant> {
+        self.paid_off_at = self.paid_off_at.max(now) + price;
+        (self.paid_off_at > now + BURST).then(|| self.paid_off_at - BURST)
+    }
+}
+
+/// The limit that all peers share. When it binds they are read in turn, so a flood delays an
+/// honest draft by about one message from each flooder.
+#[derive(Clone)]
+pub(super) struct Commons(Arc<Mutex<Debt>>);
+
+impl Commons {
+    pub(super) fn new() -> Self {
+        Self(Arc::new(Mutex::new(Debt { paid_off_at: Instant::now() })))
+    }
+
+    pub(super) fn allowance(&self) -> Allowance {
+        Allowance { own: Debt { paid_off_at: Instant::now() }, commons: self.clone(), pause: None }
+    }
+}
+
+/// One spender's limit, within the commons.
+pub(super) struct Allowance {
+    own: Debt,
+    commons: Commons,
     pause: Option<Pin<Box<Sleep>>>,
 }
 
 impl Allowance {
-    pub(super) fn new() -> Self {
-        Self { paid_off_at: Instant::now(), pause: None }
+    /// Spends `price`, and returns once that is within both limits.
+    pub(super) async fn pay(&mut self, price: Duration) {
+        self.spend(price);
+        poll_fn(|context| self.poll_pause(context)).await;
     }
 
-    pub(super) fn spend(&mut self, price: Duration) {
+    fn spend(&mut self, price: Duration) {
         let now = Instant::now();
-        self.paid_off_at = self.paid_off_at.max(now) + price;
-        if self.paid_off_at > now + BURST {
-            self.pause = Some(Box::pin(sleep_until(self.paid_off_at - BURST)));
-        }
+        let turn = self.commons.0.lock().expect("adding cannot panic").add(price / SHARES, now);
+        self.pause = self.own.add(price, now).max(turn).map(|until| Box::pin(sleep_until(until)));
     }
 
-    /// Returns once no more than a burst is owed.
-    pub(super) async fn wait(&mut self) {
-        poll_fn(|context| self.poll_wait(context)).await;
-    }
-
-    fn poll_wait(&mut self, context: &mut Context<'_>) -> Poll<()> {
+    fn poll_pause(&mut self, context: &mut Context<'_>) -> Poll<()> {
         if let Some(pause) = &mut self.pause {
             ready!(pause.as_mut().poll(context));
             self.pause = None;
@@ -49,18 +84,29 @@ impl Allowance {
     }
 }
 
-/// A connection whose reads are paid for.
+/// Counts the bytes that were read and have not come out of the WebSocket as a message.
 ///
-/// It sits beneath the WebSocket because some frames, such as an endless run of empty fragments,
-/// never come out of that as a message.
+/// Fragments can be empty, so a message may be of a legal size and yet never end.
+#[derive(Clone, Default)]
+pub(super) struct Unexplained(Arc<AtomicUsize>);
+
+impl Unexplained {
+    pub(super) fn explain(&self, message_bytes: usize) {
+        let left = self.0.load(Relaxed).saturating_sub(message_bytes + FRAME_HEADER_BYTES);
+        self.0.store(left, Relaxed);
+    }
+}
+
+/// The connection beneath a WebSocket, whose reads are paid for.
 pub(super) struct Throttled<T> {
     io: T,
     allowance: Allowance,
+    pub(super) unexplained: Unexplained,
 }
 
 impl<T> Throttled<T> {
-    pub(super) fn new(io: T) -> Self {
-        Self { io, allowance: Allowance::new() }
+    pub(super) fn new(io: T, allowance: Allowance) -> Self {
+        Self { io, allowance, unexplained: Unexplained::default() }
     }
 }
 
@@ -70,11 +116,15 @@ impl<T: AsyncRead + Unpin> AsyncRead for Throttled<T> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        ready!(self.allowance.poll_wait(context));
+        if self.unexplained.0.load(Relaxed) > MAX_UNEXPLAINED_BYTES {
+            return Poll::Ready(Err(io::ErrorKind::InvalidData.into()));
+        }
+        ready!(self.allowance.poll_pause(context));
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.io).poll_read(context, buffer))?;
-        let bytes = u32::try_from(buffer.filled().len() - before).unwrap_or(u32::MAX);
-        self.allowance.spend(READ_PRICE + BYTE_PRICE * bytes);
+        let bytes = buffer.filled().len() - before;
+        self.unexplained.0.fetch_add(bytes, Relaxed);
+        self.allowance.spend(READ_PRICE + BYTE_PRICE * u32::try_from(bytes).unwrap_or(u32::MAX));
         Poll::Ready(Ok(()))
     }
 }
