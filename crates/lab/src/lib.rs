@@ -7,6 +7,7 @@ pub mod fleet;
 mod http;
 pub mod load;
 pub mod oracle;
+pub mod rehearsal;
 pub mod scrape;
 pub mod workload;
 

@@ -1,0 +1,181 @@
+//! An evening in virtual time: the real engine, model and simulated peers, with no sockets, no
+//! ledger and no waiting.
+//!
+//! A rehearsal takes seconds and gives the same answer every time, so it is where policies are
+//! compared, and where tests can speak of speed. Published figures come from the benchmark.
+
+mod agenda;
+mod crowd;
+mod patrons;
+
+use std::time::{Duration, Instant};
+
+use model::stand_in::{Target, Weights};
+use model::{Cost, Model};
+use speculation::{Engine, Policy, Scripts, Tally, Verdict};
+
+use self::agenda::{Agenda, Event};
+use self::crowd::Crowd;
+use self::patrons::Patrons;
+pub use self::patrons::Timing;
+use crate::fleet::Fleet;
+use crate::workload::Workload;
+
+const ANCHORS: usize = 3;
+/// Planning and waking threads, between one pass and the next.
+const BETWEEN_PASSES: Duration = Duration::from_micros(400);
+const CHORES: Duration = Duration::from_millis(100);
+
+/// What to rehearse.
+#[derive(Clone, Debug)]
+pub struct Rehearsal {
+    /// Patrons, each of whom asks again as their reply ends.
+    pub clients: usize,
+    /// The turns of each chat.
+    pub turns: usize,
+    /// The share of chats that are private.
+    pub private_share: f64,
+    /// How many streams to measure, after the warm-up.
+    pub streams: usize,
+    /// The peers, if any.
+    pub fleet: Option<Fleet>,
+    /// What passes cost.
+    pub cost: Cost,
+    /// How the anchors speculate.
+    pub policy: Policy,
+    /// Fixes the requests and the peers' luck.
+    pub seed: u64,
+}
+
+/// What the patrons saw, and where the anchors' time went.
+#[derive(Debug, Default)]
+pub struct Outcome {
+    /// The measured streams.
+    pub timings: Vec<Timing>,
+    /// The mean milliseconds a token in each ten seconds, from when the last patron sat down.
+    pub windows: Vec<f64>,
+    /// Passes, warm-up included.
+    pub passes: usize,
+    /// What they were spent on.
+    pub tally: Tally,
+    /// Messages between anchors and peers, per anchor and second.
+    pub messages_per_second: f64,
+}
+
+struct Anchor {
+    engine: Engine,
+    model: Target,
+    pass: Option<(Verdict, Duration)>,
+}
+
+struct Stage {
+    cost: Cost,
+    anchors: Vec<Anchor>,
+    patrons: Patrons,
+    crowd: Crowd,
+    agenda: Agenda,
+    outcome: Outcome,
+}
+
+impl Rehearsal {
+    /// Plays the evening until the last measured stream has ended.
+    pub fn run(&self) -> Outcome {
+        let start = Instant::now();
+        let mut agenda = Agenda::default();
+        agenda.add(start, Event::Chores);
+        let workload =
+            Workload::new(Weights::built_in(), self.seed).with_private_share(self.private_share);
+        let mut stage = Stage {
+            cost: self.cost,
+            anchors: (0..ANCHORS).map(|_| self.anchor()).collect(),
+            patrons: Patrons::new(self, workload, start, &mut agenda),
+            crowd: Crowd::new(self.fleet.as_ref(), self.seed, start, &mut agenda),
+            agenda,
+            outcome: Outcome::default(),
+        };
+        let mut now = start;
+        while !stage.patrons.are_done() {
+            let (time, event) = stage.agenda.next();
+            now = time;
+            stage.happen(event, now);
+        }
+        let messages_per_second =
+            stage.crowd.messages as f64 / ANCHORS as f64 / (now - start).as_secs_f64();
+        let (timings, windows) = stage.patrons.into_results();
+        Outcome { timings, windows, messages_per_second, ..stage.outcome }
+    }
+
+    fn anchor(&self) -> Anchor {
+        let mut model = Target::new(Weights::built_in());
+        let scripts = Scripts::write(&mut model, self.seed);
+        let engine =
+            Engine::new(self.policy.clone(), model.tokenizer(), self.cost.cache_tokens, scripts);
+        Anchor { engine, model, pass: None }
+    }
+}
+
+impl Stage {
+    fn happen(&mut self, event: Event, now: Instant) {
+        match event {
+            Event::Ask(patron) => {
+                let (anchor, assignment) = self.patrons.ask(patron, now);
+                self.anchors[anchor].engine.take(assignment, now);
+                self.begin_pass(anchor, now);
+            }
+            Event::PassEnds(anchor) => {
+                self.end_pass(anchor, now);
+                self.begin_pass(anchor, now);
+            }
+            Event::Peer(event) => {
+                self.crowd.happen(event, &mut self.anchors, &mut self.agenda, now)
+            }
+            Event::Chores => {
+                self.anchors.iter_mut().for_each(|anchor| anchor.engine.hold_auditions(now));
+                self.agenda.add(now + CHORES, Event::Chores);
+            }
+        }
+        for anchor in &mut self.anchors {
+            while let Some((peer, job)) = anchor.engine.poll_job() {
+                self.crowd.deliver(peer, job, &mut self.agenda, now);
+            }
+        }
+    }
+
+    fn begin_pass(&mut self, index: usize, now: Instant) {
+        let anchor = &mut self.anchors[index];
+        if anchor.pass.is_none()
+            && let Some(plan) = anchor.engine.plan(now)
+        {
+            let price = self.cost.pass(plan.tokens(), plan.context_tokens());
+            anchor.pass = Some((plan.run(&mut anchor.model), price));
+            anchor.engine.dispatch(now);
+            self.agenda.add(now + price + BETWEEN_PASSES, Event::PassEnds(index));
+        }
+    }
+
+    fn end_pass(&mut self, index: usize, now: Instant) {
+        let anchor = &mut self.anchors[index];
+        let (verdict, elapsed) = anchor.pass.take().expect("a pass ends once");
+        let progress = anchor.engine.advance(verdict, elapsed, now);
+        self.outcome.passes += 1;
+        self.outcome.tally += progress.tally;
+        for verified in progress.verified {
+            self.patrons.receive(verified, &mut self.agenda, now);
+        }
+    }
+}
+
+impl Outcome {
+    /// A quantile, over the measured streams, of whatever `figure` picks from them.
+    pub fn quantile(&self, share: f64, figure: impl Fn(&Timing) -> Option<f64>) -> f64 {
+        let mut figures: Vec<f64> = self.timings.iter().filter_map(figure).collect();
+        figures.sort_by(f64::total_cmp);
+        let rank = (share * figures.len() as f64).ceil() as usize;
+        figures.get(rank.saturating_sub(1)).copied().unwrap_or(f64::NAN)
+    }
+
+    /// A quantile of the milliseconds a token.
+    pub fn per_token_ms(&self, share: f64) -> f64 {
+        self.quantile(share, |timing| Some(timing.per_token_ms))
+    }
+}

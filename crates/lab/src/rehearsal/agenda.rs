@@ -1,0 +1,28 @@
+//! What happens next.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Instant;
+
+use super::crowd::PeerEvent;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Event {
+    Peer(PeerEvent),
+    Ask(usize),
+    PassEnds(usize),
+    Chores,
+}
+
+#[derive(Default)]
+pub(super) struct Agenda(BinaryHeap<Reverse<(Instant, Event)>>);
+
+impl Agenda {
+    pub(super) fn add(&mut self, time: Instant, event: Event) {
+        self.0.push(Reverse((time, event)));
+    }
+
+    pub(super) fn next(&mut self) -> (Instant, Event) {
+        self.0.pop().expect("there are always chores").0
+    }
+}

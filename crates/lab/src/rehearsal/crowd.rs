@@ -1,0 +1,153 @@
+//! The rehearsal's peers: they come, draft and go.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use model::stand_in::Weights;
+use protocol::drafting::{Job, ToPeer};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use speculation::PeerId;
+
+use super::agenda::{Agenda, Event};
+use super::{ANCHORS, Anchor};
+use crate::fleet::{Class, Fleet, Output, SimulatedPeer};
+
+/// What a runtime's timers and sockets add to a message.
+const LATENESS: Duration = Duration::from_millis(1);
+/// How long an anchor's pings take to find that a peer has vanished.
+const UNNOTICED: Duration = Duration::from_secs(4);
+const RECONNECT: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum PeerEvent {
+    Arrives { class: usize },
+    Wakes(PeerId),
+    Leaves(PeerId),
+    Missed { peer: PeerId, anchor: usize },
+}
+
+struct Member {
+    peer: SimulatedPeer,
+    class: usize,
+    anchor: usize,
+    wakes: Option<Instant>,
+}
+
+pub(super) struct Crowd {
+    classes: Vec<Class>,
+    churn_per_minute: f64,
+    members: BTreeMap<PeerId, Member>,
+    connections: u64,
+    rng: StdRng,
+    pub(super) messages: u64,
+}
+
+impl Crowd {
+    pub(super) fn new(
+        fleet: Option<&Fleet>,
+        seed: u64,
+        start: Instant,
+        agenda: &mut Agenda,
+    ) -> Self {
+        let classes = fleet.map_or(Vec::new(), |fleet| fleet.peers.clone());
+        for (class, Class { count, .. }) in classes.iter().enumerate() {
+            (0..*count).for_each(|_| agenda.add(start, Event::Peer(PeerEvent::Arrives { class })));
+        }
+        let churn_per_minute = fleet.map_or(0.0, |fleet| fleet.churn_per_minute);
+        let rng = StdRng::seed_from_u64(seed);
+        Self {
+            classes,
+            churn_per_minute,
+            members: BTreeMap::new(),
+            connections: 0,
+            rng,
+            messages: 0,
+        }
+    }
+
+    pub(super) fn happen(
+        &mut self,
+        event: PeerEvent,
+        anchors: &mut [Anchor],
+        agenda: &mut Agenda,
+        now: Instant,
+    ) {
+        match event {
+            PeerEvent::Arrives { class } => {
+                let peer = SimulatedPeer::new(
+                    &self.classes[class],
+                    &Weights::built_in(),
+                    self.rng.random(),
+                    now,
+                );
+                let anchor = self.rng.random_range(0..ANCHORS);
+                self.connect(Member { peer, class, anchor, wakes: None }, anchors, agenda, now);
+            }
+            PeerEvent::Wakes(id) => self.wake(id, anchors, agenda, now),
+            PeerEvent::Leaves(id) => {
+                let unnoticed = if self.rng.random() { UNNOTICED } else { Duration::ZERO };
+                self.replace(id, now + unnoticed, now, agenda);
+            }
+            PeerEvent::Missed { peer, anchor } => anchors[anchor].engine.peer_left(peer),
+        }
+    }
+
+    fn connect(
+        &mut self,
+        member: Member,
+        anchors: &mut [Anchor],
+        agenda: &mut Agenda,
+        now: Instant,
+    ) {
+        self.connections += 1;
+        let id = PeerId(self.connections);
+        anchors[member.anchor].engine.peer_joined(id, now);
+        self.members.insert(id, member);
+        self.set_alarm(id, agenda, now);
+        let minutes = -self.rng.random::<f64>().ln() / self.churn_per_minute;
+        agenda.add(
+            now + Duration::from_secs_f64(60.0 * minutes.min(1e4)),
+            Event::Peer(PeerEvent::Leaves(id)),
+        );
+    }
+
+    fn replace(&mut self, id: PeerId, missed: Instant, replaced: Instant, agenda: &mut Agenda) {
+        let Some(Member { class, anchor, .. }) = self.members.remove(&id) else { return };
+        agenda.add(missed, Event::Peer(PeerEvent::Missed { peer: id, anchor }));
+        agenda.add(replaced, Event::Peer(PeerEvent::Arrives { class }));
+    }
+
+    fn wake(&mut self, id: PeerId, anchors: &mut [Anchor], agenda: &mut Agenda, now: Instant) {
+        let Some(member) = self.members.get_mut(&id).filter(|member| member.wakes == Some(now))
+        else {
+            return;
+        };
+        member.wakes = None;
+        while let Some(output) = member.peer.poll(now - LATENESS) {
+            let Output::Draft(draft) = output else {
+                return self.replace(id, now, now + RECONNECT, agenda);
+            };
+            anchors[member.anchor].engine.peer_drafted(id, &draft, now);
+            self.messages += 1;
+        }
+        self.set_alarm(id, agenda, now);
+    }
+
+    pub(super) fn deliver(&mut self, id: PeerId, job: Job, agenda: &mut Agenda, now: Instant) {
+        let Some(member) = self.members.get_mut(&id) else { return };
+        member.peer.receive(ToPeer::Job(job), now);
+        self.messages += 1;
+        self.set_alarm(id, agenda, now);
+    }
+
+    fn set_alarm(&mut self, id: PeerId, agenda: &mut Agenda, now: Instant) {
+        let member = self.members.get_mut(&id).expect("only members have alarms");
+        if let Some(time) = member.peer.wake_at().map(|time| now.max(time + LATENESS))
+            && member.wakes.is_none_or(|set| time < set)
+        {
+            member.wakes = Some(time);
+            agenda.add(time, Event::Peer(PeerEvent::Wakes(id)));
+        }
+    }
+}

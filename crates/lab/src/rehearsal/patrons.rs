@@ -1,0 +1,165 @@
+//! The rehearsal's clients, and the placing of their streams that the ledger would do.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use model::stand_in::{Target, Weights};
+use model::{Model, Token};
+use protocol::{ChatId, Epoch, StreamId};
+use speculation::{Assignment, Verified};
+
+use super::agenda::{Agenda, Event};
+use super::{ANCHORS, Rehearsal};
+use crate::workload::{Ask, Workload};
+
+/// Patrons begin once the first peers have auditioned, and sit down one by one.
+const OPENING: Duration = Duration::from_secs(3);
+const SEATING: Duration = Duration::from_secs(7);
+/// From the end of a reply until its patron's next request reaches an anchor.
+const TURNAROUND: Duration = Duration::from_millis(5);
+const WINDOW: Duration = Duration::from_secs(10);
+
+/// How one stream went.
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    /// The length of its prompt.
+    pub prompt_tokens: usize,
+    /// The length of its reply.
+    pub reply_tokens: usize,
+    /// Whether it was private.
+    pub private: bool,
+    /// The wait for its first token.
+    pub first_token_ms: f64,
+    /// The mean wait for each of the others.
+    pub per_token_ms: f64,
+}
+
+struct Patron {
+    ask: Ask,
+    anchor: usize,
+    asked: Instant,
+    /// When its first and its latest tokens came.
+    heard: Option<(Instant, Instant)>,
+    reply: Vec<Token>,
+    running: bool,
+}
+
+pub(super) struct Patrons {
+    workload: Workload,
+    model: Target,
+    turns: usize,
+    seats: Vec<Option<Patron>>,
+    chats_begun: u64,
+    measured_chats: std::ops::Range<u64>,
+    timings: Vec<Timing>,
+    all_seated: Instant,
+    /// Milliseconds waited, and tokens received.
+    windows: Vec<(f64, usize)>,
+}
+
+impl Patrons {
+    pub(super) fn new(
+        rehearsal: &Rehearsal,
+        workload: Workload,
+        start: Instant,
+        agenda: &mut Agenda,
+    ) -> Self {
+        let Rehearsal { clients, turns, streams, .. } = *rehearsal;
+        for seat in 0..clients {
+            agenda.add(start + OPENING + SEATING * seat as u32 / clients as u32, Event::Ask(seat));
+        }
+        let warm_up = (clients + clients / turns) as u64;
+        Self {
+            workload,
+            model: Target::new(Weights::built_in()),
+            turns,
+            seats: (0..clients).map(|_| None).collect(),
+            chats_begun: 0,
+            measured_chats: warm_up..warm_up + streams.div_ceil(turns) as u64,
+            timings: Vec::new(),
+            all_seated: start + OPENING + SEATING,
+            windows: Vec::new(),
+        }
+    }
+
+    /// A patron's next request, and the anchor that it goes to.
+    pub(super) fn ask(&mut self, seat: usize, now: Instant) -> (usize, Assignment) {
+        let tokenizer = self.model.tokenizer();
+        let (ask, anchor) = match self.seats[seat].take() {
+            Some(Patron { ask, anchor, reply, .. }) if ask.turn + 1 < self.turns => {
+                let bytes: Vec<u8> =
+                    reply.iter().flat_map(|&token| tokenizer.bytes(token)).copied().collect();
+                (self.workload.follow_up(&ask, &String::from_utf8_lossy(&bytes)), anchor)
+            }
+            _ => {
+                self.chats_begun += 1;
+                (self.workload.ask(self.chats_begun - 1), self.least_loaded())
+            }
+        };
+        let request = ask.chat.prepare(&*tokenizer, self.model.context_tokens(), 0);
+        let assignment = Assignment {
+            stream: StreamId(seat as u128),
+            epoch: Epoch::default(),
+            chat: ChatId(ask.number),
+            private: ask.private,
+            request: Arc::new(request.expect("the workload fits the context")),
+            reply: Vec::new(),
+        };
+        self.seats[seat] =
+            Some(Patron { ask, anchor, asked: now, heard: None, reply: Vec::new(), running: true });
+        (anchor, assignment)
+    }
+
+    fn least_loaded(&self) -> usize {
+        let load = |&anchor: &usize| {
+            self.seats.iter().flatten().filter(|it| it.running && it.anchor == anchor).count()
+        };
+        (0..ANCHORS).min_by_key(load).expect("there are anchors")
+    }
+
+    pub(super) fn receive(&mut self, verified: Verified, agenda: &mut Agenda, now: Instant) {
+        let seat = verified.stream.0 as usize;
+        let patron = self.seats[seat].as_mut().expect("tokens come only to those who asked");
+        let (first, latest) = patron.heard.unwrap_or((now, now));
+        patron.heard = Some((first, now));
+        patron.reply.extend(&verified.tokens);
+        if now > self.all_seated && latest < now {
+            let window = (now - self.all_seated).div_duration_f64(WINDOW) as usize;
+            self.windows.resize(self.windows.len().max(window + 1), (0.0, 0));
+            self.windows[window].0 += milliseconds(now - latest);
+            self.windows[window].1 += verified.tokens.len();
+        }
+        if verified.finish.is_none() {
+            return;
+        }
+        patron.running = false;
+        agenda.add(now + TURNAROUND, Event::Ask(seat));
+        if self.measured_chats.contains(&patron.ask.number) {
+            self.timings.push(Timing {
+                prompt_tokens: patron.ask.prompt_tokens,
+                reply_tokens: patron.reply.len(),
+                private: patron.ask.private,
+                first_token_ms: milliseconds(first - patron.asked),
+                per_token_ms: milliseconds(now - first) / (patron.reply.len() - 1) as f64,
+            });
+        }
+    }
+
+    pub(super) fn are_done(&self) -> bool {
+        self.timings.len()
+            == (self.measured_chats.end - self.measured_chats.start) as usize * self.turns
+    }
+
+    /// The measured streams, and the mean of each whole window.
+    pub(super) fn into_results(mut self) -> (Vec<Timing>, Vec<f64>) {
+        self.windows.pop();
+        (
+            self.timings,
+            self.windows.iter().map(|&(waited, tokens)| waited / tokens as f64).collect(),
+        )
+    }
+}
+
+fn milliseconds(duration: Duration) -> f64 {
+    1e3 * duration.as_secs_f64()
+}
