@@ -1,6 +1,9 @@
 //! What can go wrong.
 
+use std::io;
+
 use protocol::AnchorId;
+use tokio::sync::watch;
 
 /// Why a replica cannot run.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -8,9 +11,15 @@ pub enum Error {
     /// The settings contradict themselves.
     #[error("{0} is not among the anchors; add it to --anchors")]
     Unlisted(AnchorId),
+    /// The settings name no voter.
+    #[error("no anchor is a voter; name at least one")]
+    NoVoters,
     /// The disk is full or failing.
     #[error("the disk failed: {0}; free some space in --data or replace the disk, and start again")]
     Disk(String),
+    /// Another process has the disk.
+    #[error("another anchor is using this --data folder; give each anchor its own")]
+    DiskInUse,
     /// The other anchors compute differently.
     #[error(
         "refused by the other anchors: this one has another model fingerprint; \
@@ -31,9 +40,46 @@ pub enum Error {
         /// The format of this release.
         expected: u32,
     },
+    /// A command or an image is intact, and means nothing to this machine.
+    #[error("the ledger holds records of another release ({0}); run the release that wrote them")]
+    Unreadable(String),
     /// One of Raft's own invariants broke.
     #[error("replication stopped: {0}")]
     Stopped(String),
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::ResourceBusy => Self::DiskInUse,
+            _ => Self::Disk(error.to_string()),
+        }
+    }
+}
+
+impl From<protocol::Malformed> for Error {
+    fn from(error: protocol::Malformed) -> Self {
+        Self::Unreadable(error.to_string())
+    }
+}
+
+/// Keeps a replica's first fatal error, which is the cause of any others.
+#[derive(Clone, Default)]
+pub(crate) struct Alarm(watch::Sender<Option<Error>>);
+
+impl Alarm {
+    /// Returns the error in the form that Raft takes.
+    pub(crate) fn raise(&self, error: impl Into<Error>) -> io::Error {
+        let error = error.into();
+        self.0.send_modify(|first| _ = first.get_or_insert_with(|| error.clone()));
+        io::Error::other(error)
+    }
+
+    pub(crate) async fn raised(&self) -> Error {
+        let mut first = self.0.subscribe();
+        let first = first.wait_for(Option::is_some).await.ok().and_then(|first| first.clone());
+        first.expect("the sender outlives this call")
+    }
 }
 
 /// No leader with a quorum answered. A command that got this answer may still be applied.

@@ -1,13 +1,36 @@
 //! A state machine kept alike on every anchor, by openraft over redb.
+//!
+//! A [`Replica`] applies the same commands as all the others, in the same order, to a [`Machine`]
+//! that lives in memory. It knows nothing of what the commands mean.
+//!
+//! - `storage` holds the log and the snapshots. Raft never waits for a disk; its messages do.
+//! - `network` carries Raft's messages, proposals and images between replicas.
+//! - `rejoin` is what Raft lacks: the rule by which a replica that cannot trust its disk takes part
+//!   again, and by which a cluster is founded only once.
+//! - `standing` says whether this replica may serve, and `node` runs all the parts.
 
-mod disk;
+mod applier;
 mod error;
 mod machine;
+mod metrics;
+mod network;
+mod node;
+mod raft;
+mod rejoin;
 mod replica;
 mod settings;
+mod standing;
+mod storage;
 
-pub use disk::{Disk, Folder, Pace};
 pub use error::{Error, Unavailable};
 pub use machine::{Machine, Portable};
-pub use replica::{Replica, Standing};
+pub use replica::Replica;
 pub use settings::Settings;
+pub use standing::Standing;
+pub use storage::disk::{Disk, Folder, Pace};
+#[cfg(feature = "simulation")]
+pub use storage::memory_disk::{DiskCopy, MemoryDisk};
+
+fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().expect("a panic elsewhere has broken this replica")
+}

@@ -1,7 +1,14 @@
 //! What is replicated.
 
+use std::io::{self, BufWriter, Write};
+
+use bytes::Bytes;
+use protocol::{Malformed, decode, encode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+
+/// An image goes to a disk or a link in pieces of this size.
+pub(crate) const CHUNK_BYTES: usize = 256 << 10;
 
 /// A value that can be stored, and sent to another replica.
 pub trait Portable: Serialize + DeserializeOwned + Send + Sync + 'static {}
@@ -25,4 +32,33 @@ pub trait Machine: Send + 'static {
 
     /// Replaces the whole state with a later one.
     fn restore(&mut self, image: Self::Image);
+}
+
+/// Writes out an image that was taken earlier, so that its bytes are never all in memory.
+pub(crate) type Encoder = Box<dyn FnOnce(&mut dyn Write) -> io::Result<()> + Send>;
+
+/// A machine seen as bytes, which is all that the rest of this crate needs to know of it.
+pub(crate) trait Opaque: Send {
+    fn apply(&mut self, command: &[u8]) -> Result<Bytes, Malformed>;
+    fn image(&self) -> Encoder;
+    fn restore(&mut self, image: &[u8]) -> Result<(), Malformed>;
+}
+
+impl<M: Machine> Opaque for M {
+    fn apply(&mut self, command: &[u8]) -> Result<Bytes, Malformed> {
+        Ok(encode(&Machine::apply(self, decode(command)?)).into())
+    }
+
+    fn image(&self) -> Encoder {
+        let image = Machine::image(self);
+        Box::new(move |sink| {
+            let buffered = BufWriter::with_capacity(CHUNK_BYTES, sink);
+            postcard::to_io(&image, buffered).map_err(io::Error::other)?.flush()
+        })
+    }
+
+    fn restore(&mut self, image: &[u8]) -> Result<(), Malformed> {
+        Machine::restore(self, decode(image)?);
+        Ok(())
+    }
 }

@@ -1,34 +1,35 @@
-//! One copy of the machine, and the handle by which it is used.
+//! The handle by which a replica is used.
 
-use std::sync::{Arc, Mutex};
+use std::marker::PhantomData;
+use std::sync::Arc;
+use std::time::Duration;
 
-use link::{Link, Links};
+use link::{Link, Links, MAX_MESSAGE_BYTES};
 use prometheus_client::registry::Registry;
-use protocol::AnchorId;
 use tokio::sync::watch;
+use tokio::time::timeout;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::{Disk, Error, Machine, Settings, Unavailable};
+use crate::network::answering;
+use crate::network::messages::Request;
+use crate::node::Node;
+use crate::raft::Command;
+use crate::{Disk, Error, Machine, Settings, Standing, Unavailable};
 
-/// A replica's place in its cluster.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Standing {
-    /// Who leads, as far as this replica knows.
-    pub leader: Option<AnchorId>,
-    /// Grows with every election.
-    pub term: u64,
-    /// Whether this replica has caught up, and has lately heard from a leader with a quorum.
-    pub serving: bool,
-}
+/// A longer command might be logged and then fit no message, which would stop all replication.
+const LONGEST_COMMAND_BYTES: usize = MAX_MESSAGE_BYTES / 2;
+const LONGEST_HANDOVER: Duration = Duration::from_secs(1);
 
-/// A handle on a running replica. So far it applies commands to its own machine alone.
+/// A running replica of a machine. It stops when the last clone is dropped.
 pub struct Replica<M: Machine> {
-    machine: Arc<Mutex<M>>,
-    standing: watch::Sender<Standing>,
+    node: Arc<Node>,
+    running: Arc<DropGuard>,
+    machine: PhantomData<fn(M)>,
 }
 
 impl<M: Machine> Clone for Replica<M> {
     fn clone(&self) -> Self {
-        Self { machine: self.machine.clone(), standing: self.standing.clone() }
+        Self { node: self.node.clone(), running: self.running.clone(), machine: PhantomData }
     }
 }
 
@@ -37,39 +38,63 @@ impl<M: Machine> Replica<M> {
     pub async fn start(
         settings: Settings,
         machine: M,
-        _: Links,
-        _: Arc<dyn Disk>,
+        links: Links,
+        disk: Arc<dyn Disk>,
     ) -> Result<Self, Error> {
-        let standing = Standing { leader: Some(settings.id), term: 1, serving: true };
-        Ok(Self { machine: Arc::new(Mutex::new(machine)), standing: watch::Sender::new(standing) })
+        let stop = CancellationToken::new();
+        let node = Node::start(settings, Box::new(machine), links, disk, stop.clone()).await?;
+        Ok(Self { node, running: Arc::new(stop.drop_guard()), machine: PhantomData })
     }
 
     /// Serves a link that another replica dialled.
-    pub fn accept(&self, _: Link) {}
+    pub fn accept(&self, link: Link) {
+        let node = self.node.clone();
+        tokio::spawn(
+            async move { node.stop.run_until_cancelled(answering::serve(&node, link)).await },
+        );
+    }
 
-    /// Commits a command.
+    /// Returns once a quorum has synced the command and the local machine has applied it.
+    ///
+    /// It fails as soon as the leader changes, and the command may then still be applied. One that
+    /// encodes to more than 8 MiB always fails.
     pub async fn propose(&self, command: M::Command) -> Result<M::Outcome, Unavailable> {
-        Ok(self.machine.lock().map_err(|_| Unavailable)?.apply(command))
+        let command = protocol::encode(&command);
+        if command.len() > LONGEST_COMMAND_BYTES {
+            tracing::error!(bytes = command.len(), "a command is too long to replicate");
+            return Err(Unavailable);
+        }
+        let outcome = self.node.through_leader(Request::Propose(Command(command.into()))).await?;
+        protocol::decode(&outcome).map_err(|_| Unavailable)
     }
 
     /// Returns once the local machine holds everything committed before the call.
     pub async fn catch_up(&self) -> Result<(), Unavailable> {
-        Ok(())
+        self.node.through_leader(Request::ReadIndex).await.map(drop)
     }
 
     /// Follows this replica's standing.
     pub fn standing(&self) -> watch::Receiver<Standing> {
-        self.standing.subscribe()
+        self.node.standing.subscribe()
     }
 
-    /// Hands the leadership over, if this replica has it.
-    pub async fn resign(&self) {}
+    /// If this replica leads, has another take over, and waits up to a second for that.
+    pub async fn resign(&self) {
+        let Some((raft, successor)) = self.node.raft.get().zip(self.node.successor()) else {
+            return;
+        };
+        _ = raft.trigger().transfer_leader(successor).await;
+        let succeeded = |now: &Standing| now.leader.is_some_and(|id| id != self.node.settings.id);
+        _ = timeout(LONGEST_HANDOVER, self.standing().wait_for(succeeded)).await;
+    }
 
     /// Resolves if the replica stops for good.
     pub async fn failed(&self) -> Error {
-        std::future::pending().await
+        self.node.alarm.raised().await
     }
 
     /// Adds this replica's metrics.
-    pub fn register(&self, _: &mut Registry) {}
+    pub fn register(&self, registry: &mut Registry) {
+        self.node.metrics.register(registry);
+    }
 }

@@ -6,6 +6,8 @@ use std::time::Duration;
 use model::Fingerprint;
 use protocol::{Address, AnchorId};
 
+use crate::Error;
+
 /// More voters than this slow every commit and add little safety.
 const MOST_VOTERS: usize = 5;
 
@@ -36,5 +38,15 @@ impl Settings {
     pub fn founders(&self) -> BTreeSet<AnchorId> {
         let lowest = || self.anchors.keys().copied().take(MOST_VOTERS).collect();
         self.voters.clone().unwrap_or_else(lowest)
+    }
+
+    pub(crate) fn check(&self) -> Result<(), Error> {
+        let founders = self.founders();
+        let mut named = founders.iter().chain([&self.id]);
+        match named.find(|id| !self.anchors.contains_key(id)) {
+            Some(unlisted) => Err(Error::Unlisted(*unlisted)),
+            None if founders.is_empty() => Err(Error::NoVoters),
+            None => Ok(()),
+        }
     }
 }

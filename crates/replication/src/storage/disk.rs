@@ -1,8 +1,9 @@
 //! Where a replica keeps its files.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io;
 use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use redb::StorageBackend;
@@ -37,16 +38,66 @@ pub enum Pace {
     Inline(Duration),
 }
 
-/// A folder on a real disk. It is created when first used.
+impl Pace {
+    /// Runs work that would block the caller's thread.
+    pub(crate) async fn run<T: Send + 'static>(
+        self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        match self {
+            Self::Thread => match tokio::task::spawn_blocking(work).await {
+                Ok(result) => result,
+                Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+                Err(_runtime_is_ending) => std::future::pending().await,
+            },
+            Self::Inline(Duration::ZERO) => work(),
+            Self::Inline(delay) => {
+                tokio::time::sleep(delay).await;
+                work()
+            }
+        }
+    }
+
+    /// The pace of long work that does not touch the disk.
+    pub(crate) fn without_delay(self) -> Self {
+        if self == Self::Thread { self } else { Self::Inline(Duration::ZERO) }
+    }
+}
+
+/// Does some work on a disk, at that disk's pace.
+pub(crate) async fn on_disk<T: Send + 'static>(
+    disk: &Arc<dyn Disk>,
+    work: impl FnOnce(&dyn Disk) -> T + Send + 'static,
+) -> T {
+    let disk = disk.clone();
+    disk.pace().run(move || work(&*disk)).await
+}
+
+/// A folder on a real disk. It is created when first listed, and then locked until it is dropped.
 #[derive(Debug)]
 pub struct Folder {
     path: PathBuf,
+    lock: Mutex<Option<File>>,
 }
 
 impl Folder {
     /// The folder at `path`.
     pub fn new(path: impl Into<PathBuf>) -> Self {
-        Self { path: path.into() }
+        Self { path: path.into(), lock: Mutex::default() }
+    }
+
+    /// Waits a little for the lock, since a process that was just killed may still hold it.
+    fn claim(&self) -> io::Result<File> {
+        fs::create_dir_all(&self.path)?;
+        let folder = File::open(&self.path)?;
+        for _ in 0..100 {
+            match folder.try_lock() {
+                Ok(()) => return Ok(folder),
+                Err(TryLockError::Error(error)) => return Err(error),
+                Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(20)),
+            }
+        }
+        Err(io::ErrorKind::ResourceBusy.into())
     }
 
     fn sync_names(&self) -> io::Result<()> {
@@ -63,7 +114,9 @@ impl Disk for Folder {
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
-        fs::create_dir_all(&self.path)?;
+        if let lock @ None = &mut *crate::lock(&self.lock) {
+            *lock = Some(self.claim()?);
+        }
         let names = fs::read_dir(&self.path)?;
         names.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
     }

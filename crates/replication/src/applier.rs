@@ -1,0 +1,156 @@
+//! The machine as Raft sees it.
+
+use std::io;
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt};
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder};
+use tokio::sync::watch;
+
+use crate::error::Alarm;
+use crate::machine::{Encoder, Opaque};
+use crate::raft::{Entry, Image, LogId, Members, Snapshot, SnapshotMeta, Types};
+use crate::storage::Snapshots;
+use crate::{Error, Pace, lock};
+
+/// The machine, and how far along the log it is. Clones share them.
+#[derive(Clone)]
+pub(crate) struct Applier {
+    applied: Arc<Mutex<Applied>>,
+    /// How many entries have been applied.
+    count: watch::Sender<u64>,
+    snapshots: Snapshots,
+    pace: Pace,
+    alarm: Alarm,
+}
+
+struct Applied {
+    machine: Box<dyn Opaque>,
+    meta: SnapshotMeta,
+}
+
+impl Applier {
+    pub(crate) fn new(
+        machine: Box<dyn Opaque>,
+        snapshots: Snapshots,
+        pace: Pace,
+        alarm: Alarm,
+    ) -> Self {
+        let applied = Arc::new(Mutex::new(Applied { machine, meta: SnapshotMeta::default() }));
+        Self { applied, count: watch::Sender::new(0), snapshots, pace, alarm }
+    }
+
+    /// Returns once the machine has applied the entry at `index`.
+    pub(crate) async fn reaches(&self, index: u64) {
+        _ = self.count.subscribe().wait_for(|count| *count > index).await;
+    }
+
+    pub(crate) fn image(&self) -> (SnapshotMeta, Encoder) {
+        let applied = lock(&self.applied);
+        (applied.meta.clone(), applied.machine.image())
+    }
+
+    pub(crate) async fn restore(&self, meta: SnapshotMeta, image: Bytes) -> Result<(), Error> {
+        let (applied, count) = (self.applied.clone(), meta.last_log_id.next_index());
+        let restore = move || {
+            let mut applied = lock(&applied);
+            applied.machine.restore(&image).map(|()| applied.meta = meta)
+        };
+        self.pace.run(restore).await?;
+        self.count.send_replace(count);
+        Ok(())
+    }
+
+    fn meta(&self) -> SnapshotMeta {
+        lock(&self.applied).meta.clone()
+    }
+
+    fn apply_one(&self, entry: Entry) -> io::Result<Bytes> {
+        let mut applied = lock(&self.applied);
+        let mut outcome = Bytes::new();
+        match entry.payload {
+            EntryPayload::Blank => {}
+            EntryPayload::Normal(command) => {
+                outcome =
+                    applied.machine.apply(&command.0).map_err(|error| self.alarm.raise(error))?;
+            }
+            EntryPayload::Membership(members) => {
+                applied.meta.last_membership = Members::new(Some(entry.log_id), members);
+            }
+        }
+        applied.meta.last_log_id = Some(entry.log_id);
+        self.count.send_replace(entry.log_id.index + 1);
+        Ok(outcome)
+    }
+
+    async fn store(&self, meta: &SnapshotMeta, image: Encoder) -> io::Result<()> {
+        self.snapshots.store(meta.clone(), image).await.map_err(|error| self.alarm.raise(error))
+    }
+}
+
+impl RaftStateMachine<Types> for Applier {
+    type SnapshotData = Image;
+    type SnapshotBuilder = Builder;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, Members)> {
+        let meta = self.meta();
+        Ok((meta.last_log_id, meta.last_membership))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        while let Some((entry, proposer)) = entries.try_next().await? {
+            let outcome = self.apply_one(entry)?;
+            if let Some(proposer) = proposer {
+                proposer.send(outcome);
+            }
+        }
+        Ok(())
+    }
+
+    async fn try_create_snapshot_builder(&mut self, force: bool) -> Option<Builder> {
+        if self.snapshots.covers(&self.meta()) && !force {
+            return None;
+        }
+        Some(self.get_snapshot_builder().await)
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Builder {
+        Builder { applier: self.clone(), taken: Mutex::new(Some(self.image())) }
+    }
+
+    async fn install_snapshot(&mut self, meta: &SnapshotMeta, image: Image) -> io::Result<()> {
+        let Image::Received(image) = image else {
+            unreachable!("a replica's own image is never ahead of its machine");
+        };
+        self.restore(meta.clone(), image.clone()).await.map_err(|error| self.alarm.raise(error))?;
+        self.store(meta, Box::new(move |sink| sink.write_all(&image))).await
+    }
+
+    /// The machine itself serves as the snapshot: it is newer than the stored one, needs no disk,
+    /// and holds nothing that has been erased.
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        let meta = self.meta();
+        Ok(meta.last_log_id.map(|_| Snapshot { meta, snapshot: Image::Live }))
+    }
+}
+
+/// Stores an image that was taken between two commands, while later ones are applied.
+pub(crate) struct Builder {
+    applier: Applier,
+    taken: Mutex<Option<(SnapshotMeta, Encoder)>>,
+}
+
+impl RaftSnapshotBuilder<Types> for Builder {
+    type SnapshotData = Image;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        let (meta, image) = lock(&self.taken).take().expect("Raft uses a builder once");
+        self.applier.store(&meta, image).await?;
+        Ok(Snapshot { meta, snapshot: Image::Live })
+    }
+}

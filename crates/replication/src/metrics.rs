@@ -1,0 +1,26 @@
+//! What a replica tells Prometheus.
+
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+pub(crate) struct Metrics {
+    pub(crate) leader: Gauge,
+    pub(crate) term: Gauge,
+    pub(crate) sync_seconds: Histogram,
+}
+
+impl Metrics {
+    pub(crate) fn new() -> Self {
+        let sync_seconds = Histogram::new(exponential_buckets(0.000_125, 2.0, 16));
+        Self { leader: Gauge::default(), term: Gauge::default(), sync_seconds }
+    }
+
+    pub(crate) fn register(&self, registry: &mut Registry) {
+        let registry = registry.sub_registry_with_prefix("draftmesh_ledger");
+        registry.register("leader", "1 while this anchor leads the ledger", self.leader.clone());
+        registry.register("term", "Grows with every election", self.term.clone());
+        let help = "Time to make a batch of entries durable on this anchor's disk";
+        registry.register("sync_seconds", help, self.sync_seconds.clone());
+    }
+}

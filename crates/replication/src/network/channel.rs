@@ -1,0 +1,128 @@
+//! Calls to one replica, many at a time and in order, over a link that is dialled when needed.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Mutex;
+
+use link::{Link, Links, Purpose, Receiver, Sender};
+use model::Fingerprint;
+use protocol::{Address, AnchorId};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use super::messages::{Answer, Call, MOST_CALLS, Reply, Request};
+use crate::storage::Log;
+use crate::{Unavailable, lock};
+
+type Queued = (Request, oneshot::Sender<Reply>);
+type Unanswered = Mutex<BTreeMap<u64, oneshot::Sender<Reply>>>;
+
+/// Who calls whom.
+#[derive(Clone)]
+pub(super) struct Route {
+    pub(super) links: Links,
+    pub(super) model: Fingerprint,
+    pub(super) log: Log,
+    pub(super) to: AnchorId,
+    pub(super) address: Address,
+    /// When the other replica last answered anything.
+    pub(super) heard: watch::Sender<Option<Instant>>,
+    pub(super) stop: CancellationToken,
+}
+
+#[derive(Clone)]
+pub(crate) struct Channel(mpsc::Sender<Queued>);
+
+impl Channel {
+    pub(super) fn open(route: Route) -> Self {
+        let (queue, queued) = mpsc::channel(MOST_CALLS);
+        tokio::spawn(route.stop.clone().run_until_cancelled_owned(route.carry(queued)));
+        Self(queue)
+    }
+
+    /// Queues a request at once, before the result is polled. It fails if the link does.
+    pub(crate) fn call(
+        &self,
+        request: Request,
+    ) -> impl Future<Output = Result<Reply, Unavailable>> + use<> {
+        let (caller, reply) = oneshot::channel();
+        _ = self.0.try_send((request, caller));
+        async { reply.await.map_err(|_| Unavailable) }
+    }
+}
+
+impl Route {
+    async fn carry(self, mut queued: mpsc::Receiver<Queued>) {
+        let mut last_complaint = String::new();
+        while let Some(first) = queued.recv().await {
+            let error = match self.links.dial(&self.address, Purpose::Replication).await {
+                Ok(link) => {
+                    last_complaint.clear();
+                    let Err(error) = self.converse(link, first, &mut queued).await else { return };
+                    error
+                }
+                Err(error) => error,
+            };
+            // What was queued behind a lost request must not arrive as if nothing were missing.
+            while queued.try_recv().is_ok() {}
+            if error.to_string() != last_complaint {
+                tracing::info!(%error, address = self.address, "cannot reach {}", self.to);
+                last_complaint = error.to_string();
+            }
+        }
+    }
+
+    /// Ends when the link fails, or when no one can call any more.
+    async fn converse(
+        &self,
+        link: Link,
+        first: Queued,
+        queued: &mut mpsc::Receiver<Queued>,
+    ) -> Result<(), link::Error> {
+        let (mut calls, mut answers) = link.split();
+        let unanswered = Unanswered::default();
+        tokio::select! {
+            biased;
+            Err(error) = self.receive(&mut answers, &unanswered) => Err(error),
+            ended = self.send(&mut calls, first, queued, &unanswered) => ended,
+        }
+    }
+
+    async fn send(
+        &self,
+        calls: &mut Sender<Call>,
+        first: Queued,
+        queued: &mut mpsc::Receiver<Queued>,
+        unanswered: &Unanswered,
+    ) -> Result<(), link::Error> {
+        let (mut next, mut number) = (Some(first), 0);
+        while let Some((request, caller)) = next {
+            if lock(unanswered).len() >= MOST_CALLS {
+                return Err(link::Error::Silent);
+            }
+            if !caller.is_closed() {
+                number += 1;
+                lock(unanswered).insert(number, caller);
+                let (to, model, cluster) = (self.to, self.model, self.log.cluster());
+                calls.send(&Call { number, to, model, cluster, request }).await?;
+            }
+            next = queued.recv().await;
+        }
+        Ok(())
+    }
+
+    async fn receive(
+        &self,
+        answers: &mut Receiver<Answer>,
+        unanswered: &Unanswered,
+    ) -> Result<Infallible, link::Error> {
+        loop {
+            let Answer { number, reply } = answers.recv().await?;
+            self.heard.send_replace(Some(Instant::now()));
+            if let Some((caller, reply)) = lock(unanswered).remove(&number).zip(reply) {
+                _ = caller.send(reply);
+            }
+        }
+    }
+}

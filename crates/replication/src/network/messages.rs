@@ -1,0 +1,96 @@
+//! What replicas say to each other.
+
+use bytes::Bytes;
+use model::Fingerprint;
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, ConflictHint, SnapshotResponse, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use protocol::AnchorId;
+use serde::{Deserialize, Serialize};
+
+use crate::raft::{Command, LogId, SnapshotMeta, Types, Vote};
+use crate::rejoin::Report;
+use crate::storage::ClusterId;
+
+/// The most calls that one link has unanswered. It covers seconds of a slow disk under full load.
+pub(super) const MOST_CALLS: usize = 16_384;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Call {
+    pub(super) number: u64,
+    /// Checked, so that two names for one address cannot make one replica count twice.
+    pub(super) to: AnchorId,
+    pub(super) model: Fingerprint,
+    pub(super) cluster: Option<ClusterId>,
+    pub(super) request: Request,
+}
+
+/// Answers come as they are ready, so that none waits behind one that needs the disk.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Answer {
+    pub(super) number: u64,
+    /// None if the call was refused or failed.
+    pub(super) reply: Option<Reply>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// The only request that is answered whatever the caller's model and cluster.
+    Report,
+    PreVote(VoteRequest<Types>),
+    Vote(VoteRequest<Types>),
+    Append(AppendEntriesRequest<Types>),
+    HandOver(TransferLeaderRequest<Types>),
+    /// The next piece of an image.
+    Chunk(Bytes),
+    /// The pieces sent on this link are a whole image.
+    Install(Vote, SnapshotMeta),
+    Propose(Command),
+    /// Asks the leader for an index that covers all that is committed.
+    ReadIndex,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Reply {
+    Report(Box<Report>),
+    Voted(VoteResponse<Types>),
+    Appended(Result<Option<LogId>, Rejection>),
+    HandedOver(TransferLeaderResponse<Types>),
+    Received,
+    Installed(SnapshotResponse<Types>),
+    /// The entry at `index` is committed. A read index has an empty outcome.
+    Committed {
+        index: u64,
+        outcome: Bytes,
+    },
+}
+
+/// Why a follower did not take entries.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Rejection {
+    Conflict(LogId, Option<Vec<LogId>>),
+    HigherVote(Vote),
+}
+
+impl From<AppendError<Types>> for Rejection {
+    fn from(error: AppendError<Types>) -> Self {
+        match error {
+            AppendError::Conflict { log_id, hint } => {
+                Self::Conflict(log_id, hint.map(|hint| hint.log_ids))
+            }
+            AppendError::HigherVote(vote) => Self::HigherVote(vote),
+        }
+    }
+}
+
+impl From<Rejection> for AppendError<Types> {
+    fn from(rejection: Rejection) -> Self {
+        match rejection {
+            Rejection::Conflict(log_id, hint) => {
+                Self::Conflict { log_id, hint: hint.map(ConflictHint::new) }
+            }
+            Rejection::HigherVote(vote) => Self::HigherVote(vote),
+        }
+    }
+}

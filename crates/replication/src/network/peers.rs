@@ -1,0 +1,250 @@
+//! The other replicas, and how Raft's messages reach them.
+
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::stream::{self, BoxStream};
+use futures::{Stream, StreamExt, TryStreamExt};
+use link::Links;
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use openraft::{BasicNode, RaftNetworkFactory, RaftNetworkV2};
+use protocol::{Address, AnchorId};
+use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::time::{Instant, timeout};
+use tokio_util::sync::CancellationToken;
+
+use super::channel::{Channel, Route};
+use super::messages::{MOST_CALLS, Reply, Request};
+use crate::applier::Applier;
+use crate::machine::CHUNK_BYTES;
+use crate::raft::{Image, LEASE, Snapshot, Types, Vote};
+use crate::storage::Log;
+use crate::{Pace, Settings, Unavailable, lock};
+
+/// A leader sends no entries to a follower that has answered nothing for this long. If it can be
+/// heard but cannot hear, its entries would otherwise put off its replacement by a whole lease.
+const DEAF_AFTER: Duration = Duration::from_millis(100);
+const CHUNKS_IN_FLIGHT: usize = 8;
+
+type Called<T> = Result<T, RPCError<Types>>;
+
+/// Clones share their links.
+#[derive(Clone)]
+pub(crate) struct Peers {
+    pub(crate) settings: Arc<Settings>,
+    pub(crate) links: Links,
+    pub(crate) log: Log,
+    pub(crate) applier: Applier,
+    pub(crate) pace: Pace,
+    pub(crate) stop: CancellationToken,
+    pub(crate) known: Arc<Mutex<BTreeMap<AnchorId, Peer>>>,
+}
+
+/// Two links to one replica, so that no heartbeat or vote waits behind entries.
+#[derive(Clone)]
+pub(crate) struct Peer {
+    pub(crate) control: Channel,
+    pub(crate) bulk: Channel,
+    route: Route,
+}
+
+impl Peers {
+    /// The operator's address for a replica is preferred to the one in the log, which may be old.
+    pub(crate) fn get(&self, id: AnchorId, logged: &Address) -> Peer {
+        let address = self.settings.anchors.get(&id).unwrap_or(logged);
+        let mut known = lock(&self.known);
+        if let Some(peer) = known.get(&id).filter(|peer| peer.route.address == *address) {
+            return peer.clone();
+        }
+        let route = Route {
+            links: self.links.clone(),
+            model: self.settings.model,
+            log: self.log.clone(),
+            to: id,
+            address: address.clone(),
+            heard: watch::Sender::new(None),
+            stop: self.stop.clone(),
+        };
+        let (control, bulk) = (Channel::open(route.clone()), Channel::open(route.clone()));
+        known.entry(id).insert_entry(Peer { control, bulk, route }).get().clone()
+    }
+
+    fn client(&self, id: AnchorId, node: &BasicNode, heartbeats: bool) -> Client {
+        let (applier, pace) = (self.applier.clone(), self.pace);
+        Client { peer: self.get(id, &node.addr), applier, pace, heartbeats }
+    }
+}
+
+impl RaftNetworkFactory<Types> for Peers {
+    type Network = Client;
+
+    async fn new_client(&mut self, id: AnchorId, node: &BasicNode) -> Client {
+        self.client(id, node, false)
+    }
+
+    async fn new_heartbeat_client(&mut self, id: AnchorId, node: &BasicNode) -> Client {
+        self.client(id, node, true)
+    }
+}
+
+/// One of Raft's tasks' way to one replica.
+pub(crate) struct Client {
+    peer: Peer,
+    applier: Applier,
+    pace: Pace,
+    heartbeats: bool,
+}
+
+impl Client {
+    /// Resolves once the request is queued, to a future of its result.
+    async fn start_append(
+        &self,
+        append: AppendEntriesRequest<Types>,
+    ) -> Called<impl Future<Output = Called<AppendResult<Types>>> + use<>> {
+        let channel = if self.heartbeats {
+            &self.peer.control
+        } else {
+            let mut heard = self.peer.route.heard.subscribe();
+            let lately =
+                |heard: &Option<Instant>| heard.is_some_and(|at| at.elapsed() < DEAF_AFTER);
+            timeout(LEASE, heard.wait_for(lately)).await.map_err(|_| unreachable())?.ok();
+            &self.peer.bulk
+        };
+        let reply = channel.call(Request::Append(append));
+        Ok(async {
+            let Ok(Reply::Appended(result)) = reply.await else { return Err(unreachable().into()) };
+            Ok(result.map_err(Into::into))
+        })
+    }
+
+    async fn canvass(&self, request: Request) -> Called<VoteResponse<Types>> {
+        self.peer.route.log.ballot_durable().await;
+        match self.peer.control.call(request).await {
+            Ok(Reply::Voted(response)) => Ok(response),
+            _ => Err(unreachable().into()),
+        }
+    }
+
+    /// Encodes the machine's image straight onto a link of its own.
+    async fn send_image(&self, vote: Vote) -> Result<Reply, Unavailable> {
+        let channel = Channel::open(self.peer.route.clone());
+        channel.call(Request::Chunk(Bytes::new())).await?;
+        let (meta, image) = self.applier.image();
+        if meta.last_log_id.is_some_and(|last| last.leader_id > vote.leader_id) {
+            // This replica has been deposed meanwhile, and has applied its successor's entries.
+            return Err(Unavailable);
+        }
+        // An encoder with no thread of its own cannot wait for room.
+        let room = if self.pace == Pace::Thread { 1 } else { Semaphore::MAX_PERMITS };
+        let (sink, mut chunks) = mpsc::channel(room);
+        let encoding = self.pace.run(move || image(&mut ChunkSink(sink)).map_err(|_| Unavailable));
+        let sending = stream::poll_fn(move |context| chunks.poll_recv(context))
+            .map(|chunk| channel.call(Request::Chunk(chunk)))
+            .buffered(CHUNKS_IN_FLIGHT)
+            .try_for_each(async |_| Ok(()));
+        futures::try_join!(encoding, sending)?;
+        channel.call(Request::Install(vote, meta)).await
+    }
+}
+
+impl RaftNetworkV2<Types> for Client {
+    type SnapshotData = Image;
+
+    async fn append_entries(
+        &mut self,
+        append: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Called<AppendResult<Types>> {
+        self.start_append(append).await?.await
+    }
+
+    /// Sends entries and news of commits without waiting for the follower's disk.
+    fn stream_append<'s, S>(
+        &'s mut self,
+        appends: S,
+        _: RPCOption,
+    ) -> BoxFuture<'s, Called<BoxStream<'s, Called<AppendResult<Types>>>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        let client = &*self;
+        let started = appends.then(move |append| client.start_append(append));
+        Box::pin(std::future::ready(Ok(started.try_buffered(MOST_CALLS / 4).boxed())))
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Called<VoteResponse<Types>> {
+        self.canvass(Request::Vote(request)).await
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Called<VoteResponse<Types>> {
+        self.canvass(Request::PreVote(request)).await
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Called<TransferLeaderResponse<Types>> {
+        match self.peer.control.call(Request::HandOver(request)).await {
+            Ok(Reply::HandedOver(response)) => Ok(response),
+            _ => Err(unreachable().into()),
+        }
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        _: Snapshot,
+        cancelled: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        tokio::select! {
+            biased;
+            closed = cancelled => Err(closed.into()),
+            reply = self.send_image(vote) => match reply {
+                Ok(Reply::Installed(response)) => Ok(response),
+                _ => Err(unreachable().into()),
+            },
+        }
+    }
+}
+
+fn unreachable() -> Unreachable<Types> {
+    Unreachable::from_string("no answer")
+}
+
+struct ChunkSink(mpsc::Sender<Bytes>);
+
+impl Write for ChunkSink {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let length = bytes.len().min(CHUNK_BYTES);
+        if let Err(full) = self.0.try_send(Bytes::copy_from_slice(&bytes[..length])) {
+            let mpsc::error::TrySendError::Full(chunk) = full else {
+                return Err(io::ErrorKind::BrokenPipe.into());
+            };
+            self.0.blocking_send(chunk).map_err(|_| io::ErrorKind::BrokenPipe)?;
+        }
+        Ok(length)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

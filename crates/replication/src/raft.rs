@@ -1,0 +1,85 @@
+//! openraft's types and timing, as this crate uses them.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use openraft::rt::deterministic_rng::DeterministicRng;
+use openraft::type_config::alias;
+use openraft::{BasicNode, Config, SnapshotPolicy, TokioRuntime};
+use protocol::AnchorId;
+use serde::{Deserialize, Serialize};
+
+use crate::applier::Applier;
+
+/// How long a follower stays loyal to a silent leader, and a leader goes on without a quorum. It
+/// is the longest stall that causes no election, and most of the time that a failover takes.
+pub(crate) const LEASE: Duration = Duration::from_millis(300);
+const HEARTBEAT_MS: u64 = 30;
+
+/// Draws its randomness from a seed that each task inherits from the one that spawned it.
+pub(crate) type Runtime = DeterministicRng<TokioRuntime>;
+
+openraft::declare_raft_types!(
+    pub(crate) Types: D = Command, R = Bytes, NodeId = AnchorId, Node = BasicNode, AsyncRuntime = Runtime
+);
+
+pub(crate) type Raft = openraft::Raft<Types, Applier>;
+pub(crate) type Entry = alias::EntryOf<Types>;
+pub(crate) type LogId = alias::LogIdOf<Types>;
+pub(crate) type Members = alias::StoredMembershipOf<Types>;
+pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
+pub(crate) type Snapshot = alias::SnapshotOf<Types, Image>;
+pub(crate) type Vote = alias::VoteOf<Types>;
+/// A term and a candidate in it. Ballots are totally ordered, and a replica's only rises.
+pub(crate) type Ballot = alias::LeaderIdOf<Types>;
+
+/// An encoded command. It prints as its length, since logs must hold no text.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Command(pub(crate) Bytes);
+
+impl fmt::Display for Command {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} bytes", self.0.len())
+    }
+}
+
+impl fmt::Debug for Command {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+/// The data of a snapshot, as it passes through Raft.
+pub(crate) enum Image {
+    /// To be taken from the machine, if and when someone is there to receive it.
+    Live,
+    /// Sent by the leader.
+    Received(Bytes),
+}
+
+pub(crate) fn config() -> Arc<Config> {
+    let lease_ms = LEASE.as_millis() as u64;
+    let config = Config {
+        heartbeat_interval: HEARTBEAT_MS,
+        election_timeout_min: lease_ms / 2,
+        election_timeout_max: lease_ms,
+        // `rejoin` says when this replica may campaign.
+        enable_elect: false,
+        enable_leader_restore: Some(false),
+        enable_pre_vote: Some(true),
+        // A leader without a quorum falls silent, so that its followers are free to elect another.
+        quorum_loss_probe_interval: Some(2 * lease_ms),
+        // A follower may come back with less than it acknowledged; `rejoin` makes that safe.
+        allow_log_reversion: Some(true),
+        backoff: Some("10ms 20ms 40ms ...100ms".into()),
+        // Snapshots are taken by the clock. This bounds the log when commands come very fast.
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(100_000),
+        // Old entries hold what the machine has since erased, and must not reach another disk.
+        max_in_snapshot_log_to_keep: 0,
+        install_snapshot_timeout: 600_000,
+        ..Config::default()
+    };
+    Arc::new(config.validate().expect("these constants are valid"))
+}

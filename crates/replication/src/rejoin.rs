@@ -1,0 +1,240 @@
+//! How a replica that cannot trust its disk takes part again, and how a cluster is founded.
+//!
+//! An old disk looks like any other, so every start is treated alike. Whatever a replica promised
+//! in an earlier life, it promised to another voter, which still holds that ballot or that entry or
+//! has no more use for the promise. So before it says anything to Raft, a voter:
+//!
+//! 1. hears from *all* the other voters, twice running with no restart between;
+//! 2. raises its ballot to the highest of theirs;
+//! 3. takes the highest of their last entries as its *floor*. Until its own log reaches the floor
+//!    it does not campaign, and votes only for candidates whose logs do.
+//!
+//! If no voter has a log at all, the one with the lowest id founds the cluster.
+//! `tests/rejoining_model.rs` checks the rule, and shows that it fails with any part left out.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Mutex;
+use std::time::Duration;
+
+use futures::future::join_all;
+use model::Fingerprint;
+use openraft::{BasicNode, EntryPayload, Membership};
+use protocol::{Address, AnchorId};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use crate::network::messages::{Reply, Request};
+use crate::node::Node;
+use crate::raft::{Ballot, Entry, LogId};
+use crate::storage::{ClusterId, Holdings};
+use crate::{Error, Settings, lock};
+
+const BETWEEN_ROUNDS: Duration = Duration::from_millis(20);
+const BETWEEN_SURVEYS: Duration = Duration::from_millis(200);
+const BETWEEN_COMPLAINTS: Duration = Duration::from_secs(5);
+/// A refused replica goes on reporting for this long, since the others may be waiting to hear it.
+const LINGER: Duration = Duration::from_secs(2);
+
+/// What a replica says of itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    /// Differs at every start.
+    pub(crate) life: u64,
+    pub(crate) model: Fingerprint,
+    pub(crate) holdings: Holdings,
+}
+
+/// The last entry that this replica may have acknowledged and then lost.
+#[derive(Default)]
+pub(crate) struct Floor(Mutex<Option<LogId>>);
+
+impl Floor {
+    /// Whether a log that ends with `last` may be voted for.
+    pub(crate) fn admits(&self, last: Option<LogId>) -> bool {
+        last >= *lock(&self.0)
+    }
+
+    fn set(&self, floor: Option<LogId>) {
+        *lock(&self.0) = floor;
+    }
+}
+
+/// One round of reports.
+struct Round {
+    id: AnchorId,
+    own: Report,
+    voters: BTreeSet<AnchorId>,
+    reports: BTreeMap<AnchorId, Report>,
+}
+
+/// What a replica may do after a survey.
+#[derive(Debug, PartialEq)]
+enum Verdict {
+    Found,
+    Join { cluster: ClusterId, ballot: Option<Ballot>, floor: Option<LogId> },
+}
+
+impl Round {
+    fn missing(&self) -> Vec<AnchorId> {
+        let heard = |id: &AnchorId| *id == self.id || self.reports.contains_key(id);
+        self.voters.iter().copied().filter(|id| !heard(id)).collect()
+    }
+
+    fn lives(&self) -> Vec<(AnchorId, u64)> {
+        self.reports.iter().map(|(id, report)| (*id, report.life)).collect()
+    }
+
+    fn most_voters(&self, are: impl Fn(&Report) -> bool) -> bool {
+        let own = self.voters.contains(&self.id).then_some(&self.own);
+        let count = self.reports.values().chain(own).filter(|report| are(report)).count();
+        count > self.voters.len() / 2
+    }
+
+    /// It takes a majority to refuse a replica, so that a stranger cannot drive the others out.
+    fn refusal(&self) -> Option<Error> {
+        let foreign = |report: &Report| {
+            report.holdings.cluster.zip(self.own.holdings.cluster).is_some_and(|(a, b)| a != b)
+        };
+        if self.most_voters(|report| report.model != self.own.model) {
+            return Some(Error::OtherModel);
+        }
+        self.most_voters(foreign).then_some(Error::OtherCluster)
+    }
+
+    /// None if the replica must ask again. A learner promises nothing, so any one report will do.
+    fn verdict(&self, earlier: &[(AnchorId, u64)]) -> Option<Verdict> {
+        let votes = self.voters.contains(&self.id);
+        if votes && !(self.missing().is_empty() && self.lives() == earlier) {
+            return None;
+        }
+        let holdings = || self.reports.values().map(|report| &report.holdings);
+        let mut clusters = holdings().filter_map(|holdings| holdings.cluster);
+        let cluster = match (self.own.holdings.cluster, clusters.next()) {
+            (Some(own), _) => own,
+            (None, Some(first)) => clusters.all(|other| other == first).then_some(first)?,
+            (None, None) => return (votes && self.is_founder()).then_some(Verdict::Found),
+        };
+        let ours =
+            || holdings().filter(|holdings| holdings.cluster.is_none_or(|its| its == cluster));
+        let ballot = ours().filter_map(|holdings| holdings.ballot).max();
+        let floor = ours().filter_map(|holdings| holdings.last).max();
+        Some(Verdict::Join { cluster, ballot, floor })
+    }
+
+    fn is_founder(&self) -> bool {
+        let alike = |report: &Report| report.model == self.own.model;
+        self.most_voters(alike) && !self.reports.range(..self.id).any(|(_, report)| alike(report))
+    }
+}
+
+/// Asks the voters, as the longest log seen so far lists them.
+async fn ask(node: &Node, best: &mut Holdings) -> Round {
+    let (id, own) = (node.settings.id, node.report());
+    let asked = voters(best, &node.settings);
+    let others = asked.iter().filter(|(other, _)| **other != id);
+    let calls = others.map(async |(other, address)| {
+        match node.peers.get(*other, address).control.call(Request::Report).await {
+            Ok(Reply::Report(report)) => Some((*other, *report)),
+            _ => None,
+        }
+    });
+    let mut reports: BTreeMap<_, _> = join_all(calls).await.into_iter().flatten().collect();
+    for Report { holdings, .. } in reports.values() {
+        let ours = own.holdings.cluster.is_none_or(|own| holdings.cluster == Some(own));
+        if ours && holdings.last > best.last {
+            *best = holdings.clone();
+        }
+    }
+    let voters: BTreeSet<_> = voters(best, &node.settings).into_keys().collect();
+    reports.retain(|id, _| voters.contains(id));
+    Round { id, own, voters, reports }
+}
+
+fn voters(holdings: &Holdings, settings: &Settings) -> BTreeMap<AnchorId, Address> {
+    let founding = founding_members(settings);
+    let members = if holdings.last.is_some() { holdings.members.membership() } else { &founding };
+    members.voter_ids().filter_map(|id| Some((id, members.get_node(&id)?.addr.clone()))).collect()
+}
+
+fn founding_members(settings: &Settings) -> Membership<AnchorId, BasicNode> {
+    let nodes = settings.anchors.iter().map(|(id, address)| (*id, BasicNode::new(address)));
+    Membership::new(vec![settings.founders()], nodes.collect::<BTreeMap<_, _>>())
+        .expect("the settings were checked")
+}
+
+/// Asks until there is a verdict.
+async fn survey(node: &Node) -> Result<Verdict, Error> {
+    let mut best = node.log.holdings();
+    let mut earlier = Vec::new();
+    let mut complained = Instant::now();
+    loop {
+        let round = ask(node, &mut best).await;
+        if let Some(refusal) = round.refusal() {
+            sleep(LINGER).await;
+            return Err(refusal);
+        }
+        if let Some(verdict) = round.verdict(&earlier) {
+            return Ok(verdict);
+        }
+        if complained.elapsed() > BETWEEN_COMPLAINTS {
+            let missing = round.missing();
+            tracing::warn!(?missing, "waiting to hear from every voter before taking part");
+            complained = Instant::now();
+        }
+        earlier = round.lives();
+        sleep(BETWEEN_ROUNDS).await;
+    }
+}
+
+/// Returns once Raft may be started on this replica's log.
+pub(crate) async fn prepare(node: &Node) -> Result<(), Error> {
+    match survey(node).await? {
+        Verdict::Found => {
+            tracing::info!("every voter is empty; founding the cluster");
+            let log_id = LogId::new(Ballot { term: 0, node_id: node.settings.id }, 0);
+            let payload = EntryPayload::Membership(founding_members(&node.settings));
+            node.log.join(ClusterId(node.settings.seed), Some(Entry { log_id, payload }));
+        }
+        Verdict::Join { cluster, ballot, floor } => {
+            node.log.join(cluster, None);
+            node.log.raise_ballot(ballot);
+            node.floor.set(floor);
+        }
+    }
+    Ok(())
+}
+
+/// Returns once this replica may campaign.
+pub(crate) async fn reach_floor(node: &Node) -> Result<(), Error> {
+    let reached = async {
+        while !node.floor.admits(node.log.last()) {
+            sleep(BETWEEN_ROUNDS).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = reached => node.floor.set(None),
+        refusal = lower_floor(node) => return Err(refusal),
+    }
+    Ok(())
+}
+
+/// The floor may be an entry that was never durable and is now lost everywhere, so that no one
+/// could ever be elected. Any survey is as good as the first, so the lowest result stands.
+async fn lower_floor(node: &Node) -> Error {
+    loop {
+        sleep(BETWEEN_SURVEYS).await;
+        match survey(node).await {
+            Ok(Verdict::Join { cluster, floor, .. }) => {
+                node.log.join(cluster, None);
+                if !node.floor.admits(floor) {
+                    node.floor.set(floor);
+                }
+            }
+            Ok(Verdict::Found) => {
+                return Error::Stopped("every voter has lost its disk; start again".into());
+            }
+            Err(refusal) => return refusal,
+        }
+    }
+}

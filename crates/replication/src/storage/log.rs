@@ -1,0 +1,325 @@
+//! The log in memory, and the one writer that keeps its file up with it.
+//!
+//! Raft changes the memory and goes on. The writer commits whatever has changed since its last
+//! commit, so a slow disk makes larger batches and no queue.
+
+use std::collections::VecDeque;
+use std::io;
+use std::ops::{Bound, RangeBounds};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
+use prometheus_client::metrics::histogram::Histogram;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, oneshot, watch};
+use tokio::time::{Instant, timeout};
+
+use super::disk::{Disk, on_disk};
+use super::log_file::{Contents, Header, LogFile, Tail};
+use super::snapshot_file::SnapshotFile;
+use crate::raft::{Ballot, Entry, LogId, Members, Types, Vote};
+use crate::{Error, lock};
+
+/// A disk that takes longer has failed. Otherwise memory would fill with what it has not written.
+const LONGEST_COMMIT: Duration = Duration::from_secs(60);
+/// A message of entries ends with the one that takes it past this size.
+const MESSAGE_BYTES: usize = 256 << 10;
+
+/// Drawn when a cluster is founded. Logs of different clusters must never mix.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ClusterId(pub(crate) u64);
+
+/// A summary of a log, including what is not yet durable.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Holdings {
+    /// None while the log is empty: until then a replica is bound to no cluster.
+    pub(crate) cluster: Option<ClusterId>,
+    pub(crate) ballot: Option<Ballot>,
+    pub(crate) last: Option<LogId>,
+    pub(crate) members: Members,
+}
+
+#[derive(Clone)]
+pub(crate) struct Log(Arc<Shared>);
+
+struct Shared {
+    memory: Mutex<Memory>,
+    changed: Notify,
+    durable_ballot: watch::Sender<Option<Ballot>>,
+}
+
+struct Memory {
+    header: Header,
+    /// The last entry before `entries`. It lags the snapshot while a follower needs older ones.
+    purged: Option<LogId>,
+    entries: VecDeque<Entry>,
+    unwritten: Unwritten,
+}
+
+#[derive(Default)]
+struct Unwritten {
+    header: bool,
+    entries_from: Option<u64>,
+    /// Only the last append need be reported: it stands for all before it.
+    flushed: Option<IOFlushed<Types>>,
+    /// A file to move to, and who disposes of the old one.
+    fresh: Option<(LogFile, oneshot::Sender<LogFile>)>,
+}
+
+impl Memory {
+    fn last(&self) -> Option<LogId> {
+        self.entries.back().map(|entry| entry.log_id).or(self.purged)
+    }
+
+    /// Where the entry with `index` is, or the nearest end if it is not held.
+    fn place(&self, index: u64) -> usize {
+        (index.saturating_sub(self.purged.next_index()) as usize).min(self.entries.len())
+    }
+
+    fn between(&self, start: u64, end: u64) -> impl Iterator<Item = &Entry> {
+        self.entries.range(self.place(start)..self.place(end.max(start)))
+    }
+
+    fn rewrite_from(&mut self, index: u64) {
+        let from = self.unwritten.entries_from.get_or_insert(index);
+        *from = index.min(*from);
+    }
+
+    fn push(&mut self, entry: Entry) {
+        assert_eq!(entry.log_id.index, self.last().next_index(), "the log has no gaps");
+        self.rewrite_from(entry.log_id.index);
+        self.entries.push_back(entry);
+    }
+
+    fn members(&self) -> Members {
+        let logged = self.entries.iter().rev().find_map(|entry| match &entry.payload {
+            EntryPayload::Membership(members) => {
+                Some(Members::new(Some(entry.log_id), members.clone()))
+            }
+            _ => None,
+        });
+        let stored = self.header.snapshot.as_ref().map(|file| file.meta.last_membership.clone());
+        let known = logged.into_iter().chain(stored);
+        known.max_by_key(|members| *members.log_id()).unwrap_or_default()
+    }
+}
+
+impl Log {
+    pub(super) fn new(contents: Contents, file: LogFile, disk: Arc<dyn Disk>) -> (Self, Writer) {
+        let Contents { header, entries } = contents;
+        let durable_ballot = watch::Sender::new(header.ballot);
+        let (purged, entries) = (header.snapshot_end(), entries.into());
+        let memory =
+            Mutex::new(Memory { header, purged, entries, unwritten: Unwritten::default() });
+        let log = Self(Arc::new(Shared { memory, changed: Notify::new(), durable_ballot }));
+        (log.clone(), Writer { log, file, disk })
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Memory)) {
+        change(&mut lock(&self.0.memory));
+        self.0.changed.notify_one();
+    }
+
+    pub(crate) fn holdings(&self) -> Holdings {
+        let memory = lock(&self.0.memory);
+        let last = memory.last().max(memory.header.snapshot_end());
+        let (cluster, ballot) = (last.and(memory.header.cluster), memory.header.ballot);
+        Holdings { cluster, ballot, last, members: memory.members() }
+    }
+
+    pub(crate) fn last(&self) -> Option<LogId> {
+        lock(&self.0.memory).last()
+    }
+
+    pub(crate) fn cluster(&self) -> Option<ClusterId> {
+        lock(&self.0.memory).header.cluster
+    }
+
+    pub(super) fn snapshot_end(&self) -> Option<LogId> {
+        lock(&self.0.memory).header.snapshot_end()
+    }
+
+    /// Takes `cluster` as this log's own, with `first` as its first entry, if it is still empty.
+    pub(crate) fn join(&self, cluster: ClusterId, first: Option<Entry>) {
+        self.change(|memory| {
+            if memory.last().max(memory.header.snapshot_end()).is_none() {
+                memory.unwritten.header |= memory.header.cluster.replace(cluster) != Some(cluster);
+                first.into_iter().for_each(|entry| memory.push(entry));
+            }
+        });
+    }
+
+    pub(crate) fn raise_ballot(&self, ballot: Option<Ballot>) {
+        self.change(|memory| {
+            if ballot > memory.header.ballot {
+                memory.header.ballot = ballot;
+                memory.unwritten.header = true;
+            }
+        });
+    }
+
+    /// Returns once the present ballot is durable, and with it every earlier change.
+    ///
+    /// Raft is told at once that its vote is saved, so that a slow disk cannot stall it. In
+    /// return, no message that asks for a vote, grants one or acknowledges an entry may leave
+    /// before this returns.
+    pub(crate) async fn ballot_durable(&self) {
+        let ballot = lock(&self.0.memory).header.ballot;
+        _ = self.0.durable_ballot.subscribe().wait_for(|durable| *durable >= ballot).await;
+    }
+
+    /// Goes on in `fresh`, with only the entries after `snapshot`. Returns the file left behind.
+    pub(super) async fn move_to(
+        &self,
+        fresh: LogFile,
+        snapshot: SnapshotFile,
+    ) -> io::Result<LogFile> {
+        let (moved, old) = oneshot::channel();
+        self.change(|memory| {
+            memory.header.snapshot = Some(snapshot);
+            memory.unwritten.header = true;
+            memory.unwritten.fresh = Some((fresh, moved));
+            memory.rewrite_from(0);
+        });
+        old.await.map_err(|_| io::Error::other("the log could not be written"))
+    }
+}
+
+pub(crate) struct Writer {
+    log: Log,
+    file: LogFile,
+    disk: Arc<dyn Disk>,
+}
+
+impl Writer {
+    /// Writes until the disk fails.
+    pub(crate) async fn run(mut self, commit_seconds: Histogram) -> Error {
+        loop {
+            self.log.0.changed.notified().await;
+            match timeout(LONGEST_COMMIT, self.commit(&commit_seconds)).await {
+                Ok(Ok(writer)) => self = writer,
+                Ok(Err(error)) => return error.into(),
+                Err(_) => return Error::Disk(format!("a write took over {LONGEST_COMMIT:?}")),
+            }
+        }
+    }
+
+    async fn commit(self, commit_seconds: &Histogram) -> io::Result<Self> {
+        let Self { log, mut file, disk } = self;
+        let (unwritten, header, tail) = take_changes(&mut lock(&log.0.memory));
+        let old =
+            unwritten.fresh.map(|(fresh, moved)| (std::mem::replace(&mut file, fresh), moved));
+        let ballot = header.as_ref().map(|header| header.ballot);
+        if header.is_some() || tail.is_some() {
+            let started = Instant::now();
+            file = on_disk(&disk, move |disk| {
+                file.commit(disk, header.as_ref(), tail.as_ref()).map(|()| file)
+            })
+            .await?;
+            commit_seconds.observe(started.elapsed().as_secs_f64());
+        }
+        if let Some(ballot) = ballot {
+            log.0.durable_ballot.send_replace(ballot);
+        }
+        if let Some(flushed) = unwritten.flushed {
+            flushed.io_completed(Ok(()));
+        }
+        if let Some((old, moved)) = old {
+            _ = moved.send(old);
+        }
+        Ok(Self { log, file, disk })
+    }
+}
+
+fn take_changes(memory: &mut Memory) -> (Unwritten, Option<Header>, Option<Tail>) {
+    let unwritten = std::mem::take(&mut memory.unwritten);
+    let header = unwritten.header.then(|| memory.header.clone());
+    let tail = unwritten.entries_from.map(|from| {
+        let from = from.max(memory.header.snapshot_end().next_index());
+        Tail { from, entries: memory.between(from, u64::MAX).cloned().collect() }
+    });
+    (unwritten, header, tail)
+}
+
+impl RaftLogReader<Types> for Log {
+    async fn try_get_log_entries<R: RangeBounds<u64>>(
+        &mut self,
+        range: R,
+    ) -> io::Result<Vec<Entry>> {
+        let start = match range.start_bound() {
+            Bound::Included(&index) => index,
+            Bound::Excluded(&index) => index + 1,
+            Bound::Unbounded => 0,
+        };
+        let memory = lock(&self.0.memory);
+        let entries = memory.between(start, u64::MAX);
+        Ok(entries.take_while(|entry| range.contains(&entry.log_id.index)).cloned().collect())
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        let mut bytes = 0;
+        let fits = |entry: &&Entry| {
+            let room = bytes < MESSAGE_BYTES;
+            if let EntryPayload::Normal(command) = &entry.payload {
+                bytes += command.0.len();
+            }
+            room
+        };
+        Ok(lock(&self.0.memory).between(start, end).take_while(fits).cloned().collect())
+    }
+
+    /// Whether the ballot won is not kept, so no replica starts in the belief that it has a leader.
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        let ballot = lock(&self.0.memory).header.ballot;
+        Ok(ballot.map(|ballot| Vote::new(ballot.term, ballot.node_id)))
+    }
+}
+
+impl RaftLogStorage<Types> for Log {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let memory = lock(&self.0.memory);
+        Ok(LogState { last_purged_log_id: memory.purged, last_log_id: memory.last() })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    /// Returns before the vote is durable: see [`Log::ballot_durable`].
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.raise_ballot(Some(vote.leader_id));
+        Ok(())
+    }
+
+    async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry>,
+    {
+        self.change(|memory| {
+            entries.into_iter().for_each(|entry| memory.push(entry));
+            memory.unwritten.flushed = Some(flushed);
+        });
+        Ok(())
+    }
+
+    async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        self.change(|memory| {
+            memory.entries.truncate(memory.place(last.next_index()));
+            memory.rewrite_from(last.next_index());
+        });
+        Ok(())
+    }
+
+    /// Frees memory only. The file lost these entries when their snapshot was stored.
+    async fn purge(&mut self, last: LogId) -> io::Result<()> {
+        let mut memory = lock(&self.0.memory);
+        let purged = memory.place(last.index + 1);
+        memory.entries.drain(..purged);
+        memory.purged = memory.purged.max(Some(last));
+        Ok(())
+    }
+}

@@ -1,0 +1,176 @@
+//! The log on disk: a redb database of a header and the entries that follow the snapshot.
+
+use std::io;
+
+use openraft::LogIdOptionExt;
+use protocol::{decode, encode};
+use redb::{
+    BackendError, Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition,
+};
+use serde::{Deserialize, Serialize};
+
+use super::disk::Disk;
+use super::snapshot_file::SnapshotFile;
+use super::{ClusterId, Unread};
+use crate::Error;
+use crate::raft::{Ballot, Entry, LogId};
+
+pub(super) const NAME: &str = "log";
+pub(super) const NEXT_NAME: &str = "log.next";
+
+/// Raised whenever the meaning of any byte on the disk changes, a machine's included.
+const FORMAT: u32 = 1;
+/// Only the end of the log is ever touched, and the whole of it is in memory already.
+const CACHE_BYTES: usize = 4 << 20;
+
+const HEADER: TableDefinition<(), (u32, &[u8])> = TableDefinition::new("header");
+const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Header {
+    pub(super) cluster: Option<ClusterId>,
+    pub(super) ballot: Option<Ballot>,
+    pub(super) snapshot: Option<SnapshotFile>,
+}
+
+impl Header {
+    pub(super) fn snapshot_end(&self) -> Option<LogId> {
+        self.snapshot.as_ref().and_then(|snapshot| snapshot.meta.last_log_id)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Contents {
+    pub(super) header: Header,
+    pub(super) entries: Vec<Entry>,
+}
+
+/// Entries that replace all those from some index on.
+pub(super) struct Tail {
+    pub(super) from: u64,
+    pub(super) entries: Vec<Entry>,
+}
+
+pub(super) struct LogFile {
+    database: Database,
+    named: bool,
+}
+
+impl LogFile {
+    /// An empty file, which takes the place of the log at its first commit.
+    pub(super) fn create(disk: &dyn Disk) -> io::Result<Self> {
+        let database = database(disk.open(NEXT_NAME)?).map_err(io::Error::other)?;
+        Ok(Self { database, named: false })
+    }
+
+    pub(super) fn open(disk: &dyn Disk) -> Result<(Self, Contents), Unread> {
+        let file = Self { database: database(disk.open(NAME)?)?, named: true };
+        let contents = file.read()?;
+        Ok((file, contents))
+    }
+
+    fn read(&self) -> Result<Contents, Unread> {
+        let corrupt = |reason: &str| Unread::Corrupt(reason.to_owned());
+        let transaction = self.database.begin_read()?;
+        let stored = transaction.open_table(HEADER)?.get_owned(())?.ok_or(corrupt("no header"))?;
+        let header: Header = match stored.value() {
+            (FORMAT, header) => decode(header).map_err(|_| corrupt("a bad header"))?,
+            (found, _) => {
+                return Err(Unread::Failed(Error::OtherFormat { found, expected: FORMAT }));
+            }
+        };
+        let mut entries = Vec::new();
+        let indices = header.snapshot_end().next_index()..;
+        for (index, stored) in indices.zip(transaction.open_table(ENTRIES)?.iter()?) {
+            let entry = decode::<Entry>(stored?.1.value()).ok();
+            let entry = entry.filter(|entry| entry.log_id.index == index);
+            entries.push(entry.ok_or_else(|| corrupt("a bad entry"))?);
+        }
+        Ok(Contents { header, entries })
+    }
+
+    /// Makes both changes durable, or neither.
+    pub(super) fn commit(
+        &mut self,
+        disk: &dyn Disk,
+        header: Option<&Header>,
+        tail: Option<&Tail>,
+    ) -> io::Result<()> {
+        self.write(FORMAT, header, tail).map_err(io::Error::other)?;
+        if !self.named {
+            disk.rename(NEXT_NAME, NAME)?;
+            self.named = true;
+        }
+        Ok(())
+    }
+
+    fn write(
+        &self,
+        format: u32,
+        header: Option<&Header>,
+        tail: Option<&Tail>,
+    ) -> Result<(), redb::Error> {
+        let transaction = self.database.begin_write()?;
+        if let Some(header) = header {
+            transaction.open_table(HEADER)?.insert((), (format, &encode(header)[..]))?;
+        }
+        let mut entries = transaction.open_table(ENTRIES)?;
+        if let Some(tail) = tail {
+            entries.retain_in(tail.from.., |_, _| false)?;
+            for entry in &tail.entries {
+                entries.insert(entry.log_id.index, &encode(entry)[..])?;
+            }
+        }
+        drop(entries);
+        Ok(transaction.commit()?)
+    }
+}
+
+/// Checks every page's checksum first: redb trusts what it has not checked, and may panic on it.
+fn database(file: Box<dyn StorageBackend>) -> Result<Database, redb::DatabaseError> {
+    Database::builder()
+        .set_cache_size(CACHE_BYTES)
+        .set_check_integrity_on_open(true)
+        .create_with_backend(Boxed(file))
+}
+
+macro_rules! unread_from {
+    ($($error:ty),*) => {$(
+        impl From<$error> for Unread {
+            fn from(error: $error) -> Self {
+                match error.into() {
+                    redb::Error::Io(error) => error.into(),
+                    other => Self::Corrupt(other.to_string()),
+                }
+            }
+        }
+    )*};
+}
+
+unread_from!(redb::DatabaseError, redb::StorageError, redb::TableError, redb::TransactionError);
+
+/// redb takes a backend by value, and a [`Disk`] gives one in a box.
+#[derive(Debug)]
+struct Boxed(Box<dyn StorageBackend>);
+
+impl StorageBackend for Boxed {
+    fn len(&self) -> Result<u64, BackendError> {
+        self.0.len()
+    }
+
+    fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+        self.0.read(offset, out)
+    }
+
+    fn set_len(&self, length: u64) -> Result<(), BackendError> {
+        self.0.set_len(length)
+    }
+
+    fn sync_data(&self) -> Result<(), BackendError> {
+        self.0.sync_data()
+    }
+
+    fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
+        self.0.write(offset, data)
+    }
+}

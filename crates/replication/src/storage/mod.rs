@@ -1,0 +1,137 @@
+//! What a replica keeps: a snapshot, and the log of the entries that follow it.
+//!
+//! The log's file names the snapshot that it follows, so the rename of one file moves the disk from
+//! one consistent state to the next. Every snapshot starts a fresh log file, and the old files are
+//! deleted: that is how erased data leaves free pages too.
+
+pub(crate) mod disk;
+mod log;
+mod log_file;
+#[cfg(feature = "simulation")]
+pub(crate) mod memory_disk;
+mod snapshot_file;
+
+use std::io;
+use std::sync::Arc;
+
+use tokio::sync::Mutex;
+
+use self::disk::{Disk, on_disk};
+pub(crate) use self::log::{ClusterId, Holdings, Log, Writer};
+use self::log_file::{Contents, Header, LogFile};
+use self::snapshot_file::SnapshotFile;
+use crate::Error;
+use crate::machine::Encoder;
+use crate::raft::SnapshotMeta;
+
+/// Why a file could not be read.
+#[derive(Debug)]
+enum Unread {
+    /// Its bytes are not the ones that were written.
+    Corrupt(String),
+    Failed(Error),
+}
+
+impl From<io::Error> for Unread {
+    fn from(error: io::Error) -> Self {
+        use io::ErrorKind::{InvalidData, InvalidInput, UnexpectedEof};
+        match error.kind() {
+            InvalidData | InvalidInput | UnexpectedEof => Self::Corrupt(error.to_string()),
+            _ => Self::Failed(error.into()),
+        }
+    }
+}
+
+pub(crate) type StoredImage = (SnapshotMeta, Vec<u8>);
+
+/// A disk's state when a replica starts.
+pub(crate) struct Recovered {
+    pub(crate) log: Log,
+    pub(crate) writer: Writer,
+    pub(crate) snapshots: Snapshots,
+    pub(crate) image: Option<StoredImage>,
+}
+
+/// Reads a disk. A corrupt one is emptied, since the other replicas have all that it held.
+pub(crate) async fn recover(disk: Arc<dyn Disk>) -> Result<Recovered, Error> {
+    let (file, contents, image) = on_disk(&disk, |disk| match read(disk) {
+        Ok(Some(found)) => Ok(found),
+        Ok(None) => Ok(start_afresh(disk)?),
+        Err(Unread::Corrupt(reason)) => {
+            tracing::warn!(reason, "the disk is corrupt; emptying it");
+            Ok(start_afresh(disk)?)
+        }
+        Err(Unread::Failed(error)) => Err(error),
+    })
+    .await?;
+    let meta = contents.header.snapshot.as_ref().map(|snapshot| snapshot.meta.clone());
+    let (log, writer) = Log::new(contents, file, disk.clone());
+    let snapshots = Snapshots { disk, log: log.clone(), turn: Arc::default() };
+    Ok(Recovered { log, writer, snapshots, image: meta.zip(image) })
+}
+
+type Found = (LogFile, Contents, Option<Vec<u8>>);
+
+fn read(disk: &dyn Disk) -> Result<Option<Found>, Unread> {
+    if !disk.list()?.iter().any(|name| name == log_file::NAME) {
+        return Ok(None);
+    }
+    let (file, contents) = LogFile::open(disk)?;
+    let snapshot = contents.header.snapshot.as_ref();
+    let image = snapshot.map(|snapshot| snapshot.read(disk)).transpose()?;
+    remove_all_but(snapshot, disk)?;
+    Ok(Some((file, contents, image)))
+}
+
+fn start_afresh(disk: &dyn Disk) -> io::Result<Found> {
+    remove_all_but(None, disk)?;
+    let mut file = LogFile::create(disk)?;
+    file.commit(disk, Some(&Header::default()), None)?;
+    Ok((file, Contents::default(), None))
+}
+
+/// Leaves the log, its snapshot, and whatever an operator has put beside them.
+fn remove_all_but(snapshot: Option<&SnapshotFile>, disk: &dyn Disk) -> io::Result<()> {
+    let kept = snapshot.map(SnapshotFile::name);
+    for name in disk.list()? {
+        let ours = name == log_file::NEXT_NAME || name.starts_with(snapshot_file::PREFIX);
+        if ours && Some(&name) != kept.as_ref() {
+            disk.remove(&name)?;
+        }
+    }
+    Ok(())
+}
+
+/// Stores snapshots, one at a time, while the log goes on being written.
+#[derive(Clone)]
+pub(crate) struct Snapshots {
+    disk: Arc<dyn Disk>,
+    log: Log,
+    turn: Arc<Mutex<()>>,
+}
+
+impl Snapshots {
+    /// Whether the disk has this snapshot or a later one.
+    pub(crate) fn covers(&self, meta: &SnapshotMeta) -> bool {
+        meta.last_log_id <= self.log.snapshot_end()
+    }
+
+    /// Returns once the snapshot is durable, and nothing older than it is left on the disk.
+    pub(crate) async fn store(&self, meta: SnapshotMeta, image: Encoder) -> io::Result<()> {
+        let _turn = self.turn.lock().await;
+        if self.covers(&meta) {
+            return Ok(());
+        }
+        let (snapshot, fresh) = on_disk(&self.disk, |disk| {
+            io::Result::Ok((SnapshotFile::write(disk, meta, image)?, LogFile::create(disk)?))
+        })
+        .await?;
+        let old = self.log.move_to(fresh, snapshot.clone()).await?;
+        // Freeing a large file's blocks is slow, so it is done here and not by the log's writer.
+        on_disk(&self.disk, move |disk| {
+            drop(old);
+            remove_all_but(Some(&snapshot), disk)
+        })
+        .await
+    }
+}

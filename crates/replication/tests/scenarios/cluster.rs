@@ -1,0 +1,325 @@
+//! Replicas on simulated hosts, each proposing a note every 20 ms, and the means to hurt them.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use draftmesh_replication::{Error, MemoryDisk, Replica, Settings, Standing};
+use link::{Links, Secret, Simulated};
+use model::Fingerprint;
+use protocol::AnchorId;
+use tokio::task::spawn_local;
+use tokio::time::sleep;
+use turmoil::Sim;
+
+use crate::notes::{Agreed, Command, Notes, State};
+
+pub(crate) const COMPACT_EVERY: Duration = Duration::from_secs(4);
+const PATIENCE: Duration = Duration::from_secs(15);
+
+pub(crate) const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Acknowledged {
+    pub(crate) by: usize,
+    pub(crate) place: usize,
+    pub(crate) note: u64,
+    pub(crate) asked: Duration,
+    pub(crate) answered: Duration,
+}
+
+/// What an anchor is started with, and what can be seen of it while it runs.
+struct Host {
+    settings: Settings,
+    disk: MemoryDisk,
+    notes: Notes,
+    replica: Option<Replica<Notes>>,
+    failure: Option<Error>,
+}
+
+#[derive(Default)]
+struct World {
+    hosts: Vec<Host>,
+    agreed: Agreed,
+    acknowledged: Vec<Acknowledged>,
+    notes_proposed: u64,
+    idle: bool,
+    errands: BTreeMap<usize, Vec<Errand>>,
+}
+
+pub(crate) enum Errand {
+    Propose(Command),
+    Resign,
+}
+
+pub(crate) struct Cluster {
+    sim: Sim<'static>,
+    world: Rc<RefCell<World>>,
+}
+
+fn name(anchor: usize) -> String {
+    format!("anchor-{anchor}")
+}
+
+fn now() -> Duration {
+    turmoil::sim_elapsed().expect("this runs on a simulated host")
+}
+
+impl Cluster {
+    /// A cluster that has not yet taken its first step.
+    pub(crate) fn new(size: usize, seed: u64) -> Self {
+        let filter = tracing_subscriber::EnvFilter::try_from_default_env().unwrap_or("off".into());
+        _ = tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init();
+        let mut sim = turmoil::Builder::new()
+            .rng_seed(seed)
+            .max_message_latency(ms(2))
+            .tcp_capacity(1 << 16)
+            .simulation_duration(Duration::MAX)
+            .build();
+        let id = |anchor| AnchorId(anchor as u32);
+        let anchors = BTreeMap::from_iter((0..size).map(|n| (id(n), format!("{}:1", name(n)))));
+        let world = Rc::new(RefCell::new(World::default()));
+        for anchor in 0..size {
+            let mut settings = Settings::new(id(anchor), anchors.clone(), Fingerprint([0; 16]));
+            settings.seed = (seed << 32) + ((anchor as u64) << 16);
+            settings.compact_every = COMPACT_EVERY;
+            let (disk, notes) = (MemoryDisk::new(), Notes::default());
+            disk.set_delay(ms(2));
+            let host = Host { settings, disk, notes, replica: None, failure: None };
+            world.borrow_mut().hosts.push(host);
+            let world = world.clone();
+            sim.host(name(anchor), move || run_anchor(anchor, world.clone()));
+        }
+        Self { sim, world }
+    }
+
+    /// A cluster in which everyone serves, and something is committed.
+    pub(crate) fn serving(size: usize, seed: u64) -> Self {
+        let mut cluster = Self::new(size, seed);
+        cluster.recovers();
+        cluster
+    }
+
+    pub(crate) fn now(&self) -> Duration {
+        self.sim.elapsed()
+    }
+
+    pub(crate) fn anchors(&self) -> std::ops::Range<usize> {
+        0..self.world.borrow().hosts.len()
+    }
+
+    pub(crate) fn disk(&self, anchor: usize) -> MemoryDisk {
+        self.world.borrow().hosts[anchor].disk.clone()
+    }
+
+    pub(crate) fn state(&self, anchor: usize) -> State {
+        self.world.borrow().hosts[anchor].notes.state.lock().unwrap().clone()
+    }
+
+    pub(crate) fn standing(&self, anchor: usize) -> Standing {
+        let replica = self.world.borrow().hosts[anchor].replica.clone();
+        replica.map(|replica| *replica.standing().borrow()).unwrap_or_default()
+    }
+
+    pub(crate) fn failure(&self, anchor: usize) -> Option<Error> {
+        self.world.borrow().hosts[anchor].failure.clone()
+    }
+
+    pub(crate) fn acknowledged_since(&self, time: Duration) -> Vec<Acknowledged> {
+        let all = &self.world.borrow().acknowledged;
+        let answered = &all[all.partition_point(|ack| ack.answered + ms(2) < time)..];
+        answered.iter().filter(|ack| ack.asked >= time).cloned().collect()
+    }
+
+    /// The leader, and then the others.
+    pub(crate) fn roles<const N: usize>(&self) -> [usize; N] {
+        let leader = self.anchors().find_map(|anchor| self.standing(anchor).leader);
+        let leader = leader.expect("there is a leader").0 as usize;
+        std::array::from_fn(|place| (leader + place) % self.anchors().len())
+    }
+
+    /// Takes effect at the anchor's next start.
+    pub(crate) fn configure(&self, anchor: usize, change: impl FnOnce(&mut Settings)) {
+        change(&mut self.world.borrow_mut().hosts[anchor].settings);
+    }
+
+    pub(crate) fn set_idle(&self, idle: bool) {
+        self.world.borrow_mut().idle = idle;
+    }
+
+    pub(crate) fn tell(&self, anchor: usize, errand: Errand) {
+        self.world.borrow_mut().errands.entry(anchor).or_default().push(errand);
+    }
+
+    pub(crate) fn cut_power(&mut self, anchor: usize) {
+        self.disk(anchor).lose_power();
+        self.sim.crash(name(anchor));
+        self.world.borrow_mut().hosts[anchor].replica = None;
+    }
+
+    pub(crate) fn start(&mut self, anchor: usize) {
+        self.world.borrow_mut().hosts[anchor].failure = None;
+        self.sim.bounce(name(anchor));
+    }
+
+    /// Restarts an anchor after doing something to its disk.
+    pub(crate) fn restart_after(&mut self, anchor: usize, harm: impl FnOnce(&MemoryDisk)) {
+        self.cut_power(anchor);
+        harm(&self.disk(anchor));
+        self.start(anchor);
+    }
+
+    /// Loses whatever `from` sends to `to`.
+    pub(crate) fn cut(&self, from: usize, to: usize) {
+        self.sim.partition_oneway(name(from), name(to));
+    }
+
+    pub(crate) fn others(&self, anchor: usize) -> impl Iterator<Item = usize> + use<> {
+        self.anchors().filter(move |other| *other != anchor)
+    }
+
+    pub(crate) fn mute(&self, anchor: usize) {
+        self.others(anchor).for_each(|other| self.cut(anchor, other));
+    }
+
+    pub(crate) fn deafen(&self, anchor: usize) {
+        self.others(anchor).for_each(|other| self.cut(other, anchor));
+    }
+
+    pub(crate) fn isolate(&self, anchor: usize) {
+        self.mute(anchor);
+        self.deafen(anchor);
+    }
+
+    /// Holds back all of an anchor's messages until `heal`, which is how a pause looks to the rest.
+    pub(crate) fn hold(&self, anchor: usize) {
+        self.others(anchor).for_each(|other| self.sim.hold(name(anchor), name(other)));
+    }
+
+    pub(crate) fn heal(&self) {
+        for anchor in self.anchors() {
+            for other in 0..anchor {
+                self.sim.release(name(anchor), name(other));
+                self.sim.repair(name(anchor), name(other));
+            }
+        }
+    }
+
+    /// Runs for a while, during which `holds` must stay true.
+    #[track_caller]
+    pub(crate) fn always(&mut self, time: Duration, holds: impl Fn(&Self) -> bool) {
+        let end = self.now() + time;
+        while self.now() < end {
+            self.sim.step().unwrap();
+            assert!(holds(self), "it ceased to hold at {:?}", self.now());
+        }
+    }
+
+    pub(crate) fn run(&mut self, time: Duration) {
+        self.always(time, |_| true);
+    }
+
+    /// Runs until `holds` is true, and says how long that took.
+    #[track_caller]
+    pub(crate) fn until(&mut self, holds: impl Fn(&Self) -> bool) -> Duration {
+        let start = self.now();
+        while !holds(self) {
+            let seen = self.anchors().map(|n| (self.standing(n), self.failure(n)));
+            assert!(self.now() < start + PATIENCE, "stuck at {:?}", Vec::from_iter(seen));
+            self.sim.step().unwrap();
+        }
+        self.now() - start
+    }
+
+    /// Runs until each of `anchors` has committed something new, and says how long that took.
+    #[track_caller]
+    pub(crate) fn commits_through(&mut self, anchors: &[usize]) -> Duration {
+        let start = self.now();
+        self.until(|cluster| {
+            let new = cluster.acknowledged_since(start);
+            anchors.iter().all(|anchor| new.iter().any(|ack| ack.by == *anchor))
+        })
+    }
+
+    /// Runs until everyone serves and commits, and checks that each has all that was acknowledged.
+    #[track_caller]
+    pub(crate) fn recovers(&mut self) {
+        let acknowledged = self.acknowledged_since(Duration::ZERO);
+        self.commits_through(&Vec::from_iter(self.anchors()));
+        self.until(|cluster| cluster.anchors().all(|anchor| cluster.standing(anchor).serving));
+        for notes in self.anchors().map(|anchor| self.state(anchor).notes) {
+            assert!(acknowledged.iter().all(|ack| notes.get(ack.place) == Some(&ack.note)));
+        }
+    }
+}
+
+async fn run_anchor(anchor: usize, world: Rc<RefCell<World>>) -> turmoil::Result {
+    let (settings, notes, disk) = {
+        let World { hosts, agreed, .. } = &mut *world.borrow_mut();
+        let host = &mut hosts[anchor];
+        host.settings.seed += 1;
+        host.notes = Notes { agreed: agreed.clone(), ..Notes::default() };
+        (host.settings.clone(), host.notes.clone(), host.disk.clone())
+    };
+    let links = Links::new(Arc::new(Simulated), Secret::new("shared"));
+    let mut incoming = links.listen(&settings.anchors[&settings.id]).await?;
+    let failure = match Replica::start(settings, notes.clone(), links, Arc::new(disk)).await {
+        Err(error) => error,
+        Ok(replica) => {
+            world.borrow_mut().hosts[anchor].replica = Some(replica.clone());
+            spawn_local(load(anchor, replica.clone(), notes, world.clone()));
+            loop {
+                tokio::select! {
+                    biased;
+                    error = replica.failed() => break error,
+                    (_, link) = incoming.next() => replica.accept(link),
+                }
+            }
+        }
+    };
+    world.borrow_mut().hosts[anchor].failure = Some(failure);
+    drop(incoming);
+    std::future::pending().await
+}
+
+async fn load(anchor: usize, replica: Replica<Notes>, notes: Notes, world: Rc<RefCell<World>>) {
+    for turn in 0u64.. {
+        sleep(ms(20)).await;
+        let errands = world.borrow_mut().errands.remove(&anchor);
+        for errand in errands.into_iter().flatten() {
+            match errand {
+                Errand::Propose(command) => {
+                    while replica.propose(command.clone()).await.is_err() {}
+                }
+                Errand::Resign => replica.resign().await,
+            }
+        }
+        if !world.borrow().idle {
+            spawn_local(write(anchor, replica.clone(), world.clone()));
+            if turn % 5 == 0 {
+                spawn_local(read(replica.clone(), notes.clone(), world.clone()));
+            }
+        }
+    }
+}
+
+async fn write(by: usize, replica: Replica<Notes>, world: Rc<RefCell<World>>) {
+    world.borrow_mut().notes_proposed += 1;
+    let (note, asked) = (world.borrow().notes_proposed, now());
+    if let Ok(place) = replica.propose(Command::Note(note)).await {
+        let mut world = world.borrow_mut();
+        world.agreed.check(place, note);
+        world.acknowledged.push(Acknowledged { by, place, note, asked, answered: now() });
+    }
+}
+
+async fn read(replica: Replica<Notes>, notes: Notes, world: Rc<RefCell<World>>) {
+    let newest = world.borrow().acknowledged.last().map(|ack| ack.place);
+    if replica.catch_up().await.is_ok() {
+        assert!(Some(notes.state.lock().unwrap().notes.len()) > newest, "a stale read");
+    }
+}

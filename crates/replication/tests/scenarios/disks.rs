@@ -1,0 +1,198 @@
+//! Slow, failing, lost, old and corrupt disks.
+
+use draftmesh_replication::{Error, MemoryDisk};
+
+use crate::cluster::{COMPACT_EVERY, Cluster, Errand, ms};
+use crate::notes::Command;
+
+#[test]
+fn one_slow_disk_slows_no_proposal_on_any_replica() {
+    for role in 0..2 {
+        let mut cluster = Cluster::serving(3, 1);
+        let slow = cluster.roles::<2>()[role];
+        cluster.disk(slow).set_delay(ms(1_500));
+        let start = cluster.now();
+        cluster.run(3 * COMPACT_EVERY);
+        let acknowledged = cluster.acknowledged_since(start);
+        assert!(acknowledged.len() > 3 * 550, "only {}", acknowledged.len());
+        assert!(acknowledged.iter().all(|ack| ack.answered - ack.asked < ms(25)));
+    }
+}
+
+#[test]
+fn a_leader_is_elected_even_if_it_needs_a_slow_disk() {
+    let mut cluster = Cluster::serving(3, 2);
+    let [leader, slow, fast] = cluster.roles();
+    cluster.disk(slow).set_delay(ms(700));
+    cluster.cut_power(leader);
+    cluster.commits_through(&[slow, fast]);
+}
+
+#[test]
+fn nothing_is_acknowledged_before_a_quorum_has_synced_it() {
+    let mut cluster = Cluster::serving(3, 3);
+    let [_, first, second] = cluster.roles();
+    cluster.disk(first).set_delay(ms(400));
+    cluster.disk(second).set_delay(ms(400));
+    cluster.run(ms(10));
+    let start = cluster.now();
+    cluster.commits_through(&[first, second]);
+    assert!(
+        cluster.acknowledged_since(start).iter().all(|ack| ack.answered - ack.asked >= ms(400))
+    );
+}
+
+#[test]
+fn a_full_disk_stops_its_replica_and_acknowledges_nothing() {
+    let mut cluster = Cluster::serving(3, 4);
+    let [leader, full, other] = cluster.roles();
+    cluster.cut_power(other);
+    cluster.disk(full).fail_after(0);
+    let start = cluster.now();
+    cluster.run(ms(2_000));
+    assert!(matches!(cluster.failure(full), Some(Error::Disk(_))));
+    assert_eq!(cluster.acknowledged_since(start), []);
+    assert_eq!(cluster.failure(leader), None);
+    cluster.restart_after(full, MemoryDisk::repair);
+    cluster.start(other);
+    cluster.recovers();
+}
+
+#[test]
+fn a_leader_whose_disk_fails_is_replaced() {
+    let mut cluster = Cluster::serving(3, 5);
+    let [leader, first, second] = cluster.roles();
+    cluster.disk(leader).fail_after(0);
+    cluster.until(|cluster| cluster.failure(leader).is_some());
+    assert!(cluster.commits_through(&[first, second]) < ms(500));
+}
+
+#[test]
+fn a_disk_that_hangs_is_taken_to_have_failed() {
+    let mut cluster = Cluster::serving(3, 6);
+    cluster.disk(1).set_delay(ms(1_000_000));
+    cluster.run(ms(100));
+    cluster.set_idle(true);
+    cluster.run(ms(61_000));
+    assert!(matches!(cluster.failure(1), Some(Error::Disk(_))));
+}
+
+#[test]
+fn everything_acknowledged_survives_the_loss_of_all_power() {
+    let mut cluster = Cluster::serving(3, 7);
+    for round in 0..12 {
+        cluster.run(ms(131 * round));
+        cluster.anchors().for_each(|anchor| cluster.restart_after(anchor, |_| {}));
+        cluster.recovers();
+    }
+}
+
+#[test]
+#[should_panic]
+fn the_checks_notice_disks_that_do_not_sync() {
+    let mut cluster = Cluster::serving(3, 7);
+    cluster.anchors().for_each(|anchor| cluster.disk(anchor).ignore_syncs());
+    cluster.run(ms(100));
+    cluster.anchors().for_each(|anchor| cluster.restart_after(anchor, |_| {}));
+    cluster.recovers();
+}
+
+#[test]
+fn a_lone_replica_loses_nothing_wherever_a_write_is_cut_short() {
+    let mut cluster = Cluster::new(1, 8);
+    cluster.configure(0, |settings| settings.compact_every = ms(50));
+    cluster.recovers();
+    for changes in 0..200 {
+        cluster.disk(0).fail_after(changes);
+        cluster.until(|cluster| cluster.failure(0).is_some());
+        cluster.restart_after(0, MemoryDisk::repair);
+        cluster.recovers();
+    }
+}
+
+#[test]
+fn each_replica_in_turn_comes_back_from_an_empty_disk() {
+    let mut cluster = Cluster::serving(3, 9);
+    cluster.tell(0, Errand::Propose(Command::Keep("an image of many chunks ".repeat(100_000))));
+    for anchor in [0, 1, 2, 2, 1, 0] {
+        cluster.run(ms(1_000));
+        cluster.restart_after(anchor, MemoryDisk::wipe);
+        cluster.recovers();
+        assert_eq!(cluster.state(anchor).kept.len(), 1);
+    }
+}
+
+#[test]
+fn a_replica_comes_back_from_any_flipped_bit() {
+    let mut cluster = Cluster::serving(3, 10);
+    cluster.run(COMPACT_EVERY);
+    for round in 0..60u64 {
+        let choice = round.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 8;
+        cluster.restart_after(round as usize % 3, |disk| disk.corrupt(choice));
+        cluster.recovers();
+    }
+}
+
+/// The leader and one follower commit without the other, and then that follower forgets.
+fn forgetting_loses_nothing(forget: fn(&MemoryDisk, &draftmesh_replication::DiskCopy)) {
+    for seed in 0..5 {
+        let mut cluster = Cluster::serving(3, seed);
+        let [leader, forgetful, behind] = cluster.roles();
+        let old = cluster.disk(forgetful).copy();
+        cluster.isolate(behind);
+        cluster.run(ms(1_100));
+
+        // It hears from both others, and the leader is gone before it can catch up.
+        cluster.cut_power(leader);
+        cluster.heal();
+        cluster.restart_after(forgetful, |disk| forget(disk, &old));
+        let start = cluster.now();
+        cluster.run(ms(2_000));
+        cluster.disk(leader).set_delay(ms(1_000));
+        cluster.start(leader);
+        cluster.run(ms(1_200));
+        cluster.cut_power(leader);
+        cluster.run(ms(2_000));
+        assert_eq!(cluster.acknowledged_since(start), []);
+
+        cluster.restart_after(leader, |disk| disk.set_delay(ms(2)));
+        cluster.recovers();
+    }
+}
+
+#[test]
+fn an_empty_disk_does_not_help_elect_a_replica_that_is_behind() {
+    forgetting_loses_nothing(|disk, _| disk.wipe());
+}
+
+#[test]
+fn an_old_disk_does_not_help_elect_a_replica_that_is_behind() {
+    forgetting_loses_nothing(MemoryDisk::roll_back);
+}
+
+#[test]
+fn a_restarted_replica_serves_only_once_it_has_caught_up() {
+    let mut cluster = Cluster::serving(3, 11);
+    cluster.cut_power(1);
+    cluster.run(2 * COMPACT_EVERY);
+    let committed = cluster.state(0).notes.len();
+    cluster.restart_after(1, MemoryDisk::wipe);
+    cluster.until(|cluster| cluster.standing(1).serving);
+    assert!(cluster.state(1).notes.len() >= committed);
+}
+
+#[test]
+fn an_entry_that_was_reported_and_then_lost_holds_up_no_election() {
+    let mut cluster = Cluster::serving(3, 12);
+    let [leader, first, second] = cluster.roles();
+    cluster.disk(leader).set_delay(ms(5_000));
+    cluster.cut_power(first);
+    cluster.cut_power(second);
+    cluster.run(ms(400));
+    // Both hear of the leader's unsynced entries while it is keeping silent.
+    cluster.start(first);
+    cluster.start(second);
+    cluster.run(ms(200));
+    cluster.restart_after(leader, |disk| disk.set_delay(ms(2)));
+    cluster.recovers();
+}

@@ -1,0 +1,148 @@
+//! Losing a leader, and keeping one.
+
+use std::time::Duration;
+
+use crate::cluster::{Cluster, Errand, ms};
+
+/// Over many seeds, both survivors commit again within `limit` of simulated time.
+#[track_caller]
+fn fails_over(limit: Duration, harm: fn(&mut Cluster, usize)) {
+    let times = (0..20).map(|seed| {
+        let mut cluster = Cluster::serving(3, seed);
+        cluster.run(ms(200 + 7 * seed));
+        let [leader, first, second] = cluster.roles();
+        harm(&mut cluster, leader);
+        let time = cluster.commits_through(&[first, second]);
+        cluster.until(|cluster| !cluster.standing(leader).serving);
+        time
+    });
+    let mut times = Vec::from_iter(times);
+    times.sort();
+    println!("least {:?}, median {:?}, most {:?}", times[0], times[10], times[19]);
+    assert!(times[19] <= limit, "{times:?}");
+}
+
+#[test]
+fn a_killed_leader_is_replaced_within_half_a_second() {
+    fails_over(ms(500), |cluster, leader| cluster.cut_power(leader));
+}
+
+#[test]
+fn a_paused_leader_is_replaced_within_half_a_second() {
+    fails_over(ms(500), |cluster, leader| cluster.hold(leader));
+}
+
+#[test]
+fn an_isolated_leader_is_replaced_within_half_a_second() {
+    fails_over(ms(500), |cluster, leader| cluster.isolate(leader));
+}
+
+#[test]
+fn a_leader_that_cannot_be_heard_is_replaced_within_half_a_second() {
+    fails_over(ms(500), |cluster, leader| cluster.mute(leader));
+}
+
+#[test]
+fn a_leader_that_cannot_hear_is_replaced_within_half_a_second() {
+    fails_over(ms(500), |cluster, leader| cluster.deafen(leader));
+}
+
+#[test]
+fn a_leader_that_resigns_is_replaced_at_once() {
+    let mut cluster = Cluster::serving(3, 1);
+    let [leader, follower] = cluster.roles();
+    cluster.tell(leader, Errand::Resign);
+    let replaced = |cluster: &Cluster| {
+        cluster.standing(follower).leader.is_some_and(|new| new.0 as usize != leader)
+    };
+    assert!(cluster.until(replaced) < ms(100));
+    cluster.recovers();
+}
+
+#[test]
+fn a_deposed_leader_acknowledges_nothing_and_follows_when_it_returns() {
+    let mut cluster = Cluster::serving(3, 2);
+    let [leader] = cluster.roles();
+    cluster.hold(leader);
+    let held = cluster.now();
+    cluster.run(ms(800));
+    assert!(cluster.acknowledged_since(held).iter().all(|ack| ack.by != leader));
+    cluster.heal();
+    cluster.recovers();
+}
+
+#[test]
+fn a_follower_that_cannot_reach_the_leader_disturbs_no_one() {
+    for (inward, outward) in [(true, false), (false, true), (true, true)] {
+        let mut cluster = Cluster::serving(3, 3);
+        let [leader, stray, _] = cluster.roles();
+        let before = cluster.standing(leader);
+        inward.then(|| cluster.cut(leader, stray));
+        outward.then(|| cluster.cut(stray, leader));
+        cluster.always(ms(3_000), |cluster| cluster.standing(leader) == before);
+        assert!(!cluster.standing(stray).serving);
+        cluster.heal();
+        cluster.recovers();
+        assert_eq!(cluster.standing(leader), before);
+    }
+}
+
+#[test]
+fn a_restarted_follower_disturbs_no_one() {
+    let mut cluster = Cluster::serving(3, 4);
+    let [leader, follower] = cluster.roles();
+    let before = cluster.standing(leader);
+    cluster.restart_after(follower, |_| {});
+    cluster.always(ms(2_000), |cluster| cluster.standing(leader) == before);
+    cluster.recovers();
+}
+
+#[test]
+fn a_stall_of_a_fifth_of_a_second_causes_no_election() {
+    let mut cluster = Cluster::serving(3, 5);
+    let [leader] = cluster.roles();
+    let before = cluster.standing(leader);
+    for _ in 0..10 {
+        cluster.hold(leader);
+        cluster.run(ms(200));
+        cluster.heal();
+        cluster.always(ms(307), |cluster| cluster.standing(leader) == before);
+    }
+}
+
+#[test]
+fn without_a_quorum_nothing_is_acknowledged_and_no_one_serves() {
+    let mut cluster = Cluster::serving(3, 6);
+    let [leader, first, second] = cluster.roles();
+    cluster.cut_power(first);
+    cluster.cut_power(second);
+    let lost = cluster.now();
+    assert!(cluster.until(|cluster| !cluster.standing(leader).serving) < ms(350));
+    cluster.run(ms(3_000));
+    assert_eq!(cluster.acknowledged_since(lost), []);
+    cluster.start(first);
+    cluster.start(second);
+    cluster.recovers();
+}
+
+#[test]
+fn five_voters_survive_the_loss_of_two() {
+    let mut cluster = Cluster::serving(5, 7);
+    let [leader, follower, survivors @ ..] = cluster.roles::<5>();
+    cluster.cut_power(leader);
+    cluster.cut_power(follower);
+    assert!(cluster.commits_through(&survivors) < ms(500));
+}
+
+#[test]
+fn followers_learn_of_a_commit_without_waiting_for_a_heartbeat() {
+    let mut cluster = Cluster::serving(3, 8);
+    let [leader, follower] = cluster.roles();
+    cluster.set_idle(true);
+    for count in 1..20 {
+        cluster.run(ms(47));
+        cluster.tell(leader, Errand::Propose(crate::notes::Command::Keep(String::new())));
+        cluster.until(|cluster| cluster.state(leader).kept.len() == count);
+        assert!(cluster.until(|cluster| cluster.state(follower).kept.len() == count) <= ms(5));
+    }
+}

@@ -1,0 +1,81 @@
+//! What the machine drops leaves every disk.
+
+use draftmesh_replication::MemoryDisk;
+
+use crate::cluster::{COMPACT_EVERY, Cluster, Errand, ms};
+use crate::notes::Command;
+
+const SECRET: &str = "what a patron asked";
+
+fn holds_secret(cluster: &Cluster, anchor: usize) -> bool {
+    cluster.disk(anchor).contains(SECRET.as_bytes())
+}
+
+/// An idle cluster with the secret on every disk, in a snapshot and in the log.
+fn keeping_a_secret(seed: u64) -> Cluster {
+    let mut cluster = Cluster::serving(3, seed);
+    cluster.set_idle(true);
+    for wait in [COMPACT_EVERY + ms(500 * seed), ms(100)] {
+        cluster.tell(0, Errand::Propose(Command::Keep(SECRET.into())));
+        cluster.run(wait);
+    }
+    assert!(cluster.anchors().all(|anchor| holds_secret(&cluster, anchor)));
+    cluster
+}
+
+fn erase(cluster: &mut Cluster, through: usize) {
+    cluster.tell(through, Errand::Propose(Command::EraseKept));
+    cluster.until(|cluster| cluster.state(through).kept.is_empty());
+}
+
+#[test]
+fn erased_text_leaves_every_file_of_an_idle_cluster() {
+    for seed in 0..4 {
+        let mut cluster = keeping_a_secret(seed);
+        erase(&mut cluster, 0);
+        cluster.run(2 * COMPACT_EVERY);
+        assert!(!cluster.anchors().any(|anchor| holds_secret(&cluster, anchor)));
+    }
+}
+
+#[test]
+fn a_dead_voter_holds_up_no_erasure_and_is_never_sent_the_text() {
+    let mut cluster = keeping_a_secret(1);
+    let [leader, dead, other] = cluster.roles();
+    cluster.cut_power(dead);
+    erase(&mut cluster, leader);
+    cluster.run(2 * COMPACT_EVERY);
+    assert!(!holds_secret(&cluster, leader) && !holds_secret(&cluster, other));
+    cluster.restart_after(dead, MemoryDisk::wipe);
+    cluster.until(|cluster| cluster.standing(dead).serving);
+    assert!(!holds_secret(&cluster, dead));
+}
+
+#[test]
+fn a_replica_that_was_away_or_corrupt_erases_when_it_returns() {
+    for choice in 0..4 {
+        let mut cluster = keeping_a_secret(2);
+        let [leader, away] = cluster.roles();
+        cluster.cut_power(away);
+        erase(&mut cluster, leader);
+        cluster.restart_after(away, |disk| _ = (choice > 0).then(|| disk.corrupt(choice)));
+        cluster.run(2 * COMPACT_EVERY);
+        assert!(!holds_secret(&cluster, away));
+    }
+}
+
+#[test]
+fn disks_level_off_while_a_voter_is_down() {
+    let mut cluster = Cluster::serving(3, 3);
+    let [leader, dead] = cluster.roles();
+    cluster.set_idle(true);
+    cluster.cut_power(dead);
+    let mut most = [0; 3];
+    for second in 0..45 {
+        cluster.tell(leader, Errand::Propose(Command::EraseKept));
+        cluster.tell(leader, Errand::Propose(Command::Keep("x".repeat(500_000))));
+        cluster.run(ms(1_000));
+        most[second / 15] = cluster.disk(leader).bytes_used().max(most[second / 15]);
+    }
+    assert!(most[2] < 10 << 20 && most[2] <= 2 * most[0], "{most:?}");
+}

@@ -1,0 +1,122 @@
+//! Founding a cluster once, and keeping strangers out of it.
+
+use std::time::Duration;
+
+use draftmesh_replication::{Error, MemoryDisk};
+use model::Fingerprint;
+use protocol::AnchorId;
+
+use crate::cluster::{Cluster, ms};
+
+#[test]
+fn a_cluster_is_founded_only_when_every_voter_has_answered() {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.cut_power(2);
+    cluster.run(ms(3_000));
+    assert_eq!(cluster.acknowledged_since(Duration::ZERO), []);
+    cluster.start(2);
+    cluster.recovers();
+}
+
+#[test]
+fn a_crash_at_any_moment_of_the_founding_leaves_one_cluster() {
+    for moment in (0..150).step_by(2) {
+        let mut cluster = Cluster::new(3, moment);
+        cluster.run(ms(moment));
+        match moment / 2 % 3 {
+            0 => cluster.restart_after(0, MemoryDisk::wipe),
+            1 => cluster.restart_after(0, |_| {}),
+            _ => cluster.anchors().for_each(|anchor| cluster.restart_after(anchor, |_| {})),
+        }
+        cluster.recovers();
+    }
+}
+
+#[test]
+fn two_empty_disks_wait_for_the_third_and_take_its_log() {
+    let mut cluster = Cluster::serving(3, 2);
+    cluster.set_idle(true);
+    cluster.run(ms(100));
+    cluster.set_idle(false);
+    cluster.cut_power(2);
+    cluster.restart_after(0, MemoryDisk::wipe);
+    cluster.restart_after(1, MemoryDisk::wipe);
+    let wiped = cluster.now();
+    cluster.run(ms(3_000));
+    assert_eq!(cluster.acknowledged_since(wiped), []);
+    cluster.start(2);
+    cluster.recovers();
+}
+
+#[test]
+fn an_anchor_with_another_model_is_refused_and_the_others_go_on() {
+    let mut cluster = Cluster::serving(3, 3);
+    let [leader, stranger, other] = cluster.roles();
+    let before = cluster.standing(leader);
+    cluster.configure(stranger, |settings| settings.model = Fingerprint([1; 16]));
+    cluster.restart_after(stranger, |_| {});
+    cluster.always(ms(3_000), |cluster| !cluster.standing(stranger).serving);
+    assert_eq!(cluster.failure(stranger), Some(Error::OtherModel));
+    cluster.commits_through(&[leader, other]);
+    assert_eq!(cluster.standing(leader), before);
+}
+
+#[test]
+fn a_founder_with_another_model_is_refused_and_the_others_found_the_cluster() {
+    let mut cluster = Cluster::new(3, 4);
+    cluster.configure(0, |settings| settings.model = Fingerprint([1; 16]));
+    cluster.commits_through(&[1, 2]);
+    cluster.until(|cluster| cluster.failure(0) == Some(Error::OtherModel));
+}
+
+#[test]
+fn a_disk_from_another_cluster_is_refused_and_left_as_it_was() {
+    let mut elsewhere = Cluster::serving(3, 5);
+    elsewhere.run(ms(1_000));
+    let foreign = elsewhere.disk(1).copy();
+    drop(elsewhere);
+
+    let mut cluster = Cluster::serving(3, 6);
+    cluster.cut_power(1);
+    cluster.commits_through(&[0, 2]);
+    for _ in 0..2 {
+        cluster.restart_after(1, |disk| disk.roll_back(&foreign));
+        cluster.until(|cluster| cluster.failure(1) == Some(Error::OtherCluster));
+        cluster.commits_through(&[0, 2]);
+    }
+    cluster.restart_after(1, |_| {});
+    cluster.until(|cluster| cluster.failure(1) == Some(Error::OtherCluster));
+    cluster.restart_after(1, MemoryDisk::wipe);
+    cluster.recovers();
+}
+
+#[test]
+fn anchors_beyond_the_fifth_only_learn() {
+    let mut cluster = Cluster::serving(8, 7);
+    (3..7).for_each(|anchor| cluster.cut_power(anchor));
+    cluster.commits_through(&[0, 1, 2, 7]);
+    cluster.restart_after(7, MemoryDisk::wipe);
+    cluster.commits_through(&[7]);
+}
+
+#[test]
+fn only_the_named_voters_vote() {
+    let mut cluster = Cluster::new(3, 8);
+    for anchor in cluster.anchors() {
+        cluster.configure(anchor, |settings| settings.voters = Some([AnchorId(2)].into()));
+    }
+    cluster.recovers();
+    cluster.cut_power(2);
+    let lost = cluster.now();
+    cluster.run(ms(2_000));
+    assert_eq!(cluster.acknowledged_since(lost), []);
+    cluster.start(2);
+    cluster.recovers();
+}
+
+#[test]
+fn an_anchor_that_is_not_listed_is_told_so() {
+    let mut cluster = Cluster::new(1, 9);
+    cluster.configure(0, |settings| settings.voters = Some([AnchorId(7)].into()));
+    cluster.until(|cluster| cluster.failure(0) == Some(Error::Unlisted(AnchorId(7))));
+}

@@ -1,0 +1,9 @@
+//! Failures, as stories about a simulated cluster under load.
+
+mod cluster;
+mod disks;
+mod elections;
+mod erasure;
+mod founding;
+mod notes;
+mod random_faults;

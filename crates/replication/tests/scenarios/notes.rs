@@ -1,0 +1,68 @@
+//! A machine that numbers notes, and a record that catches any two replicas disagreeing.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use draftmesh_replication::Machine;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Command {
+    /// Takes the next place.
+    Note(u64),
+    Keep(String),
+    EraseKept,
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct State {
+    pub(crate) notes: Vec<u64>,
+    pub(crate) kept: Vec<String>,
+}
+
+/// What any replica, in any life, has had in each place.
+#[derive(Clone, Default)]
+pub(crate) struct Agreed(Arc<Mutex<BTreeMap<usize, u64>>>);
+
+impl Agreed {
+    pub(crate) fn check(&self, place: usize, note: u64) {
+        let agreed = *self.0.lock().unwrap().entry(place).or_insert(note);
+        assert_eq!(note, agreed, "replicas disagree about place {place}");
+    }
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Notes {
+    pub(crate) state: Arc<Mutex<State>>,
+    pub(crate) agreed: Agreed,
+}
+
+impl Machine for Notes {
+    type Command = Command;
+    /// The number of notes before the command.
+    type Outcome = usize;
+    type Image = State;
+
+    fn apply(&mut self, command: Command) -> usize {
+        let mut state = self.state.lock().unwrap();
+        let place = state.notes.len();
+        match command {
+            Command::Note(note) => {
+                self.agreed.check(place, note);
+                state.notes.push(note);
+            }
+            Command::Keep(text) => state.kept.push(text),
+            Command::EraseKept => state.kept.clear(),
+        }
+        place
+    }
+
+    fn image(&self) -> State {
+        self.state.lock().unwrap().clone()
+    }
+
+    fn restore(&mut self, image: State) {
+        image.notes.iter().enumerate().for_each(|(place, note)| self.agreed.check(place, *note));
+        *self.state.lock().unwrap() = image;
+    }
+}

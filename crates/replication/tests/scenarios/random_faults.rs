@@ -1,0 +1,77 @@
+//! Faults drawn from a seed. `SEEDS=from..to` runs others than the usual ones.
+
+use std::panic::catch_unwind;
+use std::time::Duration;
+
+use draftmesh_replication::MemoryDisk;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+
+use crate::cluster::{Acknowledged, Cluster, Errand, ms};
+
+/// Each round may harm one disk, and piles other faults on top before all is mended.
+fn story(seed: u64) -> Vec<Acknowledged> {
+    let mut random = SmallRng::seed_from_u64(seed);
+    let mut cluster = Cluster::new(if seed % 4 == 3 { 5 } else { 3 }, seed);
+    let compact_every = ms(random.random_range(100..4_000));
+    for anchor in cluster.anchors() {
+        cluster.configure(anchor, |settings| settings.compact_every = compact_every);
+    }
+    cluster.recovers();
+    let copies = Vec::from_iter(cluster.anchors().map(|anchor| cluster.disk(anchor).copy()));
+    for _ in 0..3 {
+        let unlucky = random.random_range(cluster.anchors());
+        for _ in 0..6 {
+            let anchor = random.random_range(cluster.anchors());
+            match random.random_range(0..13) {
+                0 => cluster.restart_after(unlucky, MemoryDisk::wipe),
+                1 => cluster.restart_after(unlucky, |disk| disk.roll_back(&copies[unlucky])),
+                2 => cluster.restart_after(unlucky, |disk| disk.corrupt(random.random())),
+                3 => cluster.restart_after(anchor, |_| {}),
+                4 => cluster.anchors().for_each(|anchor| cluster.restart_after(anchor, |_| {})),
+                5 => cluster.disk(anchor).set_delay(ms(random.random_range(0..600))),
+                6 => cluster.disk(anchor).fail_after(random.random_range(0..100)),
+                7 => cluster.mute(anchor),
+                8 => cluster.deafen(anchor),
+                9 => cluster.hold(anchor),
+                10 => cluster.tell(anchor, Errand::Resign),
+                _ => cluster.heal(),
+            }
+            cluster.run(ms(1 << random.random_range(2..11)));
+        }
+        mend(&mut cluster);
+        cluster.recovers();
+    }
+    cluster.acknowledged_since(Duration::ZERO)
+}
+
+fn mend(cluster: &mut Cluster) {
+    cluster.heal();
+    for anchor in cluster.anchors() {
+        cluster.disk(anchor).repair();
+        cluster.disk(anchor).set_delay(ms(2));
+    }
+    cluster.run(ms(2));
+    for anchor in cluster.anchors() {
+        if let Some(failure) = cluster.failure(anchor) {
+            assert!(matches!(failure, draftmesh_replication::Error::Disk(_)), "{failure}");
+            cluster.restart_after(anchor, |_| {});
+        }
+    }
+}
+
+#[test]
+fn nothing_acknowledged_is_lost_and_service_resumes() {
+    let seeds = std::env::var("SEEDS").unwrap_or("0..40".into());
+    let (from, to) = seeds.split_once("..").expect("SEEDS is from..to");
+    let seeds = from.parse().unwrap()..to.parse().unwrap();
+    let failed = Vec::from_iter(seeds.filter(|seed| catch_unwind(|| story(*seed)).is_err()));
+    assert!(failed.is_empty(), "these seeds failed: {failed:?}");
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..4 {
+        assert!(story(seed) == story(seed));
+    }
+}
