@@ -45,7 +45,10 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
         report.merge(read().with_context(|| format!("--from: cannot read {}", path.display()))?);
     }
     // Now, so that a wrong path shows before a long run and not after it.
-    flags.save(&report)?;
+    for path in flags.json.iter().chain(&flags.html) {
+        let opened = fs::File::options().create(true).append(true).open(path);
+        opened.with_context(|| format!("cannot write {}", path.display()))?;
+    }
     if let Some(scenario) = flags.scenario {
         let program = std::env::current_exe()?;
         report = tokio::select! {
@@ -54,6 +57,7 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
         };
     }
     println!("{report}");
+    flags.save(&report)?;
     if report.mismatches() > 0 {
         // With no more words, so that the last line stays last.
         std::process::exit(1);

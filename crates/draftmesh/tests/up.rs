@@ -1,0 +1,150 @@
+//! `draftmesh up`, as a person or an outside tool uses it.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::net::{TcpListener, TcpStream};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use lab::cluster::{Manifest, Node};
+use lab::scrape::Metrics;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+
+/// Only a hang takes this long.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// A process that ends with the test, however that ends.
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+struct Up {
+    process: Running,
+    curl_line: String,
+    manifest: Manifest,
+}
+
+fn up_command(folder: &Path, flags: &[&str]) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_draftmesh"));
+    command.current_dir(folder).arg("up").args(flags);
+    command
+}
+
+impl Up {
+    fn start(folder: &Path, flags: &[&str]) -> Self {
+        let mut command = up_command(folder, flags);
+        command.args(["--listen", "127.0.0.1:0", "--pacing", "sleep"]);
+        let mut process = Running(command.stdout(Stdio::piped()).spawn().unwrap());
+        let printed = BufReader::new(process.0.stdout.as_mut().unwrap()).lines();
+        let mut greeting = printed.map(Result::unwrap).take_while(|line| !line.contains("Ctrl-C"));
+        let curl_line = greeting.find(|line| line.starts_with("curl ")).expect("up failed");
+        let manifest = fs::read(folder.join("draftmesh-data/cluster.json")).unwrap();
+        Self { process, curl_line, manifest: serde_json::from_slice(&manifest).unwrap() }
+    }
+
+    fn curl_line_works(&self) -> bool {
+        let output = Command::new("sh").args(["-c", &self.curl_line]).output().unwrap();
+        let events = String::from_utf8(output.stdout).unwrap();
+        events.contains(r#""finish_reason":"stop""#) && events.ends_with("data: [DONE]\n\n")
+    }
+}
+
+fn signal(pid: u32, signal: Signal) {
+    kill(Pid::from_raw(pid as i32), signal).unwrap();
+}
+
+fn listens(node: &Node) -> bool {
+    TcpStream::connect(node.metrics.split('/').nth(2).unwrap()).is_ok()
+}
+
+fn serves(node: &Node) -> bool {
+    let output = Command::new("curl").args(["-s", &node.metrics]).output().unwrap();
+    Metrics::parse(&String::from_utf8_lossy(&output.stdout)).sum("draftmesh_serving") == 1.0
+}
+
+#[track_caller]
+fn until(condition: impl Fn() -> bool) {
+    let began = Instant::now();
+    while !condition() {
+        assert!(began.elapsed() < PATIENCE, "the condition never came to hold");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+fn complaint(flags: &[&str]) -> String {
+    let folder = tempfile::tempdir().unwrap();
+    let output = up_command(folder.path(), flags).output().unwrap();
+    assert!(!output.status.success());
+    String::from_utf8(output.stderr).unwrap()
+}
+
+#[test]
+fn the_printed_curl_line_works_and_so_does_its_key_after_a_restart() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut up = Up::start(folder.path(), &[]);
+    let names: Vec<_> = up.manifest.nodes.iter().map(|node| node.name.as_str()).collect();
+    assert_eq!(names, ["anchor-0", "anchor-1", "anchor-2", "gateway-0", "fleet-0"]);
+    assert!(up.curl_line_works());
+
+    signal(up.process.0.id(), Signal::SIGTERM);
+    assert!(up.process.0.wait().unwrap().success());
+    assert!(!up.manifest.nodes.iter().any(listens));
+
+    let again = Up::start(folder.path(), &[]);
+    assert_eq!(again.manifest.api_keys, up.manifest.api_keys);
+    assert!(again.curl_line_works());
+}
+
+#[test]
+fn a_nodes_command_restarts_it_from_any_folder_even_without_its_data() {
+    let folder = tempfile::tempdir().unwrap();
+    let up = Up::start(folder.path(), &["--fleet", "none", "--cost", "free"]);
+    assert!(up.curl_line_works());
+    let restart = |node: &Node| {
+        signal(node.pid, Signal::SIGKILL);
+        until(|| kill(Pid::from_raw(node.pid as i32), None).is_err());
+        node.data.iter().for_each(|data| fs::remove_dir_all(data).unwrap());
+        let mut command = Command::new(&node.command[0]);
+        Running(command.args(&node.command[1..]).current_dir("/").spawn().unwrap())
+    };
+
+    let _anchor = restart(&up.manifest.nodes[0]);
+    until(|| serves(&up.manifest.nodes[0]));
+    let _gateway = restart(&up.manifest.nodes[3]);
+    until(|| up.curl_line_works());
+}
+
+#[test]
+fn no_node_outlives_a_killed_up_even_if_paused() {
+    let folder = tempfile::tempdir().unwrap();
+    let up = Up::start(folder.path(), &["--anchors", "1", "--gateways", "2"]);
+    assert_eq!(up.manifest.urls.len(), 2);
+    assert!(up.manifest.nodes.iter().all(listens));
+    signal(up.manifest.nodes[0].pid, Signal::SIGSTOP);
+    signal(up.process.0.id(), Signal::SIGKILL);
+    until(|| !up.manifest.nodes.iter().any(listens));
+}
+
+#[test]
+fn a_node_that_dies_at_the_start_is_quoted() {
+    let complaint = complaint(&["--listen", "127.0.0.1:0", "--policy", r#"{"daring": 1}"#]);
+    assert!(complaint.contains("anchor-") && complaint.contains("daring"), "{complaint}");
+}
+
+#[test]
+fn a_bad_setting_is_named() {
+    let taken = TcpListener::bind("127.0.0.1:0").unwrap();
+    let taken = taken.local_addr().unwrap().to_string();
+    for flags in [["--listen", &taken], ["--model", "a.gguf"], ["--cost", "dear"], ["--fleet", "?"]]
+    {
+        let complaint = complaint(&flags);
+        assert!(complaint.contains(flags[0]), "{complaint}");
+    }
+}
