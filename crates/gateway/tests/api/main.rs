@@ -1,0 +1,11 @@
+//! The gateway from outside: real HTTP on one side, scripted anchors on the other.
+//!
+//! The network is in memory and the clock is tokio's paused one, so the times here are exact.
+
+mod anchors;
+mod clients;
+mod hostile;
+mod replies;
+mod requests;
+mod resuming;
+mod rig;

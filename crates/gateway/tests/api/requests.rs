@@ -1,0 +1,123 @@
+//! What may be asked, and how the rest is refused.
+
+use std::time::Duration;
+
+use model::{Chat, Message, Role};
+use protocol::serving::Refusal;
+use serde_json::{Value, json};
+
+use crate::rig::Rig;
+
+#[tokio::test(start_paused = true)]
+async fn the_anchor_is_asked_for_what_the_client_asked_for() {
+    let mut rig = Rig::start().await;
+    let parts = json!([{"type": "text", "text": "One"}, {"type": "text", "text": "Two"}]);
+    let _response = rig.ask(&[], json!({
+        "messages": [{"role": "developer", "content": "Be brief"}, {"role": "user", "content": parts}],
+        "temperature": 0.5, "top_k": 40, "top_p": 0.25, "seed": -3, "stop": ["a", "b"],
+        "max_tokens": 1, "max_completion_tokens": 9, "ignore_eos": true, "private": true,
+        "n": 1, "frequency_penalty": 0.0, "tools": [], "logprobs": null, "user": "x", "novel": 1,
+        "response_format": {"type": "text"},
+    }));
+    let opening = rig.hear_open().await.opening;
+    let messages = vec![
+        Message { role: Role::System, content: "Be brief".into() },
+        Message { role: Role::User, content: "One\nTwo".into() },
+    ];
+    let chat = Chat {
+        messages,
+        temperature: 0.5,
+        top_k: 40,
+        top_p: 0.25,
+        seed: Some(-3),
+        max_tokens: Some(9),
+        stop: vec!["a".into(), "b".into()],
+        ignore_eos: true,
+    };
+    assert_eq!((opening.chat, opening.private, opening.resuming), (chat, true, false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bad_or_unsupported_field_is_named_and_reaches_no_anchor() {
+    let mut rig = Rig::start().await;
+    let said = |content: Value| json!([{"role": "user", "content": content}]);
+    for (field, value, path) in [
+        ("n", json!(2), ""),
+        ("tools", json!([{"type": "function"}]), ""),
+        ("logprobs", json!(true), ""),
+        ("presence_penalty", json!(0.5), ""),
+        ("logit_bias", json!({"5": 100}), ""),
+        ("response_format", json!({"type": "json_object"}), ""),
+        ("temperature", json!(-1), ""),
+        ("top_p", json!("high"), ""),
+        ("top_k", json!(-2), ""),
+        ("seed", json!(u64::MAX), ""),
+        ("max_tokens", json!(0), ""),
+        ("max_completion_tokens", json!(1.5), ""),
+        ("private", json!("yes"), ""),
+        ("stop", json!(["fine", ""]), "[1]"),
+        ("stop", json!(vec!["x"; 17]), ""),
+        ("stream_options", json!(true), ""),
+        ("stream_options", json!({"include_usage": 1}), ".include_usage"),
+        ("messages", json!(null), ""),
+        ("messages", json!([]), ""),
+        ("messages", json!(["Hello"]), "[0]"),
+        ("messages", json!([{"role": "tool", "content": ""}]), "[0].role"),
+        ("messages", json!([{"role": "assistant", "tool_calls": [{}]}]), "[0].tool_calls"),
+        ("messages", said(json!(null)), "[0].content"),
+        ("messages", said(json!([{"type": "image_url"}])), "[0].content[0].type"),
+    ] {
+        let response = rig.ask(&[], json!({field: value})).await.unwrap();
+        assert_eq!(response.complaint().await, (400, json!(format!("{field}{path}"))));
+    }
+    let unknown = rig.ask(&[], json!({"model": "gpt"})).await.unwrap();
+    assert_eq!(unknown.complaint().await, (404, json!("model")));
+    let huge = rig.ask(&[], json!({"messages": said(json!("long ".repeat(200_000)))}));
+    assert_eq!(huge.await.unwrap().complaint().await, (413, json!("messages")));
+    assert_eq!(rig.all_heard().await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_refusal_has_its_status() {
+    let mut rig = Rig::start().await;
+    let invalid = Refusal::Invalid { field: "messages".into(), message: "Too long".into() };
+    let full = Refusal::Full { retry_after: Duration::from_millis(2100) };
+    for (refusal, complaint, retry_after) in [
+        (invalid, (400, json!("messages")), None),
+        (Refusal::Conflict, (422, json!("Idempotency-Key")), None),
+        (Refusal::Erased, (410, json!(null)), None),
+        (full, (429, json!(null)), Some("3")),
+    ] {
+        let response = rig.ask(&[], json!({}));
+        let asked = rig.hear_open().await;
+        rig.answer(&asked, Err(refusal));
+        let response = response.await.unwrap();
+        assert_eq!(
+            response.headers.get("retry-after").map(|wait| wait.to_str().unwrap()),
+            retry_after
+        );
+        assert_eq!(response.complaint().await, complaint);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_health_can_be_had_without_a_key() {
+    let rig = Rig::start().await;
+    for credentials in ["", "Bearer ", "Bearer wrong", "Basic key", "key"] {
+        let send = |route| rig.send(route, &[("authorization", credentials)], Vec::new());
+        for route in ["POST /v1/chat/completions", "GET /v1/models", "GET /v1/models/stand-in"] {
+            assert_eq!(send(route).await.unwrap().complaint().await.0, 401);
+        }
+        assert_eq!(send("GET /health").await.unwrap().status, 200);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_model_is_the_anchors_and_other_paths_get_errors_in_the_usual_shape() {
+    let rig = Rig::start().await;
+    assert_eq!(rig.get("/v1/models").await.json().await["data"][0]["id"], "stand-in");
+    assert_eq!(rig.get("/v1/models/stand-in").await.json().await["object"], "model");
+    assert_eq!(rig.get("/v1/models/%ff").await.complaint().await.0, 404);
+    assert_eq!(rig.get("/v1/embeddings").await.complaint().await.0, 404);
+    assert_eq!(rig.get("/v1/chat/completions").await.complaint().await.0, 405);
+}

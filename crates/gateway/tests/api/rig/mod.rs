@@ -1,0 +1,244 @@
+//! A real gateway, and three anchors that say only what a test tells them to.
+
+mod client;
+mod network;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use draftmesh_gateway::{ApiKeys, Settings};
+use hyper::Request;
+use link::{Incoming, Io, Links, Network, Secret};
+use model::{Finish, Token};
+use prometheus_client::registry::Registry;
+use protocol::serving::{
+    Delivery, DraftCounts, End, FromGateway, Opened, Opening, Piece, Refusal, Status, ToGateway,
+};
+use protocol::{Address, AnchorId, Position, StreamId};
+use serde_json::{Value, json};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
+
+pub(crate) use self::client::{Event, Response, tokens};
+pub(crate) use self::network::{Health, Memory};
+
+pub(crate) const FINISHED: Option<End> =
+    Some(End::Finished(Finish::Stop, DraftCounts { passes: 2, drafted: 4, accepted: 1 }));
+/// The anchor that [`opened`] names as every stream's owner.
+pub(crate) const OWNER: usize = 1;
+
+pub(crate) struct Rig {
+    pub(crate) gateway: JoinHandle<std::io::Result<()>>,
+    network: Arc<Memory>,
+    mouths: Vec<mpsc::UnboundedSender<ToGateway>>,
+    heard: mpsc::UnboundedReceiver<(usize, FromGateway)>,
+    registry: Registry,
+    stop: Option<oneshot::Sender<()>>,
+}
+
+/// An `Open` that an anchor has heard.
+pub(crate) struct Asked {
+    pub(crate) anchor: usize,
+    pub(crate) opening: Opening,
+    ticket: u64,
+}
+
+impl Rig {
+    pub(crate) async fn start() -> Self {
+        Self::with(|_| {}).await
+    }
+
+    pub(crate) async fn with(adjust: impl FnOnce(&mut Settings)) -> Self {
+        let (network, secret) = (Arc::new(Memory::default()), Secret::new("secret"));
+        let links = Links::new(network.clone(), secret.clone());
+        let (ears, heard) = mpsc::unbounded_channel();
+        let mut mouths = Vec::new();
+        for anchor in 0..3 {
+            let (mouth, script) = mpsc::unbounded_channel();
+            let incoming = links.listen(&address(anchor)).await.unwrap();
+            tokio::spawn(play_anchor(anchor, incoming, script, ears.clone()));
+            mouths.push(mouth);
+        }
+        let keys = ApiKeys::new(["key", "other-key"]);
+        let mut settings = Settings::new("gateway".into(), (0..3).map(address).collect(), keys, 1);
+        adjust(&mut settings);
+        let (stop, stopped) = oneshot::channel();
+        let stopped = async { stopped.await.unwrap_or_default() };
+        let mut registry = Registry::default();
+        let gateway =
+            draftmesh_gateway::run(settings, network.clone(), secret, &mut registry, stopped);
+        let gateway = tokio::spawn(gateway);
+        settle().await;
+        Self { gateway, network, mouths, heard, registry, stop: Some(stop) }
+    }
+
+    pub(crate) fn stop(&mut self) {
+        self.stop = None;
+    }
+
+    pub(crate) fn metrics(&self) -> String {
+        let mut page = String::new();
+        prometheus_client::encoding::text::encode(&mut page, &self.registry).unwrap();
+        page
+    }
+
+    pub(crate) async fn connect(&self) -> std::io::Result<Box<dyn Io>> {
+        self.network.connect(&"gateway".to_owned()).await
+    }
+
+    /// Sends a request in the background, with a valid key unless `headers` hold another.
+    pub(crate) fn send(
+        &self,
+        method_and_path: &str,
+        headers: &[(&'static str, &str)],
+        body: Vec<u8>,
+    ) -> JoinHandle<Response> {
+        let (method, path) = method_and_path.split_once(' ').unwrap();
+        let mut request = Request::builder().method(method).uri(path).body(body.into()).unwrap();
+        for (name, value) in [("authorization", "Bearer key")].iter().chain(headers) {
+            request.headers_mut().insert(*name, value.parse().unwrap());
+        }
+        let network = self.network.clone();
+        tokio::spawn(async move {
+            client::send(network.connect(&"gateway".to_owned()).await.unwrap(), request).await
+        })
+    }
+
+    pub(crate) async fn get(&self, path: &str) -> Response {
+        self.send(&format!("GET {path}"), &[], Vec::new()).await.unwrap()
+    }
+
+    /// Asks for a streamed reply, with `fields` laid over a plain request.
+    pub(crate) fn ask(
+        &self,
+        headers: &[(&'static str, &str)],
+        fields: Value,
+    ) -> JoinHandle<Response> {
+        self.send("POST /v1/chat/completions", headers, body(fields))
+    }
+
+    /// Asks, lets the stream open, and waits until it is followed from its start on its owner.
+    pub(crate) async fn open(
+        &mut self,
+        headers: &[(&'static str, &str)],
+        fields: Value,
+    ) -> (StreamId, JoinHandle<Response>) {
+        let response = self.ask(headers, fields);
+        let stream = self.admit().await;
+        assert_eq!(self.hear().await, (OWNER, FromGateway::Follow { stream, from: Position(0) }));
+        (stream, response)
+    }
+
+    /// As [`open`](Self::open), for a plain streamed request.
+    pub(crate) async fn stream(
+        &mut self,
+        headers: &[(&'static str, &str)],
+    ) -> (StreamId, Response) {
+        let (stream, response) = self.open(headers, json!({})).await;
+        (stream, response.await.unwrap())
+    }
+
+    /// The next message that any anchor hears.
+    pub(crate) async fn hear(&mut self) -> (usize, FromGateway) {
+        let heard = timeout(Duration::from_secs(600), self.heard.recv()).await;
+        heard.expect("the gateway said nothing").unwrap()
+    }
+
+    /// All that the anchors have heard by the time that the gateway has nothing more to do.
+    pub(crate) async fn all_heard(&mut self) -> Vec<(usize, FromGateway)> {
+        settle().await;
+        std::iter::from_fn(|| self.heard.try_recv().ok()).collect()
+    }
+
+    pub(crate) async fn hear_open(&mut self) -> Asked {
+        match self.hear().await {
+            (anchor, FromGateway::Open { ticket, opening }) => Asked { anchor, opening, ticket },
+            other => panic!("heard {other:?}, not an opening"),
+        }
+    }
+
+    pub(crate) async fn admit(&mut self) -> StreamId {
+        let asked = self.hear_open().await;
+        self.answer(&asked, Ok(opened()));
+        asked.opening.stream
+    }
+
+    pub(crate) fn answer(&self, asked: &Asked, outcome: Result<Opened, Refusal>) {
+        self.say(asked.anchor, ToGateway::Answer { ticket: asked.ticket, outcome });
+    }
+
+    /// Delivers one token for each of `texts`. A token's id is its position.
+    pub(crate) fn deliver(
+        &self,
+        anchor: usize,
+        stream: StreamId,
+        from: u32,
+        texts: &[impl AsRef<[u8]>],
+        end: Option<End>,
+    ) {
+        let pieces = (from..).zip(texts);
+        let pieces =
+            pieces.map(|(id, text)| Piece { token: Token(id), bytes: text.as_ref().into() });
+        let delivery = Delivery { stream, from: Position(from), pieces: pieces.collect(), end };
+        self.say(anchor, ToGateway::Deliveries(vec![delivery]));
+    }
+
+    pub(crate) fn set_serving(&self, anchor: usize, serving: bool) {
+        self.say(anchor, status(anchor, serving));
+    }
+
+    pub(crate) fn set_health(&self, anchor: usize, health: Health) {
+        self.network.set(&address(anchor), health);
+    }
+
+    pub(crate) fn say(&self, anchor: usize, message: ToGateway) {
+        self.mouths[anchor].send(message).unwrap();
+    }
+}
+
+pub(crate) fn body(fields: Value) -> Vec<u8> {
+    let messages = json!([{"role": "user", "content": "Hello"}]);
+    let mut body = json!({"model": "stand-in", "messages": messages, "stream": true});
+    body.as_object_mut().unwrap().extend(fields.as_object().unwrap().clone());
+    body.to_string().into_bytes()
+}
+
+pub(crate) fn opened() -> Opened {
+    let owner = AnchorId(OWNER as u32);
+    Opened { owner, seed: -7, prompt_tokens: 10, created: 1234, committed: Position(1000) }
+}
+
+/// The paused clock moves only when every task is idle, so this waits for exactly that.
+pub(crate) async fn settle() {
+    sleep(Duration::from_millis(1)).await;
+}
+
+fn address(anchor: usize) -> Address {
+    format!("anchor-{anchor}")
+}
+
+fn status(anchor: usize, serving: bool) -> ToGateway {
+    ToGateway::Status(Status { anchor: AnchorId(anchor as u32), model: "stand-in".into(), serving })
+}
+
+async fn play_anchor(
+    anchor: usize,
+    mut incoming: Incoming,
+    mut script: mpsc::UnboundedReceiver<ToGateway>,
+    ears: mpsc::UnboundedSender<(usize, FromGateway)>,
+) {
+    loop {
+        let (mut sender, mut receiver) = incoming.next().await.1.split();
+        sender.send(&status(anchor, true)).await.ok();
+        loop {
+            tokio::select! {
+                Some(message) = script.recv() => drop(sender.send(&message).await),
+                heard = receiver.recv() => match heard {
+                    Ok(message) => _ = ears.send((anchor, message)),
+                    Err(_) => break,
+                },
+            }
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! A network in memory, on which a host can be killed or paused.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Mutex;
+
+use async_trait::async_trait;
+use link::{Io, Listener, Network};
+use protocol::Address;
+use tokio::io::{copy_bidirectional, duplex};
+use tokio::sync::{mpsc, watch};
+
+const BUFFER_BYTES: usize = 4096;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Health {
+    Up,
+    /// Its connections close.
+    Killed,
+    /// Its connections stay open and carry nothing.
+    Paused,
+}
+
+#[derive(Default)]
+pub(crate) struct Memory(Mutex<BTreeMap<Address, Host>>);
+
+#[derive(Clone)]
+struct Host {
+    door: mpsc::Sender<Box<dyn Io>>,
+    health: watch::Sender<Health>,
+}
+
+struct Door(Address, mpsc::Receiver<Box<dyn Io>>);
+
+impl Memory {
+    pub(crate) fn set(&self, address: &Address, health: Health) {
+        self.0.lock().unwrap()[address].health.send_replace(health);
+    }
+}
+
+#[async_trait]
+impl Network for Memory {
+    async fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>> {
+        let (door, arrivals) = mpsc::channel(1024);
+        let host = Host { door, health: watch::Sender::new(Health::Up) };
+        self.0.lock().unwrap().insert(address.clone(), host);
+        Ok(Box::new(Door(address.clone(), arrivals)))
+    }
+
+    async fn connect(&self, address: &Address) -> io::Result<Box<dyn Io>> {
+        let host = self.0.lock().unwrap().get(address).cloned();
+        let host = host.ok_or(io::ErrorKind::ConnectionRefused)?;
+        let ((near, mut left), (mut right, far)) = (duplex(BUFFER_BYTES), duplex(BUFFER_BYTES));
+        host.door.try_send(Box::new(far)).map_err(|_| io::ErrorKind::ConnectionRefused)?;
+        let mut health = host.health.subscribe();
+        tokio::spawn(async move {
+            tokio::select! {
+                biased;
+                _ = health.wait_for(|health| *health != Health::Up) => {}
+                _ = copy_bidirectional(&mut left, &mut right) => return,
+            }
+            health.wait_for(|health| *health != Health::Paused).await.ok();
+        });
+        Ok(Box::new(near))
+    }
+}
+
+#[async_trait]
+impl Listener for Door {
+    async fn accept(&mut self) -> io::Result<Box<dyn Io>> {
+        Ok(self.1.recv().await.ok_or(io::ErrorKind::NotConnected)?)
+    }
+
+    fn address(&self) -> io::Result<Address> {
+        Ok(self.0.clone())
+    }
+}
