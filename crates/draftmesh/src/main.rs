@@ -2,6 +2,7 @@
 
 mod anchor;
 mod bench;
+mod chaos;
 mod files;
 mod fleet;
 mod gateway;
@@ -27,6 +28,8 @@ enum Command {
     Up(up::Flags),
     /// Measure time per token with peers and without, on a cluster on this machine
     Bench(bench::Flags),
+    /// Break a cluster under load, and check what its clients saw against every promise
+    Chaos(chaos::Flags),
     /// Run the model, and a replica of the ledger
     Anchor(anchor::Flags),
     /// Serve the OpenAI API to clients, in front of the anchors
@@ -48,6 +51,7 @@ async fn main() -> anyhow::Result<()> {
     match Cli::parse().command {
         Command::Up(flags) => up::run(flags).await,
         Command::Bench(flags) => bench::run(flags).await,
+        Command::Chaos(flags) => chaos::run(flags).await,
         Command::Anchor(flags) => anchor::run(flags).await,
         Command::Gateway(flags) => gateway::run(flags).await,
         Command::Generate(flags) => generate::run(flags),

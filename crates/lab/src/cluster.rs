@@ -136,8 +136,17 @@ pub struct Cluster {
 impl Cluster {
     /// Returns once the cluster serves, its peers have joined, and `cluster.json` is written.
     pub async fn start(settings: &Settings) -> Result<Self> {
+        Self::start_rewired(settings, |_| Ok(())).await
+    }
+
+    /// Like [`Self::start`], but `rewire` may first change the nodes' commands.
+    pub async fn start_rewired(
+        settings: &Settings,
+        rewire: impl FnOnce(&mut [Node]) -> Result<()>,
+    ) -> Result<Self> {
         raise_file_limit();
-        let layout = layout::lay_out(settings)?;
+        let mut layout = layout::lay_out(settings)?;
+        rewire(&mut layout.manifest.nodes)?;
         let cluster = Self {
             manifest: layout.manifest,
             manifest_path: layout.manifest_path,

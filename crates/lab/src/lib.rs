@@ -1,6 +1,7 @@
 //! Load, simulated fleets, faults, history checking and reports.
 
 pub mod bench;
+pub mod chaos;
 pub mod client;
 pub mod cluster;
 pub mod fleet;

@@ -6,31 +6,42 @@ use std::process::Stdio;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use tokio::io::AsyncWriteExt;
 use tokio::process::Command;
 
 use crate::client::{Exchange, Outcome};
 
-#[derive(Deserialize)]
-struct Reply {
-    token_ids: Vec<u32>,
-    text: String,
-    finish_reason: String,
+/// A whole reply.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reply {
+    /// Its tokens.
+    pub token_ids: Vec<u32>,
+    /// Its text.
+    pub text: String,
+    /// Why it ended.
+    pub finish_reason: String,
 }
 
 /// Describes each exchange that differs from what `program generate` says.
 ///
 /// A finished reply must be equal to the oracle's; any other must be a prefix of it.
 pub async fn mismatches(program: &Path, exchanges: &[Exchange]) -> Result<Vec<String>> {
-    let cores = std::thread::available_parallelism().map_or(1, NonZero::get).min(8);
-    let shares = exchanges.chunks(exchanges.len().div_ceil(cores).max(1));
-    let replies = try_join_all(shares.map(|share| generate(program, share))).await?;
-    let pairs = exchanges.iter().zip(replies.iter().flatten());
-    Ok(pairs.filter_map(|(exchange, truth)| mismatch(exchange, truth)).collect())
+    let bodies: Vec<Value> = exchanges.iter().map(|exchange| exchange.ask.body()).collect();
+    let pairs = exchanges.iter().zip(replies(program, &bodies).await?);
+    Ok(pairs.filter_map(|(exchange, truth)| mismatch(exchange, &truth)).collect())
 }
 
-async fn generate(program: &Path, exchanges: &[Exchange]) -> Result<Vec<Reply>> {
+/// What `program generate` says to each request.
+pub async fn replies(program: &Path, bodies: &[Value]) -> Result<Vec<Reply>> {
+    let cores = std::thread::available_parallelism().map_or(1, NonZero::get).min(8);
+    let shares = bodies.chunks(bodies.len().div_ceil(cores).max(1));
+    let replies = try_join_all(shares.map(|share| generate(program, share))).await?;
+    Ok(replies.into_iter().flatten().collect())
+}
+
+async fn generate(program: &Path, bodies: &[Value]) -> Result<Vec<Reply>> {
     let mut oracle = Command::new(program)
         .arg("generate")
         .stdin(Stdio::piped())
@@ -38,14 +49,14 @@ async fn generate(program: &Path, exchanges: &[Exchange]) -> Result<Vec<Reply>> 
         .kill_on_drop(true)
         .spawn()
         .context("cannot run the oracle")?;
-    let bodies: String = exchanges.iter().map(|each| format!("{}\n", each.ask.body())).collect();
+    let lines: String = bodies.iter().map(|body| format!("{body}\n")).collect();
     let mut input = oracle.stdin.take().expect("it was piped");
-    let write = async move { input.write_all(bodies.as_bytes()).await };
+    let write = async move { input.write_all(lines.as_bytes()).await };
     let (_, output) = tokio::try_join!(write, oracle.wait_with_output()).context("the oracle")?;
     ensure!(output.status.success(), "the oracle failed ({})", output.status);
     let replies = serde_json::Deserializer::from_slice(&output.stdout).into_iter();
     let replies: Vec<Reply> = replies.collect::<Result<_, _>>().context("the oracle's output")?;
-    ensure!(replies.len() == exchanges.len(), "the oracle skipped a request");
+    ensure!(replies.len() == bodies.len(), "the oracle skipped a request");
     Ok(replies)
 }
 

@@ -1,0 +1,149 @@
+//! `draftmesh chaos`: faults under load, and a check of what the clients saw.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
+use lab::chaos::crowd::{Crowd, Gateways};
+use lab::chaos::faults::Kind;
+use lab::chaos::history::{Load, Recorder, Terms};
+use lab::{chaos, cluster};
+use tokio_util::sync::CancellationToken;
+
+const FLEET: &str = include_str!("../../../benchmark/fleet-600.json");
+
+/// Break a cluster under load, and check what its clients saw against every promise.
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
+pub(crate) struct Flags {
+    #[command(subcommand)]
+    part: Option<Part>,
+    #[command(flatten)]
+    local: Local,
+}
+
+#[derive(clap::Subcommand)]
+enum Part {
+    /// Only press a cluster that runs elsewhere, and record what the clients see.
+    Load(Remote),
+    /// Only check a recorded run.
+    Check {
+        /// A history, and any files of faults that belong with it (see docs/promises.md).
+        #[arg(required = true, value_name = "FILE")]
+        files: Vec<PathBuf>,
+    },
+}
+
+#[derive(clap::Args)]
+struct Local {
+    /// How hard the clients press.
+    #[arg(long, default_value = "peak")]
+    load: Load,
+    /// Fixes the requests and the faults [default: a random one].
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+    /// The kinds of fault, separated by commas [default: all].
+    #[arg(long, value_name = "KIND", value_delimiter = ',')]
+    faults: Vec<Kind>,
+    /// How many times each is inflicted.
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    rounds: usize,
+    /// A new folder for the cluster, its logs and the history [default: draftmesh-chaos-SEED].
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+    /// The simulated peers [default: the benchmark's 600].
+    #[arg(long, value_name = "FILE")]
+    fleet: Option<PathBuf>,
+    /// Whether anchors spin or sleep through the cost of a pass.
+    #[arg(long, default_value = "spin", value_parser = ["spin", "sleep"])]
+    pacing: String,
+    /// The longest wait for erased text to leave the disks; 0s skips the checks of erasure.
+    #[arg(long, value_name = "DURATION", default_value = "15m", value_parser = humantime::parse_duration)]
+    erasure_wait: Duration,
+}
+
+#[derive(clap::Args)]
+struct Remote {
+    /// The gateways, separated by commas.
+    #[arg(long, required = true, value_name = "http://HOST:PORT", value_delimiter = ',')]
+    urls: Vec<String>,
+    /// A file of API keys, one a line. Twenty give each caller its own.
+    #[arg(long, value_name = "FILE")]
+    api_keys: PathBuf,
+    /// Where to write the history.
+    #[arg(long, value_name = "FILE")]
+    history: PathBuf,
+    /// For how long to send new requests.
+    #[arg(long, value_name = "DURATION", default_value = "3m", value_parser = humantime::parse_duration)]
+    duration: Duration,
+    /// How hard the clients press.
+    #[arg(long, default_value = "peak")]
+    load: Load,
+    /// Fixes the requests.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    seed: u64,
+    /// How many anchors the cluster has.
+    #[arg(long, value_name = "N", default_value_t = 3)]
+    anchors: u32,
+    /// The anchors' --grace.
+    #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = humantime::parse_duration)]
+    grace: Duration,
+    /// The anchors' --retention.
+    #[arg(long, value_name = "DURATION", default_value = "15m", value_parser = humantime::parse_duration)]
+    retention: Duration,
+}
+
+pub(crate) async fn run(flags: Flags) -> Result<()> {
+    let files = match flags.part {
+        Some(Part::Load(remote)) => return press(remote).await,
+        Some(Part::Check { files }) => files,
+        None => vec![chaos::run(flags.local.settings()?).await?],
+    };
+    let verdict = chaos::judge_files(&std::env::current_exe()?, &files).await?;
+    println!("{verdict}");
+    ensure!(verdict.violations.is_empty(), "promises were broken; see {}", files[0].display());
+    Ok(())
+}
+
+impl Local {
+    fn settings(self) -> Result<chaos::Settings> {
+        let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
+        let data = self.data.unwrap_or_else(|| format!("draftmesh-chaos-{seed}").into());
+        let used = data.read_dir().is_ok_and(|mut entries| entries.next().is_some());
+        ensure!(!used, "--data: {} is not empty; remove it, or choose another", data.display());
+        eprintln!("Seed {seed}, in {}", data.display());
+        let fleet = self.fleet.map_or(Ok(FLEET.into()), std::fs::read_to_string);
+        let kinds = if self.faults.is_empty() { Kind::value_variants() } else { &self.faults };
+        Ok(chaos::Settings {
+            cluster: cluster::Settings {
+                seed,
+                fleet: Some(fleet.context("--fleet")?),
+                anchor_flags: vec!["--pacing".into(), self.pacing],
+                ..cluster::Settings::new(std::env::current_exe()?, data)
+            },
+            load: self.load,
+            faults: kinds.repeat(self.rounds),
+            erasure_wait: Some(self.erasure_wait).filter(|wait| !wait.is_zero()),
+        })
+    }
+}
+
+async fn press(remote: Remote) -> Result<()> {
+    let Remote { urls, api_keys, history, duration, load, seed, anchors, grace, retention } =
+        remote;
+    let api_keys = std::fs::read_to_string(api_keys).context("--api-keys")?;
+    let api_keys: Vec<String> = api_keys.split_whitespace().map(Into::into).collect();
+    ensure!(!api_keys.is_empty(), "--api-keys: the file holds no key");
+    let (grace, retention) = (grace.as_millis() as u64, retention.as_millis() as u64);
+    let terms = Terms { seed, load, anchors, grace, retention };
+    let recorder = Arc::new(Recorder::create(&history, terms)?);
+    let stop = CancellationToken::new();
+    let timer = async {
+        tokio::time::sleep(duration).await;
+        stop.cancel();
+    };
+    let crowd = Crowd::new(Gateways { urls, api_keys }, terms, recorder);
+    tokio::join!(crowd.press(&stop), timer).0
+}

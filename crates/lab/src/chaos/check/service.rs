@@ -1,0 +1,170 @@
+//! What all the clients saw together: pauses, outages, and who was let in.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use super::answers::GENERATING;
+use super::{Rule, Verdict};
+use crate::chaos::history::{Attempt, Chat, Fault, Habit, Harm, History, Load, Millis};
+
+/// Tokens committed before the quorum was lost may still be on their way for this long.
+const IN_FLIGHT: Millis = 1_500;
+
+/// How long a request may wait for its 503.
+const REFUSAL: Millis = 5_000;
+
+const LEAST_ADMITTED: i64 = 600;
+
+/// Fewer requests than this say nothing of how they are shared.
+const SAMPLE: usize = 20;
+
+pub(super) fn check(history: &History, verdict: &mut Verdict) {
+    gaps(history, verdict);
+    for outage in history.faults.iter().filter(|fault| fault.harm == Harm::Quorum) {
+        for chat in &history.chats {
+            no_progress(outage, chat, verdict);
+            no_admission(outage, chat, verdict);
+        }
+    }
+    shares(history, verdict);
+    if history.terms.load == Load::Overload {
+        capacity(history, verdict);
+        fairness(history, verdict);
+    }
+}
+
+fn gaps(history: &History, verdict: &mut Verdict) {
+    let limit = match history.terms.load {
+        Load::Quiet => 1_000,
+        Load::Peak => 5_000,
+        Load::Overload => Millis::MAX,
+    };
+    verdict.faults = history.faults.iter().map(|fault| (fault.clone(), 0)).collect();
+    for chat in history.chats.iter().filter(|chat| chat.habit != Habit::Slow) {
+        for attempt in chat.accepted() {
+            let excuses = [Harm::Quorum, Harm::GatewayLink, Harm::Gateway(attempt.gateway)];
+            for gap in silences(attempt) {
+                let length = gap.end().saturating_sub(*gap.start());
+                for (_, longest) in verdict.faults.iter_mut().filter(|(f, _)| f.touches(&gap)) {
+                    *longest = length.max(*longest);
+                }
+                if length > limit && !history.harmed(&excuses, gap.clone()) {
+                    let seen = format!("chat {}: a gap of {length} ms", chat.number);
+                    verdict.broken(Rule::ShortGaps, *gap.end(), seen);
+                }
+            }
+        }
+    }
+}
+
+/// The spans between one event and the next, or the end.
+fn silences(attempt: &Attempt) -> impl Iterator<Item = RangeInclusive<Millis>> {
+    let times = || attempt.events.iter().map(|event| event.at).chain([attempt.ended]);
+    times().zip(times().skip(1)).map(|(from, to)| from..=to)
+}
+
+fn no_progress(outage: &Fault, chat: &Chat, verdict: &mut Verdict) {
+    let began = outage.from + outage.onset;
+    let silent = began + IN_FLIGHT..outage.until;
+    if chat.habit == Habit::Slow || silent.is_empty() {
+        return;
+    }
+    let mut firsts = BTreeMap::new();
+    for event in chat.events() {
+        firsts.entry(event.id).and_modify(|at| *at = event.at.min(*at)).or_insert(event.at);
+    }
+    let late: Vec<Millis> = firsts.into_values().filter(|at| silent.contains(at)).collect();
+    let watching = chat.accepted().any(|one| one.sent < began && one.ended > silent.start);
+    verdict.count("streams watched with no quorum", watching.into());
+    let (Some(&first), Some(&last)) = (late.iter().min(), late.iter().max()) else { return };
+    let seen = format!("chat {}: {} new tokens with no quorum", chat.number, late.len());
+    if last - first > GENERATING {
+        verdict.broken(Rule::NeedsQuorum, last, seen);
+    } else if chat.accepted().any(|one| one.sent < began && one.events.iter().any(|e| e.at == last))
+    {
+        verdict.broken(Rule::PromptOutage, last, seen);
+    }
+}
+
+fn no_admission(outage: &Fault, chat: &Chat, verdict: &mut Verdict) {
+    if !(outage.from + outage.onset < chat.sent() && chat.sent() < outage.until) {
+        return;
+    }
+    for attempt in chat.own_attempts().filter(|attempt| attempt.sent < outage.until) {
+        let answer = attempt.answer.filter(|answer| answer.at < outage.until);
+        let (rule, seen) = match answer.map(|answer| answer.status) {
+            Some(503) => {
+                verdict.count("requests refused with no quorum", 1);
+                continue;
+            }
+            Some(200) => (Rule::NeedsQuorum, "was accepted with no quorum"),
+            Some(429) if attempt.sent < outage.from + outage.onset + IN_FLIGHT => continue,
+            Some(_) => (Rule::PromptOutage, "was refused, but not with 503"),
+            None if attempt.ended.min(outage.until) > attempt.sent + REFUSAL => {
+                (Rule::PromptOutage, "was left waiting for its 503")
+            }
+            None => continue,
+        };
+        verdict.broken(rule, attempt.sent, format!("chat {} {seen}", chat.number));
+    }
+}
+
+fn shares(history: &History, verdict: &mut Verdict) {
+    let Some(calm) = history.faults.iter().map(Fault::over).max() else { return };
+    let fresh = history.chats.iter().filter(|chat| chat.sent() > calm);
+    let owners: Vec<u32> =
+        fresh.filter_map(|chat| chat.accepted().next()?.answer?.anchor).collect();
+    if owners.len() < SAMPLE {
+        return;
+    }
+    verdict.count("streams shared out after the last fault", owners.len());
+    for idle in (0..history.terms.anchors).filter(|anchor| !owners.contains(anchor)) {
+        let seen = format!("anchor {idle} got none of the last {} streams", owners.len());
+        verdict.broken(Rule::Shares, calm, seen);
+    }
+}
+
+fn capacity(history: &History, verdict: &mut Verdict) {
+    let mut changes = Vec::new();
+    for chat in &history.chats {
+        if let Some(first) = chat.accepted().next() {
+            changes.extend([(first.sent, 1), (chat.finished().unwrap_or(first.ended), -1)]);
+        }
+    }
+    changes.sort_unstable();
+    let running = changes.iter().scan(0, |running, (at, change)| {
+        *running += change;
+        Some((*running, *at))
+    });
+    let (most, at) = running.max().unwrap_or_default();
+    verdict.count("streams running at once", most as usize);
+    if most < LEAST_ADMITTED {
+        verdict.broken(Rule::Admission, at, format!("at most {most} streams ran at once"));
+    }
+    let mut attempts = history.chats.iter().flat_map(|chat| &chat.attempts);
+    if !attempts.any(|attempt| attempt.status() == Some(429)) {
+        verdict.broken(Rule::Admission, at, "nothing was turned away".into());
+    }
+}
+
+/// The other callers together ask for far less than the anchors can do. Were they treated like
+/// the greedy one, two in three of their requests would be turned away.
+fn fairness(history: &History, verdict: &mut Verdict) {
+    let mut callers = BTreeMap::<usize, Vec<bool>>::new();
+    for chat in &history.chats {
+        if let Some(status @ (200 | 429)) = chat.attempts.iter().find_map(Attempt::status) {
+            callers.entry(chat.caller).or_default().push(status == 200);
+        }
+    }
+    let mut callers: Vec<Vec<bool>> = callers.into_values().collect();
+    callers.sort_by_key(|requests| Reverse(requests.len()));
+    let modest: Vec<bool> = callers.into_iter().skip(1).flatten().collect();
+    let admitted = modest.iter().filter(|&&admitted| admitted).count();
+    verdict.count("modest callers' requests admitted", admitted);
+    verdict.count("modest callers' requests turned away", modest.len() - admitted);
+    if modest.len() >= SAMPLE && admitted * 2 < modest.len() {
+        let seen = format!("only {admitted} of the other callers' {} got in", modest.len());
+        verdict.broken(Rule::Admission, 0, seen);
+    }
+}

@@ -1,0 +1,253 @@
+//! Histories made by hand, each with one thing wrong, beside the nearest one with nothing wrong.
+
+use serde_json::json;
+
+use super::*;
+use crate::chaos::history::{Answer, Attempt, Chat, Ending, Event, Habit, Load, Sighting, Terms};
+
+const WORDS: [&str; 4] = ["a", "", "é", "z"];
+const TERMS: Terms =
+    Terms { seed: 0, load: Load::Quiet, anchors: 3, grace: 10_000, retention: 30_000 };
+
+/// Gets these events of the one true reply, 10 ms apart.
+fn read(sent: Millis, ids: RangeInclusive<u64>, ending: Ending) -> Attempt {
+    let event = |(id, step): (u64, Millis)| Event {
+        at: sent + 10 * step,
+        id,
+        token: id as u32,
+        text: WORDS[id as usize - 1].into(),
+        finish: (id == 4).then(|| "length".into()),
+    };
+    let after = Some(ids.start() - 1).filter(|&after| after > 0);
+    let events = ids.zip(1..).map(event).collect();
+    Attempt { events, ending, ended: sent + 50, ..answered(sent, after, 200) }
+}
+
+fn whole(sent: Millis) -> Attempt {
+    read(sent, 1..=4, Ending::Done)
+}
+
+/// Its events come at these times.
+fn paced(times: [Millis; 4]) -> Attempt {
+    let mut attempt = Attempt { ended: times[3], ..whole(0) };
+    attempt.events.iter_mut().zip(times).for_each(|(event, at)| event.at = at);
+    attempt
+}
+
+fn answered(sent: Millis, after: Option<u64>, status: u16) -> Attempt {
+    let answer = Some(Answer { at: sent + 1, status, retry_after: Some(1), anchor: Some(0) });
+    let ending = Ending::Refused(String::new());
+    Attempt { sent, after, answer, ending, ended: sent + 1, ..Attempt::default() }
+}
+
+fn chat(habit: Habit, attempts: impl Into<Vec<Attempt>>) -> Chat {
+    let body = json!({"seed": 1, "max_tokens": 4});
+    Chat { number: 0, habit, caller: 0, key: None, body, attempts: attempts.into() }
+}
+
+fn fault(harm: Harm, from: Millis, until: Millis) -> Fault {
+    Fault { what: "a fault".into(), harm, from, onset: 0, until, recovered: Some(until) }
+}
+
+fn history(chats: impl Into<Vec<Chat>>, faults: &[Fault]) -> History {
+    History { terms: TERMS, chats: chats.into(), faults: faults.into(), sightings: Vec::new() }
+}
+
+fn broken_in(history: &History) -> Vec<Rule> {
+    let truth =
+        Reply { token_ids: vec![1, 2, 3, 4], text: WORDS.concat(), finish_reason: "length".into() };
+    let seeded = history.chats.iter().any(Chat::is_seeded);
+    let verdict = judge(history, &seeded.then_some((0, truth)).into_iter().collect());
+    let mut rules: Vec<Rule> = verdict.violations.iter().map(|violation| violation.rule).collect();
+    rules.dedup();
+    rules
+}
+
+fn broken(habit: Habit, attempts: impl Into<Vec<Attempt>>, faults: &[Fault]) -> Vec<Rule> {
+    broken_in(&history([chat(habit, attempts)], faults))
+}
+
+fn altered(change: impl FnOnce(&mut Vec<Event>)) -> Vec<Rule> {
+    let mut attempt = whole(0);
+    change(&mut attempt.events);
+    broken(Habit::Stock, [attempt], &[])
+}
+
+fn half() -> Attempt {
+    read(0, 1..=2, Ending::HungUp)
+}
+
+#[test]
+fn a_wrong_token_text_or_finish_reason_is_inexact() {
+    assert_eq!(altered(|_| ()), []);
+    assert_eq!(altered(|events| events[1].token = 9), [Rule::Exact]);
+    assert_eq!(altered(|events| events[2].text = "\u{fffd}".into()), [Rule::Exact]);
+    assert_eq!(altered(|events| events[3].text.clear()), [Rule::Exact]);
+    assert_eq!(altered(|events| events[3].finish = Some("stop".into())), [Rule::Exact]);
+}
+
+#[test]
+fn a_reply_that_is_not_streamed_is_compared_too() {
+    let reply = Reply { token_ids: vec![1, 2], text: "a".into(), finish_reason: "length".into() };
+    let attempt = Attempt { whole: Some(reply), events: Vec::new(), ..whole(0) };
+    assert_eq!(broken(Habit::Stock, [attempt], &[]), [Rule::Exact]);
+}
+
+#[test]
+fn a_missing_or_repeated_event_is_out_of_order() {
+    assert_eq!(altered(|events| drop(events.remove(1))), [Rule::InOrder]);
+    assert_eq!(altered(|events| events.insert(1, events[0].clone())), [Rule::InOrder]);
+}
+
+#[test]
+fn a_resume_that_is_one_token_off_is_out_of_order() {
+    let resume = |first| Attempt { after: Some(2), ..read(100, first..=4, Ending::Done) };
+    assert_eq!(broken(Habit::Hopper, [half(), resume(3)], &[]), []);
+    assert_eq!(broken(Habit::Hopper, [half(), resume(2)], &[]), [Rule::InOrder]);
+    assert_eq!(broken(Habit::Hopper, [half(), resume(4)], &[]), [Rule::InOrder]);
+}
+
+#[test]
+fn done_before_the_last_token_is_a_false_end() {
+    assert_eq!(altered(|events| events.truncate(3)), [Rule::HonestEnd]);
+}
+
+#[test]
+fn seedless_racers_must_get_the_same_text() {
+    let mut racer = Chat { body: json!({}), ..chat(Habit::Racer, [whole(0), whole(0)]) };
+    assert_eq!(broken_in(&history([racer.clone()], &[])), []);
+    racer.attempts[1].events[0].token = 9;
+    assert_eq!(broken_in(&history([racer], &[])), [Rule::OneStream]);
+}
+
+#[test]
+fn a_delivered_token_that_cannot_be_resumed_was_not_durable() {
+    let resumed = |after, status| {
+        let attempts = [half(), answered(100, Some(after), status), read(200, 3..=4, Ending::Done)];
+        broken(Habit::Overreacher, attempts, &[])
+    };
+    assert_eq!(resumed(3, 400), []);
+    for status in [400, 410, 429] {
+        assert_eq!(resumed(2, status), [Rule::Durable]);
+    }
+    assert_eq!(resumed(5, 200), [Rule::NoOverreach]);
+}
+
+#[test]
+fn a_key_must_be_refused_with_another_body() {
+    let reused = |status| Attempt { other_body: Some(json!({})), ..answered(100, None, status) };
+    assert_eq!(broken(Habit::Impostor, [whole(0), reused(422)], &[]), []);
+    assert_eq!(broken(Habit::Impostor, [whole(0), reused(200)], &[]), [Rule::KeyBindsBody]);
+}
+
+#[test]
+fn only_the_loss_of_its_own_gateway_may_break_a_stream() {
+    let cut = |harm| {
+        let attempt = read(0, 1..=2, Ending::Broken("reset".into()));
+        broken(Habit::Stock, [attempt], &[fault(harm, 20, 900)])
+    };
+    assert_eq!(cut(Harm::Gateway(0)), []);
+    for harm in [Harm::Gateway(1), Harm::OneAnchor, Harm::Quorum, Harm::GatewayLink, Harm::Peers] {
+        assert_eq!(cut(harm), [Rule::Finishes]);
+    }
+    assert_eq!(broken(Habit::Resumer, [half()], &[]), [Rule::Finishes]);
+}
+
+#[test]
+fn with_no_quorum_nothing_advances() {
+    let outage = [fault(Harm::Quorum, 100, 8_000)];
+    let during = |times| broken(Habit::Stock, [paced(times)], &outage);
+    assert_eq!(during([10, 150, 8_100, 8_200]), []);
+    assert_eq!(during([10, 3_000, 8_100, 8_200]), [Rule::PromptOutage]);
+    assert_eq!(during([10, 3_000, 4_000, 5_000]), [Rule::NeedsQuorum]);
+}
+
+#[test]
+fn with_no_quorum_a_request_gets_503_and_a_time_to_retry() {
+    let outage = [fault(Harm::Quorum, 100, 8_000)];
+    let mut refused = answered(200, None, 503);
+    assert_eq!(broken(Habit::Stock, [refused.clone()], &outage), []);
+    assert_eq!(broken(Habit::Stock, [whole(200)], &outage), [Rule::NeedsQuorum]);
+    assert_eq!(broken(Habit::Stock, [answered(3_000, None, 429)], &outage), [Rule::PromptOutage]);
+    let ignored = Attempt { sent: 200, ended: 7_000, ..Attempt::default() };
+    assert_eq!(broken(Habit::Stock, [ignored], &outage), [Rule::PromptOutage]);
+    refused.answer.as_mut().unwrap().retry_after = None;
+    assert_eq!(broken(Habit::Stock, [refused], &outage), [Rule::ClearRefusal]);
+}
+
+#[test]
+fn the_loss_of_one_anchor_excuses_no_refusal() {
+    let loss = [fault(Harm::OneAnchor, 100, 8_000)];
+    assert_eq!(broken(Habit::Stock, [answered(200, None, 503)], &loss), [Rule::Available]);
+    assert_eq!(broken(Habit::Stock, [answered(200, None, 429)], &loss), [Rule::Available]);
+    assert_eq!(broken(Habit::Stock, [answered(200, None, 500)], &loss), [Rule::ClearRefusal]);
+}
+
+#[test]
+fn a_gap_may_last_one_second_when_quiet_and_five_at_peak() {
+    for (load, limit) in [(Load::Quiet, 1_000), (Load::Peak, 5_000)] {
+        for (gap, expected) in [(limit, &[][..]), (limit + 1, &[Rule::ShortGaps])] {
+            let stock = chat(Habit::Stock, [paced([0, 0, gap, gap])]);
+            let mut history = history([stock], &[fault(Harm::OneAnchor, 0, 9_000)]);
+            history.terms.load = load;
+            assert_eq!(broken_in(&history), expected);
+        }
+    }
+}
+
+#[test]
+fn an_erased_stream_gets_410_and_no_sooner() {
+    let resumed = |attempt| broken(Habit::Resumer, [whole(0), attempt], &[]);
+    assert_eq!(resumed(answered(40_000, Some(1), 410)), []);
+    assert_eq!(resumed(read(40_000, 2..=4, Ending::Done)), [Rule::Erased]);
+    assert_eq!(resumed(answered(5_000, Some(1), 410)), [Rule::Durable]);
+}
+
+#[test]
+fn an_abandoned_stream_must_stop_running() {
+    let mut back = read(20_000, 2..=4, Ending::Broken("abandoned".into()));
+    assert_eq!(broken(Habit::Abandoner, [half(), back.clone()], &[]), []);
+    back.events[0].at -= 600;
+    back.events[2].at += 600;
+    assert_eq!(broken(Habit::Abandoner, [half(), back], &[]), [Rule::Abandoned]);
+}
+
+#[test]
+fn an_anchor_that_has_returned_must_get_streams() {
+    let mut chats = vec![chat(Habit::Stock, [whole(5_000)]); 30];
+    let loss = [fault(Harm::OneAnchor, 0, 100)];
+    chats[1].attempts[0].answer.as_mut().unwrap().anchor = Some(1);
+    assert_eq!(broken_in(&history(chats.clone(), &loss)), [Rule::Shares]);
+    chats[2].attempts[0].answer.as_mut().unwrap().anchor = Some(2);
+    assert_eq!(broken_in(&history(chats, &loss)), []);
+}
+
+#[test]
+fn overload_must_admit_600_refuse_the_rest_and_starve_nobody() {
+    let judged = |admitted, refused, modest: Attempt| {
+        let mut chats = vec![chat(Habit::Stock, [whole(0)]); admitted];
+        chats.extend(vec![chat(Habit::Stock, [answered(0, None, 429)]); refused]);
+        chats.extend(vec![Chat { caller: 1, ..chat(Habit::Stock, [modest]) }; 30]);
+        let terms = Terms { load: Load::Overload, ..TERMS };
+        broken_in(&History { terms, ..history(chats, &[]) })
+    };
+    assert_eq!(judged(570, 900, whole(0)), []);
+    assert_eq!(judged(569, 900, whole(0)), [Rule::Admission]);
+    assert_eq!(judged(900, 0, whole(0)), [Rule::Admission]);
+    assert_eq!(judged(600, 900, answered(0, None, 429)), [Rule::Admission]);
+}
+
+#[test]
+fn nodes_must_stay_up_stay_small_and_forget() {
+    let seen = |sighting| broken_in(&History { sightings: vec![sighting], ..history([], &[]) });
+    let scan = |before, left: &[String]| {
+        seen(Sighting::Scanned { at: 0, before, left: left.into(), overdue: 900_000 })
+    };
+    let node = || "anchor-0".to_owned();
+    assert_eq!(seen(Sighting::Died { at: 0, node: node() }), [Rule::Recovers]);
+    assert_eq!(seen(Sighting::Stuck { at: 0, awaited: node() }), [Rule::Recovers]);
+    assert_eq!(seen(Sighting::Resident { at: 0, node: node(), bytes: 1 << 30 }), [Rule::Memory]);
+    assert_eq!(scan(9, &[]), []);
+    assert_eq!(scan(9, &[node()]), [Rule::Erased]);
+    assert_eq!(scan(0, &[]), [Rule::Erased]);
+}

@@ -1,0 +1,73 @@
+//! What may happen to the data folder of an anchor that is not running.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+const PAGE_BYTES: usize = 4_096;
+
+/// Every file under a folder.
+pub(super) fn files(folder: &Path) -> Result<Vec<PathBuf>> {
+    let mut found = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        let path = entry?.path();
+        if path.is_dir() { found.extend(files(&path)?) } else { found.push(path) }
+    }
+    found.sort();
+    Ok(found)
+}
+
+/// Makes `to` hold what `from` does, and nothing else.
+pub(super) fn copy(from: &Path, to: &Path) -> Result<()> {
+    let _ = fs::remove_dir_all(to);
+    for file in files(from)? {
+        let target = to.join(file.strip_prefix(from)?);
+        fs::create_dir_all(target.parent().unwrap_or(to))?;
+        fs::copy(file, target)?;
+    }
+    Ok(())
+}
+
+/// A way for files to go bad.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Damage {
+    CutShort,
+    StartOverwritten,
+    PagesLost,
+    BitsFlipped,
+}
+
+impl Damage {
+    pub(super) const ALL: [Self; 4] =
+        [Self::CutShort, Self::StartOverwritten, Self::PagesLost, Self::BitsFlipped];
+
+    /// Damages every file under a folder.
+    pub(super) fn inflict(self, folder: &Path, seed: u64) -> Result<()> {
+        let mut rng = StdRng::seed_from_u64(seed);
+        for path in files(folder)? {
+            let mut bytes = fs::read(&path)?;
+            self.spoil(&mut bytes, &mut rng);
+            fs::write(&path, bytes)?;
+        }
+        Ok(())
+    }
+
+    fn spoil(self, bytes: &mut Vec<u8>, rng: &mut StdRng) {
+        // Much of a database file is empty, and damage there tests nothing.
+        let mut pages = bytes.chunks_mut(PAGE_BYTES).filter(|page| page.iter().any(|&b| b != 0));
+        let Some(start) = pages.next() else { return };
+        match self {
+            Self::CutShort => bytes.truncate(rng.random_range(0..bytes.len())),
+            Self::StartOverwritten => rng.fill(start),
+            Self::PagesLost => pages.filter(|_| rng.random_bool(0.1)).for_each(|page| page.fill(0)),
+            Self::BitsFlipped => {
+                for page in pages.step_by(3) {
+                    page[rng.random_range(0..page.len())] ^= 1 << rng.random_range(0..8);
+                }
+            }
+        }
+    }
+}
