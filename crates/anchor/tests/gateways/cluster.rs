@@ -1,0 +1,225 @@
+//! Three whole anchors on a simulated network, and a gateway that does as a test says.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use draftmesh_anchor::{Anchor, Pacing, Settings};
+use link::{Links, Purpose, Receiver, Secret, Sender, Simulated};
+use model::stand_in::{Target, Weights};
+use model::{Chat, Cost, Message, Model, Role, Token};
+use prometheus_client::registry::Registry;
+use protocol::serving::{End, FromGateway, Opened, Opening, Refusal, ToGateway};
+use protocol::{Address, AnchorId, CallerId, Position, StreamId};
+use replication::MemoryDisk;
+use tokio::sync::Notify;
+use tokio::time::sleep;
+
+pub(crate) const GRACE: Duration = Duration::from_secs(2);
+pub(crate) const RETENTION: Duration = Duration::from_secs(6);
+const SECRET: &str = "shared";
+
+pub(crate) struct Cluster {
+    pub sim: turmoil::Sim<'static>,
+    pub disks: [MemoryDisk; 3],
+    stops: Vec<Rc<Notify>>,
+    clients: usize,
+}
+
+impl Cluster {
+    /// Returns once all three serve.
+    pub(crate) fn start() -> Self {
+        let mut sim = turmoil::Builder::new()
+            .rng_seed(1)
+            .simulation_duration(Duration::from_secs(120))
+            .max_message_latency(Duration::from_millis(2))
+            .tcp_capacity(1 << 16)
+            .build();
+        let stops: Vec<Rc<Notify>> = (0..3).map(|_| Rc::default()).collect();
+        let disks: [MemoryDisk; 3] = Default::default();
+        for (id, stop) in (0..).zip(stops.clone()) {
+            let (disk, starts) = (Arc::new(disks[id as usize].clone()), RefCell::new(0..));
+            sim.host(host(id), move || {
+                let seed = starts.borrow_mut().next().unwrap() * 3 + u64::from(id);
+                let (disk, stop) = (disk.clone(), stop.clone());
+                async move {
+                    let model = Box::new(Target::new(Weights::built_in()));
+                    let (network, registry) = (Arc::new(Simulated), &mut Registry::default());
+                    let anchor = Anchor::start(settings(id, seed), model, network, disk, registry);
+                    Ok(anchor.await?.run(stop.notified()).await?)
+                }
+            });
+        }
+        let mut cluster = Self { sim, disks, stops, clients: 0 };
+        (0..3).for_each(|id| cluster.with_gateway(id, async |_| {}));
+        cluster
+    }
+
+    /// Runs `script` to its end as a new gateway, once `anchor` serves it.
+    pub(crate) fn with_gateway<T: 'static>(
+        &mut self,
+        anchor: u32,
+        script: impl AsyncFnOnce(&mut Gateway) -> T + 'static,
+    ) -> T {
+        self.run(async move { script(&mut Gateway::served_by(anchor).await).await })
+    }
+
+    pub(crate) fn run<T: 'static>(&mut self, script: impl Future<Output = T> + 'static) -> T {
+        let result = Rc::new(RefCell::new(None));
+        let slot = result.clone();
+        self.clients += 1;
+        self.sim.client(format!("gateway-{}", self.clients), async move {
+            slot.replace(Some(script.await));
+            Ok(())
+        });
+        self.sim.run().unwrap();
+        result.take().unwrap()
+    }
+
+    pub(crate) fn cut_power(&mut self, anchor: u32) {
+        self.disks[anchor as usize].lose_power();
+        self.sim.crash(host(anchor));
+    }
+
+    /// As SIGTERM would, and waits for the anchor to exit.
+    pub(crate) fn stop(&mut self, anchor: u32) {
+        self.stops[anchor as usize].notify_one();
+        while self.sim.is_host_running(host(anchor)) {
+            assert!(self.sim.elapsed() < Duration::from_secs(120), "it never exited");
+            self.sim.step().unwrap();
+        }
+    }
+}
+
+pub(crate) fn host(anchor: u32) -> String {
+    AnchorId(anchor).to_string()
+}
+
+fn address(anchor: u32) -> Address {
+    format!("{}:7000", host(anchor))
+}
+
+fn settings(id: u32, seed: u64) -> Settings {
+    let cost = Cost::named("reference").unwrap();
+    let anchors = (0..3).map(|id| (AnchorId(id), address(id))).collect();
+    let usual = ledger::Settings::new(AnchorId(id), anchors, cost.cache_tokens as u64);
+    Settings {
+        ledger: ledger::Settings { grace: GRACE, retention: RETENTION, seed, ..usual },
+        listen: address(id),
+        peer_listen: format!("{}:7001", host(id)),
+        secret: Secret::new(SECRET),
+        join_token: "join".into(),
+        max_peers: 1,
+        model_name: "stand-in".into(),
+        cost,
+        pacing: Pacing::Simulated,
+        policy: Default::default(),
+    }
+}
+
+/// A request whose reply takes longer than [`GRACE`].
+pub(crate) fn opening(stream: u128) -> Opening {
+    let chat = Chat {
+        messages: vec![Message { role: Role::User, content: "How do I renew a book?".into() }],
+        temperature: 0.7,
+        top_k: 0,
+        top_p: 1.0,
+        seed: None,
+        max_tokens: Some(200),
+        stop: Vec::new(),
+        ignore_eos: true,
+    };
+    Opening { stream: StreamId(stream), caller: CallerId(1), chat, private: false, resuming: false }
+}
+
+/// What the oracle replies to [`opening`].
+pub(crate) fn truth(stream: u128) -> Vec<Token> {
+    let mut model = Target::new(Weights::built_in());
+    let (chat, seed) = (opening(stream).chat, ledger::fallback_seed(StreamId(stream)));
+    let request = chat.prepare(&*model.tokenizer(), model.context_tokens(), seed).unwrap();
+    model::generate(&mut model, &request).tokens
+}
+
+pub(crate) struct Gateway {
+    sender: Sender<FromGateway>,
+    receiver: Receiver<ToGateway>,
+    pub serving: bool,
+    pub replies: BTreeMap<u128, Reply>,
+    answer: Option<Result<Opened, Refusal>>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Reply {
+    pub tokens: Vec<Token>,
+    pub end: Option<End>,
+    pub gone: bool,
+    pub deliveries: usize,
+}
+
+impl Gateway {
+    pub(crate) async fn linked_to(anchor: u32) -> Self {
+        let links = Links::new(Arc::new(Simulated), Secret::new(SECRET));
+        let (sender, receiver) = loop {
+            match links.dial(&address(anchor), Purpose::Gateway).await {
+                Ok(link) => break link.split(),
+                Err(_) => sleep(Duration::from_millis(20)).await,
+            }
+        };
+        let mut gateway =
+            Self { sender, receiver, serving: false, replies: BTreeMap::new(), answer: None };
+        gateway.hear().await;
+        gateway
+    }
+
+    pub(crate) async fn served_by(anchor: u32) -> Self {
+        let mut gateway = Self::linked_to(anchor).await;
+        gateway.until(|gateway| gateway.serving).await;
+        gateway
+    }
+
+    pub(crate) async fn send(&mut self, message: FromGateway) {
+        self.sender.send(&message).await.unwrap();
+    }
+
+    pub(crate) async fn open(&mut self, opening: Opening) -> Result<Opened, Refusal> {
+        self.send(FromGateway::Open { ticket: 0, opening }).await;
+        self.until(|gateway| gateway.answer.is_some()).await;
+        self.answer.take().unwrap()
+    }
+
+    /// Follows from wherever `replies` has got to.
+    pub(crate) async fn follow(&mut self, stream: u128) {
+        let from = Position::after(&self.replies.entry(stream).or_default().tokens);
+        self.send(FromGateway::Follow { stream: StreamId(stream), from }).await;
+    }
+
+    pub(crate) async fn until_all_end(&mut self) {
+        let over = |reply: &Reply| reply.end.is_some() || reply.gone;
+        self.until(|gateway| gateway.replies.values().all(over)).await;
+    }
+
+    pub(crate) async fn until(&mut self, condition: impl Fn(&Self) -> bool) {
+        while !condition(self) {
+            self.hear().await;
+        }
+    }
+
+    async fn hear(&mut self) {
+        match self.receiver.recv().await.unwrap() {
+            ToGateway::Status(status) => self.serving = status.serving,
+            ToGateway::Answer { outcome, .. } => self.answer = Some(outcome),
+            ToGateway::Gone(stream) => self.replies.get_mut(&stream.0).unwrap().gone = true,
+            ToGateway::Deliveries(deliveries) => {
+                for delivery in deliveries {
+                    let reply = self.replies.get_mut(&delivery.stream.0).unwrap();
+                    assert_eq!((delivery.from, reply.end), (Position::after(&reply.tokens), None));
+                    reply.tokens.extend(delivery.pieces.iter().map(|piece| piece.token));
+                    reply.end = delivery.end;
+                    reply.deliveries += 1;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! What a gateway sees of three anchors, while they come and go.
+
+mod cluster;
+mod stuck;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use protocol::serving::{End, FromGateway, Refusal};
+use protocol::{AnchorId, StreamId};
+use tokio::time::sleep;
+
+use self::cluster::{Cluster, GRACE, Gateway, RETENTION, Reply, host, opening, truth};
+
+type Replies = BTreeMap<u128, Reply>;
+
+/// Starts two streams on each anchor, and reads the beginning of each.
+fn begin_streams(cluster: &mut Cluster) -> Replies {
+    cluster.with_gateway(0, async |gateway| {
+        for stream in 0..6 {
+            gateway.open(opening(stream)).await.unwrap();
+            gateway.follow(stream).await;
+        }
+        gateway.until(|gateway| gateway.replies.values().all(|reply| reply.tokens.len() > 9)).await;
+        gateway.replies.clone()
+    })
+}
+
+fn assert_streams_finish(cluster: &mut Cluster, through: u32, begun: Replies) {
+    let replies = cluster.with_gateway(through, async |gateway| {
+        gateway.replies = begun;
+        for stream in 0..6 {
+            gateway.follow(stream).await;
+        }
+        gateway.until_all_end().await;
+        gateway.replies.clone()
+    });
+    for (stream, reply) in replies {
+        assert!(matches!(reply.end, Some(End::Finished(..))), "{:?}", reply.end);
+        assert_eq!(reply.tokens, truth(stream));
+    }
+}
+
+#[test]
+fn streams_outlive_the_crash_of_any_anchor_and_it_takes_its_share_when_it_returns() {
+    for victim in 0..3 {
+        let mut cluster = Cluster::start();
+        let begun = begin_streams(&mut cluster);
+        cluster.cut_power(victim);
+        assert_streams_finish(&mut cluster, (victim + 1) % 3, begun);
+
+        cluster.sim.bounce(host(victim));
+        cluster.with_gateway(victim, async move |gateway| {
+            let mut owners = Vec::new();
+            for stream in 10..13 {
+                owners.push(gateway.open(opening(stream)).await.unwrap().owner);
+            }
+            assert!(owners.contains(&AnchorId(victim)), "{owners:?}");
+        });
+    }
+}
+
+#[test]
+fn streams_outlive_a_power_cut_to_every_anchor_at_once() {
+    let mut cluster = Cluster::start();
+    let begun = begin_streams(&mut cluster);
+    (0..3).for_each(|anchor| cluster.cut_power(anchor));
+    (0..3).for_each(|anchor| cluster.sim.bounce(host(anchor)));
+    assert_streams_finish(&mut cluster, 1, begun);
+}
+
+#[test]
+fn an_anchor_that_is_told_to_stop_owns_nothing_by_the_time_it_exits() {
+    for leaver in 0..3 {
+        let mut cluster = Cluster::start();
+        let begun = begin_streams(&mut cluster);
+        cluster.stop(leaver);
+        let survivor = (leaver + 1) % 3;
+        cluster.run(async move {
+            let mut gateway = Gateway::linked_to(survivor).await;
+            for stream in 0..6 {
+                assert_ne!(gateway.open(opening(stream)).await.unwrap().owner, AnchorId(leaver));
+            }
+        });
+        assert_streams_finish(&mut cluster, survivor, begun);
+    }
+}
+
+#[test]
+fn without_a_quorum_nothing_is_opened_and_nothing_is_abandoned() {
+    let mut cluster = Cluster::start();
+    let begun = begin_streams(&mut cluster);
+    (1..3).for_each(|anchor| cluster.cut_power(anchor));
+    cluster.run(async {
+        let mut gateway = Gateway::linked_to(0).await;
+        gateway.until(|gateway| !gateway.serving).await;
+        assert_eq!(gateway.open(opening(9)).await, Err(Refusal::Unavailable));
+        sleep(3 * GRACE).await;
+    });
+    cluster.stop(0);
+    (0..3).for_each(|anchor| cluster.sim.bounce(host(anchor)));
+    assert_streams_finish(&mut cluster, 2, begun);
+}
+
+#[test]
+fn a_replica_that_lags_waits_before_it_calls_a_stream_gone() {
+    let mut cluster = Cluster::start();
+    (0..2).for_each(|other| cluster.sim.hold(host(2), host(other)));
+    cluster.run(async {
+        let mut lagging = Gateway::linked_to(2).await;
+        let mut current = Gateway::linked_to(0).await;
+        while current.open(opening(1)).await.is_err() {}
+        lagging.follow(1).await;
+        lagging.follow(2).await;
+        sleep(GRACE / 8).await;
+        (0..2).for_each(|other| turmoil::release(host(2), host(other)));
+        lagging.until_all_end().await;
+        assert_eq!(lagging.replies[&1].tokens, truth(1));
+        assert!(lagging.replies[&2].gone);
+    });
+}
+
+#[test]
+fn a_stream_that_is_cancelled_or_unfollowed_ends_and_is_later_erased() {
+    Cluster::start().with_gateway(1, async |gateway| {
+        for stream in 0..2 {
+            gateway.open(opening(stream)).await.unwrap();
+        }
+        gateway.send(FromGateway::Cancel(StreamId(0))).await;
+        gateway.follow(0).await;
+        gateway.until_all_end().await;
+        sleep(GRACE + GRACE / 4).await;
+        gateway.follow(1).await;
+        gateway.until_all_end().await;
+        for (&stream, reply) in &gateway.replies {
+            assert_eq!(reply.end, Some(End::Cancelled));
+            assert!(truth(stream).starts_with(&reply.tokens));
+        }
+        while gateway.open(opening(1)).await.is_ok() {
+            sleep(RETENTION / 4).await;
+        }
+        assert_eq!(gateway.open(opening(1)).await, Err(Refusal::Erased));
+    });
+}
+
+#[test]
+fn a_prompt_beyond_the_context_is_refused_by_name() {
+    Cluster::start().with_gateway(0, async |gateway| {
+        let mut huge = opening(1);
+        huge.chat.messages[0].content = "library ".repeat(50_000);
+        let refusal = gateway.open(huge).await;
+        assert!(matches!(refusal, Err(Refusal::Invalid { field, .. }) if field == "messages"));
+    });
+}
+
+#[test]
+fn an_erased_reply_leaves_every_disk() {
+    let mut cluster = Cluster::start();
+    let begun = begin_streams(&mut cluster);
+    let needle: Vec<u8> = truth(0).iter().flat_map(protocol::encode).take(24).collect();
+    assert_streams_finish(&mut cluster, 0, begun);
+    let holders =
+        |cluster: &Cluster| cluster.disks.iter().filter(|disk| disk.contains(&needle)).count();
+    cluster.run(async { sleep(RETENTION / 2).await });
+    assert_eq!(holders(&cluster), 3);
+    cluster.run(async { sleep(RETENTION / 2 + RETENTION).await });
+    assert_eq!(holders(&cluster), 0);
+}
+
+#[test]
+fn one_slow_disk_neither_moves_streams_nor_bunches_their_tokens() {
+    for slow in 0..3 {
+        let mut cluster = Cluster::start();
+        cluster.disks[slow].set_delay(Duration::from_millis(700));
+        cluster.with_gateway(slow as u32, async |gateway| {
+            let mut owners = Vec::new();
+            for stream in 0..3 {
+                owners.push(gateway.open(opening(stream)).await.unwrap().owner);
+                gateway.follow(stream).await;
+            }
+            gateway.until_all_end().await;
+            for (stream, owner) in (0..).zip(owners) {
+                assert_eq!(gateway.open(opening(stream)).await.unwrap().owner, owner);
+                let reply = &gateway.replies[&stream];
+                assert!(reply.deliveries * 10 > reply.tokens.len() * 9, "{}", reply.deliveries);
+            }
+        });
+    }
+}

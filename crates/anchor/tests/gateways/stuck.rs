@@ -1,0 +1,48 @@
+//! A gateway that stops reading. This needs real sockets, whose buffers fill.
+
+use std::sync::Arc;
+
+use draftmesh_anchor::gateways::{self, Desk, Intake, Tokenizing};
+use ledger::{Append, Ledger, Settings};
+use link::{Links, Purpose, Secret, Tcp};
+use model::stand_in::Weights;
+use model::{Fingerprint, Token};
+use prometheus_client::registry::Registry;
+use protocol::serving::{FromGateway, ToGateway};
+use protocol::{AnchorId, Epoch, Position, StreamId};
+use replication::MemoryDisk;
+
+use crate::cluster::opening;
+
+#[tokio::test]
+async fn a_gateway_that_stops_reading_is_hung_up_on_rather_than_queued_for() {
+    let (anchor, stream) = (AnchorId(0), StreamId(1));
+    let links = Links::new(Arc::new(Tcp), Secret::new("shared"));
+    let mut incoming = links.listen(&"127.0.0.1:0".into()).await.unwrap();
+    let address = incoming.address().unwrap();
+    let settings = Settings::new(anchor, [(anchor, address.clone())].into(), 10_000);
+    let (disk, registry) = (Arc::new(MemoryDisk::new()), &mut Registry::default());
+    let started = Ledger::start(settings, Fingerprint([0; 16]), links.clone(), disk, registry);
+    let (ledger, mut duties) = started.await.unwrap();
+    ledger.serving().wait_for(|&serving| serving).await.unwrap();
+
+    let intake = Intake::new(Weights::built_in().tokenizer(), 8192, Tokenizing::OnThreads);
+    let desk = Desk { anchor, model_name: String::new(), ledger: ledger.clone(), intake };
+    let (dialled, (_, accepted)) =
+        tokio::join!(links.dial(&address, Purpose::Gateway), incoming.next());
+    let served = tokio::spawn(gateways::serve(Arc::new(desk), accepted));
+    let (mut sender, _unread) = dialled.unwrap().split::<FromGateway, ToGateway>();
+    let mut opening = opening(stream.0);
+    opening.chat.max_tokens = Some(8000);
+    sender.send(&FromGateway::Open { ticket: 0, opening }).await.unwrap();
+    duties.recv().await;
+
+    let (from, tokens) = (Position(0), vec![Token(1000); 7000]);
+    ledger.append(vec![Append { stream, epoch: Epoch(0), from, tokens, finish: None }]);
+    let follow = FromGateway::Follow { stream, from };
+    // Each follow asks for the whole reply again.
+    while sender.send(&follow).await.is_ok() {
+        tokio::task::yield_now().await;
+    }
+    served.await.unwrap();
+}
