@@ -4,9 +4,9 @@
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
-use std::sync::atomic::AtomicUsize;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -29,29 +29,37 @@ const FRAME_HEADER_BYTES: usize = 8;
 
 /// A rate limit kept in time: everything has a price, and a second is paid off in each second.
 struct Debt {
-    paid_off_at: Instant,
+    opened: Instant,
+    /// Since `opened`. Not behind a lock, whose holder could be descheduled with every peer waiting.
+    paid_off_at_ns: AtomicU64,
 }
 
 impl Debt {
-    /// Returns when no more than a burst will be owed.
-    fn add(&mut self, price: Duration, now: Instant) -> Option<Instant> {
-        self.paid_off_at = self.paid_off_at.max(now) + price;
-        (self.paid_off_at > now + BURST).then(|| self.paid_off_at - BURST)
+    fn new() -> Self {
+        Self { opened: Instant::now(), paid_off_at_ns: AtomicU64::new(0) }
+    }
+
+    /// If more than a burst is now owed, says until when.
+    fn add(&self, price: Duration, now: Instant) -> Option<Instant> {
+        self.paid_off_at_ns.fetch_max((now - self.opened).as_nanos() as u64, Relaxed);
+        let before = self.paid_off_at_ns.fetch_add(price.as_nanos() as u64, Relaxed);
+        let paid_off_at = self.opened + Duration::from_nanos(before) + price;
+        (paid_off_at > now + BURST).then(|| paid_off_at - BURST)
     }
 }
 
 /// The limit that all peers share. When it binds they are read in turn, so a flood delays an
 /// honest draft by about one message from each flooder.
 #[derive(Clone)]
-pub(super) struct Commons(Arc<Mutex<Debt>>);
+pub(super) struct Commons(Arc<Debt>);
 
 impl Commons {
     pub(super) fn new() -> Self {
-        Self(Arc::new(Mutex::new(Debt { paid_off_at: Instant::now() })))
+        Self(Arc::new(Debt::new()))
     }
 
     pub(super) fn allowance(&self) -> Allowance {
-        Allowance { own: Debt { paid_off_at: Instant::now() }, commons: self.clone(), pause: None }
+        Allowance { own: Debt::new(), commons: self.clone(), pause: None }
     }
 }
 
@@ -71,7 +79,7 @@ impl Allowance {
 
     fn spend(&mut self, price: Duration) {
         let now = Instant::now();
-        let turn = self.commons.0.lock().expect("adding cannot panic").add(price / SHARES, now);
+        let turn = self.commons.0.add(price / SHARES, now);
         self.pause = self.own.add(price, now).max(turn).map(|until| Box::pin(sleep_until(until)));
     }
 
