@@ -5,3 +5,8 @@ with nothing new (the same request again, or the same audition) left the old tai
 was made as if it followed that tail. A test of simulated peers found it: a peer that ran the anchor's own
 model was wrong about its second job. The first diagnosis, a lucky garbage token, was wrong, and the
 test that had been loosened for it is strict again. The context is now cut before any guess.
+
+## Peers could use an anchor's CPU without any overall bound
+Each peer had a rate limit, but their sum had none, and a message of empty fragments never reached the limit on
+size. Running 200 `babbler` peers against a real anchor showed it: 1.6 cores. All peers now share a limit, and
+one whose bytes make no message is hung up on (peer-sockets.md).
