@@ -41,6 +41,9 @@ const HABITS: [(Habit, u32); 8] = [
 /// Longer than any anchor can generate within a grace period.
 const ENDLESS_TOKENS: u64 = 5_000;
 
+/// Far beyond the numbers of the other requests.
+const FIRST_KNOCK: u64 = 1_000_000_000;
+
 /// The clients of one run.
 pub struct Crowd {
     gateways: Gateways,
@@ -74,6 +77,7 @@ impl Crowd {
             let delay = Duration::from_millis(10 * place);
             clients.spawn(self.clone().keep_asking(delay, stop.clone()));
         }
+        clients.spawn(self.clone().keep_knocking(stop.clone()));
         if self.terms.load == Load::Overload {
             let start = Instant::now();
             for due in arrivals(self.terms.seed, OVERLOAD_PER_SECOND) {
@@ -89,12 +93,8 @@ impl Crowd {
 
     /// Walks away from an endless reply, and looks whether it still runs after the grace period.
     pub async fn abandon_and_return(&self) -> Result<()> {
-        let mut patron = self.next_patron();
-        patron.chat.habit = Habit::Abandoner;
-        patron.chat.key = Some(self.key(patron.chat.number));
-        patron.chat.body = self.workload.ask(patron.chat.number).body();
-        patron.chat.body["max_tokens"] = ENDLESS_TOKENS.into();
-        let chat = patron.pursue().await;
+        let number = self.next_number.fetch_add(1, Ordering::Relaxed);
+        let chat = self.plain_patron(number, Habit::Abandoner, ENDLESS_TOKENS).pursue().await;
         self.recorder.write(&Record::Chat(chat.clone()))?;
         sleep(Duration::from_millis(self.terms.grace) + Duration::from_secs(5)).await;
         self.look_again(&chat, ENDLESS_TOKENS as usize).await
@@ -124,6 +124,21 @@ impl Crowd {
         Ok(())
     }
 
+    /// Sends tiny requests by the clock, since in an outage every other client is stuck mid-reply.
+    async fn keep_knocking(self: Arc<Self>, stop: CancellationToken) -> Result<()> {
+        let mut knocks = JoinSet::new();
+        for number in (FIRST_KNOCK..).take_while(|_| !stop.is_cancelled()) {
+            let crowd = self.clone();
+            knocks.spawn(async move {
+                let mut patron = crowd.plain_patron(number, Habit::Stock, 2);
+                patron.chat.body["messages"][1]["content"] = "Are you open?".into();
+                crowd.recorder.write(&Record::Chat(patron.pursue().await))
+            });
+            sleep(Duration::from_millis(200)).await;
+        }
+        knocks.join_all().await.into_iter().collect()
+    }
+
     /// Returns whether the request was accepted.
     async fn ask(&self) -> Result<bool> {
         let chat = self.next_patron().pursue().await;
@@ -147,6 +162,14 @@ impl Crowd {
             attempts: Vec::new(),
         };
         Patron { gateways: &self.gateways, chat, rng }
+    }
+
+    fn plain_patron(&self, number: u64, habit: Habit, reply_tokens: u64) -> Patron<'_> {
+        let mut body = self.workload.ask(number).body();
+        body["max_tokens"] = reply_tokens.into();
+        let key = (habit != Habit::Stock).then(|| self.key(number));
+        let chat = Chat { number, habit, caller: 0, key, body, attempts: Vec::new() };
+        Patron { gateways: &self.gateways, chat, rng: self.rng(number) }
     }
 
     /// Makes some of the benchmark's requests awkward.
