@@ -2,7 +2,7 @@
 
 const WIDTH: f64 = 560.0;
 const HEIGHT: f64 = 300.0;
-const LEFT: f64 = 56.0;
+const LEFT: f64 = 64.0;
 const RIGHT: f64 = WIDTH - 20.0;
 const TOP: f64 = 22.0;
 const BOTTOM: f64 = HEIGHT - 44.0;
@@ -117,7 +117,7 @@ impl LineChart {
 
 /// A bar for each row, divided among `parts`, which are a name and a class. Shares are of one.
 pub(super) fn bars(title: &str, parts: &[(&str, &str)], rows: &[(String, Vec<f64>)]) -> String {
-    const LABELS: f64 = 128.0;
+    const LABELS: f64 = 132.0;
     const PITCH: f64 = 34.0;
     let mut svg = String::new();
     for (row, (name, shares)) in rows.iter().enumerate() {

@@ -56,6 +56,13 @@ impl Mix {
     }
 }
 
+/// About how many streams `clients` finish in `seconds`.
+pub(super) fn streams_in(seconds: f64, cost: &Cost, clients: usize) -> usize {
+    let mix = Mix::usual();
+    let lifetime_s = mix.reply_tokens / mix.streams * mix.per_token_ms(cost, clients) / 1e3;
+    (clients as f64 * seconds / lifetime_s) as usize
+}
+
 /// Nine tenths of the arrival rate at which the *mean* stream would just be served well.
 pub(super) fn likely_goodput(cost: &Cost) -> Result<f64> {
     let (mix, limit_ms) = (Mix::usual(), milliseconds(GOOD_PER_TOKEN));

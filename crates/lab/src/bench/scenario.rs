@@ -172,9 +172,10 @@ impl Scenario {
             Self::Chat => Traffic::Closed { clients, turns: TURNS },
             _ => Traffic::Closed { clients, turns: 1 },
         };
-        // A thousand streams would take a lone client hours. This gives each about as long as
-        // the benchmark gives `quiet`, which measures 200.
-        let streams = (16 * clients + 8).min(1_000);
+        // A thousand streams would take a lone client hours, so few clients get about as long as
+        // `quiet` does with its 200. Cheap passes get more, or the run would end before any
+        // turncoat had turned.
+        let streams = (16 * clients + 8).max(formula::streams_in(40.0, &cost, clients)).min(1_000);
         Ok(Point {
             scenario: self,
             name: self.to_string(),
