@@ -5,13 +5,13 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use http_body_util::BodyExt;
 use serde::Deserialize;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use crate::http::Http;
 use crate::workload::Ask;
 
-/// A stream that is silent for this long is given up as broken.
+/// A stream that yields no token for this long is given up as broken, keep-alives or not.
 const PATIENCE: Duration = Duration::from_secs(60);
 
 /// A request and all that came back. Times count from the client's `epoch`.
@@ -122,7 +122,9 @@ impl Client {
         exchange.anchor = anchor.and_then(|value| value.to_str().ok()?.parse().ok());
 
         let mut events = Events::default();
-        while let Some(frame) = timeout(PATIENCE, response.frame()).await? {
+        let give_up =
+            |it: &Exchange| self.epoch + *it.arrivals.last().unwrap_or(&it.sent) + PATIENCE;
+        while let Some(frame) = timeout_at(give_up(exchange), response.frame()).await? {
             // Taken before any parsing, and shared by the tokens that came together.
             let now = self.epoch.elapsed();
             if let Some(bytes) = frame?.data_ref() {

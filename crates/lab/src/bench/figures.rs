@@ -48,6 +48,12 @@ pub(super) struct Figures {
 }
 
 impl Figures {
+    /// A failover's worst may fall on a stream that was not among the measured ones.
+    pub(super) fn longest_gap_ms(&self) -> f64 {
+        let felt = self.failover.iter().flat_map(|it| [it.moved_gap_ms.max, it.unmoved_gap_ms.max]);
+        felt.fold(self.all.longest_gap_ms.max, f64::max)
+    }
+
     /// The highest rate that passed, in requests a second.
     pub(super) fn goodput(&self) -> Option<f64> {
         let passed = self.search.iter().filter(|attempt| attempt.passed);

@@ -37,7 +37,8 @@ fn summary(points: &[Comparison]) -> String {
          <th>first token, ms<br>p50<th>p99<th>longest<br>gap, ms<th>mismatches<th>counts",
     );
     for comparison in points {
-        for (place, (arm, Figures { all, mismatches, .. })) in comparison.arms.iter().enumerate() {
+        for (place, (arm, figures)) in comparison.arms.iter().enumerate() {
+            let Figures { all, mismatches, .. } = figures;
             let (time, first) = (all.per_token_ms, all.first_token_ms);
             let speedup = comparison.speedups.get(arm).map_or("<td><td>".into(), |speedup| {
                 format!("<td><b>{:.2}</b><td><b>{:.2}</b>", speedup.p50, speedup.p99)
@@ -51,7 +52,9 @@ fn summary(points: &[Comparison]) -> String {
                 &format!("<tr><td>{name}<td>{arm}<td>{:.1}<td>{:.1}{speedup}", time.p50, time.p99);
             table += &format!(
                 "<td>{:.0}<td>{:.0}<td>{:.0}",
-                first.p50, first.p99, all.longest_gap_ms.max
+                first.p50,
+                first.p99,
+                figures.longest_gap_ms()
             );
             table += &format!("<td>{}<td>{counts}", mismatches.len());
         }

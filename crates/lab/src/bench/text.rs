@@ -181,6 +181,11 @@ fn gains(out: &mut Formatter, arm: Arm, figures: &Figures, base: &Figures) -> fm
             )?;
         }
     }
+    if let Some(failover) = &figures.failover {
+        let (all, unmoved) = (figures.longest_gap_ms(), failover.unmoved_gap_ms.max);
+        // No windows are compared, since the arms' kills fall in different ones.
+        return writeln!(out, "{arm}: longest gap {all:.0} ms, or {unmoved:.0} ms without a move");
+    }
     let worst = figures.timeline.worst_window_over(&base.timeline);
     worst.iter().try_for_each(|worst| {
         writeln!(out, "{arm}, worst 10 s window: {worst:.3} times the no-peer time per token")
