@@ -13,6 +13,7 @@ use axum::extract::State;
 use axum::http::{HeaderMap, HeaderValue, header};
 use axum::response::{IntoResponse, Response};
 use protocol::Position;
+use protocol::serving::Refusal;
 use tokio::time::{sleep, timeout};
 
 pub use request::parse_chat;
@@ -42,7 +43,7 @@ pub(crate) async fn complete(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, ApiError> {
-    let ChatRequest { model, chat, private, streamed, extras } =
+    let ChatRequest { model, chat, length_field, private, streamed, extras } =
         ChatRequest::parse(&body::read(body).await?)?;
     let idempotency_key = idempotency_key(&headers)?;
     let seen = last_event_id(&headers)?;
@@ -51,7 +52,13 @@ pub(crate) async fn complete(
         return Err(ApiError::invalid(LAST_EVENT_ID, message));
     }
     let model = api.model(model.as_deref()).await?;
-    let reply = api.streams.open(Wish { caller, chat, private, idempotency_key, seen }).await?;
+    let wish = Wish { caller, chat, private, idempotency_key, seen };
+    let reply = api.streams.open(wish).await.map_err(|refusal| match refusal {
+        Refusal::Invalid { field, message } if field == "max_tokens" => {
+            ApiError::invalid(length_field, message.replace(&field, length_field))
+        }
+        refusal => refusal.into(),
+    })?;
 
     let facts = [
         ("x-draftmesh-seed", reply.opened.seed.to_string()),

@@ -57,6 +57,8 @@ const UNSUPPORTED_IN_MESSAGE: &[(&str, &[&str])] =
 pub(super) struct ChatRequest {
     pub(super) model: Option<String>,
     pub(super) chat: Chat,
+    /// Which of its two names the client gave to the chat's `max_tokens`.
+    pub(super) length_field: &'static str,
     pub(super) private: bool,
     pub(super) streamed: bool,
     pub(super) extras: Extras,
@@ -89,6 +91,7 @@ impl ChatRequest {
         Ok(Self {
             model: body.optional("model", Field::string)?.map(str::to_owned),
             chat: chat(&body)?,
+            length_field: length_field(&body),
             private: body.flag("private")?,
             streamed: body.flag("stream")?,
             extras: Extras {
@@ -121,12 +124,14 @@ fn chat(body: &Field) -> Result<Chat, ApiError> {
         top_k: body.optional("top_k", top_k)?.unwrap_or(0),
         top_p: body.optional("top_p", |field| field.number(0.0..=1.0))?.unwrap_or(1.0),
         seed: body.optional("seed", |field| field.integer(i64::MIN..=i64::MAX))?,
-        max_tokens: body
-            .optional("max_completion_tokens", length)?
-            .or(body.optional("max_tokens", length)?),
+        max_tokens: body.optional(length_field(body), length)?,
         stop: body.optional("stop", stop_strings)?.unwrap_or_default(),
         ignore_eos: body.flag("ignore_eos")?,
     })
+}
+
+fn length_field(body: &Field) -> &'static str {
+    if body.get("max_completion_tokens").is_some() { "max_completion_tokens" } else { "max_tokens" }
 }
 
 fn messages(field: &Field) -> Result<Vec<Message>, ApiError> {

@@ -80,15 +80,15 @@ async fn a_bad_or_unsupported_field_is_named_and_reaches_no_anchor() {
 #[tokio::test(start_paused = true)]
 async fn each_refusal_has_its_status() {
     let mut rig = Rig::start().await;
-    let invalid = Refusal::Invalid { field: "messages".into(), message: "Too long".into() };
+    let invalid = Refusal::Invalid { field: "max_tokens".into(), message: "Too long".into() };
     let full = Refusal::Full { retry_after: Duration::from_millis(2100) };
     for (refusal, complaint, retry_after) in [
-        (invalid, (400, json!("messages")), None),
+        (invalid, (400, json!("max_completion_tokens")), None),
         (Refusal::Conflict, (422, json!("Idempotency-Key")), None),
         (Refusal::Erased, (410, json!(null)), None),
         (full, (429, json!(null)), Some("3")),
     ] {
-        let response = rig.ask(&[], json!({}));
+        let response = rig.ask(&[], json!({"max_completion_tokens": 9000}));
         let asked = rig.hear_open().await;
         rig.answer(&asked, Err(refusal));
         let response = response.await.unwrap();
