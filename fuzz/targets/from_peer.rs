@@ -1,0 +1,234 @@
+//! An anchor's engine, whose peers are honest for just as long as it suits them.
+//!
+//! Nothing may panic, and every token must be the oracle's. The checks at the anchor's door are
+//! left out, so the engine meets more than a real peer could get to it.
+
+#![no_main]
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
+
+use arbitrary::Arbitrary;
+use model::stand_in::{Guesser, Target, Weights};
+use model::{Chat, Cost, Message, Model, Request, Role, Token};
+use protocol::drafting::{Draft, FromPeer, Job};
+use protocol::{ChatId, Epoch, JobId, Position, StreamId};
+use speculation::{Assignment, Drafting, Engine, PeerId, Plan, Policy, Scripts};
+
+const STREAMS: usize = 3;
+const PEERS: usize = 3;
+
+static SCRIPTS: LazyLock<Scripts> = LazyLock::new(|| Scripts::write(&mut target(), 0));
+/// Each stream's request, and its true reply.
+static TRUTHS: LazyLock<[(Arc<Request>, Vec<Token>); STREAMS]> =
+    LazyLock::new(|| std::array::from_fn(truth));
+
+#[derive(Arbitrary, Debug)]
+enum Event {
+    /// Ends the running pass and begins the next.
+    Pass,
+    Wait {
+        milliseconds: u16,
+    },
+    Take {
+        stream: u8,
+    },
+    Release {
+        stream: u8,
+    },
+    Reconnect {
+        peer: u8,
+    },
+    Honest {
+        peer: u8,
+        steps: u8,
+    },
+    /// Any message at all. Few would name the peer's job and version, unless `aimed` at them.
+    Bytes {
+        peer: u8,
+        bytes: Vec<u8>,
+        aimed: bool,
+    },
+    /// An honest draft, with bytes overwritten on the way.
+    Damaged {
+        peer: u8,
+        damage: Vec<(u8, u8)>,
+    },
+}
+
+struct Peer {
+    id: PeerId,
+    drafting: Drafting,
+    job: JobId,
+    version: Position,
+}
+
+struct Anchor {
+    engine: Engine,
+    model: Target,
+    running: Option<Plan>,
+    replies: [Vec<Token>; STREAMS],
+    peers: BTreeMap<usize, Peer>,
+    joined: u64,
+    now: Instant,
+}
+
+libfuzzer_sys::fuzz_target!(|events: Vec<Event>| {
+    let mut anchor = Anchor::with_a_trusted_peer();
+    events.into_iter().take(200).for_each(|event| anchor.handle(event));
+});
+
+impl Anchor {
+    fn with_a_trusted_peer() -> Self {
+        let model = target();
+        let mut anchor = Self {
+            engine: Engine::new(Policy::default(), model.tokenizer(), 10_000, SCRIPTS.clone()),
+            model,
+            running: None,
+            replies: Default::default(),
+            peers: BTreeMap::new(),
+            joined: 0,
+            now: Instant::now(),
+        };
+        anchor.handle(Event::Reconnect { peer: 0 });
+        (0..24).for_each(|_| anchor.handle(Event::Honest { peer: 0, steps: 4 }));
+        for event in [Event::Take { stream: 0 }, Event::Pass, Event::Pass] {
+            anchor.handle(event);
+        }
+        anchor
+    }
+
+    fn handle(&mut self, event: Event) {
+        self.now += Duration::from_millis(1);
+        match event {
+            Event::Pass => self.pass(),
+            Event::Wait { milliseconds } => self.now += Duration::from_millis(milliseconds.into()),
+            Event::Take { stream } => self.take(usize::from(stream) % STREAMS),
+            Event::Release { stream } => {
+                self.engine.release(StreamId(u128::from(stream) % STREAMS as u128))
+            }
+            Event::Reconnect { peer } => self.reconnect(usize::from(peer) % PEERS),
+            Event::Honest { peer, steps } => {
+                self.send(peer, |peer, now| peer.draft(steps % 8, now))
+            }
+            Event::Bytes { peer, bytes, aimed } => self.send(peer, |peer, _| {
+                let draft = decode(&bytes)?;
+                let version = Position(peer.version.0.wrapping_sub(draft.version.0));
+                Some(if aimed { Draft { job: peer.job, version, ..draft } } else { draft })
+            }),
+            Event::Damaged { peer, damage } => self.send(peer, |peer, now| {
+                let mut bytes = protocol::encode(&FromPeer::Draft(peer.draft(4, now)?));
+                let length = bytes.len();
+                damage.into_iter().for_each(|(at, byte)| bytes[usize::from(at) % length] = byte);
+                decode(&bytes)
+            }),
+        }
+        self.engine.hold_auditions(self.now);
+        while let Some((id, job)) = self.engine.poll_job() {
+            if let Some(peer) = self.peers.values_mut().find(|peer| peer.id == id) {
+                peer.hear(job, self.now);
+            }
+        }
+    }
+
+    fn pass(&mut self) {
+        if let Some(plan) = self.running.take() {
+            let elapsed =
+                Cost::named("reference").unwrap().pass(plan.tokens(), plan.context_tokens());
+            self.now += elapsed;
+            let verdict = plan.run(&mut self.model);
+            for verified in self.engine.advance(verdict, elapsed, self.now).verified {
+                let stream = verified.stream.0 as usize;
+                let (reply, truth) = (&mut self.replies[stream], &TRUTHS[stream].1);
+                assert_eq!(verified.from, Position::after(reply));
+                reply.extend(verified.tokens);
+                assert!(truth.starts_with(reply));
+                assert_eq!(verified.finish.is_some(), reply == truth);
+                if reply == truth {
+                    reply.clear();
+                }
+            }
+        }
+        self.running = self.engine.plan(self.now);
+        self.engine.dispatch(self.now);
+    }
+
+    fn take(&mut self, stream: usize) {
+        let assignment = Assignment {
+            stream: StreamId(stream as u128),
+            epoch: Epoch(0),
+            chat: ChatId(0),
+            private: false,
+            request: TRUTHS[stream].0.clone(),
+            reply: self.replies[stream].clone(),
+        };
+        self.engine.take(assignment, self.now);
+    }
+
+    fn reconnect(&mut self, place: usize) {
+        self.joined += 1;
+        let id = PeerId(self.joined);
+        let drafting = Drafting::new(Box::new(Guesser::new(Weights::built_in(), 0.9)));
+        let peer = Peer { id, drafting, job: JobId(0), version: Position(0) };
+        if let Some(old) = self.peers.insert(place, peer) {
+            self.engine.peer_left(old.id);
+        }
+        self.engine.peer_joined(id, self.now);
+    }
+
+    fn send(&mut self, place: u8, write: impl FnOnce(&mut Peer, Instant) -> Option<Draft>) {
+        if let Some(peer) = self.peers.get_mut(&(usize::from(place) % PEERS))
+            && let Some(draft) = write(peer, self.now)
+        {
+            self.engine.peer_drafted(peer.id, &draft, self.now);
+        }
+    }
+}
+
+impl Peer {
+    fn hear(&mut self, job: Job, now: Instant) {
+        match &job {
+            Job::Start { id, text, .. } => (self.job, self.version) = (*id, Position::after(text)),
+            Job::Renew { version, .. } => self.version = *version,
+            Job::Stop => {}
+        }
+        self.drafting.handle(job, now);
+    }
+
+    fn draft(&mut self, steps: u8, now: Instant) -> Option<Draft> {
+        for _ in 0..steps {
+            self.drafting.begin_step();
+            self.drafting.end_step();
+        }
+        self.drafting.poll_draft(self.drafting.due().unwrap_or(now))
+    }
+}
+
+fn decode(bytes: &[u8]) -> Option<Draft> {
+    match protocol::decode(bytes).ok()? {
+        FromPeer::Draft(draft) => Some(draft),
+        FromPeer::Hello(_) => None,
+    }
+}
+
+fn target() -> Target {
+    Target::new(Weights::built_in())
+}
+
+fn truth(stream: usize) -> (Arc<Request>, Vec<Token>) {
+    let chat = Chat {
+        messages: vec![Message { role: Role::User, content: "May I renew a book?".into() }],
+        temperature: 0.7,
+        top_k: 0,
+        top_p: 1.0,
+        seed: Some(stream as i64),
+        max_tokens: Some([60, 12, 200][stream]),
+        stop: vec![".".into(); stream / 2],
+        ignore_eos: stream == 0,
+    };
+    let mut model = target();
+    let request = chat.prepare(&*model.tokenizer(), model.context_tokens(), 0).unwrap();
+    let reply = model::generate(&mut model, &request).tokens;
+    (Arc::new(request), reply)
+}

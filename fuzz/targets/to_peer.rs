@@ -1,0 +1,105 @@
+//! A peer's mind and its draft model, under an anchor that may say anything at any moment.
+//!
+//! Nothing may panic, and every draft must be one that an anchor's door would let in.
+
+#![no_main]
+
+use std::time::{Duration, Instant};
+
+use arbitrary::Arbitrary;
+use model::stand_in::{Guesser, Weights};
+use model::{Sampling, Token};
+use protocol::drafting::{
+    Draft, FromPeer, Job, MAX_DEPTH, MAX_GUESSES, MAX_MESSAGE_BYTES, MAX_STEPS, Orders, Shape,
+    ToPeer,
+};
+use protocol::{JobId, Position};
+use speculation::Drafting;
+
+#[derive(Arbitrary, Debug)]
+enum Event {
+    /// Any message at all.
+    Bytes(Vec<u8>),
+    /// A sound job, for later messages to upset.
+    Start {
+        text: Vec<u8>,
+        tree: bool,
+        steps: u16,
+    },
+    /// Confirms some of the last draft's deepest path, and then adds `tokens`.
+    Renew {
+        confirmed: u8,
+        tokens: Vec<u16>,
+        branch: Vec<u16>,
+        tree: bool,
+        steps: u16,
+    },
+    BeginStep,
+    EndStep,
+    Steps(u8),
+    Poll {
+        milliseconds: u8,
+    },
+}
+
+libfuzzer_sys::fuzz_target!(|events: Vec<Event>| {
+    let mut drafting = Drafting::new(Box::new(Guesser::new(Weights::built_in(), 0.8)));
+    let (mut now, mut version, mut path) = (Instant::now(), Position(0), Vec::new());
+    for event in events.into_iter().take(40) {
+        match event {
+            Event::Bytes(bytes) => {
+                if let Ok(ToPeer::Job(job)) = protocol::decode(&bytes) {
+                    drafting.handle(job, now);
+                }
+            }
+            Event::Start { text, tree, steps } => {
+                let sampling =
+                    Sampling { key: 0, temperature: 0.7, top_k: 0, top_p: 1.0, banned: None };
+                let (text, orders) = (to_tokens(text), orders(Vec::new(), tree, steps));
+                version = Position::after(&text);
+                drafting.handle(Job::Start { id: JobId(0), sampling, text, orders }, now);
+            }
+            Event::Renew { confirmed, tokens, branch, tree, steps } => {
+                let confirmed = path.drain(..path.len().min(confirmed.into()));
+                let tokens: Vec<_> = confirmed.chain(to_tokens(tokens)).collect();
+                version = version + tokens.len();
+                let orders = orders(to_tokens(branch), tree, steps);
+                drafting.handle(Job::Renew { version, tokens, orders }, now);
+            }
+            Event::BeginStep => _ = drafting.begin_step(),
+            Event::EndStep => drafting.end_step(),
+            Event::Steps(steps) => (0..steps % 40).for_each(|_| {
+                drafting.begin_step();
+                drafting.end_step();
+            }),
+            Event::Poll { milliseconds } => {
+                now += Duration::from_millis(milliseconds.into());
+                if let Some(draft) = drafting.poll_draft(now) {
+                    let paths = draft.steps.iter().map(|step| &step.path);
+                    path = paths.max_by_key(|path| path.len()).unwrap().clone();
+                    check(draft);
+                }
+            }
+        }
+    }
+});
+
+fn check(draft: Draft) {
+    assert!(draft.steps.len() <= MAX_STEPS);
+    for step in &draft.steps {
+        assert!(step.path.len() <= MAX_DEPTH && step.guesses.len() <= MAX_GUESSES);
+        assert!(
+            step.guesses.iter().all(|guess| (0.0..=1.0).contains(&guess.confidence)),
+            "{step:?}"
+        );
+    }
+    assert!(protocol::encode(&FromPeer::Draft(draft)).len() <= MAX_MESSAGE_BYTES);
+}
+
+fn orders(branch: Vec<Token>, tree: bool, steps: u16) -> Orders {
+    Orders { branch, shape: if tree { Shape::Tree } else { Shape::Chain }, steps, due_in: None }
+}
+
+fn to_tokens(ids: Vec<impl Into<u32>>) -> Vec<Token> {
+    ids.into_iter().map(|id| Token(id.into())).collect()
+}

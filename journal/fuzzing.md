@@ -1,0 +1,44 @@
+# Fuzzing
+
+Three libFuzzer targets in `fuzz/` cover what strangers can send. They are outside the workspace's build.
+
+    cargo install cargo-fuzz --locked
+    cd fuzz && mkdir -p corpus/http
+    cargo fuzz run -s none -a http corpus/http seeds/http
+    cargo fuzz run -s none -a from_peer
+    cargo fuzz run -s none -a to_peer
+
+`-s none` lets it run on stable Rust, and `-a` turns on overflow checks.
+
+| target | input | goes through | must hold |
+|---|---|---|---|
+| `http` | a connection's bytes, or a body | hyper, the router, the parser, the tokenizer and sampler, the reply's writer | no panic; `/health` is 200 afterwards |
+| `from_peer` | peers' raw, damaged and honest drafts, among passes, hand-overs and reconnections | the decoder, the engine, the stand-in | no panic; every token is `generate`'s |
+| `to_peer` | an anchor's raw and sound jobs, among a peer's steps | the decoder, `Drafting`, the draft model | no panic; every draft is within the protocol's bounds |
+
+Random bytes would never pass an audition, so `from_peer` starts with one peer that has, and can aim a message at that
+peer's job and version. WebSocket framing and the hello are not fuzzed; `crates/anchor/tests/peers.rs` tests them.
+
+## Runs
+One process for 60 s, and then, at aa32e5a, two processes for 240 s on the corpus that it left.
+
+| target | inputs in all | edges covered | found |
+|---|---|---|---|
+| `http` | 632,000 | 9,450 | nothing |
+| `from_peer` | 746,000 | 1,985 | nothing |
+| `to_peer` | 1,820,000 | 1,069 | nothing |
+
+These are short runs, and their inputs stayed small: under 500 bytes, 600 bytes and 2 KB. They say little about long
+bodies or large trees.
+
+## Can they find anything?
+One bug was planted for each, and each target started again with no corpus but `http`'s four seeds.
+
+| planted | found after |
+|---|---|
+| the gateway divides by zero for a reply of one token | 2 inputs |
+| a peer extends a path beyond the protocol's depth | 33,000 inputs, 1 s |
+| the engine admits tokens up to twice the vocabulary's size | 227,000 inputs, 85 s |
+
+The last needs a trusted peer's bad token to win a place in a pass, so `from_peer` does reach the model, but slowly.
+Give it the most time.
