@@ -89,6 +89,7 @@ pub(crate) async fn ask_raft(
     let raft = node.raft.get()?;
     let reply = match request {
         Request::Report | Request::Chunk(_) => return None,
+        Request::PreVote(_) if node.log.is_saving_ballot() => return None,
         Request::PreVote(request) if node.floor.admits(request.last_log_id) => {
             Reply::Voted(raft.pre_vote(request).await.ok()?)
         }
@@ -115,9 +116,8 @@ pub(crate) async fn ask_raft(
             Reply::Committed { index: read.read_log_id().index(), outcome: Bytes::new() }
         }
     };
-    // Pre-votes wait too, or a slow disk would have its candidate start again before each vote came.
     if matches!(reply, Reply::Voted(_) | Reply::Appended(Ok(Some(_))) | Reply::Installed(_)) {
-        node.log.ballot_durable().await;
+        node.log.ballot_durable().await.ok()?;
     }
     Some(reply)
 }

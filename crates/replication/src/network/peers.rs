@@ -127,7 +127,7 @@ impl Client {
     }
 
     async fn canvass(&self, request: Request) -> Called<VoteResponse<Types>> {
-        self.peer.route.log.ballot_durable().await;
+        self.peer.route.log.ballot_durable().await.map_err(|_| unreachable())?;
         match self.peer.control.call(request).await {
             Ok(Reply::Voted(response)) => Ok(response),
             _ => Err(unreachable().into()),
@@ -194,6 +194,9 @@ impl RaftNetworkV2<Types> for Client {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Called<VoteResponse<Types>> {
+        if self.peer.route.log.is_saving_ballot() {
+            return Err(unreachable().into());
+        }
         self.canvass(Request::PreVote(request)).await
     }
 

@@ -20,7 +20,7 @@ use super::disk::{Disk, on_disk};
 use super::log_file::{Contents, Header, LogFile, Tail};
 use super::snapshot_file::SnapshotFile;
 use crate::raft::{Ballot, Entry, LogId, Members, Types, Vote};
-use crate::{Error, lock};
+use crate::{Error, Unavailable, lock};
 
 /// A disk that takes longer has failed. Otherwise memory would fill with what it has not written.
 const LONGEST_COMMIT: Duration = Duration::from_secs(60);
@@ -47,7 +47,8 @@ pub(crate) struct Log(Arc<Shared>);
 struct Shared {
     memory: Mutex<Memory>,
     changed: Notify,
-    durable_ballot: watch::Sender<Option<Ballot>>,
+    /// Closed once the writer has stopped.
+    durable_ballot: watch::Receiver<Option<Ballot>>,
 }
 
 struct Memory {
@@ -109,12 +110,12 @@ impl Memory {
 impl Log {
     pub(super) fn new(contents: Contents, file: LogFile, disk: Arc<dyn Disk>) -> (Self, Writer) {
         let Contents { header, entries } = contents;
-        let durable_ballot = watch::Sender::new(header.ballot);
+        let (written, durable_ballot) = watch::channel(header.ballot);
         let (purged, entries) = (header.snapshot_end(), entries.into());
         let memory =
             Mutex::new(Memory { header, purged, entries, unwritten: Unwritten::default() });
         let log = Self(Arc::new(Shared { memory, changed: Notify::new(), durable_ballot }));
-        (log.clone(), Writer { log, file, disk })
+        (log.clone(), Writer { log, file, disk, durable_ballot: written })
     }
 
     fn change(&self, change: impl FnOnce(&mut Memory)) {
@@ -165,9 +166,17 @@ impl Log {
     /// Raft is told at once that its vote is saved, so that a slow disk cannot stall it. In
     /// return, no message that asks for a vote, grants one or acknowledges an entry may leave
     /// before this returns.
-    pub(crate) async fn ballot_durable(&self) {
+    pub(crate) async fn ballot_durable(&self) -> Result<(), Unavailable> {
         let ballot = lock(&self.0.memory).header.ballot;
-        _ = self.0.durable_ballot.subscribe().wait_for(|durable| *durable >= ballot).await;
+        let mut durable = self.0.durable_ballot.clone();
+        durable.wait_for(|durable| *durable >= ballot).await.map(drop).map_err(|_| Unavailable)
+    }
+
+    /// Whether an election is waiting for this disk. Such a replica neither sends nor grants a
+    /// pre-vote, which would start the next election just before this one could be won.
+    pub(crate) fn is_saving_ballot(&self) -> bool {
+        let ballot = lock(&self.0.memory).header.ballot;
+        ballot > *self.0.durable_ballot.borrow()
     }
 
     /// Goes on in `fresh`, with only the entries after `snapshot`. Returns the file left behind.
@@ -183,7 +192,12 @@ impl Log {
             memory.unwritten.fresh = Some((fresh, moved));
             memory.rewrite_from(0);
         });
-        old.await.map_err(|_| io::Error::other("the log could not be written"))
+        let mut writer = self.0.durable_ballot.clone();
+        tokio::select! {
+            biased;
+            Ok(old) = old => Ok(old),
+            _ = writer.wait_for(|_| false) => Err(io::Error::other("the log's writer has stopped")),
+        }
     }
 }
 
@@ -191,6 +205,7 @@ pub(crate) struct Writer {
     log: Log,
     file: LogFile,
     disk: Arc<dyn Disk>,
+    durable_ballot: watch::Sender<Option<Ballot>>,
 }
 
 impl Writer {
@@ -207,7 +222,7 @@ impl Writer {
     }
 
     async fn commit(self, commit_seconds: &Histogram) -> io::Result<Self> {
-        let Self { log, mut file, disk } = self;
+        let Self { log, mut file, disk, durable_ballot } = self;
         let (unwritten, header, tail) = take_changes(&mut lock(&log.0.memory));
         let old =
             unwritten.fresh.map(|(fresh, moved)| (std::mem::replace(&mut file, fresh), moved));
@@ -221,7 +236,7 @@ impl Writer {
             commit_seconds.observe(started.elapsed().as_secs_f64());
         }
         if let Some(ballot) = ballot {
-            log.0.durable_ballot.send_replace(ballot);
+            durable_ballot.send_replace(ballot);
         }
         if let Some(flushed) = unwritten.flushed {
             flushed.io_completed(Ok(()));
@@ -229,7 +244,7 @@ impl Writer {
         if let Some((old, moved)) = old {
             _ = moved.send(old);
         }
-        Ok(Self { log, file, disk })
+        Ok(Self { log, file, disk, durable_ballot })
     }
 }
 

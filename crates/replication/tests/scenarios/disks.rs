@@ -142,12 +142,14 @@ fn forgetting_loses_nothing(forget: fn(&MemoryDisk, &draftmesh_replication::Disk
         cluster.isolate(behind);
         cluster.run(ms(1_100));
 
-        // It hears from both others, and the leader is gone before it can catch up.
+        // With the leader dead, the two that lack its entries are a majority.
         cluster.cut_power(leader);
         cluster.heal();
         cluster.restart_after(forgetful, |disk| forget(disk, &old));
         let start = cluster.now();
         cluster.run(ms(2_000));
+
+        // The leader is back for long enough to report, and not to be elected.
         cluster.disk(leader).set_delay(ms(1_000));
         cluster.start(leader);
         cluster.run(ms(1_200));
@@ -195,4 +197,17 @@ fn an_entry_that_was_reported_and_then_lost_holds_up_no_election() {
     cluster.run(ms(200));
     cluster.restart_after(leader, |disk| disk.set_delay(ms(2)));
     cluster.recovers();
+}
+
+#[test]
+fn a_vote_counts_only_once_it_is_synced() {
+    let mut cluster = Cluster::serving(3, 13);
+    let [leader, slow, fast] = cluster.roles();
+    cluster.set_idle(true);
+    cluster.run(ms(100));
+    cluster.disk(slow).set_delay(ms(2_000));
+    cluster.cut_power(leader);
+    cluster.until(|cluster| cluster.standing(fast).leader.is_none());
+    cluster.always(ms(1_900), |cluster| cluster.standing(fast).leader.is_none());
+    cluster.until(|cluster| cluster.standing(fast).leader.is_some());
 }

@@ -1,0 +1,190 @@
+//! Replicas on real folders, sockets and threads.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::{Arc, Barrier, Mutex};
+
+use draftmesh_replication::{Disk, Error, Folder, Machine, Replica, Settings};
+use link::{Links, Secret, Tcp};
+use model::Fingerprint;
+use protocol::AnchorId;
+use tokio::task::JoinSet;
+use tokio::time::{Duration, sleep, timeout};
+
+#[derive(Clone, Default)]
+struct Text(Arc<Mutex<String>>);
+
+impl Machine for Text {
+    type Command = String;
+    type Outcome = ();
+    type Image = String;
+
+    fn apply(&mut self, text: String) {
+        self.restore(text);
+    }
+
+    fn image(&self) -> String {
+        self.0.lock().unwrap().clone()
+    }
+
+    fn restore(&mut self, text: String) {
+        *self.0.lock().unwrap() = text;
+    }
+}
+
+struct Running {
+    replicas: Vec<(Replica<Text>, Text)>,
+    _listening: JoinSet<()>,
+}
+
+/// Starts a replica in each folder, on new ports.
+async fn start(folders: &[&Path]) -> Result<Running, Error> {
+    let links = Links::new(Arc::new(Tcp), Secret::new("shared"));
+    let (mut anchors, mut doors) = (BTreeMap::new(), Vec::new());
+    for id in 0..folders.len() as u32 {
+        let door = links.listen(&"127.0.0.1:0".into()).await.unwrap();
+        anchors.insert(AnchorId(id), door.address().unwrap());
+        doors.push(door);
+    }
+    let (mut replicas, mut listening) = (Vec::new(), JoinSet::new());
+    for ((id, folder), mut door) in anchors.keys().zip(folders).zip(doors) {
+        let mut settings = Settings::new(*id, anchors.clone(), Fingerprint([0; 16]));
+        (settings.seed, settings.compact_every) = (rand::random(), Duration::from_millis(200));
+        let (text, disk) = (Text::default(), Arc::new(Folder::new(folder)));
+        let replica = Replica::start(settings, text.clone(), links.clone(), disk).await?;
+        replicas.push((replica.clone(), text));
+        listening.spawn(async move {
+            loop {
+                replica.accept(door.next().await.1);
+            }
+        });
+    }
+    Ok(Running { replicas, _listening: listening })
+}
+
+async fn eventually(holds: impl AsyncFn() -> bool) {
+    let waiting = async {
+        while !holds().await {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(Duration::from_secs(120), waiting).await.expect("it never came to hold");
+}
+
+impl Running {
+    async fn set(&self, text: &str) {
+        eventually(async || self.replicas[0].0.propose(text.into()).await.is_ok()).await;
+    }
+
+    async fn everyone_reads(&self, expected: &str) {
+        for (replica, text) in &self.replicas {
+            eventually(async || replica.catch_up().await.is_ok()).await;
+            assert!(text.image() == expected);
+        }
+    }
+}
+
+/// Whether any file whose name starts with `prefix` holds `text`.
+fn holds(folder: &Path, prefix: &str, text: &str) -> bool {
+    let files = std::fs::read_dir(folder).unwrap().flatten();
+    let files = files.filter(|file| file.file_name().to_string_lossy().starts_with(prefix));
+    let mut contents = files.filter_map(|file| std::fs::read(file.path()).ok());
+    contents.any(|bytes| bytes.windows(text.len()).any(|window| window == text.as_bytes()))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn text_survives_restarts_and_damaged_folders_and_is_then_erased_from_them() {
+    let temporary = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let folders = temporary.each_ref().map(|folder| folder.path());
+    let text = "a patron's question ".repeat(200_000);
+    let damages: [fn(&Path); 3] = [
+        |folder| std::fs::remove_dir_all(folder).unwrap(),
+        |folder| std::fs::write(folder.join("log"), [7; 10_000]).unwrap(),
+        |folder| std::fs::write(folder.join("log"), []).unwrap(),
+    ];
+    let mut running = start(&folders).await.unwrap();
+    running.set(&text).await;
+    for (folder, damage) in folders.iter().zip(damages) {
+        eventually(async || folders.iter().all(|folder| holds(folder, "snapshot", "patron"))).await;
+        drop(running);
+        // A folder's lock is free once its replica has stopped.
+        for folder in folders {
+            eventually(async || Folder::new(folder).list().is_ok()).await;
+        }
+        damage(folder);
+        running = start(&folders).await.unwrap();
+        running.everyone_reads(&text).await;
+    }
+    running.set("").await;
+    eventually(async || !folders.iter().any(|folder| holds(folder, "", "patron"))).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_replicas_cannot_share_a_folder() {
+    let folder = tempfile::tempdir().unwrap();
+    assert_eq!(start(&[folder.path(); 2]).await.err(), Some(Error::DiskInUse));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_of_another_format_is_refused_and_not_emptied() {
+    let folder = tempfile::tempdir().unwrap();
+    let database = redb::Database::create(folder.path().join("log")).unwrap();
+    let transaction = database.begin_write().unwrap();
+    let header = redb::TableDefinition::<(), (u32, &[u8])>::new("header");
+    transaction.open_table(header).unwrap().insert((), (999, &b"from the future"[..])).unwrap();
+    transaction.commit().unwrap();
+    drop(database);
+    let refusal = start(&[folder.path()]).await.err();
+    assert!(matches!(refusal, Some(Error::OtherFormat { found: 999, .. })), "{refusal:?}");
+    assert!(holds(folder.path(), "log", "from the future"));
+}
+
+/// Its image takes until the test says so to encode.
+struct Stalling(Arc<Barrier>);
+
+#[derive(serde::Deserialize)]
+struct StallingImage {
+    #[serde(skip)]
+    barrier: Option<Arc<Barrier>>,
+}
+
+impl serde::Serialize for StallingImage {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let barrier = self.barrier.as_ref().unwrap();
+        barrier.wait();
+        barrier.wait();
+        serializer.serialize_unit()
+    }
+}
+
+impl Machine for Stalling {
+    type Command = ();
+    type Outcome = ();
+    type Image = StallingImage;
+
+    fn apply(&mut self, (): ()) {}
+
+    fn image(&self) -> StallingImage {
+        StallingImage { barrier: Some(self.0.clone()) }
+    }
+
+    fn restore(&mut self, _: StallingImage) {}
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn storing_an_image_holds_up_neither_commits_nor_stopping() {
+    let (folder, barrier) = (tempfile::tempdir().unwrap(), Arc::new(Barrier::new(2)));
+    let anchors = BTreeMap::from([(AnchorId(0), "unused".into())]);
+    let mut settings = Settings::new(AnchorId(0), anchors, Fingerprint([0; 16]));
+    settings.compact_every = Duration::from_millis(50);
+    let links = Links::new(Arc::new(Tcp), Secret::new("shared"));
+    let disk = Arc::new(Folder::new(folder.path()));
+    let replica = Replica::start(settings, Stalling(barrier.clone()), links, disk).await.unwrap();
+    barrier.wait();
+    eventually(async || replica.propose(()).await.is_ok()).await;
+    let mut standing = replica.standing();
+    drop(replica);
+    _ = standing.wait_for(|standing| standing.leader.is_none()).await;
+    barrier.wait();
+    eventually(async || Folder::new(folder.path()).list().is_ok()).await;
+}
