@@ -45,9 +45,11 @@ load stays on until the last of them ends. That tail is not cheap: the no-peer a
 requests to measure 1,000.
 
 **Warm-up.** Counted in requests and not in seconds, so that both arms measure the same ones. Clients start
-20 ms apart, and two requests for each go unmeasured. In the `failover` run below, the no-peer arm's first three
+20 ms apart, and two requests for each go unmeasured. In the first `failover` run, the no-peer arm's first three
 windows, before the kill, were 44.3, 44.9 and 45.0 ms a token, and measurement began in the third. The mesh was
 still drifting (29.2, 30.6, 32.9), but its fleet is not steady either: its turncoats turn at 30 s.
+`chat` takes longer, since histories must be written first: with no peers and no reuse of history, the windows
+climbed from 47 ms to about 82 over the first 70 s and stayed there, and measurement began at 118 s.
 
 **Lengths are cut off, not drawn again.** With draws beyond the limits held at the limits, the formula gives
 45 ms a token at `peak` and 22 when `quiet`, which are the figures that the design expects. A test holds it to that.
@@ -78,6 +80,7 @@ Instead a one-line shell leads the nodes' process group, and kills it when a pip
 ## What was wrong at first
 - The page's table gave the longest gap of the measured streams. In the first `failover` run the worst (6.7 s,
   against 6.4) fell on a stream outside the measured range. It now covers every stream that ran after the kill.
+- Sweeps had no rule on the number of streams, so a point of six streams said that it counted.
 - With `RUST_BACKTRACE` set, a dying node's last lines were all backtrace and no message. A test of `up` found it.
 - By the formula, `all-bad` with 12 clients at the compute-bound cost would have ended before its turncoats turned.
   Points now measure at least 40 s worth of streams, up to 1,000.

@@ -10,3 +10,8 @@ test that had been loosened for it is strict again. The context is now cut befor
 Each peer had a rate limit, but their sum had none, and a message of empty fragments never reached the limit on
 size. Running 200 `babbler` peers against a real anchor showed it: 1.6 cores. All peers now share a limit, and
 one whose bytes make no message is hung up on (peer-sockets.md).
+
+## `up` announced a cluster before the anchors showed its peers
+`up` waited for the fleets to say that every peer had joined, but the anchors' gauge follows a moment later.
+Running `scripts/run` by hand showed it: the greeting said 17 peers of 24. A tool that read the metrics as soon as
+`cluster.json` appeared would have seen the same. `up` now also gives the anchors up to a second to count them.

@@ -110,7 +110,7 @@ async fn greet(cluster: &Cluster) {
     println!(
         "draftmesh is serving at {}\n\
          anchors: {anchors}, peers: {peers}; keys, logs and metrics are listed in {}\n\n\
-         curl -N {url}/v1/chat/completions -H 'Authorization: Bearer {api_key}' \
+         curl -sSN {url}/v1/chat/completions -H 'Authorization: Bearer {api_key}' \
          -H 'Content-Type: application/json' \
          -d '{{\"model\":\"{model}\",\"stream\":true,\"messages\":{question}}}'\n\n\
          Press Ctrl-C to stop.",

@@ -252,12 +252,16 @@ impl Cluster {
         let _ = fs::remove_file(&self.manifest_path);
     }
 
-    /// Asks the fleets and not the anchors, since hostile peers leave as fast as they join.
     async fn until_joined(&self, peers: usize) {
-        while self.scrape_all(Role::Fleet).await.sum("draftmesh_fleet_peers_joined") < peers as f64
-        {
-            sleep(POLL).await;
-        }
+        let counted = async |role, metric| {
+            while self.scrape_all(role).await.sum(metric) < peers as f64 {
+                sleep(POLL).await;
+            }
+        };
+        counted(Role::Fleet, "draftmesh_fleet_peers_joined").await;
+        // The anchors' gauges follow a moment later, but may never show them all: some hostile
+        // peers leave as fast as they join.
+        let _ = timeout(20 * POLL, counted(Role::Anchor, "draftmesh_peers")).await;
     }
 
     async fn starting(&self, awaited: &str, condition: impl Future<Output = ()>) -> Result<()> {

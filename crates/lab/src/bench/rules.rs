@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::counters::Audit;
 use super::figures::{Figures, ratio};
 use super::report::Comparison;
-use super::scenario::{Arm, PEAK, Point, QUIET, Scenario};
+use super::scenario::{Arm, PEAK, Point, QUIET, Scenario, fewest_streams};
 
 /// The most that useless peers may slow a stream.
 const WORST_SLOWDOWN: f64 = 1.2;
@@ -59,16 +59,8 @@ fn service(point: &Point, figures: &Figures) -> Vec<Finding> {
     } else {
         findings.push(("nothing is refused", *refusals == 0, format!("{refusals} of {requests}")));
     }
-    if point.swept.is_none() {
-        let needed = if point.steady_clients() == Some(QUIET) { 200 } else { 1_000 };
-        let searched = point.scenario == Scenario::Goodput;
-        let streams = if searched { point.streams } else { figures.all.streams };
-        findings.push((
-            "enough streams",
-            streams >= needed,
-            format!("{streams}, at least {needed}"),
-        ));
-    }
+    let (streams, needed) = (point.streams, fewest_streams(point.traffic));
+    findings.push(("enough streams", streams >= needed, format!("{streams}, at least {needed}")));
     findings
 }
 
@@ -203,7 +195,6 @@ pub(super) mod tests {
         mesh("no output differs", |it| it.mismatches.push("token 3".into()));
         mesh("no stream breaks", |it| it.broken.push("reset".into()));
         mesh("nothing is refused", |it| it.refusals = 1);
-        mesh("enough streams", |it| it.all.streams = 999);
         mesh("first token at p50", |it| it.all.first_token_ms.p50 = 136.0);
         mesh("first token at p90", |it| it.all.first_token_ms.p90 = 391.0);
         mesh("first token at p99", |it| it.all.first_token_ms.p99 = 1_501.0);
@@ -211,6 +202,13 @@ pub(super) mod tests {
         mesh("reply tokens are charged", |it| it.audit.anchors.accepted_tokens = 450.0);
         mesh("prompt tokens are charged", |it| it.audit.anchors.prompt_tokens = 2_000.0);
         mesh("context is charged", |it| it.audit.anchors.context_tokens /= 2.0);
+    }
+
+    #[test]
+    fn a_shortened_run_does_not_count() {
+        let mut comparison = sound(Scenario::Peak);
+        comparison.point.streams = 999;
+        assert!(check(&comparison).iter().any(|rule| rule.name == "enough streams" && !rule.holds));
     }
 
     #[test]

@@ -16,6 +16,7 @@ use crate::workload::TURNS;
 pub(super) const ANCHORS: usize = 3;
 pub(super) const PEAK: usize = 400;
 pub(super) const QUIET: usize = 12;
+const STREAMS: usize = 1_000;
 
 const FLEET_600: &str = include_str!("../../../../benchmark/fleet-600.json");
 const FLEET_2400: &str = include_str!("../../../../benchmark/fleet-2400.json");
@@ -172,10 +173,9 @@ impl Scenario {
             Self::Chat => Traffic::Closed { clients, turns: TURNS },
             _ => Traffic::Closed { clients, turns: 1 },
         };
-        // A thousand streams would take a lone client hours, so few clients get about as long as
-        // `quiet` does with its 200. Cheap passes get more, or the run would end before any
-        // turncoat had turned.
-        let streams = (16 * clients + 8).max(formula::streams_in(40.0, &cost, clients)).min(1_000);
+        // Cheap passes get more streams, or the run would end before any turncoat had turned.
+        let streams =
+            fewest_streams(traffic).max(formula::streams_in(40.0, &cost, clients).min(STREAMS));
         Ok(Point {
             scenario: self,
             name: self.to_string(),
@@ -234,6 +234,15 @@ impl Point {
             }
             _ => None,
         }
+    }
+}
+
+/// A thousand streams would take a lone client hours, so few clients get about as long as `quiet`
+/// does with its 200.
+pub(super) fn fewest_streams(traffic: Traffic) -> usize {
+    match traffic {
+        Traffic::Closed { clients, .. } => (16 * clients + 8).min(STREAMS),
+        Traffic::Open { .. } => STREAMS,
     }
 }
 
