@@ -124,7 +124,7 @@ impl Anchor {
                 decode(&bytes)
             }),
         }
-        self.engine.hold_auditions(self.now);
+        self.engine.tidy(self.now);
         while let Some((id, job)) = self.engine.poll_job() {
             if let Some(peer) = self.peers.values_mut().find(|peer| peer.id == id) {
                 peer.hear(job, self.now);

@@ -110,7 +110,7 @@ impl Anchor {
         let intake = Intake::new(model.tokenizer(), model.context_tokens(), tokenizing);
         let desk = Desk { anchor: id, model_name, ledger: ledger.clone(), intake };
         let door = Door { join_token, vocabulary: model.tokenizer().fingerprint(), max_peers };
-        let pass_settings = PassSettings { cost, pacing, policy, seed };
+        let pass_settings = PassSettings { id, cost, pacing, policy, seed };
         let (events, peer_events) = mpsc::channel(PEER_EVENTS);
 
         let mut parts = JoinSet::new();

@@ -7,27 +7,32 @@ use std::collections::BTreeMap;
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
-use ledger::{Append, Duties, Duty, Ledger};
+use ledger::{Append, Duties, Duty, Ledger, Member};
 use model::{Cost, Model};
 use prometheus_client::registry::Registry;
+use protocol::AnchorId;
 use protocol::drafting::ToPeer;
-use speculation::{Assignment, Engine, PeerId, Policy, Scripts, Verified};
+use speculation::{Assignment, Engine, PeerId, Policy, Scripts, SelfDrafter, Supply, Verified};
 use tokio::sync::mpsc;
 use tokio::time::{Interval, MissedTickBehavior, interval};
 
 use self::meters::Meters;
 pub use self::runner::Pacing;
-use self::runner::Runner;
+use self::runner::{Models, Runner};
 use crate::peers::PeerEvent;
 
 /// How often the gauges are refreshed, and auditions are looked after when there are no passes.
 const CHORES: Duration = Duration::from_millis(100);
 /// The most peer events taken in between two passes, so that no flood can hold up the model.
 const EVENTS_BETWEEN_PASSES: usize = 128;
+/// The most peers sent elsewhere in one round of chores. News of their arrival takes a round or two.
+const MOVES_AT_ONCE: usize = 4;
 
 /// How an anchor runs its passes.
 #[derive(Clone, Debug)]
 pub struct PassSettings {
+    /// Which anchor this is.
+    pub id: AnchorId,
     /// What a pass is charged.
     pub cost: Cost,
     /// How it is charged.
@@ -47,17 +52,19 @@ pub fn start(
     peer_events: mpsc::Receiver<PeerEvent>,
     registry: &mut Registry,
 ) -> impl Future<Output = ()> + use<> {
-    let PassSettings { cost, pacing, policy, seed } = settings;
+    let PassSettings { id, cost, pacing, policy, seed } = settings;
     let scripts = Scripts::write(&mut *model, seed);
+    let own = policy.self_draft.then(|| SelfDrafter::new(cost));
     let engine = Engine::new(policy, model.tokenizer(), cost.cache_tokens, scripts);
-    let runner = Runner::new(model, cost, pacing);
+    let runner = Runner::new(Models { target: model, own, cost }, pacing);
     let mut chores = interval(CHORES);
     chores.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (outboxes, meters) = (BTreeMap::new(), Meters::register(registry));
-    Anchor { engine, ledger, duties, peer_events, outboxes, chores, meters }.run(runner)
+    Anchor { id, engine, ledger, duties, peer_events, outboxes, chores, meters }.run(runner)
 }
 
 struct Anchor {
+    id: AnchorId,
     engine: Engine,
     ledger: Ledger,
     duties: Duties,
@@ -77,9 +84,9 @@ impl Anchor {
             };
             let pass = runner.start(plan);
             self.engine.dispatch(now());
-            let (verdict, elapsed) = self.attend_until(pass).await;
-            let progress = self.engine.advance(verdict, elapsed, now());
-            self.meters.count_pass(&progress.tally, elapsed);
+            let (verdict, time) = self.attend_until(pass).await;
+            let progress = self.engine.advance(verdict, time.pass, now());
+            self.meters.count_pass(&progress.tally, time);
             // Clients see these tokens only once a standby has them. The next pass does not wait.
             self.ledger.append(progress.verified.into_iter().map(append).collect());
         }
@@ -146,8 +153,26 @@ impl Anchor {
     }
 
     fn do_chores(&mut self) {
-        self.engine.hold_auditions(now());
+        self.engine.tidy(now());
         self.meters.read(&mut self.engine);
+        self.share_peers();
+    }
+
+    /// Says what this anchor's peers are worth, and sends a few to any anchor that is much poorer.
+    fn share_peers(&mut self) {
+        let mut members = self.ledger.roster();
+        members.retain(|member| member.alive && member.id != self.id);
+        let supply = |member: &Member| Supply {
+            streams: member.streams,
+            drafting_power: member.drafting_power,
+        };
+        let mut supplies: Vec<Supply> = members.iter().map(supply).collect();
+        for _ in 0..MOVES_AT_ONCE {
+            let Some((peer, taker)) = self.engine.give_peer(&mut supplies) else { break };
+            self.send(peer, ToPeer::Move { anchor: members[taker].peer_address.clone() });
+            self.hang_up(peer);
+        }
+        self.ledger.advertise(self.engine.supply().drafting_power);
     }
 
     /// A peer that does not keep up with what it is sent is of no use, and is never waited for.

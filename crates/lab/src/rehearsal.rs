@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use model::stand_in::{Target, Weights};
 use model::{Cost, Model};
-use speculation::{Engine, Policy, Scripts, Tally, Verdict};
+use speculation::{Engine, Policy, Scripts, SelfDrafter, Tally, Verdict};
 
 use self::agenda::{Agenda, Event};
 use self::crowd::Crowd;
@@ -65,6 +65,7 @@ pub struct Outcome {
 struct Anchor {
     engine: Engine,
     model: Target,
+    own: Option<SelfDrafter>,
     pass: Option<(Verdict, Duration)>,
 }
 
@@ -110,7 +111,12 @@ impl Rehearsal {
         let scripts = Scripts::write(&mut model, self.seed);
         let engine =
             Engine::new(self.policy.clone(), model.tokenizer(), self.cost.cache_tokens, scripts);
-        Anchor { engine, model, pass: None }
+        Anchor {
+            engine,
+            model,
+            own: self.policy.self_draft.then(|| SelfDrafter::new(self.cost)),
+            pass: None,
+        }
     }
 }
 
@@ -130,7 +136,8 @@ impl Stage {
                 self.crowd.happen(event, &mut self.anchors, &mut self.agenda, now)
             }
             Event::Chores => {
-                self.anchors.iter_mut().for_each(|anchor| anchor.engine.hold_auditions(now));
+                self.anchors.iter_mut().for_each(|anchor| anchor.engine.tidy(now));
+                self.crowd.balance(&mut self.anchors, &mut self.agenda, now);
                 self.agenda.add(now + CHORES, Event::Chores);
             }
         }
@@ -144,12 +151,18 @@ impl Stage {
     fn begin_pass(&mut self, index: usize, now: Instant) {
         let anchor = &mut self.anchors[index];
         if anchor.pass.is_none()
-            && let Some(plan) = anchor.engine.plan(now)
+            && let Some(mut plan) = anchor.engine.plan(now)
         {
+            let drafting = anchor
+                .own
+                .as_mut()
+                .map_or(Duration::ZERO, |own| own.draft(&mut plan, &anchor.model));
             let price = self.cost.pass(plan.tokens(), plan.context_tokens());
-            anchor.pass = Some((plan.run(&mut anchor.model), price));
+            let verdict = plan.run(&mut anchor.model);
+            anchor.own.iter_mut().for_each(|own| own.follow(&verdict));
+            anchor.pass = Some((verdict, price));
             anchor.engine.dispatch(now);
-            self.agenda.add(now + price + BETWEEN_PASSES, Event::PassEnds(index));
+            self.agenda.add(now + drafting + price + BETWEEN_PASSES, Event::PassEnds(index));
         }
     }
 

@@ -49,6 +49,9 @@ pub trait Model: Send {
     /// A digest of its weights.
     fn weights_fingerprint(&self) -> crate::Fingerprint;
 
+    /// A draft model with an empty cache, for an anchor that drafts for itself.
+    fn drafter(&self) -> Box<dyn crate::Drafter>;
+
     /// Runs one pass. No two segments share a slot, and no trunk is empty.
     fn forward(&mut self, batch: &[Segment]);
 

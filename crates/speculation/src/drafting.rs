@@ -12,12 +12,15 @@ use crate::tree::{NodeId, Tree};
 const READ_TOKENS: usize = 32;
 /// The most leaves that one step extends.
 const WIDTH: usize = 4;
-/// What each further leaf in a step costs, as a share of the first. Measured on a CPU.
-const FURTHER_LEAF_COST: f32 = 0.55;
+/// A step takes along any leaf worth this share of its best one. Each further leaf costs about half
+/// a step, and most of them would get their turn before the next pass anyway.
+const COMPANION_SHARE: f32 = 0.35;
 /// A deep leaf is worth less than its chance, since there will be time for it later.
-const DEPTH_DISCOUNT: f32 = 0.95;
-/// A guess or a leaf less likely than this is not worth anyone's time.
+const DEPTH_DISCOUNT: f32 = 0.85;
+/// A peer on its own has no time for a guess or a leaf that is less likely than this.
 const NEGLIGIBLE: f32 = 0.02;
+/// A crew has, so a peer that follows a chain reports all but these.
+const NEGLIGIBLE_TO_A_CREW: f32 = 0.004;
 const MAX_NODES: usize = 1024;
 
 /// What one step asked of the draft model.
@@ -139,10 +142,13 @@ impl Drafting {
     /// The step that was begun is over, and its guesses exist.
     pub fn end_step(&mut self) {
         let Some(task) = &mut self.task else { return };
+        let floor = match task.orders.shape {
+            Shape::Chain => NEGLIGIBLE_TO_A_CREW,
+            Shape::Tree => NEGLIGIBLE,
+        };
         for mut step in std::mem::take(&mut task.running) {
             let Some(leaf) = task.tree.find(&step.path) else { continue };
-            let unlikely =
-                step.guesses.iter().skip(1).position(|guess| guess.confidence < NEGLIGIBLE);
+            let unlikely = step.guesses.iter().skip(1).position(|guess| guess.confidence < floor);
             step.guesses.truncate(unlikely.map_or(usize::MAX, |others| others + 1));
             for (rank, guess) in step.guesses.iter().enumerate() {
                 let child = task.tree.grow(leaf, guess.token);
@@ -191,7 +197,7 @@ impl Task {
         leaves.truncate(WIDTH.min(usize::from(*steps)));
         leaves.retain(|&leaf| self.tree.path(leaf).len() <= MAX_DEPTH);
         let best = leaves.first().map_or(0.0, worth);
-        leaves.retain(|leaf| worth(leaf) >= FURTHER_LEAF_COST * best);
+        leaves.retain(|leaf| worth(leaf) >= COMPANION_SHARE * best);
         leaves
     }
 

@@ -6,7 +6,7 @@ use protocol::drafting::{Draft, MAX_DEPTH, MAX_GUESSES, Step};
 use crate::peers::{Claim, PeerId, Record};
 use crate::tree::{NodeId, Tree};
 
-const MAX_NODES: usize = 512;
+const MAX_NODES: usize = 1024;
 
 /// What became of the steps that peers sent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -26,8 +26,6 @@ pub(crate) struct Guessed {
     by: Option<(PeerId, Claim)>,
     /// The chance that it is right if its parent is, going by that peer's record.
     pub(crate) chance: f32,
-    /// It will be scored, but may enter no pass.
-    pub(crate) in_shadow: bool,
 }
 
 /// The guesses that are still alive for one text.
@@ -82,8 +80,7 @@ impl Drafts {
                 let claim = Claim::new(rank, guess.confidence);
                 let chance = author.record.chance(claim).min(unspoken_for);
                 unspoken_for -= chance;
-                let in_shadow = author.record.in_shadow();
-                self.tree[node] = Guessed { by: Some((author.peer, claim)), chance, in_shadow };
+                self.tree[node] = Guessed { by: Some((author.peer, claim)), chance };
             }
         }
         true
@@ -91,6 +88,17 @@ impl Drafts {
 
     pub(crate) fn is_extended(&self, node: NodeId) -> bool {
         self.tree.children(node).next().is_some()
+    }
+
+    /// The leaf that is reached by going down `path`, and then by first choices.
+    pub(crate) fn end_of_chain(&self, path: &[Token]) -> Option<NodeId> {
+        let is_first_choice =
+            |&node: &NodeId| self.tree[node].by.is_some_and(|(_, claim)| claim.is_first_choice());
+        let next =
+            |&node: &NodeId| self.tree.children(node).map(|(child, _)| child).find(is_first_choice);
+        std::iter::successors(self.tree.find(path), next)
+            .last()
+            .filter(|&leaf| !self.is_extended(leaf))
     }
 
     /// The text has grown by `tokens`. Calls `score` with each guess that they prove right or

@@ -1,17 +1,19 @@
 //! An anchor's mind: its streams, its peers, and the passes that join them.
 
+mod dispatch;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use model::{Segment, Token, Tokenizer};
 use protocol::StreamId;
-use protocol::drafting::{Draft, Job};
 
+use self::dispatch::judge_crew;
 use crate::Policy;
-use crate::drafts::{Author, Fate};
+use crate::drafts::Fate;
 use crate::passes::{Cache, Plan, Planner, Tally, Verdict};
-use crate::peers::{self, Census, PeerId, Pool, Post, Scripts};
+use crate::peers::{Census, Pool, Scripts};
 use crate::stream::{Assignment, Stream, Verified};
 
 /// What one pass achieved.
@@ -62,62 +64,38 @@ impl Engine {
     pub fn take(&mut self, assignment: Assignment, now: Instant) {
         self.release(assignment.stream);
         let stream = Stream::new(assignment, Arc::clone(&self.tokenizer), now);
-        self.streams.insert(stream.id, stream);
+        let id = stream.id;
+        self.streams.insert(id, stream);
+        self.admit();
+        // Its peers have more reading to do than the model has, so they start at once.
+        self.dispatch_to(|stream| stream.id == id, now);
     }
 
     /// Drops a stream, if it is here.
     pub fn release(&mut self, stream: StreamId) {
-        let Some(stream) = self.streams.remove(&stream) else { return };
-        self.cache.vacate(&stream);
-        stream.crew.iter().for_each(|seat| self.pool.unseat(seat.peer));
-    }
-
-    /// A peer has connected.
-    pub fn peer_joined(&mut self, peer: PeerId, now: Instant) {
-        self.pool.join(peer, now);
-        self.pool.hold_auditions(now);
-    }
-
-    /// A peer has gone. Its guesses stay, and are as good as they were.
-    pub fn peer_left(&mut self, peer: PeerId) {
-        if let Some(Post::Seated(stream)) = self.pool.leave(peer)
-            && let Some(stream) = self.streams.get_mut(&stream)
-        {
-            stream.crew.retain(|seat| seat.peer != peer);
+        if let Some(stream) = self.remove(stream) {
+            self.cache.vacate(&stream);
         }
     }
 
-    /// A peer has sent a draft, which may hold anything at all.
-    pub fn peer_drafted(&mut self, peer: PeerId, draft: &Draft, now: Instant) {
-        let Some(sender) = self.pool.get(peer) else { return };
-        let Some(Post::Seated(stream)) = sender.post else {
-            return self.pool.hear_audition(peer, draft, now);
-        };
-        let stream = self.streams.get_mut(&stream).expect("a seat ends with its stream");
-        let Some(seat) =
-            stream.crew.iter_mut().find(|seat| seat.peer == peer && seat.job == draft.job)
-        else {
-            self.fate.unwanted += draft.steps.len() as u64;
-            return;
-        };
-        let vocabulary_size = self.tokenizer.vocabulary_size();
-        let author = Author {
-            peer,
-            record: &sender.record,
-            allowance: &mut seat.allowance,
-            vocabulary_size,
-        };
-        stream.drafts.merge(&stream.text, draft, author, &mut self.fate);
+    fn remove(&mut self, stream: StreamId) -> Option<Stream> {
+        let stream = self.streams.remove(&stream)?;
+        stream.crew.iter().for_each(|seat| self.pool.unseat(seat.peer, &stream));
+        Some(stream)
+    }
+
+    /// Gives waiting streams their slots. In order of arrival, or small streams could keep a large
+    /// one out for ever.
+    fn admit(&mut self) {
+        let mut waiting: Vec<_> =
+            self.streams.values_mut().filter(|stream| stream.slot.is_none()).collect();
+        waiting.sort_by_key(|stream| stream.arrived);
+        waiting.into_iter().all(|stream| self.cache.admit(stream));
     }
 
     /// The next pass, with whatever drafts have arrived. `None` if there is nothing to do.
     pub fn plan(&mut self, now: Instant) -> Option<Plan> {
-        let mut waiting: Vec<_> =
-            self.streams.values_mut().filter(|stream| stream.slot.is_none()).collect();
-        waiting.sort_by_key(|stream| stream.arrived);
-        // In order of arrival, or small streams could keep a large one out for ever.
-        waiting.into_iter().all(|stream| self.cache.admit(stream));
-
+        self.admit();
         let mut plan = self.planner.plan(self.streams.values(), &self.policy, now);
         if plan.batch.is_empty() {
             return None;
@@ -127,28 +105,10 @@ impl Engine {
         Some(plan)
     }
 
-    /// Ends the auditions that are overdue, and begins others. Call it a few times a second.
-    pub fn hold_auditions(&mut self, now: Instant) {
+    /// Looks after auditions and the cache. Call it a few times a second.
+    pub fn tidy(&mut self, now: Instant) {
         self.pool.hold_auditions(now);
-    }
-
-    /// Puts peers to work. Call it once a pass has begun, so that the model need not wait for it.
-    pub fn dispatch(&mut self, now: Instant) {
-        peers::assign(self.streams.values_mut(), &mut self.pool, self.planner.usual_pass(), now);
-        let pass_left =
-            self.pass_ends.map_or(Duration::ZERO, |end| end.saturating_duration_since(now));
-        for stream in self.streams.values_mut() {
-            for seat in &mut stream.crew {
-                let job =
-                    seat.renew(&stream.text, stream.request.sampling, self.policy.shape, pass_left);
-                self.pool.outbox.push_back((seat.peer, job));
-            }
-        }
-    }
-
-    /// The next message for a peer.
-    pub fn poll_job(&mut self) -> Option<(PeerId, Job)> {
-        self.pool.outbox.pop_front()
+        self.cache.expire(now);
     }
 
     /// Moves every stream on by what a pass, which took `elapsed`, has verified.
@@ -162,7 +122,16 @@ impl Engine {
                 .add(segment, verified.as_ref().map_or(0, |verified| verified.tokens.len()));
             progress.verified.extend(verified);
         }
-        self.planner.settle(&progress.tally, elapsed);
+        let par = self.planner.settle(&progress.tally, elapsed);
+        for verified in progress.verified.iter().filter(|verified| verified.from.0 > 0) {
+            if let Some(stream) = self.streams.get_mut(&verified.stream) {
+                stream.pace.record(
+                    verified.tokens.len(),
+                    par,
+                    self.policy.tolerance(stream.private),
+                );
+            }
+        }
         progress
     }
 
@@ -180,10 +149,12 @@ impl Engine {
             stream.cached += segment.trunk.len();
             return None;
         }
+        let sampled = tokens.len();
         let verified = stream.extend(tokens, segment.branches.len());
         judge_crew(stream, &verified.tokens, &mut self.pool, now);
         if verified.finish.is_some() {
-            self.release(id);
+            let stream = self.remove(id)?;
+            self.cache.shelve(stream, sampled - verified.tokens.len(), now);
         }
         Some(verified)
     }
@@ -208,24 +179,4 @@ impl Engine {
     pub fn take_fate(&mut self) -> Fate {
         std::mem::take(&mut self.fate)
     }
-}
-
-/// Scores a stream's peers against its newest tokens, and benches any that has lied or lapsed.
-fn judge_crew(stream: &mut Stream, tokens: &[Token], pool: &mut Pool, now: Instant) {
-    let Stream { drafts, crew, .. } = stream;
-    drafts.reveal(tokens, |peer, claim, right| {
-        pool.score(peer, claim, right);
-        if claim.is_first_choice() {
-            crew.iter_mut().filter(|seat| seat.peer == peer).for_each(|seat| seat.was_useful(now));
-        }
-    });
-    crew.retain_mut(|seat| {
-        let discredited = pool.get(seat.peer).is_some_and(|peer| peer.record.is_discredited());
-        let dismissed = seat.has_lapsed(now) || discredited;
-        if dismissed {
-            drafts.forget(seat.peer);
-            pool.send_to_bench(seat.peer, now);
-        }
-        !dismissed
-    });
 }

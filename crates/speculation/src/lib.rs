@@ -7,6 +7,7 @@
 mod drafting;
 mod drafts;
 mod engine;
+mod pace;
 mod passes;
 mod peers;
 mod policy;
@@ -16,7 +17,7 @@ mod tree;
 pub use drafting::{Drafting, Work};
 pub use drafts::Fate;
 pub use engine::{Engine, Progress};
-pub use passes::{Plan, Tally, Verdict};
-pub use peers::{Census, PeerId, Scripts};
+pub use passes::{Plan, SelfDrafter, Tally, Verdict};
+pub use peers::{Census, PeerId, Scripts, Supply};
 pub use policy::Policy;
 pub use stream::{Assignment, Verified};

@@ -8,6 +8,7 @@ use protocol::serving::DraftCounts;
 use protocol::{ChatId, Epoch, Position, StreamId};
 
 use crate::drafts::Drafts;
+use crate::pace::Pace;
 use crate::peers::Seat;
 
 /// A stream for this anchor to run.
@@ -45,6 +46,7 @@ pub struct Verified {
 pub(crate) struct Stream {
     pub(crate) id: StreamId,
     epoch: Epoch,
+    pub(crate) chat: ChatId,
     pub(crate) private: bool,
     pub(crate) request: Arc<Request>,
     /// The prompt, then the reply so far.
@@ -58,12 +60,13 @@ pub(crate) struct Stream {
     pub(crate) drafts: Drafts,
     /// The peers that draft for it.
     pub(crate) crew: Vec<Seat>,
-    pub(crate) counts: DraftCounts,
+    pub(crate) pace: Pace,
+    counts: DraftCounts,
 }
 
 impl Stream {
     pub(crate) fn new(assignment: Assignment, tokenizer: Arc<dyn Tokenizer>, now: Instant) -> Self {
-        let Assignment { stream, epoch, private, request, reply, .. } = assignment;
+        let Assignment { stream, epoch, chat, private, request, reply } = assignment;
         let mut ending = Ending::new(&request, tokenizer);
         for &token in &reply {
             assert!(ending.push(token).is_none(), "stream {stream} was handed over after its end");
@@ -71,6 +74,7 @@ impl Stream {
         Self {
             id: stream,
             epoch,
+            chat,
             private,
             text: [request.prompt.as_slice(), &reply].concat(),
             request,
@@ -80,6 +84,7 @@ impl Stream {
             cached: 0,
             drafts: Drafts::default(),
             crew: Vec::new(),
+            pace: Pace::default(),
             counts: DraftCounts::default(),
         }
     }
@@ -87,6 +92,11 @@ impl Stream {
     /// The most cache that it can come to need.
     pub(crate) fn reservation(&self) -> usize {
         self.request.prompt.len() + self.request.max_tokens as usize
+    }
+
+    /// How deep its drafts may go and stay within its reservation.
+    pub(crate) fn room_for_drafts(&self) -> usize {
+        self.reservation() - self.text.len() - 1
     }
 
     /// What the model must read before it can give the next token.
@@ -97,6 +107,11 @@ impl Stream {
     /// It has had its first token here, so every pass gives it at least one more.
     pub(crate) fn is_decoding(&self) -> bool {
         self.counts.passes > 0
+    }
+
+    /// It began elsewhere, and its client has heard nothing since.
+    pub(crate) fn is_recovering(&self) -> bool {
+        !self.is_decoding() && self.text.len() > self.request.prompt.len()
     }
 
     /// Adds a pass's tokens to the text, as far as the reply goes.

@@ -71,7 +71,7 @@ impl Anchor {
     }
 
     fn let_peers_answer(&mut self, rng: &mut TestRng, lies: f64) {
-        self.engine.hold_auditions(self.now);
+        self.engine.tidy(self.now);
         for _ in 0..200 {
             let Some((peer, job)) = self.engine.poll_job() else { break };
             match job {

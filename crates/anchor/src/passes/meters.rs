@@ -1,7 +1,6 @@
 //! Where the anchor's time goes, for Prometheus.
 
 use std::sync::atomic::AtomicU64;
-use std::time::Duration;
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -9,11 +8,14 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::{Metric, Registry};
 use speculation::{Engine, Tally};
 
+use super::runner::Time;
+
 type By<M> = Family<[(&'static str, &'static str); 1], M>;
 
 pub(super) struct Meters {
     passes: Counter,
     seconds: Counter<f64, AtomicU64>,
+    self_draft_seconds: Counter<f64, AtomicU64>,
     context_tokens: Counter,
     tokens: By<Counter>,
     drafted: Counter,
@@ -35,6 +37,11 @@ impl Meters {
         Self {
             passes: add(registry, "draftmesh_passes", "Passes of the model"),
             seconds: add(registry, "draftmesh_pass_seconds", "Time spent in passes"),
+            self_draft_seconds: add(
+                registry,
+                "draftmesh_self_draft_seconds",
+                "Time spent in passes of its own draft model",
+            ),
             context_tokens: add(
                 registry,
                 "draftmesh_pass_context_tokens",
@@ -71,10 +78,11 @@ impl Meters {
         }
     }
 
-    pub(super) fn count_pass(&self, tally: &Tally, elapsed: Duration) {
+    pub(super) fn count_pass(&self, tally: &Tally, time: Time) {
         let Tally { prompt, decode, draft_accepted, draft_rejected, context } = *tally;
         self.passes.inc();
-        self.seconds.inc_by(elapsed.as_secs_f64());
+        self.seconds.inc_by(time.pass.as_secs_f64());
+        self.self_draft_seconds.inc_by(time.self_draft.as_secs_f64());
         self.context_tokens.inc_by(context as u64);
         self.drafted.inc_by((draft_accepted + draft_rejected) as u64);
         self.accepted.inc_by(draft_accepted as u64);

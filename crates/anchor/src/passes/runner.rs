@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::Either;
 use model::{Cost, Model};
-use speculation::{Plan, Verdict};
+use speculation::{Plan, SelfDrafter, Verdict};
 use tokio::sync::oneshot;
 
 /// How a stand-in model pays for a pass.
@@ -20,23 +20,62 @@ pub enum Pacing {
     Simulated,
 }
 
-type Reply = oneshot::Sender<(Verdict, Duration)>;
+/// What runs on the model's thread.
+pub(super) struct Models {
+    pub(super) target: Box<dyn Model>,
+    pub(super) own: Option<SelfDrafter>,
+    pub(super) cost: Cost,
+}
+
+/// Where a pass's time went.
+#[derive(Clone, Copy)]
+pub(super) struct Time {
+    pub(super) pass: Duration,
+    pub(super) self_draft: Duration,
+}
+
+impl Models {
+    /// Does a pass's work, and says what it should cost.
+    fn run(&mut self, mut plan: Plan) -> (Verdict, Time) {
+        let self_draft =
+            self.own.as_mut().map_or(Duration::ZERO, |own| own.draft(&mut plan, &*self.target));
+        let pass = self.cost.pass(plan.tokens(), plan.context_tokens());
+        let verdict = plan.run(&mut *self.target);
+        self.own.iter_mut().for_each(|own| own.follow(&verdict));
+        (verdict, Time { pass, self_draft })
+    }
+
+    /// Does a pass's work, takes at least as long as it should, and says how long that was.
+    fn run_and_pay(&mut self, plan: Plan, pacing: Pacing) -> (Verdict, Time) {
+        let began = Instant::now();
+        let (verdict, Time { pass, self_draft }) = self.run(plan);
+        if pacing == Pacing::Sleep {
+            thread::sleep((pass + self_draft).saturating_sub(began.elapsed()));
+        }
+        while began.elapsed() < pass + self_draft {
+            std::hint::spin_loop();
+        }
+        (verdict, Time { pass: began.elapsed() - self_draft, self_draft })
+    }
+}
+
+type Reply = oneshot::Sender<(Verdict, Time)>;
 
 pub(super) enum Runner {
     Thread(mpsc::Sender<(Plan, Reply)>),
-    Inline(Box<dyn Model>, Cost),
+    Inline(Models),
 }
 
 impl Runner {
-    pub(super) fn new(mut model: Box<dyn Model>, cost: Cost, pacing: Pacing) -> Self {
+    pub(super) fn new(mut models: Models, pacing: Pacing) -> Self {
         if pacing == Pacing::Simulated {
-            return Self::Inline(model, cost);
+            return Self::Inline(models);
         }
         let (plans, queue) = mpsc::channel::<(Plan, Reply)>();
         let work = move || {
             for (plan, reply) in queue {
                 // No one waits for the last pass of an anchor that is stopping.
-                let _ = reply.send(run(&mut *model, plan, &cost, pacing));
+                let _ = reply.send(models.run_and_pay(plan, pacing));
             }
         };
         thread::Builder::new().name("model".into()).spawn(work).expect("the model needs a thread");
@@ -44,37 +83,21 @@ impl Runner {
     }
 
     /// Begins a pass at once. The future yields its verdict, and how long it took.
-    pub(super) fn start(
-        &mut self,
-        plan: Plan,
-    ) -> impl Future<Output = (Verdict, Duration)> + use<> {
+    pub(super) fn start(&mut self, plan: Plan) -> impl Future<Output = (Verdict, Time)> + use<> {
         match self {
             Self::Thread(plans) => {
                 let (reply, outcome) = oneshot::channel();
                 plans.send((plan, reply)).expect("the model has failed");
                 Either::Left(async { outcome.await.expect("the model has failed") })
             }
-            Self::Inline(model, cost) => {
-                let price = cost.pass(plan.tokens(), plan.context_tokens());
-                let (verdict, paid) = (plan.run(&mut **model), tokio::time::sleep(price));
+            Self::Inline(models) => {
+                let (verdict, time) = models.run(plan);
+                let paid = tokio::time::sleep(time.pass + time.self_draft);
                 Either::Right(async move {
                     paid.await;
-                    (verdict, price)
+                    (verdict, time)
                 })
             }
         }
     }
-}
-
-fn run(model: &mut dyn Model, plan: Plan, cost: &Cost, pacing: Pacing) -> (Verdict, Duration) {
-    let began = Instant::now();
-    let price = cost.pass(plan.tokens(), plan.context_tokens());
-    let verdict = plan.run(model);
-    if pacing == Pacing::Sleep {
-        thread::sleep(price.saturating_sub(began.elapsed()));
-    }
-    while began.elapsed() < price {
-        std::hint::spin_loop();
-    }
-    (verdict, began.elapsed())
 }

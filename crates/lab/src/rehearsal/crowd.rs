@@ -112,6 +112,19 @@ impl Crowd {
         );
     }
 
+    /// Each anchor may give one peer to another.
+    pub(super) fn balance(&mut self, anchors: &mut [Anchor], agenda: &mut Agenda, now: Instant) {
+        let mut supplies: Vec<_> = anchors.iter().map(|anchor| anchor.engine.supply()).collect();
+        for giver in 0..ANCHORS {
+            if let Some((id, anchor)) = anchors[giver].engine.give_peer(&mut supplies)
+                && let Some(mut member) = self.members.remove(&id)
+            {
+                member.peer.reconnect(now);
+                self.connect(Member { anchor, wakes: None, ..member }, anchors, agenda, now);
+            }
+        }
+    }
+
     fn replace(&mut self, id: PeerId, missed: Instant, replaced: Instant, agenda: &mut Agenda) {
         let Some(Member { class, anchor, .. }) = self.members.remove(&id) else { return };
         agenda.add(missed, Event::Peer(PeerEvent::Missed { peer: id, anchor }));

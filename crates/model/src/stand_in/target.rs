@@ -3,10 +3,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use super::Guesser;
 use super::weights::{Entry, Weights};
-use crate::{Fingerprint, Logits, Model, Segment, Slot, Tokenizer};
+use crate::{Drafter, Fingerprint, Logits, Model, Segment, Slot, Tokenizer};
 
 const CONTEXT_TOKENS: usize = 8192;
+
+/// How well an anchor's own draft model guesses, as the benchmark fixes it.
+const OWN_AGREEMENT: f32 = 0.8;
 
 /// The stand-in model. It asserts the whole of [`Model`]'s contract, so that a caller's mistake
 /// shows here rather than as wrong text from a real model.
@@ -81,6 +85,10 @@ impl Model for Target {
 
     fn context_tokens(&self) -> usize {
         CONTEXT_TOKENS
+    }
+
+    fn drafter(&self) -> Box<dyn Drafter> {
+        Box::new(Guesser::new(self.weights.clone(), OWN_AGREEMENT))
     }
 
     fn weights_fingerprint(&self) -> Fingerprint {

@@ -1,40 +1,97 @@
-//! Room in the model's cache.
+//! Room in the model's cache, and the chats that are left in it for their next turn.
 
-use model::Slot;
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use model::{Slot, Token};
+use protocol::ChatId;
 
 use crate::stream::Stream;
 
+/// How long a chat's cache waits for its next turn, if nothing needs the room.
+const SHELF_LIFE: Duration = Duration::from_secs(300);
+
 /// Hands out slots. A stream reserves all that it may need before it starts, so none is ever
-/// thrown out half-way.
+/// thrown out half-way. Room that no stream has reserved holds the shelf.
 pub(crate) struct Cache {
     capacity: usize,
     reserved: usize,
+    /// Oldest first.
+    shelf: VecDeque<Shelved>,
+    shelved_tokens: usize,
     next_slot: u32,
     released: Vec<Slot>,
 }
 
+/// The cache of a finished turn. Only the same chat may reuse it, so that no caller can learn from
+/// timing what another has asked.
+struct Shelved {
+    chat: ChatId,
+    slot: Slot,
+    text: Vec<Token>,
+    /// The room that it takes, which counts any drafts that were kept past the reply's end.
+    tokens: usize,
+    since: Instant,
+}
+
 impl Cache {
     pub(crate) fn new(capacity: usize) -> Self {
-        Self { capacity, reserved: 0, next_slot: 0, released: Vec::new() }
+        let (shelf, released) = Default::default();
+        Self { capacity, reserved: 0, shelf, shelved_tokens: 0, next_slot: 0, released }
     }
 
-    /// Gives the stream a slot, if there is room.
+    /// Gives the stream a slot, with as much of its text as is still cached, if there is room.
     pub(crate) fn admit(&mut self, stream: &mut Stream) -> bool {
         if self.reserved + stream.reservation() > self.capacity {
             return false;
         }
         self.reserved += stream.reservation();
-        self.next_slot = self.next_slot.wrapping_add(1);
-        stream.slot = Some(Slot(self.next_slot));
+        let earlier = self.shelf.iter().rposition(|turn| turn.chat == stream.chat);
+        if let Some(turn) = earlier.and_then(|index| self.unshelve(index)) {
+            let shared = turn.text.iter().zip(&stream.text).take_while(|(old, new)| old == new);
+            stream.cached = shared.count().min(stream.text.len() - 1);
+            stream.slot = Some(turn.slot);
+        } else {
+            self.next_slot = self.next_slot.wrapping_add(1);
+            stream.slot = Some(Slot(self.next_slot));
+        }
+        while self.reserved + self.shelved_tokens > self.capacity {
+            self.drop_oldest();
+        }
         true
     }
 
-    /// Takes back a stream's room.
+    /// Takes back the room of a stream that will not be continued here.
     pub(crate) fn vacate(&mut self, stream: &Stream) {
         if let Some(slot) = stream.slot {
             self.reserved -= stream.reservation();
             self.released.push(slot);
         }
+    }
+
+    /// Takes back a finished stream's room, but keeps its cache until that room is needed.
+    pub(crate) fn shelve(&mut self, stream: Stream, kept_past_end: usize, now: Instant) {
+        let slot = stream.slot.expect("a stream that finished had a slot");
+        self.reserved -= stream.reservation();
+        let tokens = stream.cached + kept_past_end;
+        let text = stream.text[..stream.cached].to_vec();
+        self.shelved_tokens += tokens;
+        self.shelf.push_back(Shelved { chat: stream.chat, slot, text, tokens, since: now });
+    }
+
+    pub(crate) fn expire(&mut self, now: Instant) {
+        while self.shelf.front().is_some_and(|turn| now > turn.since + SHELF_LIFE) {
+            self.drop_oldest();
+        }
+    }
+
+    fn drop_oldest(&mut self) {
+        let turn = self.unshelve(0).expect("the shelf is not empty");
+        self.released.push(turn.slot);
+    }
+
+    fn unshelve(&mut self, index: usize) -> Option<Shelved> {
+        self.shelf.remove(index).inspect(|turn| self.shelved_tokens -= turn.tokens)
     }
 
     /// The slots for the model to free before its next pass.

@@ -5,9 +5,11 @@ mod cost;
 mod plan;
 mod planner;
 mod prompts;
+mod self_draft;
 mod waste;
 
 pub(crate) use cache::Cache;
 pub(crate) use plan::Part;
 pub use plan::{Plan, Tally, Verdict};
 pub(crate) use planner::Planner;
+pub use self_draft::SelfDrafter;

@@ -23,6 +23,8 @@ pub struct Plan {
 pub(crate) struct Part {
     pub(crate) stream: StreamId,
     pub(crate) sampling: Sampling,
+    /// How deep its drafts may go and stay within the cache that it reserved.
+    pub(crate) room: usize,
 }
 
 /// A pass that has run.

@@ -4,14 +4,24 @@ use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 use std::time::{Duration, Instant};
 
-use model::{Branch, Segment, Token};
+use model::{Branch, Segment};
 
 use super::cost::PassCost;
 use super::waste::WasteCap;
 use super::{Part, Plan, Tally, prompts};
 use crate::Policy;
+use crate::pace::Par;
 use crate::stream::Stream;
 use crate::tree::NodeId;
+
+/// A guess is taken to be worth only this share of its chance, since one that is left out of this
+/// pass may still be used in the next.
+const THRIFT: f64 = 0.85;
+/// How far a stream may fall behind while its peer proves itself, and reads the text.
+const LOAN_PASSES: f64 = 6.0;
+const LOAN_SECONDS_A_TOKEN: f64 = 0.0004;
+/// Bounds a pass, even if tokens have so far seemed to cost nothing.
+const MAX_RECOVERY_TOKENS: f64 = 16_384.0;
 
 #[derive(Debug, Default)]
 pub(crate) struct Planner {
@@ -19,12 +29,16 @@ pub(crate) struct Planner {
     waste: WasteCap,
     /// A running mean of the passes' length, in seconds.
     usual_pass: f64,
+    /// The same, had there been no peers.
+    plain_pass: f64,
 }
 
 /// A guess whose parent is in the pass.
 struct Candidate {
     /// The chance that it and all its ancestors are right: the tokens that it is expected to add.
     chance: f32,
+    /// What a token is worth to its stream.
+    weight: f32,
     segment: usize,
     node: NodeId,
     depth: usize,
@@ -48,8 +62,16 @@ impl Planner {
             admitted.partition(|stream| stream.is_decoding());
         let mut plan = Plan::default();
         decoders.iter().for_each(|stream| add_trunk(&mut plan, stream, 1));
-        self.add_drafts(&mut plan, &decoders);
-        for (stream, tokens) in prompts::share(readers, policy.prompt_tokens, now) {
+        let mut prompt_tokens = policy.prompt_tokens;
+        if readers.iter().any(|stream| stream.is_recovering()) {
+            // Clients are waiting in mid-sentence, and every further pass adds its fixed cost to that.
+            let seconds = f64::from(policy.recovery_ms) / 1e3;
+            let tokens = self.cost.token_seconds().map_or(0.0, |token| seconds / token);
+            prompt_tokens = prompt_tokens.max(tokens.min(MAX_RECOVERY_TOKENS) as usize);
+        } else {
+            self.add_drafts(&mut plan, &decoders, policy);
+        }
+        for (stream, tokens) in prompts::share(readers, prompt_tokens, now) {
             add_trunk(&mut plan, stream, tokens);
         }
         plan.expected =
@@ -57,37 +79,53 @@ impl Planner {
         plan
     }
 
-    /// Admits guesses, likeliest first, while each raises the expected tokens per second.
+    /// Admits guesses, best first, while each raises the pass's expected value per second.
     ///
     /// Prompts are left out of that rate. They cost the same for each reply however fast it goes.
-    fn add_drafts(&self, plan: &mut Plan, streams: &[&Stream]) {
+    fn add_drafts(&self, plan: &mut Plan, streams: &[&Stream], policy: &Policy) {
         let Some(token_seconds) = self.cost.token_seconds() else { return };
         let mut seconds = self.cost.seconds(plan.tokens(), plan.context_tokens());
-        let mut expected_tokens = streams.len() as f64;
-        let limit = seconds + self.waste.allowance();
+        let limit = seconds + self.seconds_for_drafts(streams, policy);
+        let mut value = 0.0;
         let mut candidates = BinaryHeap::new();
         for (segment, stream) in streams.iter().enumerate() {
-            candidates.extend(offspring(stream, segment, None));
+            let weight = weight(stream, policy);
+            value += f64::from(weight);
+            candidates.extend(offspring(stream, segment, weight, None));
         }
         while let Some(best) = candidates.pop() {
-            let pays = f64::from(best.chance) * seconds > expected_tokens * token_seconds;
+            let pays = THRIFT * f64::from(best.value()) / token_seconds > value / seconds;
             if !pays || seconds + token_seconds > limit {
                 break;
             }
             seconds += token_seconds;
-            expected_tokens += f64::from(best.chance);
+            value += f64::from(best.value());
             let branches = &mut plan.batch[best.segment].branches;
-            candidates.extend(offspring(
-                streams[best.segment],
-                best.segment,
-                Some((&best, branches.len())),
-            ));
+            let after = Some((&best, branches.len()));
+            candidates.extend(offspring(streams[best.segment], best.segment, best.weight, after));
             branches.push(best.branch);
         }
     }
 
+    /// However good the guesses look, a pass spends no more on them than the waste cap allows, the
+    /// policy allows, and its least patient stream can bear.
+    fn seconds_for_drafts(&self, streams: &[&Stream], policy: &Policy) -> f64 {
+        let limit = self.waste.allowance().min(f64::from(policy.draft_ms) / 1e3);
+        streams.iter().map(|stream| self.patience(stream, policy)).fold(limit, f64::min)
+    }
+
+    /// What a stream tolerates in every pass, and a share of the time that it has in hand. One that
+    /// has a peer may borrow against it; one that is in debt still leaves the others a little.
+    fn patience(&self, stream: &Stream, policy: &Policy) -> f64 {
+        let loan = LOAN_PASSES * self.plain_pass + LOAN_SECONDS_A_TOKEN * stream.text.len() as f64;
+        let loan = if stream.crew.is_empty() { 0.0 } else { loan };
+        let in_hand = f64::from(stream.pace.seconds_in_hand()) + loan;
+        let tolerated = f64::from(policy.tolerance(stream.private)) * self.plain_pass;
+        (tolerated + in_hand / 4.0).max(tolerated / 2.0)
+    }
+
     /// Learns from a pass that took `elapsed`.
-    pub(crate) fn settle(&mut self, tally: &Tally, elapsed: Duration) {
+    pub(crate) fn settle(&mut self, tally: &Tally, elapsed: Duration) -> Par {
         let drafts = tally.draft_accepted + tally.draft_rejected;
         let tokens = tally.prompt + tally.decode + drafts;
         self.cost.observe(tokens, tally.context, elapsed.as_secs_f64());
@@ -96,11 +134,27 @@ impl Planner {
         let spent = drafts as f64 * self.cost.token_seconds().unwrap_or(0.0);
         let saved = tally.draft_accepted as f64 * plain / tally.decode.max(1) as f64;
         self.waste.settle(plain, spent, saved);
+
+        // Slower replies would have brought fewer prompts to each pass.
+        let tokens = 1.0 + tally.draft_accepted as f64 / tally.decode.max(1) as f64;
+        let reading = tally.prompt as f64 * self.cost.token_seconds().unwrap_or(0.0);
+        self.plain_pass += 0.05 * (plain + reading / tokens - self.plain_pass);
+        let seconds = (plain + spent + reading) as f32;
+        Par { tokens: tokens as f32, seconds, plain_seconds: (plain + reading / tokens) as f32 }
     }
 }
 
+/// What a token is worth to a stream: more, the further it has fallen behind the others.
+fn weight(stream: &Stream, policy: &Policy) -> f32 {
+    if stream.private { 1.0 } else { stream.pace.lag().powf(policy.fairness).clamp(0.25, 4.0) }
+}
+
 fn add_trunk(plan: &mut Plan, stream: &Stream, tokens: usize) {
-    plan.parts.push(Part { stream: stream.id, sampling: stream.request.sampling });
+    plan.parts.push(Part {
+        stream: stream.id,
+        sampling: stream.request.sampling,
+        room: stream.room_for_drafts(),
+    });
     plan.batch.push(Segment {
         slot: stream.slot.expect("only admitted streams are planned"),
         cached: stream.cached,
@@ -114,23 +168,30 @@ fn add_trunk(plan: &mut Plan, stream: &Stream, tokens: usize) {
 fn offspring(
     stream: &Stream,
     segment: usize,
+    weight: f32,
     after: Option<(&Candidate, usize)>,
 ) -> impl Iterator<Item = Candidate> {
     let tree = stream.drafts.tree();
     let (node, chance, depth) =
         after.map_or((NodeId::ROOT, 1.0, 1), |(it, _)| (it.node, it.chance, it.depth + 1));
     let parent = after.map(|(_, index)| index);
-    let fits_reservation = stream.text.len() + depth < stream.reservation();
-    let usable = move |&(child, _): &(NodeId, Token)| fits_reservation && !tree[child].in_shadow;
-    tree.children(node).filter(usable).map(move |(node, token)| {
-        let branch = Branch { token, parent };
-        Candidate { chance: chance * tree[node].chance, segment, node, depth, branch }
-    })
+    tree.children(node).filter(move |_| depth <= stream.room_for_drafts()).map(
+        move |(node, token)| {
+            let branch = Branch { token, parent };
+            Candidate { chance: chance * tree[node].chance, weight, segment, node, depth, branch }
+        },
+    )
+}
+
+impl Candidate {
+    fn value(&self) -> f32 {
+        self.chance * self.weight
+    }
 }
 
 impl Ord for Candidate {
     fn cmp(&self, other: &Self) -> Ordering {
-        self.chance.total_cmp(&other.chance)
+        self.value().total_cmp(&other.value())
     }
 }
 

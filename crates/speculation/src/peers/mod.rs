@@ -2,14 +2,18 @@
 
 mod assignment;
 mod audition;
+mod balance;
+mod crew;
 mod pool;
 mod record;
 mod seat;
 mod speed;
 
-pub(crate) use assignment::assign;
+pub(crate) use assignment::Matching;
 pub use audition::Scripts;
+pub use balance::Supply;
+pub(crate) use crew::{SMALLEST_CREW, steer};
 pub use pool::{Census, PeerId};
 pub(crate) use pool::{Pool, Post};
 pub(crate) use record::{Claim, Record};
-pub(crate) use seat::Seat;
+pub(crate) use seat::{Seat, Task};

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use protocol::drafting::{Draft, Job};
-use protocol::{JobId, StreamId};
+use protocol::{ChatId, JobId, StreamId};
 
 use super::audition::{Audition, Turn};
-use super::speed::Speed;
+use super::speed::{MIN_WORTH, Speed};
 use super::{Claim, Record, Scripts, Seat};
+use crate::stream::Stream;
 
 /// Auditions are chatty, so only this many run at once.
 const MAX_AUDITIONS: usize = 96;
@@ -17,6 +18,9 @@ const BENCH_TIME: Duration = Duration::from_millis(500);
 const MAX_STRIKES: u32 = 5;
 /// This many right guesses wipe out one strike.
 const GUESSES_TO_FORGIVE: u32 = 1000;
+
+/// Anchors compare their peers as if their passes all took this long.
+const STANDARD_PASS: Duration = Duration::from_millis(50);
 
 /// One connection from a peer. A peer that connects again is a stranger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -48,11 +52,35 @@ pub(crate) struct Peer {
     pub(super) speed: Speed,
     /// `None` until it has passed an audition.
     pub(crate) post: Option<Post>,
+    memory: Option<Memory>,
     strikes: u32,
     right_since_strike: u32,
 }
 
+/// The text that a peer last worked on, which it still has in its cache.
+struct Memory {
+    chat: ChatId,
+    tokens: usize,
+}
+
 impl Peer {
+    /// How much of a stream's text it would have to read.
+    pub(super) fn unread(&self, stream: &Stream) -> usize {
+        // The anchor's own cache shows how far this turn repeats the last.
+        let memory = self.memory.as_ref().filter(|memory| memory.chat == stream.chat);
+        stream.text.len() - memory.map_or(0, |memory| memory.tokens.min(stream.cached))
+    }
+
+    /// The tokens that it could add to a hundred passes. A newcomer is taken to be middling, so
+    /// that peers which have just been sent here are not sent for again.
+    fn drafting_power(&self) -> f32 {
+        match self.post {
+            Some(_) => 100.0 * self.worth(STANDARD_PASS),
+            None if self.strikes == 0 => 100.0,
+            None => 0.0,
+        }
+    }
+
     pub(super) fn worth(&self, pass: Duration) -> f32 {
         self.speed.worth(self.record.accuracy(), pass)
     }
@@ -78,11 +106,25 @@ impl Pool {
         self.peers.get(&peer)
     }
 
+    pub(super) fn worth(&self, peer: PeerId, pass: Duration) -> f32 {
+        self.peers[&peer].worth(pass)
+    }
+
     pub(super) fn idle(&self) -> impl Iterator<Item = (PeerId, &Peer)> {
         self.peers
             .iter()
             .filter(|(_, peer)| peer.post == Some(Post::Idle))
             .map(|(&id, peer)| (id, peer))
+    }
+
+    pub(crate) fn drafting_power(&self) -> f32 {
+        self.peers.values().map(Peer::drafting_power).sum()
+    }
+
+    /// An idle peer that another anchor could use, and its drafting power.
+    pub(crate) fn spare(&self) -> Option<(PeerId, f32)> {
+        let mut powers = self.idle().map(|(id, peer)| (id, peer.drafting_power()));
+        powers.find(|&(_, power)| power >= 100.0 * MIN_WORTH)
     }
 
     pub(crate) fn join(&mut self, peer: PeerId, now: Instant) {
@@ -129,8 +171,9 @@ impl Pool {
             Turn::Passed(speed) => {
                 peer.speed = speed;
                 peer.record.enter_shadow();
+                peer.post = Some(Post::Idle);
                 self.auditions.remove(&id);
-                self.unseat(id);
+                self.outbox.push_back((id, Job::Stop));
             }
         }
     }
@@ -144,27 +187,24 @@ impl Pool {
         }
     }
 
-    /// Gives a trusted peer a job on a stream, of whose text it has `unread` tokens to read.
-    pub(super) fn seat(
-        &mut self,
-        id: PeerId,
-        stream: StreamId,
-        unread: usize,
-        now: Instant,
-    ) -> Seat {
+    /// Gives a trusted peer a job on a stream.
+    pub(super) fn seat(&mut self, id: PeerId, stream: &mut Stream, pass: Duration, now: Instant) {
         let job = self.next_job();
         let peer = self.peers.get_mut(&id).expect("only known peers are seated");
         assert!(peer.post.is_some(), "a patron's text is only for peers that have auditioned");
-        peer.post = Some(Post::Seated(stream));
-        Seat::new(id, job, peer.speed, unread, now)
+        assert!(!stream.private, "a private stream is for no peer");
+        peer.post = Some(Post::Seated(stream.id));
+        let mut seat = Seat::new(id, job, peer.speed, peer.worth(pass), peer.unread(stream), now);
+        seat.shadow = peer.record.in_shadow().then(Default::default);
+        stream.crew.push(seat);
     }
 
-    /// Ends a peer's job, with no blame.
-    pub(crate) fn unseat(&mut self, id: PeerId) {
-        if let Some(peer) = self.peers.get_mut(&id) {
-            peer.post = Some(Post::Idle);
-            self.outbox.push_back((id, Job::Stop));
-        }
+    /// Ends a peer's job on a stream, with no blame.
+    pub(crate) fn unseat(&mut self, id: PeerId, stream: &Stream) {
+        let peer = self.peers.get_mut(&id).expect("a seat ends when its peer leaves");
+        peer.post = Some(Post::Idle);
+        peer.memory = Some(Memory { chat: stream.chat, tokens: stream.text.len() });
+        self.outbox.push_back((id, Job::Stop));
     }
 
     /// Ends a peer's job and all trust in it. It may audition again after a while.

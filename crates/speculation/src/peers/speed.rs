@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+/// A peer that would add fewer tokens a pass than this is not worth showing a patron's text to.
+pub(super) const MIN_WORTH: f32 = 0.1;
+
 /// Timed by the anchor. A peer is never asked.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Speed {

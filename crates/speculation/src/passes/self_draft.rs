@@ -1,0 +1,124 @@
+//! An anchor that drafts for itself: what an operator would choose instead of a mesh.
+//!
+//! Its guesses are never late and never lies, but the model must wait while they are made.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use model::{Branch, Cost, Drafter, Guess, Model, Sampling, Segment, Slot, Token};
+
+use super::{Plan, Verdict};
+
+/// What a pass of the draft model costs, as a share of the same pass of the target.
+const SHARE_OF_COST: f64 = 0.15;
+/// How often a guess that has yet to be made is expected to be right.
+const AGREEMENT: f64 = 0.8;
+const MAX_DEPTH: usize = 12;
+
+/// A draft model beside the target, with a cache for each of the target's slots.
+pub struct SelfDrafter {
+    cost: Cost,
+    drafters: BTreeMap<Slot, Box<dyn Drafter>>,
+    /// Tokens a millisecond, as the last plan expected. Time spent on a guess must beat this.
+    rate: f64,
+}
+
+/// The end of one segment's chain of first choices.
+struct Tip {
+    segment: usize,
+    path: Vec<Token>,
+    branch: Option<usize>,
+    chance: f64,
+}
+
+impl SelfDrafter {
+    /// For a target that is charged `cost`.
+    pub fn new(cost: Cost) -> Self {
+        Self { cost, drafters: BTreeMap::new(), rate: 0.0 }
+    }
+
+    /// Adds guesses to the streams that no peer has drafted for, as deep as they pay, and returns
+    /// what the draft model's passes cost.
+    pub fn draft(&mut self, plan: &mut Plan, model: &dyn Model) -> Duration {
+        plan.released.iter().for_each(|slot| drop(self.drafters.remove(slot)));
+        for Segment { slot, cached, trunk, .. } in &plan.batch {
+            self.drafters.entry(*slot).or_insert_with(|| model.drafter()).read(*cached, trunk);
+        }
+        let decoders = plan.batch.iter().filter(|segment| segment.samples).count();
+        let context = plan.context_tokens();
+        let bare =
+            plan.batch.iter().enumerate().filter(|(_, it)| it.samples && it.branches.is_empty());
+        let mut tips: Vec<Tip> = bare
+            .map(|(segment, _)| Tip { segment, path: Vec::new(), branch: None, chance: 1.0 })
+            .collect();
+
+        // The draft model's first pass reads every trunk, prompts included.
+        let mut price =
+            self.cost.pass(plan.batch.iter().map(|segment| segment.trunk.len()).sum(), context);
+        let mut drafting = self.cost.pass(decoders, context);
+        let mut expected = decoders as f64;
+        for _ in 0..MAX_DEPTH {
+            tips.retain_mut(|tip| {
+                let (segment, part) = (&mut plan.batch[tip.segment], &plan.parts[tip.segment]);
+                tip.path.len() < part.room
+                    && self.extend(tip, segment, &part.sampling, &mut expected)
+            });
+            let next_pass = self
+                .cost
+                .pass(tips.len(), tips.iter().map(|tip| plan.batch[tip.segment].cached).sum());
+            let gain: f64 = tips
+                .iter()
+                .map(|tip| tip.chance * AGREEMENT - self.rate * self.cost.token_ms)
+                .sum();
+            if gain <= self.rate * SHARE_OF_COST * milliseconds(next_pass) {
+                break;
+            }
+            (price, drafting) = (price + next_pass, drafting + next_pass);
+        }
+        let guesses: usize = plan.batch.iter().map(|segment| segment.branches.len()).sum();
+        let target = milliseconds(self.cost.pass(decoders + guesses, context));
+        self.rate += 0.2
+            * (expected / (target + SHARE_OF_COST * milliseconds(drafting)).max(1e-3) - self.rate);
+        price.mul_f64(SHARE_OF_COST)
+    }
+
+    /// Guesses once at the tip, and says whether the chain is worth taking further.
+    fn extend(
+        &mut self,
+        tip: &mut Tip,
+        segment: &mut Segment,
+        sampling: &Sampling,
+        expected: &mut f64,
+    ) -> bool {
+        let drafter = self.drafters.get_mut(&segment.slot).expect("every trunk has been read");
+        let guesses = drafter.guess(std::slice::from_ref(&tip.path), sampling).swap_remove(0);
+        let (parent, above, first) = (tip.branch, tip.chance, segment.branches.len());
+        let bar = self.rate * self.cost.token_ms;
+        let chance = |guess: &Guess| above * f64::from(guess.confidence);
+        for guess in guesses.iter().take_while(|guess| chance(guess) > bar) {
+            segment.branches.push(Branch { token: guess.token, parent });
+            *expected += chance(guess);
+        }
+        if segment.branches.len() == first {
+            return false;
+        }
+        tip.path.push(guesses[0].token);
+        (tip.branch, tip.chance) = (Some(first), chance(&guesses[0]));
+        tip.chance * AGREEMENT > bar + self.rate * SHARE_OF_COST * self.cost.token_ms
+    }
+
+    /// Brings the draft model's caches up to the target's.
+    pub fn follow(&mut self, verdict: &Verdict) {
+        for (segment, tokens) in verdict.plan.batch.iter().zip(&verdict.tokens) {
+            if let (Some(drafter), Some((_, accepted))) =
+                (self.drafters.get_mut(&segment.slot), tokens.split_last())
+            {
+                drafter.read(segment.cached + segment.trunk.len(), accepted);
+            }
+        }
+    }
+}
+
+fn milliseconds(duration: Duration) -> f64 {
+    1e3 * duration.as_secs_f64()
+}
