@@ -110,18 +110,30 @@ fn no_admission(outage: &Fault, chat: &Chat, verdict: &mut Verdict) {
     }
 }
 
+/// An anchor may go without new streams only while it runs its share of the older ones, which
+/// their resumes reveal.
 fn shares(history: &History, verdict: &mut Verdict) {
     let Some(calm) = history.faults.iter().map(Fault::over).max() else { return };
-    let fresh = history.chats.iter().filter(|chat| chat.sent() > calm);
-    let owners: Vec<u32> =
-        fresh.filter_map(|chat| chat.accepted().next()?.answer?.anchor).collect();
-    if owners.len() < SAMPLE {
+    let (mut new, mut old) = (Vec::new(), Vec::new());
+    for chat in history.chats.iter().filter(|chat| chat.habit != Habit::Abandoner) {
+        let running = calm..chat.finished().unwrap_or(Millis::MAX);
+        let attempt = chat.accepted().find(|attempt| running.contains(&attempt.sent));
+        let owners = if chat.sent() < calm { &mut old } else { &mut new };
+        owners.extend(attempt.and_then(|attempt| attempt.answer?.anchor));
+    }
+    if new.len() < SAMPLE {
         return;
     }
-    verdict.count("streams shared out after the last fault", owners.len());
-    for idle in (0..history.terms.anchors).filter(|anchor| !owners.contains(anchor)) {
-        let seen = format!("anchor {idle} got none of the last {} streams", owners.len());
-        verdict.broken(Rule::Shares, calm, seen);
+    verdict.count("streams shared out after the last fault", new.len());
+    let anchors = history.terms.anchors;
+    for anchor in (0..anchors).filter(|anchor| !new.contains(anchor)) {
+        let held = old.iter().filter(|&&owner| owner == anchor).count();
+        if held == 0 || held * (anchors as usize) < old.len() {
+            let (new, old) = (new.len(), old.len());
+            let seen =
+                format!("anchor {anchor} ran {held} of {old} streams, yet got 0 of {new} new");
+            verdict.broken(Rule::Shares, calm, seen);
+        }
     }
 }
 

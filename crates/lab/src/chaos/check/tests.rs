@@ -223,6 +223,22 @@ fn an_anchor_that_has_returned_must_get_streams() {
 }
 
 #[test]
+fn an_anchor_that_already_runs_its_share_needs_no_new_streams() {
+    let on = |anchor, mut attempt: Attempt| {
+        attempt.answer.as_mut().unwrap().anchor = Some(anchor);
+        attempt
+    };
+    let judged = |older: &[u32]| {
+        let new = (0..30).map(|number| chat(Habit::Stock, [on(number % 2, whole(5_000))]));
+        let resume = |&anchor| on(anchor, read(5_000, 3..=4, Ending::Done));
+        let old = older.iter().map(|anchor| chat(Habit::Hopper, [half(), resume(anchor)]));
+        broken_in(&history(new.chain(old).collect::<Vec<_>>(), &[fault(Harm::OneAnchor, 0, 100)]))
+    };
+    assert_eq!(judged(&[0, 1, 2]), []);
+    assert_eq!(judged(&[0, 0, 1, 2]), [Rule::Shares]);
+}
+
+#[test]
 fn overload_must_admit_600_refuse_the_rest_and_starve_nobody() {
     let judged = |admitted, refused, modest: Attempt| {
         let mut chats = vec![chat(Habit::Stock, [whole(0)]); admitted];
