@@ -15,3 +15,8 @@ one whose bytes make no message is hung up on (peer-sockets.md).
 `up` waited for the fleets to say that every peer had joined, but the anchors' gauge follows a moment later.
 Running `scripts/run` by hand showed it: the greeting said 17 peers of 24. A tool that read the metrics as soon as
 `cluster.json` appeared would have seen the same. `up` now also gives the anchors up to a second to count them.
+
+## Streams moved by a failover waited behind new prompts
+A survivor read moved streams at the pace and in the order of new prompts: 768 tokens a pass, shortest first,
+with their age counted afresh at each move. `draftmesh chaos` showed gaps of 5 to 9 s at `peak` (seeds 2 and 6),
+and under overload (seed 3) 18 accepted streams got no token for 90 s while new ones were served.
