@@ -44,7 +44,8 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
     let settings = Settings {
         listen: flags.listen.to_string(),
         anchors: flags.anchors,
-        keys: ApiKeys::new(secret(&flags.secrets, "api-keys")?.lines()),
+        keys: ApiKeys::new(secret(&flags.secrets, "api-keys")?.lines())
+            .with_operator(&secret(&flags.secrets, "operator-key")?),
         seed: rand::random(),
         max_connections: flags.max_connections.get().into(),
         drain: flags.drain,

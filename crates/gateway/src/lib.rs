@@ -25,7 +25,7 @@ use protocol::Address;
 
 pub use chat::{finish_reason, parse_chat};
 pub use error::ApiError;
-pub use keys::ApiKeys;
+pub use keys::{ApiKeys, Operator};
 
 use crate::meters::Meters;
 use crate::streams::Streams;

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use axum::extract::rejection::PathRejection;
 use axum::extract::{FromRequestParts, Path, State};
+use axum::http::StatusCode;
 use axum::http::request::Parts;
-use axum::http::{StatusCode, header};
 use axum::middleware::map_response_with_state;
 use axum::response::Response;
 use axum::routing::{get, post};
@@ -14,6 +14,7 @@ use protocol::CallerId;
 use protocol::serving::Refusal;
 use serde_json::{Value, json};
 
+use crate::keys::bearer_token;
 use crate::meters::Meters;
 use crate::streams::Streams;
 use crate::{ApiError, ApiKeys, chat};
@@ -21,7 +22,7 @@ use crate::{ApiError, ApiKeys, chat};
 /// What every route can reach.
 pub(crate) struct Api {
     pub(crate) streams: Arc<Streams>,
-    keys: ApiKeys,
+    pub(crate) keys: ApiKeys,
 }
 
 impl Api {
@@ -50,12 +51,6 @@ impl FromRequestParts<Arc<Api>> for Caller {
             ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", message)
         })
     }
-}
-
-fn bearer_token(request: &Parts) -> Option<&str> {
-    let credentials = request.headers.get(header::AUTHORIZATION)?.to_str().ok()?;
-    let (scheme, token) = credentials.split_once(' ')?;
-    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
 }
 
 pub(crate) fn router(streams: Arc<Streams>, keys: ApiKeys, meters: Arc<Meters>) -> Router {

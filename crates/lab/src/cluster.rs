@@ -86,6 +86,8 @@ pub struct Manifest {
     pub api_key: String,
     /// Every key.
     pub api_keys: Vec<String>,
+    /// Opens the operator's pages, and nothing else.
+    pub operator_key: String,
     /// The name to ask for.
     pub model: String,
     /// Anchors, then gateways, then fleets.

@@ -53,6 +53,7 @@ pub(super) fn lay_out(settings: &Settings) -> Result<Layout> {
         urls,
         api_key: api_keys[0].clone(),
         api_keys,
+        operator_key: fs::read_to_string(settings.data.join("secrets/operator-key"))?.trim().into(),
         model: "stand-in".into(),
         nodes: plan.nodes,
     };

@@ -12,9 +12,12 @@ use crate::workload::CALLERS;
 /// Writes whichever secrets the folder lacks, and returns the API keys.
 pub(super) fn ensure(folder: &Path) -> Result<Vec<String>> {
     fs::create_dir_all(folder)?;
-    for (name, prefix, lines) in
-        [("cluster-secret", "cluster", 1), ("join-token", "join", 1), ("api-keys", "sk", CALLERS)]
-    {
+    for (name, prefix, lines) in [
+        ("cluster-secret", "cluster", 1),
+        ("join-token", "join", 1),
+        ("operator-key", "operator", 1),
+        ("api-keys", "sk", CALLERS),
+    ] {
         if !folder.join(name).exists() {
             let line = |_| format!("{prefix}-{:032x}\n", rand::random::<u128>());
             write_private(&folder.join(name), &(0..lines).map(line).collect::<String>())?;

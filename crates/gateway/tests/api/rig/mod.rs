@@ -60,7 +60,7 @@ impl Rig {
             tokio::spawn(play_anchor(anchor, incoming, script, ears.clone()));
             mouths.push(mouth);
         }
-        let keys = ApiKeys::new(["key", "other-key"]);
+        let keys = ApiKeys::new(["key", "other-key"]).with_operator("operator-key");
         let mut settings = Settings::new("gateway".into(), (0..3).map(address).collect(), keys, 1);
         adjust(&mut settings);
         let (stop, stopped) = oneshot::channel();
