@@ -1,6 +1,6 @@
 //! Slow, failing, lost, old and corrupt disks.
 
-use draftmesh_replication::{Error, MemoryDisk};
+use draftmesh_replication::{Disk, DiskCopy, Error, MemoryDisk};
 
 use crate::cluster::{COMPACT_EVERY, Cluster, Errand, ms};
 use crate::notes::Command;
@@ -134,7 +134,7 @@ fn a_replica_comes_back_from_any_flipped_bit() {
 }
 
 /// The leader and one follower commit without the other, and then that follower forgets.
-fn forgetting_loses_nothing(forget: fn(&MemoryDisk, &draftmesh_replication::DiskCopy)) {
+fn forgetting_loses_nothing(forget: fn(&MemoryDisk, &DiskCopy)) {
     for seed in 0..5 {
         let mut cluster = Cluster::serving(3, seed);
         let [leader, forgetful, behind] = cluster.roles();
@@ -210,4 +210,48 @@ fn a_vote_counts_only_once_it_is_synced() {
     cluster.until(|cluster| cluster.standing(fast).leader.is_none());
     cluster.always(ms(1_900), |cluster| cluster.standing(fast).leader.is_none());
     cluster.until(|cluster| cluster.standing(fast).leader.is_some());
+}
+
+#[test]
+fn a_forgotten_vote_does_not_bring_back_a_deposed_leader() {
+    // At some of these moments the wiped replica has had its reports, and no heartbeat yet.
+    for moment in (25..75).step_by(2) {
+        let mut cluster = Cluster::serving(3, moment);
+        let [deposed, first, second] = cluster.roles();
+        cluster.isolate(deposed);
+        cluster.commits_through(&[first, second]);
+        cluster.run(ms(1_100));
+        let leader = cluster.standing(first).leader.unwrap().0 as usize;
+        let forgetful = first + second - leader;
+
+        cluster.cut_power(forgetful);
+        cluster.heal();
+        cluster.cut(deposed, leader);
+        cluster.cut(leader, deposed);
+        cluster.restart_after(forgetful, MemoryDisk::wipe);
+        cluster.run(ms(moment));
+        cluster.cut_power(leader);
+        cluster.run(ms(2_500));
+        cluster.heal();
+        cluster.start(leader);
+        cluster.recovers();
+    }
+}
+
+/// redb must read its own header before it can check anything, and a panic would end the process.
+#[test]
+fn a_replica_comes_back_from_damage_to_any_byte_of_the_database_header() {
+    let mut cluster = Cluster::serving(3, 14);
+    let [_, follower] = cluster.roles();
+    cluster.set_idle(true);
+    for offset in 0..320 {
+        cluster.restart_after(follower, |disk| {
+            let (log, mut byte) = (disk.open("log").unwrap(), [0]);
+            log.read(offset, &mut byte).unwrap();
+            log.write(offset, &[byte[0] ^ (0x81 << (offset % 7))]).unwrap();
+        });
+        cluster.until(|cluster| cluster.standing(follower).serving);
+    }
+    cluster.set_idle(false);
+    cluster.recovers();
 }
