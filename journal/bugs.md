@@ -20,3 +20,13 @@ Running `scripts/run` by hand showed it: the greeting said 17 peers of 24. A too
 A survivor read moved streams at the pace and in the order of new prompts: 768 tokens a pass, shortest first,
 with their age counted afresh at each move. `draftmesh chaos` showed gaps of 5 to 9 s at `peak` (seeds 2 and 6),
 and under overload (seed 3) 18 accepted streams got no token for 90 s while new ones were served.
+
+## A stopped replica could keep its folder locked
+If a replica was dropped while it stored a snapshot, that task waited for ever for the log's writer, which had gone, and held
+the folder's lock. Only a restart within one process could see it. The measurement of 150 MB images found it by hanging.
+Whatever waits for the writer now fails when the writer stops.
+
+## No leader was elected through a very slow disk
+With one voter dead and another taking 2 s to sync, each election was overtaken by the next: pre-votes were held back with
+the vote, and released with it. A scenario written to show that a vote counts only once it is synced found it; at 0.7 s the
+election had happened to succeed. A replica that is saving a ballot now neither sends nor grants a pre-vote.
