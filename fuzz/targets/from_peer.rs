@@ -219,6 +219,7 @@ fn target() -> Target {
 fn truth(stream: usize) -> (Arc<Request>, Vec<Token>) {
     let chat = Chat {
         messages: vec![Message { role: Role::User, content: "May I renew a book?".into() }],
+        raw: false,
         temperature: 0.7,
         top_k: 0,
         top_p: 1.0,

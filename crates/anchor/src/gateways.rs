@@ -88,11 +88,19 @@ impl Conversation {
 
     async fn on_message(&mut self, message: FromGateway) -> Result<(), Parting> {
         match message {
-            FromGateway::Open { ticket, .. } if self.answers.len() >= MAX_OPENINGS => {
+            FromGateway::Open { ticket, .. } | FromGateway::Errand { ticket, .. }
+                if self.answers.len() >= MAX_OPENINGS =>
+            {
                 self.send(ToGateway::Answer { ticket, outcome: Err(BUSY) }).await?;
             }
             FromGateway::Open { ticket, opening } => {
                 self.answers.spawn(answer(self.desk.clone(), ticket, opening));
+            }
+            FromGateway::Errand { ticket, stream, errand } => {
+                let ledger = self.desk.ledger.clone();
+                self.answers.spawn(async move {
+                    ToGateway::Answer { ticket, outcome: ledger.errand(stream, errand).await }
+                });
             }
             FromGateway::Follow { .. } if self.follower.following() >= MAX_FOLLOWS => {
                 return Err(Parting::TooManyFollows);

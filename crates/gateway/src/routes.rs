@@ -58,7 +58,7 @@ pub(crate) fn router(streams: Arc<Streams>, keys: ApiKeys, meters: Arc<Meters>) 
         .route("/health", get(health))
         .route("/v1/models", get(models))
         .route("/v1/models/{*name}", get(one_model))
-        .route("/v1/chat/completions", post(chat::complete))
+        .route("/v1/chat/completions", post(chat::complete).delete(chat::erase))
         .fallback(async || {
             let message = "there is no such path; try POST /v1/chat/completions";
             ApiError::new(StatusCode::NOT_FOUND, "unknown_url", message)

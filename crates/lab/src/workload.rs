@@ -163,6 +163,7 @@ impl Workload {
             prompt_tokens: 0,
             chat: Chat {
                 messages: vec![Message { role: Role::System, content: system.into() }],
+                raw: false,
                 temperature: TEMPERATURE,
                 top_k: 0,
                 top_p: 1.0,

@@ -22,23 +22,28 @@ pub struct Application {
     pub(crate) later_turn: bool,
     pub(crate) private: bool,
     pub(crate) resuming: bool,
+    pub(crate) background: bool,
+    pub(crate) label: Vec<u8>,
     pub(crate) request: Arc<Request>,
 }
 
 impl Application {
     /// `request` is the opening's chat, prepared with the stream's [`fallback_seed`].
     pub fn new(opening: &Opening, request: Request) -> Self {
-        let Opening { stream, caller, ref chat, private, resuming } = *opening;
+        let Opening { stream, caller, ref chat, private, resuming, background, ref label } =
+            *opening;
         let first_question = chat.messages.iter().position(|message| message.role == Role::User);
         let (first_turn, rest) = chat.messages.split_at(first_question.map_or(0, |at| at + 1));
         Self {
             stream,
             caller,
-            body: BodyDigest(digest("draftmesh request body", &(caller, chat, private))),
+            body: BodyDigest(digest("draftmesh request body", &(caller, chat, private, label))),
             chat: ChatId(u64::from_le_bytes(digest("draftmesh chat", &(caller, first_turn)))),
             later_turn: rest.iter().any(|message| message.role == Role::Assistant),
             private,
             resuming,
+            background,
+            label: label.clone(),
             request: Arc::new(request),
         }
     }

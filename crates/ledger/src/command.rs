@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use model::{Finish, Token};
-use protocol::serving::{DraftCounts, Opened, Refusal};
+use protocol::serving::{DraftCounts, Errand, Opened, Refusal};
 use protocol::{Address, AnchorId, Epoch, Position, StreamId};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,7 @@ pub(crate) enum Command {
     Join(Join),
     Beat(Beat),
     Open(Open),
+    Errand(StreamId, Errand),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -44,6 +44,12 @@ impl<K: Ord + Copy, V: Clone> Expiring<K, V> {
         self.by_age.insert((now, key));
     }
 
+    pub(crate) fn remove(&mut self, key: K) {
+        if let Some((written, _)) = self.entries.remove(&key) {
+            self.by_age.remove(&(written, key));
+        }
+    }
+
     /// Drops the entries that have been kept for `keep`, and returns their keys.
     pub(crate) fn expire(&mut self, keep: Duration, now: Duration) -> Vec<K> {
         let mut expired = Vec::new();

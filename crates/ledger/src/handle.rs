@@ -7,7 +7,7 @@ use link::{Link, Links};
 use model::Fingerprint;
 use prometheus_client::registry::Registry;
 use protocol::StreamId;
-use protocol::serving::{Opened, Refusal};
+use protocol::serving::{Errand, Opened, Refusal};
 use replication::{Disk, Standing};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -100,9 +100,28 @@ impl Ledger {
                 return Some(Err(refusal));
             }
         }
-        match self.replica.propose(Command::Open(open)).await.ok()? {
+        self.ask(Command::Open(open)).await
+    }
+
+    /// Runs an errand, and says what the ledger then holds of the stream.
+    pub async fn errand(&self, stream: StreamId, errand: Errand) -> Result<Opened, Refusal> {
+        let answer = async {
+            if !*self.serving.borrow() {
+                None
+            } else if errand == Errand::Find {
+                self.replica.catch_up().await.ok()?;
+                Some(self.local.state().describe(stream))
+            } else {
+                self.ask(Command::Errand(stream, errand)).await
+            }
+        };
+        timeout(OPEN_TIMEOUT, answer).await.ok().flatten().unwrap_or(Err(Refusal::Unavailable))
+    }
+
+    async fn ask(&self, question: Command) -> Option<Result<Opened, Refusal>> {
+        match self.replica.propose(question).await.ok()? {
             Outcome::Answer(answer) => Some(answer),
-            Outcome::Seated(_) | Outcome::Unseated => unreachable!("an open yields an answer"),
+            Outcome::Seated(_) | Outcome::Unseated => unreachable!("a question yields an answer"),
         }
     }
 

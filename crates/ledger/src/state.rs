@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use model::Token;
-use protocol::serving::{End, Opened, Refusal};
+use protocol::serving::{End, Errand, Opened, Refusal};
 use protocol::{AnchorId, ChatId, Epoch, StreamId};
 use serde::{Deserialize, Serialize};
 
@@ -84,6 +84,13 @@ impl State {
         }
     }
 
+    pub(crate) fn describe(&self, stream: StreamId) -> Result<Opened, Refusal> {
+        match self.running.get(&stream) {
+            Some(running) => Ok(running.opened()),
+            None => self.ended.get(stream).map(|ended| ended.opened.clone()).ok_or(Refusal::Erased),
+        }
+    }
+
     /// What applying `open` would do.
     pub(crate) fn consider(&self, open: &Open) -> Result<Admission, Refusal> {
         let application = &open.application;
@@ -120,6 +127,7 @@ impl State {
             Command::Join(join) => self.join(join, events),
             Command::Beat(beat) => self.beat(beat, events),
             Command::Open(open) => Outcome::Answer(self.open(open)),
+            Command::Errand(stream, errand) => Outcome::Answer(self.errand(stream, errand)),
         }
     }
 
@@ -153,6 +161,19 @@ impl State {
         let (id, epoch, followed) = (application.stream, Epoch::default(), self.now);
         let stream = Running { application, created, owner, epoch, reply: Vec::new(), followed };
         Ok(self.running.entry(id).or_insert(stream).opened())
+    }
+
+    fn errand(&mut self, stream: StreamId, errand: Errand) -> Result<Opened, Refusal> {
+        match errand {
+            Errand::Find => {}
+            Errand::Cancel => self.end(stream, End::Cancelled),
+            Errand::Erase => {
+                self.end(stream, End::Cancelled);
+                self.ended.remove(stream);
+                self.tombstones.insert(stream, (), self.now);
+            }
+        }
+        self.describe(stream)
     }
 
     fn beat(&mut self, beat: Beat, events: &mut Vec<Event>) -> Outcome {
@@ -225,8 +246,9 @@ impl State {
     }
 
     fn abandon_unfollowed(&mut self, grace: Duration, events: &mut Vec<Event>) {
-        let unfollowed =
-            self.running.iter().filter(|(_, stream)| self.now - stream.followed > grace);
+        let unfollowed = self.running.iter().filter(|(_, stream)| {
+            !stream.application.background && self.now - stream.followed > grace
+        });
         for id in unfollowed.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.end(id, End::Cancelled);
             events.push(Event::Abandoned(id));

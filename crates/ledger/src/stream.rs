@@ -60,6 +60,8 @@ impl Running {
             prompt_tokens: Position::after(&request.prompt).0,
             created: self.created,
             committed: Position::after(&self.reply),
+            ended: false,
+            label: self.application.label.clone(),
         }
     }
 
@@ -99,6 +101,7 @@ impl Running {
     pub(crate) fn into_ended(self, end: End) -> Ended {
         // Copied, since a vector that is shrunk in place leaves a hole behind it in the heap.
         let reply = self.reply.as_slice().into();
-        Ended { body: self.application.body, opened: self.opened(), reply, end }
+        let opened = Opened { ended: true, ..self.opened() };
+        Ended { body: self.application.body, opened, reply, end }
     }
 }

@@ -16,7 +16,7 @@ use crate::{Error, Io};
 
 const MAGIC: [u8; 9] = *b"draftmesh";
 /// Raised whenever anything that travels over a link changes.
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 const REFUSED: [u8; 32] = [0; 32];
 
 type Challenge = [u8; 32];

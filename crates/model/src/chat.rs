@@ -32,6 +32,8 @@ pub struct Message {
 pub struct Chat {
     /// The conversation so far.
     pub messages: Vec<Message>,
+    /// Continue the messages' text as it stands, with no chat template.
+    pub raw: bool,
     /// See [`Sampling::temperature`].
     pub temperature: f32,
     /// See [`Sampling::top_k`].
@@ -57,7 +59,7 @@ impl Chat {
         fallback_seed: i64,
     ) -> Result<Request, Unservable> {
         self.check_settings()?;
-        let prompt = tokenizer.encode_chat(&self.messages);
+        let prompt = self.prompt(tokenizer)?;
         let max_tokens = self.reply_limit(prompt.len(), context_tokens)?;
         let seed = self.seed.unwrap_or(fallback_seed);
         let sampling = Sampling {
@@ -68,6 +70,16 @@ impl Chat {
             banned: self.ignore_eos.then(|| tokenizer.end_of_reply()),
         };
         Ok(Request { prompt, seed, sampling, max_tokens, stop: self.stop.clone() })
+    }
+
+    fn prompt(&self, tokenizer: &dyn Tokenizer) -> Result<Vec<Token>, Unservable> {
+        if !self.raw {
+            return Ok(tokenizer.encode_chat(&self.messages));
+        }
+        let text: String = self.messages.iter().map(|message| &*message.content).collect();
+        let message = "This model cannot continue an empty text.".to_owned();
+        let prompt = Some(tokenizer.encode_text(&text)).filter(|prompt| !prompt.is_empty());
+        prompt.ok_or(Unservable { field: "messages", message })
     }
 
     fn check_settings(&self) -> Result<(), Unservable> {

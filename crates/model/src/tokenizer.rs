@@ -23,6 +23,10 @@ pub trait Tokenizer: Send + Sync {
     /// The tokens of a conversation, ending where the assistant's reply begins.
     fn encode_chat(&self, messages: &[Message]) -> Vec<Token>;
 
+    /// The tokens of a text that is to be continued as it stands, with no chat template. They begin
+    /// with whatever the model expects at the start of a text.
+    fn encode_text(&self, text: &str) -> Vec<Token>;
+
     /// The bytes of one token, which may end inside a UTF-8 character. Control tokens have none.
     fn bytes(&self, token: Token) -> &[u8];
 

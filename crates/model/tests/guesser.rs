@@ -37,6 +37,7 @@ static STREAMS: LazyLock<Vec<(Request, Vec<Token>)>> = LazyLock::new(|| {
         let content = weights.prose(seed as u64, PROMPTS[seed % 8]);
         let chat = Chat {
             messages: vec![Message { role: Role::User, content }],
+            raw: false,
             temperature: 0.7,
             top_k: 0,
             top_p: 1.0,

@@ -8,6 +8,7 @@ use proptest::prelude::*;
 fn chat() -> Chat {
     Chat {
         messages: vec![Message { role: Role::User, content: "?".to_owned() }],
+        raw: false,
         temperature: 1.0,
         top_k: 0,
         top_p: 1.0,

@@ -28,6 +28,7 @@ fn logits_after(text: &[Token]) -> Logits {
 fn chat(temperature: f32) -> Chat {
     Chat {
         messages: vec![Message { role: Role::User, content: "How do I renew a book?".to_owned() }],
+        raw: false,
         temperature,
         top_k: 0,
         top_p: 1.0,

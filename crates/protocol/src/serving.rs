@@ -31,6 +31,29 @@ pub enum FromGateway {
     Unfollow(StreamId),
     /// End a stream that no client can come back to.
     Cancel(StreamId),
+    /// Do something about a stream without ever starting it. The [`ToGateway::Answer`] says what the
+    /// ledger holds once that is committed: [`Refusal::Erased`] if it holds nothing.
+    ///
+    /// No caller is named, since a gateway derives the stream's id from the caller who asks.
+    Errand {
+        /// Comes back with the answer.
+        ticket: u64,
+        /// The stream.
+        stream: StreamId,
+        /// What to do.
+        errand: Errand,
+    },
+}
+
+/// What a caller can have done about a stream that it opened earlier.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Errand {
+    /// Change nothing.
+    Find,
+    /// End it if it is running, and keep its tokens.
+    Cancel,
+    /// End it and forget it. An `Open` that is still on its way will not start it.
+    Erase,
 }
 
 /// A caller's request for a stream.
@@ -46,6 +69,10 @@ pub struct Opening {
     pub private: bool,
     /// The caller has seen part of this stream, so it must be found and never started.
     pub resuming: bool,
+    /// Run it to its end even if no one follows it.
+    pub background: bool,
+    /// What a gateway will need to describe the stream later. The ledger keeps it unread.
+    pub label: Vec<u8>,
 }
 
 /// To a gateway.
@@ -53,9 +80,9 @@ pub struct Opening {
 pub enum ToGateway {
     /// The first message, and again whenever it changes.
     Status(Status),
-    /// The answer to an `Open`.
+    /// The answer to an `Open` or an `Errand`.
     Answer {
-        /// As in the `Open`.
+        /// As in the question.
         ticket: u64,
         /// What the ledger said.
         outcome: Result<Opened, Refusal>,
@@ -90,6 +117,10 @@ pub struct Opened {
     pub created: u64,
     /// How many tokens had been committed when this answer was made.
     pub committed: Position,
+    /// No more will be.
+    pub ended: bool,
+    /// As in the [`Opening`].
+    pub label: Vec<u8>,
 }
 
 /// Why there is no stream.

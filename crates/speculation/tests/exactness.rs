@@ -143,8 +143,17 @@ fn requests() -> impl Strategy<Value = Request> {
             let weights = Weights::built_in();
             let messages = vec![Message { role: Role::User, content: weights.prose(text, length) }];
             let (seed, max_tokens) = (Some(seed), Some(max_tokens));
-            let chat =
-                Chat { messages, temperature, top_k, top_p, seed, max_tokens, stop, ignore_eos };
+            let chat = Chat {
+                messages,
+                raw: false,
+                temperature,
+                top_k,
+                top_p,
+                seed,
+                max_tokens,
+                stop,
+                ignore_eos,
+            };
             chat.prepare(&*weights.tokenizer(), 8192, 0).unwrap()
         },
     )

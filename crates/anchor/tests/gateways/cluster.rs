@@ -123,6 +123,7 @@ fn settings(id: u32, seed: u64) -> Settings {
 pub(crate) fn opening(stream: u128) -> Opening {
     let chat = Chat {
         messages: vec![Message { role: Role::User, content: "How do I renew a book?".into() }],
+        raw: false,
         temperature: 0.7,
         top_k: 0,
         top_p: 1.0,
@@ -131,7 +132,15 @@ pub(crate) fn opening(stream: u128) -> Opening {
         stop: Vec::new(),
         ignore_eos: true,
     };
-    Opening { stream: StreamId(stream), caller: CallerId(1), chat, private: false, resuming: false }
+    Opening {
+        stream: StreamId(stream),
+        caller: CallerId(1),
+        chat,
+        private: false,
+        resuming: false,
+        background: false,
+        label: Vec::new(),
+    }
 }
 
 /// What the oracle replies to [`opening`].

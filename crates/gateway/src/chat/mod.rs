@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::{HeaderMap, HeaderValue, header};
+use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use protocol::Position;
 use protocol::serving::Refusal;
@@ -22,7 +22,7 @@ pub use response::finish_reason;
 use self::request::ChatRequest;
 use self::response::Format;
 use crate::routes::{Api, Caller};
-use crate::streams::{Progress, Reply, Wish};
+use crate::streams::{Progress, Reply, Wish, keyed_stream};
 use crate::{ApiError, body};
 
 const IDEMPOTENCY_KEY: &str = "Idempotency-Key";
@@ -67,6 +67,19 @@ pub(crate) async fn complete(
     let format = Format::new(reply.stream, &reply.opened, model, extras);
     let response = if streamed { in_events(reply, format) } else { in_one(reply, format).await? };
     Ok((facts, [(header::CACHE_CONTROL, "no-store")], response).into_response())
+}
+
+/// `DELETE /v1/chat/completions`: ends the stream of an `Idempotency-Key`, and erases it.
+pub(crate) async fn erase(
+    State(api): State<Arc<Api>>,
+    Caller(caller): Caller,
+    headers: HeaderMap,
+) -> Result<StatusCode, ApiError> {
+    let key = idempotency_key(&headers)?.ok_or_else(|| {
+        ApiError::invalid(IDEMPOTENCY_KEY, "send the `Idempotency-Key` of the stream to erase")
+    })?;
+    api.streams.erase(keyed_stream(caller, &key)).await?;
+    Ok(StatusCode::NO_CONTENT)
 }
 
 fn idempotency_key(headers: &HeaderMap) -> Result<Option<Vec<u8>>, ApiError> {

@@ -120,6 +120,7 @@ fn chat(body: &Field) -> Result<Chat, ApiError> {
     let top_k = |field: &Field| Ok(field.integer(-1..=u32::MAX.into())?.max(0) as u32);
     Ok(Chat {
         messages: messages(&body.required("messages"))?,
+        raw: false,
         temperature: body.optional("temperature", |field| field.number(0.0..=2.0))?.unwrap_or(1.0),
         top_k: body.optional("top_k", top_k)?.unwrap_or(0),
         top_p: body.optional("top_p", |field| field.number(0.0..=1.0))?.unwrap_or(1.0),

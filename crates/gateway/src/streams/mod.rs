@@ -1,7 +1,7 @@
 //! Opening streams and following them, through whichever anchors serve.
 
+mod asking;
 mod line;
-mod opening;
 mod reply;
 mod switchboard;
 mod transcript;
@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use link::Links;
 use model::Chat;
-use protocol::serving::{Opening, Refusal};
+use protocol::serving::{Errand, FromGateway, Opened, Opening, Refusal};
 use protocol::{Address, CallerId, Position, StreamId};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -120,12 +120,21 @@ impl Streams {
         let number = self.wishes.fetch_add(1, Ordering::Relaxed);
         let resumable = wish.idempotency_key.is_some();
         let stream = match &wish.idempotency_key {
-            Some(key) => stream_id("draftmesh keyed stream", wish.caller.0, key),
+            Some(key) => keyed_stream(wish.caller, key),
             None => stream_id("draftmesh keyless stream", self.seed, &number.to_le_bytes()),
         };
         let Wish { caller, chat, private, seen, .. } = wish;
-        let opening = Opening { stream, caller, chat, private, resuming: seen > Position(0) };
-        let opened = opening::open(&self, &opening, number as usize).await;
+        let opening = Opening {
+            stream,
+            caller,
+            chat,
+            private,
+            resuming: seen > Position(0),
+            background: false,
+            label: Vec::new(),
+        };
+        let question = |ticket| FromGateway::Open { ticket, opening: opening.clone() };
+        let opened = asking::ask(&self, question, number as usize).await;
         if !resumable && opened == Err(Refusal::Unavailable) {
             // It may have been opened all the same.
             self.switchboard().cancel(stream);
@@ -139,9 +148,28 @@ impl Streams {
         Ok(Reply::new(self, &opening, opened, transcript, seen, asked))
     }
 
+    /// Ends a stream and has the ledger forget it, whether or not it was ever opened.
+    pub(crate) async fn erase(&self, stream: StreamId) -> Result<(), Refusal> {
+        match self.errand(stream, Errand::Erase).await {
+            Ok(_) | Err(Refusal::Erased) => Ok(()),
+            Err(refusal) => Err(refusal),
+        }
+    }
+
+    /// Runs an errand, and says what the ledger then holds of the stream.
+    pub(crate) async fn errand(&self, stream: StreamId, errand: Errand) -> Result<Opened, Refusal> {
+        let question = |ticket| FromGateway::Errand { ticket, stream, errand };
+        asking::ask(self, question, stream.0 as usize).await
+    }
+
     fn switchboard(&self) -> MutexGuard<'_, Switchboard> {
         self.switchboard.lock().expect("nothing panics while it holds the switchboard")
     }
+}
+
+/// The stream that a caller's idempotency key names. No other caller can name it.
+pub(crate) fn keyed_stream(caller: CallerId, key: &[u8]) -> StreamId {
+    stream_id("draftmesh keyed stream", caller.0, key)
 }
 
 fn stream_id(kind: &str, scope: u64, name: &[u8]) -> StreamId {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use protocol::serving::{Delivery, FromGateway, Opened, Opening, Refusal, Status, ToGateway};
+use protocol::serving::{Delivery, FromGateway, Opened, Refusal, Status, ToGateway};
 use protocol::{AnchorId, StreamId};
 use tokio::sync::{mpsc, watch};
 
@@ -11,7 +11,7 @@ use super::line::{Line, LineId};
 use super::transcript::{Broken, Fit, Transcript};
 use crate::meters::Meters;
 
-/// What became of one attempt to open a stream.
+/// What became of one attempt to ask the ledger.
 pub(super) type Answer = (LineId, Result<Opened, Refusal>);
 
 pub(super) struct Switchboard {
@@ -92,10 +92,10 @@ impl Switchboard {
         }
     }
 
-    /// Sends `opening` down the first serving line from `first` onward that is not `busy`.
+    /// Sends `question` down the first serving line from `first` onward that is not `busy`.
     pub(super) fn ask(
         &mut self,
-        opening: &Opening,
+        question: impl Fn(u64) -> FromGateway,
         first: usize,
         busy: &[LineId],
         answers: &mpsc::Sender<Answer>,
@@ -104,7 +104,7 @@ impl Switchboard {
         let ticket = self.next_ticket;
         self.next_ticket += 1;
         self.tickets.insert(ticket, (line, answers.clone()));
-        self.lines[line.0].send(FromGateway::Open { ticket, opening: opening.clone() });
+        self.lines[line.0].send(question(ticket));
         Some(line)
     }
 

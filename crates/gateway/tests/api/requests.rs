@@ -26,6 +26,7 @@ async fn the_anchor_is_asked_for_what_the_client_asked_for() {
     ];
     let chat = Chat {
         messages,
+        raw: false,
         temperature: 0.5,
         top_k: 40,
         top_p: 0.25,

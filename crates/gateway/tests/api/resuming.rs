@@ -1,7 +1,7 @@
 //! Coming back to a stream.
 
 use proptest::prelude::*;
-use protocol::serving::{FromGateway, Opened};
+use protocol::serving::{Errand, FromGateway, Opened, Refusal, ToGateway};
 use protocol::{Position, StreamId};
 use serde_json::json;
 
@@ -112,4 +112,23 @@ async fn clients_of_one_stream_share_a_follow_that_lasts_until_the_last_leaves()
     assert_eq!(second.event().await.token(), Some((3, "c")));
     drop(second);
     assert_eq!(rig.all_heard().await, [(OWNER, FromGateway::Unfollow(stream))]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_is_erased_only_by_its_own_caller_and_only_once_the_ledger_says_so() {
+    let mut rig = Rig::start().await;
+    let (ours, _response) = rig.stream(&[KEY]).await;
+    for (key, same) in [("Bearer key", true), ("Bearer other-key", false)] {
+        let erasing =
+            rig.send("DELETE /v1/chat/completions", &[KEY, ("authorization", key)], vec![]);
+        for outcome in [Refusal::Unavailable, Refusal::Erased] {
+            let (anchor, FromGateway::Errand { ticket, stream, errand }) = rig.hear().await else {
+                panic!("not an errand");
+            };
+            assert_eq!((stream == ours, errand), (same, Errand::Erase));
+            assert!(!erasing.is_finished());
+            rig.say(anchor, ToGateway::Answer { ticket, outcome: Err(outcome) });
+        }
+        assert_eq!(erasing.await.unwrap().status, 204);
+    }
 }

@@ -74,6 +74,10 @@ impl Cluster {
         }
     }
 
+    fn errand(&mut self, stream: u128, errand: Errand) -> Result<Opened, Refusal> {
+        self.state.errand(StreamId(stream), errand)
+    }
+
     /// Opens streams for one caller, and counts those that were admitted.
     fn open_many(&mut self, caller: u64, streams: Range<u128>) -> usize {
         let opening = |stream| Opening { caller: CallerId(caller), ..opening(stream) };
@@ -136,6 +140,7 @@ fn open(opening: &Opening) -> Command {
 fn opening(stream: u128) -> Opening {
     let chat = Chat {
         messages: vec![Message { role: Role::User, content: format!("question {stream}") }],
+        raw: false,
         temperature: 0.7,
         top_k: 0,
         top_p: 1.0,
@@ -144,7 +149,15 @@ fn opening(stream: u128) -> Opening {
         stop: Vec::new(),
         ignore_eos: false,
     };
-    Opening { stream: StreamId(stream), caller: CallerId(0), chat, private: false, resuming: false }
+    Opening {
+        stream: StreamId(stream),
+        caller: CallerId(0),
+        chat,
+        private: false,
+        resuming: false,
+        background: false,
+        label: Vec::new(),
+    }
 }
 
 /// The next turn of the chat that `first` began.

@@ -100,6 +100,11 @@ impl Tokenizer for Subwords {
         tokens
     }
 
+    fn encode_text(&self, text: &str) -> Vec<Token> {
+        // Every passage of the corpus was learnt as a reply.
+        [ASSISTANT].into_iter().chain(self.encode(text)).collect()
+    }
+
     fn bytes(&self, token: Token) -> &[u8] {
         self.spellings.get(token.0 as usize).map_or(&[], Vec::as_slice)
     }

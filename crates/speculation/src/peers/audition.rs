@@ -45,6 +45,7 @@ impl Scripts {
         let script = |number| {
             let chat = Chat {
                 messages: vec![Message { role: Role::User, content: QUESTION.into() }],
+                raw: false,
                 temperature: 0.7,
                 top_k: 0,
                 top_p: 1.0,

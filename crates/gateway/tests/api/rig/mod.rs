@@ -206,7 +206,15 @@ pub(crate) fn body(fields: Value) -> Vec<u8> {
 
 pub(crate) fn opened() -> Opened {
     let owner = AnchorId(OWNER as u32);
-    Opened { owner, seed: -7, prompt_tokens: 10, created: 1234, committed: Position(1000) }
+    Opened {
+        owner,
+        seed: -7,
+        prompt_tokens: 10,
+        created: 1234,
+        committed: Position(1000),
+        ended: false,
+        label: Vec::new(),
+    }
 }
 
 /// The paused clock moves only when every task is idle, so this waits for exactly that.

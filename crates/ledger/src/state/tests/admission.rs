@@ -11,7 +11,7 @@ fn a_repeat_finds_its_stream_and_another_body_conflicts() {
     assert_eq!(cluster.open(&Opening { private: true, ..opening(1) }), Err(Refusal::Conflict));
     cluster.finish(1);
     let resumed = cluster.open(&Opening { resuming: true, ..opening(1) });
-    assert_eq!(resumed, Ok(Opened { committed: Position(1), ..first }));
+    assert_eq!(resumed, Ok(Opened { committed: Position(1), ended: true, ..first }));
     assert_eq!(cluster.open(&next_turn(1, 1)), Err(Refusal::Conflict));
 }
 

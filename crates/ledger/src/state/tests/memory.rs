@@ -40,3 +40,42 @@ fn a_stream_that_no_one_follows_is_cancelled_after_the_grace() {
     let ends = [1, 2, 3].map(|stream| cluster.progress(stream).unwrap().1);
     assert_eq!(ends, [None, None, Some(End::Cancelled)]);
 }
+
+#[test]
+fn a_background_stream_needs_no_follower() {
+    let mut cluster = Cluster::new();
+    cluster.open(&Opening { background: true, ..opening(1) }).unwrap();
+    cluster.run(3 * GRACE, &[0, 1, 2]);
+    assert_eq!(cluster.progress(1), Some((0, None)));
+}
+
+#[test]
+fn an_erased_stream_is_gone_at_once_whether_running_finished_or_still_on_its_way() {
+    let mut cluster = Cluster::new();
+    cluster.open_many(0, 1..3);
+    cluster.finish(2);
+    for stream in 1..4 {
+        assert_eq!(cluster.errand(stream, Errand::Erase), Err(Refusal::Erased));
+        cluster.append(append(stream, 0, 0..1));
+        assert_eq!(cluster.progress(stream), None);
+        assert_eq!(cluster.open(&opening(stream)), Err(Refusal::Erased));
+    }
+    assert_eq!(cluster.loads(), [0, 0, 0]);
+    assert_eq!(cluster.state.room, Cluster::new().state.room);
+}
+
+#[test]
+fn cancelling_keeps_what_was_committed_and_leaves_a_finished_stream_finished() {
+    let mut cluster = Cluster::new();
+    cluster.open(&Opening { label: vec![7], ..opening(1) }).unwrap();
+    cluster.append(append(1, 0, 0..5));
+    assert!(!cluster.errand(1, Errand::Find).unwrap().ended);
+    let opened = cluster.errand(1, Errand::Cancel).unwrap();
+    assert_eq!((opened.committed, opened.ended, opened.label), (Position(5), true, vec![7]));
+    assert_eq!(cluster.progress(1), Some((5, Some(End::Cancelled))));
+
+    cluster.open(&opening(2)).unwrap();
+    cluster.finish(2);
+    cluster.errand(2, Errand::Cancel).unwrap();
+    assert_eq!(cluster.progress(2), Some((1, finished(Finish::Stop))));
+}

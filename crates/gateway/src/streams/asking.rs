@@ -1,10 +1,10 @@
-//! Getting a stream into the ledger while anchors fail.
+//! Getting an answer from the ledger while anchors fail.
 //!
-//! Every attempt names the same stream, so any number of them make one.
+//! Every attempt names the same stream, so any number of them do what one does.
 
 use std::time::Duration;
 
-use protocol::serving::{Opened, Opening, Refusal};
+use protocol::serving::{FromGateway, Opened, Refusal};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -18,21 +18,26 @@ const RETRY_AFTER: Duration = Duration::from_millis(25);
 const MAX_UNANSWERED: usize = 3;
 
 /// Asks the anchors in turn, from the `first`, until one gives a definite answer or patience ends.
-pub(super) async fn open(
+/// `question` is given each attempt's ticket.
+pub(super) async fn ask(
     streams: &Streams,
-    opening: &Opening,
+    question: impl Fn(u64) -> FromGateway,
     first: usize,
 ) -> Result<Opened, Refusal> {
-    timeout(PATIENCE, persist(streams, opening, first)).await.unwrap_or(Err(Refusal::Unavailable))
+    timeout(PATIENCE, persist(streams, question, first)).await.unwrap_or(Err(Refusal::Unavailable))
 }
 
-async fn persist(streams: &Streams, opening: &Opening, mut next: usize) -> Result<Opened, Refusal> {
+async fn persist(
+    streams: &Streams,
+    question: impl Fn(u64) -> FromGateway,
+    mut next: usize,
+) -> Result<Opened, Refusal> {
     let (answer, mut answers) = mpsc::channel(MAX_UNANSWERED);
     let mut unanswered = Vec::new();
     loop {
         let mut next_attempt = Instant::now() + RETRY_AFTER;
         if unanswered.len() < MAX_UNANSWERED
-            && let Some(line) = streams.switchboard().ask(opening, next, &unanswered, &answer)
+            && let Some(line) = streams.switchboard().ask(&question, next, &unanswered, &answer)
         {
             unanswered.push(line);
             next = line.0 + 1;
