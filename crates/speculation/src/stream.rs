@@ -62,6 +62,8 @@ pub(crate) struct Stream {
     pub(crate) crew: Vec<Seat>,
     pub(crate) pace: Pace,
     counts: DraftCounts,
+    /// Another anchor runs it, and this one only keeps its cache warm.
+    pub(crate) standby: bool,
 }
 
 impl Stream {
@@ -86,6 +88,7 @@ impl Stream {
             crew: Vec::new(),
             pace: Pace::default(),
             counts: DraftCounts::default(),
+            standby: false,
         }
     }
 
@@ -111,7 +114,14 @@ impl Stream {
 
     /// It began elsewhere, and its client has heard nothing since.
     pub(crate) fn is_recovering(&self) -> bool {
-        !self.is_decoding() && self.text.len() > self.request.prompt.len()
+        !self.standby && !self.is_decoding() && self.text.len() > self.request.prompt.len()
+    }
+
+    pub(crate) fn mirror(&mut self, tokens: &[Token]) {
+        for &token in tokens {
+            self.ending.push(token);
+        }
+        self.text.extend(tokens);
     }
 
     /// Adds a pass's tokens to the text, as far as the reply goes.

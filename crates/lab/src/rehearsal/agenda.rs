@@ -12,6 +12,9 @@ pub(super) enum Event {
     Ask(usize),
     PassEnds(usize),
     Chores,
+    Waited(usize),
+    Kill,
+    Evict,
 }
 
 #[derive(Default)]
