@@ -89,10 +89,6 @@ impl Anchor {
             self.meters.count_pass(&progress.tally, time);
             // Clients see these tokens only once a standby has them. The next pass does not wait.
             self.ledger.append(progress.verified.into_iter().map(append).collect());
-            let wait = self.engine.await_drafts(now());
-            if !wait.is_zero() {
-                self.attend_until(tokio::time::sleep(wait)).await;
-            }
         }
     }
 

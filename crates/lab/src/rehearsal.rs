@@ -43,8 +43,6 @@ pub struct Rehearsal {
     pub cost: Cost,
     /// How the anchors speculate.
     pub policy: Policy,
-    /// The first anchor dies this long after the start.
-    pub kill_at: Option<Duration>,
     /// Fixes the requests and the peers' luck.
     pub seed: u64,
 }
@@ -69,14 +67,10 @@ struct Anchor {
     model: Target,
     own: Option<SelfDrafter>,
     pass: Option<(Verdict, Duration)>,
-    waiting: bool,
-    dead: bool,
 }
 
 struct Stage {
     cost: Cost,
-    warm_standby: bool,
-    standbys: std::collections::BTreeMap<protocol::StreamId, usize>,
     anchors: Vec<Anchor>,
     patrons: Patrons,
     crowd: Crowd,
@@ -90,13 +84,10 @@ impl Rehearsal {
         let start = Instant::now();
         let mut agenda = Agenda::default();
         agenda.add(start, Event::Chores);
-        self.kill_at.into_iter().for_each(|after| agenda.add(start + after, Event::Kill));
         let workload =
             Workload::new(Weights::built_in(), self.seed).with_private_share(self.private_share);
         let mut stage = Stage {
             cost: self.cost,
-            warm_standby: self.policy.trial.warm_standby,
-            standbys: Default::default(),
             anchors: (0..ANCHORS).map(|_| self.anchor()).collect(),
             patrons: Patrons::new(self, workload, start, &mut agenda),
             crowd: Crowd::new(self.fleet.as_ref(), self.seed, start, &mut agenda),
@@ -125,8 +116,6 @@ impl Rehearsal {
             model,
             own: self.policy.self_draft.then(|| SelfDrafter::new(self.cost)),
             pass: None,
-            waiting: false,
-            dead: false,
         }
     }
 }
@@ -136,37 +125,11 @@ impl Stage {
         match event {
             Event::Ask(patron) => {
                 let (anchor, assignment) = self.patrons.ask(patron, now);
-                let others: Vec<_> =
-                    (0..ANCHORS).filter(|&it| it != anchor && !self.anchors[it].dead).collect();
-                if self.warm_standby {
-                    let standby = others[patron / ANCHORS % others.len()];
-                    self.standbys.insert(assignment.stream, standby);
-                    self.anchors[standby].engine.stand_by(assignment.clone(), now);
-                }
                 self.anchors[anchor].engine.take(assignment, now);
                 self.begin_pass(anchor, now);
             }
-            Event::Kill => {
-                self.anchors[0].dead = true;
-                self.agenda.add(now + Duration::from_millis(600), Event::Evict);
-            }
-            Event::Evict => {
-                for (heir, assignment) in self.patrons.evict(&self.standbys) {
-                    match self.standbys.remove(&assignment.stream) {
-                        Some(_) => self.anchors[heir].engine.promote(assignment.stream),
-                        None => self.anchors[heir].engine.take(assignment, now),
-                    }
-                }
-            }
-            Event::PassEnds(anchor) if self.anchors[anchor].dead => {}
             Event::PassEnds(anchor) => {
                 self.end_pass(anchor, now);
-                self.anchors[anchor].waiting = true;
-                let wait = self.anchors[anchor].engine.await_drafts(now);
-                self.agenda.add(now + wait, Event::Waited(anchor));
-            }
-            Event::Waited(anchor) => {
-                self.anchors[anchor].waiting = false;
                 self.begin_pass(anchor, now);
             }
             Event::Peer(event) => {
@@ -188,7 +151,6 @@ impl Stage {
     fn begin_pass(&mut self, index: usize, now: Instant) {
         let anchor = &mut self.anchors[index];
         if anchor.pass.is_none()
-            && !anchor.waiting
             && let Some(mut plan) = anchor.engine.plan(now)
         {
             let drafting = anchor
@@ -211,12 +173,6 @@ impl Stage {
         self.outcome.passes += 1;
         self.outcome.tally += progress.tally;
         for verified in progress.verified {
-            if let Some(&standby) = self.standbys.get(&verified.stream) {
-                self.anchors[standby].engine.mirror(verified.stream, &verified.tokens);
-                if verified.finish.is_some() {
-                    self.anchors[standby].engine.release(verified.stream);
-                }
-            }
             self.patrons.receive(verified, &mut self.agenda, now);
         }
     }

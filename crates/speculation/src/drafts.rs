@@ -32,8 +32,6 @@ pub(crate) struct Guessed {
 #[derive(Debug, Default)]
 pub(crate) struct Drafts {
     tree: Tree<Guessed>,
-    /// The first guesses of late steps, since the last pass was planned.
-    pub(crate) stale: Vec<Token>,
 }
 
 /// Who sent a draft, and what they may add.
@@ -60,11 +58,7 @@ impl Drafts {
         for step in &draft.steps[..allowed] {
             match verified_since.map(|tokens| step.path.strip_prefix(tokens)) {
                 Some(Some(path)) if self.graft(path, step, &author) => fate.merged += 1,
-                Some(None) => {
-                    fate.late += 1;
-                    let guess = step.guesses.first().map(|guess| guess.token);
-                    self.stale.extend(guess.filter(|token| token.0 < author.vocabulary_size));
-                }
+                Some(None) => fate.late += 1,
                 _ => fate.unwanted += 1,
             }
         }

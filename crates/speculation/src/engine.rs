@@ -71,23 +71,6 @@ impl Engine {
         self.dispatch_to(|stream| stream.id == id, now);
     }
 
-    /// Keeps a cache warm for a stream that another anchor runs.
-    pub fn stand_by(&mut self, assignment: Assignment, now: Instant) {
-        let mut stream = Stream::new(assignment, Arc::clone(&self.tokenizer), now);
-        stream.standby = true;
-        self.streams.insert(stream.id, stream);
-    }
-
-    /// The stream that this anchor stands by for has grown.
-    pub fn mirror(&mut self, stream: StreamId, tokens: &[Token]) {
-        self.streams.get_mut(&stream).into_iter().for_each(|stream| stream.mirror(tokens));
-    }
-
-    /// Runs the stream that this anchor stood by for.
-    pub fn promote(&mut self, stream: StreamId) {
-        self.streams.get_mut(&stream).into_iter().for_each(|stream| stream.standby = false);
-    }
-
     /// Drops a stream, if it is here.
     pub fn release(&mut self, stream: StreamId) {
         if let Some(stream) = self.remove(stream) {
@@ -114,7 +97,6 @@ impl Engine {
     pub fn plan(&mut self, now: Instant) -> Option<Plan> {
         self.admit();
         let mut plan = self.planner.plan(self.streams.values(), &self.policy, now);
-        self.streams.values_mut().for_each(|stream| stream.drafts.stale.clear());
         if plan.batch.is_empty() {
             return None;
         }
@@ -169,7 +151,7 @@ impl Engine {
         }
         let sampled = tokens.len();
         let verified = stream.extend(tokens, segment.branches.len());
-        judge_crew(stream, &verified.tokens, &mut self.pool, self.policy.trial, now);
+        judge_crew(stream, &verified.tokens, &mut self.pool, now);
         if verified.finish.is_some() {
             let stream = self.remove(id)?;
             self.cache.shelve(stream, sampled - verified.tokens.len(), now);

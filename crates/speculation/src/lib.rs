@@ -19,5 +19,5 @@ pub use drafts::Fate;
 pub use engine::{Engine, Progress};
 pub use passes::{Plan, SelfDrafter, Tally, Verdict};
 pub use peers::{Census, PeerId, Scripts, Supply};
-pub use policy::{Policy, Trial};
+pub use policy::Policy;
 pub use stream::{Assignment, Verified};

@@ -28,28 +28,6 @@ pub struct Policy {
     pub prompt_tokens: usize,
     /// The longest that one pass spends reading streams that a failover has brought here.
     pub recovery_ms: u32,
-    /// Designs and omissions that are here only to be measured.
-    pub trial: Trial,
-}
-
-/// Each of these is off by default.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Trial {
-    /// Wait this long for drafts before each pass.
-    pub wait_ms: u32,
-    /// Let the model, not a comparison, find out that a draft is stale.
-    pub verify_stale: bool,
-    /// Believe every peer, and verify four of its guesses in each pass.
-    pub naive: bool,
-    /// Leave a stream with its peer, even if that has gone.
-    pub ignore_churn: bool,
-    /// Have a second anchor read each stream as it grows. In rehearsals only.
-    pub warm_standby: bool,
-    /// After a failover, read the longest texts first.
-    pub longest_first: bool,
-    /// After a failover, read a little of every text in each pass.
-    pub all_at_once: bool,
 }
 
 impl Default for Policy {
@@ -65,7 +43,6 @@ impl Default for Policy {
             draft_ms: 18,
             prompt_tokens: 768,
             recovery_ms: 600,
-            trial: Trial::default(),
         }
     }
 }

@@ -62,8 +62,6 @@ pub(crate) struct Stream {
     pub(crate) crew: Vec<Seat>,
     pub(crate) pace: Pace,
     counts: DraftCounts,
-    /// Another anchor runs it, and this one only keeps its cache warm.
-    pub(crate) standby: bool,
 }
 
 impl Stream {
@@ -88,7 +86,6 @@ impl Stream {
             crew: Vec::new(),
             pace: Pace::default(),
             counts: DraftCounts::default(),
-            standby: false,
         }
     }
 
@@ -114,14 +111,7 @@ impl Stream {
 
     /// It began elsewhere, and its client has heard nothing since.
     pub(crate) fn is_recovering(&self) -> bool {
-        !self.standby && !self.is_decoding() && self.text.len() > self.request.prompt.len()
-    }
-
-    pub(crate) fn mirror(&mut self, tokens: &[Token]) {
-        for &token in tokens {
-            self.ending.push(token);
-        }
-        self.text.extend(tokens);
+        !self.is_decoding() && self.text.len() > self.request.prompt.len()
     }
 
     /// Adds a pass's tokens to the text, as far as the reply goes.

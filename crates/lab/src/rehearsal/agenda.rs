@@ -12,9 +12,6 @@ pub(super) enum Event {
     Ask(usize),
     PassEnds(usize),
     Chores,
-    Waited(usize),
-    Kill,
-    Evict,
 }
 
 #[derive(Default)]

@@ -32,8 +32,6 @@ pub struct Timing {
     pub first_token_ms: f64,
     /// The mean wait for each of the others.
     pub per_token_ms: f64,
-    /// The longest wait between two tokens.
-    pub gap_ms: f64,
 }
 
 struct Patron {
@@ -44,8 +42,6 @@ struct Patron {
     heard: Option<(Instant, Instant)>,
     reply: Vec<Token>,
     running: bool,
-    assignment: Assignment,
-    gap: Duration,
 }
 
 pub(super) struct Patrons {
@@ -54,7 +50,6 @@ pub(super) struct Patrons {
     turns: usize,
     seats: Vec<Option<Patron>>,
     chats_begun: u64,
-    first_alive: usize,
     measured_chats: std::ops::Range<u64>,
     timings: Vec<Timing>,
     all_seated: Instant,
@@ -80,7 +75,6 @@ impl Patrons {
             turns,
             seats: (0..clients).map(|_| None).collect(),
             chats_begun: 0,
-            first_alive: 0,
             measured_chats: warm_up..warm_up + streams.div_ceil(turns) as u64,
             timings: Vec::new(),
             all_seated: start + OPENING + SEATING,
@@ -111,47 +105,16 @@ impl Patrons {
             request: Arc::new(request.expect("the workload fits the context")),
             reply: Vec::new(),
         };
-        self.seats[seat] = Some(Patron {
-            ask,
-            anchor,
-            asked: now,
-            heard: None,
-            reply: Vec::new(),
-            running: true,
-            assignment: assignment.clone(),
-            gap: Duration::ZERO,
-        });
+        self.seats[seat] =
+            Some(Patron { ask, anchor, asked: now, heard: None, reply: Vec::new(), running: true });
         (anchor, assignment)
-    }
-
-    /// Moves the first anchor's streams to their standbys, or else to the least loaded.
-    pub(super) fn evict(
-        &mut self,
-        standbys: &std::collections::BTreeMap<StreamId, usize>,
-    ) -> Vec<(usize, Assignment)> {
-        self.first_alive = 1;
-        let mut moves = Vec::new();
-        for seat in 0..self.seats.len() {
-            let heir =
-                standbys.get(&StreamId(seat as u128)).copied().unwrap_or(self.least_loaded());
-            if let Some(patron) =
-                self.seats[seat].as_mut().filter(|it| it.running && it.anchor == 0)
-            {
-                patron.anchor = heir;
-                moves.push((
-                    heir,
-                    Assignment { reply: patron.reply.clone(), ..patron.assignment.clone() },
-                ));
-            }
-        }
-        moves
     }
 
     fn least_loaded(&self) -> usize {
         let load = |&anchor: &usize| {
             self.seats.iter().flatten().filter(|it| it.running && it.anchor == anchor).count()
         };
-        (self.first_alive..ANCHORS).min_by_key(load).expect("there are anchors")
+        (0..ANCHORS).min_by_key(load).expect("there are anchors")
     }
 
     pub(super) fn receive(&mut self, verified: Verified, agenda: &mut Agenda, now: Instant) {
@@ -159,7 +122,6 @@ impl Patrons {
         let patron = self.seats[seat].as_mut().expect("tokens come only to those who asked");
         let (first, latest) = patron.heard.unwrap_or((now, now));
         patron.heard = Some((first, now));
-        patron.gap = patron.gap.max(now - latest);
         patron.reply.extend(&verified.tokens);
         if now > self.all_seated && latest < now {
             let window = (now - self.all_seated).div_duration_f64(WINDOW) as usize;
@@ -177,7 +139,6 @@ impl Patrons {
                 prompt_tokens: patron.ask.prompt_tokens,
                 reply_tokens: patron.reply.len(),
                 private: patron.ask.private,
-                gap_ms: milliseconds(patron.gap),
                 first_token_ms: milliseconds(first - patron.asked),
                 per_token_ms: milliseconds(now - first) / (patron.reply.len() - 1) as f64,
             });

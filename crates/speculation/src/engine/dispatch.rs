@@ -14,18 +14,12 @@ use crate::tree::NodeId;
 impl Engine {
     /// A peer has connected.
     pub fn peer_joined(&mut self, peer: PeerId, now: Instant) {
-        if self.policy.trial.naive {
-            return self.pool.join_unvetted(peer);
-        }
         self.pool.join(peer, now);
         self.pool.hold_auditions(now);
     }
 
     /// A peer has gone. Its guesses stay, and are as good as they were.
     pub fn peer_left(&mut self, peer: PeerId) {
-        if self.policy.trial.ignore_churn && self.pool.keep_seat(peer) {
-            return;
-        }
         if let Some(Post::Seated(stream)) = self.pool.leave(peer) {
             let stream = self.streams.get_mut(&stream).expect("a seat ends with its stream");
             stream.crew.retain(|seat| seat.peer != peer);
@@ -77,19 +71,8 @@ impl Engine {
         self.dispatch_to(|_| true, now);
     }
 
-    /// Asks for drafts at once, and says how long to wait for them before planning.
-    pub fn await_drafts(&mut self, now: Instant) -> Duration {
-        let wait = Duration::from_millis(self.policy.trial.wait_ms.into());
-        if !wait.is_zero() {
-            self.pass_ends = Some(now + wait);
-            self.dispatch(now);
-        }
-        wait
-    }
-
     pub(super) fn dispatch_to(&mut self, chosen: impl Fn(&Stream) -> bool, now: Instant) {
-        let is_open =
-            |stream: &&mut Stream| !stream.private && !stream.standby && stream.slot.is_some();
+        let is_open = |stream: &&mut Stream| !stream.private && stream.slot.is_some();
         let open = self.streams.values_mut().filter(is_open).collect();
         let crew_size = Matching::new(&mut self.pool, self.planner.usual_pass(), now)
             .assign(open, &self.policy);
@@ -137,26 +120,16 @@ impl Engine {
 }
 
 /// Scores a stream's peers against its newest tokens, and benches any that has lied or lapsed.
-pub(super) fn judge_crew(
-    stream: &mut Stream,
-    tokens: &[Token],
-    pool: &mut Pool,
-    trial: crate::Trial,
-    now: Instant,
-) {
+pub(super) fn judge_crew(stream: &mut Stream, tokens: &[Token], pool: &mut Pool, now: Instant) {
     let Stream { drafts, crew, .. } = stream;
-    drafts.reveal(tokens, |peer, claim, right| {
-        if !trial.naive {
-            pool.score(peer, claim, right);
-        }
-    });
+    drafts.reveal(tokens, |peer, claim, right| pool.score(peer, claim, right));
     crew.retain_mut(|seat| {
         seat.advance(tokens, now);
         if let Some(shadow) = &mut seat.shadow {
             shadow.reveal(tokens, |peer, claim, right| pool.score(peer, claim, right));
         }
         let record = &pool.get(seat.peer).expect("a seat ends when its peer leaves").record;
-        if record.is_discredited() || (seat.has_lapsed(now) && !trial.ignore_churn) {
+        if record.is_discredited() || seat.has_lapsed(now) {
             drafts.forget(seat.peer);
             pool.send_to_bench(seat.peer, now);
             return false;

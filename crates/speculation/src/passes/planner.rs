@@ -58,47 +58,20 @@ impl Planner {
         now: Instant,
     ) -> Plan {
         let admitted = streams.filter(|stream| stream.slot.is_some());
-        let (standbys, admitted): (Vec<_>, Vec<_>) = admitted.partition(|stream| stream.standby);
-        let admitted = admitted.into_iter();
         let (decoders, readers): (Vec<_>, Vec<_>) =
             admitted.partition(|stream| stream.is_decoding());
         let mut plan = Plan::default();
         decoders.iter().for_each(|stream| add_trunk(&mut plan, stream, 1));
         let mut prompt_tokens = policy.prompt_tokens;
-        let recovering = readers.iter().any(|stream| stream.is_recovering());
-        if recovering {
+        if readers.iter().any(|stream| stream.is_recovering()) {
             // Clients are waiting in mid-sentence, and every further pass adds its fixed cost to that.
             let seconds = f64::from(policy.recovery_ms) / 1e3;
             let tokens = self.cost.token_seconds().map_or(0.0, |token| seconds / token);
             prompt_tokens = prompt_tokens.max(tokens.min(MAX_RECOVERY_TOKENS) as usize);
-        } else if policy.trial.naive {
-            for (segment, stream) in plan.batch.iter_mut().zip(&decoders) {
-                let tree = stream.drafts.tree();
-                let chain =
-                    stream.drafts.end_of_chain(&[]).map_or(Vec::new(), |end| tree.path(end));
-                add_chain(segment, &chain[..chain.len().min(4).min(stream.room_for_drafts())]);
-            }
         } else {
             self.add_drafts(&mut plan, &decoders, policy);
         }
-        if policy.trial.verify_stale {
-            for (segment, stream) in plan.batch.iter_mut().zip(&decoders) {
-                let stale = &stream.drafts.stale;
-                add_chain(segment, &stale[..stale.len().min(stream.room_for_drafts())]);
-            }
-        }
-        // A standby reads in batches, since each visit pays for the whole context.
-        let mut standby_tokens = 2 * policy.prompt_tokens;
-        for stream in standbys.into_iter().filter(|stream| stream.unread().len() > 32) {
-            let tokens = (stream.unread().len() - 1).min(standby_tokens);
-            standby_tokens -= tokens;
-            if tokens > 0 {
-                add_trunk(&mut plan, stream, tokens);
-            }
-        }
-        for (stream, tokens) in
-            prompts::share(readers, prompt_tokens, now, recovering.then_some(policy.trial))
-        {
+        for (stream, tokens) in prompts::share(readers, prompt_tokens, now) {
             add_trunk(&mut plan, stream, tokens);
         }
         plan.expected =
@@ -174,14 +147,6 @@ impl Planner {
 /// What a token is worth to a stream: more, the further it has fallen behind the others.
 fn weight(stream: &Stream, policy: &Policy) -> f32 {
     if stream.private { 1.0 } else { stream.pace.lag().powf(policy.fairness).clamp(0.25, 4.0) }
-}
-
-fn add_chain(segment: &mut Segment, tokens: &[model::Token]) {
-    let mut parent = None;
-    for &token in tokens {
-        segment.branches.push(Branch { token, parent });
-        parent = Some(segment.branches.len() - 1);
-    }
 }
 
 fn add_trunk(plan: &mut Plan, stream: &Stream, tokens: usize) {

@@ -12,22 +12,14 @@ pub(crate) fn share(
     mut readers: Vec<&Stream>,
     mut budget: usize,
     now: Instant,
-    trial: Option<crate::Trial>,
 ) -> Vec<(&Stream, usize)> {
     let rank = |stream: &Stream| {
         let waited = now.saturating_duration_since(stream.arrived).as_secs_f64();
         stream.unread().len() as f64 - AGEING_TOKENS_PER_SECOND * waited
     };
     readers.sort_by(|a, b| rank(a).total_cmp(&rank(b)));
-    let trial = trial.unwrap_or_default();
-    if trial.longest_first {
-        readers.reverse();
-    }
-    let mut left = readers.len();
     let shares = readers.into_iter().map_while(|stream| {
-        let tokens =
-            stream.unread().len().min(if trial.all_at_once { budget / left } else { budget });
-        left -= 1;
+        let tokens = stream.unread().len().min(budget);
         budget -= tokens;
         (tokens > 0).then_some((stream, tokens))
     });

@@ -136,11 +136,7 @@ impl<'a> Matching<'a> {
             let lag = stream.pace.lag_after_losing(SETBACK_TOKENS);
             let is_better =
                 || self.value(seat.peer, seat.worth, streams[needy]) > WORTH_TAKING * on_offer;
-            (!self.pool.get(seat.peer)?.gone
-                && lag < bearable
-                && seat.is_ready(self.now)
-                && is_better())
-            .then_some((index, lag))
+            (lag < bearable && seat.is_ready(self.now) && is_better()).then_some((index, lag))
         });
         let Some((donor, _)) = donors.min_by(|a, b| a.1.total_cmp(&b.1)) else { return false };
         let seat = streams[donor].crew.pop().expect("a donor has a peer");

@@ -53,7 +53,6 @@ pub(crate) struct Peer {
     /// `None` until it has passed an audition.
     pub(crate) post: Option<Post>,
     memory: Option<Memory>,
-    pub(crate) gone: bool,
     strikes: u32,
     right_since_strike: u32,
 }
@@ -133,19 +132,6 @@ impl Pool {
         self.bench.insert((now, peer));
     }
 
-    pub(crate) fn join_unvetted(&mut self, peer: PeerId) {
-        let step = Duration::from_millis(5);
-        let speed = Speed { round_trip: 2 * step, step, read: step / 5 };
-        self.peers.insert(peer, Peer { speed, post: Some(Post::Idle), ..Peer::default() });
-    }
-
-    /// Marks a seated peer as gone, and says whether it was seated.
-    pub(crate) fn keep_seat(&mut self, id: PeerId) -> bool {
-        let seated =
-            self.peers.get_mut(&id).filter(|peer| matches!(peer.post, Some(Post::Seated(_))));
-        seated.map(|peer| peer.gone = true).is_some()
-    }
-
     /// Forgets a peer, and says where it worked.
     pub(crate) fn leave(&mut self, id: PeerId) -> Option<Post> {
         let post = self.peers.remove(&id)?.post;
@@ -216,10 +202,6 @@ impl Pool {
     /// Ends a peer's job on a stream, with no blame.
     pub(crate) fn unseat(&mut self, id: PeerId, stream: &Stream) {
         let peer = self.peers.get_mut(&id).expect("a seat ends when its peer leaves");
-        if peer.gone {
-            self.peers.remove(&id);
-            return;
-        }
         peer.post = Some(Post::Idle);
         peer.memory = Some(Memory { chat: stream.chat, tokens: stream.text.len() });
         self.outbox.push_back((id, Job::Stop));
