@@ -10,6 +10,8 @@ pub mod load;
 pub mod oracle;
 pub mod rehearsal;
 pub mod scrape;
+#[cfg(feature = "simulation")]
+pub mod simulation;
 pub mod workload;
 
 pub use cluster::Cluster;

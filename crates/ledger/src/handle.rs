@@ -164,6 +164,13 @@ impl Ledger {
         }
     }
 
+    /// What this replica holds, once it has all that it believes was committed before the call.
+    #[cfg(feature = "simulation")]
+    pub async fn inspect(&self) -> Result<crate::Inspection, replication::Unavailable> {
+        self.replica.catch_up().await?;
+        Ok(crate::Inspection(self.local.state().clone()))
+    }
+
     /// Resolves if the replica stops for good.
     pub async fn failed(&self) -> replication::Error {
         self.replica.failed().await

@@ -13,6 +13,8 @@ mod expiring;
 mod follower;
 mod handle;
 mod heartbeat;
+#[cfg(feature = "simulation")]
+mod inspection;
 mod local;
 mod metrics;
 mod outbox;
@@ -27,5 +29,7 @@ pub use command::Append;
 pub use duties::{Duties, Duty};
 pub use follower::{Committed, Follower, News};
 pub use handle::Ledger;
+#[cfg(feature = "simulation")]
+pub use inspection::Inspection;
 pub use seats::Member;
 pub use settings::Settings;

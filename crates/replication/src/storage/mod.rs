@@ -9,6 +9,8 @@ mod log;
 mod log_file;
 #[cfg(feature = "simulation")]
 pub(crate) mod memory_disk;
+#[cfg(feature = "simulation")]
+mod replay;
 mod snapshot_file;
 
 use std::io;

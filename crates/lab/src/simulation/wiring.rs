@@ -1,0 +1,195 @@
+//! What runs on each host, and with which settings.
+
+use std::cell::RefCell;
+use std::fmt;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anchor::{Anchor, Pacing};
+use gateway::ApiKeys;
+use link::{Network, Secret, Simulated};
+use model::Cost;
+use model::stand_in::{Target, Weights};
+use prometheus_client::registry::Registry;
+use protocol::{Address, AnchorId};
+use rand::RngExt;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use replication::MemoryDisk;
+use tokio_util::sync::CancellationToken;
+
+use super::audit;
+use super::witness::Witness;
+use crate::fleet::{self, Behaviour, Class, Cover, Fleet, Shard};
+
+pub(super) const GATEWAYS: usize = 2;
+pub(super) const API_KEYS: [&str; 3] = ["ash", "elm", "oak"];
+const SECRET: &str = "shared";
+const JOIN_TOKEN: &str = "join";
+/// Room for about five of the clients' streams, so that a few dozen clients are an overload.
+const CACHE_TOKENS: usize = 600;
+
+/// Each but the babbler, whose thousands of frames a millisecond would be most of a seed's cost.
+const MISCHIEF: [Behaviour; 11] = [
+    Behaviour::Garbage,
+    Behaviour::Overconfident,
+    Behaviour::Stale,
+    Behaviour::Silent,
+    Behaviour::Flood,
+    Behaviour::Sybil,
+    Behaviour::Malformed,
+    Behaviour::DeepLiar,
+    Behaviour::Late,
+    Behaviour::Deaf,
+    Behaviour::SlowLoris,
+];
+
+/// A host that runs one of our programs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) enum Node {
+    Anchor(u32),
+    Gateway(usize),
+}
+
+impl Node {
+    pub(super) fn address(self) -> Address {
+        format!("{self}:7000")
+    }
+
+    fn peer_address(self) -> Address {
+        format!("{self}:7001")
+    }
+}
+
+impl fmt::Display for Node {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Anchor(id) => write!(out, "anchor-{id}"),
+            Self::Gateway(id) => write!(out, "gateway-{id}"),
+        }
+    }
+}
+
+/// What a seed chooses once, for the whole cluster.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Terms {
+    pub(super) anchors: u32,
+    /// Short, since it also sets how often the log gives way to a snapshot.
+    pub(super) retention: Duration,
+}
+
+/// What one run of a program is given, and what can be seen of it from outside.
+#[derive(Clone, Default)]
+pub(super) struct Life {
+    pub(super) seed: u64,
+    pub(super) stop: CancellationToken,
+    pub(super) metrics: Rc<RefCell<Registry>>,
+}
+
+impl Terms {
+    pub(super) fn draw(random: &mut SmallRng) -> Self {
+        let anchors = if random.random_ratio(1, 8) { 5 } else { 3 };
+        Self { anchors, retention: Duration::from_secs(random.random_range(6..20)) }
+    }
+
+    pub(super) fn anchors(self) -> impl Iterator<Item = Node> + Clone {
+        (0..self.anchors).map(Node::Anchor)
+    }
+
+    pub(super) fn nodes(self) -> impl Iterator<Item = Node> + Clone {
+        self.anchors().chain((0..GATEWAYS).map(Node::Gateway))
+    }
+
+    /// The most that running streams may ever reserve: what all the anchors but one can hold.
+    pub(super) fn capacity(self) -> u64 {
+        u64::from(self.anchors - 1) * CACHE_TOKENS as u64
+    }
+
+    fn anchor_settings(self, id: u32, seed: u64) -> anchor::Settings {
+        let node = Node::Anchor(id);
+        let anchors = (0..).map(AnchorId).zip(self.anchors().map(Node::address)).collect();
+        let usual = ledger::Settings::new(AnchorId(id), anchors, CACHE_TOKENS as u64);
+        let (peer_address, retention) = (node.peer_address(), self.retention);
+        let reference = Cost::named("reference").expect("it is built in");
+        anchor::Settings {
+            ledger: ledger::Settings { peer_address, retention, seed, ..usual },
+            listen: node.address(),
+            peer_listen: node.peer_address(),
+            secret: Secret::new(SECRET),
+            join_token: JOIN_TOKEN.into(),
+            max_peers: 64,
+            model_name: "stand-in".into(),
+            cost: Cost { cache_tokens: CACHE_TOKENS, ..reference },
+            pacing: Pacing::Simulated,
+            policy: Default::default(),
+        }
+    }
+}
+
+pub(super) async fn anchor(
+    id: u32,
+    terms: Terms,
+    life: Life,
+    network: Arc<dyn Network>,
+    disk: MemoryDisk,
+    witness: Witness,
+) -> anyhow::Result<()> {
+    let (settings, mut registry) = (terms.anchor_settings(id, life.seed), Registry::default());
+    let model = Box::new(Target::new(Weights::built_in()));
+    let anchor = Anchor::start(settings, model, network, Arc::new(disk), &mut registry).await?;
+    life.metrics.replace(registry);
+    let ledger = anchor.ledger().clone();
+    tokio::select! {
+        biased;
+        ended = anchor.run(life.stop.cancelled()) => Ok(ended?),
+        never = audit::keep_reading(Node::Anchor(id), terms, ledger, witness) => match never {},
+    }
+}
+
+pub(super) async fn gateway(
+    id: usize,
+    terms: Terms,
+    life: Life,
+    network: Arc<dyn Network>,
+) -> anyhow::Result<()> {
+    let (listen, anchors) = (Node::Gateway(id).address(), terms.anchors().map(Node::address));
+    let settings =
+        gateway::Settings::new(listen, anchors.collect(), ApiKeys::new(API_KEYS), life.seed);
+    let (secret, stop) = (Secret::new(SECRET), life.stop.cancelled());
+    let serving = gateway::run(settings, network, secret, &mut life.metrics.borrow_mut(), stop);
+    Ok(serving.await?)
+}
+
+/// Three honest peers, two that earn trust and then lie, and two with other vices.
+pub(super) fn peers(terms: Terms, random: &mut SmallRng) -> impl Future<Output = ()> + use<> {
+    let class = |count, behaviour, cover| Class {
+        name: format!("{behaviour:?}"),
+        count,
+        agreement: 0.8,
+        tokens_per_s: 200.0,
+        prefill_tokens_per_s: 5_000.0,
+        round_trip_ms: 0.0,
+        behaviour,
+        turn_at_s: None,
+        cover,
+    };
+    let mut vice = || class(1, *MISCHIEF.choose(random).expect("there are some"), None);
+    let peers = vec![
+        class(3, Behaviour::Honest, None),
+        class(1, Behaviour::Garbage, Some(Cover::FirstJobs(1))),
+        class(1, Behaviour::DeepLiar, Some(Cover::AlternateS(1.0))),
+        vice(),
+        vice(),
+    ];
+    let settings = fleet::Settings {
+        fleet: Fleet { churn_per_minute: 2.0, peers },
+        shard: Shard::ALL,
+        anchors: terms.anchors().map(Node::peer_address).collect(),
+        join_token: JOIN_TOKEN.into(),
+        weights: Weights::built_in(),
+        seed: random.random(),
+    };
+    let running = fleet::run(settings, Arc::new(Simulated), &mut Registry::default());
+    async { running.await.map(drop).expect("the peers have the right token and vocabulary") }
+}

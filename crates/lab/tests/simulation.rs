@@ -1,0 +1,52 @@
+//! The whole system under random faults. `scripts/simulate` runs any other seeds.
+
+use std::collections::BTreeMap;
+use std::num::NonZero;
+use std::ops::Range;
+use std::process::Command;
+
+use draftmesh_lab::simulation::{Outcome, run_all};
+
+fn outcomes(seeds: Range<u64>, at_once: NonZero<usize>) -> Vec<Outcome> {
+    let mut by_seed = BTreeMap::new();
+    run_all(seeds, at_once, |outcome| drop(by_seed.insert(outcome.seed, outcome)));
+    by_seed.into_values().collect()
+}
+
+#[test]
+fn every_promise_holds_under_random_faults() {
+    let outcomes = outcomes(0..200, std::thread::available_parallelism().unwrap());
+    let failures = outcomes.iter().filter(|outcome| outcome.violation.is_some());
+    let failures: String = failures.map(|outcome| format!("\n{outcome}")).collect();
+    assert!(failures.is_empty(), "{failures}");
+
+    let seeds_with = |evidence| {
+        outcomes.iter().filter(|outcome| outcome.evidence.get(evidence) > Some(&0)).count()
+    };
+    for usual in ["drafted tokens accepted", "drafted tokens rejected", "resumes", "streams moved"]
+    {
+        assert!(seeds_with(usual) > outcomes.len() / 2, "too few runs had any {usual}");
+    }
+    for rarer in ["429s", "replies seen to break", "faults: wiped, old or corrupt disks"] {
+        assert!(seeds_with(rarer) > outcomes.len() / 20, "too few runs had any {rarer}");
+    }
+}
+
+/// The other process runs the same test, and its seeds one after another instead of side by side.
+#[test]
+fn a_seed_replays_exactly_in_another_process() {
+    const IS_THE_OTHER: &str = "DRAFTMESH_PRINT_DIGESTS";
+    let digests = |at_once| -> Vec<u64> {
+        outcomes(0..6, NonZero::new(at_once).unwrap()).iter().map(|run| run.digest).collect()
+    };
+    if std::env::var_os(IS_THE_OTHER).is_some() {
+        return println!("{:?}", digests(1));
+    }
+    let other = Command::new(std::env::current_exe().unwrap())
+        .args(["--exact", "a_seed_replays_exactly_in_another_process", "--nocapture"])
+        .env(IS_THE_OTHER, "1")
+        .output();
+    let (ours, theirs) = (digests(6), String::from_utf8(other.unwrap().stdout).unwrap());
+    assert!(theirs.contains(&format!("{ours:?}")), "{ours:?} here, and there: {theirs}");
+    assert!(ours.array_windows().all(|[one, next]| one != next));
+}

@@ -1,0 +1,49 @@
+//! The state as a simulation sees it, to compare with what clients were given.
+
+use model::Token;
+use protocol::StreamId;
+
+use crate::command::{Command, Outcome};
+use crate::state::State;
+
+/// A copy of the state: a running replica's, or one that a disk was replayed into.
+#[derive(Default)]
+pub struct Inspection(pub(crate) State);
+
+impl Inspection {
+    /// A stream's tokens, if the stream is held.
+    pub fn reply(&self, stream: StreamId) -> Option<&[Token]> {
+        self.0.reply(stream).map(|(reply, _)| reply)
+    }
+
+    /// The room that running streams have reserved, in tokens.
+    pub fn reserved(&self) -> u64 {
+        self.0.room().reserved()
+    }
+
+    /// The number of the cluster whose log is on `disk`, and the state at the end of that log.
+    pub fn of(disk: &replication::DiskCopy) -> Result<(Option<u64>, Self), replication::Error> {
+        let mut replay = Replay(State::default());
+        Ok((disk.replay(&mut replay)?, Self(replay.0)))
+    }
+}
+
+struct Replay(State);
+
+impl replication::Machine for Replay {
+    type Command = Command;
+    type Outcome = Outcome;
+    type Image = State;
+
+    fn apply(&mut self, command: Command) -> Outcome {
+        self.0.apply(command, &mut Vec::new())
+    }
+
+    fn image(&self) -> State {
+        self.0.clone()
+    }
+
+    fn restore(&mut self, image: State) {
+        self.0 = image;
+    }
+}
