@@ -1,22 +1,33 @@
 //! The command line: parses, wires, prints.
 
 mod anchor;
+#[cfg(unix)]
 mod bench;
+#[cfg(unix)]
 mod chaos;
+mod config;
 mod files;
+#[cfg(unix)]
 mod fleet;
 mod gateway;
 mod generate;
 mod peer;
 mod stop;
+#[cfg(unix)]
 mod up;
 
-use clap::{Parser, Subcommand};
+use std::io::{self, IsTerminal};
+use std::process::ExitCode;
+
+use clap::{CommandFactory, Parser, Subcommand};
+use tokio::runtime::Runtime;
 use tracing_subscriber::EnvFilter;
+
+use crate::config::Config;
 
 /// Exact text generation, sped up by untrusted desktops.
 #[derive(Parser)]
-#[command(version)]
+#[command(version, arg = config::flag())]
 struct Cli {
     #[command(subcommand)]
     command: Command,
@@ -25,10 +36,13 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     /// Start a whole cluster on this machine, until interrupted
+    #[cfg(unix)]
     Up(up::Flags),
     /// Measure time per token with peers and without, on a cluster on this machine
+    #[cfg(unix)]
     Bench(bench::Flags),
     /// Break a cluster under load, and check what its clients saw against every promise
+    #[cfg(unix)]
     Chaos(chaos::Flags),
     /// Run the model, and a replica of the ledger
     Anchor(anchor::Flags),
@@ -39,23 +53,58 @@ enum Command {
     /// Lend this machine to the anchors, to guess ahead for them
     Peer(peer::Flags),
     /// Run many simulated peers, each on its own socket
+    #[cfg(unix)]
     Fleet(fleet::Flags),
 }
 
-#[tokio::main]
-async fn main() -> anyhow::Result<()> {
+/// The exit code for settings that cannot be read, as clap has it. Restarting will not help.
+const MISUSE: u8 = 2;
+
+fn main() -> ExitCode {
+    let config = match Config::gather(&Cli::command()) {
+        Ok(config) => config,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            return MISUSE.into();
+        }
+    };
+    let (complaint, code) = match Cli::try_parse_from(&config.arguments).map(start) {
+        Ok(Ok(())) => return ExitCode::SUCCESS,
+        Ok(Err(error)) => (format!("error: {error:#}\n"), ExitCode::FAILURE),
+        Err(help) if !help.use_stderr() => help.exit(),
+        Err(error) => (error.to_string(), MISUSE.into()),
+    };
+    eprint!("{complaint}{}", config.explain(&complaint));
+    code
+}
+
+fn start(Cli { command }: Cli) -> anyhow::Result<()> {
     let filter =
         EnvFilter::try_from_env("DRAFTMESH_LOG").unwrap_or_else(|_| "info,openraft=off".into());
-    tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).init();
+    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+    log.with_ansi(io::stderr().is_terminal()).init();
+    #[cfg(unix)]
     lab::cluster::raise_file_limit();
-    match Cli::parse().command {
+    let runtime = match command {
+        Command::Peer(_) => peer::runtime()?,
+        _ => Runtime::new()?,
+    };
+    runtime.block_on(run(command))
+}
+
+async fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        #[cfg(unix)]
         Command::Up(flags) => up::run(flags).await,
+        #[cfg(unix)]
         Command::Bench(flags) => bench::run(flags).await,
+        #[cfg(unix)]
         Command::Chaos(flags) => chaos::run(flags).await,
         Command::Anchor(flags) => anchor::run(flags).await,
         Command::Gateway(flags) => gateway::run(flags).await,
         Command::Generate(flags) => generate::run(flags),
         Command::Peer(flags) => peer::run(flags).await,
+        #[cfg(unix)]
         Command::Fleet(flags) => fleet::run(flags).await,
     }
 }

@@ -1,16 +1,19 @@
 //! `draftmesh peer`: lends this machine to the anchors.
 
+use std::env;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
+use link::{Network, Tcp};
 use model::stand_in::{Guesser, Weights};
-use peer::Dialler;
+use peer::{Dialler, Hours, Manners, Proxy};
 use prometheus_client::registry::Registry;
 use protocol::Address;
 use protocol::drafting::{Hello, VERSION};
 use tokio::net::TcpListener;
+use tokio::runtime::{self, Runtime};
 
 /// The flags of `draftmesh peer`.
 #[derive(clap::Args)]
@@ -20,9 +23,21 @@ pub(crate) struct Flags {
     /// How often the stand-in draft model guesses right, from 0 to 1
     #[arg(long, default_value_t = 0.8)]
     agreement: f32,
-    /// What anchors call this machine in their logs and pages
-    #[arg(long, default_value = "peer")]
-    name: String,
+    /// What anchors call this machine in their logs and pages [default: its host name]
+    #[arg(long)]
+    name: Option<String>,
+    /// Work only at these local times, such as "mon-fri 09:00-20:00,sat 10:00-16:00"
+    #[arg(long, value_delimiter = ',', value_name = "DAYS FROM-TO,..")]
+    hours: Vec<Hours>,
+    /// While this file exists, leave the anchor, hold no text and do no work
+    #[arg(long, value_name = "FILE")]
+    pause_file: Option<PathBuf>,
+    /// Reach anchors through this HTTP proxy: http://[USER:PASSWORD@]HOST:PORT
+    #[arg(long, env = "HTTPS_PROXY", hide_env_values = true, value_name = "URL")]
+    proxy: Option<String>,
+    /// Hosts, domains and networks to reach without the proxy
+    #[arg(long, env = "NO_PROXY", value_delimiter = ',', value_name = "HOST,..")]
+    no_proxy: Vec<String>,
 }
 
 /// The flags that real and simulated peers share.
@@ -30,6 +45,7 @@ pub(crate) struct Flags {
 pub(crate) struct Joining {
     /// Any anchor's peer address. The others are learned from it
     #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,..")]
+    #[arg(value_parser = host_and_port)]
     pub(crate) join: Vec<Address>,
     /// The contents of `join-token` in the anchors' secrets folder
     #[arg(long, env = "DRAFTMESH_JOIN_TOKEN", hide_env_values = true, value_name = "TOKEN")]
@@ -46,16 +62,41 @@ pub(crate) struct Joining {
 }
 
 /// Drafts until the process is stopped, or every anchor has refused it.
-pub(crate) async fn run(Flags { joining, agreement, name }: Flags) -> anyhow::Result<()> {
+pub(crate) async fn run(flags: Flags) -> anyhow::Result<()> {
+    let network = flags.network()?;
+    let Flags { joining, agreement, name, hours, pause_file, .. } = flags;
     anyhow::ensure!((0.0..=1.0).contains(&agreement), "--agreement must be from 0 to 1");
     let (join_token, weights) = (joining.token()?, joining.weights()?);
     let vocabulary = weights.tokenizer().fingerprint();
+    let name = name.unwrap_or_else(|| gethostname::gethostname().display().to_string());
     let hello = Hello { version: VERSION, join_token, vocabulary, name };
-    let dialler = Dialler::new(Arc::new(link::Tcp), joining.join.clone(), hello, rand::random());
+    let dialler = Dialler::new(network, joining.join.clone(), hello, rand::random());
+    let drafter = Box::new(Guesser::new(weights, agreement));
     let mut registry = Registry::default();
-    let drafting = peer::run(dialler, Box::new(Guesser::new(weights, agreement)), &mut registry);
+    let drafting = peer::run(dialler, drafter, Manners { hours, pause_file }, &mut registry);
     joining.serve_metrics(registry).await?;
     match drafting.await? {}
+}
+
+/// A runtime that leaves the machine to its owner: one thread, at the lowest priority. The draft
+/// model adds its own.
+pub(crate) fn runtime() -> anyhow::Result<Runtime> {
+    peer::lower_priority().context("cannot lower this process's priority")?;
+    // One for the model, and one to look up an anchor's name meanwhile.
+    Ok(runtime::Builder::new_current_thread().max_blocking_threads(2).enable_all().build()?)
+}
+
+impl Flags {
+    fn network(&self) -> anyhow::Result<Arc<dyn Network>> {
+        // Both variables are as often spelt in lower case.
+        let url = self.proxy.clone().or_else(|| env::var("https_proxy").ok());
+        let Some(url) = url.filter(|url| !url.is_empty()) else { return Ok(Arc::new(Tcp)) };
+        let exceptions = match self.no_proxy.as_slice() {
+            [] => env::var("no_proxy").unwrap_or_default(),
+            hosts => hosts.join(","),
+        };
+        Ok(Arc::new(Proxy::new(&url, &exceptions).context("cannot use --proxy")?))
+    }
 }
 
 impl Joining {
@@ -86,4 +127,9 @@ impl Joining {
         }
         Ok(())
     }
+}
+
+fn host_and_port(text: &str) -> Result<Address, &'static str> {
+    let has_port = text.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+    (has_port && !text.contains('/')).then(|| text.to_owned()).ok_or("write it as HOST:PORT")
 }

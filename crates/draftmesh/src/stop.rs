@@ -2,10 +2,11 @@
 
 use std::io;
 
-use tokio::signal::unix::{self, SignalKind};
-
 /// Resolves at SIGTERM or SIGINT. Neither kills the process once this has been called.
+#[cfg(unix)]
 pub(crate) fn signal() -> io::Result<impl Future<Output = ()>> {
+    use tokio::signal::unix::{self, SignalKind};
+
     let mut terminate = unix::signal(SignalKind::terminate())?;
     let mut interrupt = unix::signal(SignalKind::interrupt())?;
     Ok(async move {
@@ -13,5 +14,14 @@ pub(crate) fn signal() -> io::Result<impl Future<Output = ()>> {
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
         }
+    })
+}
+
+/// Resolves at Ctrl-C.
+#[cfg(windows)]
+pub(crate) fn signal() -> io::Result<impl Future<Output = ()>> {
+    let mut interrupt = tokio::signal::windows::ctrl_c()?;
+    Ok(async move {
+        interrupt.recv().await;
     })
 }

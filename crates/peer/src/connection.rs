@@ -36,6 +36,9 @@ pub enum Lost {
     /// The anchor is dead, paused or cut off.
     #[error("the anchor has gone silent")]
     Silent,
+    /// Nothing came back from the address, or not in time.
+    #[error("no answer; check that the anchor is up, and whether a firewall calls for --proxy")]
+    Unanswered,
     /// The anchor sent something that is not in the protocol, or not at that point of it.
     #[error("the anchor's message made no sense; check that both run the same release")]
     Nonsense,
@@ -50,9 +53,25 @@ pub enum Lost {
     /// Jobs came faster than they could be taken.
     #[error("the draft model has fallen too far behind")]
     Behind,
+    /// The machine is wanted for something else.
+    #[error("this machine is not free")]
+    Unwelcome,
     /// The anchor sent this peer to another.
     #[error("asked to move to {0}")]
     Moved(Address),
+}
+
+impl Lost {
+    /// What to check, where the words of the system or of a library do not say.
+    pub(crate) fn advice(&self) -> &'static str {
+        match self {
+            Self::Io(error) if error.kind() == io::ErrorKind::ConnectionRefused => {
+                "; check that the anchor is running, and that this is its --peer-listen port"
+            }
+            Self::Socket(_) => "; check that this is an anchor's --peer-listen port",
+            _ => "",
+        }
+    }
 }
 
 /// A peer's place at an anchor.
@@ -89,7 +108,7 @@ impl Connection {
                 Some(_) => Err(Lost::Nonsense),
             }
         };
-        timeout(JOIN_TIMEOUT, joining).await.map_err(|_| Lost::Silent)?
+        timeout(JOIN_TIMEOUT, joining).await.map_err(|_| Lost::Unanswered)?
     }
 
     /// The next change of work. Pings are answered only while this is being awaited.

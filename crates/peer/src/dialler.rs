@@ -1,6 +1,6 @@
 //! Which anchor to try next, and when.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -62,6 +62,7 @@ impl Dialler {
     /// Tries anchors until one welcomes this peer.
     pub async fn join(&mut self) -> Result<Connection, Refused> {
         let mut refusers = BTreeSet::new();
+        let mut reasons = BTreeMap::new();
         loop {
             sleep(self.jitter.mul_f64(self.random.random())).await;
             let anchor = self.summons.take().unwrap_or_else(|| self.choose());
@@ -69,7 +70,11 @@ impl Dialler {
                 Ok(connection) => return Ok(connection),
                 Err(lost) => lost,
             };
-            tracing::warn!(%anchor, "cannot join: {lost}");
+            // A night without anchors should not fill the machine's log.
+            let reason = format!("{lost}{}", lost.advice());
+            if reasons.insert(anchor.clone(), reason.clone()).as_ref() != Some(&reason) {
+                tracing::warn!(%anchor, "cannot join: {reason}");
+            }
             self.recover(anchor.clone(), &lost);
             if let Lost::Refused { reason, lasting: true } = lost {
                 refusers.insert(anchor.clone());
@@ -85,6 +90,11 @@ impl Dialler {
         self.learned = connection.anchors;
         self.jitter = Duration::ZERO;
         self.recover(connection.anchor, lost);
+    }
+
+    /// Puts off the next try by a random while, since a whole branch opens at the same minute.
+    pub(crate) fn stagger(&mut self) {
+        self.jitter = MAX_JITTER;
     }
 
     fn recover(&mut self, anchor: Address, lost: &Lost) {

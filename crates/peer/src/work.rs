@@ -12,7 +12,7 @@ use protocol::drafting::{Draft, Job};
 use speculation::Drafting;
 use tokio::sync::mpsc;
 
-use crate::{Connection, Dialler, Lost, Refused};
+use crate::{Connection, Dialler, Lost, Manners, Refused};
 
 /// A slow model may take half a minute over a long text, while every pass renews the job.
 const QUEUED_JOBS: usize = 4096;
@@ -21,27 +21,40 @@ const QUEUED_DRAFTS: usize = 16;
 #[derive(Default)]
 struct Metrics {
     joined: Gauge,
+    paused: Gauge,
     joins: Counter,
     jobs: Counter,
     drafts: Counter,
 }
 
-/// Drafts for any anchor that will have this peer. Ends only if none will.
+/// Drafts for any anchor that will have this peer, whenever `manners` allow. Ends only if none will.
 pub fn run(
     mut dialler: Dialler,
     drafter: Box<dyn Drafter>,
+    manners: Manners,
     registry: &mut Registry,
 ) -> impl Future<Output = Result<Infallible, Refused>> + use<> {
     let metrics = Metrics::default();
     let registry = registry.sub_registry_with_prefix("draftmesh_peer");
     registry.register("joined", "1 while joined to an anchor", metrics.joined.clone());
+    registry.register("paused", "1 while standing aside", metrics.paused.clone());
     registry.register("joins", "Times that an anchor welcomed this peer", metrics.joins.clone());
     registry.register("jobs", "Jobs started", metrics.jobs.clone());
     registry.register("drafts", "Drafts sent", metrics.drafts.clone());
     async move {
         let mut drafting = Drafting::new(drafter);
         loop {
-            let mut connection = dialler.join().await?;
+            if let Some(objection) = manners.objection() {
+                tracing::info!("standing aside: {objection}");
+                metrics.paused.set(1);
+                manners.until_welcome().await;
+                metrics.paused.set(0);
+                dialler.stagger();
+            }
+            let mut connection = tokio::select! {
+                connection = dialler.join() => connection?,
+                () = manners.until_unwelcome() => continue,
+            };
             tracing::info!(anchor = %connection.anchor, "joined");
             metrics.joins.inc();
             metrics.joined.set(1);
@@ -49,7 +62,10 @@ pub fn run(
             let (jobs, queued_jobs) = blocking::sync_channel(QUEUED_JOBS);
             let (drafts, queued_drafts) = mpsc::channel(QUEUED_DRAFTS);
             let model = tokio::task::spawn_blocking(move || draft(drafting, &queued_jobs, &drafts));
-            let Err(lost) = carry(&mut connection, jobs, queued_drafts, &metrics).await;
+            let lost = tokio::select! {
+                Err(lost) = carry(&mut connection, jobs, queued_drafts, &metrics) => lost,
+                () = manners.until_unwelcome() => Lost::Unwelcome,
+            };
             tracing::info!(anchor = %connection.anchor, "left: {lost}");
             metrics.joined.set(0);
             dialler.part(connection, &lost);
@@ -80,7 +96,7 @@ async fn carry(
     }
 }
 
-/// The model's side. Hands `drafting` back, with no job, once the connection is over.
+/// The model's side. Hands `drafting` back, with no job and no text, once the connection is over.
 fn draft(
     mut drafting: Drafting,
     jobs: &blocking::Receiver<Job>,
@@ -115,6 +131,6 @@ fn draft(
             _ => Duration::MAX,
         };
     }
-    drafting.handle(Job::Stop, Instant::now());
+    drafting.forget();
     drafting
 }

@@ -95,6 +95,12 @@ impl Drafting {
         }
     }
 
+    /// Ends the job, and drops the text from here and from the drafter.
+    pub fn forget(&mut self) {
+        self.drafter.read(0, &[]);
+        (self.text, self.given, self.known, self.task) = (Vec::new(), 0, 0, None);
+    }
+
     fn advance(&mut self, task: &mut Task, tokens: &[Token]) {
         if self.known == self.text.len() {
             let nodes = tokens.iter().scan(NodeId::ROOT, |node, &token| {

@@ -63,9 +63,8 @@ impl Process {
         let log = OpenOptions::new().create(true).append(true).open(&node.log)?;
         let mut child = Command::new(&node.command[0])
             .args(&node.command[1..])
-            .env("NO_COLOR", "1")
-            // An error's backtrace would push its message out of the log's last lines.
-            .env("RUST_LIB_BACKTRACE", "0")
+            // Settings meant for the machine's own nodes must not reach these.
+            .env_remove("DRAFTMESH_CONFIG")
             .process_group(watchdog.group)
             .stdin(Stdio::null())
             .stdout(log.try_clone()?)

@@ -1,0 +1,158 @@
+//! Settings from a file and from the environment, beneath the flags.
+//!
+//! `grace = "10s"` under `[anchor]`, `DRAFTMESH_ANCHOR_GRACE=10s` and `anchor --grace 10s` all say
+//! the same. The first two are turned into the third before it is parsed, so a subcommand knows
+//! only of flags, and every flag is a setting.
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+use std::{env, fs};
+
+use anyhow::{Context, Result, bail};
+use clap::parser::ValueSource;
+use clap::{Arg, Command};
+use toml::{Spanned, Value};
+
+type Tables = BTreeMap<String, BTreeMap<String, Spanned<Value>>>;
+
+/// The flag that names the file.
+pub(crate) fn flag() -> Arg {
+    Arg::new("config")
+        .long("config")
+        .env("DRAFTMESH_CONFIG")
+        .global(true)
+        .value_name("FILE")
+        .value_parser(clap::value_parser!(PathBuf))
+        .help("A TOML file of flags, in a table for each command. DRAFTMESH_<COMMAND>_<FLAG> overrides it")
+}
+
+/// The command line, with whatever it left to the environment and the file.
+pub(crate) struct Config {
+    pub(crate) arguments: Vec<OsString>,
+    /// For each flag that was not typed, where it came from.
+    origins: BTreeMap<String, String>,
+}
+
+impl Config {
+    /// Completes this process's arguments to `program`.
+    pub(crate) fn gather(program: &Command) -> Result<Self> {
+        let mut config = Self { arguments: env::args_os().collect(), origins: BTreeMap::new() };
+        // Whatever is wrong with the arguments will be said when they are parsed in earnest.
+        let Ok(typed) = program.clone().ignore_errors(true).try_get_matches() else {
+            return Ok(config);
+        };
+        let Some(role) = typed.subcommand_name() else { return Ok(config) };
+        let (mut command, mut typed) = (program, &typed);
+        while let Some((name, inner)) = typed.subcommand()
+            && let Some(subcommand) = command.find_subcommand(name)
+        {
+            (command, typed) = (subcommand, inner);
+        }
+        let path = typed.try_get_one::<PathBuf>("config").ok().flatten();
+        let file = path.map(|path| File::read(path, program)).transpose()?;
+
+        for flag in command.get_arguments() {
+            let Some(name) = flag.get_long() else { continue };
+            let source = typed.value_source(flag.get_id().as_str());
+            if source == Some(ValueSource::CommandLine) {
+                continue;
+            }
+            let variable = format!("DRAFTMESH_{role}_{name}").to_uppercase().replace('-', "_");
+            if let Ok(value) = env::var(&variable) {
+                config.add(flag, name, &Value::String(value), variable)?;
+            } else if let (Some(ValueSource::EnvVariable), Some(own)) = (source, flag.get_env()) {
+                config.origins.insert(format!("--{name}"), own.display().to_string());
+            } else if let Some((value, origin)) =
+                file.as_ref().and_then(|file| file.get(role, name))
+            {
+                config.add(flag, name, value, origin)?;
+            }
+        }
+        Ok(config)
+    }
+
+    fn add(&mut self, flag: &Arg, name: &str, value: &Value, origin: String) -> Result<()> {
+        let values = value.as_array().map_or(std::slice::from_ref(value), Vec::as_slice);
+        for value in values {
+            let text = match value {
+                Value::String(text) => text.clone(),
+                other => serde_json::to_string(other)?,
+            };
+            match text.as_str() {
+                _ if flag.get_action().takes_values() => {
+                    self.arguments.push(format!("--{name}={text}").into());
+                }
+                "true" => self.arguments.push(format!("--{name}").into()),
+                "false" => {}
+                _ => bail!("{origin} is a switch: set it to true or false"),
+            }
+        }
+        self.origins.insert(format!("--{name}"), origin);
+        Ok(())
+    }
+
+    /// Says where the flags that `complaint` names were set, unless they were typed.
+    pub(crate) fn explain(&self, complaint: &str) -> String {
+        // A usage line lists flags that are not at fault.
+        let fault = complaint.split("Usage:").next().unwrap_or_default();
+        let words: Vec<_> = fault.split(|c: char| !c.is_alphanumeric() && c != '-').collect();
+        let named = self.origins.iter().filter(|(flag, _)| words.contains(&flag.as_str()));
+        named.map(|(flag, origin)| format!("note: {flag} is set by {origin}\n")).collect()
+    }
+}
+
+struct File {
+    path: PathBuf,
+    text: String,
+    tables: Tables,
+}
+
+impl File {
+    /// Checks the names in every table, so that a slip shows on the first machine to read it.
+    fn read(path: &Path, program: &Command) -> Result<Self> {
+        let text = fs::read_to_string(path).with_context(|| {
+            format!("cannot read {}; check --config or DRAFTMESH_CONFIG", path.display())
+        })?;
+        let tables = toml::from_str(&text).with_context(|| {
+            format!("{} must be TOML, with each setting in a table such as [peer]", path.display())
+        })?;
+        let file = Self { path: path.into(), text, tables };
+        for (role, settings) in &file.tables {
+            let Some(command) = program.find_subcommand(role) else {
+                let hint = hint(role, program.get_subcommands().map(Command::get_name), "");
+                bail!("[{role}] in {} is not a command; {hint}", path.display());
+            };
+            let known = flag_names(command);
+            if let Some((name, value)) =
+                settings.iter().find(|(name, _)| !known.contains(&&***name))
+            {
+                let hint = hint(name, known.into_iter(), &format!("{role} "));
+                bail!("{} is not a setting; {hint}", file.origin(role, name, value));
+            }
+        }
+        Ok(file)
+    }
+
+    fn get(&self, role: &str, name: &str) -> Option<(&Value, String)> {
+        let value = self.tables.get(role)?.get(name)?;
+        Some((value.get_ref(), self.origin(role, name, value)))
+    }
+
+    fn origin(&self, role: &str, name: &str, value: &Spanned<Value>) -> String {
+        let line = self.text[..value.span().start].matches('\n').count() + 1;
+        format!("`{name}` under [{role}] at {}:{line}", self.path.display())
+    }
+}
+
+fn flag_names(command: &Command) -> Vec<&str> {
+    let own = command.get_arguments().filter_map(Arg::get_long);
+    own.chain(command.get_subcommands().flat_map(flag_names)).collect()
+}
+
+fn hint<'a>(wrong: &str, mut known: impl Iterator<Item = &'a str>, command: &str) -> String {
+    match known.find(|name| strsim::damerau_levenshtein(wrong, name) <= 2) {
+        Some(name) => format!("did you mean `{name}`?"),
+        None => format!("`draftmesh {command}--help` lists them"),
+    }
+}

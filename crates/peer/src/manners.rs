@@ -1,0 +1,76 @@
+//! A peer is a guest on a machine that is there for patrons.
+
+use std::io;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use jiff::ZonedDateTime;
+use tokio::time::sleep;
+
+use crate::Hours;
+
+/// Polling works alike on every system, and follows a clock that is reset or a machine that slept.
+const GLANCE: Duration = Duration::from_millis(100);
+
+/// When a peer must stand aside. By default it never does.
+#[derive(Clone, Debug, Default)]
+pub struct Manners {
+    /// In local time. With none, any time will do.
+    pub hours: Vec<Hours>,
+    /// While this file exists, a patron has the machine.
+    pub pause_file: Option<PathBuf>,
+}
+
+impl Manners {
+    /// Resolves once the peer must stand aside.
+    pub(crate) async fn until_unwelcome(&self) {
+        while self.objection().is_none() {
+            sleep(GLANCE).await;
+        }
+    }
+
+    /// Resolves once the peer may work.
+    pub(crate) async fn until_welcome(&self) {
+        while self.objection().is_some() {
+            sleep(GLANCE).await;
+        }
+    }
+
+    /// Why the peer may not work now, if it may not.
+    pub(crate) fn objection(&self) -> Option<String> {
+        if let Some(file) = &self.pause_file {
+            match file.try_exists() {
+                Ok(false) => {}
+                Ok(true) => return Some(format!("{} exists", file.display())),
+                // The patron has the benefit of the doubt.
+                Err(error) => return Some(format!("cannot look for {}: {error}", file.display())),
+            }
+        }
+        if self.hours.is_empty() {
+            return None;
+        }
+        let now = ZonedDateTime::now();
+        let open = self.hours.iter().any(|hours| hours.contain(now.datetime()));
+        (!open).then(|| format!("{} is outside this peer's hours", now.strftime("%a %H:%M %Z")))
+    }
+}
+
+/// Gives way to every other program. Call it before starting any thread: on Linux a priority
+/// belongs to a thread, and to those that it starts later.
+#[cfg(unix)]
+pub fn lower_priority() -> io::Result<()> {
+    const NICEST: i32 = 19;
+    Ok(rustix::process::setpriority_process(None, NICEST)?)
+}
+
+/// Gives way to every other program.
+#[cfg(windows)]
+#[expect(unsafe_code, reason = "the standard library has no way to do this")]
+pub fn lower_priority() -> io::Result<()> {
+    use windows_sys::Win32::System::Threading::{
+        GetCurrentProcess, IDLE_PRIORITY_CLASS, SetPriorityClass,
+    };
+    // SAFETY: neither call takes a pointer, and a process's handle to itself is always valid.
+    let lowered = unsafe { SetPriorityClass(GetCurrentProcess(), IDLE_PRIORITY_CLASS) };
+    if lowered == 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
+}

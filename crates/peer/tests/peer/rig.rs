@@ -1,0 +1,115 @@
+//! Anchors that a test plays by hand, and a draft model that it can watch.
+
+use std::convert::Infallible;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use draftmesh_peer::{Dialler, Manners, Refused};
+use futures::{SinkExt, StreamExt};
+use model::{Drafter, Fingerprint, Guess, Sampling, Token};
+use prometheus_client::registry::Registry;
+use protocol::drafting::*;
+use protocol::{Address, JobId, Position};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use tokio::task::JoinHandle;
+use tokio::time::timeout;
+use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::{WebSocketStream, accept_async};
+
+pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
+
+/// Guesses the length of the text, once its gate lets it.
+#[derive(Default)]
+pub(crate) struct Counter {
+    pub(crate) length: watch::Sender<usize>,
+    pub(crate) gate: Option<mpsc::Receiver<()>>,
+}
+
+impl Drafter for Counter {
+    fn read(&mut self, keep: usize, tokens: &[Token]) {
+        self.length.send_replace(keep + tokens.len());
+    }
+
+    fn guess(&mut self, paths: &[Vec<Token>], _: &Sampling) -> Vec<Vec<Guess>> {
+        self.gate.take().map(|gate| gate.recv());
+        let next = |path: &Vec<Token>| Token((*self.length.borrow() + path.len()) as u32);
+        paths.iter().map(|path| vec![Guess { token: next(path), confidence: 0.9 }]).collect()
+    }
+}
+
+pub(crate) fn hello() -> Hello {
+    let (join_token, name) = ("open sesame".into(), "desk".into());
+    Hello { version: VERSION, join_token, vocabulary: Fingerprint([7; 16]), name }
+}
+
+pub(crate) fn start(
+    anchors: &[&Anchor],
+    gate: Option<mpsc::Receiver<()>>,
+) -> JoinHandle<Result<Infallible, Refused>> {
+    start_with(anchors, Counter { gate, ..Counter::default() }, Manners::default())
+}
+
+pub(crate) fn start_with(
+    anchors: &[&Anchor],
+    drafter: Counter,
+    manners: Manners,
+) -> JoinHandle<Result<Infallible, Refused>> {
+    let anchors = anchors.iter().map(|anchor| anchor.address()).collect();
+    let dialler = Dialler::new(Arc::new(link::Tcp), anchors, hello(), 1);
+    tokio::spawn(draftmesh_peer::run(dialler, Box::new(drafter), manners, &mut Registry::default()))
+}
+
+pub(crate) struct Anchor(TcpListener);
+
+impl Anchor {
+    pub(crate) async fn new() -> Self {
+        Self(TcpListener::bind("127.0.0.1:0").await.unwrap())
+    }
+
+    pub(crate) fn address(&self) -> Address {
+        self.0.local_addr().unwrap().to_string()
+    }
+
+    pub(crate) async fn answer(&self, answer: ToPeer) -> Guest {
+        let (io, _) = timeout(PATIENCE, self.0.accept()).await.unwrap().unwrap();
+        let mut guest = Guest(accept_async(io).await.unwrap());
+        assert!(matches!(guest.hear().await, FromPeer::Hello(hello) if hello.name == "desk"));
+        guest.say(answer).await;
+        guest
+    }
+
+    pub(crate) async fn welcome(&self, others: &[&Anchor]) -> Guest {
+        let anchors = others.iter().map(|anchor| anchor.address()).collect();
+        self.answer(ToPeer::Welcome { anchors }).await
+    }
+}
+
+pub(crate) struct Guest(pub(crate) WebSocketStream<TcpStream>);
+
+impl Guest {
+    pub(crate) async fn say(&mut self, message: ToPeer) {
+        self.0.send(Message::binary(protocol::encode(&message))).await.unwrap();
+    }
+
+    pub(crate) async fn frame(&mut self) -> Message {
+        timeout(PATIENCE, self.0.next()).await.unwrap().unwrap().unwrap()
+    }
+
+    pub(crate) async fn hear(&mut self) -> FromPeer {
+        protocol::decode(&self.frame().await.into_data()).unwrap()
+    }
+
+    pub(crate) async fn start_job(&mut self, id: u64, length: usize, due_in: Option<Duration>) {
+        let sampling = Sampling { key: 1, temperature: 0.7, top_k: 0, top_p: 1.0, banned: None };
+        let orders = Orders { branch: Vec::new(), shape: Shape::Chain, steps: 1, due_in };
+        let text = vec![Token(0); length];
+        self.say(ToPeer::Job(Job::Start { id: JobId(id), sampling, text, orders })).await;
+    }
+
+    pub(crate) async fn expect_draft(&mut self, id: u64, length: u32) {
+        let FromPeer::Draft(draft) = self.hear().await else { panic!("a second Hello") };
+        assert_eq!((draft.job, draft.version), (JobId(id), Position(length)));
+        assert_eq!(draft.steps[0].guesses[0].token, Token(length));
+    }
+}
