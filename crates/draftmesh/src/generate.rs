@@ -18,7 +18,7 @@ pub(crate) struct Flags {
     corpus: Option<PathBuf>,
 }
 
-/// Answers each Chat Completions body on standard input with one line: its reply, or an error.
+/// Answers each request's body on standard input with one line: its reply, or an error.
 pub(crate) fn run(flags: Flags) -> anyhow::Result<()> {
     let mut model = Target::new(weights(flags.corpus.as_deref())?);
     let mut output = io::stdout().lock();
@@ -31,10 +31,10 @@ pub(crate) fn run(flags: Flags) -> anyhow::Result<()> {
 }
 
 fn answer(model: &mut dyn Model, body: &[u8]) -> Result<Value, ApiError> {
-    let chat = parse_chat(body)?;
+    let (chat, names) = parse_chat(body)?;
     let request = chat
         .prepare(&*model.tokenizer(), model.context_tokens(), rand::random::<u32>().into())
-        .map_err(|Unservable { field, message }| ApiError::invalid(field, message))?;
+        .map_err(|Unservable { field, message }| names.blame(field, &message))?;
     let reply = model::generate(model, &request);
     let finish = finish_reason(reply.finish);
     let mut line = json!({"token_ids": reply.tokens, "text": reply.text, "finish_reason": finish});

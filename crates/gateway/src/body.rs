@@ -37,7 +37,8 @@ async fn collect(body: Body) -> Result<Vec<u8>, ApiError> {
         }
     }
     if length > MAX_BYTES {
-        let message = format!("the body is longer than {MAX_BYTES} bytes; shorten `messages`");
+        let message =
+            format!("the body is longer than {MAX_BYTES} bytes; shorten the conversation");
         let error = ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "body_too_long", message);
         return Err(error.about("messages"));
     }

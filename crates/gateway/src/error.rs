@@ -27,7 +27,7 @@ impl ApiError {
     }
 
     /// The request's `field` is wrong, in the way that `message` says.
-    pub fn invalid(field: &str, message: impl ToString) -> Self {
+    pub(crate) fn invalid(field: &str, message: impl ToString) -> Self {
         Self::new(StatusCode::BAD_REQUEST, "invalid_value", message).about(field)
     }
 

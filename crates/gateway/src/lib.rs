@@ -3,15 +3,21 @@
 //! A gateway keeps nothing that outlives a request. It holds the client's socket while anchors come
 //! and go behind it, so that a stock client sees a failover only as a pause.
 //!
-//! `streams` opens and follows streams and knows nothing of HTTP; `chat` is one wire format over
-//! it and knows nothing of anchors.
+//! `streams` opens and follows streams and knows nothing of HTTP; `chat` and `responses` are wire
+//! formats over it and know nothing of anchors.
 
 mod body;
 mod chat;
 mod connections;
+mod drafts;
 mod error;
+mod events;
+mod fields;
+mod headers;
 mod keys;
 mod meters;
+mod request;
+mod responses;
 mod routes;
 mod streams;
 
@@ -23,9 +29,10 @@ use link::{Links, Network, Secret};
 use prometheus_client::registry::Registry;
 use protocol::Address;
 
-pub use chat::{finish_reason, parse_chat};
+pub use chat::finish_reason;
 pub use error::ApiError;
 pub use keys::{ApiKeys, Operator};
+pub use request::{Names, parse_chat};
 
 use crate::meters::Meters;
 use crate::streams::Streams;

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use axum::extract::rejection::PathRejection;
 use axum::extract::{FromRequestParts, Path, State};
-use axum::http::StatusCode;
 use axum::http::request::Parts;
+use axum::http::{StatusCode, header};
 use axum::middleware::map_response_with_state;
-use axum::response::Response;
-use axum::routing::{get, post};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{MethodRouter, get, post};
 use axum::{Json, Router};
 use protocol::CallerId;
 use protocol::serving::Refusal;
@@ -16,8 +16,11 @@ use serde_json::{Value, json};
 
 use crate::keys::bearer_token;
 use crate::meters::Meters;
-use crate::streams::Streams;
-use crate::{ApiError, ApiKeys, chat};
+use crate::request::ChatRequest;
+use crate::streams::{Reply, Streams, Terms, Wish};
+use crate::{ApiError, ApiKeys, chat, responses};
+
+const OPENAPI: &str = include_str!("../openapi.json");
 
 /// What every route can reach.
 pub(crate) struct Api {
@@ -36,6 +39,22 @@ impl Api {
         }
         Ok(served)
     }
+
+    /// Starts or finds the stream that `request` asks for. Every API opens its streams here.
+    pub(crate) async fn open(
+        &self,
+        Caller(caller): Caller,
+        request: ChatRequest,
+        terms: Terms,
+    ) -> Result<Reply, ApiError> {
+        let ChatRequest { chat, names, private, .. } = request;
+        self.streams.open(Wish { caller, chat, private, terms }).await.map_err(|refusal| {
+            match refusal {
+                Refusal::Invalid { field, message } => names.blame(&field, &message),
+                refusal => refusal.into(),
+            }
+        })
+    }
 }
 
 /// Someone who has shown a valid API key.
@@ -53,12 +72,26 @@ impl FromRequestParts<Arc<Api>> for Caller {
     }
 }
 
+/// The paths of the API. Tests hold [`OPENAPI`] to them, and to their answers.
+fn documented() -> Vec<(&'static str, MethodRouter<Arc<Api>>)> {
+    vec![
+        ("/health", get(health)),
+        ("/openapi.json", get(openapi)),
+        ("/v1/models", get(models)),
+        ("/v1/models/{*name}", get(one_model)),
+        ("/v1/chat/completions", post(chat::complete).delete(chat::erase)),
+        ("/v1/completions", post(chat::complete_text).delete(chat::erase)),
+        ("/v1/responses", post(responses::create)),
+        ("/v1/responses/{id}", get(responses::retrieve).delete(responses::delete)),
+        ("/v1/responses/{id}/cancel", post(responses::cancel)),
+    ]
+}
+
 pub(crate) fn router(streams: Arc<Streams>, keys: ApiKeys, meters: Arc<Meters>) -> Router {
-    Router::new()
-        .route("/health", get(health))
-        .route("/v1/models", get(models))
-        .route("/v1/models/{*name}", get(one_model))
-        .route("/v1/chat/completions", post(chat::complete).delete(chat::erase))
+    let route = |router: Router<_>, (path, methods)| router.route(path, methods);
+    documented()
+        .into_iter()
+        .fold(Router::new(), route)
         .fallback(async || {
             let message = "there is no such path; try POST /v1/chat/completions";
             ApiError::new(StatusCode::NOT_FOUND, "unknown_url", message)
@@ -83,6 +116,10 @@ async fn health(State(api): State<Arc<Api>>) -> Result<Json<Value>, ApiError> {
     }
 }
 
+async fn openapi() -> impl IntoResponse {
+    ([(header::CONTENT_TYPE, "application/json")], OPENAPI)
+}
+
 async fn models(State(api): State<Arc<Api>>, _: Caller) -> Result<Json<Value>, ApiError> {
     Ok(Json(json!({"object": "list", "data": [describe(api.model(None).await?)]})))
 }
@@ -98,4 +135,18 @@ async fn one_model(
 
 fn describe(model: String) -> Value {
     json!({"id": model, "object": "model", "created": 0, "owned_by": "draftmesh"})
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn the_openapi_document_lists_exactly_the_paths_of_the_api() {
+        let document: Value = serde_json::from_str(OPENAPI).unwrap();
+        let listed: BTreeSet<_> = document["paths"].as_object().unwrap().keys().cloned().collect();
+        assert_eq!(listed, documented().iter().map(|(path, _)| path.replace('*', "")).collect());
+    }
 }

@@ -191,4 +191,22 @@ pub struct DraftCounts {
     pub drafted: u32,
     /// Those of them that were right.
     pub accepted: u32,
+    /// How many passes accepted no guess, one, two and so on.
+    pub passes_by_accepted: [u32; LONGEST_RUN],
+}
+
+/// A pass that gives a stream more tokens than this counts as several, so that the counts add up.
+const LONGEST_RUN: usize = 32;
+
+impl DraftCounts {
+    /// Counts a pass that weighed `drafted` guesses and gave the stream `tokens`.
+    pub fn count_pass(&mut self, drafted: usize, tokens: &[Token]) {
+        self.drafted += drafted as u32;
+        for run in tokens.chunks(LONGEST_RUN) {
+            let accepted = run.len() - 1;
+            self.passes += 1;
+            self.accepted += accepted as u32;
+            self.passes_by_accepted[accepted] += 1;
+        }
+    }
 }

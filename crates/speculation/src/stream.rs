@@ -124,9 +124,7 @@ impl Stream {
         }
         self.text.extend(&tokens);
         self.cached = self.text.len() - 1;
-        self.counts.passes += 1;
-        self.counts.drafted += drafted as u32;
-        self.counts.accepted += tokens.len() as u32 - 1;
+        self.counts.count_pass(drafted, &tokens);
         let finish = end.map(|(_, finish)| (finish, self.counts));
         Verified { stream: self.id, epoch: self.epoch, from, tokens, finish }
     }

@@ -1,14 +1,16 @@
-//! A chat completion on the wire: whole, or as one server-sent event for each token.
+//! A completion on the wire: whole, or as one server-sent event for each token.
 
 use model::{Finish, Token};
-use protocol::serving::{DraftCounts, Opened};
+use protocol::serving::Opened;
 use protocol::{Position, StreamId};
 use serde::Serialize;
-use serde_json::{Value, json};
+use serde_json::Value;
 
-use super::request::Extras;
-use crate::ApiError;
+use crate::events::{Narrator, data};
+use crate::fields::Field;
+use crate::request::Dialect;
 use crate::streams::{Completion, Progress, Step};
+use crate::{ApiError, drafts};
 
 const CHUNK: &str = "chat.completion.chunk";
 
@@ -20,9 +22,31 @@ pub fn finish_reason(finish: Finish) -> &'static str {
     }
 }
 
+/// What a response should hold besides the text.
+#[derive(Clone, Copy)]
+pub(super) struct Extras {
+    token_ids: bool,
+    final_usage: bool,
+    running_usage: bool,
+}
+
+impl Extras {
+    pub(super) fn read(body: &Field) -> Result<Self, ApiError> {
+        let options = body.required("stream_options");
+        body.optional("stream_options", |options| options.object().map(drop))?;
+        Ok(Self {
+            token_ids: body.flag("return_token_ids")?,
+            final_usage: options.flag("include_usage")?,
+            running_usage: options.flag("continuous_usage_stats")?,
+        })
+    }
+}
+
 /// Writes one reply. Everything in it comes from the ledger, so every gateway writes the same bytes.
 pub(super) struct Format {
     id: String,
+    /// For the Completions API: bare text, where a chat has a message.
+    bare: bool,
     opened: Opened,
     model: String,
     extras: Extras,
@@ -56,6 +80,7 @@ struct Choice<'a> {
 #[derive(Serialize)]
 #[serde(rename_all = "lowercase")]
 enum Content<'a> {
+    Text(&'a str),
     Message {
         role: &'static str,
         content: &'a str,
@@ -76,8 +101,16 @@ struct Usage {
 }
 
 impl Format {
-    pub(super) fn new(stream: StreamId, opened: &Opened, model: String, extras: Extras) -> Self {
-        Self { id: format!("chatcmpl-{stream}"), opened: opened.clone(), model, extras }
+    pub(super) fn new(
+        dialect: Dialect,
+        stream: StreamId,
+        opened: &Opened,
+        model: String,
+        extras: Extras,
+    ) -> Self {
+        let bare = dialect == Dialect::Completions;
+        let id = format!("{}-{stream}", if bare { "cmpl" } else { "chatcmpl" });
+        Self { id, bare, opened: opened.clone(), model, extras }
     }
 
     /// The body of a reply that was not streamed.
@@ -85,31 +118,11 @@ impl Format {
         let text: String = steps.iter().map(|step| step.text.as_str()).collect();
         let tokens: Vec<Token> = steps.iter().map(|step| step.token).collect();
         let message = Content::Message { role: "assistant", content: &text, refusal: () };
-        let choices = [self.choice(message, &tokens, Some(completion))];
+        let content = if self.bare { Content::Text(&text) } else { message };
+        let choices = [self.choice(content, &tokens, Some(completion))];
         let usage = Some(completion.tokens);
         let envelope = self.envelope("chat.completion", &choices, usage, Some(completion));
         serde_json::to_vec(&envelope).expect("every reply is valid JSON")
-    }
-
-    /// The events that tell of `progress`.
-    pub(super) fn events(&self, progress: &Progress) -> Vec<u8> {
-        let mut events = Vec::with_capacity(320 * progress.steps.len());
-        let completion = progress.end.and_then(Result::ok);
-        for step in &progress.steps {
-            let last = completion.filter(|completion| completion.tokens == step.position);
-            self.token_event(&mut events, step, last);
-        }
-        match progress.end {
-            None => {}
-            Some(Err(broken)) => data(&mut events, &ApiError::from(broken).to_json()),
-            Some(Ok(Completion { tokens, .. })) => {
-                if self.extras.final_usage {
-                    data(&mut events, &self.envelope(CHUNK, &[], Some(tokens), completion));
-                }
-                events.extend_from_slice(b"data: [DONE]\n\n");
-            }
-        }
-        events
     }
 
     /// The role rides on the first token and the finish on the last. In events of their own they
@@ -117,7 +130,9 @@ impl Format {
     fn token_event(&self, events: &mut Vec<u8>, step: &Step, last: Option<Completion>) {
         let role = (step.position == Position(1)).then_some("assistant");
         let tokens = [step.token];
-        let choices = [self.choice(Content::Delta { role, content: &step.text }, &tokens, last)];
+        let delta = Content::Delta { role, content: &step.text };
+        let content = if self.bare { Content::Text(&step.text) } else { delta };
+        let choices = [self.choice(content, &tokens, last)];
         let usage = self.extras.running_usage.then_some(step.position);
         events.extend_from_slice(format!("id: {}\n", step.position).as_bytes());
         data(events, &self.envelope(CHUNK, &choices, usage, last));
@@ -151,10 +166,10 @@ impl Format {
             completion_tokens,
             total_tokens: u64::from(prompt_tokens) + u64::from(completion_tokens),
         });
-        let metrics = completion.map(|completion| draft_statistics(completion.drafts));
+        let metrics = completion.map(|completion| drafts::statistics(&completion.drafts));
         Envelope {
             id: &self.id,
-            object,
+            object: if self.bare { "text_completion" } else { object },
             created,
             model: &self.model,
             seed,
@@ -165,21 +180,24 @@ impl Format {
     }
 }
 
-/// Under vLLM's names.
-fn draft_statistics(DraftCounts { passes, drafted, accepted }: DraftCounts) -> Value {
-    let accepted_per = |count: u32| f64::from(accepted) / f64::from(count.max(1));
-    json!({"speculative_decoding": {
-        "mean_acceptance_length": 1.0 + accepted_per(passes),
-        "draft_acceptance_rate": accepted_per(drafted),
-        "num_spec_steps": passes,
-        "num_draft_tokens": drafted,
-        "num_verified_tokens": drafted,
-        "num_accepted_draft_tokens": accepted,
-    }})
-}
-
-fn data(events: &mut Vec<u8>, json: &impl Serialize) {
-    events.extend_from_slice(b"data: ");
-    serde_json::to_writer(&mut *events, json).expect("every event is valid JSON");
-    events.extend_from_slice(b"\n\n");
+impl Narrator for Format {
+    fn tell(&mut self, progress: &Progress) -> Vec<u8> {
+        let mut events = Vec::with_capacity(320 * progress.steps.len());
+        let completion = progress.end.and_then(Result::ok);
+        for step in &progress.steps {
+            let last = completion.filter(|completion| completion.tokens == step.position);
+            self.token_event(&mut events, step, last);
+        }
+        match progress.end {
+            None => {}
+            Some(Err(broken)) => data(&mut events, &ApiError::from(broken).to_json()),
+            Some(Ok(Completion { tokens, .. })) => {
+                if self.extras.final_usage {
+                    data(&mut events, &self.envelope(CHUNK, &[], Some(tokens), completion));
+                }
+                events.extend_from_slice(b"data: [DONE]\n\n");
+            }
+        }
+        events
+    }
 }

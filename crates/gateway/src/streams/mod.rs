@@ -6,7 +6,7 @@ mod reply;
 mod switchboard;
 mod transcript;
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -35,8 +35,19 @@ pub(crate) struct Wish {
     pub(crate) caller: CallerId,
     pub(crate) chat: Chat,
     pub(crate) private: bool,
-    /// Lets the caller come back to this stream.
-    pub(crate) idempotency_key: Option<Vec<u8>>,
+    pub(crate) terms: Terms,
+}
+
+/// What a stream is called, and how its caller may come back to it.
+#[derive(Default)]
+pub(crate) struct Terms {
+    pub(crate) stream: StreamId,
+    /// The id comes from an idempotency key, so the caller can find the stream by asking again.
+    pub(crate) repeatable: bool,
+    /// It runs to its end whether or not anyone reads it.
+    pub(crate) background: bool,
+    /// Kept with the stream, for whichever gateway is asked about it.
+    pub(crate) label: Vec<u8>,
     /// How much of the reply the caller has already.
     pub(crate) seen: Position,
 }
@@ -47,7 +58,8 @@ pub(crate) struct Streams {
     /// An opening outlives a client that hangs up, so the limit on clients does not bound them.
     openings: Arc<Semaphore>,
     seed: u64,
-    wishes: AtomicU64,
+    ids_made: AtomicU64,
+    questions: AtomicUsize,
     meters: Arc<Meters>,
     /// The most messages that may wait for one anchor.
     outbox_capacity: usize,
@@ -59,7 +71,8 @@ impl Streams {
             switchboard: Mutex::new(Switchboard::new(settings.anchors.len(), meters.clone())),
             openings: Arc::new(Semaphore::new(settings.max_connections)),
             seed: settings.seed,
-            wishes: AtomicU64::new(0),
+            ids_made: AtomicU64::new(0),
+            questions: AtomicUsize::new(0),
             meters,
             // Every client's open, follow and cancel may fall on one anchor at once.
             outbox_capacity: 4 * settings.max_connections,
@@ -101,6 +114,12 @@ impl Streams {
         }
     }
 
+    /// An id that no gateway has made before.
+    pub(crate) fn fresh_id(&self) -> StreamId {
+        let number = self.ids_made.fetch_add(1, Ordering::Relaxed);
+        stream_id("draftmesh keyless stream", self.seed, &number.to_le_bytes())
+    }
+
     /// Starts the stream that `wish` describes, or finds it, and follows it.
     pub(crate) async fn open(self: &Arc<Self>, wish: Wish) -> Result<Reply, Refusal> {
         let full = |_| Refusal::Full { retry_after: Duration::from_secs(1) };
@@ -117,25 +136,13 @@ impl Streams {
 
     async fn open_and_follow(self: Arc<Self>, wish: Wish) -> Result<Reply, Refusal> {
         let asked = Instant::now();
-        let number = self.wishes.fetch_add(1, Ordering::Relaxed);
-        let resumable = wish.idempotency_key.is_some();
-        let stream = match &wish.idempotency_key {
-            Some(key) => keyed_stream(wish.caller, key),
-            None => stream_id("draftmesh keyless stream", self.seed, &number.to_le_bytes()),
-        };
-        let Wish { caller, chat, private, seen, .. } = wish;
-        let opening = Opening {
-            stream,
-            caller,
-            chat,
-            private,
-            resuming: seen > Position(0),
-            background: false,
-            label: Vec::new(),
-        };
+        let Wish { caller, chat, private, terms } = wish;
+        let Terms { stream, repeatable, background, label, seen } = terms;
+        let resuming = seen > Position(0);
+        let opening = Opening { stream, caller, chat, private, resuming, background, label };
         let question = |ticket| FromGateway::Open { ticket, opening: opening.clone() };
-        let opened = asking::ask(&self, question, number as usize).await;
-        if !resumable && opened == Err(Refusal::Unavailable) {
+        let opened = asking::ask(&self, question, self.turn()).await;
+        if !repeatable && opened == Err(Refusal::Unavailable) {
             // It may have been opened all the same.
             self.switchboard().cancel(stream);
         }
@@ -144,8 +151,20 @@ impl Streams {
             let message = format!("this stream has only {} tokens so far", opened.committed);
             return Err(Refusal::Invalid { field: "Last-Event-ID".to_owned(), message });
         }
-        let transcript = self.switchboard().follow(stream, opened.owner, resumable);
-        Ok(Reply::new(self, &opening, opened, transcript, seen, asked))
+        let transcript = self.switchboard().follow(stream, opened.owner, repeatable || background);
+        let asked = (!resuming).then_some(asked);
+        Ok(Reply::new(self, stream, &opening.chat.stop, opened, transcript, seen, asked))
+    }
+
+    /// Reads from its start a stream that an errand has found. Leaving does not cancel it.
+    pub(crate) fn reread(
+        self: &Arc<Self>,
+        stream: StreamId,
+        opened: Opened,
+        stop: &[String],
+    ) -> Reply {
+        let transcript = self.switchboard().follow(stream, opened.owner, true);
+        Reply::new(self.clone(), stream, stop, opened, transcript, Position(0), None)
     }
 
     /// Ends a stream and has the ledger forget it, whether or not it was ever opened.
@@ -159,7 +178,12 @@ impl Streams {
     /// Runs an errand, and says what the ledger then holds of the stream.
     pub(crate) async fn errand(&self, stream: StreamId, errand: Errand) -> Result<Opened, Refusal> {
         let question = |ticket| FromGateway::Errand { ticket, stream, errand };
-        asking::ask(self, question, stream.0 as usize).await
+        asking::ask(self, question, self.turn()).await
+    }
+
+    /// Spreads questions over the anchors.
+    fn turn(&self) -> usize {
+        self.questions.fetch_add(1, Ordering::Relaxed)
     }
 
     fn switchboard(&self) -> MutexGuard<'_, Switchboard> {
@@ -172,7 +196,8 @@ pub(crate) fn keyed_stream(caller: CallerId, key: &[u8]) -> StreamId {
     stream_id("draftmesh keyed stream", caller.0, key)
 }
 
-fn stream_id(kind: &str, scope: u64, name: &[u8]) -> StreamId {
+/// An id that cannot be worked out without `scope` and `name`, and does not give them away.
+pub(crate) fn stream_id(kind: &str, scope: u64, name: &[u8]) -> StreamId {
     let mut hasher = blake3::Hasher::new_derive_key(kind);
     let mut id = [0; 16];
     hasher.update(&scope.to_le_bytes()).update(name).finalize_xof().fill(&mut id);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use model::{Finish, ReplyText, Token};
-use protocol::serving::{DraftCounts, Opened, Opening};
+use protocol::serving::{DraftCounts, Opened};
 use protocol::{Position, StreamId};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -17,7 +17,7 @@ const MAX_STEPS: usize = 128;
 
 /// A stream being read. Dropping it lets the stream go, or cancels it if no one can come back.
 pub(crate) struct Reply {
-    pub(crate) stream: StreamId,
+    stream: StreamId,
     pub(crate) opened: Opened,
     streams: Arc<Streams>,
     transcript: watch::Receiver<Transcript>,
@@ -26,7 +26,8 @@ pub(crate) struct Reply {
     read: Position,
     /// Tokens up to here are read only to learn what text they held back.
     seen: Position,
-    asked: Instant,
+    /// Only for a first reading, since the pace of a replay says nothing about the cluster's.
+    asked: Option<Instant>,
     /// When the first token and the latest were read.
     times: Option<(Instant, Instant)>,
 }
@@ -58,18 +59,19 @@ pub(crate) struct Progress {
 impl Reply {
     pub(super) fn new(
         streams: Arc<Streams>,
-        opening: &Opening,
+        stream: StreamId,
+        stop: &[String],
         opened: Opened,
         transcript: watch::Receiver<Transcript>,
         seen: Position,
-        asked: Instant,
+        asked: Option<Instant>,
     ) -> Self {
         Self {
-            stream: opening.stream,
+            stream,
             opened,
             streams,
             transcript,
-            text: ReplyText::new(&opening.chat.stop),
+            text: ReplyText::new(stop),
             read: Position(0),
             seen,
             asked,
@@ -88,6 +90,18 @@ impl Reply {
             if !progress.steps.is_empty() || progress.end.is_some() {
                 self.measure(&progress);
                 return progress;
+            }
+        }
+    }
+
+    /// Waits for the end, and returns all that had not been read.
+    pub(crate) async fn whole(&mut self) -> (Vec<Step>, Result<Completion, Broken>) {
+        let mut all_steps = Vec::new();
+        loop {
+            let Progress { steps, end } = self.next().await;
+            all_steps.extend(steps);
+            if let Some(end) = end {
+                return (all_steps, end);
             }
         }
     }
@@ -120,18 +134,15 @@ impl Reply {
             Some(Err(_)) => _ = meters.broken.inc(),
             None => {}
         }
-        // The pace of a replay says nothing about the cluster's.
-        if self.seen > Position(0) || progress.steps.is_empty() {
-            return;
-        }
+        let Some(asked) = self.asked.filter(|_| !progress.steps.is_empty()) else { return };
         let now = Instant::now();
         let (first, latest) = self.times.unwrap_or((now, now));
         match self.times.replace((first, now)) {
-            None => meters.first_token.observe((now - self.asked).as_secs_f64()),
+            None => meters.first_token.observe((now - asked).as_secs_f64()),
             Some(_) => meters.between_tokens.observe((now - latest).as_secs_f64()),
         }
         if let Some(Ok(Completion { tokens, .. })) = progress.end {
-            meters.whole_reply.observe((now - self.asked).as_secs_f64());
+            meters.whole_reply.observe((now - asked).as_secs_f64());
             if let Some(mean) = (now - first).checked_div(tokens.0 - 1) {
                 meters.time_per_token.observe(mean.as_secs_f64());
             }

@@ -5,7 +5,9 @@
 mod anchors;
 mod clients;
 mod hostile;
+mod openapi;
 mod replies;
 mod requests;
+mod responses;
 mod resuming;
 mod rig;

@@ -37,6 +37,7 @@ async fn each_token_is_one_event_numbered_by_its_position() {
     let drafts = &usage["metrics"]["speculative_decoding"];
     assert_eq!(drafts["mean_acceptance_length"], 1.5);
     assert_eq!(drafts["draft_acceptance_rate"], 0.25);
+    assert_eq!(drafts["acceptance_histogram"], json!([1, 1]));
     assert_eq!(events[4..], [Event::Done, Event::Closed]);
 }
 

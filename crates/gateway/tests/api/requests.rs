@@ -122,3 +122,21 @@ async fn the_model_is_the_anchors_and_other_paths_get_errors_in_the_usual_shape(
     assert_eq!(rig.get("/v1/embeddings").await.complaint().await.0, 404);
     assert_eq!(rig.get("/v1/chat/completions").await.complaint().await.0, 405);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_completion_continues_its_bare_prompt_and_blames_it_by_its_own_name() {
+    let mut rig = Rig::start().await;
+    let send =
+        |rig: &Rig, body: Value| rig.send("POST /v1/completions", &[], body.to_string().into());
+    let response = send(&rig, json!({"prompt": ["Once"]}));
+    let asked = rig.hear_open().await;
+    let chat = &asked.opening.chat;
+    assert_eq!((chat.raw, &*chat.messages[0].content, chat.max_tokens), (true, "Once", Some(16)));
+    rig.answer(&asked, Err(Refusal::Invalid { field: "messages".into(), message: "long".into() }));
+    assert_eq!(response.await.unwrap().complaint().await, (400, json!("prompt")));
+
+    for prompt in [json!(["one", "two"]), json!([1]), Value::Null] {
+        let response = send(&rig, json!({"prompt": prompt})).await.unwrap();
+        assert_eq!(response.complaint().await, (400, json!("prompt")));
+    }
+}

@@ -73,7 +73,7 @@ impl Response {
     }
 
     pub(crate) async fn event(&mut self) -> Event {
-        let (mut id, mut data) = (None, None);
+        let (mut id, mut kind, mut data) = (None, None, None);
         loop {
             let line = match self.line().await {
                 Ok(line) => line,
@@ -82,12 +82,17 @@ impl Response {
             match line.split_once(": ") {
                 Some(("", "ping")) => self.keep_alives += 1,
                 Some(("id", value)) => id = Some(value.parse().unwrap()),
+                Some(("event", value)) => kind = Some(value.to_owned()),
                 Some(("data", value)) => data = Some(value.to_owned()),
                 _ => {
                     assert_eq!(line, "");
                     return match &*data.expect("an event with no data breaks OpenAI's SDK") {
                         "[DONE]" => Event::Done,
-                        json => Event::Data { id, json: serde_json::from_str(json).unwrap() },
+                        json => {
+                            let json: Value = serde_json::from_str(json).unwrap();
+                            assert_eq!(kind.as_deref(), json["type"].as_str());
+                            Event::Data { id, json }
+                        }
                     };
                 }
             }

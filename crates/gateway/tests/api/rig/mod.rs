@@ -1,6 +1,7 @@
 //! A real gateway, and three anchors that say only what a test tells them to.
 
 mod client;
+mod ledger;
 mod network;
 
 use std::sync::Arc;
@@ -21,10 +22,15 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 pub(crate) use self::client::{Event, Response, tokens};
+pub(crate) use self::ledger::Ledger;
 pub(crate) use self::network::{Health, Memory};
 
-pub(crate) const FINISHED: Option<End> =
-    Some(End::Finished(Finish::Stop, DraftCounts { passes: 2, drafted: 4, accepted: 1 }));
+pub(crate) const FINISHED: Option<End> = {
+    let mut passes_by_accepted = [0; _];
+    (passes_by_accepted[0], passes_by_accepted[1]) = (1, 1);
+    let drafts = DraftCounts { passes: 2, drafted: 4, accepted: 1, passes_by_accepted };
+    Some(End::Finished(Finish::Stop, drafts))
+};
 /// The anchor that [`opened`] names as every stream's owner.
 pub(crate) const OWNER: usize = 1;
 

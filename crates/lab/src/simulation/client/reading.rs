@@ -21,7 +21,7 @@ impl Reading {
     /// `seed` is the one that the gateway named, and counts only if the body has none.
     pub(super) fn new(body: &Value, seed: i64) -> Self {
         let mut model = Target::new(Weights::built_in());
-        let chat = gateway::parse_chat(body.to_string().as_bytes()).expect("the body is good");
+        let (chat, _) = gateway::parse_chat(body.to_string().as_bytes()).expect("the body is good");
         let request = chat.prepare(&*model.tokenizer(), model.context_tokens(), seed);
         let truth = model::generate(&mut model, &request.expect("the prompt is short"));
         Self { truth, stream: None, tokens: 0, text: String::new(), is_done: false }

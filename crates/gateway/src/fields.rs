@@ -3,34 +3,43 @@
 use std::fmt::Display;
 use std::ops::RangeInclusive;
 
+use axum::http::StatusCode;
 use serde_json::Value;
 
 use crate::ApiError;
 
+/// The JSON object that a body holds.
+pub(crate) fn parse(body: &[u8]) -> Result<Value, ApiError> {
+    serde_json::from_slice(body).map(Value::Object).map_err(|error| {
+        let message = format!("the body must be a JSON object: {error}");
+        ApiError::new(StatusCode::BAD_REQUEST, "invalid_json", message)
+    })
+}
+
 /// A value, and the path that leads to it from the top of the body.
-pub(super) struct Field<'a> {
+pub(crate) struct Field<'a> {
     path: String,
-    pub(super) value: &'a Value,
+    pub(crate) value: &'a Value,
 }
 
 impl<'a> Field<'a> {
-    pub(super) fn top(value: &'a Value) -> Self {
+    pub(crate) fn top(value: &'a Value) -> Self {
         Self { path: String::new(), value }
     }
 
     /// The member called `name`. One that is null counts as absent.
-    pub(super) fn get(&self, name: &str) -> Option<Self> {
+    pub(crate) fn get(&self, name: &str) -> Option<Self> {
         let value = self.value.get(name).filter(|value| !value.is_null())?;
         Some(self.member(name, value))
     }
 
     /// As [`get`](Self::get), but absence is left for the reading of the value to complain of.
-    pub(super) fn required(&self, name: &str) -> Self {
+    pub(crate) fn required(&self, name: &str) -> Self {
         self.member(name, &self.value[name])
     }
 
     /// What `read` makes of the member called `name`, if there is one.
-    pub(super) fn optional<T>(
+    pub(crate) fn optional<T>(
         &self,
         name: &str,
         read: impl FnOnce(&Self) -> Result<T, ApiError>,
@@ -39,17 +48,17 @@ impl<'a> Field<'a> {
     }
 
     /// A member that is false unless it says otherwise.
-    pub(super) fn flag(&self, name: &str) -> Result<bool, ApiError> {
+    pub(crate) fn flag(&self, name: &str) -> Result<bool, ApiError> {
         let read = |flag: &Self| flag.value.as_bool().ok_or_else(|| flag.must_be("true or false"));
         Ok(self.optional(name, read)?.unwrap_or(false))
     }
 
-    pub(super) fn object(&self) -> Result<&Self, ApiError> {
+    pub(crate) fn object(&self) -> Result<&Self, ApiError> {
         self.value.is_object().then_some(self).ok_or_else(|| self.must_be("an object"))
     }
 
     /// What `read` makes of each item of an array.
-    pub(super) fn each<T>(
+    pub(crate) fn each<T>(
         &self,
         read: impl Fn(&Self) -> Result<T, ApiError>,
     ) -> Result<Vec<T>, ApiError> {
@@ -58,24 +67,32 @@ impl<'a> Field<'a> {
         items.iter().enumerate().map(item).map(|item| read(&item)).collect()
     }
 
-    pub(super) fn string(&self) -> Result<&'a str, ApiError> {
+    pub(crate) fn string(&self) -> Result<&'a str, ApiError> {
         self.value.as_str().ok_or_else(|| self.must_be("a string"))
     }
 
-    pub(super) fn integer(&self, range: RangeInclusive<i64>) -> Result<i64, ApiError> {
+    pub(crate) fn integer(&self, range: RangeInclusive<i64>) -> Result<i64, ApiError> {
         self.within("an integer", self.value.as_i64(), range)
     }
 
-    pub(super) fn number(&self, range: RangeInclusive<f64>) -> Result<f32, ApiError> {
+    pub(crate) fn number(&self, range: RangeInclusive<f64>) -> Result<f32, ApiError> {
         Ok(self.within("a number", self.value.as_f64(), range)? as f32)
     }
 
-    pub(super) fn must_be(&self, what: impl Display) -> ApiError {
+    pub(crate) fn must_be(&self, what: impl Display) -> ApiError {
         ApiError::invalid(&self.path, format!("`{}` must be {what}", self.path))
     }
 
-    pub(super) fn unsupported(&self) -> ApiError {
-        ApiError::unsupported(&self.path)
+    /// Refuses each member that is named, unless it has one of the harmless values, in JSON, beside it.
+    pub(crate) fn refuse(&self, unsupported: &[(&str, &[&str])]) -> Result<(), ApiError> {
+        for (name, harmless) in unsupported {
+            if let Some(field) = self.get(name)
+                && !harmless.contains(&field.value.to_string().as_str())
+            {
+                return Err(ApiError::unsupported(&field.path));
+            }
+        }
+        Ok(())
     }
 
     fn within<T: PartialOrd + Display>(

@@ -1,0 +1,28 @@
+//! The headers that the three APIs share.
+
+use axum::http::{HeaderMap, HeaderValue};
+use protocol::serving::Opened;
+
+use crate::ApiError;
+
+pub(crate) const IDEMPOTENCY_KEY: &str = "Idempotency-Key";
+const MAX_KEY_BYTES: usize = 255;
+
+pub(crate) fn idempotency_key(headers: &HeaderMap) -> Result<Option<&[u8]>, ApiError> {
+    match headers.get(IDEMPOTENCY_KEY).map(HeaderValue::as_bytes) {
+        Some(key) if key.is_empty() || key.len() > MAX_KEY_BYTES => {
+            let message = format!("`{IDEMPOTENCY_KEY}` must be 1 to {MAX_KEY_BYTES} bytes long");
+            Err(ApiError::invalid(IDEMPOTENCY_KEY, message))
+        }
+        key => Ok(key),
+    }
+}
+
+/// What goes at the head of every answer that tells of a stream.
+pub(crate) fn facts(opened: &Opened) -> [(&'static str, String); 3] {
+    [
+        ("x-draftmesh-seed", opened.seed.to_string()),
+        ("x-draftmesh-anchor", opened.owner.0.to_string()),
+        ("cache-control", "no-store".to_owned()),
+    ]
+}

@@ -1,0 +1,38 @@
+//! A response's id, and the stream that it stands for.
+
+use std::fmt;
+
+use protocol::{CallerId, StreamId};
+
+use crate::streams::{Streams, stream_id};
+
+/// What a caller knows a response by. It leads to the stream only together with that caller, so no
+/// gateway has to remember whose it is: under any other API key it names a stream that never was.
+#[derive(Clone, Copy)]
+pub(super) struct Name(u128);
+
+impl Name {
+    /// The same for every repeat of an idempotency key, and otherwise new.
+    pub(super) fn new(streams: &Streams, caller: CallerId, idempotency_key: Option<&[u8]>) -> Self {
+        let keyed = |key| stream_id("draftmesh response name", caller.0, key);
+        Self(idempotency_key.map_or_else(|| streams.fresh_id(), keyed).0)
+    }
+
+    pub(super) fn parse(id: &str) -> Option<Self> {
+        u128::from_str_radix(id.strip_prefix("resp_")?, 16).ok().map(Self)
+    }
+
+    pub(super) fn stream(self, caller: CallerId) -> StreamId {
+        stream_id("draftmesh response stream", caller.0, &self.0.to_le_bytes())
+    }
+
+    pub(super) fn message_id(self) -> String {
+        format!("msg_{:032x}", self.0)
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "resp_{:032x}", self.0)
+    }
+}

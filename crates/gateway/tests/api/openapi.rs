@@ -1,0 +1,230 @@
+//! The OpenAPI document that a gateway serves, held to what that gateway does.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use boon::{Compiler, Schemas};
+use protocol::serving::{End, Refusal};
+use serde_json::{Value, json};
+
+use crate::rig::{Event, FINISHED, Ledger, Rig};
+
+const METHODS: [&str; 5] = ["get", "post", "put", "patch", "delete"];
+const KEY: (&str, &str) = ("idempotency-key", "key");
+
+/// Makes requests, and checks each of them and its answer against the document.
+struct Examiner {
+    rig: Rig,
+    ledger: Ledger,
+    document: Value,
+    compiler: Compiler,
+    schemas: Schemas,
+    /// Where in the document each answer so far was described.
+    seen: BTreeSet<String>,
+    response_id: String,
+}
+
+impl Examiner {
+    async fn start() -> Self {
+        let rig = Rig::start().await;
+        let document = rig.get("/openapi.json").await.json().await;
+        let mut strict = document.clone();
+        forbid_unlisted_fields(&mut strict);
+        // The requests that include it do the forbidding.
+        strict["components"]["schemas"]["Settings"]["unevaluatedProperties"] = true.into();
+        let mut compiler = Compiler::new();
+        compiler.add_resource("urn:api", strict).unwrap();
+        let (ledger, response_id) = (Ledger::new(&["a", "b"], FINISHED), "resp_0".to_owned());
+        let (schemas, seen) = Default::default();
+        Self { rig, ledger, document, compiler, schemas, seen, response_id }
+    }
+
+    fn paths(&self) -> Vec<String> {
+        self.document["paths"].as_object().unwrap().keys().cloned().collect()
+    }
+
+    /// The status of a request to `path`, which is spelt as in the document.
+    async fn call(
+        &mut self,
+        method: &str,
+        path: &str,
+        headers: &[(&'static str, &str)],
+        body: Value,
+    ) -> u16 {
+        let real = path.replace("{id}", &self.response_id).replace("{name}", "stand-in");
+        let request = format!("{} {real}", method.to_uppercase());
+        let mut response = self.ledger.call(&mut self.rig, &request, headers, &body).await;
+        let status = response.status;
+        let operation = operation(method, path.split('?').next().unwrap());
+        if self.document.pointer(&operation).is_none() {
+            return status;
+        }
+        let answer = format!("{operation}/responses/{status}");
+        let described = self.document.pointer(&answer).unwrap_or_else(|| panic!("no {answer}"));
+        let answer = described["$ref"].as_str().map_or(answer, |shared| shared[1..].to_owned());
+        for (header, _) in described["headers"].as_object().into_iter().flatten() {
+            assert!(response.headers.contains_key(header), "{request} lacks {header}");
+        }
+        if status == 200 && !body.is_null() {
+            self.check(&format!("{operation}/requestBody/content/application~1json"), &body);
+        }
+        let Some(kind) = response.headers.get("content-type") else {
+            self.seen.insert(answer);
+            return status;
+        };
+        let content = format!("{answer}/content/{}", kind.to_str().unwrap().replace('/', "~1"));
+        if kind == "text/event-stream" {
+            for event in response.events().await {
+                if let Event::Data { json, .. } = event {
+                    self.check(&content, &json);
+                }
+            }
+        } else {
+            let json = response.json().await;
+            self.check(&content, &json);
+            if json["object"] == "response" {
+                self.response_id = json["id"].as_str().unwrap().to_owned();
+            }
+        }
+        status
+    }
+
+    fn check(&mut self, content: &str, json: &Value) {
+        let escaped = content.replace('{', "%7B").replace('}', "%7D");
+        let schema = self.compiler.compile(&format!("urn:api#{escaped}/schema"), &mut self.schemas);
+        if let Err(error) = self.schemas.validate(json, schema.unwrap()) {
+            panic!("{json} does not fit {content}: {error:#}");
+        }
+        self.seen.insert(content.to_owned());
+    }
+
+    /// Makes every request that can succeed, with every documented field in it.
+    async fn tour(&mut self) -> BTreeSet<u16> {
+        let mut statuses = BTreeSet::new();
+        for stream in [false, true] {
+            for (path, schema) in [
+                ("/v1/chat/completions", "ChatCompletionRequest"),
+                ("/v1/completions", "CompletionRequest"),
+                ("/v1/responses", "ResponseRequest"),
+            ] {
+                let mut body = self.every_field(schema);
+                body["stream"] = stream.into();
+                statuses.insert(self.call("post", path, &[], body).await);
+            }
+        }
+        for (method, path) in [
+            ("get", "/health"),
+            ("get", "/openapi.json"),
+            ("get", "/v1/models"),
+            ("get", "/v1/models/{name}"),
+            ("get", "/v1/responses/{id}"),
+            ("post", "/v1/responses/{id}/cancel"),
+            ("get", "/v1/responses/{id}?stream=true"),
+            ("delete", "/v1/responses/{id}"),
+            ("delete", "/v1/chat/completions"),
+            ("delete", "/v1/completions"),
+        ] {
+            statuses.insert(self.call(method, path, &[KEY], Value::Null).await);
+        }
+        statuses
+    }
+
+    fn every_field(&self, schema: &str) -> Value {
+        let messages = json!([{"role": "user", "content": [{"type": "text", "text": "Hi"}]}]);
+        let examples = json!({
+            "model": "stand-in", "stream": false, "temperature": 0.5, "top_p": 0.9, "top_k": 3,
+            "seed": 1, "stop": ["x"], "ignore_eos": true, "private": true, "messages": messages,
+            "prompt": "Hi", "input": messages, "instructions": "Be brief.", "max_tokens": 2,
+            "max_completion_tokens": 2, "max_output_tokens": 2, "return_token_ids": true,
+            "stream_options": {"include_usage": true, "continuous_usage_stats": true},
+            "background": false, "store": true, "metadata": {"desk": "3"},
+        });
+        let fields = |schema| {
+            self.document["components"]["schemas"][schema]["properties"].as_object().unwrap().keys()
+        };
+        let example = |name: &String| (name.clone(), examples.get(name).expect(name).clone());
+        fields("Settings").chain(fields(schema)).map(example).collect()
+    }
+}
+
+fn operation(method: &str, path: &str) -> String {
+    format!("/paths/{}/{method}", path.replace('/', "~1"))
+}
+
+/// The document allows for fields to come. Here, one that it does not list is a mistake.
+fn forbid_unlisted_fields(value: &mut Value) {
+    match value {
+        Value::Array(items) => items.iter_mut().for_each(forbid_unlisted_fields),
+        Value::Object(members) => {
+            members.values_mut().for_each(forbid_unlisted_fields);
+            if members.contains_key("properties") {
+                members.insert("unevaluatedProperties".into(), false.into());
+            }
+        }
+        _ => {}
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_path_takes_exactly_the_documented_methods_and_needs_a_key_unless_it_says_not() {
+    let mut examiner = Examiner::start().await;
+    for path in examiner.paths() {
+        for method in METHODS {
+            let expected = match examiner.document.pointer(&operation(method, &path)) {
+                None => 405,
+                Some(operation) if operation["security"] == json!([]) => 200,
+                Some(_) => 401,
+            };
+            let wrong_key = [("authorization", "Bearer wrong")];
+            assert_eq!(
+                examiner.call(method, &path, &wrong_key, Value::Null).await,
+                expected,
+                "{method} {path}"
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_success_is_as_documented_and_every_documented_success_happens() {
+    let mut examiner = Examiner::start().await;
+    assert_eq!(examiner.tour().await, [200, 204].into());
+    for (path, methods) in examiner.document["paths"].as_object().unwrap() {
+        for (method, described) in methods.as_object().unwrap() {
+            let answers = format!("{}/responses", operation(method, path));
+            let successes = match described["responses"]["200"]["content"].as_object() {
+                Some(kinds) => kinds
+                    .keys()
+                    .map(|kind| format!("200/content/{}", kind.replace('/', "~1")))
+                    .collect(),
+                None => vec!["204".to_owned()],
+            };
+            for success in successes {
+                assert!(
+                    examiner.seen.contains(&format!("{answers}/{success}")),
+                    "{method} {path} {success}"
+                );
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn refusals_and_cancelled_replies_are_as_documented() {
+    let mut examiner = Examiner::start().await;
+    examiner.ledger.end = Some(End::Cancelled);
+    let mut statuses = examiner.tour().await;
+    for refusal in [
+        Refusal::Erased,
+        Refusal::Full { retry_after: Duration::from_secs(1) },
+        Refusal::Unavailable,
+    ] {
+        examiner.ledger.refusal = Some(refusal);
+        statuses.extend(examiner.tour().await);
+    }
+    examiner.ledger.refusal = Some(Refusal::Conflict);
+    for input in ["Hi".into(), json!(5), "a".repeat(600_000).into()] {
+        statuses.insert(examiner.call("post", "/v1/responses", &[], json!({"input": input})).await);
+    }
+    assert_eq!(statuses, [200, 204, 400, 404, 410, 413, 422, 429, 503].into());
+}

@@ -1,0 +1,186 @@
+//! The Responses API, each request going to a gateway that has never seen the response.
+
+use model::Finish;
+use protocol::serving::{DraftCounts, End};
+use serde_json::{Value, json};
+
+use crate::rig::{Event, FINISHED, Ledger, Response, Rig};
+
+const CREATE: &str = "POST /v1/responses";
+/// A character cut in two, and the start of a stop string that is held back and then completed.
+const TEXTS: [&[u8]; 5] = [b"Caf\xc3", b"\xa9", b" EN", b"d E", b"ND"];
+
+fn request(fields: Value) -> Value {
+    let mut body = json!({"input": "Hello", "stop": "END", "temperature": 0.7});
+    body.as_object_mut().unwrap().extend(fields.as_object().unwrap().clone());
+    body
+}
+
+async fn create(ledger: &mut Ledger, rig: &mut Rig, fields: Value) -> Response {
+    ledger.call(rig, CREATE, &[], &request(fields)).await
+}
+
+async fn elsewhere(ledger: &mut Ledger, method_and_path: &str) -> Response {
+    ledger.call(&mut Rig::start().await, method_and_path, &[], &Value::Null).await
+}
+
+fn path(response: &Value) -> String {
+    format!("/v1/responses/{}", response["id"].as_str().unwrap())
+}
+
+fn text(response: &Value) -> &Value {
+    &response["output"][0]["content"][0]["text"]
+}
+
+#[tokio::test(start_paused = true)]
+async fn resuming_after_any_event_gives_exactly_the_events_that_followed() {
+    let (mut ledger, mut rig) = (Ledger::new(&TEXTS, FINISHED), Rig::start().await);
+    let fields = json!({"stream": true, "metadata": {"desk": "3"}});
+    let events = create(&mut ledger, &mut rig, fields).await.events().await;
+    let (last, told) = (events.len() - 2, &events[..events.len() - 1]);
+    assert!(told.iter().zip(0..).all(|(event, number)| event.json()["sequence_number"] == number));
+    let deltas: Vec<_> = told.iter().filter_map(|event| event.json()["delta"].as_str()).collect();
+    assert_eq!(deltas, ["Caf", "é", " ", "ENd ", ""]);
+    assert_eq!(events[last].json()["type"], "response.completed");
+    let response = &events[last].json()["response"];
+    assert_eq!(text(response), "Café ENd ");
+    assert_eq!(
+        (&response["temperature"], &response["metadata"]["desk"]),
+        (&json!(0.7), &json!("3"))
+    );
+
+    let get = format!("GET {}", path(response));
+    assert_eq!(&elsewhere(&mut ledger, &get).await.json().await, response);
+    assert_eq!(elsewhere(&mut ledger, &format!("{get}?stream=true")).await.events().await, events);
+    let after = |number| format!("{get}?stream=true&starting_after={number}");
+    for number in 0..=last {
+        ledger.batch = 1 + number % 5;
+        assert_eq!(
+            elsewhere(&mut ledger, &after(number)).await.events().await,
+            events[number + 1..]
+        );
+    }
+    for wrong in [after(last + 1), format!("{get}?stream=true&starting_after=-1")] {
+        assert_eq!(
+            elsewhere(&mut ledger, &wrong).await.complaint().await,
+            (400, json!("starting_after"))
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_response_that_reaches_its_limit_is_incomplete() {
+    let length = Some(End::Finished(Finish::Length, DraftCounts::default()));
+    let (mut ledger, mut rig) = (Ledger::new(&["a", "E"], length), Rig::start().await);
+    let response =
+        create(&mut ledger, &mut rig, json!({"max_output_tokens": 2})).await.json().await;
+    assert_eq!((&response["status"], text(&response)), (&json!("incomplete"), &json!("aE")));
+    assert_eq!(response["incomplete_details"]["reason"], "max_output_tokens");
+    assert_eq!(response["usage"]["total_tokens"], 12);
+}
+
+#[tokio::test(start_paused = true)]
+async fn hanging_up_cancels_a_response_unless_it_is_in_the_background() {
+    for background in [false, true] {
+        let (mut ledger, mut rig) = (Ledger::new(&["a"], None), Rig::start().await);
+        let mut events =
+            create(&mut ledger, &mut rig, json!({"stream": true, "background": background})).await;
+        let get = format!("GET {}", path(&events.event().await.json()["response"]));
+        drop(events);
+        ledger.settle(&mut rig).await;
+        let status = if background { "in_progress" } else { "cancelled" };
+        assert_eq!(elsewhere(&mut ledger, &get).await.json().await["status"], status);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancelling_keeps_the_text_and_deleting_breaks_off_every_reader() {
+    let (mut ledger, mut rig) = (Ledger::new(&["a", "b"], None), Rig::start().await);
+    let mut readers = Vec::new();
+    for (method, suffix) in [("POST", "/cancel"), ("DELETE", "")] {
+        let response =
+            create(&mut ledger, &mut rig, json!({"background": true})).await.json().await;
+        assert_eq!(response["status"], "in_progress");
+        let path = path(&response);
+        let mut reader =
+            ledger.call(&mut rig, &format!("GET {path}?stream=true"), &[], &Value::Null).await;
+        let answer =
+            ledger.call(&mut rig, &format!("{method} {path}{suffix}"), &[], &Value::Null).await;
+        let afterwards = elsewhere(&mut ledger, &format!("GET {path}")).await.status;
+        readers.push((answer.json().await, reader.events().await, afterwards));
+    }
+    let [(cancelled, events, 200), (deleted, broken, 404)] = &readers[..] else {
+        panic!("{readers:?}")
+    };
+    assert_eq!((&cancelled["status"], text(cancelled)), (&json!("cancelled"), &json!("ab")));
+    let [.., last, Event::Closed] = &events[..] else { panic!("{events:?}") };
+    assert_eq!(
+        (&last.json()["type"], &last.json()["response"]),
+        (&json!("response.incomplete"), cancelled)
+    );
+
+    assert_eq!(deleted["deleted"], true);
+    let [.., last, Event::Aborted] = &broken[..] else { panic!("{broken:?}") };
+    assert_eq!(last.json()["error"]["code"], "stream_erased");
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_api_key_cannot_read_resume_cancel_or_delete_a_response() {
+    let (mut ledger, mut rig) = (Ledger::new(&["a"], None), Rig::start().await);
+    let path = path(&create(&mut ledger, &mut rig, json!({"background": true})).await.json().await);
+    let before = ledger.streams.clone();
+    for (method, suffix) in
+        [("GET", ""), ("GET", "?stream=true"), ("POST", "/cancel"), ("DELETE", "")]
+    {
+        let (door, other) =
+            (format!("{method} {path}{suffix}"), [("authorization", "Bearer other-key")]);
+        assert_eq!(ledger.call(&mut rig, &door, &other, &Value::Null).await.status, 404, "{door}");
+    }
+    assert_eq!(ledger.streams, before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeats_of_an_idempotency_key_make_one_response() {
+    let mut ledger = Ledger::new(&["a"], FINISHED);
+    let mut responses = Vec::new();
+    for seed in 0..2 {
+        let mut rig = Rig::with(|settings| settings.seed = seed).await;
+        let (key, body) = ([("idempotency-key", "once")], request(json!({"background": true})));
+        responses.push(ledger.call(&mut rig, CREATE, &key, &body).await.json().await);
+    }
+    assert_eq!((ledger.streams.len(), &responses[0]), (1, &responses[1]));
+    assert_eq!(responses[1]["status"], "completed");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_response_that_is_not_to_be_stored_is_erased_once_it_has_been_sent() {
+    let (mut ledger, mut rig) = (Ledger::new(&["a"], FINISHED), Rig::start().await);
+    for stream in [false, true] {
+        let response =
+            create(&mut ledger, &mut rig, json!({"store": false, "stream": stream})).await;
+        assert_eq!((response.status, ledger.streams.len()), (200, 0));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_cannot_be_honoured_is_refused_by_name() {
+    let (mut ledger, mut rig) = (Ledger::new(&["a"], FINISHED), Rig::start().await);
+    let image = json!([{"role": "user", "content": [{"type": "input_image"}]}]);
+    for (fields, name) in [
+        (json!({"previous_response_id": "resp_1"}), "previous_response_id"),
+        (json!({"tools": [{"type": "web_search"}]}), "tools"),
+        (json!({"text": {"format": {"type": "json_object"}}}), "text.format"),
+        (json!({"input": null}), "input"),
+        (json!({"input": image}), "input[0].content[0].type"),
+        (json!({"input": [{"type": "function_call_output"}]}), "input[0].type"),
+        (json!({"background": true, "store": false}), "store"),
+        (json!({"metadata": {"a": 1}}), "metadata"),
+        (json!({"metadata": {"a": "b".repeat(2000)}}), "metadata"),
+    ] {
+        assert_eq!(
+            create(&mut ledger, &mut rig, fields).await.complaint().await,
+            (400, json!(name))
+        );
+    }
+    assert!(ledger.streams.is_empty());
+}

@@ -1,0 +1,114 @@
+//! Anchors that keep streams as a ledger would, for tests that take many requests and gateways.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+
+use protocol::serving::{End, Errand, FromGateway, Opened, Refusal, ToGateway};
+use protocol::{Position, StreamId};
+use serde_json::Value;
+
+use super::{Response, Rig, opened};
+
+/// Outlives any gateway.
+pub(crate) struct Ledger {
+    /// Every stream commits these at once.
+    pub(crate) texts: Vec<Vec<u8>>,
+    /// And then ends so, or runs on.
+    pub(crate) end: Option<End>,
+    /// How many tokens go in one delivery.
+    pub(crate) batch: usize,
+    /// If set, the answer to everything.
+    pub(crate) refusal: Option<Refusal>,
+    /// Each stream's label and end.
+    pub(crate) streams: BTreeMap<StreamId, (Vec<u8>, Option<End>)>,
+    followers: BTreeMap<StreamId, usize>,
+}
+
+impl Ledger {
+    pub(crate) fn new(texts: &[impl AsRef<[u8]>], end: Option<End>) -> Self {
+        let texts = texts.iter().map(|text| text.as_ref().to_vec()).collect();
+        let (streams, followers) = Default::default();
+        Self { texts, end, batch: 2, refusal: None, streams, followers }
+    }
+
+    /// Sends a request, and plays the anchors until the gateway has nothing more to do.
+    pub(crate) async fn call(
+        &mut self,
+        rig: &mut Rig,
+        method_and_path: &str,
+        headers: &[(&'static str, &str)],
+        body: &Value,
+    ) -> Response {
+        let body = if body.is_null() { Vec::new() } else { body.to_string().into_bytes() };
+        let mut response = pin!(rig.send(method_and_path, headers, body));
+        let response = loop {
+            tokio::select! {
+                response = &mut response => break response.unwrap(),
+                (anchor, message) = rig.hear() => self.handle(rig, anchor, message),
+            }
+        };
+        self.settle(rig).await;
+        response
+    }
+
+    pub(crate) async fn settle(&mut self, rig: &mut Rig) {
+        while let heard = rig.all_heard().await
+            && !heard.is_empty()
+        {
+            heard.into_iter().for_each(|(anchor, message)| self.handle(rig, anchor, message));
+        }
+    }
+
+    fn handle(&mut self, rig: &Rig, anchor: usize, message: FromGateway) {
+        match message {
+            FromGateway::Open { ticket, opening } => {
+                self.streams.entry(opening.stream).or_insert((opening.label, self.end));
+                rig.say(anchor, self.answer(ticket, opening.stream));
+            }
+            FromGateway::Errand { ticket, stream, errand } => {
+                self.run(rig, stream, errand);
+                rig.say(anchor, self.answer(ticket, stream));
+            }
+            FromGateway::Cancel(stream) => self.run(rig, stream, Errand::Cancel),
+            FromGateway::Follow { stream, .. } => {
+                self.followers.insert(stream, anchor);
+                self.deliver(rig, stream);
+            }
+            FromGateway::Unfollow(stream) => _ = self.followers.remove(&stream),
+        }
+    }
+
+    fn run(&mut self, rig: &Rig, stream: StreamId, errand: Errand) {
+        match (errand, self.streams.get_mut(&stream)) {
+            (Errand::Cancel, Some((_, end @ None))) => *end = Some(End::Cancelled),
+            (Errand::Erase, _) => _ = self.streams.remove(&stream),
+            _ => return,
+        }
+        self.deliver(rig, stream);
+    }
+
+    fn answer(&self, ticket: u64, stream: StreamId) -> ToGateway {
+        let committed = Position::after(&self.texts);
+        let outcome = match (&self.refusal, self.streams.get(&stream)) {
+            (Some(refusal), _) => Err(refusal.clone()),
+            (None, None) => Err(Refusal::Erased),
+            (None, Some((label, end))) => {
+                Ok(Opened { committed, ended: end.is_some(), label: label.clone(), ..opened() })
+            }
+        };
+        ToGateway::Answer { ticket, outcome }
+    }
+
+    fn deliver(&self, rig: &Rig, stream: StreamId) {
+        let Some(&anchor) = self.followers.get(&stream) else { return };
+        let Some(&(_, end)) = self.streams.get(&stream) else {
+            return rig.say(anchor, ToGateway::Gone(stream));
+        };
+        let mut from = 0;
+        for texts in self.texts.chunks(self.batch) {
+            let end = end.filter(|_| from + texts.len() == self.texts.len());
+            rig.deliver(anchor, stream, from as u32, texts, end);
+            from += texts.len();
+        }
+    }
+}
