@@ -12,11 +12,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledger::Ledger;
-use link::{Incoming, Links, Listener, Network, Purpose, Secret};
+use link::{Identity, Incoming, Links, Listener, Network, Purpose};
 use model::{Cost, Model};
 use prometheus_client::registry::Registry;
 use protocol::Address;
 use replication::Disk;
+use secrets::Keyring;
 use speculation::Policy;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -41,10 +42,10 @@ pub struct Settings {
     pub listen: Address,
     /// Where it takes peers.
     pub peer_listen: Address,
-    /// What the anchors and gateways know.
-    pub secret: Secret,
-    /// What peers know.
-    pub join_token: String,
+    /// What it shows to other nodes and to peers.
+    pub identity: Identity,
+    /// The join tokens.
+    pub keyring: Keyring,
     /// The most peers joined at once.
     pub max_peers: usize,
     /// What clients call the model.
@@ -93,12 +94,13 @@ impl Anchor {
         disk: Arc<dyn Disk>,
         registry: &mut Registry,
     ) -> Result<Self, Error> {
-        let Settings { join_token, max_peers, model_name, cost, pacing, policy, .. } = settings;
+        let Settings { keyring, max_peers, model_name, cost, pacing, policy, .. } = settings;
         let (id, seed) = (settings.ledger.id, settings.ledger.seed);
         let fingerprint = model::fingerprint(&mut *model);
         let link_listener = listen(&*network, "--listen", settings.listen).await?;
         let peer_listener = listen(&*network, "--peer-listen", settings.peer_listen).await?;
-        let links = Links::new(network, settings.secret);
+        let tls = settings.identity.acceptor();
+        let links = Links::new(network, settings.identity);
         let incoming = links.incoming(link_listener);
         let (ledger, duties) =
             Ledger::start(settings.ledger, fingerprint, links, disk, registry).await?;
@@ -109,7 +111,7 @@ impl Anchor {
         };
         let intake = Intake::new(model.tokenizer(), model.context_tokens(), tokenizing);
         let desk = Desk { anchor: id, model_name, ledger: ledger.clone(), intake };
-        let door = Door { join_token, vocabulary: model.tokenizer().fingerprint(), max_peers };
+        let door = Door { tls, keyring, vocabulary: model.tokenizer().fingerprint(), max_peers };
         let pass_settings = PassSettings { id, cost, pacing, policy, seed };
         let (events, peer_events) = mpsc::channel(PEER_EVENTS);
 

@@ -1,7 +1,7 @@
 //! The anchor's door for peers: WebSockets in, [`PeerEvent`]s out.
 //!
 //! No peer is trusted, so everything that one can make an anchor spend has a bound here, and the
-//! pass loop sees only well-formed drafts from peers that knew the join token.
+//! pass loop sees only well-formed drafts from peers that showed a join token.
 
 mod admission;
 mod conversation;
@@ -10,14 +10,15 @@ mod throttle;
 use std::sync::Arc;
 use std::time::Duration;
 
-use link::{Io, Listener};
+use link::{Acceptor, Io, Listener, Lobby, Place};
 use model::Fingerprint;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::registry::Registry;
 use protocol::drafting::{Draft, ToPeer};
+use secrets::Keyring;
 use speculation::PeerId;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_tungstenite::{WebSocketStream, tungstenite};
@@ -25,9 +26,10 @@ use tokio_tungstenite::{WebSocketStream, tungstenite};
 use self::admission::Admitted;
 use self::throttle::{Commons, Throttled};
 
-/// Connections that have yet to say Hello. Any more wait in the listen backlog.
-const MAX_HANDSHAKES: usize = 1024;
-/// Two round trips on a very poor network, with time to spare.
+/// Connections that have yet to say Hello. At [`ACCEPT_PRICE`], no flood can replace them all in
+/// less than three quarters of a second.
+const MAX_HANDSHAKES: usize = 2048;
+/// Three round trips on a very poor network, with time to spare.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Bounds the work that peers can cause by leaving and coming back.
 const ACCEPT_PRICE: Duration = Duration::from_micros(500);
@@ -39,8 +41,10 @@ const OUTBOX_MESSAGES: usize = 128;
 /// Who may join.
 #[derive(Clone)]
 pub struct Door {
-    /// The secret that the operator gives to peers.
-    pub join_token: String,
+    /// Proves to a peer that this is its anchor.
+    pub tls: Acceptor,
+    /// The join tokens.
+    pub keyring: Keyring,
     /// The fingerprint of the anchor's tokenizer.
     pub vocabulary: Fingerprint,
     /// The most peers joined at once.
@@ -73,12 +77,14 @@ pub enum PeerEvent {
     },
 }
 
-type Socket = WebSocketStream<Throttled<Box<dyn Io>>>;
+type Socket = WebSocketStream<Box<dyn Io>>;
 
 /// Why a connection ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Parting {
     Refused,
+    /// Its join token was revoked.
+    Revoked,
     SlowHandshake,
     Malformed,
     /// It answered no ping, or read nothing.
@@ -93,6 +99,7 @@ impl Parting {
     fn label(self) -> &'static str {
         match self {
             Self::Refused => "refused",
+            Self::Revoked => "revoked",
             Self::SlowHandshake => "slow_handshake",
             Self::Malformed => "malformed",
             Self::Unresponsive => "unresponsive",
@@ -137,14 +144,16 @@ pub fn serve(
 ) -> impl Future<Output = ()> + use<> {
     let hall = Arc::new(Hall::new(door, events, registry));
     async move {
-        let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
+        let lobby = Lobby::default();
         let mut allowance = hall.commons.allowance();
         let mut connections = JoinSet::new();
         for peer in (0..).map(PeerId) {
-            let turn = handshakes.clone().acquire_owned().await.expect("it is never closed");
             allowance.pay(ACCEPT_PRICE).await;
-            match listener.accept().await {
-                Ok(io) => drop(connections.spawn(hall.clone().attend(peer, io, turn))),
+            match listener.accept_from().await {
+                Ok((io, from)) => {
+                    connections.spawn(hall.clone().attend(peer, io, lobby.enter(from)));
+                    lobby.trim(MAX_HANDSHAKES);
+                }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a peer");
                     sleep(ACCEPT_RETRY).await;
@@ -169,23 +178,29 @@ impl Hall {
     }
 
     /// Sees one connection through from start to end.
-    async fn attend(self: Arc<Self>, peer: PeerId, io: Box<dyn Io>, turn: OwnedSemaphorePermit) {
+    async fn attend(self: Arc<Self>, peer: PeerId, io: Box<dyn Io>, place: Place) {
+        // Beneath TLS, so that padding and records with nothing in them are paid for too.
         let io = Throttled::new(io, self.commons.allowance());
         let handshake = timeout(HANDSHAKE_TIMEOUT, admission::admit(io, &self.door, &self.seats));
-        let admitted = handshake.await.unwrap_or(Err(Parting::SlowHandshake));
-        drop(turn);
-        match admitted {
+        let admitted = place.during(handshake).await.and_then(Result::ok);
+        match admitted.unwrap_or(Err(Parting::SlowHandshake)) {
             Ok(admitted) => self.host(peer, admitted).await,
             Err(parting) => self.count(peer, parting),
         }
     }
 
-    async fn host(&self, peer: PeerId, Admitted { socket, name, seat }: Admitted) {
+    async fn host(&self, peer: PeerId, admitted: Admitted) {
+        let Admitted { socket, unexplained, name, grant, seat } = admitted;
         let (outbox, letters) = mpsc::channel(OUTBOX_MESSAGES);
         if self.events.send(PeerEvent::Joined { peer, name, outbox }).await.is_err() {
             return;
         }
-        self.count(peer, conversation::hold(socket, peer, letters, self).await);
+        let parting = tokio::select! {
+            biased;
+            () = self.door.keyring.until_revoked(&grant) => Parting::Revoked,
+            parting = conversation::hold(socket, unexplained, peer, letters, self) => parting,
+        };
+        self.count(peer, parting);
         // The seat is kept until the pass loop can be told, which bounds the tasks that wait here.
         if let Ok(room) = self.events.reserve().await {
             drop(seat);

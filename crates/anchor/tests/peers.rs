@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use draftmesh_anchor::peers::{self, Door, PeerEvent};
 use futures::{SinkExt, StreamExt};
-use link::{Io, Listener, Network, Tcp};
+use link::{Identity, Io, Listener, Network, Tcp};
 use model::{Fingerprint, Guess, Token};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use prometheus_client::registry::Registry;
 use protocol::drafting::*;
 use protocol::{Address, JobId, Position};
+use secrets::{Keyring, Kind};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
@@ -83,7 +84,13 @@ impl Anchor {
 }
 
 fn serve(listener: Box<dyn Listener>, max_peers: usize) -> mpsc::Receiver<PeerEvent> {
-    let door = Door { join_token: hello().join_token, vocabulary: hello().vocabulary, max_peers };
+    let keyring = Keyring::default().with(Kind::JoinToken, &hello().join_token);
+    let door = Door {
+        tls: Identity::unchecked().acceptor(),
+        keyring,
+        vocabulary: hello().vocabulary,
+        max_peers,
+    };
     let (sender, events) = mpsc::channel(8);
     tokio::spawn(peers::serve(listener, door, sender, &mut Registry::default()));
     events
@@ -316,13 +323,19 @@ async fn a_message_of_endless_empty_fragments_is_hung_up_on_even_with_pings_betw
 
 #[tokio::test(start_paused = true)]
 async fn unfinished_handshakes_are_capped_and_timed_out_so_that_others_get_in() {
-    let mut anchor = Anchor::new(1);
-    let start = Instant::now();
-    let mut idlers: Vec<_> = (0..1500).map(|_| anchor.connect()).collect();
-    anchor.join().await;
-
-    assert!((3 * SECOND..4 * SECOND).contains(&start.elapsed()), "{:?}", start.elapsed());
-    assert_eq!(idlers[0].read(&mut [0]).await.unwrap(), 0);
+    for (count, longest_wait, first_is_dropped) in [(1500, SECOND, 3), (5000, 3 * SECOND, 0)] {
+        let mut anchor = Anchor::new(1);
+        let start = Instant::now();
+        let mut idlers: Vec<_> = (0..count).map(|_| anchor.connect()).collect();
+        let joining = async {
+            anchor.join().await;
+            start.elapsed()
+        };
+        let idling = async { (idlers[0].read(&mut [0]).await.unwrap(), start.elapsed().as_secs()) };
+        let (waited, dropped) = tokio::join!(joining, idling);
+        assert!(waited < longest_wait, "{waited:?}");
+        assert_eq!(dropped, (0, first_is_dropped));
+    }
 }
 
 #[tokio::test(start_paused = true)]

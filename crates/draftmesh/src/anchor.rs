@@ -10,15 +10,16 @@ use std::time::{Duration, SystemTime};
 use anchor::{Anchor, Pacing, Settings};
 use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use link::{Secret, Tcp};
+use link::Tcp;
 use model::stand_in::Target;
 use model::{Cost, Model};
 use prometheus_client::registry::Registry;
 use protocol::{Address, AnchorId};
 use replication::Folder;
+use secrets::Role;
 use tokio::net::TcpListener;
 
-use crate::files::{secret, weights};
+use crate::files::weights;
 use crate::stop;
 
 /// The flags of `draftmesh anchor`.
@@ -46,7 +47,7 @@ pub(crate) struct Flags {
     /// The folder for this anchor's replica of the ledger
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
-    /// The folder that holds `cluster-secret` and `join-token`
+    /// A copy of the folder that `draftmesh secrets init` made
     #[arg(long, value_name = "DIR")]
     secrets: PathBuf,
     /// What a pass is charged: reference, fast, compute-bound, free, or a JSON file
@@ -100,12 +101,13 @@ impl Flags {
             model.context_tokens()
         );
         let policy = self.policy.as_deref().map(serde_json::from_str).transpose();
+        let secrets = secrets::Folder::at(&self.secrets);
         Ok(Settings {
             ledger: self.ledger(cost.cache_tokens as u64)?,
             listen: self.listen.to_string(),
             peer_listen: self.peer_listen.to_string(),
-            secret: Secret::new(&secret(&self.secrets, "cluster-secret")?),
-            join_token: secret(&self.secrets, "join-token")?,
+            identity: secrets.identity(Role::Anchor).context("cannot use --secrets")?,
+            keyring: secrets.keyring().context("cannot use --secrets")?,
             max_peers: self.max_peers,
             model_name: "stand-in".into(),
             cost,

@@ -35,7 +35,7 @@ pub(crate) async fn run(Flags { fleet, joining, shard, seed }: Flags) -> anyhow:
         seed,
     };
     let mut registry = Registry::default();
-    let peers = fleet::run(settings, Arc::new(link::Tcp), &mut registry);
+    let peers = fleet::run(settings, joining.secure(Arc::new(link::Tcp))?, &mut registry);
     joining.serve_metrics(registry).await?;
     match peers.await? {}
 }

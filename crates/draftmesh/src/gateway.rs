@@ -1,5 +1,6 @@
 //! `draftmesh gateway`: the OpenAI API, in front of the anchors.
 
+use std::fs::read_to_string;
 use std::net::SocketAddr;
 use std::num::NonZeroU16;
 use std::path::PathBuf;
@@ -7,13 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use gateway::{ApiKeys, Settings};
-use link::{Secret, Tcp};
+use gateway::Settings;
+use link::{Acceptor, Tcp};
 use prometheus_client::registry::Registry;
 use protocol::Address;
+use secrets::{Folder, Role};
 use tokio::net::TcpListener;
 
-use crate::files::secret;
 use crate::stop;
 
 /// The flags of `draftmesh gateway`.
@@ -28,10 +29,19 @@ pub(crate) struct Flags {
     /// Where to serve Prometheus metrics
     #[arg(long, value_name = "ADDR")]
     metrics_listen: Option<SocketAddr>,
-    /// The folder that holds cluster-secret, and api-keys with one key a line
+    /// A copy of the folder that `draftmesh secrets init` made
     #[arg(long, value_name = "DIR")]
     secrets: PathBuf,
-    /// Clients beyond this many wait to be accepted
+    /// A PEM chain to show to clients [default: the cluster's own, signed by authority.pem]
+    #[arg(long, value_name = "FILE")]
+    certificate: Option<PathBuf>,
+    /// The PEM key of --certificate, if it is not in the same file
+    #[arg(long, requires = "certificate", value_name = "FILE")]
+    certificate_key: Option<PathBuf>,
+    /// Take plain HTTP from other machines too, because a proxy in front provides TLS
+    #[arg(long)]
+    behind_proxy: bool,
+    /// Beyond this many, each new client takes the place of an idle one
     #[arg(long, default_value = "8192", value_name = "N")]
     max_connections: NonZeroU16,
     /// How long running replies may take to finish after SIGTERM
@@ -41,18 +51,20 @@ pub(crate) struct Flags {
 
 /// Serves until SIGTERM or SIGINT, and then lets running replies finish.
 pub(crate) async fn run(flags: Flags) -> Result<()> {
+    let secrets = Folder::at(&flags.secrets);
+    let identity = secrets.identity(Role::Gateway).context("cannot use --secrets")?;
     let settings = Settings {
+        certificate: flags.certificate()?,
+        behind_proxy: flags.behind_proxy,
         listen: flags.listen.to_string(),
         anchors: flags.anchors,
-        keys: ApiKeys::new(secret(&flags.secrets, "api-keys")?.lines())
-            .with_operator(&secret(&flags.secrets, "operator-key")?),
+        keys: secrets.keyring().context("cannot use --secrets")?,
         seed: rand::random(),
         max_connections: flags.max_connections.get().into(),
         drain: flags.drain,
     };
-    let secret = Secret::new(&secret(&flags.secrets, "cluster-secret")?);
     let mut registry = Registry::default();
-    let gateway = gateway::run(settings, Arc::new(Tcp), secret, &mut registry, stop::signal()?);
+    let gateway = gateway::run(settings, Arc::new(Tcp), identity, &mut registry, stop::signal()?);
     if let Some(address) = flags.metrics_listen {
         let listener = TcpListener::bind(address)
             .await
@@ -60,4 +72,15 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
         tokio::spawn(metrics::serve(listener, registry));
     }
     gateway.await.with_context(|| format!("cannot listen at --listen {}", flags.listen))
+}
+
+impl Flags {
+    fn certificate(&self) -> Result<Option<Acceptor>> {
+        let files = self.certificate.iter().chain(&self.certificate_key).map(|path| {
+            read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+        });
+        let pem = files.collect::<Result<Vec<_>>>().context("cannot use --certificate")?.join("\n");
+        let acceptor = self.certificate.is_some().then(|| Acceptor::new(&pem)).transpose();
+        acceptor.context("cannot use --certificate with --certificate-key")
+    }
 }

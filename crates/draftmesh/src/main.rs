@@ -12,6 +12,7 @@ mod fleet;
 mod gateway;
 mod generate;
 mod peer;
+mod secrets;
 mod stop;
 #[cfg(unix)]
 mod up;
@@ -44,6 +45,8 @@ enum Command {
     /// Break a cluster under load, and check what its clients saw against every promise
     #[cfg(unix)]
     Chaos(chaos::Flags),
+    /// Make a cluster's certificates, and add, list or revoke its keys and join tokens
+    Secrets(secrets::Flags),
     /// Run the model, and a replica of the ledger
     Anchor(anchor::Flags),
     /// Serve the OpenAI API to clients, in front of the anchors
@@ -100,6 +103,7 @@ async fn run(command: Command) -> anyhow::Result<()> {
         Command::Bench(flags) => bench::run(flags).await,
         #[cfg(unix)]
         Command::Chaos(flags) => chaos::run(flags).await,
+        Command::Secrets(flags) => secrets::run(flags),
         Command::Anchor(flags) => anchor::run(flags).await,
         Command::Gateway(flags) => gateway::run(flags).await,
         Command::Generate(flags) => generate::run(flags),

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
-use link::{Network, Tcp};
+use link::{Network, Tcp, ToAnchors};
 use model::stand_in::{Guesser, Weights};
 use peer::{Dialler, Hours, Manners, Proxy};
 use prometheus_client::registry::Registry;
@@ -47,7 +47,7 @@ pub(crate) struct Joining {
     #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,..")]
     #[arg(value_parser = host_and_port)]
     pub(crate) join: Vec<Address>,
-    /// The contents of `join-token` in the anchors' secrets folder
+    /// A join token, from `draftmesh secrets`
     #[arg(long, env = "DRAFTMESH_JOIN_TOKEN", hide_env_values = true, value_name = "TOKEN")]
     join_token: Option<String>,
     /// A file that holds the join token. Overrides --join-token
@@ -70,7 +70,8 @@ pub(crate) async fn run(flags: Flags) -> anyhow::Result<()> {
     let vocabulary = weights.tokenizer().fingerprint();
     let name = name.unwrap_or_else(|| gethostname::gethostname().display().to_string());
     let hello = Hello { version: VERSION, join_token, vocabulary, name };
-    let dialler = Dialler::new(network, joining.join.clone(), hello, rand::random());
+    let dialler =
+        Dialler::new(joining.secure(network)?, joining.join.clone(), hello, rand::random());
     let drafter = Box::new(Guesser::new(weights, agreement));
     let mut registry = Registry::default();
     let drafting = peer::run(dialler, drafter, Manners { hours, pause_file }, &mut registry);
@@ -110,6 +111,14 @@ impl Joining {
             )?,
         };
         Ok(token.trim().to_owned())
+    }
+
+    /// `network`, with TLS to the anchors of the join token's cluster and to no one else.
+    pub(crate) fn secure(&self, network: Arc<dyn Network>) -> anyhow::Result<Arc<dyn Network>> {
+        let authority = secrets::authority_in(&self.token()?);
+        let secured = authority.and_then(|authority| ToAnchors::new(network, authority).ok());
+        let damaged = "the join token is damaged; copy the whole of it, some 500 characters";
+        Ok(Arc::new(secured.context(damaged)?))
     }
 
     /// The stand-in model that the anchors run.

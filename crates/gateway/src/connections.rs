@@ -1,20 +1,29 @@
-//! Clients' sockets: how many there may be, and how long each may do nothing.
+//! Clients' sockets: whether each must use TLS, and how long each may do nothing.
 
+use std::error::Error;
+use std::net::IpAddr;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::http::{Request, StatusCode};
+use http_body_util::BodyExt;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use hyper_util::service::TowerToHyperService;
-use link::{Io, Listener};
+use link::{Acceptor, Io, Listener};
+use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_io_timeout::TimeoutStream;
+use tokio_util::sync::CancellationToken;
 
-use crate::Settings;
 use crate::meters::Meters;
+use crate::visits::{House, Visit};
+use crate::{ApiError, Settings};
 
 /// Also how long an idle connection is kept.
 const HEADER_TIME_LIMIT: Duration = Duration::from_secs(30);
@@ -24,52 +33,126 @@ const STALL_TIME_LIMIT: Duration = Duration::from_secs(60);
 const BUFFER_BYTES: usize = 64 << 10;
 /// Accepting fails when file descriptors have run out, which a retry at once will not cure.
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
+/// How many newcomers may be let in before those whose places they take have gone.
+const OVERLAP: usize = 32;
+/// The first byte of every TLS connection, and of no HTTP request.
+const TLS_HANDSHAKE: u8 = 0x16;
+
+type Failure = Box<dyn Error + Send + Sync>;
+
+/// How connections are greeted.
+struct Door {
+    tls: Acceptor,
+    behind_proxy: bool,
+    router: Router,
+    house: Arc<House>,
+    closed: CancellationToken,
+}
 
 /// Serves `router` until `stop` resolves, then lets running requests finish for a while.
 pub(crate) async fn serve(
     mut listener: Box<dyn Listener>,
+    tls: Acceptor,
     router: Router,
     settings: &Settings,
     meters: &Meters,
     stop: impl Future<Output = ()>,
 ) {
+    let (house, closed) = (House::new(settings), CancellationToken::new());
+    let door = Arc::new(Door { tls, behind_proxy: settings.behind_proxy, router, house, closed });
     let mut stop = pin!(stop);
     let shutdown = GracefulShutdown::new();
     let mut connections = JoinSet::new();
     loop {
         meters.connections.set(connections.len() as i64);
+        let has_room = connections.len() < settings.max_connections + OVERLAP;
         tokio::select! {
             biased;
             () = &mut stop => break,
             Some(ended) = connections.join_next() => ended.expect("no request causes a panic"),
-            accepted = listener.accept(), if connections.len() < settings.max_connections => {
-                match accepted {
-                    Ok(io) => drop(connections.spawn(talk(io, router.clone(), shutdown.watcher()))),
-                    Err(error) => {
-                        tracing::warn!(%error, "could not accept a client");
-                        sleep(PAUSE_AFTER_FAILED_ACCEPT).await;
-                    }
+            accepted = listener.accept_from(), if has_room => match accepted {
+                Ok((io, from)) => {
+                    connections.spawn(door.clone().attend(io, from, shutdown.watcher()));
                 }
-            }
+                Err(error) => {
+                    tracing::warn!(%error, "could not accept a client");
+                    sleep(PAUSE_AFTER_FAILED_ACCEPT).await;
+                }
+            },
         }
     }
     drop(listener);
+    door.closed.cancel();
     if timeout(settings.drain, shutdown.shutdown()).await.is_err() {
         tracing::warn!("stopping with replies unfinished; raise --drain to wait longer");
     }
 }
 
-async fn talk(io: Box<dyn Io>, router: Router, shutdown: Watcher) {
-    let mut io = TimeoutStream::new(io);
-    io.set_write_timeout(Some(STALL_TIME_LIMIT));
+impl Door {
+    async fn attend(self: Arc<Self>, io: Box<dyn Io>, from: IpAddr, shutdown: Watcher) {
+        let visit = Visit::new(self.house.clone(), from);
+        let conversation = async {
+            let greeting = timeout(HEADER_TIME_LIMIT, self.greet(io, from));
+            let Some(greeted) = self.closed.run_until_cancelled(greeting).await else {
+                return Ok(());
+            };
+            let (io, router) = greeted??;
+            talk(io, router, &visit, shutdown).await
+        };
+        tokio::select! {
+            biased;
+            ended = conversation => if let Err(error) = ended {
+                tracing::debug!(%error, "a client's connection failed");
+            },
+            () = visit.until_unwelcome() => tracing::debug!("hung up on a client"),
+        }
+    }
+
+    /// One port speaks both HTTPS and HTTP, so that a client which forgot the `s` can be told so.
+    async fn greet(&self, io: Box<dyn Io>, from: IpAddr) -> Result<(Box<dyn Io>, Router), Failure> {
+        let mut io = TimeoutStream::new(BufReader::with_capacity(1, io));
+        io.set_write_timeout(Some(STALL_TIME_LIMIT));
+        let is_tls = io.get_mut().fill_buf().await? == [TLS_HANDSHAKE];
+        let io = Box::pin(io);
+        Ok(if is_tls {
+            (self.tls.accept(io).await?, self.router.clone())
+        } else if from.is_loopback() || self.behind_proxy {
+            (Box::new(io), self.router.clone())
+        } else {
+            (Box::new(io), Router::new().fallback(async || use_https()))
+        })
+    }
+}
+
+fn use_https() -> ApiError {
+    let message = "use https://; plain HTTP is only for the gateway's own machine, unless it is \
+                   started with --behind-proxy";
+    ApiError::new(StatusCode::BAD_REQUEST, "https_required", message)
+}
+
+async fn talk(
+    io: impl Io,
+    router: Router,
+    visit: &Visit,
+    shutdown: Watcher,
+) -> Result<(), Failure> {
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(move |mut request: Request<_>| {
+        request.extensions_mut().insert(visit.clone());
+        let (turn, answer) = (visit.begin_turn(), router.call(request));
+        // The turn lasts as long as the response's body.
+        let with_turn = move |error| {
+            let _held = &turn;
+            error
+        };
+        async { answer.await.map(|response| response.map(|body| body.map_err(with_turn))) }
+    });
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(HEADER_TIME_LIMIT)
         .max_buf_size(BUFFER_BYTES)
         // The date would be the gateway's only use of the real clock.
         .auto_date_header(false)
-        .serve_connection(TokioIo::new(Box::pin(io)), TowerToHyperService::new(router));
-    if let Err(error) = shutdown.watch(connection).await {
-        tracing::debug!(%error, "a client's connection failed");
-    }
+        .serve_connection(TokioIo::new(io), service);
+    Ok(shutdown.watch(connection).await?)
 }

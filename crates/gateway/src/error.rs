@@ -40,7 +40,7 @@ impl ApiError {
         Self { field: Some(field.to_owned()), ..self }
     }
 
-    fn retry_after(self, wait: Duration) -> Self {
+    pub(crate) fn retry_after(self, wait: Duration) -> Self {
         Self { retry_after: Some(wait), ..self }
     }
 

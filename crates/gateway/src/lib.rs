@@ -16,22 +16,25 @@ mod fields;
 mod headers;
 mod keys;
 mod meters;
+mod quotas;
 mod request;
 mod responses;
 mod routes;
 mod streams;
+mod visits;
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use link::{Links, Network, Secret};
+use link::{Acceptor, Identity, Links, Network};
 use prometheus_client::registry::Registry;
 use protocol::Address;
+use secrets::Keyring;
 
 pub use chat::finish_reason;
 pub use error::ApiError;
-pub use keys::{ApiKeys, Operator};
+pub use keys::Operator;
 pub use request::{Names, parse_chat};
 
 use crate::meters::Meters;
@@ -45,10 +48,14 @@ pub struct Settings {
     /// Where the anchors take links.
     pub anchors: Vec<Address>,
     /// Who may ask.
-    pub keys: ApiKeys,
+    pub keys: Keyring,
     /// Names the streams that have no idempotency key. No two runs of any gateways may share one.
     pub seed: u64,
-    /// Clients beyond this many wait to be accepted.
+    /// The certificate to show to clients, if not the cluster's own.
+    pub certificate: Option<Acceptor>,
+    /// Take plain HTTP from other machines too, because something in front provides TLS.
+    pub behind_proxy: bool,
+    /// Beyond this many, each new client takes the place of an idle one.
     pub max_connections: usize,
     /// How long running replies may take to finish once the gateway is told to stop.
     pub drain: Duration,
@@ -56,8 +63,17 @@ pub struct Settings {
 
 impl Settings {
     /// The usual limits.
-    pub fn new(listen: Address, anchors: Vec<Address>, keys: ApiKeys, seed: u64) -> Self {
-        Self { listen, anchors, keys, seed, max_connections: 8192, drain: Duration::from_secs(30) }
+    pub fn new(listen: Address, anchors: Vec<Address>, keys: Keyring, seed: u64) -> Self {
+        Self {
+            listen,
+            anchors,
+            keys,
+            seed,
+            certificate: None,
+            behind_proxy: false,
+            max_connections: 8192,
+            drain: Duration::from_secs(30),
+        }
     }
 }
 
@@ -67,7 +83,7 @@ impl Settings {
 pub fn run<Stop: Future<Output = ()>>(
     settings: Settings,
     network: Arc<dyn Network>,
-    secret: Secret,
+    identity: Identity,
     registry: &mut Registry,
     stop: Stop,
 ) -> impl Future<Output = io::Result<()>> + use<Stop> {
@@ -76,9 +92,10 @@ pub fn run<Stop: Future<Output = ()>>(
         let listener = network.listen(&settings.listen).await?;
         tracing::info!(address = listener.address()?, "the gateway is listening");
         let streams = Arc::new(Streams::new(&settings, meters.clone()));
-        let _lines = streams.connect(&Links::new(network, secret), &settings.anchors);
+        let tls = settings.certificate.clone().unwrap_or_else(|| identity.acceptor());
+        let _lines = streams.connect(&Links::new(network, identity), &settings.anchors);
         let router = routes::router(streams, settings.keys.clone(), meters.clone());
-        connections::serve(listener, router, &settings, &meters, stop).await;
+        connections::serve(listener, tls, router, &settings, &meters, stop).await;
         Ok(())
     }
 }

@@ -12,20 +12,21 @@ use axum::routing::{MethodRouter, get, post};
 use axum::{Json, Router};
 use protocol::CallerId;
 use protocol::serving::Refusal;
+use secrets::{Keyring, Kind};
 use serde_json::{Value, json};
 
-use crate::keys::bearer_token;
 use crate::meters::Meters;
 use crate::request::ChatRequest;
 use crate::streams::{Reply, Streams, Terms, Wish};
-use crate::{ApiError, ApiKeys, chat, responses};
+use crate::visits::Visit;
+use crate::{ApiError, chat, keys, responses};
 
 const OPENAPI: &str = include_str!("../openapi.json");
 
 /// What every route can reach.
 pub(crate) struct Api {
     pub(crate) streams: Arc<Streams>,
-    pub(crate) keys: ApiKeys,
+    pub(crate) keys: Keyring,
 }
 
 impl Api {
@@ -64,11 +65,12 @@ impl FromRequestParts<Arc<Api>> for Caller {
     type Rejection = ApiError;
 
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, ApiError> {
-        let caller = bearer_token(request).and_then(|key| api.keys.caller(key));
-        caller.map(Self).ok_or_else(|| {
+        let grant = keys::shown(request, api, Kind::ApiKey).ok_or_else(|| {
             let message = "send a valid API key, as `Authorization: Bearer KEY`";
             ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", message)
-        })
+        })?;
+        let caller = Self(grant.caller());
+        Visit::of(request).admit(grant).map(|()| caller)
     }
 }
 
@@ -87,7 +89,7 @@ fn documented() -> Vec<(&'static str, MethodRouter<Arc<Api>>)> {
     ]
 }
 
-pub(crate) fn router(streams: Arc<Streams>, keys: ApiKeys, meters: Arc<Meters>) -> Router {
+pub(crate) fn router(streams: Arc<Streams>, keys: Keyring, meters: Arc<Meters>) -> Router {
     let route = |router: Router<_>, (path, methods)| router.route(path, methods);
     documented()
         .into_iter()

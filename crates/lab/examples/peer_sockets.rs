@@ -1,7 +1,7 @@
 //! Measures what peers' sockets cost an anchor, and how late simulated peers really answer.
 //!
 //!     cargo run --release --example peer_sockets -- 127.0.0.1:7700 STEPS
-//!     draftmesh fleet --fleet FILE --join 127.0.0.1:7700 --join-token example
+//!     draftmesh fleet --fleet FILE --join 127.0.0.1:7700 --join-token THE_TOKEN_PRINTED
 //!
 //! It plays an anchor with no model. Every pass gives each peer one new token, and asks for a draft
 //! after each of `STEPS` steps. A pass's first draft is priced at a round trip and a step.
@@ -19,6 +19,7 @@ use nix::sys::time::TimeValLike;
 use prometheus_client::registry::Registry;
 use protocol::drafting::{Job, Orders, Shape, ToPeer};
 use protocol::{JobId, Position};
+use secrets::{Folder, Kind, Role, Terms};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, interval};
 
@@ -48,7 +49,12 @@ async fn main() -> anyhow::Result<()> {
     let argument = |index| std::env::args().nth(index).context("usage: peer_sockets ADDR STEPS");
     let (listener, steps) = (Tcp.listen(&argument(1)?).await?, argument(2)?.parse()?);
     let vocabulary = Weights::built_in().tokenizer().fingerprint();
-    let door = Door { join_token: "example".into(), vocabulary, max_peers: 10_000 };
+    let scratch = tempfile::tempdir()?;
+    let secrets = Folder::at(scratch.path());
+    secrets.create(&[])?;
+    println!("{}", secrets.add("example", Kind::JoinToken, Terms::default())?);
+    let (tls, keyring) = (secrets.identity(Role::Anchor)?.acceptor(), secrets.keyring()?);
+    let door = Door { tls, keyring, vocabulary, max_peers: 10_000 };
     let (sender, mut events) = mpsc::channel(4096);
     tokio::spawn(peers::serve(listener, door, sender, &mut Registry::default()));
 

@@ -37,7 +37,7 @@ const POLL: Duration = Duration::from_millis(50);
 pub struct Settings {
     /// The `draftmesh` binary.
     pub program: PathBuf,
-    /// Holds the anchors' folders, `secrets`, `logs` and `cluster.json`.
+    /// Holds the anchors' folders, `secrets`, `issued`, `logs` and `cluster.json`.
     pub data: PathBuf,
     /// How many anchors.
     pub anchors: usize,
@@ -88,6 +88,8 @@ pub struct Manifest {
     pub api_keys: Vec<String>,
     /// Opens the operator's pages, and nothing else.
     pub operator_key: String,
+    /// Lets a peer join.
+    pub join_token: String,
     /// The name to ask for.
     pub model: String,
     /// Anchors, then gateways, then fleets.

@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use anchor::peers::{self, Door, PeerEvent};
 use draftmesh_lab::fleet::{self, Behaviour, Class, Fleet, Settings, Shard};
-use link::{Network, Tcp};
+use link::{Identity, Network, Tcp};
 use model::stand_in::Weights;
 use model::{Sampling, Token};
 use prometheus_client::registry::Registry;
 use protocol::JobId;
 use protocol::drafting::{Job, Orders, Shape, ToPeer};
+use secrets::{Keyring, Kind};
 use speculation::PeerId;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
@@ -36,7 +37,13 @@ impl Mesh {
         for _ in 0..2 {
             let listener = Tcp.listen(&"127.0.0.1:0".into()).await.unwrap();
             anchors.push(listener.address().unwrap());
-            let door = Door { join_token: JOIN_TOKEN.into(), vocabulary, max_peers: 1000 };
+            let keyring = Keyring::default().with(Kind::JoinToken, JOIN_TOKEN);
+            let door = Door {
+                tls: Identity::unchecked().acceptor(),
+                keyring,
+                vocabulary,
+                max_peers: 1000,
+            };
             let (sender, receiver) = mpsc::channel(1024);
             tokio::spawn(peers::serve(listener, door, sender, &mut registry));
             events.push(receiver);

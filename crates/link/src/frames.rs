@@ -24,7 +24,7 @@ const QUEUED_MESSAGES: usize = 16;
 const HEADER_BYTES: usize = size_of::<u32>();
 const READ_BYTES: usize = 16 << 10;
 
-/// A connection whose other end knows the cluster's secret.
+/// A connection whose other end is of the same cluster.
 pub struct Link {
     reader: ReadHalf<Box<dyn Io>>,
     patience: Duration,

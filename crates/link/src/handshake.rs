@@ -1,114 +1,69 @@
-//! Each end proves that it knows the cluster's secret, without sending it.
+//! Each end proves that it is of the cluster, by TLS, and then says what it speaks.
 //!
 //! ```text
-//! listener: magic, version, challenge
-//! dialler:  magic, version, challenge, purpose, proof
-//! listener: proof, or zeros if the dialler's was wrong
+//! dialler:  magic, version, purpose
+//! listener: magic, version
 //! ```
-//!
-//! The dialler proves itself first, so that a stranger who dials learns nothing to guess against.
-
-use std::fmt;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::{Error, Io};
+use crate::{Error, Identity, Io, Link};
 
 const MAGIC: [u8; 9] = *b"draftmesh";
 /// Raised whenever anything that travels over a link changes.
 const VERSION: u8 = 2;
-const REFUSED: [u8; 32] = [0; 32];
-
-type Challenge = [u8; 32];
 
 /// What a link will carry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
     /// The messages of [`protocol::serving`].
     Gateway = 0,
-    /// The ledger's replication.
+    /// The ledger's replication, which is for anchors alone.
     Replication = 1,
 }
 
-/// What every anchor and gateway of one cluster knows, and no peer.
-#[derive(Clone)]
-pub struct Secret([u8; 32]);
-
-#[derive(Clone, Copy)]
-enum Side {
-    Dialler,
-    Listener,
-}
-
-impl Secret {
-    /// The secret that `text` spells.
-    pub fn new(text: &str) -> Self {
-        Self(blake3::derive_key("draftmesh link handshake", text.as_bytes()))
-    }
-
-    /// Names its side, so that neither end's proof can be played back as the other's.
-    fn proof(&self, side: Side, purpose: Purpose, challenges: [Challenge; 2]) -> blake3::Hash {
-        let mut hasher = blake3::Hasher::new_keyed(&self.0);
-        hasher.update(&[side as u8, purpose as u8]).update(challenges.as_flattened()).finalize()
-    }
-}
-
-impl fmt::Debug for Secret {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("Secret(..)")
-    }
-}
-
 pub(crate) async fn as_dialler(
-    io: &mut dyn Io,
-    secret: &Secret,
+    io: Box<dyn Io>,
+    identity: &Identity,
     purpose: Purpose,
-) -> Result<(), Error> {
-    let ours = rand::random();
-    let challenges = [ours, read_greeting(io).await?];
-    let proof = secret.proof(Side::Dialler, purpose, challenges);
-    write(io, &[&MAGIC, &[VERSION], &ours, &[purpose as u8], proof.as_bytes()]).await?;
-    // Comparing with a `Hash` takes constant time.
-    if secret.proof(Side::Listener, purpose, challenges) != read::<32>(io).await? {
-        return Err(Error::Secret);
-    }
-    Ok(())
+) -> Result<Link, Error> {
+    let mut io = identity.dial(io).await?;
+    greet(&mut *io, &[purpose as u8]).await?;
+    same_version(read_greeting(&mut *io).await?)?;
+    Ok(Link::new(io, purpose))
 }
 
-pub(crate) async fn as_listener(io: &mut dyn Io, secret: &Secret) -> Result<Purpose, Error> {
-    let ours: Challenge = rand::random();
-    write(io, &[&MAGIC, &[VERSION], &ours]).await?;
-    let challenges = [read_greeting(io).await?, ours];
-    let purpose = match read(io).await? {
-        [0] => Purpose::Gateway,
-        [1] => Purpose::Replication,
+pub(crate) async fn as_listener(
+    io: Box<dyn Io>,
+    identity: &Identity,
+) -> Result<(Purpose, Link), Error> {
+    let (mut io, is_anchor) = identity.answer(io).await?;
+    let version = read_greeting(&mut *io).await?;
+    let purpose = match io.read_u8().await? {
+        0 => Purpose::Gateway,
+        1 if is_anchor => Purpose::Replication,
+        1 => return Err(Error::Untrusted),
         _ => return Err(Error::Stranger),
     };
-    if secret.proof(Side::Dialler, purpose, challenges) != read::<32>(io).await? {
-        write(io, &[&REFUSED]).await?;
-        return Err(Error::Secret);
-    }
-    write(io, &[secret.proof(Side::Listener, purpose, challenges).as_bytes()]).await?;
-    Ok(purpose)
+    // Even to another release, so that both ends can say what is wrong.
+    greet(&mut *io, &[]).await?;
+    same_version(version)?;
+    Ok((purpose, Link::new(io, purpose)))
 }
 
-async fn read_greeting(io: &mut dyn Io) -> Result<Challenge, Error> {
-    if read(io).await? != MAGIC {
-        return Err(Error::Stranger);
-    }
-    match read(io).await? {
-        [VERSION] => read(io).await,
-        [other] => Err(Error::Version(other)),
-    }
-}
-
-async fn read<const BYTES: usize>(io: &mut dyn Io) -> Result<[u8; BYTES], Error> {
-    let mut bytes = [0; BYTES];
-    io.read_exact(&mut bytes).await?;
-    Ok(bytes)
-}
-
-async fn write(io: &mut dyn Io, parts: &[&[u8]]) -> Result<(), Error> {
-    io.write_all(&parts.concat()).await?;
+async fn greet(io: &mut dyn Io, more: &[u8]) -> Result<(), Error> {
+    io.write_all(&[&MAGIC[..], &[VERSION], more].concat()).await?;
     Ok(io.flush().await?)
+}
+
+/// The other end's version.
+async fn read_greeting(io: &mut dyn Io) -> Result<u8, Error> {
+    let mut greeting = [0; MAGIC.len() + 1];
+    io.read_exact(&mut greeting).await?;
+    let [magic @ .., version] = greeting;
+    if magic == MAGIC { Ok(version) } else { Err(Error::Stranger) }
+}
+
+fn same_version(version: u8) -> Result<(), Error> {
+    if version == VERSION { Ok(()) } else { Err(Error::Version(version)) }
 }

@@ -1,29 +1,33 @@
 //! Authenticated, framed connections between anchors and gateways.
 //!
 //! [`Links`] dials and listens on a [`Network`], which is the real one or a simulated one. Both
-//! ends of a [`Link`] have proved that they know the cluster's [`Secret`], and each learns within
-//! about a second that the other has gone.
+//! ends of a [`Link`] have proved their [`Identity`] by mutual TLS, and each learns within about a
+//! second that the other has gone.
 
 mod frames;
 mod handshake;
 mod links;
+mod lobby;
 mod network;
 #[cfg(feature = "simulation")]
 mod simulation;
+mod tls;
 
 pub use frames::{Link, MAX_MESSAGE_BYTES, Receiver, Sender};
-pub use handshake::{Purpose, Secret};
+pub use handshake::Purpose;
 pub use links::{Incoming, Links};
+pub use lobby::{Lobby, Place};
 pub use network::{Io, Listener, Network, Tcp};
 #[cfg(feature = "simulation")]
 pub use simulation::Simulated;
+pub use tls::{ANCHOR_NAME, Acceptor, BadCertificate, Identity, ToAnchors, certificate_in};
 
 /// Why a link could not be made, or is of no more use.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// The network failed.
     #[error(transparent)]
-    Io(#[from] std::io::Error),
+    Io(std::io::Error),
     /// The other end hung up.
     #[error("the link is closed")]
     Closed,
@@ -36,13 +40,24 @@ pub enum Error {
     /// The other end is of a release that this one cannot talk to.
     #[error("the other end speaks link version {0}; run the same release on both")]
     Version(u8),
-    /// The two ends hold different secrets.
-    #[error("the other end has a different cluster-secret; copy the same one to every node")]
-    Secret,
+    /// One end has refused the other's certificate.
+    #[error("the two ends are not of one cluster; copy the same --secrets folder to every node")]
+    Untrusted,
     /// A message is longer than [`MAX_MESSAGE_BYTES`].
     #[error("a message of {0} bytes is too long")]
     TooLong(usize),
     /// The other end sent something that is not the expected kind of message.
     #[error(transparent)]
     Malformed(#[from] protocol::Malformed),
+}
+
+impl From<std::io::Error> for Error {
+    fn from(error: std::io::Error) -> Self {
+        match error.kind() {
+            // A process that dies does not end its TLS politely.
+            std::io::ErrorKind::UnexpectedEof => Self::Closed,
+            _ if tls::is_distrust(&error) => Self::Untrusted,
+            _ => Self::Io(error),
+        }
+    }
 }

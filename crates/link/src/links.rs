@@ -7,7 +7,7 @@ use protocol::Address;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::{Error, Io, Link, Listener, Network, Purpose, Secret, handshake};
+use crate::{Error, Identity, Io, Link, Listener, Lobby, Network, Place, Purpose, handshake};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_HANDSHAKES: usize = 512;
@@ -18,21 +18,20 @@ const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(50);
 #[derive(Clone)]
 pub struct Links {
     network: Arc<dyn Network>,
-    secret: Secret,
+    identity: Identity,
 }
 
 impl Links {
-    /// Links over `network`, to those who know `secret`.
-    pub fn new(network: Arc<dyn Network>, secret: Secret) -> Self {
-        Self { network, secret }
+    /// Links over `network`, to the rest of `identity`'s cluster.
+    pub fn new(network: Arc<dyn Network>, identity: Identity) -> Self {
+        Self { network, identity }
     }
 
     /// A link to the anchor at `address`. Gives up after about a second.
     pub async fn dial(&self, address: &Address, purpose: Purpose) -> Result<Link, Error> {
         let dialling = async {
-            let mut io = self.network.connect(address).await?;
-            handshake::as_dialler(&mut *io, &self.secret, purpose).await?;
-            Ok(Link::new(io, purpose))
+            handshake::as_dialler(self.network.connect(address).await?, &self.identity, purpose)
+                .await
         };
         timeout(HANDSHAKE_TIMEOUT, dialling).await.map_err(|_| Error::Silent)?
     }
@@ -44,14 +43,20 @@ impl Links {
 
     /// Takes links from a listener that is already open.
     pub fn incoming(&self, listener: Box<dyn Listener>) -> Incoming {
-        Incoming { listener, secret: self.secret.clone(), handshakes: JoinSet::new() }
+        Incoming {
+            listener,
+            identity: self.identity.clone(),
+            lobby: Lobby::default(),
+            handshakes: JoinSet::new(),
+        }
     }
 }
 
 /// The links that others dial.
 pub struct Incoming {
     listener: Box<dyn Listener>,
-    secret: Secret,
+    identity: Identity,
+    lobby: Lobby,
     handshakes: JoinSet<Result<(Purpose, Link), Error>>,
 }
 
@@ -61,23 +66,24 @@ impl Incoming {
         Ok(self.listener.address()?)
     }
 
-    /// The next link whose dialler knew the secret. Cancelling this loses none.
+    /// The next link whose dialler is of the cluster. Cancelling this loses none.
     pub async fn next(&mut self) -> (Purpose, Link) {
         loop {
             tokio::select! {
                 biased;
                 Some(Ok(greeted)) = self.handshakes.join_next() => match greeted {
                     Ok(link) => return link,
-                    Err(error @ (Error::Secret | Error::Version(_))) => {
+                    Err(error @ (Error::Untrusted | Error::Version(_))) => {
                         tracing::warn!(%error, "refused a link");
                     }
                     Err(error) => tracing::debug!(%error, "a handshake failed"),
                 },
-                accepted = self.listener.accept() => match accepted {
-                    Ok(io) if self.handshakes.len() < MAX_HANDSHAKES => {
-                        self.handshakes.spawn(greet(io, self.secret.clone()));
+                accepted = self.listener.accept_from() => match accepted {
+                    Ok((io, from)) => {
+                        let place = self.lobby.enter(from);
+                        self.handshakes.spawn(greet(io, self.identity.clone(), place));
+                        self.lobby.trim(MAX_HANDSHAKES);
                     }
-                    Ok(_) => tracing::debug!("too many handshakes at once; hung up on one"),
                     Err(error) => {
                         tracing::warn!(%error, "could not accept a link");
                         sleep(PAUSE_AFTER_FAILED_ACCEPT).await;
@@ -88,8 +94,11 @@ impl Incoming {
     }
 }
 
-async fn greet(mut io: Box<dyn Io>, secret: Secret) -> Result<(Purpose, Link), Error> {
-    let greeting = timeout(HANDSHAKE_TIMEOUT, handshake::as_listener(&mut *io, &secret));
-    let purpose = greeting.await.map_err(|_| Error::Silent)??;
-    Ok((purpose, Link::new(io, purpose)))
+async fn greet(
+    io: Box<dyn Io>,
+    identity: Identity,
+    place: Place,
+) -> Result<(Purpose, Link), Error> {
+    let greeting = timeout(HANDSHAKE_TIMEOUT, handshake::as_listener(io, &identity));
+    place.during(greeting).await.and_then(Result::ok).ok_or(Error::Silent)?
 }

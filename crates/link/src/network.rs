@@ -1,6 +1,7 @@
 //! The one door to the network, so that a simulation can stand behind it.
 
 use std::io;
+use std::net::{IpAddr, Ipv4Addr};
 
 use async_trait::async_trait;
 use protocol::Address;
@@ -31,6 +32,11 @@ pub trait Listener: Send + Sync {
     /// The next connection. Cancelling this loses none.
     async fn accept(&mut self) -> io::Result<Box<dyn Io>>;
 
+    /// The same, and where it comes from. A network that is not real is all one machine.
+    async fn accept_from(&mut self) -> io::Result<(Box<dyn Io>, IpAddr)> {
+        Ok((self.accept().await?, Ipv4Addr::LOCALHOST.into()))
+    }
+
     /// Where it listens, with the port that was chosen if it was given port 0.
     fn address(&self) -> io::Result<Address>;
 }
@@ -59,7 +65,12 @@ impl Network for Tcp {
 #[async_trait]
 impl Listener for TcpListener {
     async fn accept(&mut self) -> io::Result<Box<dyn Io>> {
-        without_delay(TcpListener::accept(self).await?.0)
+        Ok(self.accept_from().await?.0)
+    }
+
+    async fn accept_from(&mut self) -> io::Result<(Box<dyn Io>, IpAddr)> {
+        let (connection, from) = TcpListener::accept(self).await?;
+        Ok((without_delay(connection)?, from.ip().to_canonical()))
     }
 
     fn address(&self) -> io::Result<Address> {

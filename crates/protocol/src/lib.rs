@@ -2,9 +2,11 @@
 
 pub mod drafting;
 mod ids;
+mod privacy;
 pub mod serving;
 
 pub use ids::{Address, AnchorId, CallerId, ChatId, Epoch, JobId, Position, StreamId};
+pub use privacy::Privacy;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use draftmesh_replication::{Disk, Folder, Machine, Replica, Settings};
-use link::{Links, Secret, Tcp};
+use link::{Identity, Links, Tcp};
 use model::Fingerprint;
 use protocol::{Address, AnchorId};
 use tokio::task::{JoinHandle, JoinSet};
@@ -53,7 +53,7 @@ struct Cluster {
 }
 
 fn links() -> Links {
-    Links::new(Arc::new(Tcp), Secret::new("measure"))
+    Links::new(Arc::new(Tcp), Identity::unchecked())
 }
 
 impl Cluster {

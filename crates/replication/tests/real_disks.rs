@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::{Arc, Barrier, Mutex};
 
 use draftmesh_replication::{Disk, Error, Folder, Machine, Replica, Settings};
-use link::{Links, Secret, Tcp};
+use link::{Identity, Links, Tcp};
 use model::Fingerprint;
 use protocol::AnchorId;
 use tokio::task::JoinSet;
@@ -39,7 +39,7 @@ struct Running {
 
 /// Starts a replica in each folder, on new ports.
 async fn start(folders: &[&Path]) -> Result<Running, Error> {
-    let links = Links::new(Arc::new(Tcp), Secret::new("shared"));
+    let links = Links::new(Arc::new(Tcp), Identity::unchecked());
     let (mut anchors, mut doors) = (BTreeMap::new(), Vec::new());
     for id in 0..folders.len() as u32 {
         let door = links.listen(&"127.0.0.1:0".into()).await.unwrap();
@@ -177,7 +177,7 @@ async fn storing_an_image_holds_up_neither_commits_nor_stopping() {
     let anchors = BTreeMap::from([(AnchorId(0), "unused".into())]);
     let mut settings = Settings::new(AnchorId(0), anchors, Fingerprint([0; 16]));
     settings.compact_every = Duration::from_millis(50);
-    let links = Links::new(Arc::new(Tcp), Secret::new("shared"));
+    let links = Links::new(Arc::new(Tcp), Identity::unchecked());
     let disk = Arc::new(Folder::new(folder.path()));
     let replica = Replica::start(settings, Stalling(barrier.clone()), links, disk).await.unwrap();
     barrier.wait();

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use futures::{SinkExt, StreamExt};
 use link::Io;
 use protocol::drafting::{FromPeer, MAX_MESSAGE_BYTES, ToPeer, VERSION};
+use secrets::{Grant, Kind};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_tungstenite::accept_async_with_config;
-use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+use tokio_tungstenite::tungstenite::{self, Message};
 
-use super::throttle::Throttled;
+use super::throttle::{Throttled, Unexplained};
 use super::{Door, Parting, Socket};
 
 /// The library's default is 128 KiB, which thousands of peers would multiply.
@@ -21,7 +22,9 @@ const MAX_NAME_CHARACTERS: usize = 64;
 
 pub(super) struct Admitted {
     pub(super) socket: Socket,
+    pub(super) unexplained: Unexplained,
     pub(super) name: String,
+    pub(super) grant: Arc<Grant>,
     pub(super) seat: OwnedSemaphorePermit,
 }
 
@@ -36,12 +39,16 @@ pub(super) async fn admit(
         .max_write_buffer_size(MAX_UNSENT_BYTES)
         .max_frame_size(Some(MAX_MESSAGE_BYTES))
         .max_message_size(Some(MAX_MESSAGE_BYTES));
+    let unexplained = io.unexplained.clone();
+    let io = door.tls.accept(io).await.map_err(tungstenite::Error::Io)?;
     let mut socket = accept_async_with_config(io, Some(limits)).await?;
     let Message::Binary(first) = socket.next().await.ok_or(Parting::Closed)?? else {
         return Err(Parting::Malformed);
     };
     let refusal = match (judge(&first, door)?, seats.clone().try_acquire_owned()) {
-        (Ok(name), Ok(seat)) => return Ok(Admitted { socket, name, seat }),
+        (Ok((name, grant)), Ok(seat)) => {
+            return Ok(Admitted { socket, unexplained, name, grant, seat });
+        }
         (Ok(_), Err(_)) => {
             let reason = format!("this anchor is full: it takes {} peers", door.max_peers);
             ToPeer::Refused { reason, lasting: false }
@@ -53,8 +60,8 @@ pub(super) async fn admit(
     Err(Parting::Refused)
 }
 
-/// The name in a Hello, or the reason to refuse it.
-fn judge(first: &[u8], door: &Door) -> Result<Result<String, String>, Parting> {
+/// The name in a Hello and what its token grants, or the reason to refuse it.
+fn judge(first: &[u8], door: &Door) -> Result<Result<(String, Arc<Grant>), String>, Parting> {
     // Only a Hello's tag and version are sure to be the same in every release.
     let Ok((0, version)) = protocol::decode::<(u32, u32)>(first) else {
         return Err(Parting::Malformed);
@@ -68,13 +75,14 @@ fn judge(first: &[u8], door: &Door) -> Result<Result<String, String>, Parting> {
     let Ok(FromPeer::Hello(hello)) = protocol::decode(first) else {
         return Err(Parting::Malformed);
     };
-    // Digests compare in constant time, and hide the token's length as well.
-    let digest = |token: &str| blake3::hash(token.as_bytes());
-    Ok(if digest(&hello.join_token) != digest(&door.join_token) {
-        Err("the join token is wrong; use the one in the anchors' secrets folder".into())
-    } else if hello.vocabulary != door.vocabulary {
-        Err("the peer's vocabulary is not the anchor's; give both the same --corpus".into())
-    } else {
-        Ok(hello.name.chars().filter(|c| !c.is_control()).take(MAX_NAME_CHARACTERS).collect())
+    let name = hello.name.chars().filter(|c| !c.is_control()).take(MAX_NAME_CHARACTERS).collect();
+    Ok(match door.keyring.find(Kind::JoinToken, &hello.join_token) {
+        None => {
+            Err("the join token is wrong, or has been revoked; ask the operator for one".into())
+        }
+        Some(_) if hello.vocabulary != door.vocabulary => {
+            Err("the peer's vocabulary is not the anchor's; give both the same --corpus".into())
+        }
+        Some(grant) => Ok((name, grant)),
     })
 }

@@ -12,6 +12,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 use tokio_tungstenite::tungstenite::{self, Message};
 
+use super::throttle::Unexplained;
 use super::{Hall, Parting, PeerEvent, Socket};
 
 const PING_EVERY: Duration = Duration::from_secs(1);
@@ -28,11 +29,11 @@ const ANSWERED: u64 = 0;
 
 pub(super) async fn hold(
     socket: Socket,
+    unexplained: Unexplained,
     peer: PeerId,
     letters: mpsc::Receiver<ToPeer>,
     hall: &Hall,
 ) -> Parting {
-    let unexplained = socket.get_ref().unexplained.clone();
     let (sink, stream) = socket.split();
     let mut stream = stream.inspect_ok(|message| unexplained.explain(message.len()));
     let open_ping = AtomicU64::new(ANSWERED);

@@ -22,10 +22,10 @@ const BYTE_PRICE: Duration = Duration::from_micros(2);
 const READ_PRICE: Duration = Duration::from_micros(500);
 /// All peers together get as much as this many would at their limits: 95,000 small drafts a second.
 const SHARES: u32 = 256;
-/// The largest message, and room to read ahead.
-const MAX_UNEXPLAINED_BYTES: usize = MAX_MESSAGE_BYTES + 4096;
-/// The most that a peer's WebSocket frame adds to a message of a legal size.
-const FRAME_HEADER_BYTES: usize = 8;
+/// The largest message, and room to read ahead by a whole TLS record and some of the next.
+const MAX_UNEXPLAINED_BYTES: usize = MAX_MESSAGE_BYTES + 24 * 1024;
+/// The most that a WebSocket frame, in three TLS records, adds to a message of a legal size.
+const WRAPPING_BYTES: usize = 8 + 3 * 29;
 
 /// A rate limit kept in time: everything has a price, and a second is paid off in each second.
 struct Debt {
@@ -100,12 +100,12 @@ pub(super) struct Unexplained(Arc<AtomicUsize>);
 
 impl Unexplained {
     pub(super) fn explain(&self, message_bytes: usize) {
-        let left = self.0.load(Relaxed).saturating_sub(message_bytes + FRAME_HEADER_BYTES);
+        let left = self.0.load(Relaxed).saturating_sub(message_bytes + WRAPPING_BYTES);
         self.0.store(left, Relaxed);
     }
 }
 
-/// The connection beneath a WebSocket, whose reads are paid for.
+/// The connection beneath a WebSocket and its TLS, whose reads are paid for.
 pub(super) struct Throttled<T> {
     io: T,
     allowance: Allowance,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use draftmesh_anchor::{Anchor, Pacing, Settings};
-use link::{Links, Purpose, Receiver, Secret, Sender, Simulated};
+use link::{Identity, Links, Purpose, Receiver, Sender, Simulated};
 use model::stand_in::{Target, Weights};
 use model::{Chat, Cost, Message, Model, Role, Token};
 use prometheus_client::registry::Registry;
@@ -19,7 +19,6 @@ use tokio::time::sleep;
 
 pub(crate) const GRACE: Duration = Duration::from_secs(2);
 pub(crate) const RETENTION: Duration = Duration::from_secs(6);
-const SECRET: &str = "shared";
 
 pub(crate) struct Cluster {
     pub sim: turmoil::Sim<'static>,
@@ -109,8 +108,8 @@ fn settings(id: u32, seed: u64) -> Settings {
         ledger: ledger::Settings { grace: GRACE, retention: RETENTION, seed, ..usual },
         listen: address(id),
         peer_listen: format!("{}:7001", host(id)),
-        secret: Secret::new(SECRET),
-        join_token: "join".into(),
+        identity: Identity::unchecked(),
+        keyring: Default::default(),
         max_peers: 1,
         model_name: "stand-in".into(),
         cost,
@@ -169,7 +168,7 @@ pub(crate) struct Reply {
 
 impl Gateway {
     pub(crate) async fn linked_to(anchor: u32) -> Self {
-        let links = Links::new(Arc::new(Simulated), Secret::new(SECRET));
+        let links = Links::new(Arc::new(Simulated), Identity::unchecked());
         let (sender, receiver) = loop {
             match links.dial(&address(anchor), Purpose::Gateway).await {
                 Ok(link) => break link.split(),

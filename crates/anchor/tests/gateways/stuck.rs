@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use draftmesh_anchor::gateways::{self, Desk, Intake, Tokenizing};
 use ledger::{Append, Ledger, Settings};
-use link::{Links, Purpose, Secret, Tcp};
+use link::{Identity, Links, Purpose, Tcp};
 use model::stand_in::Weights;
 use model::{Fingerprint, Token};
 use prometheus_client::registry::Registry;
@@ -17,7 +17,7 @@ use crate::cluster::opening;
 #[tokio::test]
 async fn a_gateway_that_stops_reading_is_hung_up_on_rather_than_queued_for() {
     let (anchor, stream) = (AnchorId(0), StreamId(1));
-    let links = Links::new(Arc::new(Tcp), Secret::new("shared"));
+    let links = Links::new(Arc::new(Tcp), Identity::unchecked());
     let mut incoming = links.listen(&"127.0.0.1:0".into()).await.unwrap();
     let address = incoming.address().unwrap();
     let settings = Settings::new(anchor, [(anchor, address.clone())].into(), 10_000);

@@ -68,16 +68,22 @@ async fn a_client_that_never_reads_is_hung_up_on() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_request_that_never_ends_loses_its_place_to_the_next_client() {
+async fn a_request_that_never_ends_holds_up_no_one_and_is_hung_up_on() {
     let head = "POST /v1/chat/completions HTTP/1.1\r\nAuthorization: Bearer key\r\n";
     for unfinished in [String::new(), head.to_owned(), format!("{head}Content-Length: 9\r\n\r\n{{")]
     {
-        let rig = Rig::with(|settings| settings.max_connections = 1).await;
-        let mut dawdler = rig.connect().await.unwrap();
-        dawdler.write_all(unfinished.as_bytes()).await.unwrap();
-        let began = Instant::now();
-        let next = timeout(Duration::from_secs(100), rig.get("/health")).await.unwrap();
-        assert_eq!((next.status, began.elapsed().as_secs()), (200, 30));
+        for crowded in [false, true] {
+            let rig = Rig::with(|settings| settings.max_connections = 1).await;
+            let mut dawdler = rig.connect().await.unwrap();
+            dawdler.write_all(unfinished.as_bytes()).await.unwrap();
+            let began = Instant::now();
+            if crowded {
+                assert_eq!((rig.get("/health").await.status, began.elapsed().as_secs()), (200, 0));
+            }
+            let mut answer = Vec::new();
+            timeout(Duration::from_secs(31), dawdler.read_to_end(&mut answer)).await.unwrap().ok();
+            assert!(crowded || began.elapsed().as_secs() == 30);
+        }
     }
 }
 

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use model::Cost;
 
 use super::ports::Ports;
+use super::secrets::Issued;
 use super::{Manifest, Node, Role, Settings, secrets};
 use crate::fleet::Fleet;
 
@@ -29,7 +30,8 @@ pub(super) fn lay_out(settings: &Settings) -> Result<Layout> {
         .with_context(|| format!("--data: cannot write in {}", settings.data.display()))?;
     let data = absolute("--data", &settings.data)?;
     let mut ports = Ports::claim(Path::new(&data))?;
-    let api_keys = secrets::ensure(&settings.data.join("secrets"))?;
+    let Issued { api_keys, operator_key, join_token } =
+        secrets::ensure(&settings.data, settings.listen.ip())?;
     let manifest_path = Path::new(&data).join("cluster.json");
     let _ = fs::remove_file(&manifest_path);
 
@@ -53,7 +55,8 @@ pub(super) fn lay_out(settings: &Settings) -> Result<Layout> {
         urls,
         api_key: api_keys[0].clone(),
         api_keys,
-        operator_key: fs::read_to_string(settings.data.join("secrets/operator-key"))?.trim().into(),
+        operator_key,
+        join_token,
         model: "stand-in".into(),
         nodes: plan.nodes,
     };
@@ -137,7 +140,7 @@ impl Plan<'_> {
             let mut flags = flags([
                 ("--fleet", file.clone()),
                 ("--join", self.doors.join(",")),
-                ("--join-token-file", format!("{}/secrets/join-token", self.data)),
+                ("--join-token-file", format!("{}/issued/join-token", self.data)),
                 ("--shard", format!("{shard}/{shards}")),
                 ("--seed", self.settings.seed.to_string()),
             ]);

@@ -1,36 +1,52 @@
 //! A local cluster's secrets: made once, and kept across restarts.
+//!
+//! The nodes' folder holds only digests. This cluster is also its own operator, callers and
+//! terminals, so what each of those would hold is kept beside it, in `issued`.
 
 use std::fs::{self, OpenOptions};
 use std::io::Write;
+use std::net::IpAddr;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use secrets::{Folder, Kind, Terms};
 
 use crate::workload::CALLERS;
 
-/// Writes whichever secrets the folder lacks, and returns the API keys.
-pub(super) fn ensure(folder: &Path) -> Result<Vec<String>> {
-    fs::create_dir_all(folder)?;
-    for (name, prefix, lines) in [
-        ("cluster-secret", "cluster", 1),
-        ("join-token", "join", 1),
-        ("operator-key", "operator", 1),
-        ("api-keys", "sk", CALLERS),
-    ] {
-        if !folder.join(name).exists() {
-            let line = |_| format!("{prefix}-{:032x}\n", rand::random::<u128>());
-            write_private(&folder.join(name), &(0..lines).map(line).collect::<String>())?;
-        }
+/// The keys and the token themselves.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) struct Issued {
+    pub(super) api_keys: Vec<String>,
+    pub(super) operator_key: String,
+    pub(super) join_token: String,
+}
+
+/// Makes whichever secrets `data` lacks, for gateways that listen at `host`.
+pub(super) fn ensure(data: &Path, host: IpAddr) -> Result<Issued> {
+    let (folder, issued) = (Folder::at(data.join("secrets")), data.join("issued"));
+    if !folder.exists() {
+        let _ = fs::remove_dir_all(&issued);
+        folder.create(&[host.to_string()])?;
     }
-    let path = folder.join("api-keys");
-    let keys: Vec<String> = fs::read_to_string(&path)?
-        .lines()
-        .map(|line| line.trim().to_owned())
-        .filter(|line| !line.is_empty() && !line.starts_with('#'))
-        .collect();
-    ensure!(!keys.is_empty(), "{} holds no key; delete it to have new ones made", path.display());
-    Ok(keys)
+    fs::create_dir_all(&issued)?;
+    let issue = |file: &str, kind, names: Vec<String>| -> Result<Vec<String>> {
+        let path = issued.join(file);
+        if !path.exists() {
+            let lines =
+                names.iter().map(|name| Ok(folder.add(name, kind, Terms::default())? + "\n"));
+            write_private(&path, &lines.collect::<Result<String>>()?)?;
+        }
+        let secrets: Vec<_> = fs::read_to_string(&path)?.lines().map(String::from).collect();
+        ensure!(!secrets.is_empty(), "{} is empty; delete the secrets folder", path.display());
+        Ok(secrets)
+    };
+    let callers = (0..CALLERS).map(|number| format!("caller-{number}")).collect();
+    Ok(Issued {
+        api_keys: issue("api-keys", Kind::ApiKey, callers)?,
+        operator_key: issue("operator-key", Kind::OperatorKey, vec!["operator".into()])?.remove(0),
+        join_token: issue("join-token", Kind::JoinToken, vec!["terminals".into()])?.remove(0),
+    })
 }
 
 /// Writes a file that only its owner can read.
@@ -47,9 +63,10 @@ mod tests {
     #[test]
     fn keys_survive_a_restart_and_differ_between_clusters() {
         let (here, there) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-        let keys = ensure(here.path()).unwrap();
-        assert_eq!(keys.len(), CALLERS);
-        assert_eq!(ensure(here.path()).unwrap(), keys);
-        assert_ne!(ensure(there.path()).unwrap(), keys);
+        let host = [127, 0, 0, 1].into();
+        let issued = ensure(here.path(), host).unwrap();
+        assert_eq!(issued.api_keys.len(), CALLERS);
+        assert_eq!(ensure(here.path(), host).unwrap(), issued);
+        assert_ne!(ensure(there.path(), host).unwrap().api_keys, issued.api_keys);
     }
 }

@@ -7,8 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anchor::{Anchor, Pacing};
-use gateway::ApiKeys;
-use link::{Network, Secret, Simulated};
+use link::{Identity, Network, Simulated};
 use model::Cost;
 use model::stand_in::{Target, Weights};
 use prometheus_client::registry::Registry;
@@ -17,6 +16,7 @@ use rand::RngExt;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use replication::MemoryDisk;
+use secrets::{Keyring, Kind};
 use tokio_util::sync::CancellationToken;
 
 use super::audit;
@@ -25,7 +25,6 @@ use crate::fleet::{self, Behaviour, Class, Cover, Fleet, Shard};
 
 pub(super) const GATEWAYS: usize = 2;
 pub(super) const API_KEYS: [&str; 3] = ["ash", "elm", "oak"];
-const SECRET: &str = "shared";
 const JOIN_TOKEN: &str = "join";
 /// Room for about five of the clients' streams, so that a few dozen clients are an overload.
 const CACHE_TOKENS: usize = 600;
@@ -116,8 +115,8 @@ impl Terms {
             ledger: ledger::Settings { peer_address, retention, seed, ..usual },
             listen: node.address(),
             peer_listen: node.peer_address(),
-            secret: Secret::new(SECRET),
-            join_token: JOIN_TOKEN.into(),
+            identity: Identity::unchecked(),
+            keyring: keyring(),
             max_peers: 64,
             model_name: "stand-in".into(),
             cost: Cost { cache_tokens: CACHE_TOKENS, ..reference },
@@ -125,6 +124,11 @@ impl Terms {
             policy: Default::default(),
         }
     }
+}
+
+fn keyring() -> Keyring {
+    let keyring = Keyring::default().with(Kind::JoinToken, JOIN_TOKEN);
+    API_KEYS.iter().fold(keyring, |keyring, key| keyring.with(Kind::ApiKey, key))
 }
 
 pub(super) async fn anchor(
@@ -154,10 +158,9 @@ pub(super) async fn gateway(
     network: Arc<dyn Network>,
 ) -> anyhow::Result<()> {
     let (listen, anchors) = (Node::Gateway(id).address(), terms.anchors().map(Node::address));
-    let settings =
-        gateway::Settings::new(listen, anchors.collect(), ApiKeys::new(API_KEYS), life.seed);
-    let (secret, stop) = (Secret::new(SECRET), life.stop.cancelled());
-    let serving = gateway::run(settings, network, secret, &mut life.metrics.borrow_mut(), stop);
+    let settings = gateway::Settings::new(listen, anchors.collect(), keyring(), life.seed);
+    let (identity, stop) = (Identity::unchecked(), life.stop.cancelled());
+    let serving = gateway::run(settings, network, identity, &mut life.metrics.borrow_mut(), stop);
     Ok(serving.await?)
 }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use draftmesh_replication::{Error, MemoryDisk, Replica, Settings, Standing};
-use link::{Links, Secret, Simulated};
+use link::{Identity, Links, Simulated};
 use model::Fingerprint;
 use protocol::AnchorId;
 use tokio::task::spawn_local;
@@ -265,7 +265,7 @@ async fn run_anchor(anchor: usize, world: Rc<RefCell<World>>) -> turmoil::Result
         host.notes = Notes { agreed: agreed.clone(), ..Notes::default() };
         (host.settings.clone(), host.notes.clone(), host.disk.clone())
     };
-    let links = Links::new(Arc::new(Simulated), Secret::new("shared"));
+    let links = Links::new(Arc::new(Simulated), Identity::unchecked());
     let mut incoming = links.listen(&settings.anchors[&settings.id]).await?;
     let failure = match Replica::start(settings, notes.clone(), links, Arc::new(disk)).await {
         Err(error) => error,

@@ -7,15 +7,16 @@ mod network;
 use std::sync::Arc;
 use std::time::Duration;
 
-use draftmesh_gateway::{ApiKeys, Settings};
+use draftmesh_gateway::Settings;
 use hyper::Request;
-use link::{Incoming, Io, Links, Network, Secret};
+use link::{Identity, Incoming, Io, Links, Network};
 use model::{Finish, Token};
 use prometheus_client::registry::Registry;
 use protocol::serving::{
     Delivery, DraftCounts, End, FromGateway, Opened, Opening, Piece, Refusal, Status, ToGateway,
 };
 use protocol::{Address, AnchorId, Position, StreamId};
+use secrets::{Keyring, Kind};
 use serde_json::{Value, json};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
@@ -56,8 +57,8 @@ impl Rig {
     }
 
     pub(crate) async fn with(adjust: impl FnOnce(&mut Settings)) -> Self {
-        let (network, secret) = (Arc::new(Memory::default()), Secret::new("secret"));
-        let links = Links::new(network.clone(), secret.clone());
+        let (network, identity) = (Arc::new(Memory::default()), Identity::unchecked());
+        let links = Links::new(network.clone(), identity.clone());
         let (ears, heard) = mpsc::unbounded_channel();
         let mut mouths = Vec::new();
         for anchor in 0..3 {
@@ -66,14 +67,17 @@ impl Rig {
             tokio::spawn(play_anchor(anchor, incoming, script, ears.clone()));
             mouths.push(mouth);
         }
-        let keys = ApiKeys::new(["key", "other-key"]).with_operator("operator-key");
+        let keys = Keyring::default()
+            .with(Kind::ApiKey, "key")
+            .with(Kind::ApiKey, "other-key")
+            .with(Kind::OperatorKey, "operator-key");
         let mut settings = Settings::new("gateway".into(), (0..3).map(address).collect(), keys, 1);
         adjust(&mut settings);
         let (stop, stopped) = oneshot::channel();
         let stopped = async { stopped.await.unwrap_or_default() };
         let mut registry = Registry::default();
         let gateway =
-            draftmesh_gateway::run(settings, network.clone(), secret, &mut registry, stopped);
+            draftmesh_gateway::run(settings, network.clone(), identity, &mut registry, stopped);
         let gateway = tokio::spawn(gateway);
         settle().await;
         Self { gateway, network, mouths, heard, registry, stop: Some(stop) }

@@ -1,0 +1,144 @@
+//! `draftmesh secrets`: a cluster's certificates, keys and join tokens.
+
+use std::num::NonZeroU32;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::Subcommand;
+use protocol::Privacy;
+use secrets::{Folder, Grant, Kind, Terms};
+
+/// Enough for one busy application, and an eighth of a gateway's connections.
+const AT_ONCE: u32 = 1024;
+const PER_MINUTE: u32 = 12_000;
+
+/// The flags of `draftmesh secrets`.
+#[derive(clap::Args)]
+pub(crate) struct Flags {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(Subcommand)]
+enum Action {
+    /// Make a new cluster's certificates, and print its first keys and join token
+    Init {
+        /// The folder to make. Every anchor and gateway needs a copy, as its --secrets
+        dir: PathBuf,
+        /// The names and addresses at which clients will reach the gateways
+        #[arg(long, value_delimiter = ',', value_name = "NAME,..")]
+        host: Vec<String>,
+    },
+    /// Make a key or a join token, and print it. Only its digest is kept
+    Add {
+        /// The secrets folder
+        dir: PathBuf,
+        #[command(subcommand)]
+        new: New,
+    },
+    /// Show the name and terms of every key and join token
+    List {
+        /// The secrets folder
+        dir: PathBuf,
+    },
+    /// Withdraw a key or a join token, and disconnect whoever is using it
+    Revoke {
+        /// The secrets folder
+        dir: PathBuf,
+        /// As `list` shows it
+        name: String,
+    },
+}
+
+#[derive(Subcommand)]
+enum New {
+    /// For an application that asks for text
+    ApiKey {
+        /// What to call it
+        name: String,
+        /// Which peers may see its streams: open (any), trusted, or private (none)
+        #[arg(long, default_value_t, value_name = "LEVEL")]
+        privacy: Privacy,
+        /// The most requests that each gateway serves for it at once; 0 for no limit
+        #[arg(long, default_value_t = AT_ONCE, value_name = "N")]
+        at_once: u32,
+        /// The most requests that each gateway takes from it in a minute; 0 for no limit
+        #[arg(long, default_value_t = PER_MINUTE, value_name = "N")]
+        per_minute: u32,
+    },
+    /// For peers. Any number of them can share one
+    JoinToken {
+        /// What to call it
+        name: String,
+        /// Its peers may also see the streams that are limited to trusted peers
+        #[arg(long)]
+        trusted: bool,
+    },
+    /// For the dashboard and `draftmesh status`
+    OperatorKey {
+        /// What to call it
+        name: String,
+    },
+}
+
+/// Prints secrets, and nothing else, on standard output.
+pub(crate) fn run(Flags { action }: Flags) -> Result<()> {
+    match action {
+        Action::Init { dir, host } => init(&Folder::at(dir), &host)?,
+        Action::Add { dir, new } => {
+            let (name, kind, terms) = new.parts();
+            println!("{}", Folder::at(dir).add(&name, kind, terms)?);
+            remind();
+        }
+        Action::List { dir } => Folder::at(dir).grants()?.iter().for_each(describe),
+        Action::Revoke { dir, name } => {
+            Folder::at(dir).revoke(&name)?;
+            remind();
+        }
+    }
+    Ok(())
+}
+
+fn init(folder: &Folder, hosts: &[String]) -> Result<()> {
+    folder.create(hosts)?;
+    let privacy = Privacy::Open;
+    for new in [
+        New::OperatorKey { name: "operator".into() },
+        New::ApiKey { name: "first".into(), privacy, at_once: AT_ONCE, per_minute: PER_MINUTE },
+        New::JoinToken { name: "terminals".into(), trusted: false },
+    ] {
+        let (name, kind, terms) = new.parts();
+        println!("{kind} {}", folder.add(&name, kind, terms)?);
+    }
+    eprintln!("Keep these now: the folder holds only their digests.");
+    Ok(())
+}
+
+impl New {
+    fn parts(self) -> (String, Kind, Terms) {
+        let none = Terms::default();
+        match self {
+            Self::ApiKey { name, privacy, at_once, per_minute } => {
+                let [at_once, per_minute] = [at_once, per_minute].map(NonZeroU32::new);
+                (name, Kind::ApiKey, Terms { privacy, at_once, per_minute, ..none })
+            }
+            Self::JoinToken { name, trusted } => (name, Kind::JoinToken, Terms { trusted, ..none }),
+            Self::OperatorKey { name } => (name, Kind::OperatorKey, none),
+        }
+    }
+}
+
+fn describe(Grant { name, kind, terms, .. }: &Grant) {
+    let conditions = [
+        terms.trusted.then(|| "trusted".into()),
+        (terms.privacy != Privacy::Open).then(|| format!("privacy {}", terms.privacy)),
+        terms.at_once.map(|most| format!("{most} at once")),
+        terms.per_minute.map(|most| format!("{most} a minute")),
+    ];
+    let conditions: Vec<String> = conditions.into_iter().flatten().collect();
+    println!("{}", format!("{kind:13} {name:20} {}", conditions.join(", ")).trim_end());
+}
+
+fn remind() {
+    eprintln!("Nodes that use this folder notice within seconds. Copy grants.json to any others.");
+}

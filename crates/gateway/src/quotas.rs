@@ -1,0 +1,101 @@
+//! How many requests each caller may have in progress, and how fast it may make them.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use protocol::CallerId;
+use protocol::serving::Refusal;
+use secrets::Terms;
+use tokio::time::Instant;
+
+use crate::ApiError;
+
+/// Whatever its terms, a caller holds at most this many times what is left for the others.
+const SHARE_OF_FREE_ROOM: usize = 8;
+const MINUTE: Duration = Duration::from_secs(60);
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// Every caller's requests on one gateway.
+#[derive(Clone)]
+pub(crate) struct Quotas(Arc<Mutex<Books>>);
+
+struct Books {
+    capacity: usize,
+    in_progress: usize,
+    accounts: BTreeMap<CallerId, Account>,
+}
+
+struct Account {
+    in_progress: usize,
+    /// Each request costs its share of a minute, and a caller may owe one minute.
+    paid_off_at: Instant,
+}
+
+/// A request in progress, until this is dropped.
+pub(crate) struct Permit {
+    quotas: Quotas,
+    caller: CallerId,
+}
+
+impl Quotas {
+    /// For at most `capacity` requests at once.
+    pub(crate) fn new(capacity: usize) -> Self {
+        Self(Arc::new(Mutex::new(Books { capacity, in_progress: 0, accounts: BTreeMap::new() })))
+    }
+
+    pub(crate) fn in_progress(&self) -> usize {
+        self.books().in_progress
+    }
+
+    pub(crate) fn admit(&self, caller: CallerId, terms: &Terms) -> Result<Permit, ApiError> {
+        let (mut books, now) = (self.books(), Instant::now());
+        let free = books.capacity - books.in_progress;
+        let account =
+            books.accounts.entry(caller).or_insert(Account { in_progress: 0, paid_off_at: now });
+        if account.in_progress >= free * SHARE_OF_FREE_ROOM {
+            return Err(Refusal::Full { retry_after: RETRY_AFTER }.into());
+        }
+        account.charge(terms, now)?;
+        books.in_progress += 1;
+        Ok(Permit { quotas: self.clone(), caller })
+    }
+
+    fn books(&self) -> MutexGuard<'_, Books> {
+        self.0.lock().expect("no holder panics")
+    }
+}
+
+impl Account {
+    fn charge(&mut self, terms: &Terms, now: Instant) -> Result<(), ApiError> {
+        if let Some(most) = terms.at_once
+            && self.in_progress >= most.get() as usize
+        {
+            return Err(over_quota(format!("{most} requests at once"), RETRY_AFTER));
+        }
+        if let Some(most) = terms.per_minute {
+            let paid_off_at = self.paid_off_at.max(now) + MINUTE / most.get();
+            if paid_off_at > now + MINUTE {
+                let wait = paid_off_at - (now + MINUTE);
+                return Err(over_quota(format!("{most} requests a minute"), wait));
+            }
+            self.paid_off_at = paid_off_at;
+        }
+        self.in_progress += 1;
+        Ok(())
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        let mut books = self.quotas.books();
+        books.in_progress -= 1;
+        books.accounts.get_mut(&self.caller).expect("it was admitted").in_progress -= 1;
+    }
+}
+
+fn over_quota(limit: String, wait: Duration) -> ApiError {
+    let message = format!("you may make {limit}; slow down, or ask the operator for more");
+    ApiError::new(StatusCode::TOO_MANY_REQUESTS, "rate_limit_exceeded", message).retry_after(wait)
+}

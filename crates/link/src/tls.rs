@@ -1,0 +1,209 @@
+//! TLS: who a node is, and whom it believes.
+
+use std::sync::Arc;
+use std::{fmt, io};
+
+use async_trait::async_trait;
+use protocol::Address;
+use rustls::client::{Resumption, WantsClientCert, verify_server_name};
+use rustls::crypto::{CryptoProvider, ring};
+use rustls::pki_types::pem::{self, PemObject};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::danger::ClientCertVerifier;
+use rustls::server::{ParsedCertificate, VerifierBuilderError, WebPkiClientVerifier};
+use rustls::version::TLS13;
+use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::{Io, Listener, Network};
+
+/// The name in every anchor's certificate, whatever its address. No gateway's has it.
+pub const ANCHOR_NAME: &str = "anchor.draftmesh.internal";
+
+/// Why a certificate or its key cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum BadCertificate {
+    /// There is none.
+    #[error("a certificate or a private key is missing, or is not in PEM ({0})")]
+    Pem(#[from] pem::Error),
+    /// It is damaged, or is not the key's.
+    #[error(transparent)]
+    Tls(#[from] rustls::Error),
+    /// It is no authority.
+    #[error(transparent)]
+    Authority(#[from] VerifierBuilderError),
+}
+
+/// The first certificate in `pem`, in DER.
+pub fn certificate_in(pem: &str) -> Result<Vec<u8>, BadCertificate> {
+    Ok(CertificateDer::from_pem_slice(pem.as_bytes())?.to_vec())
+}
+
+/// What an anchor or a gateway shows to others, and checks them against.
+#[derive(Clone)]
+pub struct Identity(Option<Arc<Member>>);
+
+struct Member {
+    dialling: TlsConnector,
+    listening: TlsAcceptor,
+    public: Acceptor,
+}
+
+impl Identity {
+    /// A node whose certificate and key are in `node`, in the cluster of `authority`. Both are PEM.
+    pub fn new(authority: &str, node: &str) -> Result<Self, BadCertificate> {
+        let roots = roots(certificate_in(authority)?)?;
+        let (chain, key) = chain_and_key(node)?;
+        let client = client(roots.clone())?;
+        Ok(Self(Some(Arc::new(Member {
+            dialling: connector(client.with_client_auth_cert(chain, key)?),
+            listening: acceptor(
+                node,
+                WebPkiClientVerifier::builder_with_provider(roots, ciphers()).build()?,
+            )?,
+            public: Acceptor::new(node)?,
+        }))))
+    }
+
+    /// No TLS, and no checks. For a simulation, which TLS's randomness would keep from repeating.
+    pub fn unchecked() -> Self {
+        Self(None)
+    }
+
+    /// Shows its certificate to peers or clients, who have none of their own.
+    pub fn acceptor(&self) -> Acceptor {
+        self.0.as_ref().map_or(Acceptor(None), |member| member.public.clone())
+    }
+
+    /// Succeeds only if the other end is an anchor of this cluster.
+    pub(crate) async fn dial(&self, io: Box<dyn Io>) -> io::Result<Box<dyn Io>> {
+        let Some(member) = &self.0 else { return Ok(io) };
+        Ok(Box::new(member.dialling.connect(anchor_name(), io).await?))
+    }
+
+    /// Succeeds only if the other end is of this cluster, and says whether it is an anchor.
+    pub(crate) async fn answer(&self, io: Box<dyn Io>) -> io::Result<(Box<dyn Io>, bool)> {
+        let Some(member) = &self.0 else { return Ok((io, true)) };
+        let io = member.listening.accept(io).await?;
+        let shown = io.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let shown = shown.and_then(|certificate| ParsedCertificate::try_from(certificate).ok());
+        let is_anchor =
+            shown.is_some_and(|shown| verify_server_name(&shown, &anchor_name()).is_ok());
+        Ok((Box::new(io), is_anchor))
+    }
+}
+
+/// The server's side of TLS, for those who show no certificate.
+#[derive(Clone)]
+pub struct Acceptor(Option<TlsAcceptor>);
+
+impl Acceptor {
+    /// Shows the chain of certificates in `pem`, which also holds their key.
+    pub fn new(pem: &str) -> Result<Self, BadCertificate> {
+        Ok(Self(Some(acceptor(pem, WebPkiClientVerifier::no_client_auth())?)))
+    }
+
+    /// Shakes hands, for however long the other end takes.
+    pub async fn accept(&self, io: impl Io) -> io::Result<Box<dyn Io>> {
+        match &self.0 {
+            Some(tls) => Ok(Box::new(tls.accept(io).await?)),
+            None => Ok(Box::new(io)),
+        }
+    }
+}
+
+impl fmt::Debug for Acceptor {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Acceptor(..)")
+    }
+}
+
+/// A peer's network, on which a connection is made only to an anchor of one cluster.
+pub struct ToAnchors {
+    network: Arc<dyn Network>,
+    tls: TlsConnector,
+}
+
+impl ToAnchors {
+    /// TLS over `network`, to the anchors of `authority`, which is in DER.
+    pub fn new(network: Arc<dyn Network>, authority: Vec<u8>) -> Result<Self, BadCertificate> {
+        let client = client(roots(authority)?)?;
+        Ok(Self { network, tls: connector(client.with_no_client_auth()) })
+    }
+}
+
+#[async_trait]
+impl Network for ToAnchors {
+    async fn listen(&self, _: &Address) -> io::Result<Box<dyn Listener>> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    async fn connect(&self, address: &Address) -> io::Result<Box<dyn Io>> {
+        let io = self.network.connect(address).await?;
+        match self.tls.connect(anchor_name(), io).await {
+            Ok(io) => Ok(Box::new(io)),
+            Err(error) if is_distrust(&error) => Err(io::Error::other(format!(
+                "this is no anchor of the join token's cluster ({error}); check the address and \
+                 the token, and that no proxy inspects TLS"
+            ))),
+            Err(error) => Err(error),
+        }
+    }
+}
+
+/// Whether either end has refused the other's certificate.
+pub(crate) fn is_distrust(error: &io::Error) -> bool {
+    use rustls::Error::{AlertReceived, InvalidCertificate, NoCertificatesPresented};
+    matches!(
+        error.get_ref().and_then(|cause| cause.downcast_ref()),
+        Some(AlertReceived(_) | InvalidCertificate(_) | NoCertificatesPresented)
+    )
+}
+
+fn anchor_name() -> ServerName<'static> {
+    ANCHOR_NAME.try_into().expect("it is a well-formed name")
+}
+
+#[expect(deprecated, reason = "it has no post-quantum key exchange, but needs only a C compiler")]
+fn ciphers() -> Arc<CryptoProvider> {
+    Arc::new(ring::default_provider())
+}
+
+fn client(
+    roots: Arc<RootCertStore>,
+) -> Result<ConfigBuilder<ClientConfig, WantsClientCert>, BadCertificate> {
+    let client =
+        ClientConfig::builder_with_provider(ciphers()).with_protocol_versions(&[&TLS13])?;
+    Ok(client.with_root_certificates(roots))
+}
+
+fn roots(authority: Vec<u8>) -> Result<Arc<RootCertStore>, BadCertificate> {
+    let mut roots = RootCertStore::empty();
+    roots.add(authority.into())?;
+    Ok(Arc::new(roots))
+}
+
+fn chain_and_key(
+    pem: &str,
+) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>), BadCertificate> {
+    let chain = CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<_, _>>()?;
+    Ok((chain, PrivateKeyDer::from_pem_slice(pem.as_bytes())?))
+}
+
+/// Connections last, so none is resumed, and every one proves its certificate afresh.
+fn connector(mut config: ClientConfig) -> TlsConnector {
+    config.resumption = Resumption::disabled();
+    Arc::new(config).into()
+}
+
+fn acceptor(
+    pem: &str,
+    clients: Arc<dyn ClientCertVerifier>,
+) -> Result<TlsAcceptor, BadCertificate> {
+    let (chain, key) = chain_and_key(pem)?;
+    let server =
+        ServerConfig::builder_with_provider(ciphers()).with_safe_default_protocol_versions()?;
+    let mut config = server.with_client_cert_verifier(clients).with_single_cert(chain, key)?;
+    config.send_tls13_tickets = 0;
+    Ok(Arc::new(config).into())
+}

@@ -1,0 +1,44 @@
+//! A cluster's certificates, API keys and join tokens.
+//!
+//! A [`Folder`] holds the certificates, and a [`Grant`] for each key and token. Of those it keeps
+//! only digests. A running node looks them up in a [`Keyring`], which follows the folder.
+
+mod certificates;
+mod folder;
+mod grant;
+mod join_token;
+mod keyring;
+
+use std::path::PathBuf;
+
+pub use certificates::{Certificates, Role};
+pub use folder::Folder;
+pub use grant::{Grant, Kind, Terms};
+pub use join_token::authority_in;
+pub use keyring::Keyring;
+
+/// Why a secrets folder cannot be made, read or changed.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// A file is missing or out of reach.
+    #[error("cannot read {0}: {1}; `draftmesh secrets init DIR` makes a secrets folder")]
+    Read(PathBuf, std::io::Error),
+    /// A file cannot be written.
+    #[error("cannot write {0}: {1}")]
+    Write(PathBuf, std::io::Error),
+    /// A file does not hold what it should.
+    #[error("cannot use {0}: {1}; copy it again from where the secrets were made")]
+    Damaged(PathBuf, String),
+    /// Making new secrets would shut out everyone who holds the old.
+    #[error("{0} already holds a cluster's secrets; choose another folder")]
+    Exists(PathBuf),
+    /// A host's name cannot go in a certificate.
+    #[error("cannot make a certificate: {0}; give --host only DNS names and IP addresses")]
+    Certificate(#[from] rcgen::Error),
+    /// Names tell keys and tokens apart.
+    #[error("a key or token is already named `{0}`; choose another name, or revoke it first")]
+    NameTaken(String),
+    /// Nothing has been revoked.
+    #[error("no key or token is named `{0}`; `draftmesh secrets list DIR` shows their names")]
+    NoSuchName(String),
+}

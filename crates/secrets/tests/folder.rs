@@ -1,0 +1,66 @@
+//! What a secrets folder keeps, and what it lets in.
+
+use std::fs;
+
+use draftmesh_secrets::{Error, Folder, Kind, Terms};
+use tempfile::TempDir;
+
+const KINDS: [Kind; 3] = [Kind::ApiKey, Kind::JoinToken, Kind::OperatorKey];
+
+fn folder() -> (TempDir, Folder, [String; 3]) {
+    let root = tempfile::tempdir().unwrap();
+    let folder = Folder::at(root.path());
+    folder.create(&[]).unwrap();
+    let secrets = KINDS.map(|kind| folder.add(&kind.to_string(), kind, Terms::default()).unwrap());
+    (root, folder, secrets)
+}
+
+#[test]
+fn nothing_in_the_folder_is_a_key_or_opens_a_door() {
+    let (root, folder, secrets) = folder();
+    let keyring = folder.keyring().unwrap();
+    for file in fs::read_dir(root.path()).unwrap() {
+        let text = fs::read_to_string(file.unwrap().path()).unwrap();
+        for secret in &secrets {
+            assert!(!text.contains(&secret.split_once('-').unwrap().1[..32]));
+        }
+        for word in text.split('"') {
+            assert!(KINDS.iter().all(|&kind| keyring.find(kind, word).is_none()));
+        }
+    }
+}
+
+#[test]
+fn each_secret_opens_one_door() {
+    let (_root, folder, secrets) = folder();
+    let keyring = folder.keyring().unwrap();
+    for (secret, own) in secrets.iter().zip(KINDS) {
+        for door in KINDS {
+            assert_eq!(keyring.find(door, secret).is_some(), door == own);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_keyring_follows_its_folder() {
+    let (_root, folder, [key, token, _]) = folder();
+    let keyring = folder.keyring().unwrap();
+    let grant = keyring.find(Kind::ApiKey, &key).unwrap();
+    let new_key = folder.add("new", Kind::ApiKey, Terms::default()).unwrap();
+    folder.revoke("api-key").unwrap();
+    keyring.until_revoked(&grant).await;
+    assert!(keyring.find(Kind::ApiKey, &key).is_none());
+    assert!(keyring.find(Kind::ApiKey, &new_key).is_some());
+    assert!(keyring.find(Kind::JoinToken, &token).is_some());
+}
+
+#[test]
+fn a_slip_changes_nothing() {
+    let (_root, folder, _) = folder();
+    let before = folder.grants().unwrap();
+    assert!(matches!(folder.create(&[]), Err(Error::Exists(_))));
+    let again = folder.add("api-key", Kind::ApiKey, Terms::default());
+    assert!(matches!(again, Err(Error::NameTaken(_))));
+    assert!(matches!(folder.revoke("api-kye"), Err(Error::NoSuchName(_))));
+    assert_eq!(folder.grants().unwrap(), before);
+}
