@@ -35,18 +35,21 @@ pub fn fingerprint(model: &mut dyn Model) -> Fingerprint {
         let request = chat
             .prepare(&*tokenizer, model.context_tokens(), 1)
             .expect("any model has room for the fixed inputs");
-        let reply = generate_watching(model, &request, |logits| {
-            let mut by_token = logits.clone();
-            by_token.sort_unstable_by_key(|&(token, _)| token);
-            for (token, logit) in by_token {
-                digest.update(&token.0.to_le_bytes()).update(&logit.to_le_bytes());
-            }
-        });
+        let reply = generate_watching(model, &request, |logits| digest_logits(&mut digest, logits));
         for token in request.prompt.iter().chain(&reply.tokens) {
             digest.update(&token.0.to_le_bytes());
         }
     }
     digest.finalize().into()
+}
+
+/// Adds every bit of `logits` to a digest, in whatever order they were listed.
+pub(crate) fn digest_logits(digest: &mut blake3::Hasher, logits: &Logits) {
+    let mut by_token = logits.clone();
+    by_token.sort_unstable_by_key(|&(token, _)| token);
+    for (token, logit) in by_token {
+        digest.update(&token.0.to_le_bytes()).update(&logit.to_le_bytes());
+    }
 }
 
 /// Between them, these take every path through the template and the sampler.

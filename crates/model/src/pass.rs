@@ -46,6 +46,11 @@ pub trait Model: Send {
     /// The most tokens that one stream may hold, prompt and reply together.
     fn context_tokens(&self) -> usize;
 
+    /// What its passes must keep within.
+    fn limits(&self) -> crate::Limits {
+        crate::Limits::default()
+    }
+
     /// A digest of its weights.
     fn weights_fingerprint(&self) -> crate::Fingerprint;
 

@@ -34,6 +34,14 @@ impl Sampling {
         best(&self.scores(logits, index)).expect("a model offers a token that is not banned")
     }
 
+    /// The `count` tokens that come nearest to being drawn, best first, with their noise added.
+    pub fn leaders(&self, logits: &Logits, index: usize, count: usize) -> Logits {
+        let mut scores = self.scores(logits, index);
+        keep_best(&mut scores, count);
+        scores.sort_unstable_by(best_first);
+        scores
+    }
+
     /// The tokens that could be drawn, in no order, with their noise added. The best is the one drawn.
     pub(crate) fn scores(&self, logits: &Logits, index: usize) -> Logits {
         let allowed = |&(token, _): &(Token, f32)| Some(token) != self.banned;
@@ -80,6 +88,14 @@ impl Sampling {
             })
             .collect();
         running_totals.partition_point(|&so_far| so_far < total * f64::from(self.top_p)) + 1
+    }
+}
+
+/// Cuts `scores` to the best `count`, and leaves those in no order.
+pub fn keep_best(scores: &mut Logits, count: usize) {
+    if scores.len() > count {
+        scores.select_nth_unstable_by(count, best_first);
+        scores.truncate(count);
     }
 }
 
