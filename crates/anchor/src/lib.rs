@@ -13,12 +13,12 @@ use std::time::Duration;
 
 use ledger::Ledger;
 use link::{Identity, Incoming, Links, Listener, Network, Purpose};
-use model::{Cost, Model};
+use model::{Cost, Fingerprint, Model};
 use prometheus_client::registry::Registry;
 use protocol::Address;
 use replication::Disk;
 use secrets::Keyring;
-use speculation::Policy;
+use speculation::{Policy, Scripts};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -96,7 +96,7 @@ impl Anchor {
     ) -> Result<Self, Error> {
         let Settings { keyring, max_peers, model_name, cost, pacing, policy, .. } = settings;
         let (id, seed) = (settings.ledger.id, settings.ledger.seed);
-        let fingerprint = model::fingerprint(&mut *model);
+        let (fingerprint, scripts) = warm_up(&mut *model, seed, pacing);
         let link_listener = listen(&*network, "--listen", settings.listen).await?;
         let peer_listener = listen(&*network, "--peer-listen", settings.peer_listen).await?;
         let tls = settings.identity.acceptor();
@@ -112,7 +112,7 @@ impl Anchor {
         let intake = Intake::new(model.tokenizer(), model.context_tokens(), tokenizing);
         let desk = Desk { anchor: id, model_name, ledger: ledger.clone(), intake };
         let door = Door { tls, keyring, vocabulary: model.tokenizer().fingerprint(), max_peers };
-        let pass_settings = PassSettings { id, cost, pacing, policy, seed };
+        let pass_settings = PassSettings { id, cost, pacing, policy, scripts };
         let (events, peer_events) = mpsc::channel(PEER_EVENTS);
 
         let mut parts = JoinSet::new();
@@ -146,6 +146,19 @@ impl Anchor {
         sleep(FAREWELL).await;
         Ok(())
     }
+}
+
+/// All that the model must do before it serves. That can take a while, so it comes before the ledger
+/// is told that this anchor wants streams.
+fn warm_up(model: &mut dyn Model, seed: u64, pacing: Pacing) -> (Fingerprint, Scripts) {
+    let mut work = || (model::fingerprint(model), Scripts::write(model, seed));
+    if pacing == Pacing::Simulated { work() } else { on_a_passing_thread(work) }
+}
+
+/// Runs a model on a thread that then ends. OpenMP keeps a team of workers for every living thread
+/// that has used it, and stops them all from spinning once they outnumber the cores.
+pub fn on_a_passing_thread<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    std::thread::scope(|scope| scope.spawn(work).join()).expect("the model has failed")
 }
 
 async fn listen(

@@ -39,23 +39,23 @@ pub struct PassSettings {
     pub pacing: Pacing,
     /// How to speculate.
     pub policy: Policy,
-    /// Chooses the auditions' texts.
-    pub seed: u64,
+    /// The auditions' texts.
+    pub scripts: Scripts,
 }
 
 /// Sets up the loop, which runs for as long as the returned future does.
 pub fn start(
     settings: PassSettings,
-    mut model: Box<dyn Model>,
+    model: Box<dyn Model>,
     ledger: Ledger,
     duties: Duties,
     peer_events: mpsc::Receiver<PeerEvent>,
     registry: &mut Registry,
 ) -> impl Future<Output = ()> + use<> {
-    let PassSettings { id, cost, pacing, policy, seed } = settings;
-    let scripts = Scripts::write(&mut *model, seed);
+    let PassSettings { id, cost, pacing, policy, scripts } = settings;
     let own = policy.self_draft.then(|| SelfDrafter::new(cost));
-    let engine = Engine::new(policy, model.tokenizer(), cost.cache_tokens, scripts);
+    let engine =
+        Engine::new(policy, model.tokenizer(), cost.cache_tokens, scripts).within(model.limits());
     let runner = Runner::new(Models { target: model, own, cost }, pacing);
     let mut chores = interval(CHORES);
     chores.set_missed_tick_behavior(MissedTickBehavior::Delay);

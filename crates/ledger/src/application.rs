@@ -25,6 +25,8 @@ pub struct Application {
     pub(crate) background: bool,
     pub(crate) label: Vec<u8>,
     pub(crate) request: Arc<Request>,
+    /// The cache that it takes however short it is. Set by the ledger that opens it.
+    pub(crate) slot_tokens: u64,
 }
 
 impl Application {
@@ -45,12 +47,14 @@ impl Application {
             background,
             label: label.clone(),
             request: Arc::new(request),
+            slot_tokens: 0,
         }
     }
 
     /// The most cache that the stream can come to need, in tokens.
     pub(crate) fn reservation(&self) -> u64 {
-        self.request.prompt.len() as u64 + u64::from(self.request.max_tokens)
+        let text = self.request.prompt.len() as u64 + u64::from(self.request.max_tokens);
+        text.max(self.slot_tokens)
     }
 }
 

@@ -82,6 +82,7 @@ impl Ledger {
     pub async fn open(&self, application: Application) -> Result<Opened, Refusal> {
         let date = self.settings.started + self.started.elapsed();
         let created = date.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+        let application = Application { slot_tokens: self.settings.slot_tokens, ..application };
         let open = Open { application, created, capacity: self.settings.capacity() };
         let answer = timeout(OPEN_TIMEOUT, self.decide(open)).await;
         let answer = answer.ok().flatten().unwrap_or(Err(Refusal::Unavailable));

@@ -20,6 +20,8 @@ pub struct Settings {
     pub peer_address: Address,
     /// The most tokens that this anchor can cache.
     pub cache_tokens: u64,
+    /// The least of them that a stream takes. See [`model::Limits`].
+    pub slot_tokens: u64,
     /// How long a stream is kept after it ends. The leader's setting is the one that counts.
     pub retention: Duration,
     /// How long a stream runs on with no one following it. Again the leader's counts.
@@ -38,6 +40,7 @@ impl Settings {
             anchors,
             peer_address: Address::new(),
             cache_tokens,
+            slot_tokens: 0,
             retention: Duration::from_secs(15 * 60),
             grace: Duration::from_secs(30),
             started: SystemTime::UNIX_EPOCH,

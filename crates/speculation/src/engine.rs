@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use model::{Segment, Token, Tokenizer};
+use model::{Limits, Segment, Token, Tokenizer};
 use protocol::StreamId;
 
 use self::dispatch::judge_crew;
@@ -52,12 +52,18 @@ impl Engine {
             policy,
             tokenizer,
             streams: BTreeMap::new(),
-            cache: Cache::new(cache_tokens),
+            cache: Cache::new(cache_tokens, 0),
             planner: Planner::default(),
             pool: Pool::new(scripts),
             pass_ends: None,
             fate: Fate::default(),
         }
+    }
+
+    /// The same anchor, for a model that has `limits`. Call it before the first stream.
+    pub fn within(self, limits: Limits) -> Self {
+        let cache = Cache::new(self.cache.capacity(), limits.slot_tokens);
+        Self { cache, planner: Planner::new(limits.even_chains), ..self }
     }
 
     /// Starts a stream, or goes on with one that began elsewhere.
@@ -107,6 +113,7 @@ impl Engine {
 
     /// Looks after auditions and the cache. Call it a few times a second.
     pub fn tidy(&mut self, now: Instant) {
+        self.pool.shortest_pass = self.planner.shortest_pass();
         self.pool.hold_auditions(now);
         self.cache.expire(now);
     }

@@ -81,7 +81,8 @@ fn judge(first: &[u8], door: &Door) -> Result<Result<(String, Arc<Grant>), Strin
             Err("the join token is wrong, or has been revoked; ask the operator for one".into())
         }
         Some(_) if hello.vocabulary != door.vocabulary => {
-            Err("the peer's vocabulary is not the anchor's; give both the same --corpus".into())
+            Err("the peer's vocabulary is not the anchor's; give it a --model of the anchor's \
+                 family, or give both the same --corpus".into())
         }
         Some(grant) => Ok((name, grant)),
     })

@@ -15,6 +15,8 @@ const SHELF_LIFE: Duration = Duration::from_secs(300);
 /// thrown out half-way. Room that no stream has reserved holds the shelf.
 pub(crate) struct Cache {
     capacity: usize,
+    /// The least room that a stream takes, on the shelf too. See [`model::Limits`].
+    slot_tokens: usize,
     reserved: usize,
     /// Oldest first.
     shelf: VecDeque<Shelved>,
@@ -35,17 +37,33 @@ struct Shelved {
 }
 
 impl Cache {
-    pub(crate) fn new(capacity: usize) -> Self {
+    pub(crate) fn new(capacity: usize, slot_tokens: usize) -> Self {
         let (shelf, released) = Default::default();
-        Self { capacity, reserved: 0, shelf, shelved_tokens: 0, next_slot: 0, released }
+        Self {
+            capacity,
+            slot_tokens,
+            reserved: 0,
+            shelf,
+            shelved_tokens: 0,
+            next_slot: 0,
+            released,
+        }
+    }
+
+    fn room(&self, stream: &Stream) -> usize {
+        stream.reservation().max(self.slot_tokens)
+    }
+
+    pub(crate) fn capacity(&self) -> usize {
+        self.capacity
     }
 
     /// Gives the stream a slot, with as much of its text as is still cached, if there is room.
     pub(crate) fn admit(&mut self, stream: &mut Stream) -> bool {
-        if self.reserved + stream.reservation() > self.capacity {
+        if self.reserved + self.room(stream) > self.capacity {
             return false;
         }
-        self.reserved += stream.reservation();
+        self.reserved += self.room(stream);
         let earlier = self.shelf.iter().rposition(|turn| turn.chat == stream.chat);
         if let Some(turn) = earlier.and_then(|index| self.unshelve(index)) {
             let shared = turn.text.iter().zip(&stream.text).take_while(|(old, new)| old == new);
@@ -64,7 +82,7 @@ impl Cache {
     /// Takes back the room of a stream that will not be continued here.
     pub(crate) fn vacate(&mut self, stream: &Stream) {
         if let Some(slot) = stream.slot {
-            self.reserved -= stream.reservation();
+            self.reserved -= self.room(stream);
             self.released.push(slot);
         }
     }
@@ -72,8 +90,8 @@ impl Cache {
     /// Takes back a finished stream's room, but keeps its cache until that room is needed.
     pub(crate) fn shelve(&mut self, stream: Stream, kept_past_end: usize, now: Instant) {
         let slot = stream.slot.expect("a stream that finished had a slot");
-        self.reserved -= stream.reservation();
-        let tokens = stream.cached + kept_past_end;
+        self.reserved -= self.room(&stream);
+        let tokens = (stream.cached + kept_past_end).max(self.slot_tokens);
         let text = stream.text[..stream.cached].to_vec();
         self.shelved_tokens += tokens;
         self.shelf.push_back(Shelved { chat: stream.chat, slot, text, tokens, since: now });

@@ -2,6 +2,7 @@
 
 mod cache;
 mod cost;
+mod even;
 mod plan;
 mod planner;
 mod prompts;

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use model::{Branch, Segment};
 
 use super::cost::PassCost;
+use super::even::{Chains, Shapes};
 use super::waste::WasteCap;
 use super::{Part, Plan, Tally, prompts};
 use crate::Policy;
@@ -22,10 +23,16 @@ const LOAN_PASSES: f64 = 6.0;
 const LOAN_SECONDS_A_TOKEN: f64 = 0.0004;
 /// Bounds a pass, even if tokens have so far seemed to cost nothing.
 const MAX_RECOVERY_TOKENS: f64 = 16_384.0;
+/// The policy's times were chosen for a model whose tokens cost microseconds. However dear they are,
+/// a pass may take this many drafts, and this many tokens of prompts.
+const LEAST_DRAFTS: f64 = 16.0;
+const LEAST_PROMPT_TOKENS: f64 = 32.0;
 
 #[derive(Debug, Default)]
 pub(crate) struct Planner {
     cost: PassCost,
+    /// Only for a model that wants even chains.
+    shapes: Option<Shapes>,
     waste: WasteCap,
     /// A running mean of the passes' length, in seconds.
     usual_pass: f64,
@@ -46,6 +53,15 @@ struct Candidate {
 }
 
 impl Planner {
+    pub(crate) fn new(even_chains: bool) -> Self {
+        Self { shapes: even_chains.then(Shapes::default), ..Self::default() }
+    }
+
+    /// How long the model takes over a single token.
+    pub(crate) fn shortest_pass(&self) -> Duration {
+        Duration::from_secs_f64(self.cost.token_seconds().map_or(0.0, |_| self.cost.seconds(1, 0)))
+    }
+
     pub(crate) fn usual_pass(&self) -> Duration {
         Duration::from_secs_f64(self.usual_pass)
     }
@@ -68,8 +84,15 @@ impl Planner {
             let seconds = f64::from(policy.recovery_ms) / 1e3;
             let tokens = self.cost.token_seconds().map_or(0.0, |token| seconds / token);
             prompt_tokens = prompt_tokens.max(tokens.min(MAX_RECOVERY_TOKENS) as usize);
+        } else if self.shapes.is_some() {
+            self.add_even_chains(&mut plan, &decoders, policy);
         } else {
             self.add_drafts(&mut plan, &decoders, policy);
+        }
+        if let Some(token_seconds) = self.cost.token_seconds() {
+            // A slow model spends no longer on new prompts than on a recovery.
+            let affordable = f64::from(policy.recovery_ms) / 1e3 / token_seconds;
+            prompt_tokens = prompt_tokens.min(affordable.max(LEAST_PROMPT_TOKENS) as usize);
         }
         for (stream, tokens) in prompts::share(readers, prompt_tokens, now) {
             add_trunk(&mut plan, stream, tokens);
@@ -107,10 +130,39 @@ impl Planner {
         }
     }
 
+    /// Gives all streams the depth at which the pass's expected value per second is highest.
+    fn add_even_chains(&self, plan: &mut Plan, streams: &[&Stream], policy: &Policy) {
+        if self.cost.token_seconds().is_none() {
+            return;
+        }
+        let context = plan.context_tokens();
+        let seconds = |depth| self.even_seconds(streams.len(), depth, context);
+        let limit = seconds(0) + self.seconds_for_drafts(streams, policy);
+        let weights: Vec<f32> = streams.iter().map(|stream| weight(stream, policy)).collect();
+        let chains = Chains::of(streams);
+        let mut value = f64::from(weights.iter().sum::<f32>());
+        let (mut best_depth, mut best_rate) = (0, value / seconds(0));
+        for (depth, gain) in (1..).zip(chains.gains(&weights)) {
+            value += THRIFT * gain;
+            if seconds(depth) <= limit && value / seconds(depth) > best_rate {
+                (best_depth, best_rate) = (depth, value / seconds(depth));
+            }
+        }
+        chains.add_to(plan, best_depth);
+    }
+
+    fn even_seconds(&self, streams: usize, depth: usize, context: usize) -> f64 {
+        let ratio = self.shapes.as_ref().map_or(1.0, |shapes| shapes.ratio(streams, depth));
+        ratio * self.cost.seconds(streams * (1 + depth), context)
+    }
+
     /// However good the guesses look, a pass spends no more on them than the waste cap allows, the
     /// policy allows, and its least patient stream can bear.
     fn seconds_for_drafts(&self, streams: &[&Stream], policy: &Policy) -> f64 {
-        let limit = self.waste.allowance().min(f64::from(policy.draft_ms) / 1e3);
+        let least = LEAST_DRAFTS * self.cost.token_seconds().unwrap_or(0.0);
+        let allowed = f64::from(policy.draft_ms) / 1e3;
+        let limit =
+            self.waste.allowance().min(if allowed > 0.0 { allowed.max(least) } else { 0.0 });
         streams.iter().map(|stream| self.patience(stream, policy)).fold(limit, f64::min)
     }
 
@@ -130,10 +182,9 @@ impl Planner {
         let tokens = tally.prompt + tally.decode + drafts;
         self.cost.observe(tokens, tally.context, elapsed.as_secs_f64());
         self.usual_pass += 0.05 * (self.cost.seconds(tokens, tally.context) - self.usual_pass);
-        let plain = self.cost.seconds(tally.decode, tally.context);
-        let spent = drafts as f64 * self.cost.token_seconds().unwrap_or(0.0);
+        let (plain, spent) = self.apportion(tally, elapsed);
         let saved = tally.draft_accepted as f64 * plain / tally.decode.max(1) as f64;
-        self.waste.settle(plain, spent, saved);
+        self.waste.settle(plain, spent, saved, self.cost.token_seconds().unwrap_or(0.0));
 
         // Slower replies would have brought fewer prompts to each pass.
         let tokens = 1.0 + tally.draft_accepted as f64 / tally.decode.max(1) as f64;
@@ -141,6 +192,27 @@ impl Planner {
         self.plain_pass += 0.05 * (plain + reading / tokens - self.plain_pass);
         let seconds = (plain + spent + reading) as f32;
         Par { tokens: tokens as f32, seconds, plain_seconds: (plain + reading / tokens) as f32 }
+    }
+
+    /// What a pass's replies would have taken without drafts, and what the drafts added.
+    fn apportion(&mut self, tally: &Tally, elapsed: Duration) -> (f64, f64) {
+        let Tally { decode: streams, context, .. } = *tally;
+        let drafts = tally.draft_accepted + tally.draft_rejected;
+        let token_seconds = self.cost.token_seconds();
+        let Some(shapes) = self.shapes.as_mut().filter(|_| streams > 0 && token_seconds.is_some())
+        else {
+            return (
+                self.cost.seconds(streams, context),
+                drafts as f64 * token_seconds.unwrap_or(0.0),
+            );
+        };
+        let depth = drafts.div_ceil(streams);
+        if tally.prompt == 0 {
+            let line = self.cost.seconds(streams + drafts, context).max(1e-6);
+            shapes.observe(streams, depth, elapsed.as_secs_f64() / line);
+        }
+        let plain = self.even_seconds(streams, 0, context);
+        (plain, (self.even_seconds(streams, depth, context) - plain).max(0.0))
     }
 }
 

@@ -5,6 +5,8 @@
 const STAKE: f64 = 0.02;
 /// The most winnings that can be saved up, and so lost at once when trusted peers turn.
 const MAX_SECONDS: f64 = 0.2;
+/// Or the cost of this many tokens, if that is more. A slow model could otherwise afford no draft.
+const MAX_TOKENS: f64 = 32.0;
 
 /// An account from which every draft is paid before it runs.
 ///
@@ -22,7 +24,8 @@ impl WasteCap {
     }
 
     /// Settles a pass that would have taken `plain` seconds without drafts.
-    pub(crate) fn settle(&mut self, plain: f64, spent: f64, saved: f64) {
-        self.seconds = (self.seconds + STAKE * plain + saved - spent).min(MAX_SECONDS);
+    pub(crate) fn settle(&mut self, plain: f64, spent: f64, saved: f64, token_seconds: f64) {
+        let most = MAX_SECONDS.max(MAX_TOKENS * token_seconds);
+        self.seconds = (self.seconds + STAKE * plain + saved - spent).min(most);
     }
 }

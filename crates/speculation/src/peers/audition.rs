@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use model::{Chat, Message, Model, Role, Sampling, Token};
+use model::{Chat, Limits, Message, Model, Role, Sampling, Token};
 use protocol::drafting::{Draft, Job, Orders, Shape};
 use protocol::{JobId, Position};
 
@@ -14,6 +14,8 @@ use crate::drafts::{Author, Drafts, Fate};
 use crate::tree::NodeId;
 
 const SCRIPTS: u64 = 8;
+/// A real model takes seconds over each, and its anchor cannot serve until they are written.
+const SCRIPTS_OF_A_REAL_MODEL: u64 = 2;
 const QUESTION: &str = "Good evening. I have just moved to the town and would like to join the library. \
     What should I bring with me, how many books may I borrow at a time, and for how long? My daughter needs a \
     quiet place to study after school, and my father would like help with the computers and the printer. I \
@@ -26,6 +28,9 @@ const STEPS: usize = 4;
 /// A peer that takes longer than this over the prompt or over a round is too slow to be of use.
 const ROUND_TIME: Duration = Duration::from_secs(2);
 const TOTAL_TIME: Duration = Duration::from_secs(10);
+/// Those times are for a model whose shortest pass is no longer than this. A slower one can use
+/// slower peers, so they grow in proportion.
+const QUICK_PASS: Duration = Duration::from_millis(50);
 
 /// Texts whose continuation the anchor has already worked out.
 #[derive(Clone, Debug)]
@@ -42,6 +47,8 @@ impl Scripts {
     /// Has the model write them, once, before it serves. With a secret `seed`, no peer can know
     /// them beforehand.
     pub fn write(model: &mut dyn Model, seed: u64) -> Self {
+        let is_real = model.limits() != Limits::default();
+        let count = if is_real { SCRIPTS_OF_A_REAL_MODEL } else { SCRIPTS };
         let script = |number| {
             let chat = Chat {
                 messages: vec![Message { role: Role::User, content: QUESTION.into() }],
@@ -67,7 +74,7 @@ impl Scripts {
                 prompt_tokens: request.prompt.len(),
             })
         };
-        Self((0..SCRIPTS).map(script).collect())
+        Self((0..count).map(script).collect())
     }
 }
 
@@ -93,7 +100,7 @@ pub(crate) enum Turn {
 
 impl Audition {
     pub(crate) fn begin(job: JobId, scripts: &Scripts, now: Instant) -> (Self, Job) {
-        let script = Arc::clone(&scripts.0[(job.0 % SCRIPTS) as usize]);
+        let script = Arc::clone(&scripts.0[job.0 as usize % scripts.0.len()]);
         let revealed = script.prompt_tokens;
         let text = script.text[..revealed].to_vec();
         let start = Job::Start { id: job, sampling: script.sampling, text, orders: orders() };
@@ -113,8 +120,10 @@ impl Audition {
         )
     }
 
-    pub(crate) fn is_overdue(&self, now: Instant) -> bool {
-        now > self.round_began + ROUND_TIME || now > self.began + TOTAL_TIME
+    pub(crate) fn is_overdue(&self, shortest_pass: Duration, now: Instant) -> bool {
+        let stretch = shortest_pass.div_duration_f64(QUICK_PASS).max(1.0);
+        now > self.round_began + ROUND_TIME.mul_f64(stretch)
+            || now > self.began + TOTAL_TIME.mul_f64(stretch)
     }
 
     pub(crate) fn hear(

@@ -93,13 +93,15 @@ pub(crate) struct Pool {
     auditions: BTreeMap<PeerId, Audition>,
     scripts: Scripts,
     jobs_started: u64,
+    /// How long the model takes over a single token, as far as is known.
+    pub(crate) shortest_pass: Duration,
     pub(crate) outbox: VecDeque<(PeerId, Job)>,
 }
 
 impl Pool {
     pub(crate) fn new(scripts: Scripts) -> Self {
-        let (peers, bench, auditions, outbox) = Default::default();
-        Self { peers, bench, auditions, scripts, jobs_started: 0, outbox }
+        let (peers, bench, auditions, shortest_pass, outbox) = Default::default();
+        Self { peers, bench, auditions, scripts, jobs_started: 0, shortest_pass, outbox }
     }
 
     pub(crate) fn get(&self, peer: PeerId) -> Option<&Peer> {
@@ -143,7 +145,10 @@ impl Pool {
 
     /// Fails the auditions that have run out of time, and begins those for which there is room.
     pub(crate) fn hold_auditions(&mut self, now: Instant) {
-        let overdue = self.auditions.iter().filter(|(_, audition)| audition.is_overdue(now));
+        let overdue = self
+            .auditions
+            .iter()
+            .filter(|(_, audition)| audition.is_overdue(self.shortest_pass, now));
         for peer in overdue.map(|(&peer, _)| peer).collect::<Vec<_>>() {
             self.send_to_bench(peer, now);
         }
