@@ -11,7 +11,6 @@ use anchor::{Anchor, Pacing, Settings};
 use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use link::Tcp;
-use model::stand_in::Target;
 use model::{Cost, Model};
 use prometheus_client::registry::Registry;
 use protocol::{Address, AnchorId};
@@ -19,7 +18,7 @@ use replication::Folder;
 use secrets::Role;
 use tokio::net::TcpListener;
 
-use crate::files::weights;
+use crate::models::{Choice, Use};
 use crate::stop;
 
 /// The flags of `draftmesh anchor`.
@@ -51,14 +50,18 @@ pub(crate) struct Flags {
     #[arg(long, value_name = "DIR")]
     secrets: PathBuf,
     /// What a pass is charged: reference, fast, compute-bound, free, or a JSON file
-    #[arg(long, default_value = "reference", value_name = "NAME|FILE")]
-    cost: String,
+    /// [default: reference; with --model, nothing beyond what it takes]
+    #[arg(long, value_name = "NAME|FILE")]
+    cost: Option<String>,
     /// Whether the model's thread spins or sleeps for that time
     #[arg(long, default_value = "spin", value_parser = pacing())]
     pacing: Pacing,
-    /// Build the stand-in model from this text. Every anchor and peer needs the same
-    #[arg(long, value_name = "FILE")]
-    corpus: Option<PathBuf>,
+    #[command(flatten)]
+    choice: Choice,
+    /// The most streams that --model runs at once. Each takes a whole context of cache
+    #[arg(long, value_name = "N", default_value_t = 16)]
+    #[arg(value_parser = clap::value_parser!(u16).range(2..=256))]
+    slots: u16,
     /// How long a finished stream can be resumed before it is erased
     #[arg(long, default_value = "15m", value_parser = humantime::parse_duration, value_name = "TIME")]
     retention: Duration,
@@ -78,7 +81,8 @@ pub(crate) struct Flags {
 
 /// Serves until SIGTERM or SIGINT, and then hands its streams to the other anchors.
 pub(crate) async fn run(flags: Flags) -> Result<()> {
-    let model = Box::new(Target::new(weights(flags.corpus.as_deref())?));
+    let purpose = Use::Serving { slots: flags.slots };
+    let model = anchor::on_a_passing_thread(|| flags.choice.load(purpose))?;
     let settings = flags.settings(&*model)?;
     let metrics_listener = TcpListener::bind(flags.metrics_listen)
         .await
@@ -94,29 +98,39 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
 
 impl Flags {
     fn settings(&self, model: &dyn Model) -> Result<Settings> {
-        let cost = self.cost()?;
+        let mut cost = self.cost()?;
+        let slot_tokens = model.limits().slot_tokens;
+        if slot_tokens > 0 {
+            cost.cache_tokens = usize::from(self.slots) * slot_tokens;
+        }
         ensure!(
             cost.cache_tokens >= model.context_tokens(),
             "--cost: cache_tokens must be at least the model's context, {}",
             model.context_tokens()
         );
         let policy = self.policy.as_deref().map(serde_json::from_str).transpose();
+        let policy: speculation::Policy =
+            policy.context("cannot use --policy")?.unwrap_or_default();
+        ensure!(
+            !policy.self_draft || self.choice.model.is_none(),
+            "--policy: only the stand-in can self_draft; run a peer beside this anchor instead"
+        );
         let secrets = secrets::Folder::at(&self.secrets);
         Ok(Settings {
-            ledger: self.ledger(cost.cache_tokens as u64)?,
+            ledger: self.ledger(cost.cache_tokens as u64, slot_tokens as u64)?,
             listen: self.listen.to_string(),
             peer_listen: self.peer_listen.to_string(),
             identity: secrets.identity(Role::Anchor).context("cannot use --secrets")?,
             keyring: secrets.keyring().context("cannot use --secrets")?,
             max_peers: self.max_peers,
-            model_name: "stand-in".into(),
+            model_name: model::name(self.choice.model.as_deref()),
             cost,
             pacing: self.pacing,
-            policy: policy.context("cannot use --policy")?.unwrap_or_default(),
+            policy,
         })
     }
 
-    fn ledger(&self, cache_tokens: u64) -> Result<ledger::Settings> {
+    fn ledger(&self, cache_tokens: u64, slot_tokens: u64) -> Result<ledger::Settings> {
         let id = AnchorId(self.id);
         let anchors: BTreeMap<_, _> = self.anchors.iter().cloned().collect();
         ensure!(anchors.len() == self.anchors.len(), "--anchors gives two anchors the same number");
@@ -138,6 +152,7 @@ impl Flags {
             anchors,
             peer_address: self.peer_address.clone().unwrap_or(usual_peer_address),
             cache_tokens,
+            slot_tokens,
             retention: self.retention,
             grace: self.grace,
             started: SystemTime::now(),
@@ -146,13 +161,14 @@ impl Flags {
     }
 
     fn cost(&self) -> Result<Cost> {
-        if let Some(cost) = Cost::named(&self.cost) {
+        let name = self.cost.as_deref().unwrap_or(self.choice.usual_cost());
+        if let Some(cost) = Cost::named(name) {
             return Ok(cost);
         }
-        let profile = read_to_string(&self.cost).with_context(|| {
-            format!("--cost {} is not reference, fast, compute-bound, free or a file", self.cost)
+        let profile = read_to_string(name).with_context(|| {
+            format!("--cost {name} is not reference, fast, compute-bound, free or a file")
         })?;
-        serde_json::from_str(&profile).with_context(|| format!("cannot use --cost {}", self.cost))
+        serde_json::from_str(&profile).with_context(|| format!("cannot use --cost {name}"))
     }
 }
 

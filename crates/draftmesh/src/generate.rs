@@ -1,29 +1,26 @@
 //! `draftmesh generate`: the oracle. One token at a time, with no batch, no peers and no cost.
 
 use std::io::{self, BufRead, Write};
-use std::path::PathBuf;
 
 use gateway::{ApiError, finish_reason, parse_chat};
-use model::stand_in::Target;
 use model::{Model, Unservable};
 use serde_json::{Value, json};
 
-use crate::files::weights;
+use crate::models::{Choice, Use};
 
 /// The flags of `draftmesh generate`.
 #[derive(clap::Args)]
 pub(crate) struct Flags {
-    /// The corpus that the anchors were given, if any
-    #[arg(long, value_name = "FILE")]
-    corpus: Option<PathBuf>,
+    #[command(flatten)]
+    choice: Choice,
 }
 
 /// Answers each request's body on standard input with one line: its reply, or an error.
 pub(crate) fn run(flags: Flags) -> anyhow::Result<()> {
-    let mut model = Target::new(weights(flags.corpus.as_deref())?);
+    let mut model = flags.choice.load(Use::Alone)?;
     let mut output = io::stdout().lock();
     for body in io::stdin().lock().split(b'\n') {
-        let line = answer(&mut model, &body?).unwrap_or_else(|error| error.to_json());
+        let line = answer(&mut *model, &body?).unwrap_or_else(|error| error.to_json());
         writeln!(output, "{line}")?;
         output.flush()?;
     }

@@ -11,6 +11,7 @@ mod files;
 mod fleet;
 mod gateway;
 mod generate;
+mod models;
 mod peer;
 mod secrets;
 mod stop;
@@ -82,8 +83,8 @@ fn main() -> ExitCode {
 }
 
 fn start(Cli { command }: Cli) -> anyhow::Result<()> {
-    let filter =
-        EnvFilter::try_from_env("DRAFTMESH_LOG").unwrap_or_else(|_| "info,openraft=off".into());
+    let filter = EnvFilter::try_from_env("DRAFTMESH_LOG")
+        .unwrap_or_else(|_| "info,openraft=off,llama-cpp-2=off".into());
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
     log.with_ansi(io::stderr().is_terminal()).init();
     #[cfg(unix)]

@@ -2,12 +2,13 @@
 
 use std::env;
 use std::net::SocketAddr;
+use std::num::NonZero;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
 use link::{Network, Tcp, ToAnchors};
-use model::stand_in::{Guesser, Weights};
+use model::stand_in::Weights;
 use peer::{Dialler, Hours, Manners, Proxy};
 use prometheus_client::registry::Registry;
 use protocol::Address;
@@ -23,6 +24,12 @@ pub(crate) struct Flags {
     /// How often the stand-in draft model guesses right, from 0 to 1
     #[arg(long, default_value_t = 0.8)]
     agreement: f32,
+    /// Draft with this real model. It must have the vocabulary of the anchors' --model
+    #[arg(long, value_name = "FILE.gguf", conflicts_with_all = ["agreement", "corpus"])]
+    model: Option<PathBuf>,
+    /// The threads that run --model [default: one for every two cores, up to 8]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZero<u16>>,
     /// What anchors call this machine in their logs and pages [default: its host name]
     #[arg(long)]
     name: Option<String>,
@@ -64,15 +71,17 @@ pub(crate) struct Joining {
 /// Drafts until the process is stopped, or every anchor has refused it.
 pub(crate) async fn run(flags: Flags) -> anyhow::Result<()> {
     let network = flags.network()?;
-    let Flags { joining, agreement, name, hours, pause_file, .. } = flags;
+    let Flags { joining, agreement, model, threads, name, hours, pause_file, .. } = flags;
     anyhow::ensure!((0.0..=1.0).contains(&agreement), "--agreement must be from 0 to 1");
-    let (join_token, weights) = (joining.token()?, joining.weights()?);
-    let vocabulary = weights.tokenizer().fingerprint();
+    let join_token = joining.token()?;
+    let (drafter, vocabulary) = match model {
+        Some(path) => crate::models::drafter(&path, threads)?,
+        None => crate::models::stand_in_drafter(joining.weights()?, agreement),
+    };
     let name = name.unwrap_or_else(|| gethostname::gethostname().display().to_string());
     let hello = Hello { version: VERSION, join_token, vocabulary, name };
     let dialler =
         Dialler::new(joining.secure(network)?, joining.join.clone(), hello, rand::random());
-    let drafter = Box::new(Guesser::new(weights, agreement));
     let mut registry = Registry::default();
     let drafting = peer::run(dialler, drafter, Manners { hours, pause_file }, &mut registry);
     joining.serve_metrics(registry).await?;

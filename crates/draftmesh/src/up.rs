@@ -3,8 +3,10 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use lab::cluster::{Cluster, Manifest, Role, SMALL_FLEET, Settings};
+
+use crate::models::{Choice, threads_each};
 
 #[derive(clap::Args)]
 pub(crate) struct Flags {
@@ -14,24 +16,24 @@ pub(crate) struct Flags {
     /// How many gateways.
     #[arg(long, value_name = "N", default_value_t = 1)]
     gateways: usize,
-    /// The simulated peers [default: two dozen, a few of them hostile].
+    /// The simulated peers [default: two dozen, a few of them hostile; with --model, none].
     #[arg(long, value_name = "FILE|none")]
     fleet: Option<String>,
-    /// What a pass costs: reference, fast, compute-bound, free, or a file.
-    #[arg(long, value_name = "NAME|FILE", default_value = "reference")]
-    cost: String,
-    /// A real model's file. This build serves only the stand-in.
-    #[arg(long, value_name = "FILE")]
-    model: Option<PathBuf>,
+    /// What a pass costs: reference, fast, compute-bound, free, or a file [default: reference; with
+    /// --model, nothing beyond what it takes].
+    #[arg(long, value_name = "NAME|FILE")]
+    cost: Option<String>,
+    #[command(flatten)]
+    choice: Choice,
+    /// The most streams that each anchor runs at once with --model [default: 16].
+    #[arg(long, value_name = "N")]
+    slots: Option<u16>,
     /// The folder for ledgers, secrets, logs and cluster.json.
     #[arg(long, value_name = "DIR", default_value = "draftmesh-data")]
     data: PathBuf,
     /// The first gateway's address; the others take the next ports. Port 0 picks free ones.
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:8080")]
     listen: SocketAddr,
-    /// Build the stand-in from this text.
-    #[arg(long, value_name = "FILE")]
-    corpus: Option<PathBuf>,
     /// Whether anchors spin or sleep through the cost of a pass.
     #[arg(long, value_parser = ["spin", "sleep"])]
     pacing: Option<String>,
@@ -48,14 +50,17 @@ pub(crate) struct Flags {
 
 impl Flags {
     fn settings(self) -> Result<Settings> {
-        ensure!(
-            self.model.is_none(),
-            "--model: this build serves only the stand-in model; leave the flag out, \
-             or give the stand-in your own text with --corpus"
-        );
+        let cost = self.cost.unwrap_or_else(|| self.choice.usual_cost().into());
+        let Choice { corpus, model, context_tokens, cache_type, threads } = self.choice;
+        let threads = threads.unwrap_or_else(|| threads_each(self.anchors + 1));
+        let if_real = |value: String| model.is_some().then_some(value);
         let fleet = match self.fleet.as_deref() {
-            None => Some(SMALL_FLEET.into()),
+            None => model.is_none().then(|| SMALL_FLEET.into()),
             Some("none") => None,
+            Some(_) if model.is_some() => bail!(
+                "--fleet: simulated peers know only the stand-in; with --model, run \
+                 `draftmesh peer --model` instead"
+            ),
             Some(path) => Some(
                 std::fs::read_to_string(path)
                     .with_context(|| format!("--fleet: cannot read {path}"))?,
@@ -66,6 +71,10 @@ impl Flags {
             ("--retention", self.retention),
             ("--grace", self.grace),
             ("--policy", self.policy),
+            ("--slots", self.slots.map(|slots| slots.to_string())),
+            ("--context-tokens", if_real(context_tokens.to_string())),
+            ("--cache-type", if_real(cache_type)),
+            ("--threads", if_real(threads.to_string())),
         ];
         let given = passed_on.into_iter().filter_map(|(flag, value)| Some([flag.into(), value?]));
         Ok(Settings {
@@ -73,8 +82,9 @@ impl Flags {
             gateways: self.gateways,
             listen: self.listen,
             fleet,
-            cost: self.cost,
-            corpus: self.corpus,
+            cost,
+            corpus,
+            model,
             anchor_flags: given.flatten().collect(),
             ..Settings::new(std::env::current_exe()?, self.data)
         })

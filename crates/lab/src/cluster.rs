@@ -29,6 +29,8 @@ pub const SMALL_FLEET: &str = include_str!("../../../benchmark/fleet-small.json"
 
 /// Generous, since a busy two-core machine may be starting several clusters at once.
 const START_TIMEOUT: Duration = Duration::from_secs(120);
+/// A real model tests itself first, on some thousand tokens.
+const REAL_START_TIMEOUT: Duration = Duration::from_secs(900);
 const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_millis(50);
 
@@ -53,6 +55,8 @@ pub struct Settings {
     pub cost: String,
     /// The text that the stand-in is built from, if not its own.
     pub corpus: Option<PathBuf>,
+    /// The real model that the anchors run, if any.
+    pub model: Option<PathBuf>,
     /// More flags for every anchor, such as `["--pacing", "sleep"]`.
     pub anchor_flags: Vec<String>,
 }
@@ -70,6 +74,7 @@ impl Settings {
             seed: 0,
             cost: "reference".into(),
             corpus: None,
+            model: None,
             anchor_flags: Vec::new(),
         }
     }
@@ -133,6 +138,7 @@ pub struct Cluster {
     manifest_path: PathBuf,
     processes: Mutex<BTreeMap<String, Process>>,
     http: Http,
+    start_timeout: Duration,
     watchdog: Watchdog,
     _ports: Ports,
 }
@@ -156,6 +162,11 @@ impl Cluster {
             manifest_path: layout.manifest_path,
             processes: Mutex::default(),
             http: Http::new(),
+            start_timeout: if settings.model.is_some() {
+                REAL_START_TIMEOUT
+            } else {
+                START_TIMEOUT
+            },
             watchdog: Watchdog::start()?,
             _ports: layout.ports,
         };
@@ -270,12 +281,13 @@ impl Cluster {
 
     async fn starting(&self, awaited: &str, condition: impl Future<Output = ()>) -> Result<()> {
         let started = self.processes().clone();
+        let patience = self.start_timeout;
         tokio::select! {
             () = condition => Ok(()),
             death = first_death(started) => bail!("{death}"),
-            () = sleep(START_TIMEOUT) => {
+            () = sleep(patience) => {
                 let logs = self.manifest_path.with_file_name("logs");
-                bail!("waited {START_TIMEOUT:?} for {awaited}; see the logs in {}", logs.display())
+                bail!("waited {patience:?} for {awaited}; see the logs in {}", logs.display())
             }
         }
     }

@@ -25,3 +25,9 @@ pub use pass::{Branch, Logits, Model, Segment, Slot};
 pub use reply::{Ending, ReplyText};
 pub use sampler::{Sampling, keep_best};
 pub use tokenizer::{Fingerprint, Token, Tokenizer};
+
+/// What clients call the model in this file, or the stand-in.
+pub fn name(file: Option<&std::path::Path>) -> String {
+    file.and_then(|file| file.file_stem())
+        .map_or("stand-in".into(), |stem| stem.to_string_lossy().into())
+}

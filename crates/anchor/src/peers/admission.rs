@@ -82,7 +82,8 @@ fn judge(first: &[u8], door: &Door) -> Result<Result<(String, Arc<Grant>), Strin
         }
         Some(_) if hello.vocabulary != door.vocabulary => {
             Err("the peer's vocabulary is not the anchor's; give it a --model of the anchor's \
-                 family, or give both the same --corpus".into())
+                 family, or give both the same --corpus"
+                .into())
         }
         Some(grant) => Ok((name, grant)),
     })

@@ -36,6 +36,7 @@ pub(super) fn lay_out(settings: &Settings) -> Result<Layout> {
     let _ = fs::remove_file(&manifest_path);
 
     let corpus = settings.corpus.as_deref().map(|path| absolute("--corpus", path)).transpose()?;
+    let model = settings.model.as_deref().map(|path| absolute("--model", path)).transpose()?;
     let mut plan = Plan {
         settings,
         program: absolute("the program", &settings.program)?,
@@ -46,7 +47,7 @@ pub(super) fn lay_out(settings: &Settings) -> Result<Layout> {
         ports,
         nodes: Vec::new(),
     };
-    plan.add_anchors()?;
+    plan.add_anchors(model.as_deref())?;
     let urls = plan.add_gateways()?;
     let peers = settings.fleet.as_deref().map_or(Ok(0), |fleet| plan.add_fleet(fleet))?;
 
@@ -57,7 +58,7 @@ pub(super) fn lay_out(settings: &Settings) -> Result<Layout> {
         api_keys,
         operator_key,
         join_token,
-        model: "stand-in".into(),
+        model: model::name(model.as_deref().map(Path::new)),
         nodes: plan.nodes,
     };
     Ok(Layout { manifest, manifest_path, peers, ports: plan.ports })
@@ -78,7 +79,7 @@ struct Plan<'a> {
 }
 
 impl Plan<'_> {
-    fn add_anchors(&mut self) -> Result<()> {
+    fn add_anchors(&mut self, model: Option<&str>) -> Result<()> {
         let Settings { anchors, cost, anchor_flags, .. } = self.settings;
         let cost = match Cost::named(cost) {
             Some(_) => cost.clone(),
@@ -97,6 +98,7 @@ impl Plan<'_> {
                 ("--cost", cost.clone()),
             ]);
             flags.extend(self.corpus.iter().chain(anchor_flags).cloned());
+            flags.extend(model.into_iter().flat_map(|path| ["--model".into(), path.into()]));
             flags.extend((*anchors == 1).then(|| "--no-standby".into()));
             self.add(Role::Anchor, id, flags)?.data = Some(data.into());
         }

@@ -1,0 +1,130 @@
+//! Which model a subcommand runs: the stand-in, or a real one from a GGUF file.
+
+use std::num::NonZero;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use model::stand_in::{Guesser, Target, Weights};
+use model::{Drafter, Fingerprint, Model};
+
+use crate::files::weights;
+
+/// The flags that choose a target. Anchors and `generate` agree only if these do.
+#[derive(clap::Args)]
+pub(crate) struct Choice {
+    /// Build the stand-in model from this text. Every anchor and peer needs the same
+    #[arg(long, value_name = "FILE")]
+    pub(crate) corpus: Option<PathBuf>,
+    /// Run this real model instead of the stand-in. See docs/real-models.md
+    #[arg(long, value_name = "FILE.gguf", conflicts_with = "corpus")]
+    pub(crate) model: Option<PathBuf>,
+    /// The most tokens in one chat with --model, reply included
+    #[arg(long, value_name = "N", default_value_t = 2048)]
+    pub(crate) context_tokens: usize,
+    /// How --model's cache is stored. Each way yields its own text
+    #[arg(long, default_value = "q8_0", value_parser = ["q8_0", "bf16", "f16"])]
+    pub(crate) cache_type: String,
+    /// The threads that run --model [default: one for each core, up to 8]
+    #[arg(long, value_name = "N")]
+    pub(crate) threads: Option<NonZero<u16>>,
+}
+
+/// What a target is wanted for.
+#[derive(Clone, Copy)]
+#[cfg_attr(not(feature = "llama"), expect(dead_code, reason = "the stand-in has no slots"))]
+pub(crate) enum Use {
+    /// One stream at a time, with no drafts.
+    Alone,
+    /// This many streams at once, which it must first prove that it can do exactly.
+    Serving { slots: u16 },
+}
+
+impl Choice {
+    /// The cost profile, if none is given. A real model pays its own way.
+    pub(crate) fn usual_cost(&self) -> &'static str {
+        if self.model.is_some() { "free" } else { "reference" }
+    }
+
+    pub(crate) fn load(&self, purpose: Use) -> Result<Box<dyn Model>> {
+        match &self.model {
+            None => Ok(Box::new(Target::new(weights(self.corpus.as_deref())?))),
+            Some(path) => real::target(path, self, purpose).with_context(|| unusable(path)),
+        }
+    }
+}
+
+/// A stand-in draft model, and the fingerprint of its vocabulary.
+pub(crate) fn stand_in_drafter(
+    weights: Arc<Weights>,
+    agreement: f32,
+) -> (Box<dyn Drafter>, Fingerprint) {
+    let vocabulary = weights.tokenizer().fingerprint();
+    (Box::new(Guesser::new(weights, agreement)), vocabulary)
+}
+
+/// The real draft model in a file, and the fingerprint of its vocabulary.
+pub(crate) fn drafter(
+    path: &Path,
+    threads: Option<NonZero<u16>>,
+) -> Result<(Box<dyn Drafter>, Fingerprint)> {
+    real::drafter(path, threads.unwrap_or_else(|| threads_each(2))).with_context(|| unusable(path))
+}
+
+/// The threads for one of `sharers` models on this machine. They wait for each other many times a
+/// pass, so one too many costs far more than one too few.
+pub(crate) fn threads_each(sharers: usize) -> NonZero<u16> {
+    let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+    NonZero::new((cores / sharers).min(8) as u16).unwrap_or(NonZero::<u16>::MIN)
+}
+
+fn unusable(path: &Path) -> String {
+    format!("cannot use --model {}", path.display())
+}
+
+#[cfg(feature = "llama")]
+mod real {
+    use llama::{CacheType, Guesser, Settings, Target, Weights};
+
+    use super::*;
+
+    pub(super) fn target(path: &Path, choice: &Choice, purpose: Use) -> Result<Box<dyn Model>> {
+        let cache = match choice.cache_type.as_str() {
+            "q8_0" => CacheType::Q8_0,
+            "bf16" => CacheType::Bf16,
+            _ => CacheType::F16,
+        };
+        let threads = choice.threads.unwrap_or_else(|| threads_each(1));
+        let settings = Settings { context_tokens: choice.context_tokens, slots: 1, cache, threads };
+        let weights = Weights::load(path)?;
+        Ok(Box::new(match purpose {
+            Use::Alone => Target::new(weights, settings)?,
+            Use::Serving { slots } => {
+                Target::new(weights, Settings { slots: slots.into(), ..settings })?.tested()?
+            }
+        }))
+    }
+
+    pub(super) fn drafter(
+        path: &Path,
+        threads: NonZero<u16>,
+    ) -> Result<(Box<dyn Drafter>, Fingerprint)> {
+        let weights = Weights::load(path)?;
+        Ok((Box::new(Guesser::new(&weights, threads)?), weights.tokenizer().fingerprint()))
+    }
+}
+
+#[cfg(not(feature = "llama"))]
+mod real {
+    use super::*;
+
+    const ABSENT: &str = "this build has only the stand-in; build it with `--features llama`";
+
+    pub(super) fn target(_: &Path, _: &Choice, _: Use) -> Result<Box<dyn Model>> {
+        anyhow::bail!(ABSENT)
+    }
+
+    pub(super) fn drafter(_: &Path, _: NonZero<u16>) -> Result<(Box<dyn Drafter>, Fingerprint)> {
+        anyhow::bail!(ABSENT)
+    }
+}

@@ -1,0 +1,19 @@
+//! Real models, from GGUF files, through llama.cpp: a [`Target`] for anchors and a [`Guesser`] for
+//! peers.
+//!
+//! Without the feature `llama` this crate is empty, so that the default build needs no C++ toolchain.
+#![cfg(feature = "llama")]
+
+mod error;
+mod guesser;
+mod rows;
+mod session;
+mod target;
+mod template;
+mod vocabulary;
+mod weights;
+
+pub use error::Error;
+pub use guesser::Guesser;
+pub use target::{CacheType, Settings, Target};
+pub use weights::Weights;

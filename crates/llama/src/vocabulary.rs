@@ -1,0 +1,115 @@
+//! A model's own tokenizer.
+
+use aho_corasick::AhoCorasick;
+use llama_cpp_2::model::LlamaModel;
+use llama_cpp_2::token::LlamaToken;
+use llama_cpp_2::vocab::LlamaVocab;
+use model::{Fingerprint, Message, Token, Tokenizer};
+
+use crate::Error;
+use crate::template::Template;
+
+const ZERO_WIDTH_SPACE: char = '\u{200b}';
+
+pub(crate) struct Vocabulary {
+    inner: LlamaVocab<'static>,
+    bytes: Vec<Vec<u8>>,
+    /// Every token with which the model may end a reply.
+    endings: Vec<Token>,
+    end_of_reply: Token,
+    /// Finds the spellings of control tokens.
+    controls: AhoCorasick,
+    /// Only an anchor needs one, so a draft model may do without.
+    template: Result<Template, String>,
+}
+
+impl Vocabulary {
+    pub(crate) fn new(model: &'static LlamaModel) -> Self {
+        let inner = model.vocab();
+        let spell = |token: LlamaToken| match token.0 {
+            0.. => String::from_utf8_lossy(&inner.token_to_piece(token, true, None)).into_owned(),
+            _ => String::new(),
+        };
+        let controls = inner.tokens().filter(|&token| inner.is_control(token)).map(spell);
+        let controls = AhoCorasick::new(controls.filter(|it| it.chars().count() > 1));
+        let template = match model.chat_template(None).map(|source| source.to_string()) {
+            Ok(Ok(source)) => Template::new(source, spell(inner.bos()), spell(inner.eos()))
+                .map_err(|error| error.to_string()),
+            _ => Err("the file has none".into()),
+        };
+        Self {
+            bytes: inner.tokens().map(|token| inner.token_to_piece(token, false, None)).collect(),
+            endings: inner.tokens().filter(|&token| inner.is_eog(token)).map(ours).collect(),
+            end_of_reply: ours(inner.eos()),
+            controls: controls.expect("a vocabulary has few control tokens"),
+            template,
+            inner,
+        }
+    }
+
+    pub(crate) fn check_template(&self) -> Result<(), Error> {
+        self.template.as_ref().map(drop).map_err(|reason| Error::Template(reason.clone()))
+    }
+
+    pub(crate) fn is_ending(&self, token: Token) -> bool {
+        self.endings.contains(&token)
+    }
+
+    /// Adds the token that opens a text, if the model wants one and no template has written it.
+    fn begun(&self, mut tokens: Vec<LlamaToken>) -> Vec<Token> {
+        let begin = if self.inner.bos().0 < 0 { self.inner.eos() } else { self.inner.bos() };
+        if tokens.first().is_none_or(|&first| self.inner.should_add_bos() && first != begin) {
+            tokens.insert(0, begin);
+        }
+        tokens.into_iter().map(ours).collect()
+    }
+
+    /// Breaks up whatever spells a control token, so that no message can forge another's turn.
+    fn defuse(&self, text: &str) -> String {
+        let mut defused = String::new();
+        self.controls.replace_all_with(text, &mut defused, |_, spelling, defused| {
+            let mut characters = spelling.chars();
+            defused
+                .extend(characters.next().into_iter().chain([ZERO_WIDTH_SPACE]).chain(characters));
+            true
+        });
+        defused
+    }
+}
+
+impl Tokenizer for Vocabulary {
+    fn encode_chat(&self, messages: &[Message]) -> Vec<Token> {
+        let defuse = |it: &Message| Message { role: it.role, content: self.defuse(&it.content) };
+        let messages: Vec<Message> = messages.iter().map(defuse).collect();
+        let template = self.template.as_ref().expect("a target has a chat template");
+        self.begun(self.inner.tokenize(template.render(&messages).as_bytes(), false, true))
+    }
+
+    fn encode_text(&self, text: &str) -> Vec<Token> {
+        self.begun(self.inner.tokenize(text.as_bytes(), false, false))
+    }
+
+    fn bytes(&self, token: Token) -> &[u8] {
+        self.bytes.get(token.0 as usize).map_or(&[], Vec::as_slice)
+    }
+
+    fn end_of_reply(&self) -> Token {
+        self.end_of_reply
+    }
+
+    fn vocabulary_size(&self) -> u32 {
+        self.bytes.len() as u32
+    }
+
+    fn fingerprint(&self) -> Fingerprint {
+        let mut digest = blake3::Hasher::new();
+        for bytes in &self.bytes {
+            digest.update(&(bytes.len() as u64).to_le_bytes()).update(bytes);
+        }
+        digest.finalize().into()
+    }
+}
+
+fn ours(token: LlamaToken) -> Token {
+    Token(token.0.cast_unsigned())
+}
