@@ -311,14 +311,25 @@ async fn many_flooders_share_one_limit_evenly() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_message_of_endless_empty_fragments_is_hung_up_on_even_with_pings_between() {
-    let mut anchor = Anchor::new(1);
-    let (socket, _outbox) = anchor.join().await;
-    let mut io = socket.into_inner();
-    io.write_all(&frame(0x02, &[])).await.unwrap();
-    let babble = [frame(0x00, &[]).repeat(100), frame(0x89, &[])].concat();
-    tokio::spawn(async move { while io.write_all(&babble).await.is_ok() {} });
-    assert!(anchor.time_to_leave().await < SECOND);
+async fn endless_empty_fragments_are_soon_hung_up_on_with_or_without_pings_between() {
+    for between in [Vec::new(), frame(0x89, &[])] {
+        let mut anchor = Anchor::new(1);
+        let (socket, _outbox) = anchor.join().await;
+        let mut io = socket.into_inner();
+        io.write_all(&frame(0x02, &[])).await.unwrap();
+        let babble = [frame(0x00, &[]).repeat(100), between].concat();
+        // The clock is paused, so time alone would not notice a flood that is read at full speed.
+        let written = tokio::spawn(async move {
+            let mut bytes = 0;
+            while bytes < 10_000_000 && io.write_all(&babble).await.is_ok() {
+                bytes += babble.len();
+            }
+            bytes
+        });
+        assert!(anchor.time_to_leave().await < SECOND);
+        let taken = written.await.unwrap() - PIPE_BYTES;
+        assert!(taken < 600_000, "{taken}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
