@@ -15,9 +15,9 @@ use hyper::{Request, Response};
 use hyper_util::rt::TokioIo;
 use link::{Network, Simulated};
 use model::stand_in::Weights;
-use rand::RngExt;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
@@ -43,6 +43,8 @@ pub(super) enum Habit {
     Hopper,
     /// Two resumers with one key, which must make one stream.
     Twins,
+    /// A resumer that erases its stream while it reads, which is how a stream comes to break.
+    Eraser,
 }
 
 /// What all the clients share.
@@ -58,12 +60,15 @@ pub(super) struct Crowd {
 }
 
 /// One request.
+#[derive(Debug)]
 struct Chat {
     number: u64,
     habit: Habit,
     api_key: &'static str,
     body: Value,
     asked: Duration,
+    /// Its stream cannot have been erased before this.
+    kept_until: Duration,
 }
 
 /// How one connection ended.
@@ -90,13 +95,18 @@ impl Crowd {
     pub(super) async fn ask(&self, habit: Habit, random: &mut SmallRng) {
         let number = self.chats.replace(self.chats.get() + 1);
         let api_key = API_KEYS.choose(random).expect("there are some");
-        let chat = Chat { number, habit, api_key, body: body(random), asked: self.witness.now() };
+        let asked = self.witness.now();
+        let kept_until = if habit == Habit::Eraser { asked } else { asked + self.terms.retention };
+        let chat = Chat { number, habit, api_key, body: body(random), asked, kept_until };
+        let mut other = SmallRng::from_rng(random);
         match habit {
             Habit::Stock => self.ask_once(&chat, random.random_range(0..GATEWAYS)).await,
             Habit::Resumer | Habit::Hopper => self.persist(&chat, random).await,
             Habit::Twins => {
-                let mut other = rand::SeedableRng::from_rng(random);
                 futures::join!(self.persist(&chat, random), self.persist(&chat, &mut other));
+            }
+            Habit::Eraser => {
+                futures::join!(self.persist(&chat, random), self.erase(&chat, &mut other));
             }
         }
     }
@@ -114,6 +124,7 @@ impl Crowd {
                 self.judge_refusal(chat, &refusal, false);
                 sleep(5 * RETRY).await;
             }
+            Err(_) if reading.as_ref().is_some_and(Reading::was_erased) => {}
             Err(error) if reading.is_some() && kills() == kills_before => {
                 let seen = format!("chat {} broke, with its gateway well: {error:#}", chat.number);
                 self.witness.object(Check::Finishes, seen);
@@ -133,9 +144,10 @@ impl Crowd {
                 Ok(Attempt::Done) => return self.witness.count("replies finished under a key", 1),
                 Ok(Attempt::Left) => {}
                 Ok(Attempt::Refused { status: 410, .. })
-                    if self.witness.now() >= self.kept_until(chat) =>
+                    if self.witness.now() >= chat.kept_until =>
                 {
-                    return self.witness.count("replies erased before they were resumed", 1);
+                    let was_told = reading.as_ref().is_some_and(Reading::was_erased);
+                    return self.witness.count("replies seen to break", was_told.into());
                 }
                 Ok(refusal) => {
                     self.judge_refusal(chat, &refusal, resumes);
@@ -143,6 +155,22 @@ impl Crowd {
                 }
                 Err(_) => sleep(RETRY).await,
             }
+        }
+    }
+
+    /// Erases a chat after a while, and then asks for it again.
+    async fn erase(&self, chat: &Chat, random: &mut SmallRng) {
+        sleep(Duration::from_millis(random.random_range(0..1_500))).await;
+        let mut status = async |method| loop {
+            let sending = send(method, chat, random.random_range(0..GATEWAYS), 0);
+            match timeout(RESTLESSNESS, sending).await {
+                Ok(Ok(response)) if response.status() != 503 => return response.status().as_u16(),
+                _ => sleep(RETRY).await,
+            }
+        };
+        match [status("DELETE").await, status("POST").await] {
+            [204, 410] => self.witness.count("erasures", 1),
+            other => self.witness.object(Check::Durable, format!("erasing {chat:?}: {other:?}")),
         }
     }
 
@@ -166,7 +194,7 @@ impl Crowd {
     ) -> Result<Attempt> {
         let patience = if chat.habit == Habit::Stock { Duration::MAX } else { RESTLESSNESS };
         let had = reading.as_ref().map_or(0, Reading::tokens);
-        let mut response = timeout(patience, send(chat, gateway, had)).await??;
+        let mut response = timeout(patience, send("POST", chat, gateway, had)).await??;
         let status = response.status().as_u16();
         self.witness.note(("chat", chat.number, chat.habit, "after", had, "answered", status));
         if status != 200 {
@@ -191,18 +219,14 @@ impl Crowd {
     fn read(&self, chat: &Chat, reading: &mut Reading, block: Option<&str>) -> bool {
         self.witness.absorb(&block);
         let had = reading.tokens();
-        if let Err((check, seen)) = reading.read(block) {
+        if let Err((check, seen)) = reading.read(block, self.witness.now() >= chat.kept_until) {
             self.witness.object(check, format!("chat {}, after {had}: {seen}", chat.number));
             return true;
         }
-        let (tokens, until) = (reading.tokens(), self.kept_until(chat));
+        let (tokens, until) = (reading.tokens(), chat.kept_until);
         reading.stream().inspect(|&stream| self.witness.owe(Debt { stream, tokens, until }));
         self.witness.count("tokens compared with the oracle's", (tokens - had) as u64);
         reading.is_done()
-    }
-
-    fn kept_until(&self, chat: &Chat) -> Duration {
-        chat.asked + self.terms.retention
     }
 
     fn end_wait(&self, chat: &Chat) {
@@ -236,9 +260,11 @@ fn body(random: &mut SmallRng) -> Value {
     body
 }
 
-async fn send(chat: &Chat, gateway: usize, had: usize) -> Result<Response<Incoming>> {
+async fn send(method: &str, chat: &Chat, gateway: usize, had: usize) -> Result<Response<Incoming>> {
     let address = Node::Gateway(gateway).address();
-    let mut request = Request::post("/v1/chat/completions")
+    let mut request = Request::builder()
+        .method(method)
+        .uri("/v1/chat/completions")
         .header("host", &address)
         .header("authorization", format!("Bearer {}", chat.api_key));
     if chat.habit != Habit::Stock {
@@ -248,7 +274,8 @@ async fn send(chat: &Chat, gateway: usize, had: usize) -> Result<Response<Incomi
     let (mut sender, connection) = hyper::client::conn::http1::handshake(socket).await?;
     // It ends by itself when the response is dropped.
     tokio::spawn(connection);
-    Ok(sender.send_request(request.body(Full::<Bytes>::from(chat.body.to_string()))?).await?)
+    let body = if method == "POST" { chat.body.to_string() } else { String::new() };
+    Ok(sender.send_request(request.body(Full::<Bytes>::from(body))?).await?)
 }
 
 /// The lines up to the next blank one, or `None` if the body has ended cleanly.

@@ -15,8 +15,15 @@ use super::faults::Fault;
 use super::wiring::{Node, Terms};
 use super::witness::{Check, Witness};
 
-const REGULARS: [Habit; 6] =
-    [Habit::Stock, Habit::Stock, Habit::Stock, Habit::Resumer, Habit::Hopper, Habit::Twins];
+const REGULARS: [Habit; 7] = [
+    Habit::Stock,
+    Habit::Stock,
+    Habit::Stock,
+    Habit::Resumer,
+    Habit::Hopper,
+    Habit::Twins,
+    Habit::Eraser,
+];
 const STORMS: usize = 2;
 const FAULTS_IN_A_STORM: usize = 7;
 /// What is promised to a quiet cluster that loses one anchor.
@@ -89,10 +96,14 @@ impl Story {
             let most = 1 << self.random.random_range(3..11);
             self.pass_time(most / 2..most)?;
         }
+        // Now and then for longer than a gateway waits for a quorum.
+        if self.random.random_ratio(1, 12) {
+            self.pass_time(4_000..5_000)?;
+        }
         Ok(())
     }
 
-    /// The leader as often as not.
+    /// The leader about as often as not.
     fn victim(&mut self) -> u32 {
         let anyone = self.random.random_range(0..self.cluster.terms.anchors);
         if self.random.random_ratio(1, 4) {

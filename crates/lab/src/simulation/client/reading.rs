@@ -15,6 +15,7 @@ pub(super) struct Reading {
     tokens: usize,
     text: String,
     is_done: bool,
+    was_erased: bool,
 }
 
 impl Reading {
@@ -24,7 +25,14 @@ impl Reading {
         let (chat, _) = gateway::parse_chat(body.to_string().as_bytes()).expect("the body is good");
         let request = chat.prepare(&*model.tokenizer(), model.context_tokens(), seed);
         let truth = model::generate(&mut model, &request.expect("the prompt is short"));
-        Self { truth, stream: None, tokens: 0, text: String::new(), is_done: false }
+        Self {
+            truth,
+            stream: None,
+            tokens: 0,
+            text: String::new(),
+            is_done: false,
+            was_erased: false,
+        }
     }
 
     pub(super) fn stream(&self) -> Option<StreamId> {
@@ -39,8 +47,12 @@ impl Reading {
         self.is_done
     }
 
+    pub(super) fn was_erased(&self) -> bool {
+        self.was_erased
+    }
+
     /// Takes the lines of an event, or `None` for the clean end of the body.
-    pub(super) fn read(&mut self, block: Option<&str>) -> Result<(), Flaw> {
+    pub(super) fn read(&mut self, block: Option<&str>, may_be_erased: bool) -> Result<(), Flaw> {
         let block = block.ok_or((Check::HonestEnd, "a clean end with no [DONE]".into()))?;
         let field = |name| block.lines().find_map(|line| line.strip_prefix(name));
         let flaw = |check| (check, block.trim().to_owned());
@@ -50,6 +62,10 @@ impl Reading {
             return self.is_whole().then_some(()).ok_or_else(|| flaw(Check::HonestEnd));
         }
         let chunk: Value = serde_json::from_str(data).map_err(|_| flaw(Check::InOrder))?;
+        if may_be_erased && chunk["error"]["code"] == "stream_erased" {
+            self.was_erased = true;
+            return Ok(());
+        }
         self.take(field("id: "), &chunk).map_err(flaw)
     }
 
