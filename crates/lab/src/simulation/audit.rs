@@ -64,6 +64,8 @@ impl Disks {
         let excused = self.harmed;
         let sound = (0..self.all.len() as u32).filter(|id| Some(*id) != excused);
         let states: Vec<Inspection> = sound.map(|id| self.read(id)).collect();
+        // It may well be unreadable, but it may not be another cluster's.
+        _ = excused.map(|id| self.try_to_read(id));
         for debt in self.witness.debts() {
             let holders = states.iter().filter(|state| debt.is_met_by(state, self.witness.now()));
             if holders.count() + usize::from(excused.is_some()) <= self.all.len() / 2 {
@@ -82,13 +84,18 @@ impl Disks {
     }
 
     fn read(&mut self, id: u32) -> Inspection {
-        let node = Node::Anchor(id);
-        let (cluster, state) = Inspection::of(&self.all[id as usize].copy())
-            .inspect_err(|error| self.witness.object(Check::Synced, format!("{node}: {error}")))
-            .unwrap_or_default();
+        self.try_to_read(id).unwrap_or_else(|error| {
+            self.witness.object(Check::Synced, format!("{}: {error}", Node::Anchor(id)));
+            Inspection::default()
+        })
+    }
+
+    fn try_to_read(&mut self, id: u32) -> Result<Inspection, replication::Error> {
+        let (cluster, state) = Inspection::of(&self.all[id as usize].copy())?;
         if cluster.is_some_and(|its| *self.cluster.get_or_insert(its) != its) {
-            self.witness.object(Check::OneCluster, format!("{node} has another cluster's log"));
+            let seen = format!("{} has another cluster's log", Node::Anchor(id));
+            self.witness.object(Check::OneCluster, seen);
         }
-        state
+        Ok(state)
     }
 }

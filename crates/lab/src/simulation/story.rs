@@ -1,17 +1,18 @@
 //! What a seed does: it founds a cluster, takes one anchor away, piles up faults, and mends them.
 
 use std::cell::Cell;
+use std::mem::ManuallyDrop;
 use std::rc::Rc;
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use replication::DiskCopy;
 
 use super::client::{Crowd, Habit};
 use super::cluster::{Cluster, Stopped};
-use super::faults::Fault;
+use super::faults::{Fault, Loss};
 use super::wiring::{Node, Terms};
 use super::witness::{Check, Witness};
 
@@ -48,7 +49,11 @@ pub(super) fn tell(seed: u64, witness: Witness) {
     tracing::info!(?terms);
     let cluster = Cluster::new(terms, SmallRng::from_rng(&mut random), witness.clone());
     let (crowd, (clients, closing, old_disks)) = (Crowd::new(terms, witness), Default::default());
-    _ = Story { cluster, crowd, random, clients, closing, old_disks }.unfold();
+    // It is not dropped after a panic, since a poisoned lock would turn that into an abort.
+    let mut story =
+        ManuallyDrop::new(Story { cluster, crowd, random, clients, closing, old_disks });
+    _ = story.unfold();
+    drop(ManuallyDrop::into_inner(story));
 }
 
 impl Story {
@@ -61,7 +66,11 @@ impl Story {
         self.lose_one_anchor()?;
         for _ in 0..STORMS {
             self.recover()?;
-            self.storm()?;
+            let unlucky = self.victim();
+            if self.random.random_ratio(1, 5) {
+                self.ambush(unlucky)?;
+            }
+            self.storm(unlucky)?;
         }
         self.closing.set(true);
         self.recover()?;
@@ -81,10 +90,28 @@ impl Story {
         Ok(())
     }
 
+    /// One anchor falls behind, and another loses its disk. Then these two are given the chance to
+    /// go on without the third, which alone has everything. Storms arrange this too seldom.
+    fn ambush(&mut self, unlucky: u32) -> Result<(), Stopped> {
+        let mut others = [1, 2].map(|step| (unlucky + step) % self.cluster.terms.anchors);
+        others.shuffle(&mut self.random);
+        let [laggard, keeper] = others;
+        self.suffer(Fault::Split(laggard));
+        self.pass_time(100..800)?;
+        let loss = *[Loss::Wiped, Loss::Old].choose(&mut self.random).expect("there are two");
+        self.suffer(Fault::LoseDisk(unlucky, loss));
+        if self.random.random() {
+            self.suffer(Fault::Heal);
+            self.suffer(Fault::Blackout);
+            self.pass_time(40..200)?;
+        }
+        self.suffer(Fault::Split(keeper));
+        self.pass_time(500..1_000)
+    }
+
     /// Each storm draws from a few kinds of fault, so that rare mixtures come up often.
-    fn storm(&mut self) -> Result<(), Stopped> {
+    fn storm(&mut self, unlucky: u32) -> Result<(), Stopped> {
         let kinds: [usize; 5] = std::array::from_fn(|_| self.random.random_range(0..Fault::KINDS));
-        let unlucky = self.victim();
         for _ in 0..FAULTS_IN_A_STORM {
             let (kind, anchor) = (*kinds.choose(&mut self.random).expect("five"), self.victim());
             let fault = match self.random.random_range(0..8) {
@@ -125,6 +152,10 @@ impl Story {
             _ => {}
         }
         self.cluster.suffer(fault, &self.old_disks);
+        // In an outage the regulars are all stuck in mid-reply, and none would ask for a new one.
+        if self.random.random() {
+            self.add_visitor(Habit::Stock);
+        }
     }
 
     /// Ends all faults, and waits until the cluster could bear the loss of another disk.
