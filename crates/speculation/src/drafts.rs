@@ -124,3 +124,91 @@ impl Drafts {
         self.tree.keep(NodeId::ROOT, |guess| guess.by.is_none_or(|(author, _)| author != peer));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use model::Guess;
+    use protocol::{JobId, Position};
+
+    use super::*;
+
+    fn tokens(text: &str) -> Vec<Token> {
+        text.bytes().map(|byte| Token(byte.into())).collect()
+    }
+
+    /// Merges steps, each a path and its guesses, that were made when the text was `version` long.
+    fn merge(drafts: &mut Drafts, text: &str, version: u32, steps: &[(&str, &str)]) -> Fate {
+        let step = |&(path, guesses): &(&str, &str)| Step {
+            path: tokens(path),
+            guesses: tokens(guesses)
+                .into_iter()
+                .map(|token| Guess { token, confidence: 0.5 })
+                .collect(),
+        };
+        let draft = Draft {
+            job: JobId(0),
+            version: Position(version),
+            steps: steps.iter().map(step).collect(),
+        };
+        let author = Author {
+            peer: PeerId(0),
+            record: &Record::default(),
+            allowance: &mut 8,
+            vocabulary_size: 123,
+        };
+        let mut fate = Fate::default();
+        drafts.merge(&tokens(text), &draft, author, &mut fate);
+        fate
+    }
+
+    fn paths(drafts: &Drafts) -> Vec<String> {
+        let spell =
+            |node| drafts.tree.path(node).iter().map(|token| token.0 as u8 as char).collect();
+        drafts.tree.nodes().skip(1).map(spell).collect()
+    }
+
+    #[test]
+    fn a_late_draft_keeps_the_tail_that_still_fits() {
+        let mut drafts = Drafts::default();
+        let fate =
+            merge(&mut drafts, "abc", 2, &[("", "cx"), ("c", "d"), ("x", "y"), ("cd", "ef")]);
+        assert_eq!(paths(&drafts), ["d", "de", "df"]);
+        assert_eq!(fate, Fate { merged: 2, late: 2, unwanted: 0 });
+    }
+
+    #[test]
+    fn nothing_that_contradicts_the_text_is_left_for_a_pass() {
+        let mut drafts = Drafts::default();
+        merge(&mut drafts, "ab", 2, &[("", "cx"), ("c", "d"), ("x", "y")]);
+        drafts.reveal(&tokens("x"), |_, _, _| {});
+        assert_eq!(paths(&drafts), ["y"]);
+        drafts.reveal(&tokens("z"), |_, _, _| {});
+        assert!(paths(&drafts).is_empty());
+    }
+
+    #[test]
+    fn only_guesses_made_before_their_answer_are_scored() {
+        let mut drafts = Drafts::default();
+        merge(
+            &mut drafts,
+            "abc",
+            1,
+            &[("", "b"), ("b", "c"), ("bc", "d"), ("bcd", "x"), ("bcdx", "f")],
+        );
+        let mut scores = Vec::new();
+        drafts.reveal(&tokens("def"), |_, _, right| scores.push(right));
+        assert_eq!(scores, [true, false]);
+    }
+
+    #[test]
+    fn impossible_steps_and_steps_beyond_the_allowance_are_refused() {
+        let mut drafts = Drafts::default();
+        assert_eq!(merge(&mut drafts, "ab", 3, &[("", "c")]).unwanted, 1);
+        assert_eq!(
+            merge(&mut drafts, "ab", 2, &[("", "~"), ("", ""), ("", "cdefg"), ("q", "r")]).unwanted,
+            4
+        );
+        let chain: Vec<_> = (0..12).map(|depth| (&"aaaaaaaaaaaa"[..depth], "a")).collect();
+        assert_eq!(merge(&mut drafts, "ab", 2, &chain), Fate { merged: 8, late: 0, unwanted: 4 });
+    }
+}

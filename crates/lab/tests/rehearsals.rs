@@ -1,0 +1,105 @@
+//! What speculation does for patrons, and may do to them. All times here are virtual, so these
+//! tests give the same figures on any machine.
+
+use std::path::Path;
+
+use draftmesh_lab::fleet::Fleet;
+use draftmesh_lab::rehearsal::{Outcome, Rehearsal};
+use model::Cost;
+use speculation::Policy;
+
+fn alone(clients: usize, streams: usize) -> Rehearsal {
+    let (cost, policy) = (Cost::named("reference").unwrap(), Policy::default());
+    Rehearsal { clients, turns: 1, private_share: 0.0, streams, fleet: None, cost, policy, seed: 1 }
+}
+
+fn with_fleet(name: &str, rehearsal: &Rehearsal) -> Rehearsal {
+    let file =
+        Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../benchmark/fleet-{name}.json"));
+    Rehearsal { fleet: Some(Fleet::read(&file).unwrap()), ..rehearsal.clone() }
+}
+
+/// At the median, and at the 99th percentile.
+fn speed_ups(slow: &Outcome, fast: &Outcome) -> [f64; 2] {
+    [0.5, 0.99].map(|share| slow.per_token_ms(share) / fast.per_token_ms(share))
+}
+
+/// Returns how many wrong guesses got into passes.
+fn assert_promise_4(fleet: &str, rehearsal: &Rehearsal) -> usize {
+    let (plain, mesh) = (rehearsal.run(), with_fleet(fleet, rehearsal).run());
+    let speed_ups = speed_ups(&plain, &mesh);
+    assert!(speed_ups.iter().all(|&speed_up| speed_up >= 1.0 / 1.2), "{speed_ups:?}");
+    for (plain, mesh) in plain.windows.iter().zip(&mesh.windows) {
+        assert!(*mesh <= 1.2 * plain, "a window took {mesh} ms a token against {plain}");
+    }
+    mesh.tally.draft_rejected
+}
+
+#[test]
+fn useless_peers_hardly_slow_the_peak() {
+    assert!(assert_promise_4("all-bad", &alone(400, 400)) > 0);
+}
+
+#[test]
+fn peers_that_earn_trust_in_order_to_abuse_it_hardly_slow_the_peak() {
+    assert!(assert_promise_4("nasty", &alone(400, 400)) > 0);
+}
+
+#[test]
+fn useless_peers_hardly_slow_a_quiet_hour() {
+    assert!(assert_promise_4("all-bad", &alone(12, 60)) > 0);
+}
+
+#[test]
+fn peers_that_cannot_outrun_a_fast_anchor_cost_it_nothing() {
+    let quiet = Rehearsal { cost: Cost::named("fast").unwrap(), ..alone(12, 60) };
+    assert_eq!(assert_promise_4("all-bad", &quiet), 0);
+}
+
+#[test]
+fn the_slowest_streams_gain_nearly_as_much_as_the_median() {
+    let peak = alone(400, 400);
+    let [median, slowest] = speed_ups(&peak.run(), &with_fleet("600", &peak).run());
+    assert!(median > 1.4 && slowest > 1.25, "{median} {slowest}");
+}
+
+#[test]
+fn a_crew_is_faster_than_one_peer() {
+    let crews = with_fleet("600", &alone(12, 40));
+    let single = Rehearsal { policy: Policy { crew: 1, ..Policy::default() }, ..crews.clone() };
+    let [median, _] = speed_ups(&single.run(), &crews.run());
+    assert!(median > 1.25, "{median}");
+}
+
+#[test]
+fn private_streams_pay_little_for_the_speed_of_the_others() {
+    let peak = Rehearsal { private_share: 0.1, ..alone(400, 400) };
+    let (plain, mesh) = (peak.run(), with_fleet("600", &peak).run());
+    let speed_up = |private: bool| {
+        let median = |outcome: &Outcome| {
+            outcome.quantile(0.5, |it| (it.private == private).then_some(it.per_token_ms))
+        };
+        median(&plain) / median(&mesh)
+    };
+    assert!((1.0 / 1.2..1.0).contains(&speed_up(true)), "{}", speed_up(true));
+    assert!(speed_up(false) > 1.2, "{}", speed_up(false));
+}
+
+#[test]
+fn a_chats_history_is_not_read_again() {
+    let read_for_each_token = |turns| {
+        let tally = Rehearsal { turns, ..alone(40, 200) }.run().tally;
+        tally.prompt as f64 / tally.decode as f64
+    };
+    // Reading it again would take about four times as much.
+    assert!(read_for_each_token(4) < 1.3 * read_for_each_token(1));
+}
+
+#[test]
+fn an_anchor_that_drafts_for_itself_needs_no_peers_to_gain() {
+    let quiet = alone(12, 40);
+    let own =
+        Rehearsal { policy: Policy { self_draft: true, ..Policy::default() }, ..quiet.clone() };
+    let [median, _] = speed_ups(&quiet.run(), &own.run());
+    assert!((1.8..2.6).contains(&median), "{median}");
+}
