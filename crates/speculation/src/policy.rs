@@ -42,7 +42,7 @@ impl Default for Policy {
             self_draft: false,
             draft_ms: 18,
             prompt_tokens: 768,
-            recovery_ms: 600,
+            recovery_ms: 700,
         }
     }
 }
