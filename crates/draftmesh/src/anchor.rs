@@ -1,7 +1,6 @@
 //! `draftmesh anchor`: runs the model, and a replica of the ledger.
 
 use std::collections::BTreeMap;
-use std::fs::read_to_string;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -11,7 +10,7 @@ use anchor::{Anchor, Pacing, Settings};
 use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use link::Tcp;
-use model::{Cost, Model};
+use model::Model;
 use prometheus_client::registry::Registry;
 use protocol::{Address, AnchorId};
 use replication::Folder;
@@ -98,7 +97,8 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
 
 impl Flags {
     fn settings(&self, model: &dyn Model) -> Result<Settings> {
-        let mut cost = self.cost()?;
+        let mut cost =
+            crate::files::cost(self.cost.as_deref().unwrap_or(self.choice.usual_cost()))?;
         let slot_tokens = model.limits().slot_tokens;
         if slot_tokens > 0 {
             cost.cache_tokens = usize::from(self.slots) * slot_tokens;
@@ -158,17 +158,6 @@ impl Flags {
             started: SystemTime::now(),
             seed: rand::random(),
         })
-    }
-
-    fn cost(&self) -> Result<Cost> {
-        let name = self.cost.as_deref().unwrap_or(self.choice.usual_cost());
-        if let Some(cost) = Cost::named(name) {
-            return Ok(cost);
-        }
-        let profile = read_to_string(name).with_context(|| {
-            format!("--cost {name} is not reference, fast, compute-bound, free or a file")
-        })?;
-        serde_json::from_str(&profile).with_context(|| format!("cannot use --cost {name}"))
     }
 }
 

@@ -13,6 +13,8 @@ mod gateway;
 mod generate;
 mod models;
 mod peer;
+#[cfg(unix)]
+mod rehearse;
 mod secrets;
 mod stop;
 #[cfg(unix)]
@@ -48,6 +50,9 @@ enum Command {
     Chaos(chaos::Flags),
     /// Make a cluster's certificates, and add, list or revoke its keys and join tokens
     Secrets(secrets::Flags),
+    /// Estimate in seconds, in virtual time, what a fleet of peers would gain
+    #[cfg(unix)]
+    Rehearse(rehearse::Flags),
     /// Run the model, and a replica of the ledger
     Anchor(anchor::Flags),
     /// Serve the OpenAI API to clients, in front of the anchors
@@ -105,6 +110,8 @@ async fn run(command: Command) -> anyhow::Result<()> {
         #[cfg(unix)]
         Command::Chaos(flags) => chaos::run(flags).await,
         Command::Secrets(flags) => secrets::run(flags),
+        #[cfg(unix)]
+        Command::Rehearse(flags) => rehearse::run(flags),
         Command::Anchor(flags) => anchor::run(flags).await,
         Command::Gateway(flags) => gateway::run(flags).await,
         Command::Generate(flags) => generate::run(flags),
