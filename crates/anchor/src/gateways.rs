@@ -9,11 +9,13 @@ use ledger::{Committed, Follower, Ledger, News};
 use link::{Link, Sender};
 use model::Tokenizer;
 use protocol::AnchorId;
+use protocol::report::Report;
 use protocol::serving::{Delivery, FromGateway, Opening, Piece, Refusal, Status, ToGateway};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 pub use self::intake::{Intake, Tokenizing};
+use crate::passes::Surveyor;
 
 /// A gateway that reads nothing for this long is hung up on, and can follow its streams afresh.
 const SEND_TIMEOUT: Duration = Duration::from_secs(2);
@@ -33,6 +35,8 @@ pub struct Desk {
     pub ledger: Ledger,
     /// Turns chats into tokens.
     pub intake: Intake,
+    /// Asks the pass loop what it is doing.
+    pub surveyor: Surveyor,
 }
 
 /// Why a gateway's link ended.
@@ -50,7 +54,8 @@ enum Parting {
 pub async fn serve(desk: Arc<Desk>, link: Link) {
     let (sender, receiver) = link.split();
     let follower = desk.ledger.follower();
-    let conversation = Conversation { desk, sender, follower, answers: JoinSet::new() };
+    let conversation =
+        Conversation { desk, sender, follower, answers: JoinSet::new(), reports: JoinSet::new() };
     let Err(reason) = conversation.run(receiver).await;
     tracing::info!(%reason, "a gateway's link ended");
 }
@@ -61,6 +66,7 @@ struct Conversation {
     sender: Sender<ToGateway>,
     follower: Follower,
     answers: JoinSet<ToGateway>,
+    reports: JoinSet<Option<ToGateway>>,
 }
 
 impl Conversation {
@@ -79,6 +85,11 @@ impl Conversation {
                 }
                 Some(answer) = self.answers.join_next() => {
                     self.send(answer.expect("opening a stream never panics")).await?;
+                }
+                Some(report) = self.reports.join_next() => {
+                    if let Some(report) = report.expect("making a report never panics") {
+                        self.send(report).await?;
+                    }
                 }
                 message = receiver.recv() => self.on_message(message?).await?,
                 news = self.follower.next() => self.deliver(news).await?,
@@ -106,6 +117,9 @@ impl Conversation {
                 return Err(Parting::TooManyFollows);
             }
             FromGateway::Follow { stream, from } => self.follower.follow(stream, from),
+            FromGateway::Survey { ticket, named } => {
+                self.reports.spawn(report(self.desk.clone(), ticket, named));
+            }
             FromGateway::Unfollow(stream) => self.follower.unfollow(stream),
             FromGateway::Cancel(stream) => self.desk.ledger.cancel(stream),
         }
@@ -141,6 +155,13 @@ async fn answer(desk: Arc<Desk>, ticket: u64, opening: Opening) -> ToGateway {
         Err(refusal) => Err(refusal),
     };
     ToGateway::Answer { ticket, outcome }
+}
+
+async fn report(desk: Arc<Desk>, ticket: u64, named: String) -> Option<ToGateway> {
+    let work = desk.surveyor.survey(named).await?;
+    let serving = *desk.ledger.serving().borrow();
+    let report = Report { anchor: desk.anchor, serving, ledger: desk.ledger.report(), work };
+    Some(ToGateway::Report { ticket, report: Box::new(report) })
 }
 
 /// The only place where a [`Delivery`] is made.

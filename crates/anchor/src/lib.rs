@@ -25,7 +25,7 @@ use tokio::time::sleep;
 
 use self::gateways::{Desk, Intake, Tokenizing};
 pub use self::passes::Pacing;
-use self::passes::PassSettings;
+use self::passes::{PassSettings, Surveyor};
 use self::peers::Door;
 
 /// Room for every peer's drafts during a long pass.
@@ -110,7 +110,8 @@ impl Anchor {
             Pacing::Spin | Pacing::Sleep => Tokenizing::OnThreads,
         };
         let intake = Intake::new(model.tokenizer(), model.context_tokens(), tokenizing);
-        let desk = Desk { anchor: id, model_name, ledger: ledger.clone(), intake };
+        let (surveyor, books) = Surveyor::new();
+        let desk = Desk { anchor: id, model_name, ledger: ledger.clone(), intake, surveyor };
         let door = Door { tls, keyring, vocabulary: model.tokenizer().fingerprint(), max_peers };
         let pass_settings = PassSettings { id, cost, pacing, policy, scripts };
         let (events, peer_events) = mpsc::channel(PEER_EVENTS);
@@ -124,6 +125,7 @@ impl Anchor {
             ledger.clone(),
             duties,
             peer_events,
+            books,
             registry,
         ));
         Ok(Self { ledger, parts })

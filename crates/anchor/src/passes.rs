@@ -2,6 +2,7 @@
 
 mod meters;
 mod runner;
+mod survey;
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -12,6 +13,7 @@ use model::{Cost, Model};
 use prometheus_client::registry::Registry;
 use protocol::AnchorId;
 use protocol::drafting::ToPeer;
+use protocol::report::Spending;
 use speculation::{Assignment, Engine, PeerId, Policy, Scripts, SelfDrafter, Supply, Verified};
 use tokio::sync::mpsc;
 use tokio::time::{Interval, MissedTickBehavior, interval};
@@ -19,6 +21,7 @@ use tokio::time::{Interval, MissedTickBehavior, interval};
 use self::meters::Meters;
 pub use self::runner::Pacing;
 use self::runner::{Models, Runner};
+pub use self::survey::{Books, Surveyor};
 use crate::peers::PeerEvent;
 
 /// How often the gauges are refreshed, and auditions are looked after when there are no passes.
@@ -50,6 +53,7 @@ pub fn start(
     ledger: Ledger,
     duties: Duties,
     peer_events: mpsc::Receiver<PeerEvent>,
+    books: Books,
     registry: &mut Registry,
 ) -> impl Future<Output = ()> + use<> {
     let PassSettings { id, cost, pacing, policy, scripts } = settings;
@@ -60,7 +64,7 @@ pub fn start(
     let mut chores = interval(CHORES);
     chores.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (outboxes, meters) = (BTreeMap::new(), Meters::register(registry));
-    Anchor { id, engine, ledger, duties, peer_events, outboxes, chores, meters }.run(runner)
+    Anchor { id, engine, ledger, duties, peer_events, outboxes, chores, meters, books }.run(runner)
 }
 
 struct Anchor {
@@ -72,6 +76,7 @@ struct Anchor {
     outboxes: BTreeMap<PeerId, mpsc::Sender<ToPeer>>,
     chores: Interval,
     meters: Meters,
+    books: Books,
 }
 
 impl Anchor {
@@ -87,6 +92,8 @@ impl Anchor {
             let (verdict, time) = self.attend_until(pass).await;
             let progress = self.engine.advance(verdict, time.pass, now());
             self.meters.count_pass(&progress.tally, time);
+            let own_drafts = time.self_draft.as_secs_f64();
+            self.books.count_pass(Spending { own_drafts, ..progress.spending });
             // Clients see these tokens only once a standby has them. The next pass does not wait.
             self.ledger.append(progress.verified.into_iter().map(append).collect());
         }
@@ -140,7 +147,8 @@ impl Anchor {
 
     fn on_peer(&mut self, event: PeerEvent) {
         match event {
-            PeerEvent::Joined { peer, outbox, .. } => {
+            PeerEvent::Joined { peer, name, outbox } => {
+                self.books.peer_joined(peer, name);
                 self.outboxes.insert(peer, outbox);
                 self.engine.peer_joined(peer, now());
                 let anchors =
@@ -155,6 +163,7 @@ impl Anchor {
     fn do_chores(&mut self) {
         self.engine.tidy(now());
         self.meters.read(&mut self.engine);
+        self.books.close_round(&self.engine, now());
         self.share_peers();
     }
 
@@ -184,6 +193,7 @@ impl Anchor {
 
     fn hang_up(&mut self, peer: PeerId) {
         self.outboxes.remove(&peer);
+        self.books.peer_left(peer);
         self.engine.peer_left(peer);
     }
 }

@@ -32,6 +32,9 @@ pub(crate) struct Flags {
     /// A copy of the folder that `draftmesh secrets init` made
     #[arg(long, value_name = "DIR")]
     secrets: PathBuf,
+    /// Let anyone who can reach this gateway use the chat page, with no API key
+    #[arg(long)]
+    patrons: bool,
     /// A PEM chain to show to clients [default: the cluster's own, signed by authority.pem]
     #[arg(long, value_name = "FILE")]
     certificate: Option<PathBuf>,
@@ -59,6 +62,7 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
         listen: flags.listen.to_string(),
         anchors: flags.anchors,
         keys: secrets.keyring().context("cannot use --secrets")?,
+        patrons: flags.patrons,
         seed: rand::random(),
         max_connections: flags.max_connections.get().into(),
         drain: flags.drain,

@@ -16,6 +16,7 @@ mod peer;
 #[cfg(unix)]
 mod rehearse;
 mod secrets;
+mod status;
 mod stop;
 #[cfg(unix)]
 mod up;
@@ -42,6 +43,8 @@ enum Command {
     /// Start a whole cluster on this machine, until interrupted
     #[cfg(unix)]
     Up(up::Flags),
+    /// Show how a cluster is doing: anchors, streams, peers, and the gain from the mesh
+    Status(status::Flags),
     /// Measure time per token with peers and without, on a cluster on this machine
     #[cfg(unix)]
     Bench(bench::Flags),
@@ -105,6 +108,7 @@ async fn run(command: Command) -> anyhow::Result<()> {
     match command {
         #[cfg(unix)]
         Command::Up(flags) => up::run(flags).await,
+        Command::Status(flags) => status::run(flags).await,
         #[cfg(unix)]
         Command::Bench(flags) => bench::run(flags).await,
         #[cfg(unix)]

@@ -113,13 +113,15 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
 }
 
 async fn greet(cluster: &Cluster) {
-    let Manifest { url, urls, api_key, model, nodes, .. } = cluster.manifest();
+    let Manifest { url, urls, api_key, operator_key, model, nodes, .. } = cluster.manifest();
     let anchors = nodes.iter().filter(|node| node.role == Role::Anchor).count();
     let peers = cluster.scrape_all(Role::Anchor).await.sum("draftmesh_peers");
     let question = r#"[{"role":"user","content":"How do I renew a book?"}]"#;
     println!(
         "draftmesh is serving at {}\n\
          anchors: {anchors}, peers: {peers}; keys, logs and metrics are listed in {}\n\n\
+         chat page: {url}/\n\
+         dashboard: {url}/operator (sign in with {operator_key})\n\n\
          curl -sSN {url}/v1/chat/completions -H 'Authorization: Bearer {api_key}' \
          -H 'Content-Type: application/json' \
          -d '{{\"model\":\"{model}\",\"stream\":true,\"messages\":{question}}}'\n\n\

@@ -16,6 +16,9 @@ mod fields;
 mod headers;
 mod keys;
 mod meters;
+mod operator;
+mod pages;
+mod patrons;
 mod quotas;
 mod request;
 mod responses;
@@ -35,6 +38,7 @@ use secrets::Keyring;
 pub use chat::finish_reason;
 pub use error::ApiError;
 pub use keys::Operator;
+pub use operator::overview;
 pub use request::{Names, parse_chat};
 
 use crate::meters::Meters;
@@ -49,6 +53,8 @@ pub struct Settings {
     pub anchors: Vec<Address>,
     /// Who may ask.
     pub keys: Keyring,
+    /// Whether the chat page may be used with no API key.
+    pub patrons: bool,
     /// Names the streams that have no idempotency key. No two runs of any gateways may share one.
     pub seed: u64,
     /// The certificate to show to clients, if not the cluster's own.
@@ -68,6 +74,7 @@ impl Settings {
             listen,
             anchors,
             keys,
+            patrons: false,
             seed,
             certificate: None,
             behind_proxy: false,
@@ -94,7 +101,7 @@ pub fn run<Stop: Future<Output = ()>>(
         let streams = Arc::new(Streams::new(&settings, meters.clone()));
         let tls = settings.certificate.clone().unwrap_or_else(|| identity.acceptor());
         let _lines = streams.connect(&Links::new(network, identity), &settings.anchors);
-        let router = routes::router(streams, settings.keys.clone(), meters.clone());
+        let router = routes::router(streams, &settings, meters.clone());
         connections::serve(listener, tls, router, &settings, &meters, stop).await;
         Ok(())
     }

@@ -19,7 +19,7 @@ use crate::meters::Meters;
 use crate::request::ChatRequest;
 use crate::streams::{Reply, Streams, Terms, Wish};
 use crate::visits::Visit;
-use crate::{ApiError, chat, keys, responses};
+use crate::{ApiError, Settings, chat, keys, operator, pages, patrons, responses};
 
 const OPENAPI: &str = include_str!("../openapi.json");
 
@@ -27,6 +27,8 @@ const OPENAPI: &str = include_str!("../openapi.json");
 pub(crate) struct Api {
     pub(crate) streams: Arc<Streams>,
     pub(crate) keys: Keyring,
+    /// Whether patrons may do without a key.
+    patrons: bool,
 }
 
 impl Api {
@@ -58,13 +60,16 @@ impl Api {
     }
 }
 
-/// Someone who has shown a valid API key.
+/// Someone who has shown a valid API key, or a patron where patrons are let in.
 pub(crate) struct Caller(pub(crate) CallerId);
 
 impl FromRequestParts<Arc<Api>> for Caller {
     type Rejection = ApiError;
 
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, ApiError> {
+        if let Some(patron) = patrons::caller(request).filter(|_| api.patrons) {
+            return Ok(Self(patron));
+        }
         let grant = keys::shown(request, api, Kind::ApiKey).ok_or_else(|| {
             let message = "send a valid API key, as `Authorization: Bearer KEY`";
             ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", message)
@@ -89,11 +94,13 @@ fn documented() -> Vec<(&'static str, MethodRouter<Arc<Api>>)> {
     ]
 }
 
-pub(crate) fn router(streams: Arc<Streams>, keys: Keyring, meters: Arc<Meters>) -> Router {
+pub(crate) fn router(streams: Arc<Streams>, settings: &Settings, meters: Arc<Meters>) -> Router {
     let route = |router: Router<_>, (path, methods)| router.route(path, methods);
     documented()
         .into_iter()
         .fold(Router::new(), route)
+        .route("/operator/status", get(operator::status))
+        .merge(pages::router())
         .fallback(async || {
             let message = "there is no such path; try POST /v1/chat/completions";
             ApiError::new(StatusCode::NOT_FOUND, "unknown_url", message)
@@ -103,7 +110,11 @@ pub(crate) fn router(streams: Arc<Streams>, keys: Keyring, meters: Arc<Meters>) 
             ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", message)
         })
         .layer(map_response_with_state(meters, count))
-        .with_state(Arc::new(Api { streams, keys }))
+        .with_state(Arc::new(Api {
+            streams,
+            keys: settings.keys.clone(),
+            patrons: settings.patrons,
+        }))
 }
 
 async fn count(State(meters): State<Arc<Meters>>, response: Response) -> Response {

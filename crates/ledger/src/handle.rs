@@ -7,6 +7,7 @@ use link::{Link, Links};
 use model::Fingerprint;
 use prometheus_client::registry::Registry;
 use protocol::StreamId;
+use protocol::report::LedgerReport;
 use protocol::serving::{Errand, Opened, Refusal};
 use replication::{Disk, Standing};
 use tokio::sync::watch;
@@ -150,6 +151,21 @@ impl Ledger {
     /// Every anchor that has ever joined, by id.
     pub fn roster(&self) -> Vec<Member> {
         self.local.state().seats().members().cloned().collect()
+    }
+
+    /// The ledger as this replica has it, for the operator.
+    pub fn report(&self) -> LedgerReport {
+        let Standing { leader, term, .. } = *self.replica.standing().borrow();
+        let state = self.local.state();
+        LedgerReport {
+            leader,
+            term,
+            anchors: self.settings.anchors.clone().into_iter().collect(),
+            running_streams: state.running().len() as u32,
+            kept_streams: state.ended_streams() as u32,
+            reserved_tokens: state.room().reserved(),
+            capacity_tokens: self.settings.capacity().min(state.seats().live_cache_tokens()),
+        }
     }
 
     /// Stops serving, and hands over this anchor's streams and any leadership. Takes a bounded time.

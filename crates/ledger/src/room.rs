@@ -23,21 +23,22 @@ impl Room {
 
     pub(crate) fn admits(&self, caller: CallerId, tokens: u64, capacity: u64) -> bool {
         let Some(free) = capacity.checked_sub(self.reserved + tokens) else { return false };
-        let held = self.by_caller.get(&caller).copied().unwrap_or(0);
+        let held = self.by_caller.get(&caller.account()).copied().unwrap_or(0);
         held <= free.saturating_mul(SHARE_OF_FREE_ROOM)
     }
 
     pub(crate) fn reserve(&mut self, caller: CallerId, tokens: u64) {
         self.reserved += tokens;
-        *self.by_caller.entry(caller).or_default() += tokens;
+        *self.by_caller.entry(caller.account()).or_default() += tokens;
     }
 
     pub(crate) fn release(&mut self, caller: CallerId, tokens: u64) {
         self.reserved -= tokens;
-        let held = self.by_caller.get_mut(&caller).expect("only what was reserved is released");
+        let held =
+            self.by_caller.get_mut(&caller.account()).expect("only what was reserved is released");
         *held -= tokens;
         if *held == 0 {
-            self.by_caller.remove(&caller);
+            self.by_caller.remove(&caller.account());
         }
     }
 }

@@ -31,7 +31,7 @@ id! {
 }
 
 id! {
-    /// Whoever holds one API key. Never shown to a peer.
+    /// Whoever holds one API key, or one patron's session. Never shown to a peer.
     CallerId(u64), "{:016x}"
 }
 
@@ -53,6 +53,26 @@ id! {
 id! {
     /// A place in a sequence of tokens: the number of tokens before it.
     Position(u32), "{}"
+}
+
+impl CallerId {
+    const PATRON: u64 = 1 << 63;
+
+    /// The holder of the API key that has this digest.
+    pub fn of_key(digest: u64) -> Self {
+        Self(digest & !Self::PATRON)
+    }
+
+    /// The patron whose session has this digest. No patron has the id of a key.
+    pub fn of_patron(digest: u64) -> Self {
+        Self(digest | Self::PATRON)
+    }
+
+    /// Whose share of the service this caller uses. Anyone can make up any number of sessions, so
+    /// all patrons have one share between them.
+    pub fn account(self) -> Self {
+        if self.0 & Self::PATRON == 0 { self } else { Self(Self::PATRON) }
+    }
 }
 
 impl Position {

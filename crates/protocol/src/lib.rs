@@ -3,6 +3,7 @@
 pub mod drafting;
 mod ids;
 mod privacy;
+pub mod report;
 pub mod serving;
 
 pub use ids::{Address, AnchorId, CallerId, ChatId, Epoch, JobId, Position, StreamId};

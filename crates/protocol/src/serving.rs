@@ -8,6 +8,7 @@ use std::time::Duration;
 use model::{Chat, Finish, Token};
 use serde::{Deserialize, Serialize};
 
+use crate::report::Report;
 use crate::{AnchorId, CallerId, Position, StreamId};
 
 /// From a gateway.
@@ -42,6 +43,13 @@ pub enum FromGateway {
         stream: StreamId,
         /// What to do.
         errand: Errand,
+    },
+    /// Say how you are doing. Answered by [`ToGateway::Report`], unless too many are asking.
+    Survey {
+        /// Comes back with the report.
+        ticket: u64,
+        /// List only the peers whose names hold this.
+        named: String,
     },
 }
 
@@ -91,6 +99,13 @@ pub enum ToGateway {
     Deliveries(Vec<Delivery>),
     /// A followed stream is not in the ledger: it has been erased.
     Gone(StreamId),
+    /// The answer to a `Survey`.
+    Report {
+        /// As in the `Survey`.
+        ticket: u64,
+        /// For the operator.
+        report: Box<Report>,
+    },
 }
 
 /// How an anchor is doing.

@@ -64,7 +64,7 @@ impl Grant {
     /// Its holder, who has the same id on every gateway.
     pub fn caller(&self) -> CallerId {
         let id = blake3::derive_key("draftmesh caller", self.digest.as_bytes());
-        CallerId(u64::from_le_bytes(*id.first_chunk().expect("a digest has 32 bytes")))
+        CallerId::of_key(u64::from_le_bytes(*id.first_chunk().expect("a digest has 32 bytes")))
     }
 }
 

@@ -8,12 +8,13 @@ use std::time::{Duration, Instant};
 
 use model::{Limits, Segment, Token, Tokenizer};
 use protocol::StreamId;
+use protocol::report::{Appraisal, Spending};
 
 use self::dispatch::judge_crew;
 use crate::Policy;
 use crate::drafts::Fate;
-use crate::passes::{Cache, Plan, Planner, Tally, Verdict};
-use crate::peers::{Census, Pool, Scripts};
+use crate::passes::{Cache, Plan, Planner, Tally, Verdict, spending};
+use crate::peers::{Census, PeerId, Pool, Scripts};
 use crate::stream::{Assignment, Stream, Verified};
 
 /// What one pass achieved.
@@ -23,6 +24,8 @@ pub struct Progress {
     pub verified: Vec<Verified>,
     /// For the metrics.
     pub tally: Tally,
+    /// For the operator.
+    pub spending: Spending,
 }
 
 /// Call [`plan`](Self::plan), start the pass, call [`dispatch`](Self::dispatch), and hand the
@@ -130,6 +133,7 @@ impl Engine {
             progress.verified.extend(verified);
         }
         let par = self.planner.settle(&progress.tally, elapsed);
+        progress.spending = spending(&progress.tally, par, self.planner.token_seconds(), elapsed);
         for verified in progress.verified.iter().filter(|verified| verified.from.0 > 0) {
             if let Some(stream) = self.streams.get_mut(&verified.stream) {
                 stream.pace.record(
@@ -180,6 +184,11 @@ impl Engine {
     /// Where the peers stand.
     pub fn census(&self) -> Census {
         self.pool.census()
+    }
+
+    /// What is known of each peer.
+    pub fn appraisals(&self) -> impl Iterator<Item = (PeerId, Appraisal)> {
+        self.pool.iter().map(|(id, peer)| (id, peer.appraise(self.planner.usual_pass())))
     }
 
     /// What has become of peers' steps since this was last asked.

@@ -218,6 +218,7 @@ impl Gateway {
         match self.receiver.recv().await.unwrap() {
             ToGateway::Status(status) => self.serving = status.serving,
             ToGateway::Answer { outcome, .. } => self.answer = Some(outcome),
+            ToGateway::Report { .. } => panic!("no report was asked for"),
             ToGateway::Gone(stream) => self.replies.get_mut(&stream.0).unwrap().gone = true,
             ToGateway::Deliveries(deliveries) => {
                 for delivery in deliveries {

@@ -3,6 +3,7 @@
 mod asking;
 mod line;
 mod reply;
+mod survey;
 mod switchboard;
 mod transcript;
 

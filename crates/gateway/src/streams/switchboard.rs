@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use protocol::report::Report;
 use protocol::serving::{Delivery, FromGateway, Opened, Refusal, Status, ToGateway};
 use protocol::{AnchorId, StreamId};
 use tokio::sync::{mpsc, watch};
@@ -20,6 +21,8 @@ pub(super) struct Switchboard {
     follows: BTreeMap<StreamId, Follow>,
     /// Each is answered exactly once: by its anchor, or for it when its line goes down.
     tickets: BTreeMap<u64, (LineId, mpsc::Sender<Answer>)>,
+    /// Where each awaited report is to go.
+    surveys: BTreeMap<u64, (LineId, mpsc::Sender<Report>)>,
     next_ticket: u64,
     model: watch::Sender<Option<String>>,
     meters: Arc<Meters>,
@@ -44,6 +47,7 @@ impl Switchboard {
             lines: (0..anchors).map(|_| Line::default()).collect(),
             follows: BTreeMap::new(),
             tickets: BTreeMap::new(),
+            surveys: BTreeMap::new(),
             next_ticket: 0,
             model: watch::Sender::new(None),
             meters,
@@ -67,6 +71,7 @@ impl Switchboard {
         for (_, (_, answers)) in self.tickets.extract_if(.., |_, (asked, _)| *asked == line) {
             answers.try_send((line, Err(Refusal::Unavailable))).ok();
         }
+        self.surveys.retain(|_, (asked, _)| *asked != line);
         for follow in self.follows.values_mut() {
             follow.via.take_if(|via| *via == line);
         }
@@ -79,6 +84,11 @@ impl Switchboard {
             ToGateway::Answer { ticket, outcome } => {
                 if let Some((asked, answers)) = self.tickets.remove(&ticket) {
                     answers.try_send((asked, outcome)).ok();
+                }
+            }
+            ToGateway::Report { ticket, report } => {
+                if let Some((_, reports)) = self.surveys.remove(&ticket) {
+                    reports.try_send(*report).ok();
                 }
             }
             ToGateway::Deliveries(deliveries) => {
@@ -108,9 +118,24 @@ impl Switchboard {
         Some(line)
     }
 
+    /// Asks down every line that is up. The channel closes when no more reports can come.
+    pub(super) fn survey(&mut self, named: &str) -> mpsc::Receiver<Report> {
+        let (reports, answers) = mpsc::channel(self.lines.len().max(1));
+        for (index, line) in self.lines.iter_mut().enumerate() {
+            if line.outbox.is_some() {
+                let ticket = self.next_ticket;
+                self.next_ticket += 1;
+                self.surveys.insert(ticket, (LineId(index), reports.clone()));
+                line.send(FromGateway::Survey { ticket, named: named.to_owned() });
+            }
+        }
+        answers
+    }
+
     /// Forgets the tickets that no one waits for any more.
     pub(super) fn sweep_tickets(&mut self) {
         self.tickets.retain(|_, (_, answers)| !answers.is_closed());
+        self.surveys.retain(|_, (_, reports)| !reports.is_closed());
     }
 
     /// Adds a reader to a stream. It must later [`leave`](Self::leave).

@@ -6,6 +6,7 @@ mod anchors;
 mod clients;
 mod hostile;
 mod openapi;
+mod pages;
 mod replies;
 mod requests;
 mod responses;

@@ -118,11 +118,12 @@ impl Plan<'_> {
             std::net::TcpListener::bind(listen).with_context(|| {
                 format!("--listen: cannot use {listen}; choose another port, or 0 for a free one")
             })?;
-            let flags = flags([
+            let mut flags = flags([
                 ("--anchors", self.links.join(",")),
                 ("--listen", listen.to_string()),
                 ("--secrets", format!("{}/secrets", self.data)),
             ]);
+            flags.push("--patrons".into());
             self.add(Role::Gateway, number, flags)?;
             if listen.ip().is_unspecified() {
                 listen = SocketAddr::from((Ipv4Addr::LOCALHOST, listen.port()));

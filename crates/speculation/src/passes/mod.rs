@@ -7,6 +7,7 @@ mod plan;
 mod planner;
 mod prompts;
 mod self_draft;
+mod spending;
 mod waste;
 
 pub(crate) use cache::Cache;
@@ -14,3 +15,4 @@ pub(crate) use plan::Part;
 pub use plan::{Plan, Tally, Verdict};
 pub(crate) use planner::Planner;
 pub use self_draft::SelfDrafter;
+pub(crate) use spending::spending;

@@ -66,6 +66,11 @@ impl Planner {
         Duration::from_secs_f64(self.usual_pass)
     }
 
+    /// What one more token adds to a pass, or zero while that is unknown.
+    pub(crate) fn token_seconds(&self) -> f64 {
+        self.cost.token_seconds().unwrap_or(0.0)
+    }
+
     /// Every decoding stream, with the drafts that pay, and then prompts.
     pub(crate) fn plan<'a>(
         &self,

@@ -1,5 +1,6 @@
 //! Who the peers are, how far each is trusted, and which stream each drafts for.
 
+mod appraisal;
 mod assignment;
 mod audition;
 mod balance;

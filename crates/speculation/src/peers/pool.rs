@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use protocol::drafting::{Draft, Job};
 use protocol::{ChatId, JobId, StreamId};
 
+use super::appraisal::Benching;
 use super::audition::{Audition, Turn};
 use super::speed::{MIN_WORTH, Speed};
 use super::{Claim, Record, Scripts, Seat};
@@ -53,7 +54,9 @@ pub(crate) struct Peer {
     /// `None` until it has passed an audition.
     pub(crate) post: Option<Post>,
     memory: Option<Memory>,
-    strikes: u32,
+    /// Why it was last benched.
+    pub(super) benched: Option<Benching>,
+    pub(super) strikes: u32,
     right_since_strike: u32,
 }
 
@@ -110,6 +113,10 @@ impl Pool {
 
     pub(super) fn worth(&self, peer: PeerId, pass: Duration) -> f32 {
         self.peers[&peer].worth(pass)
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (PeerId, &Peer)> {
+        self.peers.iter().map(|(&id, peer)| (id, peer))
     }
 
     pub(super) fn idle(&self) -> impl Iterator<Item = (PeerId, &Peer)> {
@@ -216,7 +223,8 @@ impl Pool {
     pub(crate) fn send_to_bench(&mut self, id: PeerId, now: Instant) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         self.bench.insert((now + BENCH_TIME * 4_u32.pow(peer.strikes), id));
-        *peer = Peer { strikes: MAX_STRIKES.min(peer.strikes + 1), ..Peer::default() };
+        let benched = Some(peer.benching());
+        *peer = Peer { benched, strikes: MAX_STRIKES.min(peer.strikes + 1), ..Peer::default() };
         self.auditions.remove(&id);
         self.outbox.push_back((id, Job::Stop));
     }

@@ -100,6 +100,12 @@ impl Record {
         (self.first_choices.right + 0.6 * 10.0) / (self.first_choices.guesses + 10.0)
     }
 
+    /// The same, unshaded, if it has guessed at all.
+    pub(crate) fn measured_accuracy(&self) -> Option<f32> {
+        let Score { guesses, right, .. } = self.first_choices;
+        (guesses > 0.0).then(|| right / guesses)
+    }
+
     pub(crate) fn is_discredited(&self) -> bool {
         self.suspicion > TURNED_EVIDENCE || self.accuracy() < MIN_ACCURACY
     }

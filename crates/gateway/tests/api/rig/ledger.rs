@@ -75,6 +75,7 @@ impl Ledger {
                 self.deliver(rig, stream);
             }
             FromGateway::Unfollow(stream) => _ = self.followers.remove(&stream),
+            FromGateway::Survey { .. } => panic!("no operator is here"),
         }
     }
 

@@ -27,6 +27,15 @@ fn one_caller_gets_six_hundred_streams_and_still_leaves_room_for_others() {
 }
 
 #[test]
+fn patrons_have_one_share_between_them_however_many_sessions_they_make_up() {
+    let mut cluster = Cluster::new();
+    let as_patron = |n: u64| Opening { caller: CallerId::of_patron(n), ..opening(n.into()) };
+    let admitted = (0..2000).filter(|&n| cluster.open(&as_patron(n)).is_ok()).count();
+    assert_eq!(admitted, Cluster::new().open_many(1, 0..2000));
+    assert_eq!(cluster.open_many(2, 3000..3100), 100);
+}
+
+#[test]
 fn two_anchors_can_hold_all_that_three_admit() {
     let mut cluster = Cluster::new();
     let admitted: usize =

@@ -1,0 +1,130 @@
+//! The pass loop's account of itself, made only when an operator asks.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Instant;
+
+use protocol::report::{Appraisal, LISTED_OF_EACH_STANDING, Spending, Standing, WorkReport};
+use speculation::{Engine, PeerId};
+use tokio::sync::{mpsc, oneshot};
+
+/// How many rounds of chores a report looks back over.
+const ROUNDS: usize = 50;
+/// One question is answered in each round of chores, so that no operator can slow the passes.
+const MAX_QUESTIONS: usize = 8;
+
+/// A part of the names of the peers to list, and where the answer goes.
+type Question = (String, oneshot::Sender<WorkReport>);
+
+/// Asks the pass loop what it is doing.
+#[derive(Clone)]
+pub struct Surveyor(mpsc::Sender<Question>);
+
+impl Surveyor {
+    /// A surveyor, and what the pass loop needs to answer it.
+    pub fn new() -> (Self, Books) {
+        let (ask, questions) = mpsc::channel(MAX_QUESTIONS);
+        (Self(ask), Books { questions, names: BTreeMap::new(), rounds: VecDeque::new() })
+    }
+
+    /// Lists only the peers whose names hold `named`. `None` if too many are asking at once.
+    pub(crate) async fn survey(&self, named: String) -> Option<WorkReport> {
+        let (answer, report) = oneshot::channel();
+        self.0.try_send((named, answer)).ok()?;
+        report.await.ok()
+    }
+}
+
+/// What the pass loop notes down for no one but the operator.
+pub struct Books {
+    questions: mpsc::Receiver<Question>,
+    names: BTreeMap<PeerId, String>,
+    /// When each of the latest rounds began, and the passes that ended in it.
+    rounds: VecDeque<(Instant, Spending)>,
+}
+
+impl Books {
+    pub(super) fn peer_joined(&mut self, peer: PeerId, name: String) {
+        self.names.insert(peer, name);
+    }
+
+    pub(super) fn peer_left(&mut self, peer: PeerId) {
+        self.names.remove(&peer);
+    }
+
+    pub(super) fn count_pass(&mut self, spending: Spending) {
+        if let Some((_, round)) = self.rounds.back_mut() {
+            *round += spending;
+        }
+    }
+
+    /// Answers a question, if there is one, and begins a new round.
+    pub(super) fn close_round(&mut self, engine: &Engine, now: Instant) {
+        if let Ok((named, answer)) = self.questions.try_recv() {
+            answer.send(self.report(engine, &named, now)).ok();
+        }
+        if self.rounds.len() == ROUNDS {
+            self.rounds.pop_front();
+        }
+        self.rounds.push_back((now, Spending::default()));
+    }
+
+    fn report(&self, engine: &Engine, named: &str, now: Instant) -> WorkReport {
+        let mut spending = Spending::default();
+        self.rounds.iter().for_each(|&(_, round)| spending += round);
+        let peers = engine.appraisals();
+        let peers = peers.filter_map(|(id, peer)| Some((self.names.get(&id)?.as_str(), peer)));
+        let (standings, peers) = roll(peers, named);
+        let (running, waiting) = engine.stream_counts();
+        WorkReport {
+            running_streams: running as u32,
+            waiting_streams: waiting as u32,
+            cache_usage: engine.cache_usage(),
+            period: self.rounds.front().map_or(0.0, |&(began, _)| (now - began).as_secs_f64()),
+            spending,
+            standings: standings.into_iter().collect(),
+            peers,
+        }
+    }
+}
+
+/// Counts every peer, and lists a few of each standing, so that no crowd hides one bad peer.
+fn roll<'a>(
+    peers: impl Iterator<Item = (&'a str, Appraisal)>,
+    named: &str,
+) -> (BTreeMap<Standing, u32>, Vec<(String, Appraisal)>) {
+    let mut counts = BTreeMap::new();
+    let mut lists = BTreeMap::<_, Vec<_>>::new();
+    for (name, peer) in peers {
+        *counts.entry(peer.standing).or_default() += 1;
+        let list = lists.entry(peer.standing).or_default();
+        if list.len() < LISTED_OF_EACH_STANDING && name.contains(named) {
+            list.push((name.to_owned(), peer));
+        }
+    }
+    (counts, lists.into_values().flatten().collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_crowd_of_peers_is_counted_whole_and_listed_in_part_and_any_one_can_be_found() {
+        let names: Vec<String> = (0..5000).map(|number| format!("desk-{number}")).collect();
+        let peers = || {
+            names.iter().map(|name| {
+                let standing = if name == "desk-4999" { Standing::Turned } else { Standing::Ready };
+                let (accuracy, guesses_per_second, round_trip_ms) = (None, None, None);
+                let peer =
+                    Appraisal { standing, accuracy, guesses_per_second, round_trip_ms, strikes: 0 };
+                (name.as_str(), peer)
+            })
+        };
+        let (counts, listed) = roll(peers(), "");
+        assert_eq!(counts, [(Standing::Turned, 1), (Standing::Ready, 4999)].into());
+        assert_eq!((listed.len(), &*listed[0].0), (LISTED_OF_EACH_STANDING + 1, "desk-4999"));
+
+        let (_, found) = roll(peers(), "-3210");
+        assert_eq!((found.len(), &*found[0].0), (1, "desk-3210"));
+    }
+}

@@ -1,0 +1,27 @@
+//! Both pages in headless Chromium, against `up`. The tests themselves are in `browser/`.
+
+use std::path::Path;
+use std::process::Command;
+
+fn run(file: &str) {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/browser");
+    assert!(
+        folder.join("node_modules").exists(),
+        "run scripts/test, which installs what is needed"
+    );
+    let mut node = Command::new("node");
+    node.arg(file).current_dir(folder).env("DRAFTMESH", env!("CARGO_BIN_EXE_draftmesh"));
+    let output = node.output().expect("run scripts/test, which installs Node.js");
+    let said = [output.stdout, output.stderr].concat();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&said));
+}
+
+#[test]
+fn the_chat_page_serves_a_patron_through_reloads_and_failures() {
+    run("chat.test.js");
+}
+
+#[test]
+fn the_dashboard_and_status_tell_the_operator_what_is_happening() {
+    run("operator.test.js");
+}

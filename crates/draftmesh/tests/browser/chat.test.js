@@ -1,0 +1,233 @@
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+
+import { Cluster, assertAccessible, launch, newPage, oracle, until } from "./rig.js";
+
+const COMPLETIONS = "**/v1/chat/completions";
+/** Several seconds of writing, so that a fault lands in the middle. Each test checks that it did. */
+const LONG = 400;
+const ENDLESS = 7000;
+
+let cluster, browser;
+before(async () => ([cluster, browser] = await Promise.all([Cluster.start(), launch()])));
+after(() => Promise.all([cluster.stop(), browser.close()]));
+
+/** Someone at the chat page, whose replies are all made `tokens` long. */
+class Patron {
+  /** Every request for a reply, as the gateway got it. */
+  asked = [];
+
+  static async arrive(test, tokens, options) {
+    const patron = new Patron();
+    patron.page = await newPage(test, browser, options);
+    await patron.page.route(COMPLETIONS, (route, request) => {
+      if (request.method() !== "POST") return route.continue();
+      const body = { ...request.postDataJSON(), ignore_eos: true, max_tokens: tokens };
+      patron.asked.push({ body, headers: request.headers() });
+      return route.continue({ postData: JSON.stringify(body) });
+    });
+    await patron.page.goto(cluster.url);
+    return patron;
+  }
+
+  async ask(question) {
+    await this.page.getByLabel("Your question").fill(question);
+    await this.page.keyboard.press("Enter");
+  }
+
+  press = (name) => this.page.getByRole("button", { name }).click();
+  sees = (text) => this.page.getByText(text).first().waitFor();
+  reply = () => this.page.locator(".reply").last().textContent();
+  hasBegun = () => until("the reply has begun", async () => (await this.reply()).length > 20);
+  hasEnded = () => this.page.getByRole("button", { name: "Send" }).waitFor();
+  keys = () => new Set(this.asked.map(({ headers }) => headers["idempotency-key"]));
+  resumedAfter = () => Number(this.asked.at(-1).headers["last-event-id"]);
+
+  async getsExactlyTheRightReply() {
+    await this.hasEnded();
+    assert.equal(await this.reply(), oracle(this.asked.at(-1).body).trimStart());
+  }
+
+  /** The status of a resume of one of this patron's streams. */
+  async replay({ body, headers }, changes = {}) {
+    const { authorization, "idempotency-key": key } = headers;
+    headers = { authorization, "idempotency-key": key, "last-event-id": "1", ...changes };
+    const request = { method: "POST", headers, body: JSON.stringify(body) };
+    const answer = await fetch(`${cluster.url}/v1/chat/completions`, request);
+    await answer.body.cancel();
+    return answer.status;
+  }
+}
+
+test("a whole chat can be had by keyboard, and is spoken once for each reply", async (t) => {
+  assert(cluster.greeting.includes(`chat page: ${cluster.url}/\n`));
+  const patron = await Patron.arrive(t, 30);
+  const { page } = patron;
+  const press = async (...keys) => { for (const key of keys) await page.keyboard.press(key); };
+  await patron.sees("Other library computers can read this conversation");
+  await assertAccessible(page);
+
+  await press("Tab", "Tab", "Tab", "Tab");
+  await page.keyboard.type("Où puis-je rendre un livre? 📚");
+  await press("Enter");
+  await patron.getsExactlyTheRightReply();
+  const first = await patron.reply();
+  assert((await page.locator("[aria-live]").textContent()).startsWith(first.trim()));
+  assert.equal(await page.locator(":is([aria-live], [role=status], [role=log]) .reply").count(), 0);
+
+  await press("Shift+Tab", "Space", "Tab");
+  await page.keyboard.type("And a film?");
+  await press("Enter");
+  await patron.getsExactlyTheRightReply();
+  const { messages, private: isPrivate } = patron.asked.at(-1).body;
+  assert.deepEqual([messages.length, messages[1].content.trimStart(), isPrivate], [3, first, true]);
+  await patron.sees("Other computers may have read what you asked before");
+  await assertAccessible(page);
+
+  await press("Shift+Tab", "Shift+Tab", "Shift+Tab", "Enter");
+  await patron.sees("Your chat has been erased.");
+});
+
+test("Private stays on through clicks and reloads, until the chat ends", async (t) => {
+  const phone = { viewport: { width: 320, height: 568 }, isMobile: true, hasTouch: true };
+  const patron = await Patron.arrive(t, 10, phone);
+  const toggle = patron.page.getByRole("switch", { name: "Private" });
+  await toggle.tap();
+  await toggle.tap({ force: true });
+  await patron.page.reload();
+  await patron.ask("x".repeat(300));
+  await patron.getsExactlyTheRightReply();
+  await assertAccessible(patron.page);
+
+  await patron.press("End chat");
+  await patron.ask("Hello");
+  await patron.hasEnded();
+  assert.deepEqual(patron.asked.map(({ body }) => body.private), [true, false]);
+  assert.notEqual(...patron.asked.map(({ headers }) => headers.authorization));
+});
+
+test("Stop keeps what was written, and ends the stream on the servers", async (t) => {
+  const patron = await Patron.arrive(t, ENDLESS);
+  for (const stop of [() => patron.press("Stop"), () => patron.page.keyboard.press("Escape")]) {
+    await patron.ask("Tell me everything");
+    await patron.hasBegun();
+    await stop();
+    await patron.hasEnded();
+    const written = await patron.reply();
+    await until("it has ended", async () => (await patron.replay(patron.asked.at(-1))) === 410);
+    await patron.page.reload();
+    assert.equal(await patron.reply(), written);
+  }
+  assert.equal(patron.keys().size, 2);
+});
+
+test("a reply survives a reload, and then the death of its anchor", async (t) => {
+  const patron = await Patron.arrive(t, LONG);
+  const response = patron.page.waitForResponse(COMPLETIONS);
+  await patron.ask("How do I renew a book?");
+  const owner = Number((await response).headers()["x-draftmesh-anchor"]);
+  await patron.hasBegun();
+  await patron.page.reload();
+  await until("it has resumed", () => patron.resumedAfter() > 0);
+
+  await cluster.kill(`anchor-${owner}`);
+  await patron.getsExactlyTheRightReply();
+  assert.deepEqual([patron.asked.length, patron.keys().size], [2, 1]);
+  const survivor = `anchor-${(owner + 1) % 3}`;
+  assert(await cluster.metric(survivor, "draftmesh_ledger_moved_streams_total"), "it had ended");
+  cluster.restart(`anchor-${owner}`);
+  await cluster.untilHealthy();
+});
+
+test("a reply survives a connection that goes silent, and then one that is cut", async (t) => {
+  const patron = await Patron.arrive(t, LONG);
+  await patron.page.clock.install();
+  await patron.ask("When are you open?");
+  await patron.hasBegun();
+  cluster.signal("gateway-0", "SIGSTOP");
+  await until("the page has given the connection up", async () => {
+    await patron.page.clock.fastForward(11_000);
+    return patron.resumedAfter() > 0;
+  });
+  await patron.sees("Reconnecting");
+
+  await cluster.kill("gateway-0");
+  cluster.restart("gateway-0");
+  await patron.getsExactlyTheRightReply();
+  assert.equal(patron.keys().size, 1);
+  assert.equal(await patron.page.getByRole("status").textContent(), "");
+});
+
+test("a reply goes on even if the servers gave it up while the patron was away", async (t) => {
+  const patron = await Patron.arrive(t, LONG / 2);
+  await patron.ask("Can I print here?");
+  await patron.hasBegun();
+  await patron.page.goto(`${cluster.url}/health`);
+  const { authorization, "idempotency-key": key } = patron.asked[0].headers;
+  const headers = { authorization, "idempotency-key": key };
+  await fetch(`${cluster.url}/v1/chat/completions`, { method: "DELETE", headers });
+  await patron.page.goto(cluster.url);
+  await patron.getsExactlyTheRightReply();
+  assert.equal(patron.keys().size, 2);
+});
+
+test("End chat erases it here at once, and on the servers as soon as they answer", async (t) => {
+  const patron = await Patron.arrive(t, 10);
+  const { page } = patron;
+  for (const question of ["A secret", "Another secret"]) {
+    await patron.ask(question);
+    await patron.hasEnded();
+  }
+  const stranger = { authorization: `Bearer patron-${"0".repeat(32)}` };
+  assert.equal(await patron.replay(patron.asked[0]), 200);
+  assert.equal(await patron.replay(patron.asked[0], stranger), 410);
+  await page.keyboard.type("An unsent secret");
+
+  await page.context().setOffline(true);
+  await patron.press("End chat");
+  await patron.sees("Erasing from the library’s servers");
+  await page.getByLabel("Your question").press("Control+z");
+  assert.equal(await page.getByLabel("Your question").inputValue(), "");
+  const stored = () => page.evaluate(() => JSON.stringify([sessionStorage, localStorage, document.cookie]));
+  assert.doesNotMatch((await stored()) + (await page.content()), /secret/);
+
+  await page.context().setOffline(false);
+  await patron.sees("Your chat has been erased.");
+  assert.equal(await stored(), '[{},{},""]');
+  for (const request of patron.asked) assert.equal(await patron.replay(request), 410);
+});
+
+test("a busy service is waited for, and markup in its reply is only text", async (t) => {
+  const patron = await Patron.arrive(t, 10);
+  const content = '<img src=x onerror="alert(1)"><script>alert(2)</script>';
+  const chunk = JSON.stringify({ choices: [{ delta: { content }, finish_reason: "stop" }] });
+  await patron.page.route(COMPLETIONS, (route) => route.fulfill({ status: 429, json: {} }));
+  await patron.ask(content);
+  await patron.sees("The service is busy");
+  await patron.page.route(COMPLETIONS, (route) => route.fulfill({ body: `id: 1\ndata: ${chunk}\n\n` }));
+  await patron.hasEnded();
+  assert.equal(await patron.reply(), content);
+  assert.equal(await patron.page.locator("main :is(img, script)").count(), 0);
+  await assert.rejects(patron.page.evaluate(() => (document.body.innerHTML = "<b>")), /TrustedHTML/);
+});
+
+test("a chat that has outgrown the model says so", async (t) => {
+  const patron = await Patron.arrive(t, 10);
+  await patron.ask("📚".repeat(7000));
+  await patron.sees("This chat has grown too long");
+});
+
+test("a gateway that is not open to patrons asks for a key", async (t) => {
+  await cluster.kill("gateway-0");
+  cluster.restart("gateway-0", cluster.node("gateway-0").command.filter((flag) => flag !== "--patrons"));
+  await cluster.untilHealthy();
+  const patron = await Patron.arrive(t, 10);
+  await patron.page.getByLabel("API key").fill(cluster.operator_key);
+  await patron.press("Continue");
+  await patron.sees("That key was not accepted");
+  await assertAccessible(patron.page);
+  await patron.page.getByLabel("API key").fill(cluster.api_key);
+  await patron.press("Continue");
+  await patron.ask("Hello");
+  await patron.getsExactlyTheRightReply();
+});

@@ -1,0 +1,115 @@
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { after, before, test } from "node:test";
+
+import { Cluster, assertAccessible, draftmesh, launch, newPage, until } from "./rig.js";
+
+const HOSTILE_NAME = "<img src=x onerror=alert(1)>";
+const messages = [{ role: "user", content: "Is my secret safe?" }];
+
+let cluster, browser, stopLoad;
+before(async () => {
+  [cluster, browser] = await Promise.all([Cluster.start("--gateways=2"), launch()]);
+  stopLoad = cluster.load(6, () => ({ messages, temperature: 0.7, max_tokens: 200, ignore_eos: true }));
+});
+after(() => (stopLoad(), Promise.all([cluster.stop(), browser.close()])));
+
+const status = (...flags) => draftmesh(["status", "--data", cluster.data, ...flags]);
+
+async function signIn(test, key, options) {
+  const page = await newPage(test, browser, options);
+  await page.goto(`${cluster.url}/operator`);
+  await page.getByLabel("Operator’s key").fill(key);
+  await page.keyboard.press("Enter");
+  return page;
+}
+
+test("nothing is shown without the operator's key, or after signing out", async (t) => {
+  assert(cluster.greeting.includes(`dashboard: ${cluster.url}/operator`));
+  const page = await signIn(t, cluster.api_key);
+  await page.getByText("That is not the operator’s key").waitFor();
+  assert.doesNotMatch(await page.content(), /anchor-0/);
+  await assertAccessible(page);
+  assert.throws(() => status("--url", cluster.url, "--operator-key", cluster.api_key), /refused the key/);
+  assert.throws(() => status("--url", "http://192.0.2.1"), /unencrypted/);
+
+  await page.getByLabel("Operator’s key").fill(cluster.operator_key);
+  await page.keyboard.press("Enter");
+  await page.getByRole("heading", { name: "anchor-0" }).waitFor();
+  await page.getByRole("button", { name: "Sign out" }).click();
+  await page.getByLabel("Operator’s key").waitFor();
+  assert.equal(await page.evaluate(() => sessionStorage.length), 0);
+});
+
+test("a bad peer is shown benched with the reason, and its name is only text", async (t) => {
+  const [program, , ...flags] = cluster.node("fleet-0").command;
+  const borrowed = ["--join", "--join-token-file"].flatMap((flag) => [flag, flags[flags.indexOf(flag) + 1]]);
+  cluster.spawn([program, "peer", ...borrowed, "--name", HOSTILE_NAME, "--agreement=0.1"]);
+  const page = await signIn(t, cluster.operator_key, { viewport: { width: 360, height: 700 } });
+  await page.getByRole("row", { name: /Drafting Trusted.* \d+% / }).first().waitFor();
+  await page.getByLabel("Find a peer by name").fill("onerror");
+  const rows = page.locator("tbody tr");
+  await until("only that peer is listed", async () => (await rows.count()) === 1);
+  await rows.filter({ hasText: HOSTILE_NAME }).getByText("too many wrong guesses").waitFor();
+  assert.equal(await page.locator("main img").count(), 0);
+  assert.match(status("--peer", "<img"), /<img .* benched .* Failed its audition/);
+
+  await page.getByRole("radio", { name: /All/ }).press("ArrowRight");
+  assert.equal(await rows.count(), 0);
+  await page.getByRole("radio", { name: /Drafting/ }).press("ArrowLeft");
+  await page.getByRole("button", { name: "Pause" }).click();
+  await assertAccessible(page);
+});
+
+test("every gateway gives the same view, which holds no text and no stream", async () => {
+  await until("the mesh helps", async () => (await cluster.overview()).pace?.gain > 1.1);
+  const views = cluster.urls.map((url) => status("--json", "--url", url));
+  const outline = (view) => JSON.parse(view).anchors.map(({ id, address }) => [id, address]);
+  assert.deepEqual(outline(views[0]), outline(views[1]));
+  assert.doesNotMatch(views.join(), /secret|[0-9a-f]{32}|\d{24}/);
+  for (const { activity } of JSON.parse(views[1]).anchors) {
+    const shares = Object.values(activity.time);
+    assert(Math.abs(shares.reduce((sum, share) => sum + share) - 1) < 1e-6 && Math.min(...shares) >= 0);
+  }
+  assert.match(status(), /gain +about \d\.\d\dx/);
+});
+
+test("every metric that an alert rule names is one that a node exports", async () => {
+  const rules = readFileSync(new URL("../../../../deploy/alerts.yml", import.meta.url), "utf8");
+  // A counter with labels appears only once it has counted.
+  const headers = { Authorization: `Bearer ${cluster.api_key}`, "Idempotency-Key": "unknown", "Last-Event-ID": "1" };
+  const body = JSON.stringify({ messages, stream: true });
+  await fetch(`${cluster.url}/v1/chat/completions`, { method: "POST", headers, body });
+  const pages = await Promise.all(cluster.nodes.map(async (node) => (await fetch(node.metrics)).text()));
+  const names = rules.match(/\b(draftmesh_|vllm:)[\w:]+/g);
+  const isExported = (name) => new RegExp(`^${name}[ {]`, "m").test(pages.join("\n"));
+  assert(names.length > 10);
+  assert.deepEqual(names.filter((name) => !isExported(name)), []);
+});
+
+test("the dashboard follows the leader's death, a reload, a lost quorum and the recovery", async (t) => {
+  const page = await signIn(t, cluster.operator_key);
+  const sees = (text) => page.getByText(text).waitFor();
+  const card = (name) => page.getByRole("article").filter({ hasText: name });
+  await sees("All 3 anchors are serving.");
+  await page.locator("#gain", { hasText: /\d×/ }).waitFor();
+  const leader = await card("Leader").getByRole("heading").textContent();
+
+  await cluster.kill(leader);
+  await sees("2 of 3 anchors are serving. One more failure would stop the service.");
+  await page.reload();
+  await card(leader).getByText("Unreachable").waitFor();
+  const successor = await card("Leader").getByRole("heading").textContent();
+  await sees(`The ledger is led by ${successor}`);
+  assert.match(status(), new RegExp(`${leader} .* UNREACHABLE`));
+  await assertAccessible(page);
+
+  await cluster.kill(successor);
+  await sees("No anchor is serving: the ledger needs 2 of 3.");
+  assert.throws(status, /No anchor is serving/);
+
+  for (const name of [leader, successor]) cluster.restart(name);
+  await sees("All 3 anchors are serving.");
+  await cluster.kill("gateway-0");
+  await sees(/This gateway does not answer. These figures are from/);
+});

@@ -1,0 +1,141 @@
+// A real cluster, started by `draftmesh up`, and a real browser.
+
+import assert from "node:assert/strict";
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { delimiter, join } from "node:path";
+import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import axe from "axe-core";
+import { chromium } from "playwright-core";
+
+const PROGRAM = process.env.DRAFTMESH ?? "draftmesh";
+/** Only a failure waits this long. */
+const PATIENCE_MS = 90_000;
+
+export async function until(what, condition) {
+  for (const deadline = Date.now() + PATIENCE_MS; Date.now() < deadline; await sleep(50)) {
+    const result = await condition();
+    if (result) return result;
+  }
+  assert.fail(`gave up waiting until ${what}`);
+}
+
+export class Cluster {
+  data = mkdtempSync(join(tmpdir(), "draftmesh-"));
+  children = [];
+
+  static async start(...flags) {
+    const cluster = new Cluster();
+    const up = ["up", "--listen=127.0.0.1:0", "--pacing=sleep", "--data", cluster.data, ...flags];
+    const { stdout } = cluster.spawn([PROGRAM, ...up], "pipe");
+    cluster.greeting = "";
+    for await (const line of createInterface({ input: stdout })) {
+      cluster.greeting += `${line}\n`;
+      if (line.includes("Ctrl-C")) break;
+    }
+    return Object.assign(cluster, JSON.parse(readFileSync(join(cluster.data, "cluster.json"))));
+  }
+
+  spawn([program, ...flags], stdout = "ignore") {
+    this.children.push(spawn(program, flags, { stdio: ["ignore", stdout, "ignore"] }));
+    return this.children.at(-1);
+  }
+
+  node(name) {
+    return this.nodes.find((node) => node.name === name);
+  }
+
+  signal(name, signal) {
+    process.kill(this.node(name).pid, signal);
+  }
+
+  async kill(name) {
+    this.signal(name, "SIGKILL");
+    await until(`${name} is dead`, () => fetch(this.node(name).metrics).then(() => false, () => true));
+  }
+
+  /** Starts a node again, from its own command unless given another. */
+  restart(name, command = this.node(name).command) {
+    this.node(name).pid = this.spawn(command).pid;
+  }
+
+  async overview(url = this.url) {
+    const headers = { Authorization: `Bearer ${this.operator_key}` };
+    return (await fetch(`${url}/operator/status`, { headers })).json();
+  }
+
+  untilHealthy() {
+    const isHealthy = ({ health }) => health === "healthy";
+    return until("all anchors serve", () => this.overview().then(isHealthy, () => false));
+  }
+
+  /** The sum of a metric over its labels. */
+  async metric(node, name) {
+    const lines = (await (await fetch(this.node(node).metrics)).text()).split("\n");
+    const samples = lines.filter((line) => line.split(/[ {]/)[0] === name);
+    return samples.reduce((sum, line) => sum + Number(line.split(" ").at(-1)), 0);
+  }
+
+  /** Keeps this many replies going, until the function that it returns is called. */
+  load(clients, body) {
+    const stop = new AbortController();
+    const headers = { Authorization: `Bearer ${this.api_key}` };
+    const client = async () => {
+      while (!stop.signal.aborted) {
+        const request = { method: "POST", headers, body: JSON.stringify(body()) };
+        await fetch(`${this.url}/v1/chat/completions`, request).then((it) => it.text(), () => sleep(100));
+      }
+    };
+    Array.from({ length: clients }, client);
+    return () => stop.abort();
+  }
+
+  async stop() {
+    const running = this.children.filter((child) => child.exitCode === null && !child.signalCode);
+    await Promise.all(running.map((child) => (child.kill("SIGTERM"), once(child, "exit"))));
+    rmSync(this.data, { recursive: true });
+  }
+}
+
+export const draftmesh = (flags, input) =>
+  execFileSync(PROGRAM, flags, { input, encoding: "utf8", stdio: "pipe" });
+
+/** The text that a request must get, by `draftmesh generate`. */
+export const oracle = (body) => JSON.parse(draftmesh(["generate"], `${JSON.stringify(body)}\n`)).text;
+
+export function launch() {
+  const onPath = process.env.PATH.split(delimiter).map((folder) => join(folder, "chromium"));
+  const executablePath = process.env.CHROMIUM ?? onPath.find(existsSync);
+  assert(executablePath, "install chromium, or set CHROMIUM to a browser's path");
+  return chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
+}
+
+/** A tab of its own for a test, which fails if the page throws or breaks its security policy. */
+export async function newPage(test, browser, options = {}) {
+  const context = await browser.newContext(options);
+  context.setDefaultTimeout(PATIENCE_MS);
+  const [page, faults] = [await context.newPage(), []];
+  page.on("pageerror", (error) => faults.push(error.message));
+  page.on("console", (line) => /Security Policy/.test(line.text()) && faults.push(line.text()));
+  test.after(async () => {
+    await context.close();
+    assert.deepEqual(faults, []);
+  });
+  return page;
+}
+
+/** No fault that axe can find, in light or in dark, and nothing off the side of the screen. */
+export async function assertAccessible(page) {
+  await page.evaluate(axe.source);
+  for (const colorScheme of ["dark", "light"]) {
+    await page.emulateMedia({ colorScheme });
+    const { violations } = await page.evaluate(() => axe.run({ preload: false }));
+    assert.deepEqual(violations.map(({ id, nodes }) => `${id}: ${nodes[0].html}`), []);
+  }
+  const overhang = () => document.documentElement.scrollWidth - document.documentElement.clientWidth;
+  assert.equal(await page.evaluate(overhang), 0);
+}

@@ -1,0 +1,111 @@
+// What this tab remembers. The terminal is shared, so all of it is in sessionStorage and no more.
+
+import { sleep } from "./dom.js";
+import { erase } from "./service.js";
+
+const CHAT = "draftmesh.chat";
+const UNERASED = "draftmesh.unerased";
+
+const random = (words) => crypto.getRandomValues(new Uint32Array(words));
+const secret = () => Array.from(random(4), (word) => word.toString(16).padStart(8, "0")).join("");
+
+// Where storage is forbidden or full, the page still works until it is reloaded.
+function recall(name) {
+  try {
+    return JSON.parse(sessionStorage.getItem(name));
+  } catch {
+    return null;
+  }
+}
+
+function store(name, value) {
+  try {
+    if (value === null) sessionStorage.removeItem(name);
+    else sessionStorage.setItem(name, JSON.stringify(value));
+  } catch {}
+}
+
+/** One chat: its own credential, and its turns. */
+export class Conversation {
+  credential = `patron-${secret()}`;
+  private = false;
+  turns = [];
+
+  static restore() {
+    return Object.assign(new Conversation(), recall(CHAT));
+  }
+
+  save() {
+    store(CHAT, this);
+  }
+
+  /** The turn whose reply has not ended, if there is one. */
+  get unfinished() {
+    return this.turns.find((turn) => !turn.end);
+  }
+
+  ask(question) {
+    const [seed] = random(1);
+    const turn = { question, private: this.private, seed, keys: [], reply: "", seen: 0, end: null };
+    this.turns.push(turn);
+    this.newKey(turn);
+    return turn;
+  }
+
+  /** Saved before it is used, so that no stream can exist that this chat could not erase. */
+  newKey(turn) {
+    turn.keys.push(secret());
+    this.save();
+    return turn.keys.at(-1);
+  }
+
+  /** The same every time for one turn, as a resume needs. */
+  request(turn) {
+    const earlier = this.turns.slice(0, this.turns.indexOf(turn)).filter(({ reply }) => reply);
+    const messages = earlier.flatMap(({ question, reply }) => [
+      { role: "user", content: question },
+      { role: "assistant", content: reply },
+    ]);
+    messages.push({ role: "user", content: turn.question });
+    return { messages, stream: true, temperature: 0.7, seed: turn.seed, private: turn.private };
+  }
+
+  /** Forgets the chat here at once, and queues its erasure from the servers. */
+  end() {
+    eraser.add(this.credential, this.turns.flatMap((turn) => turn.keys));
+    store(CHAT, null);
+  }
+}
+
+/** Streams that the servers have yet to erase. The list holds no text, and outlives a reload. */
+export const eraser = {
+  waiting: recall(UNERASED) ?? [],
+  round: null,
+
+  add(credential, keys) {
+    this.keep([...this.waiting, ...keys.map((key) => ({ credential, key }))]);
+  },
+
+  keep(waiting) {
+    this.waiting = waiting;
+    store(UNERASED, waiting.length ? waiting : null);
+  },
+
+  /** Resolves once none is waiting: to false if the gateway no longer took the credential. */
+  drain() {
+    this.round ??= this.persist().finally(() => (this.round = null));
+    return this.round;
+  },
+
+  async persist() {
+    let allErased = true;
+    const attempt = async (stream) => {
+      const status = await erase(stream.credential, stream.key);
+      if (status !== 204 && status !== 401) return sleep(1000);
+      allErased &&= status === 204;
+      this.keep(this.waiting.filter((other) => other !== stream));
+    };
+    while (this.waiting.length) await Promise.all(this.waiting.map(attempt));
+    return allErased;
+  },
+};

@@ -1,0 +1,126 @@
+// The gateway's API, as the chat page uses it. See docs/api.md.
+
+import { sleep } from "./dom.js";
+
+const COMPLETIONS = "v1/chat/completions";
+/** The gateway pings every 3 s, and takes at most 4 s to open a stream. */
+const SILENCE_MS = 10_000;
+
+/** The service will not serve this request, however often it is asked. */
+export class Refusal extends Error {
+  constructor(status, { code, param, message }) {
+    super(message);
+    Object.assign(this, { status, code, param });
+  }
+}
+
+const bearer = (credential) => ({ Authorization: `Bearer ${credential}` });
+
+/** False only if the gateway says that the credential is wrong. */
+export async function accepts(credential) {
+  const answer = await fetch("v1/models", { headers: bearer(credential) }).catch(() => null);
+  return answer?.status !== 401;
+}
+
+/** Ends a stream and erases it. Returns the HTTP status, or 0 if there was no answer. */
+export async function erase(credential, key) {
+  const headers = { ...bearer(credential), "Idempotency-Key": key };
+  const signal = AbortSignal.timeout(SILENCE_MS);
+  const request = { method: "DELETE", headers, signal, keepalive: true };
+  const answer = await fetch(COMPLETIONS, request).catch(() => null);
+  return answer?.status ?? 0;
+}
+
+/**
+ * Yields a reply's tokens after the first `seen`, each once, through any number of broken
+ * connections. Throws a Refusal, or the signal's reason.
+ *
+ * `newKey` records and returns a new Idempotency-Key. `onTrouble` hears "busy", "offline" or null.
+ */
+export async function* follow({ credential, body, key, seen, newKey, onTrouble, signal }) {
+  let resumeAfter = seen;
+  for (let failures = 0; ; failures++) {
+    let waitMs = Math.min(200 * 2 ** failures, 3000);
+    try {
+      for await (const token of attempt({ credential, body, key, resumeAfter, signal })) {
+        onTrouble(null);
+        resumeAfter = token.id;
+        if (token.id <= seen) continue;
+        [seen, failures, waitMs] = [token.id, 0, 200];
+        yield token;
+        if (token.finish) return;
+      }
+      onTrouble("offline");
+    } catch (error) {
+      signal.throwIfAborted();
+      if (hasLapsed(error, resumeAfter)) {
+        // The body names its seed, so a new stream repeats the old one, and then goes on.
+        [key, resumeAfter] = [newKey(), 0];
+      } else if (error.status === 429) {
+        waitMs = Math.max(waitMs, 1000);
+        onTrouble("busy");
+      } else if (error.status < 500 && error.status !== 408) {
+        throw error;
+      } else {
+        onTrouble("offline");
+      }
+    }
+    await sleep(waitMs * (1 + Math.random() / 2));
+    signal.throwIfAborted();
+  }
+}
+
+/** The stream was given up while no one read it. The second case is a reload while repeating one. */
+function hasLapsed(error, resumeAfter) {
+  const isGone = ["stream_cancelled", "stream_erased"].includes(error.code);
+  return isGone || (resumeAfter > 0 && error.param === "Last-Event-ID");
+}
+
+/** One connection's worth of tokens. */
+async function* attempt({ credential, body, key, resumeAfter, signal }) {
+  const connection = new AbortController();
+  const hangUp = () => connection.abort();
+  signal.addEventListener("abort", hangUp);
+  let watchdog = setTimeout(hangUp, SILENCE_MS);
+  try {
+    const headers = {
+      ...bearer(credential),
+      "Content-Type": "application/json",
+      "Idempotency-Key": key,
+      "Last-Event-ID": resumeAfter,
+    };
+    const request = { method: "POST", headers, body: JSON.stringify(body), signal: connection.signal };
+    const answer = await fetch(COMPLETIONS, request);
+    if (!answer.ok) {
+      const explained = await answer.json().catch(() => null);
+      throw new Refusal(answer.status, explained?.error ?? {});
+    }
+    const reader = answer.body.pipeThrough(new TextDecoderStream()).getReader();
+    for (let unfinished = ""; ; ) {
+      const { value, done } = await reader.read();
+      if (done) return;
+      clearTimeout(watchdog);
+      watchdog = setTimeout(hangUp, SILENCE_MS);
+      const events = (unfinished + value).split("\n\n");
+      unfinished = events.pop();
+      for (const event of events) {
+        signal.throwIfAborted();
+        yield* tokensIn(event);
+      }
+    }
+  } finally {
+    clearTimeout(watchdog);
+    signal.removeEventListener("abort", hangUp);
+    hangUp();
+  }
+}
+
+function* tokensIn(event) {
+  const lines = event.split("\n");
+  const field = (name) => lines.find((line) => line.startsWith(name))?.slice(name.length);
+  if (!field("data: {")) return;
+  const { error, choices } = JSON.parse(field("data: "));
+  if (error) throw new Refusal(500, error);
+  const [{ delta, finish_reason: finish }] = choices;
+  yield { id: Number(field("id: ")), text: delta.content ?? "", finish };
+}

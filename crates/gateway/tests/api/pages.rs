@@ -1,0 +1,95 @@
+//! Patrons, the operator, and the files of their pages.
+
+use protocol::AnchorId;
+use protocol::report::{Appraisal, Report, Spending, Standing};
+use protocol::serving::{FromGateway, ToGateway};
+use serde_json::{Value, json};
+
+use crate::rig::Rig;
+
+const ALICE: &str = "Bearer patron-000102030405060708090a0b0c0d0e0f";
+const BOB: &str = "Bearer patron-f00102030405060708090a0b0c0d0e0f";
+const OPERATOR: &str = "Bearer operator-key";
+
+async fn status_of(rig: &Rig, request: &str, credential: &str) -> u16 {
+    rig.send(request, &[("authorization", credential)], Vec::new()).await.unwrap().status
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_patron_is_let_in_only_if_the_operator_says_so_and_only_to_chat() {
+    assert_eq!(status_of(&Rig::start().await, "GET /v1/models", ALICE).await, 401);
+    let rig = Rig::with(|settings| settings.patrons = true).await;
+    assert_eq!(status_of(&rig, "GET /v1/models", ALICE).await, 200);
+    assert_eq!(status_of(&rig, "GET /v1/models", "Bearer patron-1234").await, 401);
+    assert_eq!(status_of(&rig, "GET /v1/models/stand-in", ALICE).await, 401);
+    for credential in [ALICE, "Bearer key", ""] {
+        assert_eq!(status_of(&rig, "GET /operator/status", credential).await, 401);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn patrons_cannot_name_each_others_streams_and_share_no_account_with_a_key() {
+    let mut rig = Rig::with(|settings| settings.patrons = true).await;
+    let mut openings = Vec::new();
+    for credential in [ALICE, BOB, "Bearer key", ALICE] {
+        rig.ask(&[("authorization", credential), ("idempotency-key", "same")], json!({}));
+        openings.push(rig.hear_open().await.opening);
+    }
+    let [alice, bob, holder, alice_again] = &openings[..] else { unreachable!() };
+    assert_eq!(alice.stream, alice_again.stream);
+    assert_ne!(alice.stream, bob.stream);
+    assert_eq!(alice.caller.account(), bob.caller.account());
+    assert_ne!(alice.caller.account(), holder.caller.account());
+}
+
+/// The overview, when each anchor answers as `reply` says.
+async fn overview(reply: impl Fn(Report) -> Option<Report>) -> Value {
+    let mut rig = Rig::start().await;
+    let response = rig.send("GET /operator/status", &[("authorization", OPERATOR)], Vec::new());
+    for _ in 0..3 {
+        let (anchor, FromGateway::Survey { ticket, .. }) = rig.hear().await else { panic!() };
+        let mut report =
+            Report { anchor: AnchorId(anchor as u32), serving: true, ..Report::default() };
+        report.ledger.leader = Some(AnchorId(1));
+        report.ledger.anchors = (0..3).map(|id| (AnchorId(id), format!("host-{id}"))).collect();
+        if let Some(report) = reply(report) {
+            rig.say(anchor, ToGateway::Report { ticket, report: Box::new(report) });
+        }
+    }
+    response.await.unwrap().json().await
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_anchor_that_never_answers_is_shown_as_unreachable_beside_the_others() {
+    let overview = overview(|report| Some(report).filter(|it| it.anchor != AnchorId(2))).await;
+    let roles = [0, 1, 2].map(|anchor| overview["anchors"][anchor]["role"].clone());
+    assert_eq!(roles, ["follower", "leader", "unreachable"]);
+    assert_eq!((&overview["health"], &overview["pace"]), (&json!("degraded"), &Value::Null));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_gain_counts_only_anchors_whose_tokens_reach_clients() {
+    let overview = overview(|mut report| {
+        report.serving = report.anchor != AnchorId(0);
+        let waited_without_peers = if report.serving { 3.0 } else { 100.0 };
+        report.work.period = 5.0;
+        report.work.spending =
+            Spending { tokens: 100.0, waited: 2.0, waited_without_peers, ..Spending::default() };
+        Some(report)
+    });
+    let pace = json!({"tokens_per_second": 40.0, "ms_per_token": 20.0,
+                      "ms_per_token_without_peers": 30.0, "gain": 1.5});
+    assert_eq!(overview.await["pace"], pace);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peers_name_cannot_steer_a_terminal_or_reverse_a_line() {
+    let overview = overview(|mut report| {
+        let (accuracy, guesses_per_second, round_trip_ms) = (None, None, None);
+        let standing = Standing::Turned;
+        let peer = Appraisal { standing, accuracy, guesses_per_second, round_trip_ms, strikes: 1 };
+        report.work.peers = vec![("é\x1b[2J\u{9b}\u{202e}\u{2028}x".into(), peer)];
+        Some(report)
+    });
+    assert_eq!(overview.await["peers"][0]["name"], "é?[2J???x");
+}

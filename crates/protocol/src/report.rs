@@ -1,0 +1,134 @@
+//! What an anchor tells an operator about itself. It holds no text, and names no stream or caller.
+
+use std::ops::AddAssign;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Address, AnchorId};
+
+/// The most peers of one [`Standing`] that a report lists. The rest are only counted.
+pub const LISTED_OF_EACH_STANDING: usize = 25;
+
+/// One anchor's account of itself.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// Which anchor.
+    pub anchor: AnchorId,
+    /// It is in touch with a quorum, and has caught up.
+    pub serving: bool,
+    /// The ledger, as its replica has it.
+    pub ledger: LedgerReport,
+    /// Its streams, passes and peers.
+    pub work: WorkReport,
+}
+
+/// The ledger, as one replica has it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LedgerReport {
+    /// Who leads, if a leader has just been heard from.
+    pub leader: Option<AnchorId>,
+    /// Grows with every election.
+    pub term: u64,
+    /// Every anchor of the cluster, dead or alive.
+    pub anchors: Vec<(AnchorId, Address)>,
+    /// Streams running on any anchor.
+    pub running_streams: u32,
+    /// Ended streams that are kept for a resume.
+    pub kept_streams: u32,
+    /// The cache that running streams have reserved.
+    pub reserved_tokens: u64,
+    /// The most that they may reserve.
+    pub capacity_tokens: u64,
+}
+
+/// What an anchor's pass loop is doing.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct WorkReport {
+    /// Streams in its cache.
+    pub running_streams: u32,
+    /// Streams that wait for room there.
+    pub waiting_streams: u32,
+    /// The share of its cache that is reserved.
+    pub cache_usage: f64,
+    /// How far back `spending` goes, in seconds.
+    pub period: f64,
+    /// Its latest passes.
+    pub spending: Spending,
+    /// How many of its peers have each standing.
+    pub standings: Vec<(Standing, u32)>,
+    /// Some peers of each standing, by the names that they chose. A name may be anything at all.
+    pub peers: Vec<(String, Appraisal)>,
+}
+
+/// Where the time of some passes went, in seconds, and what it bought.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Spending {
+    /// Reading prompts.
+    pub prompts: f64,
+    /// What the passes would have cost with no prompts and no guesses in them.
+    pub decoding: f64,
+    /// Verifying guesses that were right.
+    pub right_guesses: f64,
+    /// Verifying guesses that were wrong.
+    pub wrong_guesses: f64,
+    /// Running the anchor's own draft model.
+    pub own_drafts: f64,
+    /// The tokens that streams got.
+    pub tokens: f64,
+    /// How long those streams waited for them, added up.
+    pub waited: f64,
+    /// How long they would have waited with no peers, by the planner's estimate.
+    pub waited_without_peers: f64,
+}
+
+impl AddAssign for Spending {
+    fn add_assign(&mut self, other: Self) {
+        self.prompts += other.prompts;
+        self.decoding += other.decoding;
+        self.right_guesses += other.right_guesses;
+        self.wrong_guesses += other.wrong_guesses;
+        self.own_drafts += other.own_drafts;
+        self.tokens += other.tokens;
+        self.waited += other.waited;
+        self.waited_without_peers += other.waited_without_peers;
+    }
+}
+
+/// What an anchor has measured of a peer. It takes the peer's word for none of it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Appraisal {
+    /// How far it is trusted, and why.
+    pub standing: Standing,
+    /// How often its first guess is right; for a benched peer, as it was when benched.
+    pub accuracy: Option<f32>,
+    /// Its speed, known only while it is trusted.
+    pub guesses_per_second: Option<f32>,
+    /// Its distance, likewise.
+    pub round_trip_ms: Option<f32>,
+    /// Times benched, less those forgiven. Each makes the next spell on the bench longer.
+    pub strikes: u32,
+}
+
+/// How far a peer is trusted, and why.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    /// Benched: it passed its audition, and then guessed badly at real text.
+    Turned,
+    /// Benched: it was seated, and sent nothing of use in time.
+    Lapsed,
+    /// Benched: it guessed badly in its audition.
+    AuditionWrong,
+    /// Benched: it did not keep up with its audition.
+    AuditionLate,
+    /// New, and in or waiting for its first audition.
+    Auditioning,
+    /// Seated, but its guesses are only scored as yet.
+    Shadowing,
+    /// Seated, and its guesses enter passes.
+    Drafting,
+    /// Trusted, with no job.
+    Ready,
+    /// Trusted, but given no job: too few of its guesses would arrive in time.
+    Outpaced,
+}

@@ -1,0 +1,99 @@
+//! Where a peer stands and why, for the operator. Nothing here feeds back into a decision.
+
+use std::time::Duration;
+
+use protocol::report::{Appraisal, Standing};
+
+use super::Post;
+use super::pool::Peer;
+use super::speed::MIN_WORTH;
+
+/// What was known of a peer as it went to the bench, which wipes its record.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Benching {
+    standing: Standing,
+    accuracy: Option<f32>,
+}
+
+impl Peer {
+    /// Why this peer, which is about to be benched, deserves it.
+    pub(super) fn benching(&self) -> Benching {
+        let standing = match (self.post, self.record.is_discredited()) {
+            (None, true) => Standing::AuditionWrong,
+            (None, false) => Standing::AuditionLate,
+            (Some(_), true) => Standing::Turned,
+            (Some(_), false) => Standing::Lapsed,
+        };
+        Benching { standing, accuracy: self.record.measured_accuracy() }
+    }
+
+    /// `pass` is how long a pass usually takes, or zero before the first.
+    pub(crate) fn appraise(&self, pass: Duration) -> Appraisal {
+        let accuracy = self.record.measured_accuracy();
+        let (standing, accuracy) = match (self.post, self.benched) {
+            (None, Some(Benching { standing, accuracy })) => (standing, accuracy),
+            (None, None) => (Standing::Auditioning, accuracy),
+            (Some(Post::Seated(_)), _) if self.record.in_shadow() => {
+                (Standing::Shadowing, accuracy)
+            }
+            (Some(Post::Seated(_)), _) => (Standing::Drafting, accuracy),
+            (Some(Post::Idle), _) if !pass.is_zero() && self.worth(pass) < MIN_WORTH => {
+                (Standing::Outpaced, accuracy)
+            }
+            (Some(Post::Idle), _) => (Standing::Ready, accuracy),
+        };
+        let speed = self.post.map(|_| self.speed);
+        let step = speed.map(|speed| speed.step).filter(|step| !step.is_zero());
+        Appraisal {
+            standing,
+            accuracy,
+            guesses_per_second: step.map(|step| step.as_secs_f32().recip()),
+            round_trip_ms: speed.map(|speed| 1e3 * speed.round_trip.as_secs_f32()),
+            strikes: self.strikes,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::StreamId;
+
+    use super::*;
+    use crate::peers::Claim;
+
+    const PASS: Duration = Duration::from_millis(50);
+    const SEATED: Option<Post> = Some(Post::Seated(StreamId(1)));
+
+    fn peer(post: Option<Post>, right_in_ten: usize, step_ms: u64) -> Peer {
+        let mut peer = Peer::default();
+        (peer.post, peer.speed.step) = (post, Duration::from_millis(step_ms));
+        for guess in 0..100 {
+            peer.record.score(Claim::new(0, 0.8), guess * 3 % 10 < right_in_ten);
+        }
+        peer
+    }
+
+    #[test]
+    fn a_benched_peer_keeps_the_reason_and_the_accuracy_that_put_it_there() {
+        for (post, right_in_ten, why) in [
+            (None, 1, Standing::AuditionWrong),
+            (None, 8, Standing::AuditionLate),
+            (SEATED, 1, Standing::Turned),
+            (SEATED, 8, Standing::Lapsed),
+        ] {
+            let mut benched = Peer::default();
+            benched.benched = Some(peer(post, right_in_ten, 5).benching());
+            let Appraisal { standing, accuracy, guesses_per_second, .. } = benched.appraise(PASS);
+            assert_eq!((standing, guesses_per_second), (why, None));
+            assert!((accuracy.unwrap() - right_in_ten as f32 / 10.0).abs() < 0.02);
+        }
+    }
+
+    #[test]
+    fn a_peer_too_slow_for_the_passes_is_told_from_one_that_waits_for_work() {
+        let standing = |step_ms, pass| peer(Some(Post::Idle), 8, step_ms).appraise(pass).standing;
+        assert_eq!(standing(5, PASS), Standing::Ready);
+        assert_eq!(standing(60, PASS), Standing::Outpaced);
+        assert_eq!(standing(60, Duration::ZERO), Standing::Ready);
+    }
+}

@@ -1,0 +1,76 @@
+# promtool test rules deploy/alerts.test.yml
+rule_files: [alerts.yml]
+
+tests:
+  - name: a busy cluster that survives a brief failover raises nothing
+    interval: 1m
+    input_series:
+      - { series: 'up{job="draftmesh-anchor", instance="a"}', values: 1x9 0 1x30 }
+      - { series: 'draftmesh_serving{instance="a"}', values: 1x9 0 1x30 }
+      - { series: 'draftmesh_serving{instance="b"}', values: 1x41 }
+      - { series: 'draftmesh_gateway_anchors_serving{instance="g"}', values: 2x9 1 2x30 }
+      - { series: 'draftmesh_ledger_term{instance="b"}', values: 1x9 2x31 }
+      - { series: 'draftmesh_ledger_alarms_total{instance="b"}', values: 0x41 }
+      - { series: 'draftmesh_ledger_refusals_total{reason="invalid"}', values: 0+60x41 }
+      - { series: 'draftmesh_peers{state="drafting"}', values: 90x41 }
+      - { series: 'draftmesh_peers{state="benched"}', values: 10x41 }
+      - { series: 'vllm:num_requests_running', values: 100x41 }
+    promql_expr_test:
+      - expr: &fired count by (alertname) (max_over_time(ALERTS{alertstate="firing"}[1h]))
+        eval_time: 40m
+        exp_samples: []
+
+  - name: a cluster that has vanished is down
+    interval: 1m
+    input_series:
+      - { series: 'up{job="draftmesh-anchor", instance="a"}', values: 0x10 }
+    promql_expr_test:
+      - expr: *fired
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="DraftmeshDown"}', value: 1 }
+          - { labels: '{alertname="DraftmeshNoGateway"}', value: 1 }
+          - { labels: '{alertname="DraftmeshNodeDown"}', value: 1 }
+
+  - name: a lost quorum is not also reported for each anchor
+    interval: 1m
+    input_series:
+      - { series: 'draftmesh_serving{instance="a"}', values: 0x10 }
+      - { series: 'draftmesh_gateway_anchors_serving{instance="g"}', values: 0x10 }
+    promql_expr_test:
+      - expr: *fired
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="DraftmeshDown"}', value: 1 }
+          - { labels: '{alertname="DraftmeshNoGateway"}', value: 1 }
+
+  - name: a cluster that serves, but has every lesser trouble, raises each
+    interval: 1m
+    input_series:
+      - { series: 'draftmesh_serving{instance="a"}', values: 0x41 }
+      - { series: 'draftmesh_serving{instance="b"}', values: 1x41 }
+      - { series: 'draftmesh_serving{instance="c"}', values: 1x41 }
+      - { series: 'draftmesh_gateway_anchors_serving{instance="g"}', values: 1x41 }
+      - { series: 'draftmesh_ledger_term{instance="b"}', values: 1+1x41 }
+      - { series: 'draftmesh_ledger_alarms_total{instance="b"}', values: 0x9 1x31 }
+      - { series: 'draftmesh_ledger_refusals_total{reason="full"}', values: 0+60x41 }
+      - { series: 'draftmesh_ledger_sync_seconds_bucket{le="0.128"}', values: 0+50x41 }
+      - { series: 'draftmesh_ledger_sync_seconds_bucket{le="+Inf"}', values: 0+100x41 }
+      - { series: 'vllm:time_to_first_token_seconds_bucket{le="7.5"}', values: 0+50x41 }
+      - { series: 'vllm:time_to_first_token_seconds_bucket{le="+Inf"}', values: 0+100x41 }
+      - { series: 'draftmesh_peers{state="drafting"}', values: 0x41 }
+      - { series: 'draftmesh_peers{state="benched"}', values: 10x41 }
+      - { series: 'vllm:num_requests_running', values: 100x41 }
+    promql_expr_test:
+      - expr: *fired
+        eval_time: 40m
+        exp_samples:
+          - { labels: '{alertname="DraftmeshAnchorNotServing"}', value: 1 }
+          - { labels: '{alertname="DraftmeshFrequentElections"}', value: 1 }
+          - { labels: '{alertname="DraftmeshFull"}', value: 1 }
+          - { labels: '{alertname="DraftmeshGatewayCutOff"}', value: 1 }
+          - { labels: '{alertname="DraftmeshLedgerAlarm"}', value: 1 }
+          - { labels: '{alertname="DraftmeshManyPeersBenched"}', value: 1 }
+          - { labels: '{alertname="DraftmeshNoTrustedPeers"}', value: 1 }
+          - { labels: '{alertname="DraftmeshSlowDisk"}', value: 1 }
+          - { labels: '{alertname="DraftmeshSlowFirstToken"}', value: 1 }

@@ -1,0 +1,110 @@
+# Prometheus alert rules for one cluster. docs/dashboard.md shows how to load them.
+# They expect the jobs draftmesh-anchor and draftmesh-gateway.
+groups:
+  - name: draftmesh
+    rules:
+      - alert: DraftmeshDown
+        expr: max(draftmesh_serving) == 0 or absent(draftmesh_serving)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: No anchor is serving, so no one gets a reply.
+          action: Start the missing anchors, or mend the network between them. Replies then go on.
+          runbook: docs/runbooks.md#draftmeshdown
+
+      - alert: DraftmeshNoGateway
+        expr: max(draftmesh_gateway_anchors_serving) == 0 or absent(draftmesh_gateway_anchors_serving)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: No gateway is up and linked to a serving anchor.
+          action: Start a gateway, or read in its log why it has no link.
+          runbook: docs/runbooks.md#draftmeshnogateway
+
+      - alert: DraftmeshLedgerAlarm
+        expr: sum(increase(draftmesh_ledger_alarms_total[15m])) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: The ledger refused tokens that only a faulty anchor could have sent.
+          action: The anchors' logs name it. Stop it, check its model file and its memory, and report this.
+          runbook: docs/runbooks.md#draftmeshledgeralarm
+
+      - alert: DraftmeshNodeDown
+        expr: up{job=~"draftmesh-(anchor|gateway)"} == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          action: Start it again. Of three anchors, only one may be away.
+          runbook: docs/runbooks.md#draftmeshnodedown
+
+      - alert: DraftmeshAnchorNotServing
+        expr: draftmesh_serving == 0 and on () max(draftmesh_serving) == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is running, but is cut off or cannot catch up."
+          action: Read its log. After a restart it must hear from every other anchor.
+          runbook: docs/runbooks.md#draftmeshanchornotserving
+
+      - alert: DraftmeshGatewayCutOff
+        expr: draftmesh_gateway_anchors_serving < on () group_left () sum(draftmesh_serving)
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach every serving anchor."
+          action: Its log says why. Check its list of anchors, its secrets and the firewall.
+          runbook: docs/runbooks.md#draftmeshgatewaycutoff
+
+      - alert: DraftmeshFrequentElections
+        expr: max(changes(draftmesh_ledger_term[15m])) > 3
+        labels: { severity: warning }
+        annotations:
+          summary: The ledger keeps changing its leader, and each change pauses every reply.
+          action: Look for an anchor that is short of processor time, or a link that loses packets.
+          runbook: docs/runbooks.md#draftmeshfrequentelections
+
+      - alert: DraftmeshSlowDisk
+        expr: histogram_quantile(0.99, rate(draftmesh_ledger_sync_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is slow to sync its ledger, and tokens wait for that."
+          action: Give its data folder a solid-state disk of its own.
+          runbook: docs/runbooks.md#draftmeshslowdisk
+
+      - alert: DraftmeshFull
+        expr: sum(rate(draftmesh_ledger_refusals_total{reason="full"}[5m])) > 0.1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: Requests are being refused for want of room.
+          action: Look for a caller that floods the service, or add capacity.
+          runbook: docs/runbooks.md#draftmeshfull
+
+      - alert: DraftmeshSlowFirstToken
+        expr: histogram_quantile(0.9, sum by (le) (rate(vllm:time_to_first_token_seconds_bucket[5m]))) > 5
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: One reply in ten takes more than five seconds to begin.
+          action: See on the dashboard whether the anchors' time goes on prompts.
+          runbook: docs/runbooks.md#draftmeshslowfirsttoken
+
+      - alert: DraftmeshNoTrustedPeers
+        expr: sum(draftmesh_peers{state=~"idle|drafting"}) == 0 and sum(vllm:num_requests_running) > 0
+        for: 30m
+        labels: { severity: info }
+        annotations:
+          summary: Replies are being written with no peer's help. They are slower, and no less right.
+          action: Nothing, if the terminals are switched off. Otherwise a peer's log says why it cannot join.
+          runbook: docs/runbooks.md#draftmeshnotrustedpeers
+
+      - alert: DraftmeshManyPeersBenched
+        expr: sum(draftmesh_peers{state="benched"}) / sum(draftmesh_peers) > 0.5
+        for: 15m
+        labels: { severity: info }
+        annotations:
+          summary: Most peers are benched.
+          action: The dashboard gives each one's reason. Many wrong guesses suggest the wrong draft model.
+          runbook: docs/runbooks.md#draftmeshmanypeersbenched
