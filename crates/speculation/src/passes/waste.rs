@@ -38,11 +38,11 @@ mod tests {
     fn a_planner_that_spends_all_it_may_on_lies_loses_little() {
         let mut cap = WasteCap::default();
         // An hour of perfect drafts builds up no more credit than a second of them.
-        (0..72_000).for_each(|_| cap.settle(0.05, 0.02, 0.2));
+        (0..72_000).for_each(|_| cap.settle(0.05, 0.02, 0.2, 63e-6));
         let mut lost = 0.0;
         for _ in 0..200 {
             let spent = cap.allowance();
-            cap.settle(0.05, spent, 0.0);
+            cap.settle(0.05, spent, 0.0, 63e-6);
             lost += spent;
         }
         assert!((0.2..0.5).contains(&lost), "{lost} s lost in ten");
