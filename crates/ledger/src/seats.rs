@@ -110,6 +110,17 @@ impl Seats {
         Some(warm.filter(|member| member.streams <= tolerated).unwrap_or(idlest).id)
     }
 
+    /// Of the anchors with room for `tokens`, the one that this failover has given least to read.
+    /// Clients wait for that reading, so it is shared evenly even if one anchor is nearly idle.
+    pub(crate) fn choose_heir(
+        &self,
+        tokens: u64,
+        to_read: &BTreeMap<AnchorId, usize>,
+    ) -> Option<AnchorId> {
+        let able = self.0.values().filter(|seat| seat.can_take(tokens)).map(|seat| &seat.member);
+        Some(able.min_by_key(|member| (to_read.get(&member.id), member.streams))?.id)
+    }
+
     pub(crate) fn load(&mut self, anchor: AnchorId, tokens: u64) {
         let seat = self.seat(anchor);
         seat.member.streams += 1;

@@ -261,11 +261,14 @@ impl State {
         if self.seats.members().all(|member| member.alive || member.streams == 0) {
             return;
         }
+        let mut to_read = BTreeMap::new();
         for (&id, stream) in &mut self.running {
             let tokens = stream.application.reservation();
             if self.seats.tenure(stream.owner).is_none()
-                && let Some(heir) = self.seats.choose(tokens, None)
+                && let Some(heir) = self.seats.choose_heir(tokens, &to_read)
             {
+                let text = stream.application.request.prompt.len() + stream.reply.len();
+                *to_read.entry(heir).or_default() += text;
                 self.seats.unload(stream.owner, tokens);
                 self.seats.load(heir, tokens);
                 stream.begin_epoch(heir);

@@ -71,3 +71,12 @@ fn a_leaving_anchor_commits_its_last_tokens_and_hands_over_at_once() {
     assert_eq!(cluster.loads(), [15, 15, 0]);
     assert_eq!(cluster.progress(2), Some((3, None)));
 }
+
+#[test]
+fn an_anchor_that_has_just_returned_is_not_left_to_read_every_moved_stream() {
+    let mut cluster = busy();
+    cluster.run(LEASE, &[0, 1]);
+    cluster.join(2);
+    cluster.run(LEASE, &[0, 2]);
+    assert_eq!(cluster.loads(), [22, 0, 8]);
+}
