@@ -110,7 +110,7 @@ impl Seats {
         Some(warm.filter(|member| member.streams <= tolerated).unwrap_or(idlest).id)
     }
 
-    /// Of the anchors with room for `tokens`, the one that this failover has given least to read.
+    /// Of the anchors with room for `tokens`, the one that has least to read again.
     /// Clients wait for that reading, so it is shared evenly even if one anchor is nearly idle.
     pub(crate) fn choose_heir(
         &self,

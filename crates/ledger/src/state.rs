@@ -159,7 +159,15 @@ impl State {
         self.room.reserve(application.caller, application.reservation());
         self.seats.load(owner, application.reservation());
         let (id, epoch, followed) = (application.stream, Epoch::default(), self.now);
-        let stream = Running { application, created, owner, epoch, reply: Vec::new(), followed };
+        let stream = Running {
+            application,
+            created,
+            owner,
+            epoch,
+            reply: Vec::new(),
+            recovering: false,
+            followed,
+        };
         Ok(self.running.entry(id).or_insert(stream).opened())
     }
 
@@ -262,13 +270,15 @@ impl State {
             return;
         }
         let mut to_read = BTreeMap::new();
+        for stream in self.running.values().filter(|stream| stream.recovering) {
+            *to_read.entry(stream.owner).or_default() += stream.text_tokens();
+        }
         for (&id, stream) in &mut self.running {
             let tokens = stream.application.reservation();
             if self.seats.tenure(stream.owner).is_none()
                 && let Some(heir) = self.seats.choose_heir(tokens, &to_read)
             {
-                let text = stream.application.request.prompt.len() + stream.reply.len();
-                *to_read.entry(heir).or_default() += text;
+                *to_read.entry(heir).or_default() += stream.text_tokens();
                 self.seats.unload(stream.owner, tokens);
                 self.seats.load(heir, tokens);
                 stream.begin_epoch(heir);

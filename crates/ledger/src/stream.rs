@@ -18,6 +18,8 @@ pub(crate) struct Running {
     pub owner: AnchorId,
     pub epoch: Epoch,
     pub reply: Vec<Token>,
+    /// It has moved, or its owner has restarted, and no token has come since.
+    pub recovering: bool,
     /// When someone was last known to want it.
     pub followed: Duration,
 }
@@ -69,6 +71,12 @@ impl Running {
     pub(crate) fn begin_epoch(&mut self, owner: AnchorId) {
         self.owner = owner;
         self.epoch = Epoch(self.epoch.0 + 1);
+        self.recovering = true;
+    }
+
+    /// What a new owner must read before it can go on.
+    pub(crate) fn text_tokens(&self) -> usize {
+        self.application.request.prompt.len() + self.reply.len()
     }
 
     /// Takes all of an append or none of it.
@@ -78,6 +86,7 @@ impl Running {
         }
         let fresh = self.fresh_tokens(append).map_err(Rejection::Alarm)?;
         self.reply.extend_from_slice(fresh);
+        self.recovering = false;
         Ok(())
     }
 

@@ -73,10 +73,17 @@ fn a_leaving_anchor_commits_its_last_tokens_and_hands_over_at_once() {
 }
 
 #[test]
-fn an_anchor_that_has_just_returned_is_not_left_to_read_every_moved_stream() {
-    let mut cluster = busy();
-    cluster.run(LEASE, &[0, 1]);
-    cluster.join(2);
-    cluster.run(LEASE, &[0, 2]);
-    assert_eq!(cluster.loads(), [22, 0, 8]);
+fn moved_streams_go_where_least_is_waiting_to_be_read_again() {
+    for (recovered, loads) in [(false, [20, 0, 10]), (true, [22, 0, 8])] {
+        let mut cluster = busy();
+        cluster.run(LEASE, &[0, 1]);
+        for stream in (0..30).filter(|_| recovered) {
+            let Running { owner, epoch, .. } = *cluster.running(stream);
+            let appends = vec![append(stream, epoch.0, 0..1)];
+            cluster.apply(Command::Beat(Beat { appends, ..cluster.beat(owner.0) }));
+        }
+        cluster.join(2);
+        cluster.run(LEASE, &[0, 2]);
+        assert_eq!(cluster.loads(), loads);
+    }
 }
