@@ -110,8 +110,8 @@ fn no_admission(outage: &Fault, chat: &Chat, verdict: &mut Verdict) {
     }
 }
 
-/// An anchor may go without new streams only while it runs its share of the older ones, which
-/// their resumes reveal.
+/// The anchor that runs fewest of the older streams, as their resumes reveal, must get new ones:
+/// at least half of an even share, if there were enough resumes to be sure which anchor that is.
 fn shares(history: &History, verdict: &mut Verdict) {
     let Some(calm) = history.faults.iter().map(Fault::over).max() else { return };
     let (mut new, mut old) = (Vec::new(), Vec::new());
@@ -126,12 +126,14 @@ fn shares(history: &History, verdict: &mut Verdict) {
     }
     verdict.count("streams shared out after the last fault", new.len());
     let anchors = history.terms.anchors;
-    for anchor in (0..anchors).filter(|anchor| !new.contains(anchor)) {
-        let held = old.iter().filter(|&&owner| owner == anchor).count();
-        if held == 0 || held * (anchors as usize) < old.len() {
-            let (new, old) = (new.len(), old.len());
+    let count = |owners: &[u32], anchor| owners.iter().filter(|&&owner| owner == anchor).count();
+    let fewest = (0..anchors).map(|anchor| count(&old, anchor)).min().unwrap_or(0);
+    let due = if old.len() < SAMPLE { 1 } else { new.len().div_ceil(2 * anchors as usize) };
+    for anchor in (0..anchors).filter(|&anchor| count(&old, anchor) == fewest) {
+        let got = count(&new, anchor);
+        if got < due {
             let seen =
-                format!("anchor {anchor} ran {held} of {old} streams, yet got 0 of {new} new");
+                format!("anchor {anchor} ran fewest streams, yet got {got} of {}", new.len());
             verdict.broken(Rule::Shares, calm, seen);
         }
     }

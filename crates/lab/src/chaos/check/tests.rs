@@ -223,19 +223,21 @@ fn an_anchor_that_has_returned_must_get_streams() {
 }
 
 #[test]
-fn an_anchor_that_already_runs_its_share_needs_no_new_streams() {
+fn the_emptiest_anchor_must_get_half_an_even_share_of_new_streams() {
     let on = |anchor, mut attempt: Attempt| {
         attempt.answer.as_mut().unwrap().anchor = Some(anchor);
         attempt
     };
-    let judged = |older: &[u32]| {
-        let new = (0..30).map(|number| chat(Habit::Stock, [on(number % 2, whole(5_000))]));
-        let resume = |&anchor| on(anchor, read(5_000, 3..=4, Ending::Done));
-        let old = older.iter().map(|anchor| chat(Habit::Hopper, [half(), resume(anchor)]));
+    let owners = |counts: [usize; 3]| (0..3).flat_map(move |id| vec![id; counts[id as usize]]);
+    let judged = |old, new| {
+        let resume = |anchor| on(anchor, read(5_000, 3..=4, Ending::Done));
+        let old = owners(old).map(|anchor| chat(Habit::Hopper, [half(), resume(anchor)]));
+        let new = owners(new).map(|anchor| chat(Habit::Stock, [on(anchor, whole(5_000))]));
         broken_in(&history(new.chain(old).collect::<Vec<_>>(), &[fault(Harm::OneAnchor, 0, 100)]))
     };
-    assert_eq!(judged(&[0, 1, 2]), []);
-    assert_eq!(judged(&[0, 0, 1, 2]), [Rule::Shares]);
+    assert_eq!(judged([20, 8, 2], [0, 0, 30]), []);
+    assert_eq!(judged([20, 8, 2], [13, 12, 5]), []);
+    assert_eq!(judged([20, 8, 2], [13, 13, 4]), [Rule::Shares]);
 }
 
 #[test]
