@@ -1,13 +1,22 @@
-//! The official openai Python SDK against `up`, and the oracle that it is compared with.
+//! The official openai SDKs against real processes, and the oracle that they are compared with.
 
 use std::path::Path;
 use std::process::Stdio;
+use std::time::Duration;
 
+use lab::cluster::{Cluster, Settings};
+use lab::oracle;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::process::{Child, ChildStdout, Command};
+use tokio::time::timeout;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_draftmesh");
+const PYTHON: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../.venv/bin/python");
+/// Only a hang takes this long.
+const PATIENCE: Duration = Duration::from_secs(300);
 
 /// A running subcommand, which is asked to stop when this is dropped.
 struct Draftmesh {
@@ -17,7 +26,7 @@ struct Draftmesh {
 
 impl Draftmesh {
     fn start(arguments: &[&str]) -> Self {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_draftmesh"));
+        let mut command = Command::new(PROGRAM);
         command.args(arguments).stdin(Stdio::piped()).stdout(Stdio::piped());
         let mut child = command.spawn().unwrap();
         let output = BufReader::new(child.stdout.take().unwrap()).lines();
@@ -47,6 +56,50 @@ impl Drop for Draftmesh {
     }
 }
 
+/// What a script beside this file prints, given a cluster's manifest and what to ask of it.
+async fn run(interpreter: &str, script: &str, manifest: &Path, asks: &Value) -> Value {
+    let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests").join(script);
+    let mut command = Command::new(interpreter);
+    command.arg(script).arg(manifest).arg(asks.to_string()).kill_on_drop(true);
+    let output = timeout(PATIENCE, command.output()).await.unwrap();
+    let output = output.expect("run scripts/test, which installs the SDKs");
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+/// Has a script ask a cluster of two gateways for each body, and holds every text to the oracle's.
+async fn texts_are_the_oracles(interpreter: &str, script: &str, bodies: Vec<Value>) {
+    let folder = tempfile::tempdir().unwrap();
+    let settings = Settings {
+        gateways: 2,
+        // Far shorter than a reply, so that one in the background would be abandoned if it could be.
+        anchor_flags: ["--pacing", "sleep", "--grace", "2s"].map(String::from).into(),
+        ..Settings::new(PROGRAM, folder.path())
+    };
+    let cluster = Cluster::start(&settings).await.unwrap();
+    let expected = oracle::replies(PROGRAM.as_ref(), &bodies).await.unwrap();
+    let got = run(interpreter, script, cluster.manifest_path(), &bodies.into()).await;
+    let got: Vec<Vec<String>> = serde_json::from_value(got).unwrap();
+    assert_eq!(got.len(), expected.len());
+    for (texts, reply) in got.iter().zip(expected) {
+        assert_eq!(*texts, vec![reply.text; texts.len().max(1)]);
+    }
+}
+
+/// Responses of about `tokens` that end by a stop string, since the helpers want completed ones.
+async fn responses(count: usize, tokens: usize) -> Vec<Value> {
+    let body = |seed| {
+        json!({"input": format!("Question {seed} 📚"), "instructions": "Be kind.", "seed": seed,
+               "ignore_eos": true, "max_output_tokens": tokens})
+    };
+    let mut bodies: Vec<_> = (0..count).map(body).collect();
+    let unstopped = oracle::replies(PROGRAM.as_ref(), &bodies).await.unwrap();
+    for (body, reply) in bodies.iter_mut().zip(unstopped) {
+        body["stop"] = reply.text[reply.text.ceil_char_boundary(reply.text.len() - 150)..].into();
+    }
+    bodies
+}
+
 fn messages() -> Value {
     json!([{"role": "user", "content": "Où puis-je rendre un livre? 📚"}])
 }
@@ -68,16 +121,7 @@ async fn the_official_sdk_gets_from_up_what_generate_gives() {
     assert_eq!(expected["finish_reason"], "stop");
 
     assert!(up.line().await.contains("serving"));
-    let here = Path::new(env!("CARGO_MANIFEST_DIR"));
-    let mut python = Command::new(here.join("../../.venv/bin/python"));
-    python
-        .arg(here.join("tests/sdk.py"))
-        .arg(data.path().join("cluster.json"))
-        .arg(body.to_string());
-    let output = python.output().await.expect("run scripts/test, which installs the SDK in .venv");
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-
-    let got: Value = serde_json::from_slice(&output.stdout).unwrap();
+    let got = run(PYTHON, "sdk.py", &data.path().join("cluster.json"), &body).await;
     for way in ["streamed", "whole", "accumulated", "resumed"] {
         assert_eq!(got["replies"][way], expected, "{way}");
     }
@@ -87,11 +131,27 @@ async fn the_official_sdk_gets_from_up_what_generate_gives() {
 }
 
 #[tokio::test]
+async fn the_python_sdks_helpers_read_responses_across_an_anchors_and_a_gateways_death() {
+    texts_are_the_oracles(PYTHON, "sdk_responses.py", responses(25, 700).await).await;
+}
+
+#[tokio::test]
+async fn the_node_sdk_gets_from_each_api_what_generate_gives() {
+    let chat = json!({"messages": messages(), "seed": 1, "max_tokens": 40});
+    let text = json!({"prompt": "The library opens", "seed": 2, "max_tokens": 40});
+    texts_are_the_oracles("node", "sdk.mjs", [vec![chat, text], responses(1, 80).await].concat())
+        .await;
+}
+
+#[tokio::test]
 async fn generate_answers_a_bad_line_with_an_error_and_goes_on() {
     let mut generate = Draftmesh::start(&["generate"]);
     assert_eq!(generate.answer("{").await["error"]["code"], "invalid_json");
     let too_long = json!({"messages": messages(), "max_tokens": 9000});
     assert_eq!(generate.answer(too_long).await["error"]["param"], "max_tokens");
+
+    let too_long = json!({"input": "Hello", "max_output_tokens": 9000});
+    assert_eq!(generate.answer(too_long).await["error"]["param"], "max_output_tokens");
 
     let unseeded = generate.answer(json!({"messages": messages()})).await;
     let again = generate.answer(json!({"messages": messages(), "seed": unseeded["seed"]})).await;
