@@ -6,7 +6,7 @@ use axum::extract::rejection::PathRejection;
 use axum::extract::{FromRequestParts, Path, State};
 use axum::http::request::Parts;
 use axum::http::{StatusCode, header};
-use axum::middleware::map_response_with_state;
+use axum::middleware::{from_fn, map_response_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get, post};
 use axum::{Json, Router};
@@ -19,9 +19,11 @@ use crate::meters::Meters;
 use crate::request::ChatRequest;
 use crate::streams::{Reply, Streams, Terms, Wish};
 use crate::visits::Visit;
-use crate::{ApiError, Settings, chat, keys, operator, pages, patrons, responses};
+use crate::{ApiError, Settings, body, chat, keys, operator, pages, patrons, responses};
 
 const OPENAPI: &str = include_str!("../openapi.json");
+/// Stands for whichever model is served.
+const ANY_MODEL: &str = "default";
 
 /// What every route can reach.
 pub(crate) struct Api {
@@ -35,7 +37,7 @@ impl Api {
     /// The name of the model being served, provided that it is the one `wanted`.
     pub(crate) async fn model(&self, wanted: Option<&str>) -> Result<String, ApiError> {
         let served = self.streams.model().await?;
-        if wanted.is_some_and(|wanted| wanted != served) {
+        if wanted.is_some_and(|wanted| wanted != served && wanted != ANY_MODEL) {
             let message = format!("there is no such model; this service has `{served}`");
             let error = ApiError::new(StatusCode::NOT_FOUND, "model_not_found", message);
             return Err(error.about("model"));
@@ -101,20 +103,25 @@ pub(crate) fn router(streams: Arc<Streams>, settings: &Settings, meters: Arc<Met
         .fold(Router::new(), route)
         .route("/operator/status", get(operator::status))
         .merge(pages::router())
-        .fallback(async || {
-            let message = "there is no such path; try POST /v1/chat/completions";
-            ApiError::new(StatusCode::NOT_FOUND, "unknown_url", message)
-        })
+        // Or it would pass for a response's id, and clients that probe for it would get 405.
+        .route("/v1/responses/compact", post(unknown_path))
+        .fallback(unknown_path)
         .method_not_allowed_fallback(async || {
             let message = "this path does not take that method";
             ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", message)
         })
+        .layer(from_fn(body::leave_none_unread))
         .layer(map_response_with_state(meters, count))
         .with_state(Arc::new(Api {
             streams,
             keys: settings.keys.clone(),
             patrons: settings.patrons,
         }))
+}
+
+async fn unknown_path() -> ApiError {
+    let message = "there is no such path; GET /openapi.json lists them";
+    ApiError::new(StatusCode::NOT_FOUND, "unknown_url", message)
 }
 
 async fn count(State(meters): State<Arc<Meters>>, response: Response) -> Response {

@@ -85,6 +85,7 @@ enum Content<'a> {
         role: &'static str,
         content: &'a str,
         refusal: (),
+        annotations: [(); 0],
     },
     Delta {
         #[serde(skip_serializing_if = "Option::is_none")]
@@ -117,7 +118,8 @@ impl Format {
     pub(super) fn whole(&self, steps: &[Step], completion: Completion) -> Vec<u8> {
         let text: String = steps.iter().map(|step| step.text.as_str()).collect();
         let tokens: Vec<Token> = steps.iter().map(|step| step.token).collect();
-        let message = Content::Message { role: "assistant", content: &text, refusal: () };
+        let message =
+            Content::Message { role: "assistant", content: &text, refusal: (), annotations: [] };
         let content = if self.bare { Content::Text(&text) } else { message };
         let choices = [self.choice(content, &tokens, Some(completion))];
         let usage = Some(completion.tokens);

@@ -113,3 +113,22 @@ async fn a_stopping_gateway_lets_replies_finish_and_then_aborts_the_rest() {
     assert_eq!(endless.events().await, [Event::Aborted]);
     rig.gateway.await.unwrap().unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_connection_can_be_used_again_after_a_refusal_that_needed_no_body() {
+    let rig = Rig::start().await;
+    let mut client = rig.connect().await.unwrap();
+    let head = |path| format!("POST {path} HTTP/1.1\r\nContent-Length: 2\r\n\r\n");
+    for path in ["/v1/responses", "/v1/responses/compact", "/health"] {
+        client.write_all(head(path).as_bytes()).await.unwrap();
+        settle().await;
+        client.write_all(b"{}").await.unwrap();
+    }
+    // This body never comes.
+    client.write_all(head("/v1/responses").as_bytes()).await.unwrap();
+    let mut answers = String::new();
+    client.read_to_string(&mut answers).await.unwrap();
+    let gist = |answer: &str| (answer[..3].parse().unwrap(), answer.contains("connection: close"));
+    let answers: Vec<_> = answers.split("HTTP/1.1 ").skip(1).map(gist).collect();
+    assert_eq!(answers, [(401, false), (404, false), (405, false), (401, true)]);
+}

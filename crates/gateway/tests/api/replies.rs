@@ -73,7 +73,8 @@ async fn a_reply_that_is_not_streamed_comes_whole_and_keeps_an_unfinished_stop_s
 
     let reply = response.await.unwrap().json().await;
     let choice = json!({
-        "index": 0, "message": {"role": "assistant", "content": "The EN", "refusal": null},
+        "index": 0, "message": {"role": "assistant", "content": "The EN", "refusal": null, "annotations": []},
+
         "logprobs": null, "finish_reason": "length", "token_ids": [0, 1, 2],
     });
     assert_eq!(reply["choices"], json!([choice]));
