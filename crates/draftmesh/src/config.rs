@@ -44,27 +44,38 @@ impl Config {
         };
         let Some(role) = typed.subcommand_name() else { return Ok(config) };
         let (mut command, mut typed) = (program, &typed);
+        let mut inherited = Vec::new();
         while let Some((name, inner)) = typed.subcommand()
             && let Some(subcommand) = command.find_subcommand(name)
         {
+            inherited.extend(command.get_arguments().filter(|flag| flag.is_global_set()));
             (command, typed) = (subcommand, inner);
         }
         let path = typed.try_get_one::<PathBuf>("config").ok().flatten();
         let file = path.map(|path| File::read(path, program)).transpose()?;
 
-        for flag in command.get_arguments() {
+        let (mut given, mut open) = (Vec::new(), Vec::new());
+        for flag in command.get_arguments().chain(inherited) {
             let Some(name) = flag.get_long() else { continue };
-            let source = typed.value_source(flag.get_id().as_str());
-            if source == Some(ValueSource::CommandLine) {
-                continue;
-            }
             let variable = format!("DRAFTMESH_{role}_{name}").to_uppercase().replace('-', "_");
-            if let Ok(value) = env::var(&variable) {
-                config.add(flag, name, &Value::String(value), variable)?;
-            } else if let (Some(ValueSource::EnvVariable), Some(own)) = (source, flag.get_env()) {
-                config.origins.insert(format!("--{name}"), own.display().to_string());
-            } else if let Some((value, origin)) =
-                file.as_ref().and_then(|file| file.get(role, name))
+            match (typed.value_source(flag.get_id().as_str()), env::var(&variable)) {
+                (Some(ValueSource::CommandLine), _) => {}
+                (_, Ok(value)) => config.add(flag, name, &Value::String(value), variable)?,
+                (Some(ValueSource::EnvVariable), _) => {
+                    let own = flag.get_env().unwrap_or_default().display().to_string();
+                    config.origins.insert(format!("--{name}"), own);
+                }
+                _ => {
+                    open.push((flag, name));
+                    continue;
+                }
+            }
+            given.push(flag);
+        }
+        for (flag, name) in open {
+            // One machine may say --join, say, where the file that all of them share says --anchors.
+            if !given.iter().any(|other| conflict(command, flag, other))
+                && let Some((value, origin)) = file.as_ref().and_then(|file| file.get(role, name))
             {
                 config.add(flag, name, value, origin)?;
             }
@@ -143,6 +154,11 @@ impl File {
         let line = self.text[..value.span().start].matches('\n').count() + 1;
         format!("`{name}` under [{role}] at {}:{line}", self.path.display())
     }
+}
+
+fn conflict(command: &Command, one: &Arg, other: &Arg) -> bool {
+    let excludes = |one, other| command.get_arg_conflicts_with(one).contains(&other);
+    excludes(one, other) || excludes(other, one)
 }
 
 fn flag_names(command: &Command) -> Vec<&str> {
