@@ -64,11 +64,14 @@ pub enum Lost {
 impl Lost {
     /// What to check, where the words of the system or of a library do not say.
     pub(crate) fn advice(&self) -> &'static str {
+        const WRONG_PORT: &str = "; check that this is an anchor's --peer-listen port";
         match self {
             Self::Io(error) if error.kind() == io::ErrorKind::ConnectionRefused => {
                 "; check that the anchor is running, and that this is its --peer-listen port"
             }
-            Self::Socket(_) => "; check that this is an anchor's --peer-listen port",
+            // The other end speaks something that is not TLS.
+            Self::Io(error) if error.kind() == io::ErrorKind::InvalidData => WRONG_PORT,
+            Self::Socket(_) => WRONG_PORT,
             _ => "",
         }
     }

@@ -81,9 +81,11 @@ fn judge(first: &[u8], door: &Door) -> Result<Result<(String, Arc<Grant>), Strin
             Err("the join token is wrong, or has been revoked; ask the operator for one".into())
         }
         Some(_) if hello.vocabulary != door.vocabulary => {
-            Err("the peer's vocabulary is not the anchor's; give it a --model of the anchor's \
-                 family, or give both the same --corpus"
-                .into())
+            let ours = u128::from_be_bytes(door.vocabulary.0);
+            Err(format!(
+                "the peer's vocabulary is not the anchor's, which is {ours:032x}; \
+                 give it a --model of the anchor's family, or give both the same --corpus"
+            ))
         }
         Some(grant) => Ok((name, grant)),
     })
