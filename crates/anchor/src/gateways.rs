@@ -23,7 +23,9 @@ const SEND_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_OPENINGS: usize = 2048;
 /// Far more than can run at once.
 const MAX_FOLLOWS: usize = 65_536;
-const BUSY: Refusal = Refusal::Full { retry_after: Duration::from_secs(1) };
+/// A full queue of questions says nothing of room, and may hold the resume of an accepted stream.
+/// So it is not answered with `Full`, which would be final: the gateway asks another anchor.
+const BUSY: Refusal = Refusal::Unavailable;
 
 /// What all of an anchor's gateways share.
 pub struct Desk {
