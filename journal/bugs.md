@@ -20,6 +20,14 @@ Running `scripts/run` by hand showed it: the greeting said 17 peers of 24. A too
 A survivor read moved streams at the pace and in the order of new prompts: 768 tokens a pass, shortest first,
 with their age counted afresh at each move. `draftmesh chaos` showed gaps of 5 to 9 s at `peak` (seeds 2 and 6),
 and under overload (seed 3) 18 accepted streams got no token for 90 s while new ones were served.
+Passes now read far more while a stream is recovering, and read such streams first. A dead anchor's streams also
+all went to the survivor with fewest, so one that had just returned read them alone; they now go where least is
+waiting to be read. Gaps just over 5 s remain when faults follow closely (chaos.md).
+
+## Resumes of accepted streams were refused with 429
+Just after an outage under overload, `draftmesh chaos` (seed 7) saw 47 resumes answered with `service_full`. The ledger
+never says that of a stream it holds, but an anchor said it whenever its queue of unanswered requests was full.
+That now means "unavailable", so the gateway asks another anchor, and at worst the client gets 503.
 
 ## A stopped replica could keep its folder locked
 If a replica was dropped while it stored a snapshot, that task waited for ever for the log's writer, which had gone, and held

@@ -26,14 +26,15 @@ A skipped sync was not planted: a killed process keeps its unsynced writes, so t
   last 5.5 to 7 s. Runs 1 and 2 used the short ones.
 - Run 2 saw one request refused for want of a quorum: clients that ask again as a reply ends are all stuck during
   an outage. From run 4 a tiny request goes out every 200 ms beside the load.
-- `Shares` was wrong, and failed run 6. It wanted new streams on every anchor, but there one anchor had come
-  back empty, and rightly got nearly all of them. It now excuses an anchor only if resumes show that it runs an
-  even share of the older streams, and no longer counts the abandoned probe as a new stream. Run 6's history
-  passes it.
+- `Shares` was wrong twice. It first wanted new streams on every anchor, and failed seed 6, where one anchor had
+  come back empty and rightly got nearly all of them. It then excused an anchor that ran an even share of the
+  older streams, and failed seed 7 for the same reason. The promise is about the anchor that returns. Now the
+  one that runs fewest must get half an even share of the new streams, where a single one used to be enough.
 
 ## The runs
-All at the reference cost, on 24 cores shared with other builds and runs (load average 25 to 60), in the
-optimised development profile. Every run has the closing checks of erasure and abandonment.
+All at the reference cost, on 24 cores shared with other builds and runs (load average 25 to 120), in the
+optimised development profile. All but the last have the closing checks of erasure and abandonment. A seed
+was run again only after a change to the system.
 
 | seed | load | faults | commit | tokens compared | longest gap, one anchor | result |
 |---|---|---|---|---|---|---|
@@ -43,3 +44,24 @@ optimised development profile. Every run has the closing checks of erasure and a
 | 4 | quiet | all 21 | ea4598a | 114,977 | 0.82 s | clean |
 | 5 | quiet | 32, of disks and quorums | d142f72 | 159,957 | 0.80 s | clean |
 | 6 | peak, nasty fleet | 21, of disks and quorums | d142f72 | 831,552 | over 6 s | **51 `ShortGaps`**, and the wrong `Shares` |
+| 2 | peak | all 21 | longer passes while recovering | 1,174,344 | 8.3 s | **5 `ShortGaps`** |
+| 3 | overload | all 21 | the same | 1,088,983 | no limit | clean, though one stream waited 52 s |
+| 2 | peak | all 21 | moved streams read first | 1,130,759 | 5.9 s | **3 `ShortGaps`** |
+| 6 | peak, nasty fleet | as before | the same | 665,534 | 6.1 s | **4 `ShortGaps`** |
+| 3 | overload | all 21 | the same | 1,083,156 | no limit | clean; 41 s |
+| 2 | peak | all 21 | reading shared evenly | 996,582 | 7.4 s | **16 `ShortGaps`**, all at a SIGTERM 4 s after an outage |
+| 6 | peak, nasty fleet | as before | the same | 650,201 | 4.4 s | clean |
+| 7 | overload | all 21 | the same | 790,049 | no limit | the second wrong `Shares` |
+| 2 | peak | all 21 | earlier reading counted; TLS | 853,912 | 5.2 s | **3 `ShortGaps`** (load average 120) |
+| 8 | quiet | all 21 | the same | 113,186 | 1.5 s | **11 `ShortGaps`** (load average 120) |
+| 7 | overload | all 21 | the same | 783,135 | no limit | **47 resumes got 429**: `Durable`, `Finishes` |
+| 7 | overload | all 21 | a full queue is not 429 | 745,180 | no limit | clean |
+
+No run showed a wrong, lost or repeated token, progress with no quorum, or text left on a disk.
+
+## Still open
+The limit of 5 s at `peak` is not met reliably. Losing one of three evenly loaded anchors usually makes a gap of 3 to 4 s.
+But here faults come 2 to 4 s after the last recovery, when an anchor may hold over 200 streams, or the survivors
+are still reading; running streams are never moved back to an anchor that has returned. Sharing the reading evenly
+also leaves the streams less even for a while, and its gain is not clear from so few noisy runs. The gaps at `quiet` in seed 8 may
+be the machine's; that has not been shown. Both need runs on idle cores.
