@@ -8,6 +8,7 @@ mod audit;
 mod client;
 mod cluster;
 mod faults;
+mod panics;
 mod process;
 mod story;
 mod wiring;
@@ -42,10 +43,10 @@ pub struct Outcome {
 /// Runs one seed.
 pub fn run(seed: u64) -> Outcome {
     let witness = Witness::default();
-    if let Err(panic) = catch_unwind(AssertUnwindSafe(|| story::tell(seed, witness.clone()))) {
-        let text = panic.downcast_ref::<String>().map(String::as_str);
-        let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic");
-        witness.object(Check::StaysUp, text);
+    panics::watch();
+    _ = catch_unwind(AssertUnwindSafe(|| story::tell(seed, witness.clone())));
+    if let Some(panic) = panics::first() {
+        witness.object(Check::StaysUp, panic);
     }
     witness.outcome(seed)
 }

@@ -16,6 +16,7 @@ use tokio::sync::{Notify, mpsc};
 use turmoil::Sim;
 
 use super::audit::Disks;
+use super::panics;
 use super::process::{Process, TICK};
 use super::wiring::{self, Life, Node, Terms};
 use super::witness::{Check, Witness};
@@ -34,7 +35,7 @@ const TALLIES: [(&str, &str, &str); 5] = [
     ("passes", "draftmesh_passes_total", ""),
 ];
 
-/// The witness has objected, and the run is over.
+/// The witness has objected or something has panicked, and the run is over.
 pub(super) struct Stopped;
 
 pub(super) struct Cluster {
@@ -168,7 +169,7 @@ impl Cluster {
         let end = self.network.elapsed() + time;
         while self.network.elapsed() < end {
             self.step();
-            if self.witness.has_objected() {
+            if self.witness.has_objected() || panics::first().is_some() {
                 return Err(Stopped);
             }
         }
@@ -184,6 +185,7 @@ impl Cluster {
             let Some(running) = self.running.get_mut(&node) else { continue };
             let Some(exit) = running.process.step() else { continue };
             let excused = match &exit {
+                _ if panics::first().is_some() => return,
                 Ok(()) => running.life.stop.is_cancelled(),
                 Err(error) => blames_the_disk(error),
             };

@@ -12,7 +12,7 @@ use futures::future::LocalBoxFuture;
 use link::{Io, Listener, Network, Simulated};
 use protocol::Address;
 use tokio::io::{copy, copy_bidirectional};
-use tokio::runtime::{Builder, Handle, RngSeed, Runtime, UnhandledPanic};
+use tokio::runtime::{Builder, Handle, RngSeed, Runtime};
 use tokio::sync::mpsc;
 use tokio::time::{advance, timeout};
 use tokio_util::sync::CancellationToken;
@@ -44,7 +44,6 @@ impl<Exit> Process<Exit> {
             .enable_time()
             .start_paused(true)
             .rng_seed(RngSeed::from_bytes(&seed.to_le_bytes()))
-            .unhandled_panic(UnhandledPanic::ShutdownRuntime)
             .build()
             .expect("a runtime with no I/O needs nothing of the system");
         let sockets = Sockets { kernel, ended: Default::default(), power_lost: Default::default() };

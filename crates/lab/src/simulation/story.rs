@@ -13,6 +13,7 @@ use replication::DiskCopy;
 use super::client::{Crowd, Habit};
 use super::cluster::{Cluster, Stopped};
 use super::faults::{Fault, Loss};
+use super::panics;
 use super::wiring::{Node, Terms};
 use super::witness::{Check, Witness};
 
@@ -53,7 +54,9 @@ pub(super) fn tell(seed: u64, witness: Witness) {
     let mut story =
         ManuallyDrop::new(Story { cluster, crowd, random, clients, closing, old_disks });
     _ = story.unfold();
-    drop(ManuallyDrop::into_inner(story));
+    if panics::first().is_none() {
+        drop(ManuallyDrop::into_inner(story));
+    }
 }
 
 impl Story {
