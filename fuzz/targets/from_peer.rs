@@ -13,7 +13,7 @@ use arbitrary::Arbitrary;
 use model::stand_in::{Guesser, Target, Weights};
 use model::{Chat, Cost, Message, Model, Request, Role, Token};
 use protocol::drafting::{Draft, FromPeer, Job};
-use protocol::{ChatId, Epoch, JobId, Position, StreamId};
+use protocol::{Privacy, ChatId, Epoch, JobId, Position, StreamId};
 use speculation::{Assignment, Drafting, Engine, PeerId, Plan, Policy, Scripts};
 
 const STREAMS: usize = 3;
@@ -159,7 +159,7 @@ impl Anchor {
             stream: StreamId(stream as u128),
             epoch: Epoch(0),
             chat: ChatId(0),
-            private: false,
+            privacy: Privacy::Open,
             request: TRUTHS[stream].0.clone(),
             reply: self.replies[stream].clone(),
         };
@@ -174,7 +174,7 @@ impl Anchor {
         if let Some(old) = self.peers.insert(place, peer) {
             self.engine.peer_left(old.id);
         }
-        self.engine.peer_joined(id, self.now);
+        self.engine.peer_joined(id, Privacy::Open, self.now);
     }
 
     fn send(&mut self, place: u8, write: impl FnOnce(&mut Peer, Instant) -> Option<Draft>) {

@@ -137,9 +137,9 @@ impl Anchor {
 
     fn on_duty(&mut self, duty: Duty) {
         match duty {
-            Duty::Take { stream, epoch, chat, private, request, reply } => {
+            Duty::Take { stream, epoch, chat, privacy, request, reply } => {
                 self.engine
-                    .take(Assignment { stream, epoch, chat, private, request, reply }, now());
+                    .take(Assignment { stream, epoch, chat, privacy, request, reply }, now());
             }
             Duty::Release(stream) => self.engine.release(stream),
         }
@@ -147,10 +147,10 @@ impl Anchor {
 
     fn on_peer(&mut self, event: PeerEvent) {
         match event {
-            PeerEvent::Joined { peer, name, outbox } => {
+            PeerEvent::Joined { peer, clearance, name, outbox } => {
                 self.books.peer_joined(peer, name);
                 self.outboxes.insert(peer, outbox);
-                self.engine.peer_joined(peer, now());
+                self.engine.peer_joined(peer, clearance, now());
                 let anchors =
                     self.ledger.roster().into_iter().map(|member| member.peer_address).collect();
                 self.send(peer, ToPeer::Welcome { anchors });

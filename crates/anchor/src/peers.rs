@@ -15,6 +15,7 @@ use model::Fingerprint;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::registry::Registry;
+use protocol::Privacy;
 use protocol::drafting::{Draft, ToPeer};
 use secrets::Keyring;
 use speculation::PeerId;
@@ -60,6 +61,8 @@ pub enum PeerEvent {
         peer: PeerId,
         /// What it calls itself: short and printable, but no more to be trusted than the rest.
         name: String,
+        /// The most private stream that its join token lets it see.
+        clearance: Privacy,
         /// Dropping this hangs up, once what it holds has been sent.
         outbox: mpsc::Sender<ToPeer>,
     },
@@ -192,7 +195,8 @@ impl Hall {
     async fn host(&self, peer: PeerId, admitted: Admitted) {
         let Admitted { socket, unexplained, name, grant, seat } = admitted;
         let (outbox, letters) = mpsc::channel(OUTBOX_MESSAGES);
-        if self.events.send(PeerEvent::Joined { peer, name, outbox }).await.is_err() {
+        let clearance = if grant.terms.trusted { Privacy::Trusted } else { Privacy::Open };
+        if self.events.send(PeerEvent::Joined { peer, name, clearance, outbox }).await.is_err() {
             return;
         }
         let parting = tokio::select! {

@@ -12,7 +12,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use link::Tcp;
 use model::Model;
 use prometheus_client::registry::Registry;
-use protocol::{Address, AnchorId};
+use protocol::{Address, AnchorId, Privacy};
 use replication::Folder;
 use secrets::Role;
 use tokio::net::TcpListener;
@@ -73,6 +73,9 @@ pub(crate) struct Flags {
     /// Run as the only anchor. If its disk is lost, so are tokens that clients have seen
     #[arg(long)]
     no_standby: bool,
+    /// Which peers may see any stream: open (any), trusted, or private (none). Set it on every anchor
+    #[arg(long, default_value_t, value_name = "LEVEL")]
+    privacy: Privacy,
     /// Overrides of the speculation policy
     #[arg(long, value_name = "JSON")]
     policy: Option<String>,
@@ -86,12 +89,12 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
     let metrics_listener = TcpListener::bind(flags.metrics_listen)
         .await
         .with_context(|| format!("cannot listen at --metrics-listen {}", flags.metrics_listen))?;
-    let stop = stop::signal()?;
+    let (tls, stop) = (settings.identity.acceptor(), stop::signal()?);
 
     let mut registry = Registry::default();
     let disk = Arc::new(Folder::new(flags.data));
     let anchor = Anchor::start(settings, model, Arc::new(Tcp), disk, &mut registry).await?;
-    tokio::spawn(metrics::serve(metrics_listener, registry));
+    tokio::spawn(metrics::serve(metrics_listener, Some(tls), registry));
     Ok(anchor.run(stop).await?)
 }
 
@@ -126,7 +129,7 @@ impl Flags {
             model_name: model::name(self.choice.model.as_deref()),
             cost,
             pacing: self.pacing,
-            policy,
+            policy: speculation::Policy { privacy: self.privacy, ..policy },
         })
     }
 

@@ -67,13 +67,13 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
         max_connections: flags.max_connections.get().into(),
         drain: flags.drain,
     };
-    let mut registry = Registry::default();
+    let (tls, mut registry) = (identity.acceptor(), Registry::default());
     let gateway = gateway::run(settings, Arc::new(Tcp), identity, &mut registry, stop::signal()?);
     if let Some(address) = flags.metrics_listen {
         let listener = TcpListener::bind(address)
             .await
             .with_context(|| format!("cannot listen at --metrics-listen {address}"))?;
-        tokio::spawn(metrics::serve(listener, registry));
+        tokio::spawn(metrics::serve(listener, Some(tls), registry));
     }
     gateway.await.with_context(|| format!("cannot listen at --listen {}", flags.listen))
 }

@@ -26,7 +26,8 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
 use tokio::runtime::Runtime;
-use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::{EnvFilter, LevelFilter, Targets};
+use tracing_subscriber::prelude::*;
 
 use crate::config::Config;
 
@@ -90,11 +91,18 @@ fn main() -> ExitCode {
     code
 }
 
-fn start(Cli { command }: Cli) -> anyhow::Result<()> {
+fn start_log() {
     let filter = EnvFilter::try_from_env("DRAFTMESH_LOG")
         .unwrap_or_else(|_| "info,openraft=off,llama-cpp-2=off".into());
+    // In detail, libraries print what they carry, which is patrons' text and peers' tokens.
+    let discreet =
+        Targets::new().with_target("draftmesh", LevelFilter::TRACE).with_default(LevelFilter::WARN);
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
-    log.with_ansi(io::stderr().is_terminal()).init();
+    log.with_ansi(io::stderr().is_terminal()).finish().with(discreet).init();
+}
+
+fn start(Cli { command }: Cli) -> anyhow::Result<()> {
+    start_log();
     #[cfg(unix)]
     lab::cluster::raise_file_limit();
     let runtime = match command {

@@ -141,7 +141,7 @@ impl Joining {
             let listener = TcpListener::bind(address)
                 .await
                 .with_context(|| format!("cannot listen on --metrics-listen {address}"))?;
-            tokio::spawn(metrics::serve(listener, registry));
+            tokio::spawn(metrics::serve(listener, None, registry));
         }
         Ok(())
     }

@@ -43,6 +43,9 @@ pub(crate) struct Flags {
     /// How long a stream runs with no reader, such as 30s.
     #[arg(long, value_name = "DURATION")]
     grace: Option<String>,
+    /// Which peers may see any stream: any, those with a trusted join token, or none.
+    #[arg(long, value_parser = ["open", "trusted", "private"])]
+    privacy: Option<String>,
     /// Changes to the anchors' speculation policy.
     #[arg(long, value_name = "JSON")]
     policy: Option<String>,
@@ -70,6 +73,7 @@ impl Flags {
             ("--pacing", self.pacing),
             ("--retention", self.retention),
             ("--grace", self.grace),
+            ("--privacy", self.privacy),
             ("--policy", self.policy),
             ("--slots", self.slots.map(|slots| slots.to_string())),
             ("--context-tokens", if_real(context_tokens.to_string())),

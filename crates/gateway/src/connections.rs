@@ -15,7 +15,6 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use hyper_util::service::TowerToHyperService;
 use link::{Acceptor, Io, Listener};
-use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_io_timeout::TimeoutStream;
@@ -35,8 +34,6 @@ const BUFFER_BYTES: usize = 64 << 10;
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
 /// How many newcomers may be let in before those whose places they take have gone.
 const OVERLAP: usize = 32;
-/// The first byte of every TLS connection, and of no HTTP request.
-const TLS_HANDSHAKE: u8 = 0x16;
 
 type Failure = Box<dyn Error + Send + Sync>;
 
@@ -108,19 +105,15 @@ impl Door {
         }
     }
 
-    /// One port speaks both HTTPS and HTTP, so that a client which forgot the `s` can be told so.
     async fn greet(&self, io: Box<dyn Io>, from: IpAddr) -> Result<(Box<dyn Io>, Router), Failure> {
-        let mut io = TimeoutStream::new(BufReader::with_capacity(1, io));
+        let mut io = TimeoutStream::new(io);
         io.set_write_timeout(Some(STALL_TIME_LIMIT));
-        let is_tls = io.get_mut().fill_buf().await? == [TLS_HANDSHAKE];
-        let io = Box::pin(io);
-        Ok(if is_tls {
-            (self.tls.accept(io).await?, self.router.clone())
-        } else if from.is_loopback() || self.behind_proxy {
-            (Box::new(io), self.router.clone())
+        let (io, is_tls) = self.tls.accept_if_offered(Box::pin(io)).await?;
+        if is_tls || from.is_loopback() || self.behind_proxy {
+            Ok((io, self.router.clone()))
         } else {
-            (Box::new(io), Router::new().fallback(async || use_https()))
-        })
+            Ok((io, Router::new().fallback(async || use_https())))
+        }
     }
 }
 

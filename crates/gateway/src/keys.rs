@@ -5,11 +5,36 @@ use std::sync::Arc;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::http::{StatusCode, header};
+use protocol::{CallerId, Privacy};
 use secrets::{Grant, Kind};
 
-use crate::ApiError;
 use crate::routes::Api;
 use crate::visits::Visit;
+use crate::{ApiError, patrons};
+
+/// Someone who has shown a valid API key, or a patron where patrons are let in.
+pub(crate) struct Caller {
+    pub(crate) id: CallerId,
+    /// The least that its streams have.
+    pub(crate) privacy: Privacy,
+}
+
+impl FromRequestParts<Arc<Api>> for Caller {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, ApiError> {
+        let visit = Visit::of(request);
+        if let Some(id) = patrons::caller(request).filter(|_| api.patrons) {
+            return visit.admit_patron(id).map(|()| Self { id, privacy: Privacy::Open });
+        }
+        let grant = shown(request, api, Kind::ApiKey).ok_or_else(|| {
+            let message = "send a valid API key, as `Authorization: Bearer KEY`";
+            ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", message)
+        })?;
+        let caller = Self { id: grant.caller(), privacy: grant.terms.privacy };
+        visit.admit(grant).map(|()| caller)
+    }
+}
 
 /// Someone who has shown the operator's key.
 pub struct Operator;
@@ -27,7 +52,7 @@ impl FromRequestParts<Arc<Api>> for Operator {
 }
 
 /// What the request's key is granted, if it is of this `kind`.
-pub(crate) fn shown(request: &Parts, api: &Api, kind: Kind) -> Option<Arc<Grant>> {
+fn shown(request: &Parts, api: &Api, kind: Kind) -> Option<Arc<Grant>> {
     api.keys.find(kind, bearer_token(request)?)
 }
 

@@ -1,6 +1,7 @@
 //! How many requests each caller may have in progress, and how fast it may make them.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -17,6 +18,14 @@ const SHARE_OF_FREE_ROOM: usize = 8;
 const MINUTE: Duration = Duration::from_secs(60);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
+/// Whom a request is charged to.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Payer {
+    Caller(CallerId),
+    /// For those who have no key.
+    Origin(IpAddr),
+}
+
 /// Every caller's requests on one gateway.
 #[derive(Clone)]
 pub(crate) struct Quotas(Arc<Mutex<Books>>);
@@ -24,7 +33,9 @@ pub(crate) struct Quotas(Arc<Mutex<Books>>);
 struct Books {
     capacity: usize,
     in_progress: usize,
-    accounts: BTreeMap<CallerId, Account>,
+    accounts: BTreeMap<Payer, Account>,
+    /// Settled accounts are closed whenever there are this many accounts.
+    tidy_at: usize,
 }
 
 struct Account {
@@ -36,34 +47,49 @@ struct Account {
 /// A request in progress, until this is dropped.
 pub(crate) struct Permit {
     quotas: Quotas,
-    caller: CallerId,
+    payer: Payer,
 }
 
 impl Quotas {
     /// For at most `capacity` requests at once.
     pub(crate) fn new(capacity: usize) -> Self {
-        Self(Arc::new(Mutex::new(Books { capacity, in_progress: 0, accounts: BTreeMap::new() })))
+        Self(Arc::new(Mutex::new(Books {
+            capacity,
+            in_progress: 0,
+            accounts: BTreeMap::new(),
+            tidy_at: 0,
+        })))
     }
 
     pub(crate) fn in_progress(&self) -> usize {
         self.books().in_progress
     }
 
-    pub(crate) fn admit(&self, caller: CallerId, terms: &Terms) -> Result<Permit, ApiError> {
+    pub(crate) fn admit(&self, payer: Payer, terms: &Terms) -> Result<Permit, ApiError> {
         let (mut books, now) = (self.books(), Instant::now());
+        books.tidy(now);
         let free = books.capacity - books.in_progress;
         let account =
-            books.accounts.entry(caller).or_insert(Account { in_progress: 0, paid_off_at: now });
+            books.accounts.entry(payer).or_insert(Account { in_progress: 0, paid_off_at: now });
         if account.in_progress >= free * SHARE_OF_FREE_ROOM {
             return Err(Refusal::Full { retry_after: RETRY_AFTER }.into());
         }
         account.charge(terms, now)?;
         books.in_progress += 1;
-        Ok(Permit { quotas: self.clone(), caller })
+        Ok(Permit { quotas: self.clone(), payer })
     }
 
     fn books(&self) -> MutexGuard<'_, Books> {
         self.0.lock().expect("no holder panics")
+    }
+}
+
+impl Books {
+    fn tidy(&mut self, now: Instant) {
+        if self.accounts.len() >= self.tidy_at {
+            self.accounts.retain(|_, account| account.in_progress > 0 || account.paid_off_at > now);
+            self.tidy_at = 2 * self.accounts.len();
+        }
     }
 }
 
@@ -91,7 +117,7 @@ impl Drop for Permit {
     fn drop(&mut self) {
         let mut books = self.quotas.books();
         books.in_progress -= 1;
-        books.accounts.get_mut(&self.caller).expect("it was admitted").in_progress -= 1;
+        books.accounts.get_mut(&self.payer).expect("it was admitted").in_progress -= 1;
     }
 }
 

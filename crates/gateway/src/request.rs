@@ -1,6 +1,7 @@
 //! What a request for a reply asks, whichever of the three APIs it came through.
 
 use model::{Chat, Message, Role};
+use protocol::Privacy;
 use serde_json::Value;
 
 use crate::ApiError;
@@ -78,7 +79,7 @@ pub(crate) struct ChatRequest {
     pub(crate) model: Option<String>,
     pub(crate) chat: Chat,
     pub(crate) names: Names,
-    pub(crate) private: bool,
+    pub(crate) privacy: Privacy,
     pub(crate) streamed: bool,
 }
 
@@ -107,7 +108,7 @@ impl ChatRequest {
             model: body.optional("model", Field::string)?.map(str::to_owned),
             chat: chat(body, dialect, names)?,
             names,
-            private: body.flag("private")?,
+            privacy: privacy(body)?,
             streamed: body.flag("stream")?,
         })
     }
@@ -134,6 +135,15 @@ impl Names {
         };
         ApiError::invalid(field, message.replace("max_tokens", self.max_tokens))
     }
+}
+
+/// `"private": true` is short for `"privacy": "private"`. Given both, the stricter wins.
+fn privacy(body: &Field) -> Result<Privacy, ApiError> {
+    let read = |level: &Field| {
+        level.string()?.parse().map_err(|_| level.must_be("open, trusted or private"))
+    };
+    let level = body.optional("privacy", read)?.unwrap_or_default();
+    Ok(if body.flag("private")? { Privacy::Private } else { level })
 }
 
 fn chat(body: &Field, dialect: Dialect, names: Names) -> Result<Chat, ApiError> {

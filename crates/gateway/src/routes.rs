@@ -3,23 +3,21 @@
 use std::sync::Arc;
 
 use axum::extract::rejection::PathRejection;
-use axum::extract::{FromRequestParts, Path, State};
-use axum::http::request::Parts;
+use axum::extract::{Path, State};
 use axum::http::{StatusCode, header};
 use axum::middleware::{from_fn, map_response_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get, post};
 use axum::{Json, Router};
-use protocol::CallerId;
 use protocol::serving::Refusal;
-use secrets::{Keyring, Kind};
+use secrets::Keyring;
 use serde_json::{Value, json};
 
+use crate::keys::Caller;
 use crate::meters::Meters;
 use crate::request::ChatRequest;
 use crate::streams::{Reply, Streams, Terms, Wish};
-use crate::visits::Visit;
-use crate::{ApiError, Settings, body, chat, keys, operator, pages, patrons, responses};
+use crate::{ApiError, Settings, body, chat, operator, pages, responses};
 
 const OPENAPI: &str = include_str!("../openapi.json");
 /// Stands for whichever model is served.
@@ -30,7 +28,7 @@ pub(crate) struct Api {
     pub(crate) streams: Arc<Streams>,
     pub(crate) keys: Keyring,
     /// Whether patrons may do without a key.
-    patrons: bool,
+    pub(crate) patrons: bool,
 }
 
 impl Api {
@@ -48,36 +46,16 @@ impl Api {
     /// Starts or finds the stream that `request` asks for. Every API opens its streams here.
     pub(crate) async fn open(
         &self,
-        Caller(caller): Caller,
+        caller: Caller,
         request: ChatRequest,
         terms: Terms,
     ) -> Result<Reply, ApiError> {
-        let ChatRequest { chat, names, private, .. } = request;
-        self.streams.open(Wish { caller, chat, private, terms }).await.map_err(|refusal| {
-            match refusal {
-                Refusal::Invalid { field, message } => names.blame(&field, &message),
-                refusal => refusal.into(),
-            }
+        let ChatRequest { chat, names, privacy, .. } = request;
+        let wish = Wish { caller: caller.id, chat, privacy: privacy.max(caller.privacy), terms };
+        self.streams.open(wish).await.map_err(|refusal| match refusal {
+            Refusal::Invalid { field, message } => names.blame(&field, &message),
+            refusal => refusal.into(),
         })
-    }
-}
-
-/// Someone who has shown a valid API key, or a patron where patrons are let in.
-pub(crate) struct Caller(pub(crate) CallerId);
-
-impl FromRequestParts<Arc<Api>> for Caller {
-    type Rejection = ApiError;
-
-    async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, ApiError> {
-        if let Some(patron) = patrons::caller(request).filter(|_| api.patrons) {
-            return Ok(Self(patron));
-        }
-        let grant = keys::shown(request, api, Kind::ApiKey).ok_or_else(|| {
-            let message = "send a valid API key, as `Authorization: Bearer KEY`";
-            ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", message)
-        })?;
-        let caller = Self(grant.caller());
-        Visit::of(request).admit(grant).map(|()| caller)
     }
 }
 

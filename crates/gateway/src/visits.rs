@@ -1,26 +1,32 @@
 //! Which connections keep their place.
 //!
 //! A connection is safe only while it serves a request whose key is good. At any other time it
-//! waits in the lobby, where newcomers may take its place. No address has a limit of its own, for a
-//! whole library may sit behind one.
+//! waits in the lobby, where newcomers may take its place. No address has a limit on its
+//! connections, for a whole library may sit behind one.
 
 use std::net::IpAddr;
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use axum::http::request::Parts;
 use link::Lobby;
-use secrets::{Grant, Keyring};
+use protocol::CallerId;
+use secrets::{Grant, Keyring, Terms};
 use tokio::sync::watch;
 
-use crate::quotas::{Permit, Quotas};
+use crate::quotas::{Payer, Permit, Quotas};
 use crate::{ApiError, Settings};
 
 /// One connection in this many is kept from requests in progress, so that there is always a lobby.
 const LOBBY_SHARE: usize = 8;
+/// What the patrons at one address may ask: ample for a large branch.
+const PATRONS_AT_ONCE: Option<NonZeroU32> = NonZeroU32::new(128);
+const PATRONS_PER_MINUTE: Option<NonZeroU32> = NonZeroU32::new(1200);
 
 /// What all connections share.
 pub(crate) struct House {
     max_connections: usize,
+    behind_proxy: bool,
     lobby: Lobby,
     quotas: Quotas,
     keys: Keyring,
@@ -31,7 +37,14 @@ pub(crate) struct House {
 pub(crate) struct Visit {
     house: Arc<House>,
     from: IpAddr,
-    serving: watch::Sender<Option<(Arc<Grant>, Permit)>>,
+    serving: watch::Sender<Option<Admitted>>,
+}
+
+/// A request in progress.
+struct Admitted {
+    /// A patron has none.
+    grant: Option<Arc<Grant>>,
+    _permit: Permit,
 }
 
 /// Dropping this says that the connection's request has been answered.
@@ -39,9 +52,15 @@ pub(crate) struct Turn(Visit);
 
 impl House {
     pub(crate) fn new(settings: &Settings) -> Arc<Self> {
-        let Settings { max_connections, ref keys, .. } = *settings;
+        let Settings { max_connections, behind_proxy, ref keys, .. } = *settings;
         let quotas = Quotas::new(max_connections - max_connections / LOBBY_SHARE);
-        Arc::new(Self { max_connections, lobby: Lobby::default(), quotas, keys: keys.clone() })
+        Arc::new(Self {
+            max_connections,
+            behind_proxy,
+            lobby: Lobby::default(),
+            quotas,
+            keys: keys.clone(),
+        })
     }
 }
 
@@ -60,28 +79,45 @@ impl Visit {
 
     /// Charges the current request to `grant`.
     pub(crate) fn admit(&self, grant: Arc<Grant>) -> Result<(), ApiError> {
-        let permit = self.house.quotas.admit(grant.caller(), &grant.terms)?;
-        self.serving.send_replace(Some((grant, permit)));
+        let permit = self.house.quotas.admit(Payer::Caller(grant.caller()), &grant.terms)?;
+        self.serving.send_replace(Some(Admitted { grant: Some(grant), _permit: permit }));
+        Ok(())
+    }
+
+    /// Charges the current request to its address, since a patron can make up any number of names.
+    /// Behind a proxy there is only the proxy's, so all patrons share what is left by the keys.
+    pub(crate) fn admit_patron(&self, patron: CallerId) -> Result<(), ApiError> {
+        let (at_once, per_minute, none) = (PATRONS_AT_ONCE, PATRONS_PER_MINUTE, Terms::default());
+        let (payer, terms) = if self.house.behind_proxy {
+            (Payer::Caller(patron.account()), none)
+        } else {
+            (Payer::Origin(link::origin(self.from)), Terms { at_once, per_minute, ..none })
+        };
+        let permit = self.house.quotas.admit(payer, &terms)?;
+        self.serving.send_replace(Some(Admitted { grant: None, _permit: permit }));
         Ok(())
     }
 
     /// Returns when the connection has lost its place, or its key has been revoked.
     pub(crate) async fn until_unwelcome(&self) {
-        let House { max_connections, lobby, quotas, keys } = &*self.house;
+        let House { max_connections, lobby, quotas, keys, .. } = &*self.house;
         let mut serving = self.serving.subscribe();
         loop {
-            let grant = serving.borrow_and_update().as_ref().map(|(grant, _)| grant.clone());
-            if let Some(grant) = grant {
-                tokio::select! {
+            let admitted =
+                serving.borrow_and_update().as_ref().map(|request| request.grant.clone());
+            match admitted {
+                Some(Some(grant)) => tokio::select! {
                     biased;
                     _ = serving.changed() => {}
                     () = keys.until_revoked(&grant) => return,
-                }
-            } else {
-                let place = lobby.enter(self.from);
-                lobby.trim((max_connections - quotas.in_progress()).max(1));
-                if place.during(serving.changed()).await.is_none() {
-                    return;
+                },
+                Some(None) => serving.changed().await.expect("this holds the sender"),
+                None => {
+                    let place = lobby.enter(self.from);
+                    lobby.trim((max_connections - quotas.in_progress()).max(1));
+                    if place.during(serving.changed()).await.is_none() {
+                        return;
+                    }
                 }
             }
         }

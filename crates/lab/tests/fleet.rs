@@ -83,7 +83,7 @@ impl Mesh {
 
     fn handle(&mut self, anchor: usize, event: PeerEvent) {
         match event {
-            PeerEvent::Joined { peer, name, outbox } => {
+            PeerEvent::Joined { peer, name, outbox, .. } => {
                 let sampling =
                     Sampling { key: 1, temperature: 0.7, top_k: 0, top_p: 1.0, banned: None };
                 let orders = Orders { branch: vec![], shape: Shape::Chain, steps: 1, due_in: None };

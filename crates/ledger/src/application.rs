@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use model::{Request, Role};
 use protocol::serving::Opening;
-use protocol::{CallerId, ChatId, StreamId};
+use protocol::{CallerId, ChatId, Privacy, StreamId};
 use serde::{Deserialize, Serialize};
 
 /// Tells a repeat of a request from another request under the same key.
@@ -20,7 +20,7 @@ pub struct Application {
     pub(crate) chat: ChatId,
     /// The conversation holds an earlier reply, which some anchor may still have in its cache.
     pub(crate) later_turn: bool,
-    pub(crate) private: bool,
+    pub(crate) privacy: Privacy,
     pub(crate) resuming: bool,
     pub(crate) background: bool,
     pub(crate) label: Vec<u8>,
@@ -32,17 +32,17 @@ pub struct Application {
 impl Application {
     /// `request` is the opening's chat, prepared with the stream's [`fallback_seed`].
     pub fn new(opening: &Opening, request: Request) -> Self {
-        let Opening { stream, caller, ref chat, private, resuming, background, ref label } =
+        let Opening { stream, caller, ref chat, privacy, resuming, background, ref label } =
             *opening;
         let first_question = chat.messages.iter().position(|message| message.role == Role::User);
         let (first_turn, rest) = chat.messages.split_at(first_question.map_or(0, |at| at + 1));
         Self {
             stream,
             caller,
-            body: BodyDigest(digest("draftmesh request body", &(caller, chat, private, label))),
+            body: BodyDigest(digest("draftmesh request body", &(caller, chat, privacy, label))),
             chat: ChatId(u64::from_le_bytes(digest("draftmesh chat", &(caller, first_turn)))),
             later_turn: rest.iter().any(|message| message.role == Role::Assistant),
-            private,
+            privacy,
             resuming,
             background,
             label: label.clone(),

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use model::{Request, Token};
-use protocol::{ChatId, Epoch, StreamId};
+use protocol::{ChatId, Epoch, Privacy, StreamId};
 use tokio::sync::watch;
 
 use crate::command::Tenure;
@@ -22,8 +22,8 @@ pub enum Duty {
         epoch: Epoch,
         /// The conversation that it is a turn of.
         chat: ChatId,
-        /// Show its text to no peer.
-        private: bool,
+        /// Which peers may see it.
+        privacy: Privacy,
         /// What fixes its text.
         request: Arc<Request>,
         /// What is committed so far. The next token is this anchor's to find.
@@ -86,7 +86,7 @@ impl Duties {
                     stream: id,
                     epoch: stream.epoch,
                     chat: stream.application.chat,
-                    private: stream.application.private,
+                    privacy: stream.application.privacy,
                     request: stream.application.request.clone(),
                     reply: stream.reply.clone(),
                 });

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use model::Token;
 use protocol::serving::{End, Errand, Opened, Refusal};
-use protocol::{AnchorId, ChatId, Epoch, StreamId};
+use protocol::{AnchorId, ChatId, Epoch, Privacy, StreamId};
 use serde::{Deserialize, Serialize};
 
 use crate::command::{Beat, Command, Join, Open, Outcome, Tick};
@@ -39,7 +39,8 @@ pub(crate) struct State {
     tombstones: Expiring<StreamId, ()>,
     /// The anchor that finished each chat's latest turn.
     chat_homes: Expiring<ChatId, AnchorId>,
-    private_chats: Expiring<ChatId, ()>,
+    /// The strictest that each chat has been, unless it has always been open.
+    private_chats: Expiring<ChatId, Privacy>,
 }
 
 /// Something that an operator would want to know of.
@@ -152,9 +153,10 @@ impl State {
                 return Ok(opened);
             }
         };
-        application.private |= self.private_chats.contains(application.chat);
-        if application.private {
-            self.private_chats.insert(application.chat, (), self.now);
+        let earlier = self.private_chats.get(application.chat).copied().unwrap_or_default();
+        application.privacy = application.privacy.max(earlier);
+        if application.privacy > Privacy::Open {
+            self.private_chats.insert(application.chat, application.privacy, self.now);
         }
         self.room.reserve(application.caller, application.reservation());
         self.seats.load(owner, application.reservation());

@@ -16,7 +16,7 @@ mod tls;
 pub use frames::{Link, MAX_MESSAGE_BYTES, Receiver, Sender};
 pub use handshake::Purpose;
 pub use links::{Incoming, Links};
-pub use lobby::{Lobby, Place};
+pub use lobby::{Lobby, Place, origin};
 pub use network::{Io, Listener, Network, Tcp};
 #[cfg(feature = "simulation")]
 pub use simulation::Simulated;

@@ -91,8 +91,8 @@ impl Drop for Place {
     }
 }
 
-/// Whoever has one IPv6 address has the 2^64 around it.
-fn origin(address: IpAddr) -> IpAddr {
+/// What stands for one household or building. Whoever has one IPv6 address has the 2^64 around it.
+pub fn origin(address: IpAddr) -> IpAddr {
     match address.to_canonical() {
         IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
         address => address,

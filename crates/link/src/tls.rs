@@ -13,12 +13,15 @@ use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ParsedCertificate, VerifierBuilderError, WebPkiClientVerifier};
 use rustls::version::TLS13;
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
+use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::{Io, Listener, Network};
 
 /// The name in every anchor's certificate, whatever its address. No gateway's has it.
 pub const ANCHOR_NAME: &str = "anchor.draftmesh.internal";
+/// The first byte of every TLS connection, and of no HTTP request.
+const HANDSHAKE: u8 = 0x16;
 
 /// Why a certificate or its key cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -108,6 +111,16 @@ impl Acceptor {
         match &self.0 {
             Some(tls) => Ok(Box::new(tls.accept(io).await?)),
             None => Ok(Box::new(io)),
+        }
+    }
+
+    /// The same if the other end begins with TLS, and says whether it did. With this one port
+    /// speaks both HTTPS and HTTP, and a client that forgot the `s` can be told so.
+    pub async fn accept_if_offered(&self, io: impl Io) -> io::Result<(Box<dyn Io>, bool)> {
+        let mut io = BufReader::with_capacity(1, io);
+        match (io.fill_buf().await?, &self.0) {
+            ([HANDSHAKE], Some(_)) => Ok((self.accept(io).await?, true)),
+            _ => Ok((Box::new(io), false)),
         }
     }
 }

@@ -9,7 +9,7 @@ use model::{Chat, Finish, Token};
 use serde::{Deserialize, Serialize};
 
 use crate::report::Report;
-use crate::{AnchorId, CallerId, Position, StreamId};
+use crate::{AnchorId, CallerId, Position, Privacy, StreamId};
 
 /// From a gateway.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -73,8 +73,8 @@ pub struct Opening {
     pub caller: CallerId,
     /// What they ask.
     pub chat: Chat,
-    /// Show the text to no peer.
-    pub private: bool,
+    /// Which peers may see it.
+    pub privacy: Privacy,
     /// The caller has seen part of this stream, so it must be found and never started.
     pub resuming: bool,
     /// Run it to its end even if no one follows it.

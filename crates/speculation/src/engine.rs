@@ -70,7 +70,8 @@ impl Engine {
     }
 
     /// Starts a stream, or goes on with one that began elsewhere.
-    pub fn take(&mut self, assignment: Assignment, now: Instant) {
+    pub fn take(&mut self, mut assignment: Assignment, now: Instant) {
+        assignment.privacy = assignment.privacy.max(self.policy.privacy);
         self.release(assignment.stream);
         let stream = Stream::new(assignment, Arc::clone(&self.tokenizer), now);
         let id = stream.id;
@@ -139,7 +140,7 @@ impl Engine {
                 stream.pace.record(
                     verified.tokens.len(),
                     par,
-                    self.policy.tolerance(stream.private),
+                    self.policy.tolerance(stream.privacy),
                 );
             }
         }

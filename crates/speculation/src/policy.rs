@@ -1,5 +1,6 @@
 //! The choices that an operator, or an experiment, may make differently.
 
+use protocol::Privacy;
 use protocol::drafting::Shape;
 use serde::{Deserialize, Serialize};
 
@@ -7,6 +8,9 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Policy {
+    /// The least privacy that any stream has here. It has a setting of its own.
+    #[serde(skip)]
+    pub privacy: Privacy,
     /// What a peer drafts when it has a stream to itself.
     pub shape: Shape,
     /// The most peers on one stream.
@@ -33,6 +37,7 @@ pub struct Policy {
 impl Default for Policy {
     fn default() -> Self {
         Self {
+            privacy: Privacy::Open,
             shape: Shape::Tree,
             crew: 24,
             crew_seats: 96,
@@ -48,7 +53,7 @@ impl Default for Policy {
 }
 
 impl Policy {
-    pub(crate) fn tolerance(&self, private: bool) -> f32 {
-        if private { self.private_tolerance } else { self.tolerance }
+    pub(crate) fn tolerance(&self, privacy: Privacy) -> f32 {
+        if privacy == Privacy::Private { self.private_tolerance } else { self.tolerance }
     }
 }

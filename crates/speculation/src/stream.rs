@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use model::{Ending, Finish, Request, Slot, Token, Tokenizer};
 use protocol::serving::DraftCounts;
-use protocol::{ChatId, Epoch, Position, StreamId};
+use protocol::{ChatId, Epoch, Position, Privacy, StreamId};
 
 use crate::drafts::Drafts;
 use crate::pace::Pace;
@@ -20,8 +20,8 @@ pub struct Assignment {
     pub epoch: Epoch,
     /// The conversation that it is a turn of.
     pub chat: ChatId,
-    /// No peer may see it.
-    pub private: bool,
+    /// Which peers may see it.
+    pub privacy: Privacy,
     /// What fixes its text.
     pub request: Arc<Request>,
     /// The tokens that earlier owners committed.
@@ -47,7 +47,7 @@ pub(crate) struct Stream {
     pub(crate) id: StreamId,
     epoch: Epoch,
     pub(crate) chat: ChatId,
-    pub(crate) private: bool,
+    pub(crate) privacy: Privacy,
     pub(crate) request: Arc<Request>,
     /// The prompt, then the reply so far.
     pub(crate) text: Vec<Token>,
@@ -66,7 +66,7 @@ pub(crate) struct Stream {
 
 impl Stream {
     pub(crate) fn new(assignment: Assignment, tokenizer: Arc<dyn Tokenizer>, now: Instant) -> Self {
-        let Assignment { stream, epoch, chat, private, request, reply } = assignment;
+        let Assignment { stream, epoch, chat, privacy, request, reply } = assignment;
         let mut ending = Ending::new(&request, tokenizer);
         for &token in &reply {
             assert!(ending.push(token).is_none(), "stream {stream} was handed over after its end");
@@ -75,7 +75,7 @@ impl Stream {
             id: stream,
             epoch,
             chat,
-            private,
+            privacy,
             text: [request.prompt.as_slice(), &reply].concat(),
             request,
             ending,
@@ -87,6 +87,11 @@ impl Stream {
             pace: Pace::default(),
             counts: DraftCounts::default(),
         }
+    }
+
+    /// No peer may see it.
+    pub(crate) fn is_private(&self) -> bool {
+        self.privacy == Privacy::Private
     }
 
     /// The most cache that it can come to need.

@@ -12,7 +12,7 @@ use proptest::prelude::*;
 use proptest::strategy::ValueTree;
 use proptest::test_runner::{RngAlgorithm, TestRng};
 use protocol::drafting::{Draft, Job, Step};
-use protocol::{ChatId, Epoch, JobId, Position, StreamId};
+use protocol::{ChatId, Epoch, JobId, Position, Privacy, StreamId};
 
 /// A peer that knows every answer, so that it is trusted and its lies reach the passes.
 struct Trickster {
@@ -66,7 +66,7 @@ impl Anchor {
         let scripts = Scripts::write(&mut model, 0);
         let mut engine = Engine::new(policy, model.tokenizer(), cache_tokens, scripts);
         let now = Instant::now();
-        (0..peers).for_each(|peer| engine.peer_joined(PeerId(peer), now));
+        (0..peers).for_each(|peer| engine.peer_joined(PeerId(peer), Privacy::Open, now));
         Self { engine, model, peers: BTreeMap::new(), now }
     }
 
@@ -109,7 +109,7 @@ fn serve(
                     stream: StreamId(index as u128),
                     epoch: Epoch(0),
                     chat: ChatId(index as u64 % 2),
-                    private: false,
+                    privacy: Privacy::Open,
                     request: Arc::new(requests[index].clone()),
                     reply: replies[index].clone(),
                 };

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use draftmesh_speculation::{Assignment, Engine, Policy, Scripts};
 use model::stand_in::{Target, Weights};
 use model::{Model, Request, Sampling, Token};
-use protocol::{ChatId, Epoch, StreamId};
+use protocol::{ChatId, Epoch, Privacy, StreamId};
 
 fn assignment(number: u64, prompt_tokens: usize, reply: Vec<Token>) -> Assignment {
     let sampling = Sampling { key: 0, temperature: 0.7, top_k: 0, top_p: 1.0, banned: None };
@@ -15,7 +15,7 @@ fn assignment(number: u64, prompt_tokens: usize, reply: Vec<Token>) -> Assignmen
         stream: StreamId(number.into()),
         epoch: Epoch(0),
         chat: ChatId(number),
-        private: false,
+        privacy: Privacy::Open,
         request: Arc::new(Request { prompt, seed: 0, sampling, max_tokens: 8, stop: Vec::new() }),
         reply,
     }

@@ -12,7 +12,7 @@ use model::stand_in::{Target, Weights};
 use model::{Chat, Cost, Message, Model, Role, Token};
 use prometheus_client::registry::Registry;
 use protocol::serving::{End, FromGateway, Opened, Opening, Refusal, ToGateway};
-use protocol::{Address, AnchorId, CallerId, Position, StreamId};
+use protocol::{Address, AnchorId, CallerId, Position, Privacy, StreamId};
 use replication::MemoryDisk;
 use tokio::sync::Notify;
 use tokio::time::sleep;
@@ -135,7 +135,7 @@ pub(crate) fn opening(stream: u128) -> Opening {
         stream: StreamId(stream),
         caller: CallerId(1),
         chat,
-        private: false,
+        privacy: Privacy::Open,
         resuming: false,
         background: false,
         label: Vec::new(),

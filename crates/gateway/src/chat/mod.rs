@@ -15,8 +15,9 @@ pub use response::finish_reason;
 use self::response::{Extras, Format};
 use crate::fields::{self, Field};
 use crate::headers::{self, IDEMPOTENCY_KEY, idempotency_key};
+use crate::keys::Caller;
 use crate::request::{ChatRequest, Dialect};
-use crate::routes::{Api, Caller};
+use crate::routes::Api;
 use crate::streams::{Terms, keyed_stream};
 use crate::{ApiError, body, events};
 
@@ -62,7 +63,7 @@ async fn answer(
         return Err(ApiError::invalid(LAST_EVENT_ID, message));
     }
     let model = api.model(request.model.as_deref()).await?;
-    let stream = key.map_or_else(|| api.streams.fresh_id(), |key| keyed_stream(caller.0, key));
+    let stream = key.map_or_else(|| api.streams.fresh_id(), |key| keyed_stream(caller.id, key));
     let terms = Terms { stream, repeatable: key.is_some(), seen, ..Terms::default() };
     let mut reply = api.open(caller, request, terms).await?;
 
@@ -79,7 +80,7 @@ async fn answer(
 /// `DELETE` on either path: ends the stream of an `Idempotency-Key`, and erases it.
 pub(crate) async fn erase(
     State(api): State<Arc<Api>>,
-    Caller(caller): Caller,
+    Caller { id: caller, .. }: Caller,
     headers: HeaderMap,
 ) -> Result<StatusCode, ApiError> {
     let key = idempotency_key(&headers)?.ok_or_else(|| {

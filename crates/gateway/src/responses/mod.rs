@@ -25,8 +25,9 @@ use self::object::{Ending, Outline};
 use self::story::Story;
 use crate::fields::{self, Field};
 use crate::headers::{facts, idempotency_key};
+use crate::keys::Caller;
 use crate::request::{ChatRequest, Dialect};
-use crate::routes::{Api, Caller};
+use crate::routes::Api;
 use crate::streams::{Broken, Reply, Streams, Terms};
 use crate::{ApiError, body, events};
 
@@ -41,8 +42,8 @@ pub(crate) async fn create(
     let (streamed, background) = (request.streamed, label.background);
     let key = idempotency_key(&headers)?;
     let model = api.model(request.model.as_deref()).await?;
-    let name = Name::new(&api.streams, caller.0, key);
-    let stream = name.stream(caller.0);
+    let name = Name::new(&api.streams, caller.id, key);
+    let stream = name.stream(caller.id);
     let terms = Terms {
         stream,
         repeatable: key.is_some(),
@@ -134,7 +135,7 @@ impl FromRequestParts<Arc<Api>> for Kept {
         let caller = Caller::from_request_parts(request, api).await?;
         let id = Path::<String>::from_request_parts(request, api).await;
         let name = id.ok().and_then(|id| Name::parse(&id)).ok_or_else(not_found)?;
-        Ok(Self { api: api.clone(), name, stream: name.stream(caller.0) })
+        Ok(Self { api: api.clone(), name, stream: name.stream(caller.id) })
     }
 }
 

@@ -14,7 +14,7 @@ use std::time::Duration;
 use link::Links;
 use model::Chat;
 use protocol::serving::{Errand, FromGateway, Opened, Opening, Refusal};
-use protocol::{Address, CallerId, Position, StreamId};
+use protocol::{Address, CallerId, Position, Privacy, StreamId};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -35,7 +35,7 @@ const TIDY_EVERY: Duration = Duration::from_millis(100);
 pub(crate) struct Wish {
     pub(crate) caller: CallerId,
     pub(crate) chat: Chat,
-    pub(crate) private: bool,
+    pub(crate) privacy: Privacy,
     pub(crate) terms: Terms,
 }
 
@@ -137,10 +137,10 @@ impl Streams {
 
     async fn open_and_follow(self: Arc<Self>, wish: Wish) -> Result<Reply, Refusal> {
         let asked = Instant::now();
-        let Wish { caller, chat, private, terms } = wish;
+        let Wish { caller, chat, privacy, terms } = wish;
         let Terms { stream, repeatable, background, label, seen } = terms;
         let resuming = seen > Position(0);
-        let opening = Opening { stream, caller, chat, private, resuming, background, label };
+        let opening = Opening { stream, caller, chat, privacy, resuming, background, label };
         let question = |ticket| FromGateway::Open { ticket, opening: opening.clone() };
         let opened = asking::ask(&self, question, self.turn()).await;
         if !repeatable && opened == Err(Refusal::Unavailable) {

@@ -9,7 +9,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use crate::rig::{FINISHED, Rig, body, opened};
 
 const FIELDS: &str = "model messages role content type text temperature top_k top_p seed stop n \
-    max_tokens max_completion_tokens stream stream_options include_usage private tools";
+    max_tokens max_completion_tokens stream stream_options include_usage private privacy tools";
 const HEADERS: &str = "Authorization Idempotency-Key Last-Event-ID Content-Length Content-Type \
     Transfer-Encoding Expect Connection Upgrade";
 

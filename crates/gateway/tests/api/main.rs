@@ -4,6 +4,7 @@
 
 mod anchors;
 mod clients;
+mod doors;
 mod hostile;
 mod openapi;
 mod pages;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use model::{Chat, Message, Role};
+use protocol::Privacy;
 use protocol::serving::Refusal;
 use serde_json::{Value, json};
 
@@ -35,7 +36,7 @@ async fn the_anchor_is_asked_for_what_the_client_asked_for() {
         stop: vec!["a".into(), "b".into()],
         ignore_eos: true,
     };
-    assert_eq!((opening.chat, opening.private, opening.resuming), (chat, true, false));
+    assert_eq!((opening.chat, opening.privacy, opening.resuming), (chat, Privacy::Private, false));
 }
 
 #[tokio::test(start_paused = true)]
@@ -56,6 +57,7 @@ async fn a_bad_or_unsupported_field_is_named_and_reaches_no_anchor() {
         ("max_tokens", json!(0), ""),
         ("max_completion_tokens", json!(1.5), ""),
         ("private", json!("yes"), ""),
+        ("privacy", json!("secret"), ""),
         ("stop", json!(["fine", ""]), "[1]"),
         ("stop", json!(vec!["x"; 17]), ""),
         ("stream_options", json!(true), ""),

@@ -123,7 +123,8 @@ impl Plan<'_> {
                 ("--listen", listen.to_string()),
                 ("--secrets", format!("{}/secrets", self.data)),
             ]);
-            flags.push("--patrons".into());
+            // A trial on this machine must not offer the service to a whole network.
+            flags.extend(listen.ip().is_loopback().then(|| "--patrons".into()));
             self.add(Role::Gateway, number, flags)?;
             if listen.ip().is_unspecified() {
                 listen = SocketAddr::from((Ipv4Addr::LOCALHOST, listen.port()));

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use model::stand_in::Weights;
+use protocol::Privacy;
 use protocol::drafting::{Job, ToPeer};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -102,7 +103,7 @@ impl Crowd {
     ) {
         self.connections += 1;
         let id = PeerId(self.connections);
-        anchors[member.anchor].engine.peer_joined(id, now);
+        anchors[member.anchor].engine.peer_joined(id, Privacy::Open, now);
         self.members.insert(id, member);
         self.set_alarm(id, agenda, now);
         let minutes = -self.rng.random::<f64>().ln() / self.churn_per_minute;

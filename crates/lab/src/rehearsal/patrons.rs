@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use model::stand_in::{Target, Weights};
 use model::{Model, Token};
-use protocol::{ChatId, Epoch, StreamId};
+use protocol::{ChatId, Epoch, Privacy, StreamId};
 use speculation::{Assignment, Verified};
 
 use super::agenda::{Agenda, Event};
@@ -101,7 +101,7 @@ impl Patrons {
             stream: StreamId(seat as u128),
             epoch: Epoch::default(),
             chat: ChatId(ask.number),
-            private: ask.private,
+            privacy: if ask.private { Privacy::Private } else { Privacy::Open },
             request: Arc::new(request.expect("the workload fits the context")),
             reply: Vec::new(),
         };

@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use model::{Chat, Finish, Message, Request, Role, Sampling};
 use protocol::serving::{DraftCounts, Opening};
-use protocol::{CallerId, Position};
+use protocol::{CallerId, Position, Privacy};
 
 use super::*;
 
@@ -153,7 +153,7 @@ fn opening(stream: u128) -> Opening {
         stream: StreamId(stream),
         caller: CallerId(0),
         chat,
-        private: false,
+        privacy: Privacy::Open,
         resuming: false,
         background: false,
         label: Vec::new(),

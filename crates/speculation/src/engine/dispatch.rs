@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use model::Token;
+use protocol::Privacy;
 use protocol::drafting::{Draft, Job};
 
 use super::Engine;
@@ -12,9 +13,9 @@ use crate::stream::Stream;
 use crate::tree::NodeId;
 
 impl Engine {
-    /// A peer has connected.
-    pub fn peer_joined(&mut self, peer: PeerId, now: Instant) {
-        self.pool.join(peer, now);
+    /// A peer has connected, which may see streams no more private than its `clearance`.
+    pub fn peer_joined(&mut self, peer: PeerId, clearance: Privacy, now: Instant) {
+        self.pool.join(peer, clearance, now);
         self.pool.hold_auditions(now);
     }
 
@@ -72,7 +73,7 @@ impl Engine {
     }
 
     pub(super) fn dispatch_to(&mut self, chosen: impl Fn(&Stream) -> bool, now: Instant) {
-        let is_open = |stream: &&mut Stream| !stream.private && stream.slot.is_some();
+        let is_open = |stream: &&mut Stream| !stream.is_private() && stream.slot.is_some();
         let open = self.streams.values_mut().filter(is_open).collect();
         let crew_size = Matching::new(&mut self.pool, self.planner.usual_pass(), now)
             .assign(open, &self.policy);

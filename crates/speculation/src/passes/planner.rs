@@ -177,7 +177,7 @@ impl Planner {
         let loan = LOAN_PASSES * self.plain_pass + LOAN_SECONDS_A_TOKEN * stream.text.len() as f64;
         let loan = if stream.crew.is_empty() { 0.0 } else { loan };
         let in_hand = f64::from(stream.pace.seconds_in_hand()) + loan;
-        let tolerated = f64::from(policy.tolerance(stream.private)) * self.plain_pass;
+        let tolerated = f64::from(policy.tolerance(stream.privacy)) * self.plain_pass;
         (tolerated + in_hand / 4.0).max(tolerated / 2.0)
     }
 
@@ -223,7 +223,7 @@ impl Planner {
 
 /// What a token is worth to a stream: more, the further it has fallen behind the others.
 fn weight(stream: &Stream, policy: &Policy) -> f32 {
-    if stream.private { 1.0 } else { stream.pace.lag().powf(policy.fairness).clamp(0.25, 4.0) }
+    if stream.is_private() { 1.0 } else { stream.pace.lag().powf(policy.fairness).clamp(0.25, 4.0) }
 }
 
 fn add_trunk(plan: &mut Plan, stream: &Stream, tokens: usize) {

@@ -28,6 +28,8 @@ const SETBACK_TOKENS: f32 = 30.0;
 const DONORS_LEAD: f32 = 1.25;
 /// An idle peer replaces a seated one if it is this many times better.
 const WORTH_REPLACING: f32 = 1.2;
+/// An open stream uses up a peer that is cleared for more only if it is this many times better.
+const WORTH_A_CLEARANCE: f32 = 2.0;
 
 /// One round of matching.
 pub(crate) struct Matching<'a> {
@@ -134,8 +136,10 @@ impl<'a> Matching<'a> {
         let donors = streams.iter().enumerate().filter_map(|(index, stream)| {
             let [seat] = stream.crew.as_slice() else { return None };
             let lag = stream.pace.lag_after_losing(SETBACK_TOKENS);
-            let is_better =
-                || self.value(seat.peer, seat.worth, streams[needy]) > WORTH_TAKING * on_offer;
+            let is_better = || {
+                self.value(seat.peer, seat.worth, streams[needy])
+                    .is_some_and(|value| value > WORTH_TAKING * on_offer)
+            };
             (lag < bearable && seat.is_ready(self.now) && is_better()).then_some((index, lag))
         });
         let Some((donor, _)) = donors.min_by(|a, b| a.1.total_cmp(&b.1)) else { return false };
@@ -147,15 +151,20 @@ impl<'a> Matching<'a> {
 
     /// The index of the idle peer that is of most value to a stream, and that value.
     fn best_idle(&self, stream: &Stream) -> Option<(usize, f32)> {
-        let values = self.idle.iter().map(|&(peer, worth)| self.value(peer, worth, stream));
-        values.enumerate().max_by(|a, b| a.1.total_cmp(&b.1))
+        let offers = self.idle.iter().enumerate().filter_map(|(index, &(peer, worth))| {
+            let value = self.value(peer, worth, stream)?;
+            let is_wasted = self.pool.get(peer)?.clearance > stream.privacy;
+            Some((index, value, if is_wasted { value / WORTH_A_CLEARANCE } else { value }))
+        });
+        offers.max_by(|a, b| a.2.total_cmp(&b.2)).map(|(index, value, _)| (index, value))
     }
 
-    /// A peer's worth to this stream, less the time that it would spend reading.
-    fn value(&self, id: PeerId, worth: f32, stream: &Stream) -> f32 {
+    /// A peer's worth to this stream, less the time that it would spend reading. `None` if it may
+    /// not see the stream.
+    fn value(&self, id: PeerId, worth: f32, stream: &Stream) -> Option<f32> {
         let peer = self.pool.get(id).expect("only known peers are weighed");
         let reading = peer.speed.warm_up(peer.unread(stream));
-        worth * HORIZON.div_duration_f32(HORIZON + reading)
+        peer.may_see(stream).then(|| worth * HORIZON.div_duration_f32(HORIZON + reading))
     }
 
     fn seat_idle(&mut self, choice: usize, stream: &mut Stream) {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use protocol::drafting::{Draft, Job};
-use protocol::{ChatId, JobId, StreamId};
+use protocol::{ChatId, JobId, Privacy, StreamId};
 
 use super::appraisal::Benching;
 use super::audition::{Audition, Turn};
@@ -49,6 +49,8 @@ pub(crate) enum Post {
 
 #[derive(Default)]
 pub(crate) struct Peer {
+    /// The most private stream that the operator lets it see. No record raises this.
+    pub(super) clearance: Privacy,
     pub(crate) record: Record,
     pub(super) speed: Speed,
     /// `None` until it has passed an audition.
@@ -67,6 +69,10 @@ struct Memory {
 }
 
 impl Peer {
+    pub(super) fn may_see(&self, stream: &Stream) -> bool {
+        !stream.is_private() && stream.privacy <= self.clearance
+    }
+
     /// How much of a stream's text it would have to read.
     pub(super) fn unread(&self, stream: &Stream) -> usize {
         // The anchor's own cache shows how far this turn repeats the last.
@@ -136,8 +142,8 @@ impl Pool {
         powers.find(|&(_, power)| power >= 100.0 * MIN_WORTH)
     }
 
-    pub(crate) fn join(&mut self, peer: PeerId, now: Instant) {
-        self.peers.insert(peer, Peer::default());
+    pub(crate) fn join(&mut self, peer: PeerId, clearance: Privacy, now: Instant) {
+        self.peers.insert(peer, Peer { clearance, ..Peer::default() });
         self.bench.insert((now, peer));
     }
 
@@ -204,7 +210,7 @@ impl Pool {
         let job = self.next_job();
         let peer = self.peers.get_mut(&id).expect("only known peers are seated");
         assert!(peer.post.is_some(), "a patron's text is only for peers that have auditioned");
-        assert!(!stream.private, "a private stream is for no peer");
+        assert!(peer.may_see(stream), "a stream is only for peers that are cleared to see it");
         peer.post = Some(Post::Seated(stream.id));
         let mut seat = Seat::new(id, job, peer.speed, peer.worth(pass), peer.unread(stream), now);
         seat.shadow = peer.record.in_shadow().then(Default::default);
@@ -224,7 +230,12 @@ impl Pool {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         self.bench.insert((now + BENCH_TIME * 4_u32.pow(peer.strikes), id));
         let benched = Some(peer.benching());
-        *peer = Peer { benched, strikes: MAX_STRIKES.min(peer.strikes + 1), ..Peer::default() };
+        *peer = Peer {
+            clearance: peer.clearance,
+            benched,
+            strikes: MAX_STRIKES.min(peer.strikes + 1),
+            ..Peer::default()
+        };
         self.auditions.remove(&id);
         self.outbox.push_back((id, Job::Stop));
     }

@@ -37,7 +37,7 @@ pub(crate) const OWNER: usize = 1;
 
 pub(crate) struct Rig {
     pub(crate) gateway: JoinHandle<std::io::Result<()>>,
-    network: Arc<Memory>,
+    pub(crate) network: Arc<Memory>,
     mouths: Vec<mpsc::UnboundedSender<ToGateway>>,
     heard: mpsc::UnboundedReceiver<(usize, FromGateway)>,
     registry: Registry,

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Mutex;
 
 use async_trait::async_trait;
@@ -22,17 +23,22 @@ pub(crate) enum Health {
 }
 
 #[derive(Default)]
-pub(crate) struct Memory(Mutex<BTreeMap<Address, Host>>);
+pub(crate) struct Memory(Mutex<BTreeMap<Address, Host>>, Mutex<Option<IpAddr>>);
 
 #[derive(Clone)]
 struct Host {
-    door: mpsc::Sender<Box<dyn Io>>,
+    door: mpsc::Sender<(Box<dyn Io>, IpAddr)>,
     health: watch::Sender<Health>,
 }
 
-struct Door(Address, mpsc::Receiver<Box<dyn Io>>);
+struct Door(Address, mpsc::Receiver<(Box<dyn Io>, IpAddr)>);
 
 impl Memory {
+    /// Connections come from loopback until this is called.
+    pub(crate) fn dial_from(&self, address: &str) {
+        *self.1.lock().unwrap() = Some(address.parse().unwrap());
+    }
+
     pub(crate) fn set(&self, address: &Address, health: Health) {
         self.0.lock().unwrap()[address].health.send_replace(health);
     }
@@ -51,7 +57,8 @@ impl Network for Memory {
         let host = self.0.lock().unwrap().get(address).cloned();
         let host = host.ok_or(io::ErrorKind::ConnectionRefused)?;
         let ((near, mut left), (mut right, far)) = (duplex(BUFFER_BYTES), duplex(BUFFER_BYTES));
-        host.door.try_send(Box::new(far)).map_err(|_| io::ErrorKind::ConnectionRefused)?;
+        let from = self.1.lock().unwrap().unwrap_or(Ipv4Addr::LOCALHOST.into());
+        host.door.try_send((Box::new(far), from)).map_err(|_| io::ErrorKind::ConnectionRefused)?;
         let mut health = host.health.subscribe();
         tokio::spawn(async move {
             tokio::select! {
@@ -68,6 +75,10 @@ impl Network for Memory {
 #[async_trait]
 impl Listener for Door {
     async fn accept(&mut self) -> io::Result<Box<dyn Io>> {
+        Ok(self.accept_from().await?.0)
+    }
+
+    async fn accept_from(&mut self) -> io::Result<(Box<dyn Io>, IpAddr)> {
         Ok(self.1.recv().await.ok_or(io::ErrorKind::NotConnected)?)
     }
 

@@ -8,7 +8,10 @@ fn a_repeat_finds_its_stream_and_another_body_conflicts() {
     let first = cluster.open(&opening(1)).unwrap();
     assert_eq!(cluster.open(&opening(1)), Ok(first.clone()));
     assert_eq!(cluster.loads(), [1, 0, 0]);
-    assert_eq!(cluster.open(&Opening { private: true, ..opening(1) }), Err(Refusal::Conflict));
+    assert_eq!(
+        cluster.open(&Opening { privacy: Privacy::Private, ..opening(1) }),
+        Err(Refusal::Conflict)
+    );
     cluster.finish(1);
     let resumed = cluster.open(&Opening { resuming: true, ..opening(1) });
     assert_eq!(resumed, Ok(Opened { committed: Position(1), ended: true, ..first }));
@@ -78,11 +81,24 @@ fn a_later_turn_returns_to_its_anchor_unless_that_is_clearly_busier() {
 #[test]
 fn a_private_chat_stays_private_after_its_streams_are_erased() {
     let mut cluster = Cluster::new();
-    cluster.open(&Opening { private: true, ..opening(1) }).unwrap();
+    cluster.open(&Opening { privacy: Privacy::Private, ..opening(1) }).unwrap();
     cluster.finish(1);
     cluster.run(2 * RETENTION, &[0, 1, 2]);
     cluster.open(&next_turn(1, 2)).unwrap();
     cluster.open(&Opening { caller: CallerId(9), ..next_turn(1, 3) }).unwrap();
-    assert!(cluster.running(2).application.private);
-    assert!(!cluster.running(3).application.private);
+    assert_eq!(cluster.running(2).application.privacy, Privacy::Private);
+    assert_eq!(cluster.running(3).application.privacy, Privacy::Open);
+}
+
+#[test]
+fn a_chat_is_as_private_as_its_strictest_turn_so_far() {
+    use Privacy::{Open, Private, Trusted};
+    let mut cluster = Cluster::new();
+    let turns =
+        [(Open, Open), (Trusted, Trusted), (Open, Trusted), (Private, Private), (Trusted, Private)];
+    for (stream, (privacy, expected)) in (2..).zip(turns) {
+        cluster.open(&Opening { privacy, ..next_turn(1, stream) }).unwrap();
+        assert_eq!(cluster.running(stream).application.privacy, expected);
+        cluster.finish(stream);
+    }
 }
