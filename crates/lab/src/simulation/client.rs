@@ -242,6 +242,7 @@ fn body(random: &mut SmallRng) -> Value {
     let weights = Weights::built_in();
     let question = weights.prose(random.random(), random.random_range(4..40));
     let mut body = json!({
+        "model": "default",
         "messages": [{"role": "user", "content": question}],
         "stream": true,
         "return_token_ids": true,
