@@ -78,12 +78,21 @@ impl Conversation {
     ) -> Result<std::convert::Infallible, Parting> {
         let mut serving = self.desk.ledger.serving();
         serving.mark_changed();
+        let mut listings = self.desk.ledger.listings();
+        listings.mark_changed();
+        let mut is_serving = false;
         loop {
             tokio::select! {
                 biased;
                 Ok(()) = serving.changed() => {
-                    let serving = *serving.borrow_and_update();
-                    self.send_status(serving).await?;
+                    is_serving = *serving.borrow_and_update();
+                    self.send_status(is_serving).await?;
+                }
+                // An anchor that does not serve may be far behind.
+                Ok(()) = listings.changed(), if is_serving => {
+                    let listings = listings.borrow_and_update().clone();
+                    let anchors = listings.into_iter().map(|(id, it)| (id, it.address));
+                    self.send(ToGateway::Anchors(anchors.collect())).await?;
                 }
                 Some(answer) = self.answers.join_next() => {
                     self.send(answer.expect("opening a stream never panics")).await?;

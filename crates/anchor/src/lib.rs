@@ -5,6 +5,7 @@
 //! committed, [`gateways`] delivers it. This file only wires those parts together.
 
 pub mod gateways;
+mod operators;
 pub mod passes;
 pub mod peers;
 
@@ -136,11 +137,19 @@ impl Anchor {
         &self.ledger
     }
 
-    /// Serves until `stop` resolves, and then hands its streams to the other anchors.
+    /// Serves until it is removed, or until `stop` resolves and it has handed its streams over.
     pub async fn run(mut self, stop: impl Future) -> Result<(), Error> {
         tokio::select! {
             biased;
-            error = self.ledger.failed() => return Err(error.into()),
+            error = self.ledger.failed() => {
+                // Being removed is a fault only in an anchor that is started again afterwards.
+                let served = self.ledger.has_joined();
+                if error != replication::Error::Removed || !served {
+                    return Err(error.into());
+                }
+                tracing::info!("removed from the cluster");
+                return Ok(());
+            }
             _ = self.parts.join_next() => return Err(Error::Broken),
             _ = stop => {}
         }
@@ -172,12 +181,15 @@ async fn listen(
 }
 
 async fn take_links(mut incoming: Incoming, desk: Arc<Desk>) {
-    let mut gateways = JoinSet::new();
+    let mut visitors = JoinSet::new();
     loop {
         match incoming.next().await {
             (Purpose::Replication, link) => desk.ledger.accept(link),
-            (Purpose::Gateway, link) => drop(gateways.spawn(gateways::serve(desk.clone(), link))),
+            (Purpose::Operator, link) => {
+                drop(visitors.spawn(operators::serve(desk.ledger.clone(), link)))
+            }
+            (Purpose::Gateway, link) => drop(visitors.spawn(gateways::serve(desk.clone(), link))),
         }
-        while gateways.try_join_next().is_some() {}
+        while visitors.try_join_next().is_some() {}
     }
 }

@@ -2,25 +2,27 @@
 
 mod meters;
 mod runner;
+mod steering;
 mod survey;
 
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
-use ledger::{Append, Duties, Duty, Ledger, Member};
+use ledger::{Append, Duties, Duty, Ledger};
 use model::{Cost, Model};
 use prometheus_client::registry::Registry;
 use protocol::AnchorId;
 use protocol::drafting::ToPeer;
 use protocol::report::Spending;
-use speculation::{Assignment, Engine, PeerId, Policy, Scripts, SelfDrafter, Supply, Verified};
+use speculation::{Assignment, Engine, PeerId, Policy, Scripts, SelfDrafter, Verified};
 use tokio::sync::mpsc;
 use tokio::time::{Interval, MissedTickBehavior, interval};
 
 use self::meters::Meters;
 pub use self::runner::Pacing;
 use self::runner::{Models, Runner};
+use self::steering::Steering;
 pub use self::survey::{Books, Surveyor};
 use crate::peers::PeerEvent;
 
@@ -64,11 +66,13 @@ pub fn start(
     let mut chores = interval(CHORES);
     chores.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (outboxes, meters) = (BTreeMap::new(), Meters::register(registry));
-    Anchor { id, engine, ledger, duties, peer_events, outboxes, chores, meters, books }.run(runner)
+    let steering = Steering::new(id, now());
+    Anchor { steering, engine, ledger, duties, peer_events, outboxes, chores, meters, books }
+        .run(runner)
 }
 
 struct Anchor {
-    id: AnchorId,
+    steering: Steering,
     engine: Engine,
     ledger: Ledger,
     duties: Duties,
@@ -148,12 +152,12 @@ impl Anchor {
     fn on_peer(&mut self, event: PeerEvent) {
         match event {
             PeerEvent::Joined { peer, clearance, name, outbox } => {
-                self.books.peer_joined(peer, name);
-                self.outboxes.insert(peer, outbox);
-                self.engine.peer_joined(peer, clearance, now());
-                let anchors =
-                    self.ledger.roster().into_iter().map(|member| member.peer_address).collect();
-                self.send(peer, ToPeer::Welcome { anchors });
+                let welcome = ToPeer::Welcome { anchors: self.steering.welcome() };
+                if outbox.try_send(welcome).is_ok() && !self.steering.is_crowded() {
+                    self.books.peer_joined(peer, name);
+                    self.outboxes.insert(peer, outbox);
+                    self.engine.peer_joined(peer, clearance, now());
+                }
             }
             PeerEvent::Drafted { peer, draft } => self.engine.peer_drafted(peer, &draft, now()),
             PeerEvent::Left { peer } => self.hang_up(peer),
@@ -169,16 +173,15 @@ impl Anchor {
 
     /// Says what this anchor's peers are worth, and sends a few to any anchor that is much poorer.
     fn share_peers(&mut self) {
-        let mut members = self.ledger.roster();
-        members.retain(|member| member.alive && member.id != self.id);
-        let supply = |member: &Member| Supply {
-            streams: member.streams,
-            drafting_power: member.drafting_power,
-        };
-        let mut supplies: Vec<Supply> = members.iter().map(supply).collect();
+        let (own, serving) = (self.engine.supply(), *self.ledger.serving().borrow());
+        if self.steering.review(self.ledger.roster(), own, serving, now()) {
+            let peers: Vec<PeerId> = self.outboxes.keys().copied().collect();
+            peers.into_iter().for_each(|peer| self.hang_up(peer));
+        }
+        let (takers, mut supplies) = self.steering.draw_takers();
         for _ in 0..MOVES_AT_ONCE {
             let Some((peer, taker)) = self.engine.give_peer(&mut supplies) else { break };
-            self.send(peer, ToPeer::Move { anchor: members[taker].peer_address.clone() });
+            self.send(peer, ToPeer::Move { anchor: takers[taker].clone() });
             self.hang_up(peer);
         }
         self.ledger.advertise(self.engine.supply().drafting_power);

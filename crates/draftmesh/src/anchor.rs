@@ -23,13 +23,25 @@ use crate::stop;
 /// The flags of `draftmesh anchor`.
 #[derive(clap::Args)]
 pub(crate) struct Flags {
-    /// This anchor's number in --anchors
+    /// This anchor's number, which no other has
     #[arg(long, value_name = "N")]
     id: u32,
-    /// Every anchor, this one included, and where the others reach its --listen
-    #[arg(long, required = true, value_delimiter = ',', value_name = "N=HOST:PORT,..")]
+    /// Every anchor that founds the cluster, this one included, and where its --listen is reached
+    #[arg(
+        long,
+        required_unless_present = "join",
+        value_delimiter = ',',
+        value_name = "N=HOST:PORT,.."
+    )]
     #[arg(value_parser = numbered_address)]
     anchors: Vec<(AnchorId, Address)>,
+    /// Instead of --anchors: join the running cluster that has an anchor at one of these
+    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,..")]
+    #[arg(conflicts_with_all = ["anchors", "no_standby"], requires = "address")]
+    join: Vec<Address>,
+    /// With --join: where the others reach this anchor's --listen
+    #[arg(long, value_name = "HOST:PORT", requires = "join")]
+    address: Option<Address>,
     /// Where to listen for gateways and other anchors
     #[arg(long, value_name = "ADDR")]
     listen: SocketAddr,
@@ -135,12 +147,13 @@ impl Flags {
 
     fn ledger(&self, cache_tokens: u64, slot_tokens: u64) -> Result<ledger::Settings> {
         let id = AnchorId(self.id);
-        let anchors: BTreeMap<_, _> = self.anchors.iter().cloned().collect();
+        let mut anchors: BTreeMap<_, _> = self.anchors.iter().cloned().collect();
         ensure!(anchors.len() == self.anchors.len(), "--anchors gives two anchors the same number");
+        anchors.extend(self.address.clone().map(|address| (id, address)));
         let own =
             anchors.get(&id).with_context(|| format!("add {}=HOST:PORT to --anchors", id.0))?;
         ensure!(
-            anchors.len() > 1 || self.no_standby,
+            anchors.len() > 1 || self.no_standby || !self.join.is_empty(),
             "a lone anchor has no standby to record its tokens; list three in --anchors, \
              or pass --no-standby"
         );
@@ -153,6 +166,7 @@ impl Flags {
         Ok(ledger::Settings {
             id,
             anchors,
+            join: self.join.clone(),
             peer_address: self.peer_address.clone().unwrap_or(usual_peer_address),
             cache_tokens,
             slot_tokens,

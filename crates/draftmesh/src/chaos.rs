@@ -84,7 +84,7 @@ struct Remote {
     /// Fixes the requests.
     #[arg(long, value_name = "N", default_value_t = 0)]
     seed: u64,
-    /// How many anchors the cluster has.
+    /// How many anchors the cluster has. Beyond three, the quiet and peak loads grow with them.
     #[arg(long, value_name = "N", default_value_t = 3)]
     anchors: u32,
     /// The anchors' --grace.

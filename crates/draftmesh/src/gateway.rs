@@ -20,7 +20,7 @@ use crate::stop;
 /// The flags of `draftmesh gateway`.
 #[derive(clap::Args)]
 pub(crate) struct Flags {
-    /// Every anchor's --listen address
+    /// The --listen address of one anchor or, better, several. They name the rest
     #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,..")]
     anchors: Vec<Address>,
     /// Where clients connect

@@ -1,6 +1,7 @@
 //! The command line: parses, wires, prints.
 
 mod anchor;
+mod anchors;
 #[cfg(unix)]
 mod bench;
 #[cfg(unix)]
@@ -59,6 +60,8 @@ enum Command {
     Rehearse(rehearse::Flags),
     /// Run the model, and a replica of the ledger
     Anchor(anchor::Flags),
+    /// List, drain or remove the anchors of a running cluster
+    Anchors(anchors::Flags),
     /// Serve the OpenAI API to clients, in front of the anchors
     Gateway(gateway::Flags),
     /// Answer one request a line, with no cluster: the text that every cluster must match
@@ -125,6 +128,7 @@ async fn run(command: Command) -> anyhow::Result<()> {
         #[cfg(unix)]
         Command::Rehearse(flags) => rehearse::run(flags),
         Command::Anchor(flags) => anchor::run(flags).await,
+        Command::Anchors(flags) => anchors::run(flags).await,
         Command::Gateway(flags) => gateway::run(flags).await,
         Command::Generate(flags) => generate::run(flags),
         Command::Peer(flags) => peer::run(flags).await,

@@ -49,7 +49,7 @@ use crate::streams::Streams;
 pub struct Settings {
     /// Where clients connect.
     pub listen: Address,
-    /// Where the anchors take links.
+    /// Where some of the anchors take links. The gateway learns of the rest from them.
     pub anchors: Vec<Address>,
     /// Who may ask.
     pub keys: Keyring,

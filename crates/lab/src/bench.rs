@@ -18,7 +18,7 @@ mod text;
 mod timeline;
 mod trial;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 
 use self::report::Comparison;
 pub use self::report::Report;
@@ -34,11 +34,17 @@ pub async fn run(
     mut on_point: impl FnMut(&Report) -> Result<()>,
 ) -> Result<Report> {
     let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    let one_trial = options.arm.len() == 1 && scenario != Scenario::Failover;
+    ensure!(
+        options.cluster.is_none() || one_trial,
+        "--cluster is measured as it is: name the one --arm that it runs, and not failover"
+    );
     let mut report = Report::default();
     for point in scenario.points(options, seed)? {
         let mut comparison = Comparison::new(point.clone());
         for &arm in &options.arm {
-            let trial = Trial { program, point: &point, arm, traffic: point.traffic };
+            let cluster = options.cluster.as_deref();
+            let trial = Trial { program, cluster, point: &point, arm, traffic: point.traffic };
             let figures = match (report.peerless_figures(&point, arm), point.traffic) {
                 (Some(known), _) => known.clone(),
                 (None, Traffic::Closed { .. }) => trial.run().await?,

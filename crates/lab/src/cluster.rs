@@ -139,8 +139,9 @@ pub struct Cluster {
     processes: Mutex<BTreeMap<String, Process>>,
     http: Http,
     start_timeout: Duration,
-    watchdog: Watchdog,
-    _ports: Ports,
+    /// Neither, if the nodes run elsewhere.
+    watchdog: Option<Watchdog>,
+    _ports: Option<Ports>,
 }
 
 impl Cluster {
@@ -167,8 +168,8 @@ impl Cluster {
             } else {
                 START_TIMEOUT
             },
-            watchdog: Watchdog::start()?,
-            _ports: layout.ports,
+            watchdog: Some(Watchdog::start()?),
+            _ports: Some(layout.ports),
         };
         cluster.nodes(Role::Anchor).try_for_each(|node| cluster.spawn(node))?;
         cluster.nodes(Role::Gateway).try_for_each(|node| cluster.spawn(node))?;
@@ -178,6 +179,23 @@ impl Cluster {
         cluster.starting("the peers to join", cluster.until_joined(layout.peers)).await?;
         cluster.write_manifest()?;
         Ok(cluster)
+    }
+
+    /// A cluster that is already running, here or elsewhere. It can be read, but not stopped.
+    pub fn attach(manifest_path: &Path) -> Result<Self> {
+        raise_file_limit();
+        let manifest = serde_json::from_str(&fs::read_to_string(manifest_path)?)?;
+        let (manifest_path, processes, http) =
+            (manifest_path.into(), Mutex::default(), Http::new());
+        Ok(Self {
+            manifest,
+            manifest_path,
+            processes,
+            http,
+            start_timeout: START_TIMEOUT,
+            watchdog: None,
+            _ports: None,
+        })
     }
 
     /// How to reach the cluster, with each node's latest process id.
@@ -293,7 +311,8 @@ impl Cluster {
     }
 
     fn spawn(&self, node: &Node) -> Result<()> {
-        let process = Process::start(node, &self.watchdog)?;
+        let watchdog = self.watchdog.as_ref().context("this cluster was started elsewhere")?;
+        let process = Process::start(node, watchdog)?;
         self.processes().insert(node.name.clone(), process);
         Ok(())
     }

@@ -15,6 +15,8 @@ use crate::workload::{Ask, Workload, arrivals};
 
 /// Clients start this far apart: slowly enough that their first prompts do not queue.
 const STAGGER: Duration = Duration::from_millis(20);
+/// More clients than can start in this time have more anchors to read their prompts.
+const LONGEST_START: Duration = Duration::from_secs(12);
 
 /// Keeps a refused client from burning through requests.
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(250);
@@ -105,7 +107,8 @@ impl Crowd {
         turns: usize,
         report: mpsc::Sender<Exchange>,
     ) {
-        self.hang_up.run_until_cancelled(sleep(place * STAGGER)).await;
+        let stagger = STAGGER.min(LONGEST_START / clients as u32);
+        self.hang_up.run_until_cancelled(sleep(place * stagger)).await;
         while !self.hang_up.is_cancelled() {
             let opening = self.begin_chat().await;
             // The first chats vary in length, or all clients would reach their last turn together.

@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use model::{Finish, Token};
+use protocol::operating::Objection;
 use protocol::serving::{DraftCounts, Errand, Opened, Refusal};
 use protocol::{Address, AnchorId, Epoch, Position, StreamId};
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,7 @@ pub(crate) enum Command {
     Beat(Beat),
     Open(Open),
     Errand(StreamId, Errand),
+    Reseat(AnchorId, Reseat),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -28,6 +30,16 @@ pub(crate) enum Outcome {
     /// The proposer's tenure is over. It owns nothing until it joins again.
     Unseated,
     Answer(Result<Opened, Refusal>),
+    Reseated(Result<(), Objection>),
+}
+
+/// An operator's change to an anchor's seat.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Reseat {
+    Drain,
+    Resume,
+    /// The anchor is no longer in the cluster.
+    Forget,
 }
 
 /// Counts the times that an anchor has joined, to tell this run's seat from an earlier one's.
@@ -73,8 +85,6 @@ pub(crate) struct Open {
     pub application: Application,
     /// Seconds since 1970.
     pub created: u64,
-    /// The most tokens that all running streams may reserve.
-    pub capacity: u64,
 }
 
 /// Verified tokens, on their way to being committed.

@@ -39,14 +39,15 @@ pub enum Duty {
 /// what happened. So none is missed when the replica leaps ahead to a snapshot, and they cannot pile up.
 pub struct Duties {
     local: Arc<Local>,
-    changes: watch::Receiver<Option<Tenure>>,
+    changes: watch::Receiver<(Option<Tenure>, u64)>,
     held: BTreeMap<StreamId, Epoch>,
     ready: VecDeque<Duty>,
 }
 
 impl Duties {
     pub(crate) fn new(local: Arc<Local>) -> Self {
-        Self { changes: local.changes(), local, held: BTreeMap::new(), ready: VecDeque::new() }
+        let changes = local.revision.subscribe();
+        Self { changes, local, held: BTreeMap::new(), ready: VecDeque::new() }
     }
 
     /// Waits for the next duty. Cancelling this loses none.
@@ -69,7 +70,8 @@ impl Duties {
     }
 
     fn compare(&mut self) {
-        let tenure = *self.changes.borrow_and_update();
+        self.changes.mark_unchanged();
+        let tenure = self.local.tenure();
         let (anchor, state) = (self.local.anchor, self.local.state());
         let seated = tenure.is_some() && tenure == state.seats().tenure(anchor);
         let ours = |stream: &Running| seated && stream.owner == anchor;
@@ -80,7 +82,8 @@ impl Duties {
             }
             kept
         });
-        for (&id, stream) in state.running().iter().filter(|(_, stream)| ours(stream)) {
+        for id in state.seats().streams(anchor).filter(|_| seated) {
+            let stream = &state.running()[&id];
             if self.held.insert(id, stream.epoch) != Some(stream.epoch) {
                 self.ready.push_back(Duty::Take {
                     stream: id,

@@ -1,15 +1,18 @@
 //! What the rest of an anchor holds.
 
+mod orders;
+
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use link::{Link, Links};
 use model::Fingerprint;
 use prometheus_client::registry::Registry;
-use protocol::StreamId;
 use protocol::report::LedgerReport;
 use protocol::serving::{Errand, Opened, Refusal};
-use replication::{Disk, Standing};
+use protocol::{AnchorId, StreamId};
+use replication::{Disk, Listing, Standing};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
@@ -74,9 +77,14 @@ impl Ledger {
         self.replica.accept(link);
     }
 
-    /// Whether this anchor has joined, is in touch with a quorum, and is not leaving.
+    /// Whether this anchor has joined, is in touch with a quorum, and is neither draining nor leaving.
     pub fn serving(&self) -> watch::Receiver<bool> {
         self.serving.clone()
+    }
+
+    /// Whether this anchor has had a seat at any time since it started.
+    pub fn has_joined(&self) -> bool {
+        self.local.tenure().is_some()
     }
 
     /// Starts a stream, or finds it if it has been started.
@@ -84,7 +92,7 @@ impl Ledger {
         let date = self.settings.started + self.started.elapsed();
         let created = date.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
         let application = Application { slot_tokens: self.settings.slot_tokens, ..application };
-        let open = Open { application, created, capacity: self.settings.capacity() };
+        let open = Open { application, created };
         let answer = timeout(OPEN_TIMEOUT, self.decide(open)).await;
         let answer = answer.ok().flatten().unwrap_or(Err(Refusal::Unavailable));
         answer.inspect_err(|refusal| self.local.metrics.refused(refusal))
@@ -123,7 +131,7 @@ impl Ledger {
     async fn ask(&self, question: Command) -> Option<Result<Opened, Refusal>> {
         match self.replica.propose(question).await.ok()? {
             Outcome::Answer(answer) => Some(answer),
-            Outcome::Seated(_) | Outcome::Unseated => unreachable!("a question yields an answer"),
+            _ => unreachable!("a question yields an answer"),
         }
     }
 
@@ -148,7 +156,12 @@ impl Ledger {
         self.local.outbox.advertise(drafting_power);
     }
 
-    /// Every anchor that has ever joined, by id.
+    /// Follows which anchors make up the cluster.
+    pub fn listings(&self) -> watch::Receiver<BTreeMap<AnchorId, Listing>> {
+        self.replica.listings()
+    }
+
+    /// Every anchor that has joined and has not been removed, by id.
     pub fn roster(&self) -> Vec<Member> {
         self.local.state().seats().members().cloned().collect()
     }
@@ -164,7 +177,7 @@ impl Ledger {
             running_streams: state.running().len() as u32,
             kept_streams: state.ended_streams() as u32,
             reserved_tokens: state.room().reserved(),
-            capacity_tokens: self.settings.capacity().min(state.seats().live_cache_tokens()),
+            capacity_tokens: state.seats().capacity(),
         }
     }
 
@@ -201,8 +214,10 @@ async fn track_serving(
     announce: watch::Sender<bool>,
 ) {
     let _ = local.changes().wait_for(Option::is_some).await;
+    let mut draining = local.draining.subscribe();
     loop {
         let staying = *departure.borrow_and_update() == Departure::Staying;
+        let staying = !*draining.borrow_and_update() && staying;
         let serving = staying && standing.borrow_and_update().serving;
         local.metrics.serving.set(serving.into());
         if serving != *announce.borrow() {
@@ -213,6 +228,7 @@ async fn track_serving(
             biased;
             Ok(()) = standing.changed() => {}
             Ok(()) = departure.changed() => {}
+            Ok(()) = draining.changed() => {}
             else => return,
         }
     }

@@ -16,6 +16,9 @@ pub(crate) struct Local {
     pub anchor: AnchorId,
     pub outbox: Outbox,
     pub metrics: Metrics,
+    pub draining: watch::Sender<bool>,
+    /// Changes when the streams that this anchor is to run may have.
+    pub revision: watch::Sender<(Option<Tenure>, u64)>,
     state: Mutex<State>,
     /// The tenure that this run of the anchor was last given. Until there is one, the state may be
     /// history that is being replayed, and nothing is done on its word. Also wakes the readers.
@@ -24,8 +27,8 @@ pub(crate) struct Local {
 
 impl Local {
     pub(crate) fn new(anchor: AnchorId, metrics: Metrics) -> Self {
-        let (outbox, state, tenure) = Default::default();
-        Self { anchor, outbox, metrics, state, tenure }
+        let (outbox, draining, revision, state, tenure) = Default::default();
+        Self { anchor, outbox, metrics, draining, revision, state, tenure }
     }
 
     pub(crate) fn state(&self) -> MutexGuard<'_, State> {
@@ -38,6 +41,7 @@ impl Local {
 
     pub(crate) fn begin_tenure(&self, tenure: Tenure) {
         self.tenure.send_replace(Some(tenure));
+        self.revision.send_modify(|_| {});
     }
 
     /// Signals every change of the state or of the tenure.
@@ -49,6 +53,9 @@ impl Local {
         let mut state = self.state();
         let result = change(&mut state);
         self.metrics.observe(&state);
+        let (seats, anchor) = (state.seats(), self.anchor);
+        announce(&self.draining, seats.is_draining(anchor));
+        announce(&self.revision, (seats.tenure(anchor), seats.revision(anchor)));
         drop(state);
         self.tenure.send_modify(|_| {});
         result
@@ -67,6 +74,10 @@ impl Local {
             }
         }
     }
+}
+
+fn announce<T: Copy + PartialEq>(watched: &watch::Sender<T>, new: T) {
+    watched.send_if_modified(|value| std::mem::replace(value, new) != new);
 }
 
 /// The ledger as the replica sees it.

@@ -1,12 +1,13 @@
 //! Which anchors are alive, how loaded each is, and where a stream should go.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use protocol::{Address, AnchorId};
+use protocol::operating::Objection;
+use protocol::{Address, AnchorId, StreamId};
 use serde::{Deserialize, Serialize};
 
-use crate::command::{Join, Tenure};
+use crate::command::{Join, Reseat, Tenure};
 
 /// An anchor is evicted after this much of the ledger's time without a beat.
 pub(crate) const LEASE: Duration = Duration::from_millis(400);
@@ -15,7 +16,7 @@ pub(crate) const LEASE: Duration = Duration::from_millis(400);
 pub(crate) const DEPOSED_LEASE: Duration = Duration::from_millis(150);
 
 /// An anchor, as the ledger knows it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     /// Which anchor.
     pub id: AnchorId,
@@ -23,28 +24,40 @@ pub struct Member {
     pub peer_address: Address,
     /// It has joined, and has neither left nor been evicted since.
     pub alive: bool,
+    /// The operator wants it to have no streams and no peers.
+    pub draining: bool,
     /// How many running streams it owns.
     pub streams: u32,
     /// What it last said that its peers are worth.
     pub drafting_power: u32,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+impl Member {
+    /// Whether it should be given streams and peers.
+    pub fn is_at_work(&self) -> bool {
+        self.alive && !self.draining
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Seat {
     member: Member,
     tenure: Tenure,
     lease_ends: Duration,
     cache_tokens: u64,
     reserved: u64,
+    streams: BTreeSet<StreamId>,
+    /// Counts the changes to its streams and their epochs, so that it need look only after one.
+    revision: u64,
 }
 
 impl Seat {
     fn can_take(&self, tokens: u64) -> bool {
-        self.member.alive && self.reserved + tokens <= self.cache_tokens
+        self.member.is_at_work() && self.reserved + tokens <= self.cache_tokens
     }
 }
 
-/// Every anchor that has ever joined.
+/// Every anchor that has joined and has not been removed.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Seats(BTreeMap<AnchorId, Seat>);
 
@@ -58,23 +71,58 @@ impl Seats {
         self.0.get(&anchor).filter(|seat| seat.member.alive).map(|seat| seat.tenure)
     }
 
-    /// What the living can cache between them.
-    pub(crate) fn live_cache_tokens(&self) -> u64 {
-        let living = self.0.values().filter(|seat| seat.member.alive);
-        living.fold(0, |sum, seat| sum.saturating_add(seat.cache_tokens))
+    pub(crate) fn is_draining(&self, anchor: AnchorId) -> bool {
+        self.0.get(&anchor).is_some_and(|seat| seat.member.draining)
     }
 
-    /// Begins a tenure. The anchor keeps any streams that it still owned.
+    pub(crate) fn revision(&self, anchor: AnchorId) -> u64 {
+        self.0.get(&anchor).map_or(0, |seat| seat.revision)
+    }
+
+    /// The running streams that an anchor owns.
+    pub(crate) fn streams(&self, anchor: AnchorId) -> impl Iterator<Item = StreamId> {
+        self.0.get(&anchor).into_iter().flat_map(|seat| seat.streams.iter().copied())
+    }
+
+    /// The most tokens that all running streams may reserve: what would be left if the largest
+    /// anchors failed, as many as the cluster is meant to survive. The dead count among those.
+    pub(crate) fn capacity(&self) -> u64 {
+        let seats = || self.0.values().filter(|seat| !seat.member.draining);
+        let mut caches: Vec<u64> = seats().map(|seat| seat.cache_tokens).collect();
+        caches.sort_unstable();
+        caches.truncate(caches.len() - failures_to_survive(caches.len()));
+        let living = seats().filter(|seat| seat.member.alive).map(|seat| seat.cache_tokens);
+        caches.into_iter().fold(0, u64::saturating_add).min(living.fold(0, u64::saturating_add))
+    }
+
+    /// Begins a tenure. The anchor keeps any streams that it still owned, and stays drained.
     pub(crate) fn join(&mut self, join: Join, now: Duration) -> Tenure {
         let Join { anchor: id, peer_address, cache_tokens } = join;
-        let (earlier, streams, reserved) = match self.0.get(&id) {
-            Some(seat) => (seat.tenure, seat.member.streams, seat.reserved),
-            None => Default::default(),
-        };
-        let tenure = Tenure(earlier.0 + 1);
-        let member = Member { id, peer_address, alive: true, streams, drafting_power: 0 };
-        self.0.insert(id, Seat { member, tenure, lease_ends: now + LEASE, cache_tokens, reserved });
-        tenure
+        let seat = self.0.entry(id).or_default();
+        seat.member = Member { id, peer_address, alive: true, drafting_power: 0, ..seat.member };
+        seat.tenure.0 += 1;
+        (seat.lease_ends, seat.cache_tokens) = (now + LEASE, cache_tokens);
+        seat.tenure
+    }
+
+    pub(crate) fn reseat(&mut self, anchor: AnchorId, reseat: Reseat) -> Result<(), Objection> {
+        let alone = !self.members().any(|other| other.id != anchor && other.is_at_work());
+        match (self.0.get_mut(&anchor), reseat) {
+            (None, Reseat::Forget) => {}
+            (None, _) => return Err(Objection::Unknown(anchor)),
+            (Some(_), Reseat::Drain) if alone => return Err(Objection::LastAtWork),
+            (Some(seat), Reseat::Drain) => seat.member.draining = true,
+            (Some(seat), Reseat::Resume) => seat.member.draining = false,
+            (Some(seat), Reseat::Forget) if seat.streams.is_empty() => drop(self.0.remove(&anchor)),
+            // It was resumed while it was being removed, and its streams have yet to find heirs.
+            (Some(_), Reseat::Forget) => return Err(Objection::Unavailable),
+        }
+        Ok(())
+    }
+
+    /// Has an anchor look at its streams again.
+    pub(crate) fn revise(&mut self, anchor: AnchorId) {
+        self.seat(anchor).revision += 1;
     }
 
     pub(crate) fn renew(&mut self, anchor: AnchorId, drafting_power: u32, now: Duration) {
@@ -121,19 +169,32 @@ impl Seats {
         Some(able.min_by_key(|member| (to_read.get(&member.id), member.streams))?.id)
     }
 
-    pub(crate) fn load(&mut self, anchor: AnchorId, tokens: u64) {
+    pub(crate) fn load(&mut self, anchor: AnchorId, stream: StreamId, tokens: u64) {
         let seat = self.seat(anchor);
+        seat.streams.insert(stream);
+        seat.revision += 1;
         seat.member.streams += 1;
         seat.reserved += tokens;
     }
 
-    pub(crate) fn unload(&mut self, anchor: AnchorId, tokens: u64) {
+    pub(crate) fn unload(&mut self, anchor: AnchorId, stream: StreamId, tokens: u64) {
         let seat = self.seat(anchor);
+        seat.streams.remove(&stream);
+        seat.revision += 1;
         seat.member.streams -= 1;
         seat.reserved -= tokens;
     }
 
     fn seat(&mut self, anchor: AnchorId) -> &mut Seat {
-        self.0.get_mut(&anchor).expect("an anchor that has joined keeps its seat")
+        self.0.get_mut(&anchor).expect("an anchor keeps its seat while it lives or owns a stream")
+    }
+}
+
+/// As many as the voters can lose, and in a large cluster a tenth of it.
+fn failures_to_survive(anchors: usize) -> usize {
+    match anchors {
+        0 | 1 => 0,
+        2..=4 => 1,
+        _ => (anchors / 10).max(2),
     }
 }

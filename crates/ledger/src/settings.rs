@@ -14,8 +14,10 @@ const LONGEST_STAY_ON_DISK: Duration = Duration::from_secs(15 * 60);
 pub struct Settings {
     /// This anchor.
     pub id: AnchorId,
-    /// Every anchor, this one included, and where the others reach it.
+    /// Every anchor of a new cluster, and where the others reach it. It must include this one.
     pub anchors: BTreeMap<AnchorId, Address>,
+    /// Anchors of a running cluster. If there are any, this one joins them and founds nothing.
+    pub join: Vec<Address>,
     /// Where peers reach this anchor.
     pub peer_address: Address,
     /// The most tokens that this anchor can cache.
@@ -38,6 +40,7 @@ impl Settings {
         Self {
             id,
             anchors,
+            join: Vec::new(),
             peer_address: Address::new(),
             cache_tokens,
             slot_tokens: 0,
@@ -48,16 +51,11 @@ impl Settings {
         }
     }
 
-    /// What all the anchors but one could cache, or what a lone one can.
-    pub(crate) fn capacity(&self) -> u64 {
-        let survivors = self.anchors.len().saturating_sub(1).max(1);
-        self.cache_tokens.saturating_mul(survivors as u64)
-    }
-
     pub(crate) fn replication(&self, model: Fingerprint) -> replication::Settings {
         replication::Settings {
             // Text outlives two compactions at most. The third is slack for writing them.
             compact_every: self.retention.min(LONGEST_STAY_ON_DISK) / 3,
+            join: self.join.clone(),
             seed: self.seed,
             ..replication::Settings::new(self.id, self.anchors.clone(), model)
         }

@@ -1,5 +1,6 @@
 //! The replicated state, and what each command does to it. No I/O, and no clock but its own.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -99,7 +100,7 @@ impl State {
             return Ok(Admission::Found(opened));
         }
         let tokens = application.reservation();
-        let capacity = open.capacity.min(self.seats.live_cache_tokens());
+        let capacity = self.seats.capacity();
         let home = self.chat_homes.get(application.chat).filter(|_| application.later_turn);
         match self.seats.choose(tokens, home.copied()) {
             Some(owner) if self.room.admits(application.caller, tokens, capacity) => {
@@ -129,6 +130,7 @@ impl State {
             Command::Beat(beat) => self.beat(beat, events),
             Command::Open(open) => Outcome::Answer(self.open(open)),
             Command::Errand(stream, errand) => Outcome::Answer(self.errand(stream, errand)),
+            Command::Reseat(anchor, reseat) => Outcome::Reseated(self.seats.reseat(anchor, reseat)),
         }
     }
 
@@ -159,7 +161,7 @@ impl State {
             self.private_chats.insert(application.chat, application.privacy, self.now);
         }
         self.room.reserve(application.caller, application.reservation());
-        self.seats.load(owner, application.reservation());
+        self.seats.load(owner, application.stream, application.reservation());
         let (id, epoch, followed) = (application.stream, Epoch::default(), self.now);
         let stream = Running {
             application,
@@ -218,7 +220,10 @@ impl State {
                 self.end(append.stream, End::Finished(finish, counts));
             }
             // The owner has lost track of the text. A new epoch has it start from what is committed.
-            (Err(Rejection::Alarm(_)), _) => stream.begin_epoch(stream.owner),
+            (Err(Rejection::Alarm(_)), _) => {
+                stream.begin_epoch(stream.owner);
+                self.seats.revise(stream.owner);
+            }
             (Ok(()), None) | (Err(Rejection::Stale), _) => {}
         }
         appended
@@ -234,7 +239,7 @@ impl State {
         let Some(stream) = self.running.remove(&id) else { return };
         let application = &stream.application;
         self.room.release(application.caller, application.reservation());
-        self.seats.unload(stream.owner, application.reservation());
+        self.seats.unload(stream.owner, id, application.reservation());
         self.chat_homes.insert(application.chat, stream.owner, self.now);
         self.ended.insert(id, Arc::new(stream.into_ended(end)), self.now);
     }
@@ -252,6 +257,7 @@ impl State {
         }
         self.abandon_unfollowed(tick.grace, events);
         self.rehome_orphans(events);
+        self.drain(events);
         self.forget(tick.retention);
     }
 
@@ -268,24 +274,38 @@ impl State {
     /// Spreads the streams of the dead over the living. One that fits nowhere waits for a later
     /// tick, so that no anchor is ever given more than it can cache.
     fn rehome_orphans(&mut self, events: &mut Vec<Event>) {
-        if self.seats.members().all(|member| member.alive || member.streams == 0) {
+        let dead = self.seats.members().filter(|member| !member.alive);
+        let orphans = dead.flat_map(|member| self.seats.streams(member.id)).collect();
+        self.rehome(orphans, events);
+    }
+
+    /// Moves one stream of each draining anchor. Its heir must read it again, and at this pace no
+    /// stream waits long behind another for that.
+    fn drain(&mut self, events: &mut Vec<Event>) {
+        let draining = self.seats.members().filter(|member| member.draining);
+        let firsts = draining.filter_map(|member| self.seats.streams(member.id).next()).collect();
+        self.rehome(firsts, events);
+    }
+
+    fn rehome(&mut self, mut streams: Vec<StreamId>, events: &mut Vec<Event>) {
+        if streams.is_empty() {
             return;
         }
         let mut to_read = BTreeMap::new();
         for stream in self.running.values().filter(|stream| stream.recovering) {
             *to_read.entry(stream.owner).or_default() += stream.text_tokens();
         }
-        for (&id, stream) in &mut self.running {
+        // The longest first, so that the short ones can even out what each heir has to read.
+        streams.sort_by_cached_key(|id| Reverse(self.running[id].text_tokens()));
+        for id in streams {
+            let stream = self.running.get_mut(&id).expect("a seat holds only running streams");
             let tokens = stream.application.reservation();
-            if self.seats.tenure(stream.owner).is_none()
-                && let Some(heir) = self.seats.choose_heir(tokens, &to_read)
-            {
-                *to_read.entry(heir).or_default() += stream.text_tokens();
-                self.seats.unload(stream.owner, tokens);
-                self.seats.load(heir, tokens);
-                stream.begin_epoch(heir);
-                events.push(Event::Moved(id));
-            }
+            let Some(heir) = self.seats.choose_heir(tokens, &to_read) else { continue };
+            *to_read.entry(heir).or_default() += stream.text_tokens();
+            self.seats.unload(stream.owner, id, tokens);
+            self.seats.load(heir, id, tokens);
+            stream.begin_epoch(heir);
+            events.push(Event::Moved(id));
         }
     }
 

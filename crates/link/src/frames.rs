@@ -39,7 +39,7 @@ impl Link {
             // Clients wait for as long as a gateway waits for a paused anchor.
             Purpose::Gateway => Duration::from_millis(400),
             // Raft notices a silent leader by itself.
-            Purpose::Replication => Duration::from_secs(1),
+            Purpose::Replication | Purpose::Operator => Duration::from_secs(1),
         };
         let (reader, writer) = tokio::io::split(io);
         let (queue, queued) = mpsc::channel(QUEUED_MESSAGES);

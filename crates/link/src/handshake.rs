@@ -11,7 +11,7 @@ use crate::{Error, Identity, Io, Link};
 
 const MAGIC: [u8; 9] = *b"draftmesh";
 /// Raised whenever anything that travels over a link changes.
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 
 /// What a link will carry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,6 +20,8 @@ pub enum Purpose {
     Gateway = 0,
     /// The ledger's replication, which is for anchors alone.
     Replication = 1,
+    /// The messages of [`protocol::operating`]. A gateway, which faces the public, may not send them.
+    Operator = 2,
 }
 
 pub(crate) async fn as_dialler(
@@ -42,7 +44,8 @@ pub(crate) async fn as_listener(
     let purpose = match io.read_u8().await? {
         0 => Purpose::Gateway,
         1 if is_anchor => Purpose::Replication,
-        1 => return Err(Error::Untrusted),
+        2 if is_anchor => Purpose::Operator,
+        1 | 2 => return Err(Error::Untrusted),
         _ => return Err(Error::Stranger),
     };
     // Even to another release, so that both ends can say what is wrong.

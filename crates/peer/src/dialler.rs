@@ -4,19 +4,24 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::select_ok;
 use link::Network;
 use protocol::Address;
 use protocol::drafting::Hello;
 use rand::rngs::SmallRng;
-use rand::seq::IteratorRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::{Connection, Lost};
 
 /// A dead anchor's peers spread their return over this long. Each further failure doubles it.
 const FIRST_JITTER: Duration = Duration::from_millis(500);
 const MAX_JITTER: Duration = Duration::from_secs(4);
+/// With more anchors than this to choose from, a peer tries this many at once and takes the
+/// quickest to answer. Drawing them at random keeps it from always picking the same one.
+const RIVALS: usize = 3;
+const LONGEST_RACE: Duration = Duration::from_secs(1);
 
 /// Every known anchor has refused this peer, for a reason that only the operator can remove.
 #[derive(Debug, thiserror::Error)]
@@ -35,6 +40,8 @@ pub struct Dialler {
     /// The operator's addresses are never forgotten, whatever anchors say.
     given: Vec<Address>,
     learned: Vec<Address>,
+    /// `learned` is fresh, and may be just those anchors that need peers.
+    advised: bool,
     /// Where a Move pointed.
     summons: Option<Address>,
     /// Passed over in the next choice, if there is any other.
@@ -52,6 +59,7 @@ impl Dialler {
             hello,
             given: anchors,
             learned: Vec::new(),
+            advised: false,
             summons: None,
             failed: None,
             jitter: Duration::ZERO,
@@ -65,7 +73,10 @@ impl Dialler {
         let mut reasons = BTreeMap::new();
         loop {
             sleep(self.jitter.mul_f64(self.random.random())).await;
-            let anchor = self.summons.take().unwrap_or_else(|| self.choose());
+            let anchor = match self.summons.take() {
+                Some(anchor) => anchor,
+                None => self.choose().await,
+            };
             let lost = match Connection::open(&*self.network, &anchor, &self.hello).await {
                 Ok(connection) => return Ok(connection),
                 Err(lost) => lost,
@@ -88,6 +99,7 @@ impl Dialler {
     /// Closes a connection that is over, and learns from it where to go next.
     pub fn part(&mut self, connection: Connection, lost: &Lost) {
         self.learned = connection.anchors;
+        self.advised = self.learned.iter().any(|anchor| *anchor != connection.anchor);
         self.jitter = Duration::ZERO;
         self.recover(connection.anchor, lost);
     }
@@ -109,9 +121,20 @@ impl Dialler {
         self.given.iter().chain(&self.learned)
     }
 
-    fn choose(&mut self) -> Address {
-        let known: BTreeSet<_> = self.given.iter().chain(&self.learned).collect();
-        let others = known.into_iter().filter(|&anchor| Some(anchor) != self.failed.as_ref());
-        others.choose(&mut self.random).unwrap_or(&self.given[0]).clone()
+    async fn choose(&mut self) -> Address {
+        let given = if std::mem::take(&mut self.advised) { &[] } else { &self.given[..] };
+        let mut known: BTreeSet<_> = given.iter().chain(&self.learned).collect();
+        known.retain(|&anchor| Some(anchor) != self.failed.as_ref());
+        let mut drawn = known.iter().copied().sample(&mut self.random, RIVALS);
+        drawn.shuffle(&mut self.random);
+        let nearest =
+            if known.len() > RIVALS { nearest(&*self.network, &drawn).await } else { None };
+        nearest.or(drawn.first().copied()).unwrap_or(&self.given[0]).clone()
     }
+}
+
+async fn nearest<'a>(network: &dyn Network, anchors: &[&'a Address]) -> Option<&'a Address> {
+    let reach = |anchor| Box::pin(async move { network.connect(anchor).await.map(|_| anchor) });
+    let race = select_ok(anchors.iter().copied().map(reach));
+    Some(timeout(LONGEST_RACE, race).await.ok()?.ok()?.0)
 }

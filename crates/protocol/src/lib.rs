@@ -2,6 +2,7 @@
 
 pub mod drafting;
 mod ids;
+pub mod operating;
 mod privacy;
 pub mod report;
 pub mod serving;

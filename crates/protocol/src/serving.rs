@@ -3,13 +3,14 @@
 //! Every anchor holds a replica of the ledger, so a gateway may open or follow any stream through
 //! any anchor. Each message can be repeated without harm.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use model::{Chat, Finish, Token};
 use serde::{Deserialize, Serialize};
 
 use crate::report::Report;
-use crate::{AnchorId, CallerId, Position, Privacy, StreamId};
+use crate::{Address, AnchorId, CallerId, Position, Privacy, StreamId};
 
 /// From a gateway.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -106,6 +107,8 @@ pub enum ToGateway {
         /// For the operator.
         report: Box<Report>,
     },
+    /// Every anchor of the cluster, from one that serves, and again whenever they change.
+    Anchors(BTreeMap<AnchorId, Address>),
 }
 
 /// How an anchor is doing.
@@ -115,7 +118,7 @@ pub struct Status {
     pub anchor: AnchorId,
     /// The name of the model that it serves.
     pub model: String,
-    /// It is in touch with a quorum, and has caught up. If not, ask another.
+    /// It is in touch with a quorum, has caught up, and is not draining. If not, ask another.
     pub serving: bool,
 }
 

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use protocol::AnchorId;
+use protocol::{Address, AnchorId};
 use tokio::sync::watch;
 
 /// Why a replica cannot run.
@@ -29,6 +29,17 @@ pub enum Error {
     /// The disk was written in another cluster.
     #[error("the disk belongs to another cluster; point --data at the right folder, or empty it")]
     OtherCluster,
+    /// The operator has removed this replica.
+    #[error(
+        "this anchor has been removed; to bring it back, empty --data and start it with --join"
+    )]
+    Removed,
+    /// A replica at another address has this one's id.
+    #[error("the anchor at {0} has this --id already; choose another, or remove that anchor first")]
+    Taken(Address),
+    /// The cluster lets no one in.
+    #[error("the cluster takes no more anchors: it runs with --no-standby, or is at its largest")]
+    Closed,
     /// The disk was written by another release.
     #[error(
         "the disk has format {found} and this release reads format {expected}; \

@@ -7,11 +7,13 @@
 //! - `network` carries Raft's messages, proposals and images between replicas.
 //! - `rejoin` is what Raft lacks: the rule by which a replica that cannot trust its disk takes part
 //!   again, and by which a cluster is founded only once.
+//! - `members` says who should vote, and `steward` has the leader bring that about.
 //! - `standing` says whether this replica may serve, and `node` runs all the parts.
 
 mod applier;
 mod error;
 mod machine;
+mod members;
 mod metrics;
 mod network;
 mod node;
@@ -20,10 +22,12 @@ mod rejoin;
 mod replica;
 mod settings;
 mod standing;
+mod steward;
 mod storage;
 
 pub use error::{Error, Unavailable};
 pub use machine::{Machine, Portable};
+pub use members::Listing;
 pub use replica::Replica;
 pub use settings::Settings;
 pub use standing::Standing;

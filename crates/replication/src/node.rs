@@ -1,5 +1,6 @@
 //! The parts of one replica, and the task that runs them.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -25,7 +26,7 @@ use crate::network::peers::Peers;
 use crate::raft::{self, Raft, Runtime};
 use crate::rejoin::{self, Floor, Report};
 use crate::storage::{self, Log, Recovered, StoredImage, Writer};
-use crate::{Disk, Error, Settings, Standing, Unavailable, standing};
+use crate::{Disk, Error, Listing, Settings, Standing, Unavailable, standing, steward};
 
 /// A request made during an election waits this long for its result.
 const WAIT_FOR_LEADER: Duration = Duration::from_millis(250);
@@ -33,6 +34,7 @@ const WAIT_FOR_LEADER: Duration = Duration::from_millis(250);
 const LONGEST_REQUEST: Duration = Duration::from_secs(5);
 /// A refusal can be instant, and callers retry in a loop.
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(10);
+const LONGEST_HANDOVER: Duration = Duration::from_secs(1);
 
 pub(crate) struct Node {
     pub(crate) settings: Arc<Settings>,
@@ -42,6 +44,8 @@ pub(crate) struct Node {
     pub(crate) raft: OnceLock<Raft>,
     pub(crate) floor: Floor,
     pub(crate) standing: watch::Sender<Standing>,
+    /// The membership as of the last entry in the log. Empty until Raft runs.
+    pub(crate) listings: watch::Sender<BTreeMap<AnchorId, Listing>>,
     pub(crate) metrics: Metrics,
     pub(crate) alarm: Alarm,
     pub(crate) stop: CancellationToken,
@@ -61,6 +65,7 @@ impl Node {
             (Arc::new(settings), Alarm::default(), disk.pace().without_delay());
         let Recovered { log, writer, snapshots, image } = storage::recover(disk).await?;
         let applier = Applier::new(machine, snapshots, pace, alarm.clone());
+        let listings = watch::Sender::default();
         let peers = Peers {
             settings: settings.clone(),
             links,
@@ -68,6 +73,7 @@ impl Node {
             applier: applier.clone(),
             pace,
             stop: stop.clone(),
+            listings: listings.subscribe(),
             known: Arc::default(),
         };
         let node = Arc::new(Self {
@@ -77,6 +83,7 @@ impl Node {
             raft: OnceLock::new(),
             floor: Floor::default(),
             standing: watch::Sender::default(),
+            listings,
             metrics: Metrics::new(),
             alarm,
             stop,
@@ -126,6 +133,9 @@ impl Node {
             biased;
             error = standing::watch(self, raft) => Err(error),
             refused = campaigning => refused,
+            removed = rejoin::await_removal(self) => Err(removed),
+            never = self.follow_membership(raft) => Ok(never),
+            never = steward::run(self, raft) => Ok(never),
             never = standing::resume_service(self) => Ok(never),
             never = self.compact(raft, random) => Ok(never),
         }
@@ -139,6 +149,22 @@ impl Node {
             sleep(self.settings.compact_every.mul_f64(random.random_range(share))).await;
             _ = raft.trigger().snapshot().await;
             share = 0.6..0.9;
+        }
+    }
+
+    async fn follow_membership(&self, raft: &Raft) -> Infallible {
+        let mut metrics = raft.server_metrics();
+        loop {
+            let members = metrics.borrow_watched().membership_config.clone();
+            let listings = members.nodes().map(|(id, place)| {
+                let voter = members.voter_ids().any(|voter| voter == *id);
+                (*id, Listing { address: place.address.clone(), voter })
+            });
+            let listings: BTreeMap<_, _> = listings.collect();
+            self.listings.send_if_modified(|old| std::mem::replace(old, listings) != *old);
+            if metrics.changed().await.is_err() {
+                return std::future::pending().await;
+            }
         }
     }
 
@@ -186,19 +212,26 @@ impl Node {
         }
     }
 
-    async fn ask(&self, leader: AnchorId, request: Request) -> Option<Reply> {
+    pub(crate) async fn ask(&self, leader: AnchorId, request: Request) -> Option<Reply> {
         if leader == self.settings.id {
             return ask_raft(self, request, None).await;
         }
         let members = self.raft.get()?.server_metrics().borrow_watched().membership_config.clone();
-        let logged = members.get_node(&leader).map(|node| &node.addr);
+        let logged = members.get_node(&leader).map(|node| &node.address);
         let peer = self.peers.get(leader, logged.or(self.settings.anchors.get(&leader))?);
         let channel = if matches!(request, Request::Propose(_)) { peer.bulk } else { peer.control };
         channel.call(request).await.ok()
     }
 
-    /// Of the other voters that still answer, the one with the most entries.
-    pub(crate) fn successor(&self) -> Option<AnchorId> {
+    pub(crate) async fn resign(&self) {
+        let Some((raft, successor)) = self.raft.get().zip(self.successor()) else { return };
+        _ = raft.trigger().transfer_leader(successor).await;
+        let succeeded = |now: &Standing| now.leader.is_some_and(|id| id != self.settings.id);
+        _ = timeout(LONGEST_HANDOVER, self.standing.subscribe().wait_for(succeeded)).await;
+    }
+
+    /// Of the other voters that still answer, the one with the most entries that is not leaving.
+    fn successor(&self) -> Option<AnchorId> {
         let metrics = self.raft.get()?.metrics().borrow_watched().clone();
         let (matched, heard) = metrics.replication.zip(metrics.heartbeat)?;
         let answers = |id: &AnchorId| {
@@ -206,6 +239,7 @@ impl Node {
             heard.is_some_and(|at| at.elapsed() < raft::LEASE / 2)
         };
         let others = metrics.membership_config.voter_ids().filter(|id| *id != self.settings.id);
-        others.filter(answers).max_by_key(|id| matched.get(id))
+        let stays = |id| metrics.membership_config.get_node(&id).is_some_and(|it| !it.leaving);
+        others.filter(answers).max_by_key(|id| (stays(*id), matched.get(id)))
     }
 }

@@ -7,11 +7,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use openraft::rt::deterministic_rng::DeterministicRng;
 use openraft::type_config::alias;
-use openraft::{BasicNode, Config, SnapshotPolicy, TokioRuntime};
+use openraft::{Config, SnapshotPolicy, TokioRuntime};
 use protocol::AnchorId;
 use serde::{Deserialize, Serialize};
 
 use crate::applier::Applier;
+use crate::members::Place;
 
 /// How long a follower stays loyal to a silent leader, and a leader goes on without a quorum. It
 /// is the longest stall that causes no election, and most of the time that a failover takes.
@@ -22,7 +23,7 @@ const HEARTBEAT_MS: u64 = 30;
 pub(crate) type Runtime = DeterministicRng<TokioRuntime>;
 
 openraft::declare_raft_types!(
-    pub(crate) Types: D = Command, R = Bytes, NodeId = AnchorId, Node = BasicNode, AsyncRuntime = Runtime
+    pub(crate) Types: D = Command, R = Bytes, NodeId = AnchorId, Node = Place, AsyncRuntime = Runtime
 );
 
 pub(crate) type Raft = openraft::Raft<Types, Applier>;

@@ -9,8 +9,13 @@
 //! 3. takes the highest of their last entries as its *floor*. Until its own log reaches the floor
 //!    it does not campaign, and votes only for candidates whose logs do.
 //!
+//! "Voter" here takes in those about to be one and those who just were: see `members`. Any other
+//! replica may still have voted long ago, so it takes its ballot and its floor from a leader that
+//! has a quorum and confirms that it is a learner. A new replica is enrolled by the same question.
+//!
 //! If no voter has a log at all, the one with the lowest id founds the cluster.
-//! `tests/rejoining_model.rs` checks the rule, and shows that it fails with any part left out.
+//! `tests/rejoining_model.rs` and `tests/membership_model.rs` check the rule, and show that it fails
+//! with any part left out.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
@@ -18,19 +23,24 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use model::Fingerprint;
-use openraft::{BasicNode, EntryPayload, Membership};
+use openraft::{EntryPayload, Membership};
 use protocol::{Address, AnchorId};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
+use crate::members::Place;
 use crate::network::messages::{Reply, Request};
 use crate::node::Node;
 use crate::raft::{Ballot, Entry, LogId};
+use crate::steward::{Enrolled, Enrolment};
 use crate::storage::{ClusterId, Holdings};
 use crate::{Error, Settings, lock};
 
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(20);
 const BETWEEN_SURVEYS: Duration = Duration::from_millis(200);
+/// A replica with no leader for this long asks whether it still belongs.
+const FORSAKEN_AFTER: Duration = Duration::from_millis(500);
+const LONGEST_ENROLMENT: Duration = Duration::from_millis(500);
 const BETWEEN_COMPLAINTS: Duration = Duration::from_secs(5);
 /// A refused replica goes on reporting for this long, since the others may be waiting to hear it.
 const LINGER: Duration = Duration::from_secs(2);
@@ -101,10 +111,9 @@ impl Round {
         self.most_voters(foreign).then_some(Error::OtherCluster)
     }
 
-    /// None if the replica must ask again. A learner promises nothing, so any one report will do.
+    /// For a voter. None if it must ask again.
     fn verdict(&self, earlier: &[(AnchorId, u64)]) -> Option<Verdict> {
-        let votes = self.voters.contains(&self.id);
-        if votes && !(self.missing().is_empty() && self.lives() == earlier) {
+        if !(self.missing().is_empty() && self.lives() == earlier) {
             return None;
         }
         let holdings = || self.reports.values().map(|report| &report.holdings);
@@ -112,7 +121,7 @@ impl Round {
         let cluster = match (self.own.holdings.cluster, clusters.next()) {
             (Some(own), _) => own,
             (None, Some(first)) => clusters.all(|other| other == first).then_some(first)?,
-            (None, None) => return (votes && self.is_founder()).then_some(Verdict::Found),
+            (None, None) => return self.is_founder().then_some(Verdict::Found),
         };
         let ours =
             || holdings().filter(|holdings| holdings.cluster.is_none_or(|its| its == cluster));
@@ -150,20 +159,81 @@ async fn ask(node: &Node, best: &mut Holdings) -> Round {
     Round { id, own, voters, reports }
 }
 
-fn voters(holdings: &Holdings, settings: &Settings) -> BTreeMap<AnchorId, Address> {
-    let founding = founding_members(settings);
-    let members = if holdings.last.is_some() { holdings.members.membership() } else { &founding };
-    members.voter_ids().filter_map(|id| Some((id, members.get_node(&id)?.addr.clone()))).collect()
+/// Learns who the voters are from the addresses that the operator gave.
+async fn seek_introduction(node: &Node, best: &mut Holdings) -> Result<(), Error> {
+    let calls = node.settings.join.iter().map(async |address| {
+        let channel = node.peers.stranger(address);
+        channel.call(Request::Introduction).await
+    });
+    let own = node.log.holdings().cluster;
+    for reply in join_all(calls).await {
+        let Ok(Reply::Report(report)) = reply else { continue };
+        if own.zip(report.holdings.cluster).is_some_and(|(own, its)| own != its) {
+            return Err(Error::OtherCluster);
+        }
+        if report.holdings.last > best.last {
+            *best = report.holdings;
+        }
+    }
+    Ok(())
 }
 
-fn founding_members(settings: &Settings) -> Membership<AnchorId, BasicNode> {
-    let nodes = settings.anchors.iter().map(|(id, address)| (*id, BasicNode::new(address)));
-    Membership::new(vec![settings.founders()], nodes.collect::<BTreeMap<_, _>>())
-        .expect("the settings were checked")
+fn voters(holdings: &Holdings, settings: &Settings) -> BTreeMap<AnchorId, Address> {
+    let founding = founding_members(settings);
+    let members = match holdings.last {
+        Some(_) => holdings.members.membership(),
+        None if settings.join.is_empty() => &founding,
+        None => return BTreeMap::new(),
+    };
+    let consulted = members.nodes().filter(|(_, place)| place.consulted);
+    consulted.map(|(id, place)| (*id, place.address.clone())).collect()
+}
+
+fn founding_members(settings: &Settings) -> Membership<AnchorId, Place> {
+    let founders = settings.founders();
+    let places = settings.anchors.iter().map(|(id, address)| {
+        (*id, Place { address: address.clone(), consulted: founders.contains(id), leaving: false })
+    });
+    let places: BTreeMap<_, _> = places.collect();
+    Membership::new(vec![founders], places).expect("the settings were checked")
+}
+
+/// Asks every voter, since any may lead. None if no leader answers.
+async fn enrol(node: &Node, best: &Holdings, new: bool) -> Result<Option<Verdict>, Error> {
+    let Some(cluster) = best.cluster else { return Ok(None) };
+    node.log.join(cluster, None);
+    let id = node.settings.id;
+    let asker = Enrolment { id, address: new.then(|| node.settings.anchors[&id].clone()) };
+    let calls = voters(best, &node.settings).into_iter().map(|(voter, address)| {
+        let call = node.peers.get(voter, &address).control.call(Request::Enrol(asker.clone()));
+        timeout(LONGEST_ENROLMENT, call)
+    });
+    for reply in join_all(calls).await {
+        let Ok(Ok(Reply::Enrolled(enrolled))) = reply else { continue };
+        return match enrolled {
+            Enrolled::Learner { ballot, floor } => {
+                Ok(Some(Verdict::Join { cluster, ballot: Some(ballot), floor: Some(floor) }))
+            }
+            Enrolled::Removed => Err(Error::Removed),
+            Enrolled::Closed => Err(Error::Closed),
+        };
+    }
+    Ok(None)
+}
+
+/// Two replicas with one id would count as one that contradicts itself.
+fn check_id_is_free(settings: &Settings, best: &Holdings) -> Result<(), Error> {
+    match best.members.get_node(&settings.id) {
+        Some(place) if place.address != settings.anchors[&settings.id] => {
+            Err(Error::Taken(place.address.clone()))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Asks until there is a verdict.
 async fn survey(node: &Node) -> Result<Verdict, Error> {
+    let joining = !node.settings.join.is_empty();
     let mut best = node.log.holdings();
     let mut earlier = Vec::new();
     let mut complained = Instant::now();
@@ -173,16 +243,44 @@ async fn survey(node: &Node) -> Result<Verdict, Error> {
             sleep(LINGER).await;
             return Err(refusal);
         }
-        if let Some(verdict) = round.verdict(&earlier) {
+        if joining {
+            check_id_is_free(&node.settings, &best)?;
+        }
+        let votes = round.voters.contains(&round.id);
+        let verdict = match votes {
+            true => round.verdict(&earlier).filter(|it| !(joining && *it == Verdict::Found)),
+            false => enrol(node, &best, joining && round.own.holdings.last.is_none()).await?,
+        };
+        if let Some(verdict) = verdict {
             return Ok(verdict);
         }
+        if !round.reports.values().any(|report| report.holdings.cluster == best.cluster) {
+            seek_introduction(node, &mut best).await?;
+        }
         if complained.elapsed() > BETWEEN_COMPLAINTS {
+            let awaited = if votes { "every voter" } else { "a leader" };
             let missing = round.missing();
-            tracing::warn!(?missing, "waiting to hear from every voter before taking part");
+            tracing::warn!(?missing, "waiting to hear from {awaited} before taking part");
             complained = Instant::now();
         }
         earlier = round.lives();
-        sleep(BETWEEN_ROUNDS).await;
+        sleep(if votes { BETWEEN_ROUNDS } else { BETWEEN_SURVEYS }).await;
+    }
+}
+
+/// Resolves if this replica is removed. No leader says so; it only stops calling.
+pub(crate) async fn await_removal(node: &Node) -> Error {
+    let mut standing = node.standing.subscribe();
+    loop {
+        _ = standing.wait_for(|standing| standing.leader.is_none()).await;
+        sleep(FORSAKEN_AFTER).await;
+        if standing.borrow().leader.is_none() {
+            let mut best = node.log.holdings();
+            ask(node, &mut best).await;
+            if let Err(removed) = enrol(node, &best, false).await {
+                return removed;
+            }
+        }
     }
 }
 

@@ -1,24 +1,23 @@
 //! The handle by which a replica is used.
 
+use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::sync::Arc;
-use std::time::Duration;
 
 use link::{Link, Links, MAX_MESSAGE_BYTES};
 use prometheus_client::registry::Registry;
+use protocol::AnchorId;
 use tokio::sync::watch;
-use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::network::answering;
-use crate::network::messages::Request;
+use crate::network::messages::{Reply, Request};
 use crate::node::Node;
 use crate::raft::Command;
-use crate::{Disk, Error, Machine, Settings, Standing, Unavailable};
+use crate::{Disk, Error, Listing, Machine, Settings, Standing, Unavailable};
 
 /// A longer command might be logged and then fit no message, which would stop all replication.
 const LONGEST_COMMAND_BYTES: usize = MAX_MESSAGE_BYTES / 2;
-const LONGEST_HANDOVER: Duration = Duration::from_secs(1);
 
 /// A running replica of a machine. It stops when the last clone is dropped.
 pub struct Replica<M: Machine> {
@@ -80,12 +79,24 @@ impl<M: Machine> Replica<M> {
 
     /// If this replica leads, has another take over, and waits up to a second for that.
     pub async fn resign(&self) {
-        let Some((raft, successor)) = self.node.raft.get().zip(self.node.successor()) else {
-            return;
-        };
-        _ = raft.trigger().transfer_leader(successor).await;
-        let succeeded = |now: &Standing| now.leader.is_some_and(|id| id != self.node.settings.id);
-        _ = timeout(LONGEST_HANDOVER, self.standing().wait_for(succeeded)).await;
+        self.node.resign().await;
+    }
+
+    /// Follows the cluster's membership.
+    pub fn listings(&self) -> watch::Receiver<BTreeMap<AnchorId, Listing>> {
+        self.node.listings.subscribe()
+    }
+
+    /// Asks for a replica, alive or dead, to be removed; `false` if too few would be left.
+    ///
+    /// The leader first gives its vote to another. It then drops out of the listings, and fails
+    /// with [`Error::Removed`].
+    pub async fn dismiss(&self, id: AnchorId) -> Result<bool, Unavailable> {
+        let leader = self.node.standing.borrow().leader.ok_or(Unavailable)?;
+        match self.node.ask(leader, Request::Dismiss(id)).await {
+            Some(Reply::Dismissed(allowed)) => Ok(allowed),
+            _ => Err(Unavailable),
+        }
     }
 
     /// Resolves if the replica stops for good.

@@ -7,18 +7,20 @@ use model::Fingerprint;
 use protocol::{Address, AnchorId};
 
 use crate::Error;
-
-/// More voters than this slow every commit and add little safety.
-const MOST_VOTERS: usize = 5;
+use crate::members::voters_among;
 
 /// What a replica is told when it starts.
 #[derive(Clone, Debug)]
 pub struct Settings {
     /// This replica.
     pub id: AnchorId,
-    /// Every replica, this one included, and where it listens.
+    /// Every replica of a new cluster, and where it listens. It must include this one.
     pub anchors: BTreeMap<AnchorId, Address>,
-    /// Who votes in a new cluster; the rest only learn. By default, the five lowest ids.
+    /// Replicas of a running cluster. If there are any, this one joins them and founds nothing.
+    pub join: Vec<Address>,
+    /// A voter that is silent for this long gives its vote up to a learner, if there is one.
+    pub replace_after: Duration,
+    /// Who votes in a new cluster; the rest only learn. By default, the three or five lowest ids.
     pub voters: Option<BTreeSet<AnchorId>>,
     /// Replicas serve together only if they agree on this.
     pub model: Fingerprint,
@@ -31,12 +33,22 @@ pub struct Settings {
 impl Settings {
     /// The usual settings, with a seed of zero.
     pub fn new(id: AnchorId, anchors: BTreeMap<AnchorId, Address>, model: Fingerprint) -> Self {
-        Self { id, anchors, voters: None, model, compact_every: Duration::from_secs(300), seed: 0 }
+        Self {
+            id,
+            anchors,
+            join: Vec::new(),
+            replace_after: Duration::from_secs(60),
+            voters: None,
+            model,
+            compact_every: Duration::from_secs(300),
+            seed: 0,
+        }
     }
 
     /// The voters of a new cluster.
     pub fn founders(&self) -> BTreeSet<AnchorId> {
-        let lowest = || self.anchors.keys().copied().take(MOST_VOTERS).collect();
+        let lowest =
+            || self.anchors.keys().copied().take(voters_among(self.anchors.len())).collect();
         self.voters.clone().unwrap_or_else(lowest)
     }
 

@@ -17,7 +17,7 @@ use crate::raft::{LEASE, Raft, Types};
 
 const TICK: Duration = Duration::from_millis(10);
 /// A replica further behind than this many entries is catching up, not following.
-const LONGEST_LAG: u64 = 2_000;
+pub(crate) const LONGEST_LAG: u64 = 2_000;
 
 /// A replica's place in its cluster.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

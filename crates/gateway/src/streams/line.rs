@@ -15,7 +15,7 @@ const REDIAL_AFTER: Duration = Duration::from_millis(100);
 /// An anchor that keeps its link alive but takes no message for this long is stuck.
 const SEND_TIME_LIMIT: Duration = Duration::from_secs(2);
 
-/// An anchor's place in the gateway's settings.
+/// A line's place on the switchboard. Those in the gateway's settings come first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct LineId(pub(super) usize);
 

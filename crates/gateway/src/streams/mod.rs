@@ -1,6 +1,7 @@
 //! Opening streams and following them, through whichever anchors serve.
 
 mod asking;
+mod directory;
 mod line;
 mod reply;
 mod survey;
@@ -80,7 +81,7 @@ impl Streams {
         }
     }
 
-    /// Keeps a link to each anchor for as long as the result is kept.
+    /// Keeps a link to each of `anchors`, and to all that they name, for as long as the result is kept.
     pub(crate) fn connect(self: &Arc<Self>, links: &Links, anchors: &[Address]) -> JoinSet<()> {
         let mut tasks = JoinSet::new();
         for (index, address) in anchors.iter().enumerate() {
@@ -91,6 +92,7 @@ impl Streams {
                 address.clone(),
             ));
         }
+        tasks.spawn(directory::follow(self.clone(), links.clone()));
         let streams = self.clone();
         tasks.spawn(async move {
             loop {

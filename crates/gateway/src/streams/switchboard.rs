@@ -1,11 +1,11 @@
 //! Which anchor each request and each followed stream goes through. Nothing here waits.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use protocol::report::Report;
 use protocol::serving::{Delivery, FromGateway, Opened, Refusal, Status, ToGateway};
-use protocol::{AnchorId, StreamId};
+use protocol::{Address, AnchorId, StreamId};
 use tokio::sync::{mpsc, watch};
 
 use super::line::{Line, LineId};
@@ -17,6 +17,14 @@ pub(super) type Answer = (LineId, Result<Opened, Refusal>);
 
 pub(super) struct Switchboard {
     lines: Vec<Line>,
+    /// Places in `lines` that are not in use.
+    vacant: Vec<LineId>,
+    /// For each line in the settings, the anchor that last answered on it.
+    given: Vec<Option<AnchorId>>,
+    /// The cluster's anchors, as one of them last listed them.
+    listed: BTreeMap<AnchorId, Address>,
+    /// The addresses of those that no line in the settings leads to.
+    strangers: watch::Sender<BTreeSet<Address>>,
     /// Only streams that have not ended.
     follows: BTreeMap<StreamId, Follow>,
     /// Each is answered exactly once: by its anchor, or for it when its line goes down.
@@ -45,6 +53,10 @@ impl Switchboard {
     pub(super) fn new(anchors: usize, meters: Arc<Meters>) -> Self {
         Self {
             lines: (0..anchors).map(|_| Line::default()).collect(),
+            vacant: Vec::new(),
+            given: vec![None; anchors],
+            listed: BTreeMap::new(),
+            strangers: watch::Sender::default(),
             follows: BTreeMap::new(),
             tickets: BTreeMap::new(),
             surveys: BTreeMap::new(),
@@ -59,7 +71,25 @@ impl Switchboard {
     }
 
     pub(super) fn anchors_serving(&self) -> usize {
-        serving(&self.lines, 0).count()
+        self.lines.iter().filter_map(Line::serving).collect::<BTreeSet<_>>().len()
+    }
+
+    pub(super) fn strangers(&self) -> watch::Receiver<BTreeSet<Address>> {
+        let mut strangers = self.strangers.subscribe();
+        strangers.mark_changed();
+        strangers
+    }
+
+    pub(super) fn add_line(&mut self) -> LineId {
+        self.vacant.pop().unwrap_or_else(|| {
+            self.lines.push(Line::default());
+            LineId(self.lines.len() - 1)
+        })
+    }
+
+    pub(super) fn remove_line(&mut self, line: LineId) {
+        self.line_down(line);
+        self.vacant.push(line);
     }
 
     pub(super) fn line_up(&mut self, line: LineId, outbox: mpsc::Sender<FromGateway>) {
@@ -93,6 +123,10 @@ impl Switchboard {
             }
             ToGateway::Deliveries(deliveries) => {
                 deliveries.into_iter().for_each(|delivery| self.deliver(delivery));
+            }
+            ToGateway::Anchors(listed) => {
+                self.listed = listed;
+                self.find_strangers();
             }
             ToGateway::Gone(stream) => {
                 if self.follows.get(&stream).is_some_and(|follow| follow.via == Some(line)) {
@@ -198,8 +232,19 @@ impl Switchboard {
         if status.serving || self.model.borrow().is_none() {
             self.model.send_replace(Some(status.model.clone()));
         }
+        if let Some(given) = self.given.get_mut(line.0) {
+            *given = Some(status.anchor);
+        }
         self.lines[line.0].status = Some(status);
+        self.find_strangers();
         self.reroute();
+    }
+
+    /// The operator's way to an anchor is preferred: this gateway may have no other.
+    fn find_strangers(&mut self) {
+        let strangers = self.listed.iter().filter(|(id, _)| !self.given.contains(&Some(**id)));
+        let strangers = strangers.map(|(_, address)| address.clone()).collect();
+        self.strangers.send_if_modified(|old| std::mem::replace(old, strangers) != *old);
     }
 
     fn reroute(&mut self) {

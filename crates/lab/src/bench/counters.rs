@@ -55,6 +55,7 @@ impl Reading {
                 wall_s,
                 cpu_s: grown.sum("process_cpu_seconds_total"),
                 model_thread_cpu_s: grown.sum(MODEL_THREAD_CPU),
+                resident_bytes: metrics.sum("process_resident_memory_bytes"),
                 passes: (*role == Role::Anchor).then(|| Passes::from(&grown, cost)),
             }
         };
@@ -89,6 +90,8 @@ pub(super) struct Usage {
     pub(super) wall_s: f64,
     pub(super) cpu_s: f64,
     pub(super) model_thread_cpu_s: f64,
+    #[serde(default)]
+    pub(super) resident_bytes: f64,
     pub(super) passes: Option<Passes>,
 }
 

@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::num::NonZero;
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
@@ -90,6 +91,16 @@ pub struct Options {
     /// Another fleet.
     #[arg(long, value_name = "FILE")]
     pub fleet: Option<String>,
+    /// How many anchors. The scenario's clients, peers and streams grow in proportion.
+    #[arg(long, value_name = "N", default_value = "3")]
+    pub anchors: NonZero<usize>,
+    /// How many gateways.
+    #[arg(long, value_name = "N", default_value = "1")]
+    pub gateways: NonZero<usize>,
+    /// Start nothing, and measure the cluster that this cluster.json describes. The other flags
+    /// should say what it is.
+    #[arg(long, value_name = "FILE")]
+    pub cluster: Option<PathBuf>,
     /// Another number of clients.
     #[arg(long, value_name = "N")]
     pub clients: Option<NonZero<usize>>,
@@ -115,6 +126,10 @@ pub(super) struct Point {
     /// In a sweep: what varies, and its value here.
     pub(super) swept: Option<(String, f64)>,
     pub(super) seed: u64,
+    #[serde(default = "usual::<ANCHORS>")]
+    pub(super) anchors: usize,
+    #[serde(default = "usual::<1>")]
+    pub(super) gateways: usize,
     /// For open traffic, where the search starts.
     pub(super) traffic: Traffic,
     /// How many are measured.
@@ -128,9 +143,23 @@ pub(super) struct Point {
     pub(super) fleet: Value,
 }
 
+fn usual<const COUNT: usize>() -> usize {
+    COUNT
+}
+
+impl Options {
+    /// What this cluster should have of something that three anchors have `usual` of.
+    fn in_proportion(&self, usual: usize) -> usize {
+        (usual * self.anchors.get()).div_ceil(ANCHORS)
+    }
+}
+
 impl Scenario {
     pub(super) fn points(self, options: &Options, seed: u64) -> Result<Vec<Point>> {
-        let clients = |usual: &[usize]| options.clients.map_or(usual.into(), |n| vec![n.get()]);
+        let clients = |usual: &[usize]| match options.clients {
+            Some(clients) => vec![clients.get()],
+            None => usual.iter().map(|&clients| options.in_proportion(clients)).collect(),
+        };
         let costs = |usual: &[&str]| match &options.cost {
             Some(cost) => vec![cost.clone()],
             None => usual.iter().map(|&cost| cost.into()).collect(),
@@ -168,8 +197,10 @@ impl Scenario {
             (None, Self::AllBad) => FLEET_ALL_BAD.parse()?,
             (None, _) => FLEET_600.parse()?,
         };
+        let scale = options.anchors.get() as f64 / ANCHORS as f64;
+        let fleet = if options.fleet.is_some() { fleet } else { resized(&fleet, scale) };
         let traffic = match self {
-            Self::Goodput => Traffic::Open { per_second: formula::likely_goodput(&cost)? },
+            Self::Goodput => Traffic::Open { per_second: scale * formula::likely_goodput(&cost)? },
             Self::Chat => Traffic::Closed { clients, turns: TURNS },
             _ => Traffic::Closed { clients, turns: 1 },
         };
@@ -181,8 +212,10 @@ impl Scenario {
             name: self.to_string(),
             swept: None,
             seed,
+            anchors: options.anchors.get(),
+            gateways: options.gateways.get(),
             traffic,
-            streams: options.streams.map_or(streams, NonZero::get),
+            streams: options.streams.map_or(options.in_proportion(streams), NonZero::get),
             private_share: options.private,
             cost_name: cost_name.into(),
             cost,
@@ -205,7 +238,9 @@ impl Scenario {
             }
             Self::LoadSweep => vec![swept("clients", clients as f64, base.fleet.clone())],
             Self::PoolSweep => [150.0, 300.0, 600.0, 1_200.0, 2_400.0]
-                .map(|peers| swept("peers", peers, resized(&base, peers)))
+                .map(|peers| {
+                    swept("peers", peers, resized(&base.fleet, peers / base.peers() as f64))
+                })
                 .into(),
             Self::PeerSweep => [
                 ("agreement", [0.25, 0.5, 0.64, 0.8, 0.9]),
@@ -226,11 +261,11 @@ impl Point {
         classes.filter_map(|class| class["count"].as_u64()).sum()
     }
 
-    /// The number of clients, if this is the plain job: single turns, and no anchor killed.
+    /// The clients of every three anchors, if this is the plain job: single turns, and none killed.
     pub(super) fn steady_clients(&self) -> Option<usize> {
         match self.traffic {
             Traffic::Closed { clients, turns: 1 } if self.scenario != Scenario::Failover => {
-                Some(clients)
+                Some(clients * ANCHORS / self.anchors)
             }
             _ => None,
         }
@@ -246,12 +281,11 @@ pub(super) fn fewest_streams(traffic: Traffic) -> usize {
     }
 }
 
-/// The same mix of classes, at about `peers` in all.
-fn resized(point: &Point, peers: f64) -> Value {
-    let mut fleet = point.fleet.clone();
+/// The same mix of classes, `scale` times over.
+fn resized(fleet: &Value, scale: f64) -> Value {
+    let mut fleet = fleet.clone();
     for class in fleet["peers"].as_array_mut().into_iter().flatten() {
-        let share = class["count"].as_f64().unwrap_or(0.0) / point.peers() as f64;
-        class["count"] = json!((share * peers).round() as u64);
+        class["count"] = json!((class["count"].as_f64().unwrap_or(0.0) * scale).round() as u64);
     }
     fleet
 }
@@ -306,6 +340,13 @@ pub(super) mod tests {
             assert_eq!(Some(point.cost), Cost::named("reference"));
         }
         assert_eq!(points(Scenario::AllBad, &[]).len(), 6);
+    }
+
+    #[test]
+    fn a_larger_cluster_gets_the_same_load_for_each_anchor() {
+        let [point] = &points(Scenario::FullPool, &["--anchors", "30"])[..] else { panic!() };
+        assert_eq!(point.traffic, Traffic::Closed { clients: 4_000, turns: 1 });
+        assert_eq!((point.peers(), point.steady_clients()), (24_000, Some(PEAK)));
     }
 
     #[test]

@@ -4,7 +4,7 @@ use std::fmt::{self, Display, Formatter};
 
 use super::figures::{Figures, Latencies, Spread, ratio};
 use super::report::{Comparison, Report};
-use super::scenario::{ANCHORS, Arm, Point};
+use super::scenario::{Arm, Point};
 use crate::load::Traffic;
 
 impl Display for Report {
@@ -22,7 +22,7 @@ impl Display for Point {
             Traffic::Open { .. } => write!(out, "bursty arrivals")?,
         }
         let Self { cost_name, seed, .. } = self;
-        write!(out, ", {} peers, {ANCHORS} anchors at the {cost_name} cost", self.peers())?;
+        write!(out, ", {} peers, {} anchors at the {cost_name} cost", self.peers(), self.anchors)?;
         if self.pacing == "sleep" {
             write!(out, ", sleeping through their passes")?;
         }

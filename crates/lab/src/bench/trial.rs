@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use model::stand_in::Weights;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -15,7 +15,7 @@ use super::figures::{Figures, Latencies, Sample, Spread, measured_chats, was_ser
 use super::formula::Mix;
 use super::goodput::allowed_misses;
 use super::progress::Progress;
-use super::scenario::{ANCHORS, Arm, Point, Scenario};
+use super::scenario::{Arm, Point, Scenario};
 use super::timeline::Timeline;
 use crate::client::{Client, Exchange, Outcome};
 use crate::cluster::{Cluster, Role, Settings};
@@ -30,6 +30,8 @@ const POLL: Duration = Duration::from_millis(100);
 #[derive(Clone, Copy)]
 pub(super) struct Trial<'a> {
     pub(super) program: &'a Path,
+    /// The `cluster.json` of a running cluster, to be used in place of a fresh one.
+    pub(super) cluster: Option<&'a Path>,
     pub(super) point: &'a Point,
     pub(super) arm: Arm,
     pub(super) traffic: Traffic,
@@ -55,7 +57,10 @@ impl Trial<'_> {
     async fn run_in(&self, folder: &Path) -> Result<Figures> {
         let mut progress = Progress::new(self.title());
         progress.show("starting", 0, 1);
-        let cluster = Cluster::start(&self.settings(folder)).await?;
+        let cluster = match self.cluster {
+            Some(manifest) => Cluster::attach(manifest).context("--cluster")?,
+            None => Cluster::start(&self.settings(folder)).await?,
+        };
         let _ = timeout(AUDITION_WAIT, until_auditioned(&cluster)).await;
         let (figures, exchanges) = self.measure(&cluster, &mut progress).await?;
         drop(cluster);
@@ -153,7 +158,8 @@ impl Trial<'_> {
         }
         let policy = serde_json::Value::Object(policy).to_string();
         Settings {
-            anchors: ANCHORS,
+            anchors: self.point.anchors,
+            gateways: self.point.gateways,
             fleet: (self.arm == Arm::Mesh).then(|| self.point.fleet.to_string()),
             seed: self.point.seed,
             cost: self.point.cost_name.clone(),

@@ -73,8 +73,10 @@ impl Crowd {
             Load::Peak => 400,
             Load::Overload => 0,
         };
-        for place in 0..regulars {
-            let delay = Duration::from_millis(10 * place);
+        // Those are the figures for three anchors. More get as many each, in as short a time.
+        let anchors = self.terms.anchors.max(3);
+        for place in 0..regulars * anchors / 3 {
+            let delay = Duration::from_millis(30) * place / anchors;
             clients.spawn(self.clone().keep_asking(delay, stop.clone()));
         }
         clients.spawn(self.clone().keep_knocking(stop.clone()));

@@ -5,6 +5,7 @@ mod appends;
 mod histories;
 mod liveness;
 mod memory;
+mod reseating;
 
 use std::ops::Range;
 
@@ -134,7 +135,7 @@ fn open(opening: &Opening) -> Command {
         stop: Vec::new(),
     };
     let application = Application::new(opening, request);
-    Command::Open(Open { application, created: 0, capacity: 2 * CACHE_TOKENS })
+    Command::Open(Open { application, created: 0 })
 }
 
 fn opening(stream: u128) -> Opening {

@@ -13,6 +13,7 @@ use tokio::task::coop::unconstrained;
 use super::messages::{Answer, Call, MOST_CALLS, Reply, Request};
 use crate::node::Node;
 use crate::raft::{Image, Snapshot};
+use crate::steward;
 
 const LARGEST_IMAGE_BYTES: usize = 4 << 30;
 
@@ -71,6 +72,7 @@ impl Pieces {
 fn reply<'a>(node: &'a Node, call: Call, image: &mut Pieces) -> BoxFuture<'a, Option<Reply>> {
     let ours = call.model == node.settings.model && call.cluster == node.log.cluster();
     let at_once = match call.request {
+        Request::Introduction => Some(Reply::Report(Box::new(node.report()))),
         _ if call.to != node.settings.id => None,
         Request::Report => Some(Reply::Report(Box::new(node.report()))),
         _ if !ours => None,
@@ -88,7 +90,9 @@ pub(crate) async fn ask_raft(
 ) -> Option<Reply> {
     let raft = node.raft.get()?;
     let reply = match request {
-        Request::Report | Request::Chunk(_) => return None,
+        Request::Report | Request::Introduction | Request::Chunk(_) => return None,
+        Request::Enrol(asker) => Reply::Enrolled(steward::enrol(node, raft, asker).await?),
+        Request::Dismiss(id) => Reply::Dismissed(steward::dismiss(node, raft, id).await?),
         Request::PreVote(_) if node.log.is_saving_ballot() => return None,
         Request::PreVote(request) if node.floor.admits(request.last_log_id) => {
             Reply::Voted(raft.pre_vote(request).await.ok()?)

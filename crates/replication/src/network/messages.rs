@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::raft::{Command, LogId, SnapshotMeta, Types, Vote};
 use crate::rejoin::Report;
+use crate::steward::{Enrolled, Enrolment};
 use crate::storage::ClusterId;
 
 /// The most calls that one link has unanswered. It covers seconds of a slow disk under full load.
@@ -36,8 +37,12 @@ pub(super) struct Answer {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
-    /// The only request that is answered whatever the caller's model and cluster.
+    /// Answered whatever the caller's model and cluster.
     Report,
+    /// The same, from a caller that knows the address and not who is there.
+    Introduction,
+    Enrol(Enrolment),
+    Dismiss(AnchorId),
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),
     Append(AppendEntriesRequest<Types>),
@@ -54,6 +59,9 @@ pub(crate) enum Request {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Reply {
     Report(Box<Report>),
+    Enrolled(Enrolled),
+    /// Whether the replica may leave.
+    Dismissed(bool),
     Voted(VoteResponse<Types>),
     Appended(Result<Option<LogId>, Rejection>),
     HandedOver(TransferLeaderResponse<Types>),

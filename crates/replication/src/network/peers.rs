@@ -16,23 +16,27 @@ use openraft::raft::{
     AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
-use openraft::{BasicNode, RaftNetworkFactory, RaftNetworkV2};
+use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use protocol::{Address, AnchorId};
 use tokio::sync::{Semaphore, mpsc, watch};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::channel::{Channel, Route};
 use super::messages::{MOST_CALLS, Reply, Request};
 use crate::applier::Applier;
 use crate::machine::CHUNK_BYTES;
+use crate::members::Place;
 use crate::raft::{Image, LEASE, Snapshot, Types, Vote};
 use crate::storage::Log;
-use crate::{Pace, Settings, Unavailable, lock};
+use crate::{Listing, Pace, Settings, Unavailable, lock};
 
 /// A leader sends no entries to a follower that has answered nothing for this long. If it can be
 /// heard but cannot hear, its entries would otherwise put off its replacement by a whole lease.
 const DEAF_AFTER: Duration = Duration::from_millis(100);
+/// What a leader pays for a follower is mostly its messages, not their size. So it sends each learner
+/// one in this time for every replica there is, which bounds their sum, and later entries ride along.
+const PAUSE_PER_REPLICA: Duration = Duration::from_micros(300);
 const CHUNKS_IN_FLIGHT: usize = 8;
 
 type Called<T> = Result<T, RPCError<Types>>;
@@ -46,6 +50,7 @@ pub(crate) struct Peers {
     pub(crate) applier: Applier,
     pub(crate) pace: Pace,
     pub(crate) stop: CancellationToken,
+    pub(crate) listings: watch::Receiver<BTreeMap<AnchorId, Listing>>,
     pub(crate) known: Arc<Mutex<BTreeMap<AnchorId, Peer>>>,
 }
 
@@ -65,33 +70,48 @@ impl Peers {
         if let Some(peer) = known.get(&id).filter(|peer| peer.route.address == *address) {
             return peer.clone();
         }
-        let route = Route {
-            links: self.links.clone(),
-            model: self.settings.model,
-            log: self.log.clone(),
-            to: id,
-            address: address.clone(),
-            heard: watch::Sender::new(None),
-            stop: self.stop.clone(),
-        };
+        let route = self.route(id, address);
         let (control, bulk) = (Channel::open(route.clone()), Channel::open(route.clone()));
         known.entry(id).insert_entry(Peer { control, bulk, route }).get().clone()
     }
 
-    fn client(&self, id: AnchorId, node: &BasicNode, heartbeats: bool) -> Client {
+    /// A channel to whoever is at `address`, which serves only for an introduction.
+    pub(crate) fn stranger(&self, address: &Address) -> Channel {
+        Channel::open(self.route(self.settings.id, address))
+    }
+
+    fn route(&self, to: AnchorId, address: &Address) -> Route {
+        Route {
+            links: self.links.clone(),
+            model: self.settings.model,
+            log: self.log.clone(),
+            to,
+            address: address.clone(),
+            heard: watch::Sender::new(None),
+            stop: self.stop.clone(),
+        }
+    }
+
+    fn client(&self, id: AnchorId, node: &Place, heartbeats: bool) -> Client {
         let (applier, pace) = (self.applier.clone(), self.pace);
-        Client { peer: self.get(id, &node.addr), applier, pace, heartbeats }
+        Client {
+            peer: self.get(id, &node.address),
+            applier,
+            pace,
+            heartbeats,
+            listings: self.listings.clone(),
+        }
     }
 }
 
 impl RaftNetworkFactory<Types> for Peers {
     type Network = Client;
 
-    async fn new_client(&mut self, id: AnchorId, node: &BasicNode) -> Client {
+    async fn new_client(&mut self, id: AnchorId, node: &Place) -> Client {
         self.client(id, node, false)
     }
 
-    async fn new_heartbeat_client(&mut self, id: AnchorId, node: &BasicNode) -> Client {
+    async fn new_heartbeat_client(&mut self, id: AnchorId, node: &Place) -> Client {
         self.client(id, node, true)
     }
 }
@@ -102,9 +122,17 @@ pub(crate) struct Client {
     applier: Applier,
     pace: Pace,
     heartbeats: bool,
+    listings: watch::Receiver<BTreeMap<AnchorId, Listing>>,
 }
 
 impl Client {
+    /// The time to leave after a message of entries, if any. Commits wait for voters.
+    fn pause(&self) -> Option<Duration> {
+        let listings = self.listings.borrow();
+        let learns = listings.get(&self.peer.route.to).is_some_and(|listing| !listing.voter);
+        (learns && !self.heartbeats).then(|| PAUSE_PER_REPLICA * listings.len() as u32)
+    }
+
     /// Resolves once the request is queued, to a future of its result.
     async fn start_append(
         &self,
@@ -177,7 +205,14 @@ impl RaftNetworkV2<Types> for Client {
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
         let client = &*self;
-        let started = appends.then(move |append| client.start_append(append));
+        // Raft fills a message when it is asked for it, so the pause must come before the asking.
+        let paced = stream::unfold((appends, None), move |(mut appends, pause)| async move {
+            if let Some(pause) = pause {
+                sleep(pause).await;
+            }
+            Some((appends.next().await?, (appends, client.pause())))
+        });
+        let started = paced.then(move |append| client.start_append(append));
         Box::pin(std::future::ready(Ok(started.try_buffered(MOST_CALLS / 4).boxed())))
     }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use draftmesh_replication::{Error, MemoryDisk, Replica, Settings, Standing};
-use link::{Identity, Links, Simulated};
+use link::{Identity, Links};
 use model::Fingerprint;
 use protocol::AnchorId;
 use tokio::task::spawn_local;
@@ -15,6 +15,7 @@ use tokio::time::sleep;
 use turmoil::Sim;
 
 use crate::notes::{Agreed, Command, Notes, State};
+use crate::sockets::Sockets;
 
 pub(crate) const COMPACT_EVERY: Duration = Duration::from_secs(4);
 const PATIENCE: Duration = Duration::from_secs(15);
@@ -37,6 +38,7 @@ struct Host {
     settings: Settings,
     disk: MemoryDisk,
     notes: Notes,
+    sockets: Sockets,
     replica: Option<Replica<Notes>>,
     failure: Option<Error>,
 }
@@ -54,6 +56,7 @@ struct World {
 pub(crate) enum Errand {
     Propose(Command),
     Resign,
+    Dismiss(usize),
 }
 
 pub(crate) struct Cluster {
@@ -89,7 +92,8 @@ impl Cluster {
             settings.compact_every = COMPACT_EVERY;
             let (disk, notes) = (MemoryDisk::new(), Notes::default());
             disk.set_delay(ms(2));
-            let host = Host { settings, disk, notes, replica: None, failure: None };
+            let sockets = Sockets::default();
+            let host = Host { settings, disk, notes, sockets, replica: None, failure: None };
             world.borrow_mut().hosts.push(host);
             let world = world.clone();
             sim.host(name(anchor), move || run_anchor(anchor, world.clone()));
@@ -125,6 +129,19 @@ impl Cluster {
         replica.map(|replica| *replica.standing().borrow()).unwrap_or_default()
     }
 
+    /// The voters and the learners, as one anchor has them.
+    pub(crate) fn members(&self, anchor: usize) -> [Vec<usize>; 2] {
+        let replica = self.world.borrow().hosts[anchor].replica.clone();
+        let listings = replica.map(|it| it.listings().borrow().clone()).unwrap_or_default();
+        [true, false].map(|voter| {
+            listings
+                .iter()
+                .filter(|(_, it)| it.voter == voter)
+                .map(|(id, _)| id.0 as usize)
+                .collect()
+        })
+    }
+
     pub(crate) fn failure(&self, anchor: usize) -> Option<Error> {
         self.world.borrow().hosts[anchor].failure.clone()
     }
@@ -157,6 +174,7 @@ impl Cluster {
 
     pub(crate) fn cut_power(&mut self, anchor: usize) {
         self.disk(anchor).lose_power();
+        self.world.borrow().hosts[anchor].sockets.expect_crash();
         self.sim.crash(name(anchor));
         self.world.borrow_mut().hosts[anchor].replica = None;
     }
@@ -248,24 +266,30 @@ impl Cluster {
     /// Runs until everyone serves and commits, and checks that each has all that was acknowledged.
     #[track_caller]
     pub(crate) fn recovers(&mut self) {
+        self.recovers_on(&Vec::from_iter(self.anchors()));
+    }
+
+    #[track_caller]
+    pub(crate) fn recovers_on(&mut self, anchors: &[usize]) {
         let acknowledged = self.acknowledged_since(Duration::ZERO);
-        self.commits_through(&Vec::from_iter(self.anchors()));
-        self.until(|cluster| cluster.anchors().all(|anchor| cluster.standing(anchor).serving));
-        for notes in self.anchors().map(|anchor| self.state(anchor).notes) {
+        self.commits_through(anchors);
+        self.until(|cluster| anchors.iter().all(|&anchor| cluster.standing(anchor).serving));
+        for notes in anchors.iter().map(|&anchor| self.state(anchor).notes) {
             assert!(acknowledged.iter().all(|ack| notes.get(ack.place) == Some(&ack.note)));
         }
     }
 }
 
 async fn run_anchor(anchor: usize, world: Rc<RefCell<World>>) -> turmoil::Result {
-    let (settings, notes, disk) = {
+    let (settings, notes, disk, sockets) = {
         let World { hosts, agreed, .. } = &mut *world.borrow_mut();
         let host = &mut hosts[anchor];
         host.settings.seed += 1;
         host.notes = Notes { agreed: agreed.clone(), ..Notes::default() };
-        (host.settings.clone(), host.notes.clone(), host.disk.clone())
+        host.sockets = Sockets::default();
+        (host.settings.clone(), host.notes.clone(), host.disk.clone(), host.sockets.clone())
     };
-    let links = Links::new(Arc::new(Simulated), Identity::unchecked());
+    let links = Links::new(Arc::new(sockets), Identity::unchecked());
     let mut incoming = links.listen(&settings.anchors[&settings.id]).await?;
     let failure = match Replica::start(settings, notes.clone(), links, Arc::new(disk)).await {
         Err(error) => error,
@@ -294,6 +318,11 @@ async fn load(anchor: usize, replica: Replica<Notes>, notes: Notes, world: Rc<Re
             match errand {
                 Errand::Propose(command) => {
                     while replica.propose(command.clone()).await.is_err() {}
+                }
+                Errand::Dismiss(other) => {
+                    while replica.dismiss(AnchorId(other as u32)).await.is_err() {
+                        sleep(ms(20)).await;
+                    }
                 }
                 Errand::Resign => replica.resign().await,
             }

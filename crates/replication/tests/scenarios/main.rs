@@ -5,5 +5,7 @@ mod disks;
 mod elections;
 mod erasure;
 mod founding;
+mod membership;
 mod notes;
 mod random_faults;
+mod sockets;

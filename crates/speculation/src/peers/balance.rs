@@ -5,6 +5,10 @@
 const STEADYING_STREAMS: f32 = 30.0;
 /// No peer moves for a smaller difference than this.
 const DEAD_BAND: f32 = 0.04;
+/// An anchor with this many times the others' supply takes no more peers,
+const CROWDED: f32 = 1.25;
+/// unless that is a difference of only a few dozen.
+const CROWD_POWER: f32 = 4_000.0;
 
 /// An anchor's peers, and the demand for them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,6 +22,15 @@ pub struct Supply {
 impl Supply {
     fn per_stream(self, change: f32) -> f32 {
         (self.drafting_power as f32 + change) / (self.streams as f32 + STEADYING_STREAMS)
+    }
+
+    /// If this anchor is far richer than `others` are on average, those at or below that average.
+    pub fn far_poorer(self, others: &[Self]) -> Vec<usize> {
+        let supplies = others.iter().map(|other| other.per_stream(0.0));
+        let mean = supplies.clone().sum::<f32>() / others.len().max(1) as f32;
+        let crowded = self.per_stream(-CROWD_POWER) > mean * CROWDED;
+        let poor = |(_, theirs): &(usize, f32)| crowded && *theirs <= mean * (1.0 + DEAD_BAND);
+        supplies.enumerate().filter(poor).map(|(index, _)| index).collect()
     }
 
     /// Which of `others` should have a peer of this anchor's, if any. A move never leaves the giver

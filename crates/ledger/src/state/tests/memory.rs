@@ -26,6 +26,8 @@ fn nothing_of_a_stream_remains_once_its_tombstone_has_gone() {
     for cluster in [&mut used, &mut unused] {
         cluster.run(RETENTION + TOMBSTONE_LIFE, &[0, 1, 2]);
     }
+    // But for a count of changes: one as it came, and one as it went.
+    (0..2).for_each(|_| unused.state.seats.revise(AnchorId(0)));
     assert_eq!(used.state, unused.state);
 }
 

@@ -1,0 +1,141 @@
+//! `draftmesh anchors`: lists, drains and removes the anchors of a running cluster.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use link::{Links, Purpose, Tcp};
+use protocol::operating::{Enrolled, Objection, Order};
+use protocol::{Address, AnchorId};
+use secrets::{Folder, Role};
+use tokio::time::{Instant, sleep};
+
+const BETWEEN_QUESTIONS: Duration = Duration::from_millis(100);
+/// Several elections' worth.
+const LONGEST_SILENCE: Duration = Duration::from_secs(10);
+
+/// The flags of `draftmesh anchors`.
+#[derive(clap::Args)]
+pub(crate) struct Flags {
+    #[command(subcommand)]
+    verb: Verb,
+    /// The --listen address of any anchor, or of several
+    #[arg(long, global = true, value_delimiter = ',', value_name = "HOST:PORT,..")]
+    anchors: Vec<Address>,
+    /// The secrets folder, as an anchor has it
+    #[arg(long, global = true, default_value = "secrets", value_name = "DIR")]
+    secrets: PathBuf,
+    /// How long to wait for the streams and the vote to move
+    #[arg(long, global = true, default_value = "5m", value_name = "TIME")]
+    #[arg(value_parser = humantime::parse_duration)]
+    wait: Duration,
+}
+
+#[derive(Clone, Copy, clap::Subcommand)]
+enum Verb {
+    /// Show every anchor, and who votes
+    List,
+    /// Move an anchor's streams and peers to the others, and give it no more, even after a restart
+    Drain { id: u32 },
+    /// Put a drained anchor back to work
+    Resume { id: u32 },
+    /// Drain an anchor, give its vote to another, and stop it. It may be dead already
+    Remove { id: u32 },
+}
+
+/// Repeats the order until it has taken full effect, and prints the roll.
+pub(crate) async fn run(flags: Flags) -> Result<()> {
+    ensure!(!flags.anchors.is_empty(), "give --anchors the address of any anchor");
+    let order = match flags.verb {
+        Verb::List => Order::List,
+        Verb::Drain { id } => Order::Drain(AnchorId(id)),
+        Verb::Resume { id } => Order::Resume(AnchorId(id)),
+        Verb::Remove { id } => Order::Remove(AnchorId(id)),
+    };
+    let identity = Folder::at(&flags.secrets).identity(Role::Anchor);
+    let links = Links::new(Arc::new(Tcp), identity.context("cannot use --secrets")?);
+    let mut caller = Caller { links, anchors: flags.anchors };
+    let deadline = Instant::now() + flags.wait;
+    let mut roll = caller.give(order).await?;
+    while !is_done(order, &roll) && Instant::now() < deadline {
+        sleep(BETWEEN_QUESTIONS).await;
+        roll = caller.give(order).await?;
+    }
+    print(&roll);
+    if !is_done(order, &roll) {
+        bail!(
+            "not done after --wait: the other anchors may have no room, or too few voters may be \
+             alive; run this again to go on"
+        );
+    }
+    Ok(())
+}
+
+fn is_done(order: Order, roll: &[Enrolled]) -> bool {
+    match order {
+        Order::List | Order::Resume(_) => true,
+        Order::Drain(id) => roll.iter().all(|line| line.id != id || line.streams == 0),
+        Order::Remove(id) => roll.iter().all(|line| line.id != id),
+    }
+}
+
+struct Caller {
+    links: Links,
+    /// Grows with every roll, since the anchor that was given may be the one that leaves.
+    anchors: Vec<Address>,
+}
+
+impl Caller {
+    /// Tries each anchor in turn until one that has a quorum answers.
+    async fn give(&mut self, order: Order) -> Result<Vec<Enrolled>> {
+        let deadline = Instant::now() + LONGEST_SILENCE;
+        loop {
+            let trouble = match self.ask(&self.anchors[0], order).await {
+                Ok(Ok(roll)) => {
+                    let mut addresses: Vec<_> = roll.iter().map(|it| it.address.clone()).collect();
+                    addresses.retain(|address| !self.anchors.contains(address));
+                    self.anchors.extend(addresses);
+                    return Ok(roll);
+                }
+                Ok(Err(objection @ Objection::Unavailable)) => objection.to_string(),
+                Ok(Err(objection)) => return Err(objection.into()),
+                Err(error) => error.to_string(),
+            };
+            if Instant::now() > deadline {
+                bail!("--anchors: no answer from {}: {trouble}", self.anchors[0]);
+            }
+            self.anchors.rotate_left(1);
+            sleep(BETWEEN_QUESTIONS).await;
+        }
+    }
+
+    async fn ask(
+        &self,
+        anchor: &Address,
+        order: Order,
+    ) -> Result<Result<Vec<Enrolled>, Objection>, link::Error> {
+        let (mut sender, mut receiver) = self.links.dial(anchor, Purpose::Operator).await?.split();
+        sender.send(&order).await?;
+        receiver.recv().await
+    }
+}
+
+fn print(roll: &[Enrolled]) {
+    println!("{:<11} {:<8} {:<9} {:>7}  address", "anchor", "ledger", "state", "streams");
+    for line in roll {
+        let ledger = match line {
+            Enrolled { leader: true, .. } => "leader",
+            Enrolled { voter: true, .. } => "voter",
+            _ => "learner",
+        };
+        let state = match line {
+            Enrolled { alive: false, .. } => "down",
+            Enrolled { draining: true, streams: 0, .. } => "drained",
+            Enrolled { draining: true, .. } => "draining",
+            _ => "serving",
+        };
+        let Enrolled { id, streams, address, .. } = line;
+        println!("{:<11} {ledger:<8} {state:<9} {streams:>7}  {address}", id.to_string());
+    }
+}

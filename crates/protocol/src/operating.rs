@@ -1,0 +1,54 @@
+//! What an operator asks of the anchors.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Address, AnchorId};
+
+/// Each can be repeated without harm, and is answered with the roll as it then stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Order {
+    /// Change nothing.
+    List,
+    /// Give this anchor no more streams or peers, and move those it has.
+    Drain(AnchorId),
+    /// Undo a `Drain`.
+    Resume(AnchorId),
+    /// Take the next step towards a cluster without this anchor. Repeat until it is off the roll.
+    Remove(AnchorId),
+}
+
+/// One line of the roll.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Enrolled {
+    /// Which anchor.
+    pub id: AnchorId,
+    /// Where gateways and other anchors reach it.
+    pub address: Address,
+    /// It votes in the ledger.
+    pub voter: bool,
+    /// It leads the ledger.
+    pub leader: bool,
+    /// It has been heard from lately.
+    pub alive: bool,
+    /// It is given no streams.
+    pub draining: bool,
+    /// How many running streams it owns.
+    pub streams: u32,
+}
+
+/// Why an order was not carried out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Objection {
+    /// There is no such anchor.
+    #[error("{0} is not in the cluster; `draftmesh anchors list` shows those that are")]
+    Unknown(AnchorId),
+    /// No other anchor could run the streams.
+    #[error("no other anchor is taking streams; start or resume one first")]
+    LastAtWork,
+    /// One anchor would be left, with no standby.
+    #[error("a cluster needs at least two anchors; join another first")]
+    TooFew,
+    /// The order may or may not have been carried out.
+    #[error("the ledger has no quorum")]
+    Unavailable,
+}

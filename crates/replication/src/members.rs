@@ -1,0 +1,175 @@
+//! Who belongs to the cluster, and which one change to that should come next. No I/O.
+//!
+//! A voter that restarts must hear from everyone to whom it may have made a promise (see `rejoin`).
+//! So a replica is *consulted* from before it can campaign until after it no longer can: the mark
+//! is committed before its promotion, and taken off only once its demotion is committed.
+
+use std::collections::BTreeMap;
+
+use protocol::{Address, AnchorId};
+use serde::{Deserialize, Serialize};
+
+/// More voters than this slow every commit and add little safety.
+const MOST_VOTERS: usize = 5;
+
+/// How many of `replicas` should vote. A fourth voter would survive no more failures than three.
+pub(crate) fn voters_among(replicas: usize) -> usize {
+    if replicas == 4 { 3 } else { replicas.min(MOST_VOTERS) }
+}
+
+/// What the log records of each replica.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Place {
+    pub(crate) address: Address,
+    /// A voter that restarts must hear from it.
+    pub(crate) consulted: bool,
+    /// The operator has asked for it to be removed.
+    pub(crate) leaving: bool,
+}
+
+/// One replica of a cluster.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Listing {
+    /// Where the others reach it.
+    pub address: Address,
+    /// Whether it votes, or only learns.
+    pub voter: bool,
+}
+
+/// How a replica is doing, as the leader sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Health {
+    /// Silent for so long that it may never return.
+    Lost,
+    /// Silent, or catching up.
+    Behind,
+    Following,
+    Leading,
+}
+
+/// All that the next change depends on, of one replica.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Candidacy {
+    pub(crate) voter: bool,
+    pub(crate) consulted: bool,
+    pub(crate) leaving: bool,
+    pub(crate) health: Health,
+}
+
+/// One entry in the log, but for `Resign`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Change {
+    Consult(AnchorId),
+    Promote(AnchorId),
+    Demote(AnchorId),
+    StopConsulting(AnchorId),
+    Remove(AnchorId),
+    /// The leader is itself to be demoted, which its successor will see to.
+    Resign,
+}
+
+/// The next step towards three or five healthy voters and no one leaving.
+pub(crate) fn next_change(replicas: &BTreeMap<AnchorId, Candidacy>) -> Option<Change> {
+    let those = |are: fn(&Candidacy) -> bool| replicas.iter().filter(move |(_, it)| are(it));
+    let voters = those(|it| it.voter).count();
+    let staying = those(|it| it.voter && !it.leaving).count();
+    let spares = || those(|it| !it.voter && !it.leaving && it.health >= Health::Following);
+    let spare = spares().min_by_key(|(_, it)| !it.consulted);
+    let wanted = voters_among(staying + spares().count());
+
+    // A voter that is gone goes before its heir comes, since until then it only raises the quorum.
+    let absent = those(|it| it.voter && it.health < Health::Following)
+        .find(|(_, it)| it.leaving || (it.health == Health::Lost && spare.is_some()));
+    // A lone voter founds a cluster with no one to ask, so it must never have company.
+    let heir = spare.filter(|_| staying < wanted && voters > 1);
+    let surplus = those(|it| it.voter)
+        .filter(|(_, it)| it.leaving || staying > wanted)
+        .min_by_key(|(_, it)| (!it.leaving, it.health));
+
+    let demotion = |(&id, it): (&AnchorId, &Candidacy)| {
+        let healthy = those(|it| it.voter && it.health >= Health::Following);
+        let keeps_quorum = 2 * healthy.filter(|(other, _)| **other != id).count() > voters - 1;
+        let change = if it.health == Health::Leading { Change::Resign } else { Change::Demote(id) };
+        (voters > 2 && keeps_quorum).then_some(change)
+    };
+    let promotion = |(&id, it): (&AnchorId, &Candidacy)| match it.consulted {
+        true => Change::Promote(id),
+        false => Change::Consult(id),
+    };
+    let tidying = those(|it| !it.voter && (it.consulted || it.leaving))
+        .map(|(&id, it)| if it.consulted { Change::StopConsulting(id) } else { Change::Remove(id) })
+        .find(|change| heir.is_none_or(|(&id, _)| *change != Change::StopConsulting(id)));
+    tidying
+        .or_else(|| absent.and_then(demotion))
+        .or_else(|| heir.map(promotion))
+        .or_else(|| surplus.and_then(demotion))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Change::*;
+    use super::*;
+
+    /// One word a replica: `L`eader, `V`oter or learner `-`; then `x` leaving, `?` behind, `!` lost.
+    fn changes(cluster: &str) -> Vec<Change> {
+        let candidacy = |word: &str| {
+            let voter = !word.starts_with('-');
+            let healths = [('L', Health::Leading), ('?', Health::Behind), ('!', Health::Lost)];
+            let health = healths.into_iter().find(|(sign, _)| word.contains(*sign));
+            let health = health.map_or(Health::Following, |(_, health)| health);
+            Candidacy { voter, consulted: voter, leaving: word.contains('x'), health }
+        };
+        let mut replicas: BTreeMap<_, _> =
+            (0..).map(AnchorId).zip(cluster.split(' ').map(candidacy)).collect();
+        let mut changes = Vec::new();
+        while let Some(change) = next_change(&replicas) {
+            changes.push(change);
+            assert!(changes.len() < 20, "it never settles: {changes:?}");
+            match change {
+                Consult(id) | StopConsulting(id) => {
+                    replicas.get_mut(&id).unwrap().consulted ^= true
+                }
+                Promote(id) | Demote(id) => replicas.get_mut(&id).unwrap().voter ^= true,
+                Remove(id) => drop(replicas.remove(&id)),
+                Resign => break,
+            }
+            assert!(replicas.values().all(|it| it.consulted || !it.voter));
+        }
+        changes
+    }
+
+    const IDS: [AnchorId; 5] = [AnchorId(0), AnchorId(1), AnchorId(2), AnchorId(3), AnchorId(4)];
+
+    #[test]
+    fn three_vote_until_five_can() {
+        let [.., d, e] = IDS;
+        assert_eq!(changes("L V V -"), []);
+        assert_eq!(changes("L V V - -?"), []);
+        assert_eq!(changes("L V V - - -"), [Consult(d), Promote(d), Consult(e), Promote(e)]);
+    }
+
+    #[test]
+    fn a_living_voter_leaves_only_after_its_heir_votes() {
+        let [a, b, _, d, _] = IDS;
+        let heir = [Consult(d), Promote(d)];
+        let departure = [Demote(b), StopConsulting(b), Remove(b)];
+        assert_eq!(changes("L Vx V -"), [&heir[..], &departure].concat());
+        assert_eq!(changes("Lx V V -"), [&heir[..], &[Resign]].concat());
+        assert_eq!(changes("-x L V V"), [Remove(a)]);
+    }
+
+    #[test]
+    fn a_lost_voter_is_replaced_only_if_there_is_a_spare() {
+        let [_, b, _, d, _] = IDS;
+        assert_eq!(changes("L V! V"), []);
+        assert_eq!(changes("L V? V -"), []);
+        assert_eq!(changes("L V! V -"), [Demote(b), StopConsulting(b), Consult(d), Promote(d)]);
+    }
+
+    #[test]
+    fn no_demotion_costs_the_quorum_or_leaves_a_lone_voter() {
+        assert_eq!(changes("L Vx V?"), []);
+        assert_eq!(changes("L Vx"), []);
+        assert_eq!(changes("L - -"), []);
+    }
+}

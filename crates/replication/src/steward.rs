@@ -1,0 +1,153 @@
+//! The leader's care of the membership: it lets replicas in and out, and keeps the voters' seats full.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::time::Duration;
+
+use openraft::async_runtime::WatchReceiver;
+use openraft::raft::Precondition;
+use openraft::{ChangeMembers, EntryPayload, Instant as _, LogIdOptionExt, Membership, ReadPolicy};
+use protocol::{Address, AnchorId};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use crate::members::{Candidacy, Change, Health, Place, next_change};
+use crate::node::Node;
+use crate::raft::{Ballot, LEASE, LogId, Members, Raft, Types};
+use crate::standing::LONGEST_LAG;
+
+const BETWEEN_CHANGES: Duration = Duration::from_millis(100);
+/// Bounds every list of anchors. Far more than one leader can feed.
+const MOST_REPLICAS: usize = 512;
+
+/// A replica that takes itself for a learner asks the leader whether it is one.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Enrolment {
+    pub(crate) id: AnchorId,
+    /// Given by a replica that is new, and wants to be listed if it is not.
+    pub(crate) address: Option<Address>,
+}
+
+/// The leader's word on an [`Enrolment`].
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Enrolled {
+    /// It has had no vote since the entry `floor` or earlier, and that entry is committed.
+    Learner {
+        ballot: Ballot,
+        floor: LogId,
+    },
+    Removed,
+    /// The cluster has a lone voter, or too many replicas.
+    Closed,
+}
+
+/// None if this replica does not lead, or the asker must ask again.
+pub(crate) async fn enrol(node: &Node, raft: &Raft, asker: Enrolment) -> Option<Enrolled> {
+    let read = raft.get_read_linearizer(ReadPolicy::ReadIndex).await.ok()?;
+    let floor = *read.read_log_id().log_id();
+    let members = node.log.holdings().members;
+    if *members.log_id() > Some(floor) {
+        return None;
+    }
+    let closed = members.voter_ids().count() == 1 || members.nodes().count() >= MOST_REPLICAS;
+    match (members.get_node(&asker.id), asker.address) {
+        (Some(Place { consulted: true, .. }), _) => None,
+        (Some(Place { leaving: true, .. }), _) | (None, None) => Some(Enrolled::Removed),
+        (Some(_), _) => Some(Enrolled::Learner { ballot: floor.leader_id, floor }),
+        (None, Some(_)) if closed => Some(Enrolled::Closed),
+        (None, Some(address)) => {
+            tracing::info!(address, "{} joins the cluster", asker.id);
+            set_place(raft, &members, asker.id, Place { address, ..Place::default() }).await;
+            None
+        }
+    }
+}
+
+/// Marks a replica as leaving, and says whether it may: two must stay, to stand by for each other.
+pub(crate) async fn dismiss(node: &Node, raft: &Raft, id: AnchorId) -> Option<bool> {
+    let members = node.log.holdings().members;
+    let Some(place) = members.get_node(&id).filter(|place| !place.leaving) else {
+        return Some(true);
+    };
+    if members.nodes().filter(|(_, place)| !place.leaving).count() <= 2 {
+        return Some(false);
+    }
+    set_place(raft, &members, id, Place { leaving: true, ..place.clone() }).await.then_some(true)
+}
+
+/// Makes one change at a time, for as long as this replica leads.
+pub(crate) async fn run(node: &Node, raft: &Raft) -> Infallible {
+    let mut led_since = Instant::now();
+    loop {
+        sleep(BETWEEN_CHANGES).await;
+        if node.standing.borrow().leader != Some(node.settings.id) {
+            led_since = Instant::now();
+            continue;
+        }
+        let Some((members, replicas)) = inspect(node, raft, led_since.elapsed()) else { continue };
+        if let Some(change) = next_change(&replicas)
+            && make(node, raft, &members, change).await
+        {
+            tracing::info!(?change, "changed the membership");
+        }
+    }
+}
+
+/// None until this leader has had time to hear from everyone.
+fn inspect(
+    node: &Node,
+    raft: &Raft,
+    led_for: Duration,
+) -> Option<(Members, BTreeMap<AnchorId, Candidacy>)> {
+    let metrics = raft.metrics().borrow_watched().clone();
+    let (matched, heard) =
+        metrics.replication.zip(metrics.heartbeat).filter(|_| led_for > LEASE)?;
+    let members = Members::clone(&metrics.membership_config);
+    let health = |id: &AnchorId| {
+        let silence = heard.get(id).copied().flatten().map_or(led_for, |at| at.elapsed());
+        let held = matched.get(id).copied().flatten().next_index();
+        let near = held > 0 && held + LONGEST_LAG > metrics.last_applied.next_index();
+        match silence {
+            _ if *id == node.settings.id => Health::Leading,
+            _ if silence > node.settings.replace_after => Health::Lost,
+            _ if silence < LEASE && near => Health::Following,
+            _ => Health::Behind,
+        }
+    };
+    let replicas = members.nodes().map(|(id, &Place { consulted, leaving, .. })| {
+        let voter = members.voter_ids().any(|voter| voter == *id);
+        (*id, Candidacy { voter, consulted, leaving, health: health(id) })
+    });
+    let replicas = replicas.collect();
+    Some((members, replicas))
+}
+
+/// Says whether the change was committed. Raft refuses it until the one before it has been.
+async fn make(node: &Node, raft: &Raft, members: &Members, change: Change) -> bool {
+    let mut places: BTreeMap<_, _> = members.nodes().map(|(id, it)| (*id, it.clone())).collect();
+    let mut voters: BTreeSet<_> = members.voter_ids().collect();
+    match change {
+        Change::Resign => {
+            node.resign().await;
+            return false;
+        }
+        Change::Consult(id) | Change::StopConsulting(id) => {
+            let place = Place { consulted: change == Change::Consult(id), ..places[&id].clone() };
+            return set_place(raft, members, id, place).await;
+        }
+        Change::Promote(id) => _ = voters.insert(id),
+        Change::Demote(id) => _ = voters.remove(&id),
+        Change::Remove(id) => _ = places.remove(&id),
+    }
+    let next = Membership::new(vec![voters], places).expect("only a learner is ever removed");
+    raft.append_membership(next, EntryPayload::Blank, unchanged(members)).await.is_ok()
+}
+
+async fn set_place(raft: &Raft, members: &Members, id: AnchorId, place: Place) -> bool {
+    let change = ChangeMembers::SetNodes([(id, place)].into());
+    raft.change_membership_if(change, true, unchanged(members)).await.is_ok()
+}
+
+fn unchanged(members: &Members) -> [Precondition<Types>; 1] {
+    [Precondition::LastMembershipLogId { last_membership_log_id: *members.log_id() }]
+}

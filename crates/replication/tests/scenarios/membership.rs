@@ -1,0 +1,188 @@
+//! Anchors that join and leave, and voters that are replaced.
+
+use std::panic::catch_unwind;
+
+use draftmesh_replication::{Error, MemoryDisk};
+use protocol::AnchorId;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
+use crate::cluster::{Cluster, Errand, ms};
+
+/// `founders` that serve, and switched-off anchors that know only the founders' addresses.
+fn founded(founders: usize, newcomers: usize, seed: u64) -> Cluster {
+    let mut cluster = Cluster::new(founders + newcomers, seed);
+    for anchor in cluster.anchors() {
+        cluster.configure(anchor, |settings| {
+            let is_founder = |id: &AnchorId| (id.0 as usize) < founders;
+            let (own, all) = (settings.id, std::mem::take(&mut settings.anchors));
+            let founding = all.iter().filter(|(id, _)| is_founder(id));
+            if is_founder(&own) {
+                settings.anchors = founding.map(|(id, address)| (*id, address.clone())).collect();
+            } else {
+                settings.join = founding.map(|(_, address)| address.clone()).collect();
+                settings.anchors = [(own, all[&own].clone())].into();
+            }
+        });
+    }
+    (founders..founders + newcomers).for_each(|anchor| cluster.cut_power(anchor));
+    cluster.recovers_on(&Vec::from_iter(0..founders));
+    cluster
+}
+
+#[test]
+fn a_fourth_anchor_learns_and_with_a_fifth_both_vote() {
+    let mut cluster = founded(3, 2, 1);
+    cluster.run(ms(5_000));
+    let term = cluster.standing(0).term;
+    cluster.start(3);
+    cluster.recovers_on(&[0, 1, 2, 3]);
+    cluster.always(ms(1_000), |cluster| cluster.members(3) == [vec![0, 1, 2], vec![3]]);
+    cluster.start(4);
+    cluster.until(|cluster| cluster.members(4)[0] == [0, 1, 2, 3, 4]);
+    cluster.recovers();
+    assert_eq!(cluster.standing(0).term, term);
+    cluster.cut_power(0);
+    cluster.cut_power(1);
+    cluster.recovers_on(&[2, 3, 4]);
+}
+
+#[test]
+fn a_leader_that_is_removed_hands_over_its_vote_and_cannot_come_back_on_its_old_disk() {
+    let mut cluster = founded(3, 1, 2);
+    cluster.start(3);
+    cluster.recovers();
+    let [leader] = cluster.roles();
+    let rest = Vec::from_iter(cluster.others(leader));
+    cluster.tell(3, Errand::Dismiss(leader));
+    cluster.until(|cluster| cluster.failure(leader) == Some(Error::Removed));
+    cluster.until(|cluster| cluster.members(3) == [rest.clone(), vec![]]);
+    for harm in [|_: &MemoryDisk| {}, MemoryDisk::wipe] {
+        cluster.restart_after(leader, harm);
+        cluster.until(|cluster| cluster.failure(leader) == Some(Error::Removed));
+        cluster.recovers_on(&rest);
+    }
+}
+
+#[test]
+fn a_voter_lost_for_good_is_replaced_and_no_restart_waits_for_it() {
+    let mut cluster = Cluster::new(4, 3);
+    for anchor in cluster.anchors() {
+        cluster.configure(anchor, |settings| settings.replace_after = ms(3_000));
+    }
+    cluster.recovers();
+    cluster.cut_power(0);
+    cluster.always(ms(2_500), |cluster| cluster.members(3)[0] == [0, 1, 2]);
+    cluster.until(|cluster| cluster.members(3) == [vec![1, 2, 3], vec![0]]);
+    for anchor in 1..4 {
+        cluster.restart_after(anchor, MemoryDisk::wipe);
+        cluster.recovers_on(&[1, 2, 3]);
+    }
+    cluster.start(0);
+    cluster.recovers();
+}
+
+#[test]
+fn a_dead_voter_can_be_removed_before_its_heir_has_come() {
+    let mut cluster = founded(3, 1, 4);
+    cluster.cut_power(0);
+    cluster.tell(1, Errand::Dismiss(0));
+    cluster.until(|cluster| cluster.members(2) == [vec![1, 2], vec![]]);
+    cluster.tell(1, Errand::Dismiss(2));
+    cluster.always(ms(1_000), |cluster| cluster.members(2)[0] == [1, 2]);
+    cluster.start(3);
+    cluster.until(|cluster| cluster.members(3)[0] == [1, 2, 3]);
+    cluster.cut_power(1);
+    cluster.recovers_on(&[2, 3]);
+}
+
+#[test]
+fn a_promoted_learner_that_loses_its_disk_makes_no_quorum_with_one_that_missed_the_promotion() {
+    let mut cluster = founded(3, 1, 5);
+    cluster.start(3);
+    cluster.recovers();
+    let before_promotion = cluster.disk(3).copy();
+    cluster.tell(1, Errand::Dismiss(0));
+    cluster.until(|cluster| cluster.failure(0) == Some(Error::Removed));
+    cluster.isolate(1);
+    cluster.commits_through(&[2, 3]);
+    cluster.cut_power(2);
+    cluster.restart_after(3, |disk| disk.roll_back(&before_promotion));
+    cluster.heal();
+    let harmed = cluster.now();
+    cluster.run(ms(4_000));
+    assert_eq!(cluster.acknowledged_since(harmed), []);
+    cluster.start(2);
+    cluster.recovers_on(&[1, 2, 3]);
+}
+
+#[test]
+fn a_newcomer_is_told_if_its_id_is_taken_or_the_cluster_is_a_lone_anchor() {
+    let mut cluster = founded(3, 1, 6);
+    cluster.configure(3, |settings| {
+        settings.id = AnchorId(1);
+        settings.anchors = [(settings.id, "anchor-3:1".into())].into();
+    });
+    cluster.start(3);
+    cluster.until(|cluster| cluster.failure(3) == Some(Error::Taken("anchor-1:1".into())));
+    drop(cluster);
+
+    let mut cluster = founded(1, 1, 7);
+    cluster.start(1);
+    cluster.until(|cluster| cluster.failure(1) == Some(Error::Closed));
+}
+
+/// Three times over, one anchor joins and another leaves, amid faults and one bad disk.
+fn story(seed: u64) {
+    let mut random = SmallRng::seed_from_u64(seed);
+    let founders = 3 + seed as usize % 3;
+    let mut cluster = founded(founders, 3, seed);
+    let copies = Vec::from_iter(cluster.anchors().map(|anchor| cluster.disk(anchor).copy()));
+    let mut present = Vec::from_iter(0..founders);
+    for newcomer in founders..founders + 3 {
+        let leaver = present.remove(random.random_range(0..present.len()));
+        let addresses = Vec::from_iter(present.iter().map(|anchor| format!("anchor-{anchor}:1")));
+        present.push(newcomer);
+        for &anchor in &present {
+            cluster.configure(anchor, |settings| settings.join.clone_from(&addresses));
+            cluster
+                .configure(anchor, |settings| settings.join.push(format!("anchor-{newcomer}:1")));
+        }
+        let unlucky = *present.choose(&mut random).unwrap();
+        cluster.start(newcomer);
+        for _ in 0..8 {
+            let anchor = *present.choose(&mut random).unwrap();
+            cluster.tell(anchor, Errand::Dismiss(leaver));
+            cluster.run(ms(1 << random.random_range(5..10)));
+            let anyone = if random.random_bool(0.3) { leaver } else { anchor };
+            match random.random_range(0..9) {
+                0 => cluster.restart_after(unlucky, MemoryDisk::wipe),
+                1 => cluster.restart_after(unlucky, |disk| disk.roll_back(&copies[unlucky])),
+                2 | 3 => cluster.restart_after(anyone, |_| {}),
+                4 => cluster.mute(anyone),
+                5 => cluster.hold(anyone),
+                6 => cluster.tell(anyone, Errand::Resign),
+                _ => cluster.heal(),
+            }
+        }
+        cluster.heal();
+        cluster.recovers_on(&present);
+        cluster.tell(newcomer, Errand::Dismiss(leaver));
+        cluster.until(|cluster| cluster.failure(leaver) == Some(Error::Removed));
+        cluster.until(|cluster| {
+            let [voters, learners] = cluster.members(newcomer);
+            voters.len() % 2 == 1 && voters.len() + learners.len() == founders
+        });
+        cluster.recovers_on(&present);
+    }
+}
+
+#[test]
+fn nothing_acknowledged_is_lost_while_the_members_change_amid_faults() {
+    let seeds = std::env::var("SEEDS").unwrap_or("0..12".into());
+    let (from, to) = seeds.split_once("..").expect("SEEDS is from..to");
+    let seeds = from.parse().unwrap()..to.parse().unwrap();
+    let failed = Vec::from_iter(seeds.filter(|seed| catch_unwind(|| story(*seed)).is_err()));
+    assert!(failed.is_empty(), "these seeds failed: {failed:?}");
+}
