@@ -1,0 +1,354 @@
+//! A model of the rule in `src/rejoin.rs` while the voters change, checked in every order of events.
+//!
+//! As in `rejoining_model.rs`, votes and acknowledgements are counted arbitrarily late, a leader can
+//! lose an entry that it had not synced, and one replica at a time can lose what it had. That model
+//! shows why a survey needs two rounds; here it takes one step, and the question is whom it asks.
+
+use stateright::{Checker, Model, Property};
+
+const REPLICAS: usize = 4;
+const MOST_STAGES: u8 = 4;
+
+/// A term times the number of replicas, plus the candidate.
+type Ballot = u8;
+/// A ballot times `MOST_STAGES`, plus the membership in force. A newer entry is a larger number.
+type Entry = u8;
+/// One bit for each replica.
+type Replicas = u8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Log(u64);
+
+impl Log {
+    /// Holds only the first membership, as a founder's command line does.
+    const EMPTY: Self = Self(1);
+
+    fn last(self) -> Entry {
+        self.0.ilog2() as Entry
+    }
+
+    fn ballot(self) -> Ballot {
+        self.last() / MOST_STAGES
+    }
+
+    fn stage(self) -> u8 {
+        self.last() % MOST_STAGES
+    }
+
+    fn with(self, ballot: Ballot, stage: u8) -> Self {
+        Self(self.0 | 1 << (ballot * MOST_STAGES + stage))
+    }
+
+    fn shortened(self) -> Self {
+        Self(self.0 & !(1 << self.last()) | 1)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Role {
+    Starting,
+    Follower,
+    Candidate { votes: Replicas },
+    Leader { synced: Replicas, committed: bool },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Replica {
+    ballot: Ballot,
+    log: Log,
+    role: Role,
+    unsynced: bool,
+    floor: Entry,
+    /// Known to the checker and not to the replica.
+    damaged: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Cluster {
+    replicas: [Replica; REPLICAS],
+    /// The first log of each ballot that has won.
+    won: Vec<Log>,
+    committed: u64,
+    campaigns: u8,
+    restarts: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Event {
+    Campaign(usize),
+    Vote { by: usize, candidate: usize },
+    Win(usize),
+    Sync(usize),
+    Append { leader: usize, to: usize },
+    Commit(usize),
+    ChangeMembers(usize),
+    Restart(usize),
+    RestartOnOldDisk(usize, Log),
+    TakePart { replica: usize, ballot: Ballot, floor: Entry },
+}
+
+#[derive(Clone, Copy)]
+struct Rule {
+    /// The voters and the consulted of each membership in turn.
+    stages: &'static [(Replicas, Replicas)],
+    /// Whether a learner needs a leader's word for it, or believes any report.
+    learners_enrol: bool,
+    campaigns: u8,
+    restarts: u8,
+}
+
+const PROMOTION: Rule = Rule {
+    stages: &[(0b0111, 0b0111), (0b0111, 0b1111), (0b1111, 0b1111)],
+    learners_enrol: true,
+    campaigns: 2,
+    restarts: 2,
+};
+
+const DEMOTION: Rule =
+    Rule { stages: &[(0b1111, 0b1111), (0b0111, 0b1111), (0b0111, 0b0111)], ..PROMOTION };
+
+const THREE_TO_TWO: Rule =
+    Rule { stages: &[(0b0111, 0b0111), (0b0011, 0b0111), (0b0011, 0b0011)], ..PROMOTION };
+
+fn has(replicas: Replicas, replica: usize) -> bool {
+    replicas & 1 << replica != 0
+}
+
+fn those(cluster: &Cluster, are: impl Fn(&Replica) -> bool) -> Replicas {
+    (0..REPLICAS).filter(|&id| are(&cluster.replicas[id])).map(|id| 1 << id).sum()
+}
+
+impl Rule {
+    fn voters(&self, log: Log) -> Replicas {
+        self.stages[log.stage() as usize].0
+    }
+
+    fn consulted(&self, log: Log) -> Replicas {
+        self.stages[log.stage() as usize].1
+    }
+
+    fn is_quorum(&self, replicas: Replicas, log: Log) -> bool {
+        2 * (replicas & self.voters(log)).count_ones() > self.voters(log).count_ones()
+    }
+
+    fn raft_events(&self, cluster: &Cluster, me: usize, events: &mut Vec<Event>) {
+        let own = cluster.replicas[me];
+        let willing = those(cluster, |it| it.role != Role::Starting && it.ballot <= own.ballot);
+        let willing = (0..REPLICAS).filter(|&id| id != me && has(willing, id));
+        let eligible = own.role != Role::Starting && own.floor == 0 && !own.unsynced;
+        if eligible && has(self.voters(own.log), me) && cluster.campaigns < self.campaigns {
+            events.push(Event::Campaign(me));
+        }
+        match own.role {
+            Role::Starting | Role::Follower => {}
+            Role::Candidate { votes } if self.is_quorum(votes, own.log) => {
+                events.push(Event::Win(me));
+            }
+            Role::Candidate { .. } => {
+                let able = those(cluster, |it| own.log.last() >= it.log.last().max(it.floor));
+                let voters = willing.filter(|&id| has(able & self.voters(own.log), id));
+                events.extend(voters.map(|by| Event::Vote { by, candidate: me }));
+            }
+            Role::Leader { synced, committed } => {
+                let more = committed && usize::from(own.log.stage()) + 1 < self.stages.len();
+                events.extend(willing.map(|to| Event::Append { leader: me, to }));
+                events.extend(own.unsynced.then_some(Event::Sync(me)));
+                events.extend(self.is_quorum(synced, own.log).then_some(Event::Commit(me)));
+                events.extend((more && !own.unsynced).then_some(Event::ChangeMembers(me)));
+            }
+        }
+    }
+
+    /// Any replica's log may be the longest that the survey has come across.
+    fn survey_events(&self, cluster: &Cluster, me: usize, events: &mut Vec<Event>) {
+        let own = cluster.replicas[me];
+        for best in cluster.replicas.iter().filter(|it| it.log.last() >= own.log.last()) {
+            let consulted = self.consulted(best.log);
+            let asked = (0..REPLICAS).filter(|&id| id != me && has(consulted, id));
+            let reports = asked.map(|id| cluster.replicas[id]);
+            let ballot = reports.clone().map(|it| it.ballot).max().unwrap();
+            let floor = reports.map(|it| it.log.last()).max().unwrap();
+            let loyal = those(cluster, |it| it.role != Role::Starting && it.ballot == best.ballot);
+            let confirms = matches!(best.role, Role::Leader { committed: true, .. })
+                && self.is_quorum(loyal, best.log);
+            if has(consulted, me) && floor <= best.log.last() {
+                events.push(Event::TakePart { replica: me, ballot, floor });
+            } else if !has(consulted, me) && (confirms || !self.learners_enrol) {
+                let (ballot, floor) = (best.ballot, best.log.last());
+                events.push(Event::TakePart { replica: me, ballot, floor });
+            }
+        }
+    }
+}
+
+impl Replica {
+    fn follow(&mut self, ballot: Ballot) {
+        (self.ballot, self.role, self.unsynced) = (ballot, Role::Follower, false);
+    }
+
+    fn write(&mut self, stage: u8) {
+        self.log = self.log.with(self.ballot, stage);
+        (self.role, self.unsynced) = (Role::Leader { synced: 0, committed: false }, true);
+    }
+
+    fn count(&mut self, replica: usize) {
+        if let Role::Candidate { votes: set } | Role::Leader { synced: set, .. } = &mut self.role {
+            *set |= 1 << replica;
+        }
+    }
+
+    fn restart(&mut self, log: Log) {
+        *self = Self { log, role: Role::Starting, unsynced: false, floor: 0, ..*self };
+    }
+}
+
+impl Model for Rule {
+    type State = Cluster;
+    type Action = Event;
+
+    /// Replica 0 leads, and everyone has its first entry.
+    fn init_states(&self) -> Vec<Cluster> {
+        let ballot = REPLICAS as Ballot;
+        let (log, role) = (Log::EMPTY.with(ballot, 0), Role::Follower);
+        let mut replicas =
+            [Replica { ballot, log, role, unsynced: false, floor: 0, damaged: false }; REPLICAS];
+        replicas[0].role = Role::Leader { synced: 0b1111, committed: true };
+        vec![Cluster { replicas, won: vec![log], committed: log.0, campaigns: 0, restarts: 0 }]
+    }
+
+    fn actions(&self, cluster: &Cluster, events: &mut Vec<Event>) {
+        for (me, own) in cluster.replicas.iter().enumerate() {
+            self.raft_events(cluster, me, events);
+            if own.role == Role::Starting || own.floor > 0 {
+                self.survey_events(cluster, me, events);
+            }
+            if cluster.restarts < self.restarts {
+                events.push(Event::Restart(me));
+                if those(cluster, |it| it.damaged) & !(1 << me) == 0 {
+                    let old = [Log::EMPTY, own.log.shortened(), own.log];
+                    events.extend(old.map(|log| Event::RestartOnOldDisk(me, log)));
+                }
+            }
+        }
+    }
+
+    fn next_state(&self, before: &Cluster, event: Event) -> Option<Cluster> {
+        let (mut cluster, old) = (before.clone(), &before.replicas);
+        let new = &mut cluster.replicas;
+        match event {
+            Event::Campaign(me) => {
+                let term = old[me].ballot as usize / REPLICAS + 1;
+                new[me].follow((term * REPLICAS + me) as Ballot);
+                new[me].role = Role::Candidate { votes: 1 << me };
+                cluster.campaigns += 1;
+            }
+            Event::Vote { by, candidate } => {
+                new[by].follow(old[candidate].ballot);
+                new[candidate].count(by);
+            }
+            Event::Win(me) => {
+                new[me].write(old[me].log.stage());
+                cluster.won.push(new[me].log);
+            }
+            Event::Sync(me) => {
+                new[me].unsynced = false;
+                new[me].count(me);
+            }
+            Event::Append { leader, to } => {
+                new[to].follow(old[leader].ballot);
+                new[to].log = old[leader].log;
+                new[leader].count(to);
+            }
+            Event::Commit(me) => {
+                new[me].role = Role::Leader { synced: 0b1111, committed: true };
+                cluster.committed |= 1 << old[me].log.last();
+            }
+            Event::ChangeMembers(me) => new[me].write(old[me].log.stage() + 1),
+            Event::Restart(me) => {
+                let Replica { log, unsynced, .. } = old[me];
+                new[me].restart(if unsynced { log.shortened() } else { log });
+                cluster.restarts += 1;
+            }
+            Event::RestartOnOldDisk(me, log) => {
+                new[me].restart(log);
+                (new[me].ballot, new[me].damaged) = (log.ballot(), true);
+                cluster.restarts += 1;
+            }
+            Event::TakePart { replica, ballot, floor } if old[replica].role == Role::Starting => {
+                new[replica].follow(old[replica].ballot.max(ballot));
+                new[replica].floor = floor;
+            }
+            Event::TakePart { replica, floor, .. } => {
+                new[replica].floor = old[replica].floor.min(floor);
+            }
+        }
+        for it in new.iter_mut().filter(|it| it.role != Role::Starting && it.log.last() >= it.floor)
+        {
+            (it.floor, it.damaged) = (0, false);
+        }
+        Some(cluster)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(SAFE, |_, cluster: &Cluster| {
+                cluster.won.iter().enumerate().all(|(place, log)| {
+                    let first = cluster.won[..place].iter().all(|it| it.ballot() != log.ballot());
+                    let earlier = (1 << (log.ballot() * MOST_STAGES)) - 1;
+                    first && cluster.committed & earlier & !log.0 == 0
+                })
+            }),
+            Property::sometimes(FINISHES, |rule: &Rule, cluster: &Cluster| {
+                let last = Log(cluster.committed);
+                let changed = usize::from(last.stage()) + 1 == rule.stages.len();
+                let whole = those(cluster, |it| it.role == Role::Starting || it.damaged) == 0;
+                changed && whole && cluster.restarts == rule.restarts && cluster.won.len() > 1
+            }),
+        ]
+    }
+}
+
+const SAFE: &str = "no ballot wins twice, and every leader has all that earlier ones commit";
+const FINISHES: &str = "the change is committed, with restarts and a new leader on the way";
+
+fn search(rule: Rule) -> impl Checker<Rule> {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
+    rule.checker().threads(threads).spawn_bfs().join()
+}
+
+fn is_safe(rule: Rule) {
+    let checked = search(rule);
+    println!("{} states", checked.unique_state_count());
+    checked.assert_properties();
+}
+
+fn is_caught(rule: Rule) {
+    let events = search(rule).assert_any_discovery(SAFE).into_actions();
+    println!("{} events: {events:?}", events.len());
+}
+
+#[test]
+fn a_promotion_loses_nothing() {
+    is_safe(PROMOTION);
+}
+
+#[test]
+fn a_demotion_loses_nothing() {
+    is_safe(DEMOTION);
+    is_safe(THREE_TO_TWO);
+}
+
+#[test]
+fn promoting_a_replica_that_is_not_yet_consulted_loses_a_commit() {
+    is_caught(Rule { stages: &[(0b0111, 0b0111), (0b1111, 0b1111)], ..PROMOTION });
+}
+
+#[test]
+fn ceasing_to_consult_a_voter_as_it_is_demoted_loses_a_commit() {
+    is_caught(Rule { stages: &[(0b1111, 0b1111), (0b0111, 0b0111)], ..DEMOTION });
+}
+
+#[test]
+fn believing_any_report_that_one_is_a_learner_loses_a_commit() {
+    is_caught(Rule { learners_enrol: false, ..PROMOTION });
+}
