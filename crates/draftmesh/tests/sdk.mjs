@@ -53,7 +53,7 @@ async function response(body) {
     (await client.responses.create(body)).output_text,
   ];
 
-  const endless = { input: "Go on.", ignore_eos: true, max_output_tokens: 8000, background: true };
+  const endless = { ...body, stop: [], max_output_tokens: 8000, background: true };
   const doomed = await client.responses.create(endless);
   assert.equal((await elsewhere.responses.cancel(doomed.id)).status, "cancelled");
   await elsewhere.responses.delete(id);

@@ -90,7 +90,7 @@ async fn texts_are_the_oracles(interpreter: &str, script: &str, bodies: Vec<Valu
 async fn responses(count: usize, tokens: usize) -> Vec<Value> {
     let body = |seed| {
         json!({"input": format!("Question {seed} 📚"), "instructions": "Be kind.", "seed": seed,
-               "ignore_eos": true, "max_output_tokens": tokens})
+               "model": "stand-in", "ignore_eos": true, "max_output_tokens": tokens})
     };
     let mut bodies: Vec<_> = (0..count).map(body).collect();
     let unstopped = oracle::replies(PROGRAM.as_ref(), &bodies).await.unwrap();
@@ -137,8 +137,9 @@ async fn the_python_sdks_helpers_read_responses_across_an_anchors_and_a_gateways
 
 #[tokio::test]
 async fn the_node_sdk_gets_from_each_api_what_generate_gives() {
-    let chat = json!({"messages": messages(), "seed": 1, "max_tokens": 40});
-    let text = json!({"prompt": "The library opens", "seed": 2, "max_tokens": 40});
+    let chat = json!({"model": "stand-in", "messages": messages(), "seed": 1, "max_tokens": 40});
+    let text =
+        json!({"model": "default", "prompt": "The library opens", "seed": 2, "max_tokens": 40});
     texts_are_the_oracles("node", "sdk.mjs", [vec![chat, text], responses(1, 80).await].concat())
         .await;
 }

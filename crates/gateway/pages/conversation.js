@@ -67,7 +67,8 @@ export class Conversation {
       { role: "assistant", content: reply },
     ]);
     messages.push({ role: "user", content: turn.question });
-    return { messages, stream: true, temperature: 0.7, seed: turn.seed, private: turn.private };
+    const { seed, private: isPrivate } = turn;
+    return { model: "default", messages, stream: true, temperature: 0.7, seed, private: isPrivate };
   }
 
   /** Forgets the chat here at once, and queues its erasure from the servers. */

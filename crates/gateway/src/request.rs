@@ -76,6 +76,7 @@ pub struct Names {
 }
 
 pub(crate) struct ChatRequest {
+    /// A gateway needs it, and the oracle does not.
     pub(crate) model: Option<String>,
     pub(crate) chat: Chat,
     pub(crate) names: Names,

@@ -43,6 +43,15 @@ impl Api {
         Ok(served)
     }
 
+    /// As [`model`](Self::model), for a request for a reply, which must name one.
+    pub(crate) async fn model_for(&self, request: &ChatRequest) -> Result<String, ApiError> {
+        let wanted = request.model.as_deref().ok_or_else(|| {
+            let message = format!("name a `model`; `{ANY_MODEL}` means whichever is served");
+            ApiError::invalid("model", message)
+        })?;
+        self.model(Some(wanted)).await
+    }
+
     /// Starts or finds the stream that `request` asks for. Every API opens its streams here.
     pub(crate) async fn open(
         &self,

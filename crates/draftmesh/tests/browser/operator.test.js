@@ -78,7 +78,7 @@ test("every metric that an alert rule names is one that a node exports", async (
   const rules = readFileSync(new URL("../../../../deploy/alerts.yml", import.meta.url), "utf8");
   // A counter with labels appears only once it has counted.
   const headers = { Authorization: `Bearer ${cluster.api_key}`, "Idempotency-Key": "unknown", "Last-Event-ID": "1" };
-  const body = JSON.stringify({ messages, stream: true });
+  const body = JSON.stringify({ model: "default", messages, stream: true });
   await fetch(`${cluster.url}/v1/chat/completions`, { method: "POST", headers, body });
   const pages = await Promise.all(cluster.nodes.map(async (node) => (await fetch(node.metrics)).text()));
   const names = rules.match(/\b(draftmesh_|vllm:)[\w:]+/g);

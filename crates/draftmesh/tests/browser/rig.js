@@ -86,7 +86,7 @@ export class Cluster {
     const headers = { Authorization: `Bearer ${this.api_key}` };
     const client = async () => {
       while (!stop.signal.aborted) {
-        const request = { method: "POST", headers, body: JSON.stringify(body()) };
+        const request = { method: "POST", headers, body: JSON.stringify({ model: "default", ...body() }) };
         await fetch(`${this.url}/v1/chat/completions`, request).then((it) => it.text(), () => sleep(100));
       }
     };

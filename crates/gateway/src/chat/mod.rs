@@ -62,7 +62,7 @@ async fn answer(
         let message = "to resume, repeat a streamed request with the same `Idempotency-Key`";
         return Err(ApiError::invalid(LAST_EVENT_ID, message));
     }
-    let model = api.model(request.model.as_deref()).await?;
+    let model = api.model_for(&request).await?;
     let stream = key.map_or_else(|| api.streams.fresh_id(), |key| keyed_stream(caller.id, key));
     let terms = Terms { stream, repeatable: key.is_some(), seen, ..Terms::default() };
     let mut reply = api.open(caller, request, terms).await?;

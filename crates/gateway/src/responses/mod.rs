@@ -41,7 +41,7 @@ pub(crate) async fn create(
     let (request, label) = read_request(&body::read(body).await?)?;
     let (streamed, background) = (request.streamed, label.background);
     let key = idempotency_key(&headers)?;
-    let model = api.model(request.model.as_deref()).await?;
+    let model = api.model_for(&request).await?;
     let name = Name::new(&api.streams, caller.id, key);
     let stream = name.stream(caller.id);
     let terms = Terms {

@@ -225,7 +225,11 @@ async fn refusals_and_cancelled_replies_are_as_documented() {
     }
     examiner.ledger.refusal = Some(Refusal::Conflict);
     for input in ["Hi".into(), json!(5), "a".repeat(600_000).into()] {
-        statuses.insert(examiner.call("post", "/v1/responses", &[], json!({"input": input})).await);
+        statuses.insert(
+            examiner
+                .call("post", "/v1/responses", &[], json!({"model": "default", "input": input}))
+                .await,
+        );
     }
     assert_eq!(statuses, [200, 204, 400, 404, 410, 413, 422, 429, 503].into());
 }

@@ -62,6 +62,7 @@ async fn a_bad_or_unsupported_field_is_named_and_reaches_no_anchor() {
         ("stop", json!(vec!["x"; 17]), ""),
         ("stream_options", json!(true), ""),
         ("stream_options", json!({"include_usage": 1}), ".include_usage"),
+        ("model", json!(null), ""),
         ("messages", json!(null), ""),
         ("messages", json!([]), ""),
         ("messages", json!(["Hello"]), "[0]"),
@@ -130,7 +131,7 @@ async fn a_completion_continues_its_bare_prompt_and_blames_it_by_its_own_name() 
     let mut rig = Rig::start().await;
     let send =
         |rig: &Rig, body: Value| rig.send("POST /v1/completions", &[], body.to_string().into());
-    let response = send(&rig, json!({"prompt": ["Once"]}));
+    let response = send(&rig, json!({"model": "default", "prompt": ["Once"]}));
     let asked = rig.hear_open().await;
     let chat = &asked.opening.chat;
     assert_eq!((chat.raw, &*chat.messages[0].content, chat.max_tokens), (true, "Once", Some(16)));

@@ -11,7 +11,7 @@ const CREATE: &str = "POST /v1/responses";
 const TEXTS: [&[u8]; 5] = [b"Caf\xc3", b"\xa9", b" EN", b"d E", b"ND"];
 
 fn request(fields: Value) -> Value {
-    let mut body = json!({"input": "Hello", "stop": "END", "temperature": 0.7});
+    let mut body = json!({"model": "default", "input": "Hello", "stop": "END", "temperature": 0.7});
     body.as_object_mut().unwrap().extend(fields.as_object().unwrap().clone());
     body
 }
@@ -170,6 +170,7 @@ async fn what_cannot_be_honoured_is_refused_by_name() {
         (json!({"previous_response_id": "resp_1"}), "previous_response_id"),
         (json!({"tools": [{"type": "web_search"}]}), "tools"),
         (json!({"text": {"format": {"type": "json_object"}}}), "text.format"),
+        (json!({"model": null}), "model"),
         (json!({"input": null}), "input"),
         (json!({"input": image}), "input[0].content[0].type"),
         (json!({"input": [{"type": "function_call_output"}]}), "input[0].type"),
