@@ -13,7 +13,8 @@ use crate::spy::Spies;
 
 fn question(max_tokens: u32) -> Value {
     let messages = json!([{"role": "user", "content": "How do I renew a book?"}]);
-    json!({"messages": messages, "stream": true, "max_tokens": max_tokens, "ignore_eos": true})
+    json!({"model": "default", "messages": messages, "stream": true,
+           "max_tokens": max_tokens, "ignore_eos": true})
 }
 
 /// Whether a peer that shows `secret` is given work, rather than refused.

@@ -34,6 +34,7 @@ async fn converse(site: &Site, key: &str, turns: &[(Value, Privacy)]) -> Vec<Exc
         let content = format!("{mark} {}", weights.prose(rand::random(), 30));
         messages.push(json!({"role": "user", "content": content}));
         let mut body = json!({
+            "model": "default",
             "messages": messages, "max_tokens": 60, "ignore_eos": true, "return_token_ids": true,
         });
         body.as_object_mut().unwrap().extend(fields.as_object().unwrap().clone());
