@@ -35,13 +35,13 @@ impl Certificates {
         let mut authority = named("draftmesh authority", Vec::new())?;
         authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         authority.key_usages = vec![KeyCertSign];
-        let authority = CertifiedIssuer::self_signed(authority, KeyPair::generate()?)?;
+        let authority = CertifiedIssuer::self_signed(authority, new_key()?)?;
 
         let sign = |mut node: CertificateParams| -> Result<String, Error> {
             node.use_authority_key_identifier_extension = true;
             node.key_usages = vec![DigitalSignature];
             node.extended_key_usages = vec![ServerAuth, ClientAuth];
-            let key = KeyPair::generate()?;
+            let key = new_key()?;
             Ok(node.signed_by(&key, &authority)?.pem() + &key.serialize_pem())
         };
         let hosts = hosts.iter().map(String::as_str).chain(["localhost", "127.0.0.1", "::1"]);
@@ -51,6 +51,11 @@ impl Certificates {
             authority: authority.pem(),
         })
     }
+}
+
+/// Every browser knows this curve, and the default one makes a handshake many times dearer.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 fn named(name: &str, hosts: Vec<String>) -> Result<CertificateParams, Error> {
