@@ -63,7 +63,7 @@ async fn one_key_cannot_read_resume_cancel_or_erase_anothers_stream() {
     status(site.request("/v1/chat/completions", other).args(name).args(["-X", "DELETE"])).await;
     assert_eq!(resume(owner).await, 200);
 
-    let body = json!({"input": "Hello", "background": true, "max_output_tokens": 8000, "ignore_eos": true});
+    let body = json!({"model": "default", "input": "Hello", "background": true, "max_output_tokens": 8000, "ignore_eos": true});
     let made =
         printed(site.request("/v1/responses", owner).args(["--data", &body.to_string()])).await;
     let made: Value = serde_json::from_str(&made).unwrap();
