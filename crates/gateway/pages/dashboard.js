@@ -72,7 +72,7 @@ function drawActivity({ running_streams, waiting_streams, peers, cache_usage, pa
     bar.appendChild(element("span", use)).style.width = `${100 * share}%`;
     if (share > 0 || use !== "own_drafts") uses.append(fact(words(use), percent(share), use));
   }
-  return [facts, bar, uses];
+  return [facts, element("div", "time", element("h4", "", "Where its time goes"), bar, uses)];
 }
 
 function drawPeer(peer) {
@@ -88,6 +88,8 @@ function drawPeers({ census, peers }) {
   for (const choice of byId("states").elements) setText(choice.nextElementSibling, count(total(choice.value)));
   const state = byId("states").querySelector(":checked").value;
   const shown = peers.filter((peer) => !state || peer.state === state);
+  // By name, so that a row stays where it is when its peer takes or leaves a job.
+  shown.sort((a, b) => a.name.localeCompare(b.name, "en", { numeric: true }));
   byId("peers").replaceChildren(...shown.map(drawPeer));
   const hint = shown.length < total(state) ? " Any peer can be found by its name." : "";
   setText(byId("listed"), `${count(shown.length)} of ${count(total(state))} listed.${hint}`);
@@ -104,9 +106,9 @@ function draw(overview) {
   byId("overview").hidden = false;
 }
 
-/** Figures that are not live must not look it. */
+/** Figures that are not live must say so. */
 function drawStale(tone, why) {
-  byId("overview").classList.add("stale");
+  byId("overview").classList.toggle("stale", !paused);
   drawHealth(tone, latest ? `${why} These figures are from ${answeredAt.toLocaleTimeString()}.` : why);
 }
 

@@ -9,8 +9,10 @@ use tokio::sync::{mpsc, oneshot};
 
 /// How many rounds of chores a report looks back over.
 const ROUNDS: usize = 50;
-/// One question is answered in each round of chores, so that no operator can slow the passes.
-const MAX_QUESTIONS: usize = 8;
+/// The most reports made in one round, so that no number of dashboards can slow the passes.
+const ANSWERS_A_ROUND: usize = 8;
+/// As many as can be answered before a gateway stops waiting.
+const MAX_QUESTIONS: usize = 12 * ANSWERS_A_ROUND;
 
 /// A part of the names of the peers to list, and where the answer goes.
 type Question = (String, oneshot::Sender<WorkReport>);
@@ -57,9 +59,10 @@ impl Books {
         }
     }
 
-    /// Answers a question, if there is one, and begins a new round.
+    /// Answers a few questions, if there are any, and begins a new round.
     pub(super) fn close_round(&mut self, engine: &Engine, now: Instant) {
-        if let Ok((named, answer)) = self.questions.try_recv() {
+        for _ in 0..ANSWERS_A_ROUND {
+            let Ok((named, answer)) = self.questions.try_recv() else { break };
             answer.send(self.report(engine, &named, now)).ok();
         }
         if self.rounds.len() == ROUNDS {

@@ -74,6 +74,18 @@ test("every gateway gives the same view, which holds no text and no stream", asy
   assert.match(status(), /gain +about \d\.\d\dx/);
 });
 
+test("a room full of dashboards does not make an anchor look dead", async () => {
+  const views = await Promise.all(Array.from({ length: 24 }, () => cluster.overview()));
+  const answered = views.flatMap(({ anchors }) => anchors).filter(({ activity }) => activity);
+  assert.equal(answered.length, 24 * 3);
+});
+
+test("status speaks HTTPS, and only to a gateway whose authority it trusts", () => {
+  const url = ["--url", cluster.url.replace("http:", "https:")];
+  assert.match(status(...url, "--authority", `${cluster.data}/secrets/authority.pem`), /anchor-0/);
+  assert.throws(() => status(...url), /UnknownIssuer/);
+});
+
 test("every metric that an alert rule names is one that a node exports", async () => {
   const rules = readFileSync(new URL("../../../../deploy/alerts.yml", import.meta.url), "utf8");
   // A counter with labels appears only once it has counted.

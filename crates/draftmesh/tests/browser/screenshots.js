@@ -18,6 +18,13 @@ async function visit(path, width, height, options) {
   return page;
 }
 
+/** Makes the window as tall as the whole conversation. */
+async function fit(page) {
+  const hidden = await page.locator("#scroller").evaluate((it) => it.scrollHeight - it.clientHeight);
+  const { width, height } = page.viewportSize();
+  await page.setViewportSize({ width, height: height + hidden });
+}
+
 async function ask(page, question) {
   await page.getByRole("button", { name: "Send" }).waitFor();
   await page.getByLabel("Your question").fill(question);
@@ -26,21 +33,24 @@ async function ask(page, question) {
 }
 
 try {
-  const desk = await visit("/", 1000, 720);
-  await ask(desk, "How do I renew a book?");
+  const desk = await visit("/", 1000, 600);
   await ask(desk, "Is there a quiet room where my daughter can study?");
+  await until("it is well under way", async () => (await desk.locator(".reply").textContent()).length > 180);
   await shoot(desk, "chat");
 
   const phone = await visit("/", 390, 720, { colorScheme: "dark", isMobile: true });
   await phone.getByRole("switch").click();
   await ask(phone, "Where can I get advice about debt?");
   await phone.getByRole("button", { name: "Send" }).waitFor();
+  await fit(phone);
   await shoot(phone, "chat-phone");
 
-  const messages = [{ role: "user", content: "Tell me about the library. ".repeat(30) }];
-  const length = () => 100 + Math.floor(400 * Math.random());
-  const stop = cluster.load(150, () => ({ messages, temperature: 0.7, max_tokens: length(), ignore_eos: true }));
-  const dashboard = await visit("/operator", 1360, 1000);
+  const upTo = (most) => 1 + Math.floor(most * Math.random());
+  const stop = cluster.load(300, () => {
+    const content = `Question ${upTo(1e9)}. ${"Tell me about the library. ".repeat(upTo(100))}`;
+    return { messages: [{ role: "user", content }], temperature: 0.7, max_tokens: 100 + upTo(400), ignore_eos: true };
+  });
+  const dashboard = await visit("/operator", 1360, 1050);
   await dashboard.getByLabel("Operator’s key").fill(cluster.operator_key);
   await dashboard.keyboard.press("Enter");
   await sleep(70_000);
