@@ -72,7 +72,7 @@ function drawActivity({ running_streams, waiting_streams, peers, cache_usage, pa
     bar.appendChild(element("span", use)).style.width = `${100 * share}%`;
     if (share > 0 || use !== "own_drafts") uses.append(fact(words(use), percent(share), use));
   }
-  return [facts, element("div", "time", element("h4", "", "Where its time goes"), bar, uses)];
+  return [facts, element("div", "time", element("p", "", "Where its time goes"), bar, uses)];
 }
 
 function drawPeer(peer) {

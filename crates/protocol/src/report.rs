@@ -101,9 +101,9 @@ pub struct Appraisal {
     pub standing: Standing,
     /// How often its first guess is right; for a benched peer, as it was when benched.
     pub accuracy: Option<f32>,
-    /// Its speed, known only while it is trusted.
+    /// Its speed, if it is trusted and its audition could time that.
     pub guesses_per_second: Option<f32>,
-    /// Its distance, likewise.
+    /// Its distance, if it is trusted.
     pub round_trip_ms: Option<f32>,
     /// Times benched, less those forgiven. Each makes the next spell on the bench longer.
     pub strikes: u32,

@@ -8,6 +8,9 @@ use super::Post;
 use super::pool::Peer;
 use super::speed::MIN_WORTH;
 
+/// Steps that seem quicker than this arrived in a bunch, and say nothing of the peer's speed.
+const SHORTEST_TIMED_STEP: Duration = Duration::from_micros(100);
+
 /// What was known of a peer as it went to the bench, which wipes its record.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Benching {
@@ -43,7 +46,7 @@ impl Peer {
             (Some(Post::Idle), _) => (Standing::Ready, accuracy),
         };
         let speed = self.post.map(|_| self.speed);
-        let step = speed.map(|speed| speed.step).filter(|step| !step.is_zero());
+        let step = speed.map(|speed| speed.step).filter(|&step| step >= SHORTEST_TIMED_STEP);
         Appraisal {
             standing,
             accuracy,
