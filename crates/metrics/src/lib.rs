@@ -32,6 +32,7 @@ const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
 /// Answers `GET /metrics` with `registry`, and with this process's CPU time and memory, for ever.
 ///
 /// A node that has a certificate answers other machines only by HTTPS.
+#[cfg_attr(not(unix), expect(unused_mut))]
 pub async fn serve(mut listener: impl Listener, tls: Option<Acceptor>, mut registry: Registry) {
     #[cfg(unix)]
     registry.register_collector(Box::new(process::Process));
