@@ -25,7 +25,12 @@ When `quiet` there is time for four, and the first choice is the best use of the
 is slightly ahead there. It is left so, because a quiet anchor has peers enough for crews.
 
 The peer shapes the tree, not the anchor, because a round trip (10 ms for half of the good peers) is
-longer than a step. It sends one draft a pass, timed to arrive just before that pass ends.
+longer than a step. It holds its steps until 14 ms before the pass ends, and sends any later ones singly.
+
+At first it sent exactly one draft, timed to arrive 3 ms before the end. On a machine whose host was
+taking away a fifth of its CPU time, that cost a tenth of the tokens a pass. Rehearsed with random delays
+of about 2 ms each way, right guesses for each stream and pass fell from 1.10 to 0.99; with a wider margin
+they were 1.02, and with the present rule 1.07 to 1.09, for half as many messages again.
 
 I expected the search's details to matter. They do not: discounting depth by anything from 0.75 to 1,
 or widening steps from leaves worth 0.55 of the best to 0.15, moved the rehearsed median by at most
@@ -64,6 +69,7 @@ messages again, so crews are limited to 96 seats an anchor and fade out as the l
 
 The drafter's own pace allows 4.4. But about one token in five is not a first choice, and handing that
 branch to another peer costs some 8 ms: a round trip, the rest of the step that it was in, and reading
-the path. One token in fifty is in no peer's top four, and costs a whole pass. By that arithmetic a
-token takes about 7.4 ms, and 8.3 was measured. One idea is untried: peers that draft the same trunk
-and part by a rule agreed beforehand would need no handover.
+the path. One token in fifty is in no peer's top four, and costs a whole pass. Rehearsals with imaginary
+peers show where the 8.3 ms goes: 8.1 with no round trip, 8.1 with four times the pool, 7.6 with instant
+reading, 6.9 with all three, and 5.4 with a drafter that is never wrong. A speed-up of 3 needs 7.3, so no
+change to the handover alone can reach it.

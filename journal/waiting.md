@@ -13,4 +13,4 @@ in ms a token at p50 / p99.
 
 **Never waiting wins**, and is also what makes slow peers harmless. Every stream pays for a wait, and
 only the few that were caught out gain from it. The anchor instead tells each peer when the running
-pass will end, from the cost that it has measured, and the peer sends its draft just before.
+pass will end, from the cost that it has measured, and the peer sends its draft shortly before.

@@ -124,8 +124,8 @@ pub struct Orders {
     pub shape: Shape,
     /// Rest after guessing at this many places.
     pub steps: u16,
-    /// Send one draft this long after the orders arrive, to be in time for the next pass.
-    /// `None` asks for a draft after every step.
+    /// Hold steps back until this long after the orders arrive, which is shortly before the next
+    /// pass, and send them as one draft. From then on, and if this is `None`, send every step at once.
     pub due_in: Option<Duration>,
 }
 

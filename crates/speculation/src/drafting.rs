@@ -165,7 +165,7 @@ impl Drafting {
         }
     }
 
-    /// When the next draft is to be sent, if the anchor set a time.
+    /// When the steps that are being held are to be sent.
     pub fn due(&self) -> Option<Instant> {
         let task = self.task.as_ref()?;
         task.due.filter(|_| !task.unreported.is_empty())
@@ -178,7 +178,6 @@ impl Drafting {
         if !wanted || task.unreported.is_empty() {
             return None;
         }
-        task.due = None;
         let steps = task.unreported.drain(..task.unreported.len().min(MAX_STEPS)).collect();
         Some(Draft { job: task.id, version: Position::after(&self.text), steps })
     }

@@ -9,6 +9,8 @@ use model::{Cost, Model};
 use speculation::{Plan, SelfDrafter, Verdict};
 use tokio::sync::oneshot;
 
+const STAY_AWAKE: Duration = Duration::from_millis(5);
+
 /// How a stand-in model pays for a pass.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Pacing {
@@ -61,6 +63,18 @@ impl Models {
 
 type Reply = oneshot::Sender<(Verdict, Time)>;
 
+/// The next plan is usually a moment away, and a thread that sleeps may be slow to get its core back.
+fn next<T>(queue: &mpsc::Receiver<T>, pacing: Pacing) -> Option<T> {
+    let began = Instant::now();
+    while pacing == Pacing::Spin && began.elapsed() < STAY_AWAKE {
+        if let Ok(plan) = queue.try_recv() {
+            return Some(plan);
+        }
+        std::hint::spin_loop();
+    }
+    queue.recv().ok()
+}
+
 pub(super) enum Runner {
     Thread(mpsc::Sender<(Plan, Reply)>),
     Inline(Models),
@@ -73,7 +87,7 @@ impl Runner {
         }
         let (plans, queue) = mpsc::channel::<(Plan, Reply)>();
         let work = move || {
-            for (plan, reply) in queue {
+            while let Some((plan, reply)) = next(&queue, pacing) {
                 // No one waits for the last pass of an anchor that is stopping.
                 let _ = reply.send(models.run_and_pay(plan, pacing));
             }

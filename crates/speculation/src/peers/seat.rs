@@ -12,8 +12,11 @@ use crate::drafts::Drafts;
 
 /// The most places that one set of orders lets a peer guess at.
 const STEPS: usize = 24;
-/// A draft is asked for this much earlier than it is needed, for the jitter of networks and timers.
-const MARGIN: Duration = Duration::from_millis(3);
+/// A peer holds its steps until this long before they are needed, and sends later ones singly. So a
+/// delay in the network loses a pass one step, and not the whole draft.
+const LAST_CALL: Duration = Duration::from_millis(14);
+/// What networks and timers may add to a message.
+const JITTER: Duration = Duration::from_millis(3);
 /// A peer is given up on once it has sent nothing of use for this many passes...
 const PATIENCE_PASSES: u32 = 5;
 /// ...and for this long, so that a hiccup of the network does not empty the pool.
@@ -89,7 +92,7 @@ impl Seat {
                 Orders { branch: path.clone(), shape: Shape::Chain, steps, due_in: None }
             }
             Task::Cover(shape) => {
-                let due_in = Some(pass_left.saturating_sub(self.speed.round_trip + MARGIN));
+                let due_in = Some(pass_left.saturating_sub(self.speed.round_trip + LAST_CALL));
                 Orders { branch: Vec::new(), shape: *shape, steps, due_in }
             }
         };
@@ -142,7 +145,7 @@ impl Seat {
     /// It owes a step that is well overdue, so its leaf is better given to another.
     pub(super) fn is_stalled(&self, now: Instant) -> bool {
         matches!(self.task, Task::Follow(_))
-            && now > self.heard_at + 2 * (self.speed.warm_up(8) + MARGIN)
+            && now > self.heard_at + 2 * (self.speed.warm_up(8) + JITTER)
     }
 
     /// It has read the text, and its drafts are used.
