@@ -179,7 +179,9 @@ fn anchor_name() -> ServerName<'static> {
 
 #[expect(deprecated, reason = "it has no post-quantum key exchange, but needs only a C compiler")]
 fn ciphers() -> Arc<CryptoProvider> {
-    Arc::new(ring::default_provider())
+    // Without P-384, which is the default, and costs an anchor two milliseconds for each peer.
+    let kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
+    Arc::new(CryptoProvider { kx_groups, ..ring::default_provider() })
 }
 
 fn client(
