@@ -23,7 +23,7 @@ pub(crate) struct Choice {
     #[arg(long, value_name = "N", default_value_t = 2048)]
     pub(crate) context_tokens: usize,
     /// How --model's cache is stored. Each way yields its own text
-    #[arg(long, default_value = "q8_0", value_parser = ["q8_0", "bf16", "f16"])]
+    #[arg(long, default_value = "bf16", value_parser = ["bf16", "q8_0", "f16"])]
     pub(crate) cache_type: String,
     /// The threads that run --model [default: one for each core, up to 8]
     #[arg(long, value_name = "N")]

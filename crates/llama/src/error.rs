@@ -46,7 +46,7 @@ pub enum Error {
 fn remedy(variance: Variance, cache: CacheType) -> &'static str {
     match (variance, cache) {
         (Variance::Nonsense, _) => "the file is probably damaged, so fetch it again",
-        (_, CacheType::F16) => "set --cache-type to q8_0 or bf16",
+        (_, CacheType::F16) => "set --cache-type to bf16 or q8_0",
         _ => {
             "give --model a file whose weights are all Q4_0 or Q4_1, or else build with \
              GGML_CPU_REPACK=OFF and GGML_LLAMAFILE=OFF, and run with GGML_CPU_TILED_MM=0"

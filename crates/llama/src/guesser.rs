@@ -71,6 +71,7 @@ impl Guesser {
         let best = self.lanes.iter().max_by_key(|lane| agreed(lane)).map(|lane| lane.sequence);
         for lane in &mut self.lanes {
             let keep = match agreed(lane) {
+                0 => 0,
                 all if all == self.context.len() => lane.text.len().min(all + MAX_PATH),
                 some if Some(lane.sequence) == best => some,
                 _ => 0,

@@ -60,7 +60,7 @@ impl Engine {
         if useful && !matches!(seat.task, Task::Cover(_)) {
             for index in peers::steer(&mut stream.crew, &stream.drafts, now) {
                 let seat = &mut stream.crew[index];
-                let job = seat.renew(&stream.text, stream.request.sampling, Duration::ZERO);
+                let job = seat.renew(&stream.text, stream.request.sampling, Some(Duration::ZERO));
                 self.pool.outbox.push_back((seat.peer, job));
             }
         }
@@ -80,6 +80,7 @@ impl Engine {
 
         let pass_left =
             self.pass_ends.map_or(Duration::ZERO, |end| end.saturating_duration_since(now));
+        let pass_left = self.planner.is_punctual().then_some(pass_left);
         for stream in self.streams.values_mut().filter(|stream| chosen(stream)) {
             let proven = stream.crew.iter().filter(|seat| seat.shadow.is_none()).count();
             let as_crew = proven.min(crew_size) >= peers::SMALLEST_CREW;

@@ -13,6 +13,8 @@ use crate::stream::Stream;
 use crate::tree::NodeId;
 
 const MAX_DEPTH: usize = 15;
+/// A pass may go this far beyond the last guess, to reach a shape that is cheaper.
+const MAX_PADDING: usize = 2;
 /// How far one pass moves what is believed of its shape.
 const LEARNING_RATE: f64 = 0.15;
 /// A shape that has not been used for this many passes is tried afresh, in case it was unlucky.
@@ -69,7 +71,8 @@ impl Chains {
         let room =
             streams.iter().map(|stream| stream.room_for_drafts()).fold(MAX_DEPTH, usize::min);
         let chains: Vec<Vec<_>> = streams.iter().map(|it| chain(it).take(room).collect()).collect();
-        Self { deepest: chains.iter().map(Vec::len).max().unwrap_or(0), chains }
+        let longest = chains.iter().map(Vec::len).max().unwrap_or(0);
+        Self { deepest: if longest == 0 { 0 } else { room.min(longest + MAX_PADDING) }, chains }
     }
 
     /// The tokens that each further level is expected to add, each counted at its stream's weight.

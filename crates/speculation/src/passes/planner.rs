@@ -57,6 +57,11 @@ impl Planner {
         Self { shapes: even_chains.then(Shapes::default), ..Self::default() }
     }
 
+    /// Whether passes end near enough to when they are expected for drafts to be timed by that.
+    pub(crate) fn is_punctual(&self) -> bool {
+        self.shapes.is_none()
+    }
+
     /// How long the model takes over a single token.
     pub(crate) fn shortest_pass(&self) -> Duration {
         Duration::from_secs_f64(self.cost.token_seconds().map_or(0.0, |_| self.cost.seconds(1, 0)))

@@ -81,8 +81,14 @@ impl Seat {
         }
     }
 
-    /// The message that brings the peer up to date with the text and with its task.
-    pub(crate) fn renew(&mut self, text: &[Token], sampling: Sampling, pass_left: Duration) -> Job {
+    /// The message that brings the peer up to date with the text and with its task. With no
+    /// `pass_left`, it is to send each step as soon as it is made.
+    pub(crate) fn renew(
+        &mut self,
+        text: &[Token],
+        sampling: Sampling,
+        pass_left: Option<Duration>,
+    ) -> Job {
         let steps = STEPS as u16;
         let orders = match &self.task {
             Task::Wait => {
@@ -92,7 +98,8 @@ impl Seat {
                 Orders { branch: path.clone(), shape: Shape::Chain, steps, due_in: None }
             }
             Task::Cover(shape) => {
-                let due_in = Some(pass_left.saturating_sub(self.speed.round_trip + LAST_CALL));
+                let due_in =
+                    pass_left.map(|left| left.saturating_sub(self.speed.round_trip + LAST_CALL));
                 Orders { branch: Vec::new(), shape: *shape, steps, due_in }
             }
         };
