@@ -1,0 +1,57 @@
+//! How often a drafter's first choice is a target's token, at temperature 0.7.
+//!
+//! `cargo run --release -p draftmesh-llama --features llama --example agreement TARGET DRAFTER`
+
+use std::error::Error;
+use std::num::NonZero;
+
+use draftmesh_llama::{CacheType, Guesser, Settings, Target, Weights};
+use model::{Chat, Drafter, Message, Model, Role};
+
+const TOPICS: [&str; 8] =
+    ["libraries", "volcanoes", "bread", "chess", "bees", "railways", "maps", "glass"];
+const ASKS: [&str; 2] = ["Explain the history of", "Write a story about"];
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let [_, target, drafter] = &std::env::args().collect::<Vec<_>>()[..] else {
+        return Err("give the target's file, and then the drafter's".into());
+    };
+    let threads = NonZero::try_from(std::thread::available_parallelism()?)?;
+    let settings = Settings { context_tokens: 512, slots: 1, cache: CacheType::Bf16, threads };
+    let mut target = Target::new(Weights::load(target.as_ref())?, settings)?;
+    let mut guesser = Guesser::new(&Weights::load(drafter.as_ref())?, threads)?;
+
+    let questions = ASKS.iter().flat_map(|ask| TOPICS.map(|topic| format!("{ask} {topic}.")));
+    let (mut positions, mut right, mut promised) = (0.0, 0.0, 0.0);
+    for (seed, question) in (0..).zip(questions) {
+        let request =
+            chat(question).prepare(&*target.tokenizer(), target.context_tokens(), seed)?;
+        guesser.read(0, &request.prompt);
+        for (index, token) in
+            (request.prompt.len()..).zip(model::generate(&mut target, &request).tokens)
+        {
+            let first = guesser.guess(&[Vec::new()], &request.sampling)[0][0];
+            positions += 1.0;
+            right += f32::from(first.token == token);
+            promised += first.confidence;
+            guesser.read(index, &[token]);
+        }
+    }
+    let (agreement, confidence) = (right / positions, promised / positions);
+    println!("{positions} positions: agreement {agreement:.3}, mean confidence {confidence:.3}");
+    Ok(())
+}
+
+fn chat(content: String) -> Chat {
+    Chat {
+        messages: vec![Message { role: Role::User, content }],
+        raw: false,
+        temperature: 0.7,
+        top_k: 0,
+        top_p: 1.0,
+        seed: None,
+        max_tokens: Some(96),
+        stop: Vec::new(),
+        ignore_eos: true,
+    }
+}
