@@ -86,6 +86,7 @@ pub struct Client {
     http: Http,
     urls: Vec<String>,
     keys: Vec<String>,
+    model: Option<String>,
     epoch: Instant,
 }
 
@@ -93,7 +94,12 @@ impl Client {
     /// Chats are spread over the gateways at `urls`, and callers over the `keys`.
     pub fn new(urls: &[String], keys: &[String]) -> Self {
         let urls = urls.iter().map(|url| format!("{url}/v1/chat/completions")).collect();
-        Self { http: Http::new(), urls, keys: keys.to_vec(), epoch: Instant::now() }
+        Self { http: Http::new(), urls, keys: keys.to_vec(), model: None, epoch: Instant::now() }
+    }
+
+    /// The same client, for a cluster that serves this model instead of the stand-in.
+    pub fn asking_for(self, model: &str) -> Self {
+        Self { model: Some(model.into()), ..self }
     }
 
     /// The moment from which this client's times count.
@@ -103,7 +109,11 @@ impl Client {
 
     /// Sends `ask`, and reads the reply until it ends or `hang_up` is cancelled.
     pub async fn send(&self, ask: Ask, hang_up: &CancellationToken) -> Exchange {
-        let body = ask.body().to_string();
+        let mut body = ask.body();
+        if let Some(model) = &self.model {
+            body["model"] = model.as_str().into();
+        }
+        let body = body.to_string();
         let mut exchange = Exchange::new(ask, self.epoch.elapsed());
         if let Some(ending) = hang_up.run_until_cancelled(self.read(body, &mut exchange)).await {
             exchange.outcome = ending.unwrap_or_else(|error| Outcome::Broken(format!("{error:#}")));

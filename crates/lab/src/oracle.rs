@@ -28,22 +28,36 @@ pub struct Reply {
 ///
 /// A finished reply must be equal to the oracle's; any other must be a prefix of it.
 pub async fn mismatches(program: &Path, exchanges: &[Exchange]) -> Result<Vec<String>> {
+    mismatches_with(program, &[], exchanges).await
+}
+
+/// Like [`mismatches`], with `flags` that choose the oracle's model.
+pub async fn mismatches_with(
+    program: &Path,
+    flags: &[&str],
+    exchanges: &[Exchange],
+) -> Result<Vec<String>> {
     let bodies: Vec<Value> = exchanges.iter().map(|exchange| exchange.ask.body()).collect();
-    let pairs = exchanges.iter().zip(replies(program, &bodies).await?);
+    let pairs = exchanges.iter().zip(replies_with(program, flags, &bodies).await?);
     Ok(pairs.filter_map(|(exchange, truth)| mismatch(exchange, &truth)).collect())
 }
 
 /// What `program generate` says to each request.
 pub async fn replies(program: &Path, bodies: &[Value]) -> Result<Vec<Reply>> {
+    replies_with(program, &[], bodies).await
+}
+
+async fn replies_with(program: &Path, flags: &[&str], bodies: &[Value]) -> Result<Vec<Reply>> {
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get).min(8);
     let shares = bodies.chunks(bodies.len().div_ceil(cores).max(1));
-    let replies = try_join_all(shares.map(|share| generate(program, share))).await?;
+    let replies = try_join_all(shares.map(|share| generate(program, flags, share))).await?;
     Ok(replies.into_iter().flatten().collect())
 }
 
-async fn generate(program: &Path, bodies: &[Value]) -> Result<Vec<Reply>> {
+async fn generate(program: &Path, flags: &[&str], bodies: &[Value]) -> Result<Vec<Reply>> {
     let mut oracle = Command::new(program)
         .arg("generate")
+        .args(flags)
         .stdin(Stdio::piped())
         .stdout(Stdio::piped())
         .kill_on_drop(true)

@@ -1,11 +1,14 @@
 //! Promise 1: whatever peers send, however passes are batched and prompts are cut, and wherever a
 //! stream is handed over, its tokens are those of `generate`.
 
+#[path = "exactness/limits.rs"]
+mod limits;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use draftmesh_speculation::{Assignment, Engine, PeerId, Policy, Scripts, Tally};
+use draftmesh_speculation::{Assignment, Engine, PeerId, Plan, Policy, Scripts, Tally};
 use model::stand_in::{Target, Weights};
 use model::{Chat, Cost, Guess, Message, Model, Request, Role, Sampling, Token};
 use proptest::prelude::*;
@@ -55,19 +58,26 @@ impl Trickster {
 
 struct Anchor {
     engine: Engine,
-    model: Target,
+    model: Box<dyn Model>,
+    price: Box<dyn Fn(&Plan) -> Duration>,
     peers: BTreeMap<PeerId, Trickster>,
     now: Instant,
 }
 
 impl Anchor {
     fn new(policy: Policy, cache_tokens: usize, peers: u64) -> Self {
-        let mut model = Target::new(Weights::built_in());
-        let scripts = Scripts::write(&mut model, 0);
-        let mut engine = Engine::new(policy, model.tokenizer(), cache_tokens, scripts);
+        Self::of(Box::new(Target::new(Weights::built_in())), policy, cache_tokens, peers)
+    }
+
+    fn of(mut model: Box<dyn Model>, policy: Policy, cache_tokens: usize, peers: u64) -> Self {
+        let scripts = Scripts::write(&mut *model, 0);
+        let mut engine =
+            Engine::new(policy, model.tokenizer(), cache_tokens, scripts).within(model.limits());
+        let cost = Cost::named("reference").unwrap();
+        let price = Box::new(move |plan: &Plan| cost.pass(plan.tokens(), plan.context_tokens()));
         let now = Instant::now();
         (0..peers).for_each(|peer| engine.peer_joined(PeerId(peer), Privacy::Open, now));
-        Self { engine, model, peers: BTreeMap::new(), now }
+        Self { engine, model, price, peers: BTreeMap::new(), now }
     }
 
     fn let_peers_answer(&mut self, rng: &mut TestRng, lies: f64) {
@@ -93,7 +103,6 @@ fn serve(
     rng: &mut TestRng,
     lies: f64,
 ) -> (Vec<Vec<Token>>, Tally) {
-    let cost = Cost::named("reference").unwrap();
     let mut replies = vec![Vec::new(); requests.len()];
     let mut unfinished: BTreeMap<usize, bool> =
         (0..requests.len()).map(|index| (index, false)).collect();
@@ -119,8 +128,8 @@ fn serve(
         anchor.let_peers_answer(rng, lies);
         anchor.now += Duration::from_millis(30);
         let Some(plan) = plan else { continue };
-        let elapsed = cost.pass(plan.tokens(), plan.context_tokens());
-        let progress = anchor.engine.advance(plan.run(&mut anchor.model), elapsed, anchor.now);
+        let elapsed = (anchor.price)(&plan);
+        let progress = anchor.engine.advance(plan.run(&mut *anchor.model), elapsed, anchor.now);
         total += progress.tally;
         for verified in progress.verified {
             let index = verified.stream.0 as usize;

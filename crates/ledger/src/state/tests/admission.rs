@@ -102,3 +102,15 @@ fn a_chat_is_as_private_as_its_strictest_turn_so_far() {
         cluster.finish(stream);
     }
 }
+
+#[test]
+fn a_model_with_slots_admits_only_the_streams_that_two_anchors_have_slots_for() {
+    let mut cluster = Cluster::new();
+    let admitted = (0..20).filter(|&stream| {
+        let opening = Opening { caller: CallerId(stream as u64), ..opening(stream) };
+        let Command::Open(mut command) = open(&opening) else { unreachable!() };
+        command.application.slot_tokens = CACHE_TOKENS / 4;
+        matches!(cluster.apply(Command::Open(command)), Outcome::Answer(Ok(_)))
+    });
+    assert_eq!(admitted.count(), 8);
+}

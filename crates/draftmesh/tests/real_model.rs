@@ -1,0 +1,190 @@
+//! The promises, on a real transformer: SmolLM2-135M-Instruct, in real processes.
+#![cfg(all(unix, feature = "llama"))]
+
+use std::num::NonZero;
+use std::ops::Range;
+use std::path::Path;
+use std::process::Stdio;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use futures::future::join_all;
+use lab::client::{Client, Exchange};
+use lab::cluster::{Cluster, Role, Settings};
+use lab::oracle;
+use lab::workload::{Ask, Workload};
+use link::{Tcp, ToAnchors};
+use model::{Drafter, Guess, Message, Sampling, Token};
+use peer::{Dialler, Manners};
+use protocol::drafting::{Hello, VERSION};
+use tokio::process::Command;
+use tokio::task::AbortHandle;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_draftmesh");
+/// Every prompt is longer than this, and no audition is.
+const LONG: usize = 300;
+/// A drafter as slow as its target is of no use, so each pass is made to last as long as a large
+/// model's. It is computed all the same.
+const COST: &str = r#"{"pass_ms": 250, "token_ms": 0, "context_token_ms": 0, "cache_tokens": 0}"#;
+const MODEL_FLAGS: [&str; 4] = ["--threads", "1", "--context-tokens", "512"];
+/// Only a hang takes this long.
+const PATIENCE: Duration = Duration::from_secs(900);
+
+/// Passes its audition, and then swears to a wrong token at every third place of a patron's text.
+struct Liar {
+    honest: llama::Guesser,
+    context_tokens: usize,
+    lies: Arc<AtomicUsize>,
+}
+
+impl Drafter for Liar {
+    fn read(&mut self, keep: usize, tokens: &[Token]) {
+        self.context_tokens = keep + tokens.len();
+        self.honest.read(keep, tokens);
+    }
+
+    fn guess(&mut self, paths: &[Vec<Token>], sampling: &Sampling) -> Vec<Vec<Guess>> {
+        let mut steps = self.honest.guess(paths, sampling);
+        for (path, guesses) in paths.iter().zip(&mut steps) {
+            let position = self.context_tokens + path.len();
+            if let Some(last) =
+                guesses.last().filter(|_| position > LONG && position.is_multiple_of(3))
+            {
+                // Its last choice is plausible. Now and then it sends what is no token at all.
+                let token = if position.is_multiple_of(12) { Token(u32::MAX) } else { last.token };
+                *guesses = vec![Guess { token, confidence: 1.0 }];
+                self.lies.fetch_add(1, Ordering::Relaxed);
+            }
+        }
+        steps
+    }
+}
+
+fn door(cluster: &Cluster, anchor: usize) -> String {
+    let command = &cluster.manifest().nodes[anchor].command;
+    command[command.iter().position(|flag| flag == "--peer-listen").unwrap() + 1].clone()
+}
+
+fn peer(cluster: &Cluster, anchor: usize) -> Command {
+    let mut peer = Command::new(PROGRAM);
+    peer.args(["peer", "--join", &door(cluster, anchor)]).kill_on_drop(true);
+    peer.args(["--join-token", &cluster.manifest().join_token]).stderr(Stdio::null());
+    peer
+}
+
+/// Returns its task, and a count of its lies.
+fn start_liar(cluster: &Cluster, anchor: usize, file: &Path) -> (AbortHandle, Arc<AtomicUsize>) {
+    let weights = llama::Weights::load(file).unwrap();
+    let honest = llama::Guesser::new(&weights, NonZero::<u16>::MIN).unwrap();
+    let lies = Arc::<AtomicUsize>::default();
+    let liar = Box::new(Liar { honest, context_tokens: 0, lies: lies.clone() });
+    let join_token = cluster.manifest().join_token;
+    let network = ToAnchors::new(Arc::new(Tcp), secrets::authority_in(&join_token).unwrap());
+    let vocabulary = weights.tokenizer().fingerprint();
+    let hello = Hello { version: VERSION, join_token, vocabulary, name: "liar".into() };
+    let dialler = Dialler::new(Arc::new(network.unwrap()), vec![door(cluster, anchor)], hello, 0);
+    let task = tokio::spawn(peer::run(dialler, liar, Manners::default(), &mut Default::default()));
+    (task.abort_handle(), lies)
+}
+
+/// Every request has its own seed, and those of one `chat` have the same prompt.
+fn ask(number: u64, chat: usize) -> Ask {
+    let mut ask = Workload::new(model::stand_in::Weights::built_in(), 1).ask(number);
+    let notice = "The reading room closes at nine, and books may be renewed at the desk. ";
+    let content = notice.repeat(18 + chat % 3) + "Tell me a story about it.";
+    ask.chat.messages = vec![Message { role: model::Role::User, content }];
+    (ask.chat.max_tokens, ask.caller) = (Some(48), chat);
+    ask
+}
+
+async fn send(client: &Client, numbers: Range<u64>, chats: u64) -> Vec<Exchange> {
+    let never = CancellationToken::new();
+    join_all(numbers.map(|number| client.send(ask(number, (number % chats) as usize), &never)))
+        .await
+}
+
+/// Kills an anchor once it has run two replies in one batch for a few passes, and says which.
+async fn kill_in_mid_reply(cluster: &Cluster) -> u32 {
+    let mut earlier = [(0.0, 0.0); 3];
+    let mut batches = [0; 3];
+    loop {
+        for id in 0..3 {
+            let name = format!("anchor-{id}");
+            let metrics = cluster.scrape(&name).await.unwrap();
+            let passes = metrics.sum("draftmesh_passes_total");
+            let decoded = metrics.sum_where("draftmesh_pass_tokens_total", "decode");
+            let before = std::mem::replace(&mut earlier[id], (passes, decoded));
+            batches[id] += usize::from(decoded - before.1 > passes - before.0);
+            if batches[id] == 4 {
+                cluster.kill(&name).await.unwrap();
+                return id as u32;
+            }
+        }
+        sleep(Duration::from_millis(20)).await;
+    }
+}
+
+async fn serve_through_lies_and_a_kill(file: &str) {
+    let folder = tempfile::tempdir().unwrap();
+    let cost = folder.path().join("cost.json");
+    std::fs::write(&cost, COST).unwrap();
+    let flags = MODEL_FLAGS.into_iter().chain(["--pacing", "sleep", "--slots", "4"]);
+    let settings = Settings {
+        model: Some(file.into()),
+        fleet: None,
+        cost: cost.display().to_string(),
+        anchor_flags: flags.map(String::from).collect(),
+        ..Settings::new(PROGRAM, folder.path())
+    };
+    let cluster = Cluster::start(&settings).await.unwrap();
+
+    let stranger = peer(&cluster, 0).stderr(Stdio::piped()).output().await.unwrap();
+    let complaint = String::from_utf8_lossy(&stranger.stderr);
+    assert!(!stranger.status.success() && complaint.contains("vocabulary"), "{complaint}");
+
+    let honest = |anchor| peer(&cluster, anchor).args(["--model", file, "--threads", "1"]).spawn();
+    let _peers = [honest(0).unwrap(), honest(1).unwrap()];
+    let (liar, lies) = start_liar(&cluster, 2, file.as_ref());
+    let manifest = cluster.manifest();
+    let client = Client::new(&manifest.urls, &manifest.api_keys).asking_for(&manifest.model);
+    let drafts = async |kind| {
+        cluster.scrape_all(Role::Anchor).await.sum_where("draftmesh_pass_tokens_total", kind)
+    };
+    while cluster.scrape_all(Role::Anchor).await.sum_where("draftmesh_peers", "idle") < 3.0 {
+        sleep(Duration::from_millis(100)).await;
+    }
+    // One prompt, which anchors and peers read only once, so that even two cores have time to draft.
+    let mut exchanges = Vec::new();
+    while lies.load(Ordering::Relaxed) < 3
+        || drafts("draft_accepted").await < 3.0
+        || drafts("draft_rejected").await < 1.0
+    {
+        let sent = exchanges.len() as u64;
+        exchanges.extend(send(&client, sent..sent + 3, 1).await);
+    }
+
+    let sent = exchanges.len() as u64;
+    let kill = async { (kill_in_mid_reply(&cluster).await, client.epoch().elapsed()) };
+    let (last, (victim, killed)) = tokio::join!(send(&client, sent..sent + 6, 6), kill);
+    let spans_the_kill = |it: &&Exchange| it.arrivals[0] < killed && it.arrivals[40] > killed;
+    exchanges.extend(last);
+    assert!(!liar.is_finished(), "the liar stopped early");
+    assert!(exchanges.iter().all(Exchange::is_finished), "{exchanges:?}");
+    assert!(exchanges.iter().filter(spans_the_kill).any(|it| it.anchor == Some(victim)));
+
+    let flags = [&MODEL_FLAGS[..], &["--model", file]].concat();
+    let mismatches = oracle::mismatches_with(PROGRAM.as_ref(), &flags, &exchanges).await;
+    assert_eq!(mismatches.unwrap(), [""; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn long_prompts_equal_the_oracle_through_batching_a_lying_peer_and_a_killed_anchor() {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/small-model");
+    let file = String::from_utf8(Command::new(script).output().await.unwrap().stdout).unwrap();
+    let tokenizer = llama::Weights::load(file.trim().as_ref()).unwrap().tokenizer();
+    assert!(tokenizer.encode_chat(&ask(0, 0).chat.messages).len() > LONG);
+    timeout(PATIENCE, serve_through_lies_and_a_kill(file.trim())).await.unwrap();
+}

@@ -1,0 +1,122 @@
+//! The engine in front of a model like llama.cpp on a CPU: few slots, even chains and dear tokens.
+
+use std::collections::BTreeSet;
+use std::sync::Mutex;
+
+use model::{Drafter, Fingerprint, Limits, Logits, Segment, Slot, Tokenizer};
+
+use super::*;
+
+const SLOT_TOKENS: usize = 1024;
+
+/// The stand-in, but it panics at whatever its limits forbid, and notes how deep each pass went.
+struct Strict {
+    inner: Target,
+    slots: usize,
+    held: BTreeSet<Slot>,
+    depths: Arc<Mutex<Vec<usize>>>,
+}
+
+impl Model for Strict {
+    fn limits(&self) -> Limits {
+        Limits { slot_tokens: SLOT_TOKENS, even_chains: true }
+    }
+
+    fn forward(&mut self, batch: &[Segment]) {
+        self.held.extend(batch.iter().map(|segment| segment.slot));
+        assert!(self.held.len() <= self.slots, "too many slots are in use");
+        let depth = batch.iter().map(|segment| segment.branches.len()).max().unwrap();
+        for Segment { branches, .. } in batch.iter().filter(|it| !it.branches.is_empty()) {
+            assert_eq!(branches.len(), depth);
+            assert!(branches.iter().enumerate().all(|(at, it)| it.parent == at.checked_sub(1)));
+        }
+        self.depths.lock().unwrap().push(depth);
+        self.inner.forward(batch);
+    }
+
+    fn release(&mut self, slot: Slot) {
+        self.held.remove(&slot);
+        self.inner.release(slot);
+    }
+
+    fn tokenizer(&self) -> Arc<dyn Tokenizer> {
+        self.inner.tokenizer()
+    }
+
+    fn context_tokens(&self) -> usize {
+        SLOT_TOKENS
+    }
+
+    fn weights_fingerprint(&self) -> Fingerprint {
+        self.inner.weights_fingerprint()
+    }
+
+    fn drafter(&self) -> Box<dyn Drafter> {
+        self.inner.drafter()
+    }
+
+    fn logits(&mut self, segment: usize, after: Option<usize>) -> &Logits {
+        self.inner.logits(segment, after)
+    }
+
+    fn keep(&mut self, segment: usize, path: &[usize]) {
+        self.inner.keep(segment, path);
+    }
+}
+
+/// Serves `streams` long replies exactly, and returns the depth of each pass.
+fn depths(streams: i64, slots: usize, lies: f64, price_ms: fn(usize) -> usize) -> Vec<usize> {
+    let mut runner = proptest::test_runner::TestRunner::deterministic();
+    let sampling = |key| Sampling { key, temperature: 0.7, top_k: 0, top_p: 1.0, banned: None };
+    let tokenizer = Weights::built_in().tokenizer();
+    let request = |seed: i64| Request {
+        prompt: tokenizer.encode_text("How do I renew a book, and when is the library open?"),
+        seed,
+        sampling: Sampling { banned: Some(tokenizer.end_of_reply()), ..sampling(seed as u64) },
+        max_tokens: 800 / streams.min(8) as u32,
+        stop: Vec::new(),
+    };
+    let requests: Vec<Request> = (0..streams).map(request).collect();
+    let depths = Arc::<Mutex<Vec<usize>>>::default();
+    let inner = Target::new(Weights::built_in());
+    let model = Strict { inner, slots, held: BTreeSet::new(), depths: depths.clone() };
+    let mut anchor =
+        Anchor::of(Box::new(model), Policy::default(), slots * SLOT_TOKENS, slots as u64);
+    anchor.price = Box::new(move |plan| Duration::from_millis(price_ms(plan.tokens()) as u64));
+    depths.lock().unwrap().clear();
+    assert_eq!(serve(&requests, &mut anchor, runner.rng(), lies).0, oracle(&requests));
+    std::mem::take(&mut depths.lock().unwrap())
+}
+
+fn share(depths: &[usize], wanted: impl Fn(usize) -> bool) -> f64 {
+    depths.iter().filter(|&&depth| wanted(depth)).count() as f64 / depths.len() as f64
+}
+
+#[test]
+fn streams_and_shelved_chats_keep_within_the_slots() {
+    let depths = depths(12, 3, 0.2, |tokens| 200 + 4 * tokens);
+    assert!(share(&depths, |depth| depth > 0) > 0.2, "{depths:?}");
+}
+
+#[test]
+fn drafts_are_used_even_if_one_token_costs_more_than_the_policys_whole_budget() {
+    let depths = depths(1, 1, 0.0, |tokens| 400 + 60 * tokens);
+    assert!(share(&depths, |depth| depth > 1) > 0.3, "{depths:?}");
+}
+
+#[test]
+fn speculation_fades_out_when_a_batch_leaves_it_nothing_to_gain() {
+    let depths = depths(16, 16, 0.2, |tokens| 20 + 10 * tokens);
+    assert!(share(&depths, |depth| depth > 0) < 0.1, "{depths:?}");
+}
+
+#[test]
+fn the_planner_finds_the_shapes_that_the_kernels_favour() {
+    let depths = depths(1, 1, 0.0, |tokens| 100 + 20 * (tokens / 4) + 30 * (tokens % 4));
+    let later = &depths[depths.len() / 2..];
+    assert!(
+        share(later, |depth| depth % 4 == 3) > 4.0 * share(later, |it| it % 4 == 2),
+        "{depths:?}"
+    );
+    assert!(share(later, |depth| depth % 4 == 3) > 0.3, "{depths:?}");
+}
