@@ -163,7 +163,8 @@ def measure_draftmesh(flags, arms):
     with ExitStack() as stack:
         data = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         command = [flags.draftmesh, "up", "--model", flags.target, "--threads", len(flags.cores)]
-        command += ["--slots", flags.slots, "--context-tokens", flags.context, "--data", data]
+        # The last slots are kept for callers who have none.
+        command += ["--slots", flags.slots + 2, "--context-tokens", flags.context, "--data", data]
         command += ["--listen", "127.0.0.1:0", *flags.up_flags.split()]
         up = stack.enter_context(running(flags.cores, *command))
         cluster = wait_for(up, lambda: json.loads((data / "cluster.json").read_text()))

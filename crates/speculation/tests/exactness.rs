@@ -61,6 +61,7 @@ struct Anchor {
     model: Box<dyn Model>,
     price: Box<dyn Fn(&Plan) -> Duration>,
     peers: BTreeMap<PeerId, Trickster>,
+    steps_ordered: Vec<usize>,
     now: Instant,
 }
 
@@ -77,7 +78,7 @@ impl Anchor {
         let price = Box::new(move |plan: &Plan| cost.pass(plan.tokens(), plan.context_tokens()));
         let now = Instant::now();
         (0..peers).for_each(|peer| engine.peer_joined(PeerId(peer), Privacy::Open, now));
-        Self { engine, model, price, peers: BTreeMap::new(), now }
+        Self { engine, model, price, peers: BTreeMap::new(), steps_ordered: Vec::new(), now }
     }
 
     fn let_peers_answer(&mut self, rng: &mut TestRng, lies: f64) {
@@ -88,7 +89,10 @@ impl Anchor {
                 Job::Start { id, sampling, text, .. } => {
                     self.peers.insert(peer, Trickster { job: id, sampling, text });
                 }
-                Job::Renew { tokens, .. } => self.peers.get_mut(&peer).unwrap().text.extend(tokens),
+                Job::Renew { tokens, orders, .. } => {
+                    self.steps_ordered.push(orders.steps.into());
+                    self.peers.get_mut(&peer).unwrap().text.extend(tokens);
+                }
                 Job::Stop => continue,
             }
             self.engine.peer_drafted(peer, &self.peers[&peer].draft(rng, lies), self.now);

@@ -81,11 +81,12 @@ impl Engine {
         let pass_left =
             self.pass_ends.map_or(Duration::ZERO, |end| end.saturating_duration_since(now));
         let pass_left = self.planner.is_punctual().then_some(pass_left);
+        let saturated = self.planner.is_saturated(self.streams.values());
         for stream in self.streams.values_mut().filter(|stream| chosen(stream)) {
             let proven = stream.crew.iter().filter(|seat| seat.shadow.is_none()).count();
-            let as_crew = proven.min(crew_size) >= peers::SMALLEST_CREW;
+            let as_crew = !saturated && proven.min(crew_size) >= peers::SMALLEST_CREW;
             for seat in stream.crew.iter_mut().filter(|seat| !as_crew || seat.shadow.is_some()) {
-                seat.task = Task::Cover(self.policy.shape);
+                seat.task = if saturated { Task::Wait } else { Task::Cover(self.policy.shape) };
             }
             if as_crew {
                 peers::steer(&mut stream.crew, &stream.drafts, now);

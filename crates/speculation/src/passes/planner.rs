@@ -18,6 +18,8 @@ use crate::tree::NodeId;
 /// A guess is taken to be worth only this share of its chance, since one that is left out of this
 /// pass may still be used in the next.
 const THRIFT: f64 = 0.85;
+/// About as often as a draft model can be hoped to be right.
+const GOOD_AGREEMENT: f64 = 0.85;
 /// How far a stream may fall behind while its peer proves itself, and reads the text.
 const LOAN_PASSES: f64 = 6.0;
 const LOAN_SECONDS_A_TOKEN: f64 = 0.0004;
@@ -159,6 +161,23 @@ impl Planner {
             }
         }
         chains.add_to(plan, best_depth);
+    }
+
+    /// Whether even chains would lose time, however good the streams' peers. Drafting would then only
+    /// warm their desks.
+    pub(crate) fn is_saturated<'a>(&self, streams: impl Iterator<Item = &'a Stream>) -> bool {
+        if self.shapes.is_none() || self.cost.token_seconds().is_none() {
+            return false;
+        }
+        let running: Vec<_> = streams.filter(|stream| stream.slot.is_some()).collect();
+        let helped = running.iter().filter(|stream| !stream.crew.is_empty()).count();
+        let context = running.iter().map(|stream| stream.cached).sum();
+        let rate = |depth: usize| {
+            let gain: f64 = (1..=depth).map(|level| GOOD_AGREEMENT.powi(level as i32)).sum();
+            let tokens = running.len() as f64 + THRIFT * gain * helped as f64;
+            tokens / self.even_seconds(running.len(), depth, context)
+        };
+        (1..8).all(|depth| rate(depth) < rate(0))
     }
 
     fn even_seconds(&self, streams: usize, depth: usize, context: usize) -> f64 {

@@ -66,6 +66,11 @@ impl Model for Strict {
 
 /// Serves `streams` long replies exactly, and returns the depth of each pass.
 fn depths(streams: i64, slots: usize, lies: f64, price_ms: fn(usize) -> usize) -> Vec<usize> {
+    run(streams, slots, lies, price_ms).0
+}
+
+/// Also returns the share of the peers' orders that told them to rest.
+fn run(streams: i64, slots: usize, lies: f64, price_ms: fn(usize) -> usize) -> (Vec<usize>, f64) {
     let mut runner = proptest::test_runner::TestRunner::deterministic();
     let sampling = |key| Sampling { key, temperature: 0.7, top_k: 0, top_p: 1.0, banned: None };
     let tokenizer = Weights::built_in().tokenizer();
@@ -85,7 +90,8 @@ fn depths(streams: i64, slots: usize, lies: f64, price_ms: fn(usize) -> usize) -
     anchor.price = Box::new(move |plan| Duration::from_millis(price_ms(plan.tokens()) as u64));
     depths.lock().unwrap().clear();
     assert_eq!(serve(&requests, &mut anchor, runner.rng(), lies).0, oracle(&requests));
-    std::mem::take(&mut depths.lock().unwrap())
+    let resting = share(&anchor.steps_ordered, |steps| steps == 0);
+    (std::mem::take(&mut depths.lock().unwrap()), resting)
 }
 
 fn share(depths: &[usize], wanted: impl Fn(usize) -> bool) -> f64 {
@@ -106,7 +112,8 @@ fn drafts_are_used_even_if_one_token_costs_more_than_the_policys_whole_budget() 
 
 #[test]
 fn speculation_fades_out_when_a_batch_leaves_it_nothing_to_gain() {
-    let depths = depths(16, 16, 0.2, |tokens| 20 + 10 * tokens);
+    let (depths, resting) = run(16, 16, 0.2, |tokens| 20 + 10 * tokens);
+    assert!(resting > 0.5, "peers rested for only {resting} of the time");
     assert!(share(&depths, |depth| depth > 0) < 0.1, "{depths:?}");
 }
 
