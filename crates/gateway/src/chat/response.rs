@@ -137,7 +137,9 @@ impl Format {
         let choices = [self.choice(content, &tokens, last)];
         let usage = self.extras.running_usage.then_some(step.position);
         events.extend_from_slice(format!("id: {}\n", step.position).as_bytes());
-        data(events, &self.envelope(CHUNK, &choices, usage, last));
+        // The usage chunk has them otherwise. aiperf drops statistics that come twice.
+        let statistics = last.filter(|_| !self.extras.final_usage);
+        data(events, &self.envelope(CHUNK, &choices, usage, statistics));
     }
 
     fn choice<'a>(

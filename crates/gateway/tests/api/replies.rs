@@ -38,6 +38,7 @@ async fn each_token_is_one_event_numbered_by_its_position() {
     assert_eq!(drafts["mean_acceptance_length"], 1.5);
     assert_eq!(drafts["draft_acceptance_rate"], 0.25);
     assert_eq!(drafts["acceptance_histogram"], json!([1, 1]));
+    assert!(events[..3].iter().all(|event| event.json().get("metrics").is_none()));
     assert_eq!(events[4..], [Event::Done, Event::Closed]);
 }
 
@@ -50,6 +51,7 @@ async fn continuous_usage_counts_up_with_every_event() {
     let events = response.await.unwrap().events().await;
     assert_eq!(events[0].json()["usage"]["completion_tokens"], 1);
     assert_eq!(events[1].json()["usage"]["total_tokens"], 12);
+    assert!(events[1].json()["metrics"].is_object(), "there is no usage chunk to carry them");
     assert_eq!(events[2], Event::Done);
 }
 
