@@ -163,7 +163,10 @@ fn a_draft_with_a_deadline_holds_only_the_steps_that_had_ended_by_then() {
     let mut trial = Trial::new(class(Behaviour::Honest));
     trial.orders.due_in = Some(112 * MS);
     let outputs = trial.start_job().outputs(1000);
-    assert!(matches!(&outputs[..], [(114, Output::Draft(draft))] if draft.steps.len() == 2));
+    let [(114, Output::Draft(held)), (117, Output::Draft(last))] = &outputs[..] else {
+        panic!("{outputs:?}")
+    };
+    assert_eq!((held.steps.len(), last.steps.len()), (2, 1));
 }
 
 #[test]
