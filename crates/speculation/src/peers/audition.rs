@@ -177,11 +177,12 @@ impl Audition {
         }
     }
 
+    /// From the quickest rounds. Auditions are often held in a crowd, which only ever adds time.
     fn speed(&self) -> Speed {
         let (opening, later) = self.rounds.split_first().expect("an audition has rounds");
-        let step = median(later.iter().map(|&(first, all)| all.saturating_sub(first)))
-            / (STEPS as u32 - 1);
-        let answer = median(later.iter().map(|&(first, _)| first));
+        let answer = later.iter().map(|&(first, _)| first).min().unwrap_or_default();
+        let round = later.iter().map(|&(_, all)| all).min().unwrap_or_default();
+        let step = round.saturating_sub(answer) / (STEPS as u32 - 1);
         let read = opening.0.saturating_sub(answer) / self.script.prompt_tokens as u32;
         Speed { round_trip: answer.saturating_sub(step), step, read }
     }
@@ -189,10 +190,4 @@ impl Audition {
 
 fn orders() -> Orders {
     Orders { branch: Vec::new(), shape: Shape::Chain, steps: STEPS as u16, due_in: None }
-}
-
-fn median(durations: impl Iterator<Item = Duration>) -> Duration {
-    let mut durations: Vec<Duration> = durations.collect();
-    durations.sort();
-    durations[durations.len() / 2]
 }
