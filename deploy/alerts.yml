@@ -43,8 +43,8 @@ groups:
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} is running, but is cut off or cannot catch up."
-          action: Read its log. After a restart it must hear from every other anchor.
+          summary: "{{ $labels.instance }} is running, but is drained, cut off or unable to catch up."
+          action: Resume it if it was drained. If not, read its log. After a restart a voter must hear from every other voter.
           runbook: docs/runbooks.md#draftmeshanchornotserving
 
       - alert: DraftmeshGatewayCutOff

@@ -6,7 +6,7 @@ import { Trend } from "./trend.js";
 const KEY = "draftmesh.operator";
 const TONES = {
   healthy: "good", leader: "good", drafting: "good",
-  follower: "plain", idle: "plain",
+  follower: "plain", drained: "plain", idle: "plain",
   degraded: "warn", not_serving: "warn", auditioning: "warn",
   down: "bad", unreachable: "bad", benched: "bad",
 };
@@ -54,8 +54,9 @@ function describeLedger(ledger) {
 
 const fact = (name, value, className = "") => element("div", className, element("dt", "", name), element("dd", "", value));
 
-function drawAnchor({ id, address, role, activity }) {
-  const title = element("div", "title", element("h3", "", `anchor-${id}`), element("span", "quiet", address), badge(role));
+function drawAnchor({ id, address, role, voter, activity }) {
+  const where = voter ? address : `${address}, no vote`;
+  const title = element("div", "title", element("h3", "", `anchor-${id}`), element("span", "quiet", where), badge(role));
   const silence = element("p", "quiet", "It does not answer this gateway. If it has stopped, the others take over its streams and peers for as long as they have a quorum.");
   return element("article", `card anchor ${role}`, title, ...(activity ? drawActivity(activity) : [silence]));
 }

@@ -9,7 +9,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use link::{Link, Links};
 use model::Fingerprint;
 use prometheus_client::registry::Registry;
-use protocol::report::LedgerReport;
+use protocol::report::{LedgerReport, Listed};
 use protocol::serving::{Errand, Opened, Refusal};
 use protocol::{AnchorId, StreamId};
 use replication::{Disk, Listing, Standing};
@@ -169,11 +169,18 @@ impl Ledger {
     /// The ledger as this replica has it, for the operator.
     pub fn report(&self) -> LedgerReport {
         let Standing { leader, term, .. } = *self.replica.standing().borrow();
+        let listings = self.listings().borrow().clone();
         let state = self.local.state();
+        let listed = |(id, Listing { address, voter })| Listed {
+            id,
+            address,
+            voter,
+            draining: state.seats().is_draining(id),
+        };
         LedgerReport {
             leader,
             term,
-            anchors: self.settings.anchors.clone().into_iter().collect(),
+            anchors: listings.into_iter().map(listed).collect(),
             running_streams: state.running().len() as u32,
             kept_streams: state.ended_streams() as u32,
             reserved_tokens: state.room().reserved(),

@@ -4,7 +4,7 @@ use std::ops::AddAssign;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, AnchorId};
+use crate::{Address, AnchorId, Privacy};
 
 /// The most peers of one [`Standing`] that a report lists. The rest are only counted.
 pub const LISTED_OF_EACH_STANDING: usize = 25;
@@ -30,7 +30,7 @@ pub struct LedgerReport {
     /// Grows with every election.
     pub term: u64,
     /// Every anchor of the cluster, dead or alive.
-    pub anchors: Vec<(AnchorId, Address)>,
+    pub anchors: Vec<Listed>,
     /// Streams running on any anchor.
     pub running_streams: u32,
     /// Ended streams that are kept for a resume.
@@ -39,6 +39,19 @@ pub struct LedgerReport {
     pub reserved_tokens: u64,
     /// The most that they may reserve.
     pub capacity_tokens: u64,
+}
+
+/// An anchor, as the ledger lists it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Listed {
+    /// Which.
+    pub id: AnchorId,
+    /// Where the others reach it.
+    pub address: Address,
+    /// Whether it counts towards a quorum.
+    pub voter: bool,
+    /// The operator wants it to have no streams and no peers.
+    pub draining: bool,
 }
 
 /// What an anchor's pass loop is doing.
@@ -105,6 +118,8 @@ pub struct Appraisal {
     pub guesses_per_second: Option<f32>,
     /// Its distance, if it is trusted.
     pub round_trip_ms: Option<f32>,
+    /// The most private streams that its join token lets it see.
+    pub clearance: Privacy,
     /// Times benched, less those forgiven. Each makes the next spell on the bench longer.
     pub strikes: u32,
 }

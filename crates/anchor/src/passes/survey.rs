@@ -109,6 +109,8 @@ fn roll<'a>(
 
 #[cfg(test)]
 mod tests {
+    use protocol::Privacy;
+
     use super::*;
 
     #[test]
@@ -118,8 +120,14 @@ mod tests {
             names.iter().map(|name| {
                 let standing = if name == "desk-4999" { Standing::Turned } else { Standing::Ready };
                 let (accuracy, guesses_per_second, round_trip_ms) = (None, None, None);
-                let peer =
-                    Appraisal { standing, accuracy, guesses_per_second, round_trip_ms, strikes: 0 };
+                let peer = Appraisal {
+                    standing,
+                    accuracy,
+                    guesses_per_second,
+                    round_trip_ms,
+                    clearance: Privacy::Open,
+                    strikes: 0,
+                };
                 (name.as_str(), peer)
             })
         };

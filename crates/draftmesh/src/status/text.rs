@@ -47,10 +47,12 @@ fn headlines(pace: Option<Pace>, ledger: &Ledger, census: &BTreeMap<State, u32>)
     )
 }
 
-fn anchor_row(Anchor { id, address, role, activity }: &Anchor) -> Row {
+fn anchor_row(Anchor { id, address, role, voter, activity }: &Anchor) -> Row {
     let role = match role {
         Role::Leader => "leader",
-        Role::Follower => "follower",
+        Role::Follower if *voter => "follower",
+        Role::Follower => "follower, no vote",
+        Role::Drained => "drained",
         Role::NotServing => "NOT SERVING",
         Role::Unreachable => "UNREACHABLE",
     };

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { after, before, test } from "node:test";
 
-import { Cluster, assertAccessible, draftmesh, launch, newPage, until } from "./rig.js";
+import { Cluster, assertAccessible, draftmesh, freeAddress, launch, newPage, until } from "./rig.js";
 
 const HOSTILE_NAME = "<img src=x onerror=alert(1)>";
 const messages = [{ role: "user", content: "Is my secret safe?" }];
@@ -97,6 +97,23 @@ test("every metric that an alert rule names is one that a node exports", async (
   const isExported = (name) => new RegExp(`^${name}[ {]`, "m").test(pages.join("\n"));
   assert(names.length > 10);
   assert.deepEqual(names.filter((name) => !isExported(name)), []);
+});
+
+test("the dashboard follows an anchor that joins, is drained and is removed", async (t) => {
+  const page = await signIn(t, cluster.operator_key);
+  const sees = (text) => page.getByText(text).waitFor();
+  const [program] = cluster.node("anchor-0").command;
+  const known = (await cluster.overview()).anchors[0].address;
+  const [link, door] = await Promise.all([freeAddress(), freeAddress()]);
+  const secrets = `--secrets=${cluster.data}/secrets`;
+  cluster.spawn([program, "anchor", "--id=7", `--join=${known}`, `--address=${link}`, `--listen=${link}`,
+    `--peer-listen=${door}`, `--data=${cluster.data}/anchor-7`, secrets, "--metrics-listen=127.0.0.1:0", "--pacing=sleep"]);
+  await sees("All 4 anchors are serving.");
+  await sees(`${link}, no vote`);
+  draftmesh(["anchors", "drain", "7", `--anchors=${known}`, secrets]);
+  await sees("3 of 4 anchors are serving; 1 drained.");
+  draftmesh(["anchors", "remove", "7", `--anchors=${known}`, secrets]);
+  await sees("All 3 anchors are serving.");
 });
 
 test("the dashboard follows the leader's death, a reload, a lost quorum and the recovery", async (t) => {

@@ -3,8 +3,8 @@
 
 use std::collections::BTreeMap;
 
-use protocol::report::{Appraisal, Report, Spending, Standing};
-use protocol::{Address, AnchorId};
+use protocol::report::{Appraisal, Listed, Report, Spending, Standing};
+use protocol::{Address, AnchorId, Privacy};
 use serde::{Deserialize, Serialize};
 
 /// The whole service, at one moment. Rates cover the last five seconds or so.
@@ -30,7 +30,7 @@ pub struct Overview {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Health {
-    /// Every anchor serves.
+    /// Every anchor serves, unless it is drained.
     Healthy,
     /// Some do.
     Degraded,
@@ -75,6 +75,8 @@ pub struct Anchor {
     pub address: Address,
     /// Its place in the ledger.
     pub role: Role,
+    /// Whether it counts towards a quorum.
+    pub voter: bool,
     /// What it is doing, if it answered.
     pub activity: Option<Activity>,
 }
@@ -87,6 +89,8 @@ pub enum Role {
     Leader,
     /// It serves.
     Follower,
+    /// The operator has taken it out of service. It keeps the ledger, and any vote.
+    Drained,
     /// It answers, but has no quorum, is catching up, or is leaving.
     NotServing,
     /// This gateway got no answer from it.
@@ -165,7 +169,7 @@ impl Overview {
         reports.dedup_by_key(|report| report.anchor);
         let best = reports.iter().max_by_key(|report| (report.serving, report.ledger.term));
         let members = best.iter().flat_map(|report| &report.ledger.anchors);
-        let anchors: Vec<_> = members.map(|(id, address)| anchor(*id, address, &reports)).collect();
+        let anchors: Vec<_> = members.map(|listed| anchor(listed, &reports)).collect();
         let (health, summary) = diagnose(&anchors);
 
         let states = [State::Drafting, State::Idle, State::Auditioning, State::Benched];
@@ -181,17 +185,27 @@ impl Overview {
 }
 
 fn diagnose(anchors: &[Anchor]) -> (Health, String) {
-    let all = anchors.len();
-    let serves = |anchor: &&Anchor| matches!(anchor.role, Role::Leader | Role::Follower);
-    let (serving, quorum) = (anchors.iter().filter(serves).count(), all / 2 + 1);
+    let count = |test: fn(&&Anchor) -> bool| anchors.iter().filter(test).count();
+    let (all, voters) = (anchors.len(), count(|anchor| anchor.voter));
+    let serving = count(|anchor| matches!(anchor.role, Role::Leader | Role::Follower));
+    let drained = count(|anchor| anchor.role == Role::Drained);
+    let voting = count(|anchor| {
+        anchor.voter && !matches!(anchor.role, Role::NotServing | Role::Unreachable)
+    });
+    let quorum = voters / 2 + 1;
     let (health, summary) = match serving {
-        0 if all == 0 => (Health::Down, "No anchor answers this gateway.".into()),
-        0 => (Health::Down, format!("No anchor is serving: the ledger needs {quorum} of {all}.")),
+        0 if all == 0 => (Health::Down, "No anchor of a cluster answers this gateway.".into()),
+        0 => {
+            (Health::Down, format!("No anchor is serving: the ledger needs {quorum} of {voters}."))
+        }
         1 if all == 1 => (Health::Healthy, "The one anchor is serving, with no standby.".into()),
         _ if serving == all => (Health::Healthy, format!("All {all} anchors are serving.")),
+        _ if serving + drained == all => {
+            (Health::Healthy, format!("{serving} of {all} anchors are serving; {drained} drained."))
+        }
         _ => (Health::Degraded, format!("{serving} of {all} anchors are serving.")),
     };
-    let on_the_brink = health == Health::Degraded && serving == quorum;
+    let on_the_brink = health == Health::Degraded && (voting == quorum || serving == 1);
     let warning = if on_the_brink { " One more failure would stop the service." } else { "" };
     (health, summary + warning)
 }
@@ -206,10 +220,11 @@ fn ledger(Report { ledger, .. }: &Report) -> Ledger {
     }
 }
 
-fn anchor(id: AnchorId, address: &Address, reports: &[Report]) -> Anchor {
+fn anchor(&Listed { id, ref address, voter, draining }: &Listed, reports: &[Report]) -> Anchor {
     let report = reports.iter().find(|report| report.anchor == id);
     let role = match report {
         None => Role::Unreachable,
+        Some(report) if draining && report.ledger.leader.is_some() => Role::Drained,
         Some(report) if !report.serving => Role::NotServing,
         Some(report) if report.ledger.leader == Some(id) => Role::Leader,
         Some(_) => Role::Follower,
@@ -223,7 +238,7 @@ fn anchor(id: AnchorId, address: &Address, reports: &[Report]) -> Anchor {
         pace: pace([report]),
         time: time(&work.spending, work.period),
     });
-    Anchor { id, address: address.clone(), role, activity }
+    Anchor { id, address: address.clone(), role, voter, activity }
 }
 
 /// An anchor that is cut off goes on making tokens, but no one gets them.
@@ -261,7 +276,9 @@ fn time(spending: &Spending, period: f64) -> Time {
 fn peers(report: &Report) -> impl Iterator<Item = Peer> {
     report.work.peers.iter().map(|&(ref name, appraisal)| {
         let (state, reason) = explain(appraisal.standing);
-        Peer { name: tame(name), anchor: report.anchor, state, reason: reason.into(), appraisal }
+        let token = if appraisal.clearance > Privacy::Open { " (trusted join token)" } else { "" };
+        let reason = format!("{reason}{token}");
+        Peer { name: tame(name), anchor: report.anchor, state, reason, appraisal }
     })
 }
 

@@ -1,8 +1,8 @@
 //! Patrons, the operator, and the files of their pages.
 
-use protocol::AnchorId;
-use protocol::report::{Appraisal, Report, Spending, Standing};
+use protocol::report::{Appraisal, Listed, Report, Spending, Standing};
 use protocol::serving::{FromGateway, ToGateway};
+use protocol::{AnchorId, Privacy};
 use serde_json::{Value, json};
 
 use crate::rig::Rig;
@@ -51,7 +51,8 @@ async fn overview(reply: impl Fn(Report) -> Option<Report>) -> Value {
         let mut report =
             Report { anchor: AnchorId(anchor as u32), serving: true, ..Report::default() };
         report.ledger.leader = Some(AnchorId(1));
-        report.ledger.anchors = (0..3).map(|id| (AnchorId(id), format!("host-{id}"))).collect();
+        let listed = |id| Listed { id: AnchorId(id), voter: true, ..Listed::default() };
+        report.ledger.anchors = (0..3).map(listed).collect();
         if let Some(report) = reply(report) {
             rig.say(anchor, ToGateway::Report { ticket, report: Box::new(report) });
         }
@@ -86,8 +87,15 @@ async fn the_gain_counts_only_anchors_whose_tokens_reach_clients() {
 async fn a_peers_name_cannot_steer_a_terminal_or_reverse_a_line() {
     let overview = overview(|mut report| {
         let (accuracy, guesses_per_second, round_trip_ms) = (None, None, None);
-        let standing = Standing::Turned;
-        let peer = Appraisal { standing, accuracy, guesses_per_second, round_trip_ms, strikes: 1 };
+        let (standing, clearance) = (Standing::Turned, Privacy::Open);
+        let peer = Appraisal {
+            standing,
+            accuracy,
+            guesses_per_second,
+            round_trip_ms,
+            clearance,
+            strikes: 1,
+        };
         report.work.peers = vec![("é\x1b[2J\u{9b}\u{202e}\u{2028}x".into(), peer)];
         Some(report)
     });

@@ -52,6 +52,7 @@ impl Peer {
             accuracy,
             guesses_per_second: step.map(|step| step.as_secs_f32().recip()),
             round_trip_ms: speed.map(|speed| 1e3 * speed.round_trip.as_secs_f32()),
+            clearance: self.clearance,
             strikes: self.strikes,
         }
     }
