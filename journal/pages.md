@@ -8,7 +8,7 @@ Gateways keep nothing, so they cannot hand out sessions without sharing a signin
 whoever can ask for one session can ask for a million. So the browser makes up its own secret, and the protection lies
 in admission, where every patron's id counts against one account. Of 1,000 made-up sessions that each asked for 8,000
 tokens, 88 were admitted and took 88% of the room; a key holder's 100 streams then all finished. The price is that one
-patron can crowd out the others.
+patron can crowd out the others. (This was before gateways also limited each address.)
 
 ## Resuming
 
@@ -41,4 +41,5 @@ with 600 peers, and 84 KB with 2,400; the slowest answer took 117 ms, nearly all
   unreachable. It now answers eight and queues 96.
 - `status` showed peers making 686,342 guesses a second. Their audition steps had arrived in a bunch, and the anchor times
   a step by their spacing. Such a speed is now shown as unknown. The anchor still believes it when it ranks peers.
+- The list of anchors came from the settings, and so missed any that joined later. It now comes from the ledger.
 - The browser tests found the dashboard's header running 16 pixels off a narrow phone.

@@ -26,6 +26,12 @@ pub(crate) enum Payer {
     Origin(IpAddr),
 }
 
+impl Payer {
+    fn is_keyless(self) -> bool {
+        matches!(self, Self::Origin(_))
+    }
+}
+
 /// Every caller's requests on one gateway.
 #[derive(Clone)]
 pub(crate) struct Quotas(Arc<Mutex<Books>>);
@@ -33,6 +39,8 @@ pub(crate) struct Quotas(Arc<Mutex<Books>>);
 struct Books {
     capacity: usize,
     in_progress: usize,
+    /// Of those, the ones with no key. They have one share between them, from however many addresses.
+    keyless: usize,
     accounts: BTreeMap<Payer, Account>,
     /// Settled accounts are closed whenever there are this many accounts.
     tidy_at: usize,
@@ -56,6 +64,7 @@ impl Quotas {
         Self(Arc::new(Mutex::new(Books {
             capacity,
             in_progress: 0,
+            keyless: 0,
             accounts: BTreeMap::new(),
             tidy_at: 0,
         })))
@@ -69,13 +78,15 @@ impl Quotas {
         let (mut books, now) = (self.books(), Instant::now());
         books.tidy(now);
         let free = books.capacity - books.in_progress;
+        let keyless = payer.is_keyless().then_some(books.keyless);
         let account =
             books.accounts.entry(payer).or_insert(Account { in_progress: 0, paid_off_at: now });
-        if account.in_progress >= free * SHARE_OF_FREE_ROOM {
+        if keyless.unwrap_or(account.in_progress) >= free * SHARE_OF_FREE_ROOM {
             return Err(Refusal::Full { retry_after: RETRY_AFTER }.into());
         }
         account.charge(terms, now)?;
         books.in_progress += 1;
+        books.keyless += usize::from(payer.is_keyless());
         Ok(Permit { quotas: self.clone(), payer })
     }
 
@@ -117,6 +128,7 @@ impl Drop for Permit {
     fn drop(&mut self) {
         let mut books = self.quotas.books();
         books.in_progress -= 1;
+        books.keyless -= usize::from(self.payer.is_keyless());
         books.accounts.get_mut(&self.payer).expect("it was admitted").in_progress -= 1;
     }
 }
@@ -124,4 +136,22 @@ impl Drop for Permit {
 fn over_quota(limit: String, wait: Duration) -> ApiError {
     let message = format!("you may make {limit}; slow down, or ask the operator for more");
     ApiError::new(StatusCode::TOO_MANY_REQUESTS, "rate_limit_exceeded", message).retry_after(wait)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn patrons_at_many_addresses_still_leave_room_for_a_key() {
+        let (quotas, terms) = (Quotas::new(90), Terms::default());
+        let flood = || -> Vec<Permit> {
+            let patrons = (0..200).map(|host| Payer::Origin([10, 0, 0, host].into()));
+            patrons.filter_map(|patron| quotas.admit(patron, &terms).ok()).collect()
+        };
+        drop(flood());
+        let held = flood();
+        assert_eq!(held.len(), 80);
+        assert!(quotas.admit(Payer::Caller(CallerId(1)), &terms).is_ok());
+    }
 }
