@@ -38,3 +38,6 @@ Whatever waits for the writer now fails when the writer stops.
 With one voter dead and another taking 2 s to sync, each election was overtaken by the next: pre-votes were held back with
 the vote, and released with it. A scenario written to show that a vote counts only once it is synced found it; at 0.7 s the
 election had happened to succeed. A replica that is saving a ballot now neither sends nor grants a pre-vote.
+- **A peer could seem to guess in no time.** If an audition's steps arrived in a bunch, the time for a step came out near zero,
+  and the peer outranked all others for as long as it stayed. Found on the dashboard, which showed 686,342 guesses a second. The
+  anchor now goes by a peer's quickest rounds, and never believes a step shorter than a twelfth of a round.

@@ -182,7 +182,8 @@ impl Audition {
         let (opening, later) = self.rounds.split_first().expect("an audition has rounds");
         let answer = later.iter().map(|&(first, _)| first).min().unwrap_or_default();
         let round = later.iter().map(|&(_, all)| all).min().unwrap_or_default();
-        let step = round.saturating_sub(answer) / (STEPS as u32 - 1);
+        // Steps that arrive in a bunch were not made in no time.
+        let step = (round.saturating_sub(answer) / (STEPS as u32 - 1)).max(round / 12);
         let read = opening.0.saturating_sub(answer) / self.script.prompt_tokens as u32;
         Speed { round_trip: answer.saturating_sub(step), step, read }
     }
