@@ -41,3 +41,10 @@ election had happened to succeed. A replica that is saving a ballot now neither 
 - **A peer could seem to guess in no time.** If an audition's steps arrived in a bunch, the time for a step came out near zero,
   and the peer outranked all others for as long as it stayed. Found on the dashboard, which showed 686,342 guesses a second. The
   anchor now goes by a peer's quickest rounds, and never believes a step shorter than a twelfth of a round.
+
+
+## One long word could kill every anchor that ran a real model
+llama.cpp splits the text of many model families, Mistral's among them, with `std::regex`, which recurses at every character
+of a word. A prompt with 12,000 letters in a row overflowed a 2 MiB stack, and the gateway would have put the same question to
+each anchor in turn. SmolLM2 is split by other code, so no test saw it; reading llama.cpp did, and a copy of that file relabelled
+with Mistral's splitter showed it. Text is now tokenized on a stack whose size follows its length.

@@ -1,5 +1,7 @@
 //! A model's own tokenizer.
 
+use std::thread;
+
 use aho_corasick::AhoCorasick;
 use llama_cpp_2::model::LlamaModel;
 use llama_cpp_2::token::LlamaToken;
@@ -10,6 +12,10 @@ use crate::Error;
 use crate::template::Template;
 
 const ZERO_WIDTH_SPACE: char = '\u{200b}';
+/// Enough to tokenize a text of short words.
+const STACK_BYTES: usize = 2 << 20;
+/// Several times what `std::regex` was seen to need. Only the part that is used takes memory.
+const STACK_BYTES_PER_BYTE: usize = 2 << 10;
 
 pub(crate) struct Vocabulary {
     inner: LlamaVocab<'static>,
@@ -55,6 +61,18 @@ impl Vocabulary {
         self.endings.contains(&token)
     }
 
+    /// llama.cpp splits many models' text with `std::regex`, which recurses at every character of a
+    /// word. So this runs on a stack that has room for the whole text to be one word.
+    fn tokenize(&self, text: &str, with_controls: bool) -> Vec<Token> {
+        let work = || self.inner.tokenize(text.as_bytes(), false, with_controls);
+        let roomy =
+            thread::Builder::new().stack_size(STACK_BYTES + STACK_BYTES_PER_BYTE * text.len());
+        let tokens = thread::scope(|scope| {
+            roomy.spawn_scoped(scope, work).expect("the tokenizer needs a thread").join()
+        });
+        self.begun(tokens.expect("the tokenizer has failed"))
+    }
+
     /// Adds the token that opens a text, if the model wants one and no template has written it.
     fn begun(&self, mut tokens: Vec<LlamaToken>) -> Vec<Token> {
         let begin = if self.inner.bos().0 < 0 { self.inner.eos() } else { self.inner.bos() };
@@ -82,11 +100,11 @@ impl Tokenizer for Vocabulary {
         let defuse = |it: &Message| Message { role: it.role, content: self.defuse(&it.content) };
         let messages: Vec<Message> = messages.iter().map(defuse).collect();
         let template = self.template.as_ref().expect("a target has a chat template");
-        self.begun(self.inner.tokenize(template.render(&messages).as_bytes(), false, true))
+        self.tokenize(&template.render(&messages), true)
     }
 
     fn encode_text(&self, text: &str) -> Vec<Token> {
-        self.begun(self.inner.tokenize(text.as_bytes(), false, false))
+        self.tokenize(text, false)
     }
 
     fn bytes(&self, token: Token) -> &[u8] {

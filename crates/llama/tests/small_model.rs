@@ -134,3 +134,22 @@ fn a_guesser_passes_on_a_text_that_it_cannot_read() {
     guesser.read(3, &[]);
     assert_eq!(guesser.guess(&[Vec::new()], &sampling)[0].len(), 4);
 }
+
+#[test]
+fn one_very_long_word_does_not_overflow_the_stack() {
+    // SmolLM2's text is split by hand-written code. Mistral's, called tekken, goes to `std::regex`.
+    let mut file = fs::read(&*FILE).unwrap();
+    let find = |bytes: &[u8], part: &[u8]| bytes.windows(part.len()).position(|it| it == part);
+    let key = find(&file, b"tokenizer.ggml.pre").unwrap();
+    let value = key + find(&file[key..], b"smollm").unwrap();
+    file[value..][..6].copy_from_slice(b"tekken");
+    let copy = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&copy, file).unwrap();
+
+    let tokenizer = Weights::load(copy.path()).unwrap().tokenizer();
+    let word = "a".repeat(100_000);
+    for tokens in [tokenizer.encode_text(&word), tokenizer.encode_chat(&question(&word))] {
+        let bytes: usize = tokens.iter().map(|&token| tokenizer.bytes(token).len()).sum();
+        assert!(bytes >= word.len());
+    }
+}
