@@ -48,3 +48,8 @@ llama.cpp splits the text of many model families, Mistral's among them, with `st
 of a word. A prompt with 12,000 letters in a row overflowed a 2 MiB stack, and the gateway would have put the same question to
 each anchor in turn. SmolLM2 is split by other code, so no test saw it; reading llama.cpp did, and a copy of that file relabelled
 with Mistral's splitter showed it. Text is now tokenized on a stack whose size follows its length.
+
+## A response with `"store": false` could be kept
+What erased it was made only after the stream had opened, by a handler that ends when its client leaves. A client that left
+during the opening therefore left its reply in the ledger for the whole retention. Found by reading. Erasing is now the duty of
+the `Reply`, which exists whether or not the client has stayed.

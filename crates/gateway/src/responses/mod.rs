@@ -28,7 +28,7 @@ use crate::headers::{facts, idempotency_key};
 use crate::keys::Caller;
 use crate::request::{ChatRequest, Dialect};
 use crate::routes::Api;
-use crate::streams::{Broken, Reply, Streams, Terms};
+use crate::streams::{Broken, Reply, Terms};
 use crate::{ApiError, body, events};
 
 /// `POST /v1/responses`.
@@ -43,21 +43,20 @@ pub(crate) async fn create(
     let key = idempotency_key(&headers)?;
     let model = api.model_for(&request).await?;
     let name = Name::new(&api.streams, caller.id, key);
-    let stream = name.stream(caller.id);
     let terms = Terms {
-        stream,
+        stream: name.stream(caller.id),
         repeatable: key.is_some(),
         background,
+        unstored: !label.store,
         label: label.encode()?,
         ..Terms::default()
     };
     let reply = api.open(caller, request, terms).await?;
 
-    let unstored = (!label.store).then(|| Unstored { streams: api.streams.clone(), stream });
     let outline = Outline { name, model, label, opened: reply.opened.clone() };
     let facts = facts(&outline.opened);
     let response = if streamed {
-        events::respond(reply, Story::new(outline, 0, unstored))
+        events::respond(reply, Story::new(outline, 0))
     } else if background && !outline.opened.ended {
         Json(outline.in_progress()).into_response()
     } else {
@@ -102,7 +101,7 @@ pub(crate) async fn retrieve(
         return Err(ApiError::invalid("starting_after", message));
     }
     let (facts, reply) = (facts(&outline.opened), kept.reread(&outline));
-    Ok((facts, events::respond(reply, Story::new(outline, seen, None))).into_response())
+    Ok((facts, events::respond(reply, Story::new(outline, seen))).into_response())
 }
 
 /// `POST /v1/responses/{id}/cancel`.
@@ -177,20 +176,4 @@ async fn read_to_end(mut reply: Reply, outline: &Outline) -> Result<Json<Value>,
 fn not_found() -> ApiError {
     let message = "this API key has no such response; it may have been deleted, or have expired";
     ApiError::new(StatusCode::NOT_FOUND, "response_not_found", message)
-}
-
-/// Erases a response that was not to be stored, once its client has all of it or has gone.
-struct Unstored {
-    streams: Arc<Streams>,
-    stream: StreamId,
-}
-
-impl Drop for Unstored {
-    fn drop(&mut self) {
-        let (streams, stream) = (self.streams.clone(), self.stream);
-        // Without a runtime, or a quorum, it is erased when the ledger's retention ends.
-        if let Ok(runtime) = tokio::runtime::Handle::try_current() {
-            runtime.spawn(async move { streams.erase(stream).await });
-        }
-    }
 }

@@ -7,7 +7,6 @@ use protocol::serving::Opened;
 use serde::Serialize;
 use serde_json::{Value, json};
 
-use super::Unstored;
 use super::object::{Ending, Outline, part};
 use crate::ApiError;
 use crate::events::{Narrator, data};
@@ -28,7 +27,6 @@ pub(super) struct Story {
     text: String,
     page: Page,
     closed: bool,
-    _unstored: Option<Unstored>,
 }
 
 /// Numbers events, and holds those that are yet to be sent.
@@ -64,14 +62,13 @@ struct Delta<'a> {
 
 impl Story {
     /// For a client that has `seen` so many events.
-    pub(super) fn new(outline: Outline, seen: u64, unstored: Option<Unstored>) -> Self {
+    pub(super) fn new(outline: Outline, seen: u64) -> Self {
         Self {
             message_id: outline.name.message_id(),
             outline,
             text: String::new(),
             page: Page { next_number: 0, seen, events: Vec::new() },
             closed: false,
-            _unstored: unstored,
         }
     }
 

@@ -48,6 +48,8 @@ pub(crate) struct Terms {
     pub(crate) repeatable: bool,
     /// It runs to its end whether or not anyone reads it.
     pub(crate) background: bool,
+    /// It is erased as soon as its caller has all of it, or has gone.
+    pub(crate) unstored: bool,
     /// Kept with the stream, for whichever gateway is asked about it.
     pub(crate) label: Vec<u8>,
     /// How much of the reply the caller has already.
@@ -140,7 +142,7 @@ impl Streams {
     async fn open_and_follow(self: Arc<Self>, wish: Wish) -> Result<Reply, Refusal> {
         let asked = Instant::now();
         let Wish { caller, chat, privacy, terms } = wish;
-        let Terms { stream, repeatable, background, label, seen } = terms;
+        let Terms { stream, repeatable, background, unstored, label, seen } = terms;
         let resuming = seen > Position(0);
         let opening = Opening { stream, caller, chat, privacy, resuming, background, label };
         let question = |ticket| FromGateway::Open { ticket, opening: opening.clone() };
@@ -156,7 +158,10 @@ impl Streams {
         }
         let transcript = self.switchboard().follow(stream, opened.owner, repeatable || background);
         let asked = (!resuming).then_some(asked);
-        Ok(Reply::new(self, stream, &opening.chat.stop, opened, transcript, seen, asked))
+        let mut reply =
+            Reply::new(self, stream, &opening.chat.stop, opened, transcript, seen, asked);
+        reply.unstored = unstored;
+        Ok(reply)
     }
 
     /// Reads from its start a stream that an errand has found. Leaving does not cancel it.

@@ -19,6 +19,8 @@ const MAX_STEPS: usize = 128;
 pub(crate) struct Reply {
     stream: StreamId,
     pub(crate) opened: Opened,
+    /// Dropping it also erases the stream.
+    pub(super) unstored: bool,
     streams: Arc<Streams>,
     transcript: watch::Receiver<Transcript>,
     text: ReplyText,
@@ -69,6 +71,7 @@ impl Reply {
         Self {
             stream,
             opened,
+            unstored: false,
             streams,
             transcript,
             text: ReplyText::new(stop),
@@ -153,5 +156,12 @@ impl Reply {
 impl Drop for Reply {
     fn drop(&mut self) {
         self.streams.switchboard().leave(self.stream, &self.transcript);
+        // Without a runtime, or a quorum, it is erased when the ledger's retention ends.
+        if self.unstored
+            && let Ok(runtime) = tokio::runtime::Handle::try_current()
+        {
+            let (streams, stream) = (self.streams.clone(), self.stream);
+            runtime.spawn(async move { streams.erase(stream).await });
+        }
     }
 }

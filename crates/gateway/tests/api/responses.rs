@@ -1,10 +1,10 @@
 //! The Responses API, each request going to a gateway that has never seen the response.
 
 use model::Finish;
-use protocol::serving::{DraftCounts, End};
+use protocol::serving::{DraftCounts, End, Errand, FromGateway};
 use serde_json::{Value, json};
 
-use crate::rig::{Event, FINISHED, Ledger, Response, Rig};
+use crate::rig::{Event, FINISHED, Ledger, Response, Rig, opened};
 
 const CREATE: &str = "POST /v1/responses";
 /// A character cut in two, and the start of a stop string that is held back and then completed.
@@ -160,6 +160,21 @@ async fn a_response_that_is_not_to_be_stored_is_erased_once_it_has_been_sent() {
             create(&mut ledger, &mut rig, json!({"store": false, "stream": stream})).await;
         assert_eq!((response.status, ledger.streams.len()), (200, 0));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unstored_response_is_erased_though_its_client_left_before_it_opened() {
+    let mut rig = Rig::start().await;
+    let body = request(json!({"store": false})).to_string().into_bytes();
+    let response = rig.send(CREATE, &[], body);
+    let asked = rig.hear_open().await;
+    response.abort();
+    assert_eq!(rig.all_heard().await, []);
+    rig.answer(&asked, Ok(opened()));
+    let erases = |(_, message): &(usize, FromGateway)| {
+        matches!(message, FromGateway::Errand { errand: Errand::Erase, .. })
+    };
+    assert!(rig.all_heard().await.iter().any(erases));
 }
 
 #[tokio::test(start_paused = true)]
