@@ -1,12 +1,19 @@
 //! The headers that the three APIs share.
 
-use axum::http::{HeaderMap, HeaderValue};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, HeaderValue, header};
 use protocol::serving::Opened;
 
 use crate::ApiError;
 
 pub(crate) const IDEMPOTENCY_KEY: &str = "Idempotency-Key";
 const MAX_KEY_BYTES: usize = 255;
+
+pub(crate) fn bearer_token(request: &Parts) -> Option<&str> {
+    let credentials = request.headers.get(header::AUTHORIZATION)?.to_str().ok()?;
+    let (scheme, token) = credentials.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
+}
 
 pub(crate) fn idempotency_key(headers: &HeaderMap) -> Result<Option<&[u8]>, ApiError> {
     match headers.get(IDEMPOTENCY_KEY).map(HeaderValue::as_bytes) {

@@ -3,21 +3,15 @@
 use std::sync::Arc;
 
 use axum::extract::FromRequestParts;
+use axum::http::StatusCode;
 use axum::http::request::Parts;
-use axum::http::{StatusCode, header};
-use protocol::{CallerId, Privacy};
+use protocol::Privacy;
 use secrets::{Grant, Kind};
 
-use crate::routes::Api;
+use crate::api::{Api, Caller};
+use crate::headers::bearer_token;
 use crate::visits::Visit;
 use crate::{ApiError, patrons};
-
-/// Someone who has shown a valid API key, or a patron where patrons are let in.
-pub(crate) struct Caller {
-    pub(crate) id: CallerId,
-    /// The least that its streams have.
-    pub(crate) privacy: Privacy,
-}
 
 impl FromRequestParts<Arc<Api>> for Caller {
     type Rejection = ApiError;
@@ -54,10 +48,4 @@ impl FromRequestParts<Arc<Api>> for Operator {
 /// What the request's key is granted, if it is of this `kind`.
 fn shown(request: &Parts, api: &Api, kind: Kind) -> Option<Arc<Grant>> {
     api.keys.find(kind, bearer_token(request)?)
-}
-
-pub(crate) fn bearer_token(request: &Parts) -> Option<&str> {
-    let credentials = request.headers.get(header::AUTHORIZATION)?.to_str().ok()?;
-    let (scheme, token) = credentials.split_once(' ')?;
-    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
 }

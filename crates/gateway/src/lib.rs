@@ -6,6 +6,7 @@
 //! `streams` opens and follows streams and knows nothing of HTTP; `chat` and `responses` are wire
 //! formats over it and know nothing of anchors.
 
+mod api;
 mod body;
 mod chat;
 mod connections;
@@ -35,11 +36,11 @@ use prometheus_client::registry::Registry;
 use protocol::Address;
 use secrets::Keyring;
 
-pub use chat::finish_reason;
 pub use error::ApiError;
 pub use keys::Operator;
 pub use operator::overview;
 pub use request::{Names, parse_chat};
+pub use streams::finish_reason;
 
 use crate::meters::Meters;
 use crate::streams::Streams;

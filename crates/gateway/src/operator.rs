@@ -12,7 +12,7 @@ use axum::response::IntoResponse;
 use serde::Deserialize;
 
 use self::overview::Overview;
-use crate::routes::Api;
+use crate::api::Api;
 use crate::{ApiError, Operator};
 
 /// Longer than any peer's name.

@@ -6,7 +6,7 @@
 use axum::http::request::Parts;
 use protocol::CallerId;
 
-use crate::keys::bearer_token;
+use crate::headers::bearer_token;
 
 /// All that the chat page needs.
 const PATHS: [&str; 2] = ["/v1/chat/completions", "/v1/models"];

@@ -10,63 +10,14 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get, post};
 use axum::{Json, Router};
 use protocol::serving::Refusal;
-use secrets::Keyring;
 use serde_json::{Value, json};
 
-use crate::keys::Caller;
+use crate::api::{Api, Caller};
 use crate::meters::Meters;
-use crate::request::ChatRequest;
-use crate::streams::{Reply, Streams, Terms, Wish};
+use crate::streams::Streams;
 use crate::{ApiError, Settings, body, chat, operator, pages, responses};
 
 const OPENAPI: &str = include_str!("../openapi.json");
-/// Stands for whichever model is served.
-const ANY_MODEL: &str = "default";
-
-/// What every route can reach.
-pub(crate) struct Api {
-    pub(crate) streams: Arc<Streams>,
-    pub(crate) keys: Keyring,
-    /// Whether patrons may do without a key.
-    pub(crate) patrons: bool,
-}
-
-impl Api {
-    /// The name of the model being served, provided that it is the one `wanted`.
-    pub(crate) async fn model(&self, wanted: Option<&str>) -> Result<String, ApiError> {
-        let served = self.streams.model().await?;
-        if wanted.is_some_and(|wanted| wanted != served && wanted != ANY_MODEL) {
-            let message = format!("there is no such model; this service has `{served}`");
-            let error = ApiError::new(StatusCode::NOT_FOUND, "model_not_found", message);
-            return Err(error.about("model"));
-        }
-        Ok(served)
-    }
-
-    /// As [`model`](Self::model), for a request for a reply, which must name one.
-    pub(crate) async fn model_for(&self, request: &ChatRequest) -> Result<String, ApiError> {
-        let wanted = request.model.as_deref().ok_or_else(|| {
-            let message = format!("name a `model`; `{ANY_MODEL}` means whichever is served");
-            ApiError::invalid("model", message)
-        })?;
-        self.model(Some(wanted)).await
-    }
-
-    /// Starts or finds the stream that `request` asks for. Every API opens its streams here.
-    pub(crate) async fn open(
-        &self,
-        caller: Caller,
-        request: ChatRequest,
-        terms: Terms,
-    ) -> Result<Reply, ApiError> {
-        let ChatRequest { chat, names, privacy, .. } = request;
-        let wish = Wish { caller: caller.id, chat, privacy: privacy.max(caller.privacy), terms };
-        self.streams.open(wish).await.map_err(|refusal| match refusal {
-            Refusal::Invalid { field, message } => names.blame(&field, &message),
-            refusal => refusal.into(),
-        })
-    }
-}
 
 /// The paths of the API. Tests hold [`OPENAPI`] to them, and to their answers.
 fn documented() -> Vec<(&'static str, MethodRouter<Arc<Api>>)> {

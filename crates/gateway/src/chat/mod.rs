@@ -10,14 +10,11 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use protocol::Position;
 
-pub use response::finish_reason;
-
 use self::response::{Extras, Format};
+use crate::api::{Api, Caller};
 use crate::fields::{self, Field};
 use crate::headers::{self, IDEMPOTENCY_KEY, idempotency_key};
-use crate::keys::Caller;
 use crate::request::{ChatRequest, Dialect};
-use crate::routes::Api;
 use crate::streams::{Terms, keyed_stream};
 use crate::{ApiError, body, events};
 

@@ -1,6 +1,6 @@
 //! A completion on the wire: whole, or as one server-sent event for each token.
 
-use model::{Finish, Token};
+use model::Token;
 use protocol::serving::Opened;
 use protocol::{Position, StreamId};
 use serde::Serialize;
@@ -9,18 +9,10 @@ use serde_json::Value;
 use crate::events::{Narrator, data};
 use crate::fields::Field;
 use crate::request::Dialect;
-use crate::streams::{Completion, Progress, Step};
+use crate::streams::{Completion, Progress, Step, finish_reason};
 use crate::{ApiError, drafts};
 
 const CHUNK: &str = "chat.completion.chunk";
-
-/// What the API calls a way to finish.
-pub fn finish_reason(finish: Finish) -> &'static str {
-    match finish {
-        Finish::Stop => "stop",
-        Finish::Length => "length",
-    }
-}
 
 /// What a response should hold besides the text.
 #[derive(Clone, Copy)]

@@ -23,11 +23,10 @@ use self::label::Label;
 use self::name::Name;
 use self::object::{Ending, Outline};
 use self::story::Story;
+use crate::api::{Api, Caller};
 use crate::fields::{self, Field};
 use crate::headers::{facts, idempotency_key};
-use crate::keys::Caller;
 use crate::request::{ChatRequest, Dialect};
-use crate::routes::Api;
 use crate::streams::{Broken, Reply, Terms};
 use crate::{ApiError, body, events};
 

@@ -20,6 +20,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
+pub use reply::finish_reason;
 pub(crate) use reply::{Completion, Progress, Reply, Step};
 pub(crate) use transcript::Broken;
 

@@ -10,7 +10,6 @@ use tokio::time::Instant;
 
 use super::Streams;
 use super::transcript::{Broken, Transcript};
-use crate::finish_reason;
 
 /// Keeps each write to a client who is far behind to a modest size.
 const MAX_STEPS: usize = 128;
@@ -49,6 +48,14 @@ pub(crate) struct Completion {
     pub(crate) tokens: Position,
     pub(crate) finish: Finish,
     pub(crate) drafts: DraftCounts,
+}
+
+/// What the API and the metrics call a way to finish.
+pub fn finish_reason(finish: Finish) -> &'static str {
+    match finish {
+        Finish::Stop => "stop",
+        Finish::Length => "length",
+    }
 }
 
 /// What was ready together.
