@@ -53,3 +53,12 @@ with Mistral's splitter showed it. Text is now tokenized on a stack whose size f
 What erased it was made only after the stream had opened, by a handler that ends when its client leaves. A client that left
 during the opening therefore left its reply in the ledger for the whole retention. Found by reading. Erasing is now the duty of
 the `Reply`, which exists whether or not the client has stayed.
+
+## The request after an early refusal hit a broken pipe
+A gateway answered 401, 404 or 405 without reading the body. If that body had not arrived yet, hyper then closed the
+connection without saying so, and the client's next request on it failed. llm-comply found it. An unwanted body is now
+read and dropped; if it takes over a second, the answer says `Connection: close`.
+
+## aiperf showed no draft statistics
+They came with the last token and again with the usage chunk, and aiperf silently drops statistics that come twice.
+Running it found this. They now come once.
