@@ -15,6 +15,8 @@ use crate::raft::{Entry, Image, LogId, Members, Snapshot, SnapshotMeta, Types};
 use crate::storage::Snapshots;
 use crate::{Error, Pace, lock};
 
+pub(crate) type Raft = openraft::Raft<Types, Applier>;
+
 /// The machine, and how far along the log it is. Clones share them.
 #[derive(Clone)]
 pub(crate) struct Applier {

@@ -16,14 +16,14 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::applier::Applier;
+use crate::applier::{Applier, Raft};
 use crate::error::Alarm;
 use crate::machine::Opaque;
 use crate::metrics::Metrics;
 use crate::network::answering::ask_raft;
 use crate::network::messages::{Reply, Request};
 use crate::network::peers::Peers;
-use crate::raft::{self, Raft, Runtime};
+use crate::raft::{self, Runtime};
 use crate::rejoin::{self, Floor, Report};
 use crate::storage::{self, Log, Recovered, StoredImage, Writer};
 use crate::{Disk, Error, Listing, Settings, Standing, Unavailable, standing, steward};

@@ -11,7 +11,6 @@ use openraft::{Config, SnapshotPolicy, TokioRuntime};
 use protocol::AnchorId;
 use serde::{Deserialize, Serialize};
 
-use crate::applier::Applier;
 use crate::members::Place;
 
 /// How long a follower stays loyal to a silent leader, and a leader goes on without a quorum. It
@@ -26,7 +25,6 @@ openraft::declare_raft_types!(
     pub(crate) Types: D = Command, R = Bytes, NodeId = AnchorId, Node = Place, AsyncRuntime = Runtime
 );
 
-pub(crate) type Raft = openraft::Raft<Types, Applier>;
 pub(crate) type Entry = alias::EntryOf<Types>;
 pub(crate) type LogId = alias::LogIdOf<Types>;
 pub(crate) type Members = alias::StoredMembershipOf<Types>;

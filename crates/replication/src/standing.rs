@@ -11,9 +11,10 @@ use rand::rngs::SmallRng;
 use tokio::time::sleep;
 
 use crate::Error;
+use crate::applier::Raft;
 use crate::network::messages::Request;
 use crate::node::Node;
-use crate::raft::{LEASE, Raft, Types};
+use crate::raft::{LEASE, Types};
 
 const TICK: Duration = Duration::from_millis(10);
 /// A replica further behind than this many entries is catching up, not following.

@@ -11,9 +11,10 @@ use protocol::{Address, AnchorId};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
+use crate::applier::Raft;
 use crate::members::{Candidacy, Change, Health, Place, next_change};
 use crate::node::Node;
-use crate::raft::{Ballot, LEASE, LogId, Members, Raft, Types};
+use crate::raft::{Ballot, LEASE, LogId, Members, Types};
 use crate::standing::LONGEST_LAG;
 
 const BETWEEN_CHANGES: Duration = Duration::from_millis(100);
