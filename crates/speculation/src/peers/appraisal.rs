@@ -5,18 +5,11 @@ use std::time::Duration;
 use protocol::report::{Appraisal, Standing};
 
 use super::Post;
-use super::pool::Peer;
+use super::pool::{Benching, Peer};
 use super::speed::MIN_WORTH;
 
 /// Steps that seem quicker than this arrived in a bunch, and say nothing of the peer's speed.
 const SHORTEST_TIMED_STEP: Duration = Duration::from_micros(100);
-
-/// What was known of a peer as it went to the bench, which wipes its record.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Benching {
-    standing: Standing,
-    accuracy: Option<f32>,
-}
 
 impl Peer {
     /// Why this peer, which is about to be benched, deserves it.

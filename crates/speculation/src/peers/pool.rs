@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use protocol::drafting::{Draft, Job};
+use protocol::report::Standing;
 use protocol::{ChatId, JobId, Privacy, StreamId};
 
-use super::appraisal::Benching;
 use super::audition::{Audition, Turn};
 use super::speed::{MIN_WORTH, Speed};
-use super::{Claim, Record, Scripts, Seat};
+use super::{Claim, PeerId, Record, Scripts, Seat};
 use crate::stream::Stream;
 
 /// Auditions are chatty, so only this many run at once.
@@ -22,10 +22,6 @@ const GUESSES_TO_FORGIVE: u32 = 1000;
 
 /// Anchors compare their peers as if their passes all took this long.
 const STANDARD_PASS: Duration = Duration::from_millis(50);
-
-/// One connection from a peer. A peer that connects again is a stranger.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct PeerId(pub u64);
 
 /// How many peers stand where.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -60,6 +56,13 @@ pub(crate) struct Peer {
     pub(super) benched: Option<Benching>,
     pub(super) strikes: u32,
     right_since_strike: u32,
+}
+
+/// What was known of a peer as it went to the bench, which wipes its record.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Benching {
+    pub(super) standing: Standing,
+    pub(super) accuracy: Option<f32>,
 }
 
 /// The text that a peer last worked on, which it still has in its cache.
