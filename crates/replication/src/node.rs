@@ -21,10 +21,10 @@ use crate::error::Alarm;
 use crate::machine::Opaque;
 use crate::metrics::Metrics;
 use crate::network::answering::ask_raft;
-use crate::network::messages::{Reply, Request};
+use crate::network::messages::{Reply, Report, Request};
 use crate::network::peers::Peers;
 use crate::raft::{self, Runtime};
-use crate::rejoin::{self, Floor, Report};
+use crate::rejoin::{self, Floor};
 use crate::storage::{self, Log, Recovered, StoredImage, Writer};
 use crate::{Disk, Error, Listing, Settings, Standing, Unavailable, standing, steward};
 

@@ -22,17 +22,14 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use futures::future::join_all;
-use model::Fingerprint;
 use openraft::{EntryPayload, Membership};
 use protocol::{Address, AnchorId};
-use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::members::Place;
-use crate::network::messages::{Reply, Request};
+use crate::network::messages::{Enrolled, Enrolment, Reply, Report, Request};
 use crate::node::Node;
 use crate::raft::{Ballot, Entry, LogId};
-use crate::steward::{Enrolled, Enrolment};
 use crate::storage::{ClusterId, Holdings};
 use crate::{Error, Settings, lock};
 
@@ -44,15 +41,6 @@ const LONGEST_ENROLMENT: Duration = Duration::from_millis(500);
 const BETWEEN_COMPLAINTS: Duration = Duration::from_secs(5);
 /// A refused replica goes on reporting for this long, since the others may be waiting to hear it.
 const LINGER: Duration = Duration::from_secs(2);
-
-/// What a replica says of itself.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Report {
-    /// Differs at every start.
-    pub(crate) life: u64,
-    pub(crate) model: Fingerprint,
-    pub(crate) holdings: Holdings,
-}
 
 /// The last entry that this replica may have acknowledged and then lost.
 #[derive(Default)]

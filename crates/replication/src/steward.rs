@@ -7,40 +7,19 @@ use std::time::Duration;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::Precondition;
 use openraft::{ChangeMembers, EntryPayload, Instant as _, LogIdOptionExt, Membership, ReadPolicy};
-use protocol::{Address, AnchorId};
-use serde::{Deserialize, Serialize};
+use protocol::AnchorId;
 use tokio::time::{Instant, sleep};
 
 use crate::applier::Raft;
 use crate::members::{Candidacy, Change, Health, Place, next_change};
+use crate::network::messages::{Enrolled, Enrolment};
 use crate::node::Node;
-use crate::raft::{Ballot, LEASE, LogId, Members, Types};
+use crate::raft::{LEASE, Members, Types};
 use crate::standing::LONGEST_LAG;
 
 const BETWEEN_CHANGES: Duration = Duration::from_millis(100);
 /// Bounds every list of anchors. Far more than one leader can feed.
 const MOST_REPLICAS: usize = 512;
-
-/// A replica that takes itself for a learner asks the leader whether it is one.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Enrolment {
-    pub(crate) id: AnchorId,
-    /// Given by a replica that is new, and wants to be listed if it is not.
-    pub(crate) address: Option<Address>,
-}
-
-/// The leader's word on an [`Enrolment`].
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) enum Enrolled {
-    /// It has had no vote since the entry `floor` or earlier, and that entry is committed.
-    Learner {
-        ballot: Ballot,
-        floor: LogId,
-    },
-    Removed,
-    /// The cluster has a lone voter, or too many replicas.
-    Closed,
-}
 
 /// None if this replica does not lead, or the asker must ask again.
 pub(crate) async fn enrol(node: &Node, raft: &Raft, asker: Enrolment) -> Option<Enrolled> {

@@ -6,13 +6,11 @@ use openraft::raft::{
     AppendEntriesRequest, AppendError, ConflictHint, SnapshotResponse, TransferLeaderRequest,
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
-use protocol::AnchorId;
+use protocol::{Address, AnchorId};
 use serde::{Deserialize, Serialize};
 
-use crate::raft::{Command, LogId, SnapshotMeta, Types, Vote};
-use crate::rejoin::Report;
-use crate::steward::{Enrolled, Enrolment};
-use crate::storage::ClusterId;
+use crate::raft::{Ballot, Command, LogId, SnapshotMeta, Types, Vote};
+use crate::storage::{ClusterId, Holdings};
 
 /// The most calls that one link has unanswered. It covers seconds of a slow disk under full load.
 pub(super) const MOST_CALLS: usize = 16_384;
@@ -72,6 +70,36 @@ pub(crate) enum Reply {
         index: u64,
         outcome: Bytes,
     },
+}
+
+/// What a replica says of itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    /// Differs at every start.
+    pub(crate) life: u64,
+    pub(crate) model: Fingerprint,
+    pub(crate) holdings: Holdings,
+}
+
+/// A replica that takes itself for a learner asks the leader whether it is one.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Enrolment {
+    pub(crate) id: AnchorId,
+    /// Given by a replica that is new, and wants to be listed if it is not.
+    pub(crate) address: Option<Address>,
+}
+
+/// The leader's word on an [`Enrolment`].
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Enrolled {
+    /// It has had no vote since the entry `floor` or earlier, and that entry is committed.
+    Learner {
+        ballot: Ballot,
+        floor: LogId,
+    },
+    Removed,
+    /// The cluster has a lone voter, or too many replicas.
+    Closed,
 }
 
 /// Why a follower did not take entries.
