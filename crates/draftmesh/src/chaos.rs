@@ -10,6 +10,7 @@ use lab::chaos::crowd::{Crowd, Gateways};
 use lab::chaos::faults::Kind;
 use lab::chaos::history::{Load, Recorder, Terms};
 use lab::{chaos, cluster};
+use link::Connector;
 use tokio_util::sync::CancellationToken;
 
 const FLEET: &str = include_str!("../../../benchmark/fleet-600.json");
@@ -67,8 +68,11 @@ struct Local {
 #[derive(clap::Args)]
 struct Remote {
     /// The gateways, separated by commas.
-    #[arg(long, required = true, value_name = "http://HOST:PORT", value_delimiter = ',')]
+    #[arg(long, required = true, value_name = "https://HOST:PORT", value_delimiter = ',')]
     urls: Vec<String>,
+    /// With https URLs: the certificate of the authority that signed the gateways' own.
+    #[arg(long, value_name = "FILE")]
+    authority: Option<PathBuf>,
     /// A file of API keys, one a line. Twenty give each caller its own.
     #[arg(long, value_name = "FILE")]
     api_keys: PathBuf,
@@ -131,8 +135,16 @@ impl Local {
 }
 
 async fn press(remote: Remote) -> Result<()> {
-    let Remote { urls, api_keys, history, duration, load, seed, anchors, grace, retention } =
+    let Remote { urls, api_keys, history, duration, load, seed, anchors, grace, retention, .. } =
         remote;
+    let authority = remote.authority.map(std::fs::read_to_string).transpose();
+    let authority = authority.context("--authority")?;
+    let tls = authority.as_deref().map(Connector::new).transpose().context("--authority")?;
+    let scheme = if tls.is_some() { "https://" } else { "http://" };
+    ensure!(
+        urls.iter().all(|url| url.starts_with(scheme)),
+        "--urls: begin each with https:// and give --authority, or each with http://"
+    );
     let api_keys = std::fs::read_to_string(api_keys).context("--api-keys")?;
     let api_keys: Vec<String> = api_keys.split_whitespace().map(Into::into).collect();
     ensure!(!api_keys.is_empty(), "--api-keys: the file holds no key");
@@ -144,6 +156,6 @@ async fn press(remote: Remote) -> Result<()> {
         tokio::time::sleep(duration).await;
         stop.cancel();
     };
-    let crowd = Crowd::new(Gateways { urls, api_keys }, terms, recorder);
+    let crowd = Crowd::new(Gateways { urls, tls, api_keys }, terms, recorder);
     tokio::join!(crowd.press(&stop), timer).0
 }

@@ -20,7 +20,9 @@ pub use lobby::{Lobby, Place, origin};
 pub use network::{Io, Listener, Network, Tcp};
 #[cfg(feature = "simulation")]
 pub use simulation::Simulated;
-pub use tls::{ANCHOR_NAME, Acceptor, BadCertificate, Identity, ToAnchors, certificate_in};
+pub use tls::{
+    ANCHOR_NAME, Acceptor, BadCertificate, Connector, Identity, ToAnchors, certificate_in,
+};
 
 /// Why a link could not be made, or is of no more use.
 #[derive(Debug, thiserror::Error)]

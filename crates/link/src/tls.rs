@@ -131,6 +131,23 @@ impl fmt::Debug for Acceptor {
     }
 }
 
+/// A client's side of TLS, to a gateway.
+#[derive(Clone, Debug)]
+pub struct Connector(Arc<ClientConfig>);
+
+impl Connector {
+    /// Believes only the certificates of `authority`, which is in PEM.
+    pub fn new(authority: &str) -> Result<Self, BadCertificate> {
+        Ok(Self(Arc::new(client(roots(certificate_in(authority)?)?)?.with_no_client_auth())))
+    }
+
+    /// Succeeds only if the other end's certificate names `host`.
+    pub async fn connect(&self, host: &str, io: impl Io) -> io::Result<Box<dyn Io>> {
+        let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
+        Ok(Box::new(TlsConnector::from(self.0.clone()).connect(name, io).await?))
+    }
+}
+
 /// A peer's network, on which a connection is made only to an anchor of one cluster.
 pub struct ToAnchors {
     network: Arc<dyn Network>,

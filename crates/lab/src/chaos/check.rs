@@ -51,6 +51,8 @@ pub enum Rule {
     Memory,
     /// An erased stream gets 410, and leaves nothing on the disks.
     Erased,
+    /// No log holds a patron's text.
+    QuietLogs,
     /// No gap is longer than the load allows.
     ShortGaps,
     /// Requests are accepted while there is a quorum and room.

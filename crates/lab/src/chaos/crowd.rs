@@ -15,7 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
-use super::history::{Chat, Habit, Load, Millis, Record, Recorder, Terms, now};
+use super::history::{Chat, FIRST_PROBE, Habit, Load, Millis, Record, Recorder, Terms, now};
 use super::patron::Patron;
 pub use super::wire::Gateways;
 use crate::workload::{CALLERS, Workload, arrivals};
@@ -41,8 +41,8 @@ const HABITS: [(Habit, u32); 8] = [
 /// Longer than any anchor can generate within a grace period.
 const ENDLESS_TOKENS: u64 = 5_000;
 
-/// Far beyond the numbers of the other requests.
-const FIRST_KNOCK: u64 = 1_000_000_000;
+/// Far beyond the numbers of the other probes.
+const FIRST_ERASER: u64 = 2 * FIRST_PROBE;
 
 /// The clients of one run.
 pub struct Crowd {
@@ -79,7 +79,8 @@ impl Crowd {
             let delay = Duration::from_millis(30) * place / anchors;
             clients.spawn(self.clone().keep_asking(delay, stop.clone()));
         }
-        clients.spawn(self.clone().keep_knocking(stop.clone()));
+        clients.spawn(self.clone().keep_probing(Habit::Stock, stop.clone()));
+        clients.spawn(self.clone().keep_probing(Habit::Eraser, stop.clone()));
         if self.terms.load == Load::Overload {
             let start = Instant::now();
             for due in arrivals(self.terms.seed, OVERLOAD_PER_SECOND) {
@@ -127,18 +128,22 @@ impl Crowd {
     }
 
     /// Sends tiny requests by the clock, since in an outage every other client is stuck mid-reply.
-    async fn keep_knocking(self: Arc<Self>, stop: CancellationToken) -> Result<()> {
-        let mut knocks = JoinSet::new();
-        for number in (FIRST_KNOCK..).take_while(|_| !stop.is_cancelled()) {
+    async fn keep_probing(self: Arc<Self>, habit: Habit, stop: CancellationToken) -> Result<()> {
+        let (first, reply_tokens, every) = match habit {
+            Habit::Eraser => (FIRST_ERASER, 30, Duration::from_millis(500)),
+            _ => (FIRST_PROBE, 2, Duration::from_millis(200)),
+        };
+        let mut probes = JoinSet::new();
+        for number in (first..).take_while(|_| !stop.is_cancelled()) {
             let crowd = self.clone();
-            knocks.spawn(async move {
-                let mut patron = crowd.plain_patron(number, Habit::Stock, 2);
+            probes.spawn(async move {
+                let mut patron = crowd.plain_patron(number, habit, reply_tokens);
                 patron.chat.body["messages"][1]["content"] = "Are you open?".into();
                 crowd.recorder.write(&Record::Chat(patron.pursue().await))
             });
-            sleep(Duration::from_millis(200)).await;
+            sleep(every).await;
         }
-        knocks.join_all().await.into_iter().collect()
+        probes.join_all().await.into_iter().collect()
     }
 
     /// Returns whether the request was accepted.
@@ -162,6 +167,7 @@ impl Crowd {
             key: (habit != Habit::Stock).then(|| self.key(number)),
             body: self.vary(ask.body(), habit, &mut rng),
             attempts: Vec::new(),
+            erased: None,
         };
         Patron { gateways: &self.gateways, chat, rng }
     }
@@ -170,7 +176,7 @@ impl Crowd {
         let mut body = self.workload.ask(number).body();
         body["max_tokens"] = reply_tokens.into();
         let key = (habit != Habit::Stock).then(|| self.key(number));
-        let chat = Chat { number, habit, caller: 0, key, body, attempts: Vec::new() };
+        let chat = Chat { number, habit, caller: 0, key, body, attempts: Vec::new(), erased: None };
         Patron { gateways: &self.gateways, chat, rng: self.rng(number) }
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -15,6 +15,9 @@ use crate::oracle::Reply;
 
 /// A moment or a length of time.
 pub type Millis = u64;
+
+/// Chats from this number up are tiny, and are sent by the clock, beside the load.
+pub const FIRST_PROBE: u64 = 1_000_000_000;
 
 /// The wall clock, which other machines share.
 pub fn now() -> Millis {
@@ -82,6 +85,8 @@ pub enum Habit {
     Slow,
     /// Walks away.
     Abandoner,
+    /// Erases its stream in mid-reply, and then keeps asking for it.
+    Eraser,
 }
 
 /// One request, and every attempt to get its reply.
@@ -99,6 +104,9 @@ pub struct Chat {
     pub body: Value,
     /// In the order in which they were sent.
     pub attempts: Vec<Attempt>,
+    /// When its erasure was acknowledged.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub erased: Option<Millis>,
 }
 
 /// One HTTP request, and all that came back.
@@ -221,6 +229,8 @@ pub enum Sighting {
     /// The disks showed pieces of text `before` erasure was due, and these were `left` when it
     /// had been due for `overdue`.
     Scanned { at: Millis, before: usize, left: Vec<String>, overdue: Millis },
+    /// A node's log held a piece of a patron's text.
+    Logged { at: Millis, log: PathBuf },
 }
 
 /// A whole run.

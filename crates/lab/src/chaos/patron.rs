@@ -6,7 +6,7 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use tokio::time::{Instant, sleep};
 
-use super::history::{Attempt, Chat, Ending, Habit};
+use super::history::{Attempt, Chat, Ending, Habit, now};
 use super::wire::{Gateways, Manner};
 
 /// How long any client goes without a token before it gives up for good.
@@ -31,6 +31,10 @@ impl Patron<'_> {
         match self.chat.habit {
             Habit::Stock => drop(self.attempt(Manner { patience: PATIENCE, ..manner }).await),
             Habit::Abandoner => drop(self.attempt(briefly).await),
+            Habit::Eraser => {
+                let reached = self.attempt(briefly).await.reached();
+                self.erase(reached).await;
+            }
             Habit::Hopper => self.read_to_the_end(0).await,
             Habit::Resumer => {
                 self.read_to_the_end(0).await;
@@ -70,6 +74,24 @@ impl Patron<'_> {
         );
         self.chat.attempts.extend([one, other]);
         self.carry_on().await;
+    }
+
+    /// Asks again at once, in the next failover, and after it; from the start, and from `reached`.
+    async fn erase(&mut self, reached: u64) {
+        let began = Instant::now();
+        while self.chat.erased.is_none() && began.elapsed() < PATIENCE {
+            let manner = self.manner();
+            match self.gateways.erase(&self.chat, &manner).await {
+                true => self.chat.erased = Some(now()),
+                false => sleep(RETRY).await,
+            }
+        }
+        for seconds in [0, 1, 3, 6] {
+            sleep(Duration::from_secs(seconds)).await;
+            let after = Some(reached).filter(|&reached| reached > 0 && self.rng.random());
+            let manner = Manner { after, leave_after: Some(1), ..self.manner() };
+            self.attempt(manner).await;
+        }
     }
 
     async fn cheat(&mut self) {

@@ -51,7 +51,7 @@ pub async fn run(settings: Settings) -> Result<PathBuf> {
     let path = layout.data.join("history.jsonl");
     let recorder = Arc::new(Recorder::create(&path, terms)?);
     let manifest = cluster.manifest();
-    let gateways = Gateways { urls: manifest.urls, api_keys: manifest.api_keys };
+    let gateways = Gateways { urls: manifest.urls, tls: None, api_keys: manifest.api_keys };
     let crowd = Crowd::new(gateways, terms, recorder.clone());
     let mut saboteur = Saboteur::new(&cluster, &relays, &recorder, terms.seed);
     let stop = CancellationToken::new();
@@ -64,10 +64,14 @@ pub async fn run(settings: Settings) -> Result<PathBuf> {
     };
     tokio::try_join!(crowd.press(&stop), sabotage)?;
 
+    let chats = History::read(&[&path])?.chats;
+    let pieces = Pieces::of(&chats)?;
+    for (log, _) in pieces.find(&[layout.data.join("logs")])? {
+        recorder.write(&Record::Sighting(Sighting::Logged { at: now(), log }))?;
+    }
     if let Some(patience) = erasure_wait {
-        let chats = History::read(&[&path])?.chats;
         let folders = manifest.nodes.into_iter().filter_map(|node| node.data).collect();
-        let watched = watch_erasure(&chats, folders, patience);
+        let watched = watch_erasure(pieces, folders, patience);
         let (sighting, ()) = tokio::try_join!(watched, crowd.abandon_and_return())?;
         recorder.write(&Record::Sighting(sighting))?;
         crowd.revisit(&chats).await?;
@@ -80,13 +84,13 @@ pub async fn run(settings: Settings) -> Result<PathBuf> {
 /// Scans while the text should still be there, which shows that the scan can see it, and then
 /// until it is gone.
 async fn watch_erasure(
-    chats: &[Chat],
+    pieces: Pieces,
     folders: Vec<PathBuf>,
     patience: Duration,
 ) -> Result<Sighting> {
     // The last stream to be abandoned may run for a grace period more.
     let due = now() + GRACE + RETENTION;
-    let search = Arc::new((Pieces::of(chats)?, folders));
+    let search = Arc::new((pieces, folders));
     let scan = || {
         let search = search.clone();
         spawn_blocking(move || search.0.find(&search.1))

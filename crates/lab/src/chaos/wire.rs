@@ -6,8 +6,12 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
-use hyper::{Request, Response};
+use hyper::client::conn::http1;
+use hyper::http::request;
+use hyper::http::uri::Authority;
+use hyper::{Method, Request, Response, Uri};
 use hyper_util::rt::TokioIo;
+use link::{Connector, Io};
 use serde_json::Value;
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::time::error::Elapsed;
@@ -39,8 +43,10 @@ pub(super) struct Manner {
 /// Where requests go, and in whose name.
 #[derive(Clone, Debug)]
 pub struct Gateways {
-    /// Each like `http://host:port`.
+    /// Each like `http://host:port`, or `https://host:port` if there is `tls`.
     pub urls: Vec<String>,
+    /// Whose certificates to believe.
+    pub tls: Option<Connector>,
     /// Callers are spread over these.
     pub api_keys: Vec<String>,
 }
@@ -63,14 +69,15 @@ impl Gateways {
         attempt
     }
 
+    /// Asks for the chat's stream to be erased, and returns whether that was acknowledged.
+    pub(super) async fn erase(&self, chat: &Chat, manner: &Manner) -> bool {
+        let sent = self.send(Method::DELETE, String::new(), chat, manner).await;
+        sent.is_ok_and(|(response, _)| response.status() == 204)
+    }
+
     async fn converse(&self, chat: &Chat, manner: &Manner, seen: &mut Attempt) -> Result<Ending> {
-        let host = self.urls[manner.gateway].trim_start_matches("http://").trim_end_matches('/');
-        let socket = timeout(manner.patience, connect(host, manner.stall.is_some())).await??;
-        let (mut sender, connection) =
-            hyper::client::conn::http1::handshake(TokioIo::new(socket)).await?;
-        let _connection = AbortOnDropHandle::new(tokio::spawn(connection));
-        let request = self.request(host, chat, manner)?;
-        let response = timeout(manner.patience, sender.send_request(request)).await??;
+        let body = manner.other_body.as_ref().unwrap_or(&chat.body).to_string();
+        let (response, _connection) = self.send(Method::POST, body, chat, manner).await?;
         let number = |name| response.headers().get(name)?.to_str().ok()?.parse::<u64>().ok();
         seen.answer = Some(Answer {
             at: now(),
@@ -93,9 +100,36 @@ impl Gateways {
         })
     }
 
-    fn request(&self, host: &str, chat: &Chat, manner: &Manner) -> Result<Request<Full<Bytes>>> {
+    /// The response can be read for as long as the handle is kept.
+    async fn send(
+        &self,
+        method: Method,
+        body: String,
+        chat: &Chat,
+        manner: &Manner,
+    ) -> Result<(Response<Incoming>, AbortOnDropHandle<hyper::Result<()>>)> {
+        let url: Uri = self.urls[manner.gateway].parse()?;
+        let host = url.authority().context("the gateway's URL has no host")?;
+        let io = timeout(manner.patience, self.dial(host, manner.stall.is_some())).await??;
+        let (mut sender, connection) = http1::handshake(TokioIo::new(io)).await?;
+        let connection = AbortOnDropHandle::new(tokio::spawn(connection));
+        let head = self.head(host.as_str(), chat, manner).method(method);
+        let request = head.body(Full::<Bytes>::from(body))?;
+        Ok((timeout(manner.patience, sender.send_request(request)).await??, connection))
+    }
+
+    async fn dial(&self, host: &Authority, slow: bool) -> Result<Box<dyn Io>> {
+        let socket = connect(host.as_str(), slow).await?;
+        Ok(match &self.tls {
+            Some(tls) => tls.connect(host.host(), socket).await?,
+            None => Box::new(socket),
+        })
+    }
+
+    fn head(&self, host: &str, chat: &Chat, manner: &Manner) -> request::Builder {
         let api_key = &self.api_keys[chat.caller % self.api_keys.len()];
-        let mut request = Request::post("/v1/chat/completions")
+        let mut request = Request::builder()
+            .uri("/v1/chat/completions")
             .header("host", host)
             .header("authorization", format!("Bearer {api_key}"))
             .header("content-type", "application/json");
@@ -105,7 +139,7 @@ impl Gateways {
         if let Some(after) = manner.after {
             request = request.header("last-event-id", after);
         }
-        Ok(request.body(manner.other_body.as_ref().unwrap_or(&chat.body).to_string().into())?)
+        request
     }
 }
 

@@ -16,6 +16,9 @@ pub(super) fn check(history: &History, chat: &Chat, verdict: &mut Verdict) {
         let case = Case { history, chat, before: &chat.attempts[..index], attempt };
         let broken = match attempt.other_body {
             Some(_) => case.other_body(verdict),
+            None if chat.erased.is_some_and(|at| at <= attempt.sent) && index > 0 => {
+                case.after_erasure(verdict)
+            }
             None => case.own_body(verdict),
         };
         if let Some((rule, why)) = broken.or_else(|| case.unclear_refusal()) {
@@ -32,10 +35,14 @@ pub(super) fn check(history: &History, chat: &Chat, verdict: &mut Verdict) {
         }
     }
     let accepted = chat.accepted().next().is_some();
-    let persistent = !matches!(chat.habit, Habit::Stock | Habit::Abandoner);
+    let persistent = !matches!(chat.habit, Habit::Stock | Habit::Abandoner | Habit::Eraser);
     if accepted && persistent && chat.finished().is_none() {
         let seen = format!("chat {} ({:?}) was resumed in vain", chat.number, chat.habit);
         verdict.broken(Rule::Finishes, chat.sent(), seen);
+    }
+    if chat.habit == Habit::Eraser && chat.erased.is_none() {
+        let seen = format!("chat {}: its erasure was never acknowledged", chat.number);
+        verdict.broken(Rule::Erased, chat.sent(), seen);
     }
     verdict.count("streams accepted", accepted.into());
     verdict.count("streams finished", chat.finished().is_some().into());
@@ -55,6 +62,16 @@ impl Case<'_> {
         verdict.count("other bodies refused", (self.attempt.status() == Some(422)).into());
         let fine = matches!(self.attempt.status(), None | Some(422 | 503));
         (!fine && self.is_kept()).then_some((Rule::KeyBindsBody, "another body was not refused"))
+    }
+
+    fn after_erasure(&self, verdict: &mut Verdict) -> Broken {
+        verdict
+            .count("requests refused after a DELETE", (self.attempt.status() == Some(410)).into());
+        match self.attempt.status() {
+            Some(410) => None,
+            Some(503) | None => self.unserved(),
+            Some(_) => Some((Rule::Erased, "its client had erased it")),
+        }
     }
 
     fn own_body(&self, verdict: &mut Verdict) -> Broken {
@@ -119,7 +136,7 @@ impl Case<'_> {
     /// A client that resumes leaves after a few seconds, which is within the limit on gaps.
     fn unserved(&self) -> Broken {
         let impatient = self.attempt.ending == Ending::Silent && self.chat.habit != Habit::Stock;
-        let excuses = [Harm::Quorum, Harm::GatewayLink, Harm::Gateway(self.attempt.gateway)];
+        let excuses = [Harm::Quorum, Harm::Gateway(self.attempt.gateway)];
         (!impatient && !self.during(&excuses))
             .then_some((Rule::Available, "not served though there was a quorum"))
     }

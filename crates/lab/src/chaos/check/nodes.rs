@@ -24,6 +24,9 @@ pub(super) fn check(history: &History, verdict: &mut Verdict) {
                     verdict.broken(Rule::Memory, at, format!("{node} held {bytes} bytes"));
                 }
             }
+            Sighting::Logged { at, ref log } => {
+                verdict.broken(Rule::QuietLogs, at, format!("{} holds text", log.display()));
+            }
             Sighting::Scanned { at, before: 0, .. } => {
                 let seen = "the scan saw no text even before erasure, so it shows nothing";
                 verdict.broken(Rule::Erased, at, seen.into());

@@ -2,11 +2,13 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use super::answers::GENERATING;
 use super::{Rule, Verdict};
-use crate::chaos::history::{Attempt, Chat, Fault, Habit, Harm, History, Load, Millis};
+use crate::chaos::history::{
+    Attempt, Chat, Ending, FIRST_PROBE, Fault, Habit, Harm, History, Load, Millis,
+};
 
 /// Tokens committed before the quorum was lost may still be on their way for this long.
 const IN_FLIGHT: Millis = 1_500;
@@ -25,6 +27,7 @@ pub(super) fn check(history: &History, verdict: &mut Verdict) {
         for chat in &history.chats {
             no_progress(outage, chat, verdict);
             no_admission(outage, chat, verdict);
+            no_erasure(outage, chat, verdict);
         }
     }
     shares(history, verdict);
@@ -42,26 +45,44 @@ fn gaps(history: &History, verdict: &mut Verdict) {
     };
     verdict.faults = history.faults.iter().map(|fault| (fault.clone(), 0)).collect();
     for chat in history.chats.iter().filter(|chat| chat.habit != Habit::Slow) {
-        for attempt in chat.accepted() {
-            let excuses = [Harm::Quorum, Harm::GatewayLink, Harm::Gateway(attempt.gateway)];
-            for gap in silences(attempt) {
-                let length = gap.end().saturating_sub(*gap.start());
-                for (_, longest) in verdict.faults.iter_mut().filter(|(f, _)| f.touches(&gap)) {
-                    *longest = length.max(*longest);
-                }
-                if length > limit && !history.harmed(&excuses, gap.clone()) {
-                    let seen = format!("chat {}: a gap of {length} ms", chat.number);
-                    verdict.broken(Rule::ShortGaps, *gap.end(), seen);
-                }
+        for gap in silences(chat) {
+            let length = gap.end().saturating_sub(*gap.start());
+            for (_, longest) in verdict.faults.iter_mut().filter(|(f, _)| f.touches(&gap)) {
+                *longest = length.max(*longest);
+            }
+            if length > limit && !is_excused(history, chat, &gap) {
+                let seen = format!("chat {}: a gap of {length} ms", chat.number);
+                verdict.broken(Rule::ShortGaps, *gap.end(), seen);
             }
         }
     }
 }
 
-/// The spans between one event and the next, or the end.
-fn silences(attempt: &Attempt) -> impl Iterator<Item = RangeInclusive<Millis>> {
-    let times = || attempt.events.iter().map(|event| event.at).chain([attempt.ended]);
-    times().zip(times().skip(1)).map(|(from, to)| from..=to)
+/// The spans between one event and the next, or the end. A client that can resume soon tries
+/// another connection, and its wait goes on there.
+fn silences(chat: &Chat) -> Vec<RangeInclusive<Millis>> {
+    let (mut silences, mut waiting_since) = (Vec::new(), None);
+    for attempt in chat.own_attempts() {
+        for event in &attempt.events {
+            silences.extend(waiting_since.replace(event.at).map(|since| since..=event.at));
+        }
+        if attempt.ending != Ending::Silent
+            || matches!(chat.habit, Habit::Abandoner | Habit::Eraser)
+        {
+            silences.extend(waiting_since.take().map(|since| since..=attempt.ended));
+        }
+    }
+    let last = chat.attempts.last();
+    silences.extend(waiting_since.zip(last).map(|(since, last)| since..=last.ended));
+    silences
+}
+
+/// Only an outage excuses a gap, or a fault of a gateway on which the client was waiting.
+fn is_excused(history: &History, chat: &Chat, gap: &RangeInclusive<Millis>) -> bool {
+    let waited =
+        chat.attempts.iter().filter(|one| one.sent < *gap.end() && *gap.start() < one.ended);
+    let gateways = waited.map(|attempt| Harm::Gateway(attempt.gateway));
+    history.harmed(&gateways.chain([Harm::Quorum]).collect::<Vec<_>>(), gap.clone())
 }
 
 fn no_progress(outage: &Fault, chat: &Chat, verdict: &mut Verdict) {
@@ -110,31 +131,52 @@ fn no_admission(outage: &Fault, chat: &Chat, verdict: &mut Verdict) {
     }
 }
 
+fn no_erasure(outage: &Fault, chat: &Chat, verdict: &mut Verdict) {
+    let silent = outage.from + outage.onset + IN_FLIGHT..outage.until;
+    if let Some(at) = chat.erased.filter(|at| silent.contains(at)) {
+        let seen = format!("chat {} was erased with no quorum", chat.number);
+        verdict.broken(Rule::NeedsQuorum, at, seen);
+    }
+}
+
+/// Looks at every calm between two faults, and at the one after the last.
+fn shares(history: &History, verdict: &mut Verdict) {
+    let mut over = 0;
+    for (index, fault) in history.faults.iter().enumerate() {
+        over = fault.over().max(over);
+        let next = history.faults.get(index + 1).map_or(Millis::MAX, |next| next.from);
+        shares_during(history, over..next, verdict);
+    }
+}
+
 /// The anchor that runs fewest of the older streams, as their resumes reveal, must get new ones:
 /// at least half of an even share, if there were enough resumes to be sure which anchor that is.
-fn shares(history: &History, verdict: &mut Verdict) {
-    let Some(calm) = history.faults.iter().map(Fault::over).max() else { return };
+///
+/// A short calm shows few resumes, so it judges only an anchor that runs none, as one does that has
+/// just returned.
+fn shares_during(history: &History, calm: Range<Millis>, verdict: &mut Verdict) {
     let (mut new, mut old) = (Vec::new(), Vec::new());
     for chat in history.chats.iter().filter(|chat| chat.habit != Habit::Abandoner) {
-        let running = calm..chat.finished().unwrap_or(Millis::MAX);
+        let running = calm.start..chat.finished().unwrap_or(Millis::MAX).min(calm.end);
         let attempt = chat.accepted().find(|attempt| running.contains(&attempt.sent));
-        let owners = if chat.sent() < calm { &mut old } else { &mut new };
+        let owners = if chat.sent() < calm.start { &mut old } else { &mut new };
         owners.extend(attempt.and_then(|attempt| attempt.answer?.anchor));
     }
-    if new.len() < SAMPLE {
-        return;
-    }
-    verdict.count("streams shared out after the last fault", new.len());
     let anchors = history.terms.anchors;
     let count = |owners: &[u32], anchor| owners.iter().filter(|&&owner| owner == anchor).count();
     let fewest = (0..anchors).map(|anchor| count(&old, anchor)).min().unwrap_or(0);
+    let unsure = calm.end < Millis::MAX && (fewest > 0 || old.len() < SAMPLE);
+    if new.len() < SAMPLE || unsure {
+        return;
+    }
+    verdict.count("calms in which streams were shared out", 1);
     let due = if old.len() < SAMPLE { 1 } else { new.len().div_ceil(2 * anchors as usize) };
     for anchor in (0..anchors).filter(|&anchor| count(&old, anchor) == fewest) {
         let got = count(&new, anchor);
         if got < due {
             let seen =
                 format!("anchor {anchor} ran fewest streams, yet got {got} of {}", new.len());
-            verdict.broken(Rule::Shares, calm, seen);
+            verdict.broken(Rule::Shares, calm.start, seen);
         }
     }
 }
@@ -163,10 +205,11 @@ fn capacity(history: &History, verdict: &mut Verdict) {
 }
 
 /// The other callers together ask for far less than the anchors can do. Were they treated like
-/// the greedy one, two in three of their requests would be turned away.
+/// the greedy one, two in three of their requests would be turned away. Probes are left out, since
+/// they are small enough to fit where no real request would.
 fn fairness(history: &History, verdict: &mut Verdict) {
     let mut callers = BTreeMap::<usize, Vec<bool>>::new();
-    for chat in &history.chats {
+    for chat in history.chats.iter().filter(|chat| chat.number < FIRST_PROBE) {
         if let Some(status @ (200 | 429)) = chat.attempts.iter().find_map(Attempt::status) {
             callers.entry(chat.caller).or_default().push(status == 200);
         }

@@ -3,7 +3,9 @@
 use serde_json::json;
 
 use super::*;
-use crate::chaos::history::{Answer, Attempt, Chat, Ending, Event, Habit, Load, Sighting, Terms};
+use crate::chaos::history::{
+    Answer, Attempt, Chat, Ending, Event, FIRST_PROBE, Habit, Load, Sighting, Terms,
+};
 
 const WORDS: [&str; 4] = ["a", "", "é", "z"];
 const TERMS: Terms =
@@ -42,7 +44,7 @@ fn answered(sent: Millis, after: Option<u64>, status: u16) -> Attempt {
 
 fn chat(habit: Habit, attempts: impl Into<Vec<Attempt>>) -> Chat {
     let body = json!({"seed": 1, "max_tokens": 4});
-    Chat { number: 0, habit, caller: 0, key: None, body, attempts: attempts.into() }
+    Chat { number: 0, habit, caller: 0, key: None, body, attempts: attempts.into(), erased: None }
 }
 
 fn fault(harm: Harm, from: Millis, until: Millis) -> Fault {
@@ -196,6 +198,35 @@ fn a_gap_may_last_one_second_when_quiet_and_five_at_peak() {
 }
 
 #[test]
+fn a_gap_goes_on_when_a_restless_client_tries_another_connection() {
+    let back_at = |at| {
+        let left = Attempt { ended: 600, ..read(0, 1..=2, Ending::Silent) };
+        broken(Habit::Resumer, [left, read(at, 3..=4, Ending::Done)], &[])
+    };
+    assert_eq!(back_at(1_000), []);
+    assert_eq!(back_at(1_100), [Rule::ShortGaps]);
+}
+
+#[test]
+fn a_gateway_cut_off_from_one_anchor_is_excused_nothing() {
+    let cut = [fault(Harm::GatewayLink, 0, 9_000)];
+    assert_eq!(broken(Habit::Stock, [paced([0, 0, 1_001, 1_001])], &cut), [Rule::ShortGaps]);
+    assert_eq!(broken(Habit::Stock, [answered(200, None, 503)], &cut), [Rule::Available]);
+}
+
+#[test]
+fn an_acknowledged_erasure_needs_a_quorum_and_is_never_undone() {
+    let judged = |erased, again, faults: &[Fault]| {
+        broken_in(&history([Chat { erased, ..chat(Habit::Eraser, [half(), again]) }], faults))
+    };
+    let gone = || answered(9_000, Some(2), 410);
+    assert_eq!(judged(Some(3_000), gone(), &[]), []);
+    assert_eq!(judged(Some(3_000), whole(9_000), &[]), [Rule::Erased]);
+    assert_eq!(judged(None, whole(9_000), &[]), [Rule::Erased]);
+    assert_eq!(judged(Some(3_000), gone(), &[fault(Harm::Quorum, 99, 8_000)]), [Rule::NeedsQuorum]);
+}
+
+#[test]
 fn an_erased_stream_gets_410_and_no_sooner() {
     let resumed = |attempt| broken(Habit::Resumer, [whole(0), attempt], &[]);
     assert_eq!(resumed(answered(40_000, Some(1), 410)), []);
@@ -229,15 +260,18 @@ fn the_emptiest_anchor_must_get_half_an_even_share_of_new_streams() {
         attempt
     };
     let owners = |counts: [usize; 3]| (0..3).flat_map(move |id| vec![id; counts[id as usize]]);
-    let judged = |old, new| {
+    let judged = |old, new, faults: &[Fault]| {
         let resume = |anchor| on(anchor, read(5_000, 3..=4, Ending::Done));
         let old = owners(old).map(|anchor| chat(Habit::Hopper, [half(), resume(anchor)]));
         let new = owners(new).map(|anchor| chat(Habit::Stock, [on(anchor, whole(5_000))]));
-        broken_in(&history(new.chain(old).collect::<Vec<_>>(), &[fault(Harm::OneAnchor, 0, 100)]))
+        broken_in(&history(new.chain(old).collect::<Vec<_>>(), faults))
     };
-    assert_eq!(judged([20, 8, 2], [0, 0, 30]), []);
-    assert_eq!(judged([20, 8, 2], [13, 12, 5]), []);
-    assert_eq!(judged([20, 8, 2], [13, 13, 4]), [Rule::Shares]);
+    let faults = [fault(Harm::OneAnchor, 0, 100), fault(Harm::Peers, 6_000, 7_000)];
+    assert_eq!(judged([20, 8, 2], [0, 0, 30], &faults[..1]), []);
+    assert_eq!(judged([20, 8, 2], [13, 12, 5], &faults[..1]), []);
+    assert_eq!(judged([20, 8, 2], [13, 13, 4], &faults[..1]), [Rule::Shares]);
+    assert_eq!(judged([20, 10, 0], [13, 12, 5], &faults), []);
+    assert_eq!(judged([20, 10, 0], [13, 13, 4], &faults), [Rule::Shares]);
 }
 
 #[test]
@@ -246,6 +280,11 @@ fn overload_must_admit_600_refuse_the_rest_and_starve_nobody() {
         let mut chats = vec![chat(Habit::Stock, [whole(0)]); admitted];
         chats.extend(vec![chat(Habit::Stock, [answered(0, None, 429)]); refused]);
         chats.extend(vec![Chat { caller: 1, ..chat(Habit::Stock, [modest]) }; 30]);
+        let probe = Attempt { events: Vec::new(), ending: Ending::HungUp, ..whole(9_000) };
+        chats.extend(vec![
+            Chat { number: FIRST_PROBE, caller: 1, ..chat(Habit::Stock, [probe]) };
+            60
+        ]);
         let terms = Terms { load: Load::Overload, ..TERMS };
         broken_in(&History { terms, ..history(chats, &[]) })
     };
@@ -265,6 +304,7 @@ fn nodes_must_stay_up_stay_small_and_forget() {
     assert_eq!(seen(Sighting::Died { at: 0, node: node() }), [Rule::Recovers]);
     assert_eq!(seen(Sighting::Stuck { at: 0, awaited: node() }), [Rule::Recovers]);
     assert_eq!(seen(Sighting::Resident { at: 0, node: node(), bytes: 1 << 30 }), [Rule::Memory]);
+    assert_eq!(seen(Sighting::Logged { at: 0, log: node().into() }), [Rule::QuietLogs]);
     assert_eq!(scan(9, &[]), []);
     assert_eq!(scan(9, &[node()]), [Rule::Erased]);
     assert_eq!(scan(0, &[]), [Rule::Erased]);
