@@ -29,6 +29,7 @@ fn assert_promise_4(fleet: &str, rehearsal: &Rehearsal) -> usize {
     let (plain, mesh) = (rehearsal.run(), with_fleet(fleet, rehearsal).run());
     let speed_ups = speed_ups(&plain, &mesh);
     assert!(speed_ups.iter().all(|&speed_up| speed_up >= 1.0 / 1.2), "{speed_ups:?}");
+    assert!(rehearsal.clients < 400 || !(plain.windows.is_empty() || mesh.windows.is_empty()));
     for (plain, mesh) in plain.windows.iter().zip(&mesh.windows) {
         assert!(*mesh <= 1.2 * plain, "a window took {mesh} ms a token against {plain}");
     }
@@ -54,6 +55,20 @@ fn useless_peers_hardly_slow_a_quiet_hour() {
 fn peers_that_cannot_outrun_a_fast_anchor_cost_it_nothing() {
     let quiet = Rehearsal { cost: Cost::named("fast").unwrap(), ..alone(12, 60) };
     assert_eq!(assert_promise_4("all-bad", &quiet), 0);
+}
+
+#[test]
+fn useless_peers_hardly_slow_the_peak_of_a_fast_anchor() {
+    let peak = Rehearsal { cost: Cost::named("fast").unwrap(), ..alone(400, 1_000) };
+    assert_promise_4("all-bad", &peak);
+}
+
+#[test]
+fn useless_peers_hardly_slow_an_anchor_that_pays_for_every_token() {
+    let cost = Cost::named("compute-bound").unwrap();
+    for rehearsal in [alone(12, 60), alone(400, 400)] {
+        assert_promise_4("all-bad", &Rehearsal { cost, ..rehearsal });
+    }
 }
 
 #[test]

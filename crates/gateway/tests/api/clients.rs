@@ -91,7 +91,8 @@ async fn a_request_that_never_ends_holds_up_no_one_and_is_hung_up_on() {
 async fn endless_headers_are_refused() {
     let rig = Rig::start().await;
     let mut client = rig.connect().await.unwrap();
-    let request = format!("GET /health HTTP/1.1\r\nPadding: {}", "x".repeat(1 << 20));
+    // The limit of 64 KiB, and a little more than the pipes on the way can hold.
+    let request = format!("GET /health HTTP/1.1\r\nPadding: {}", "x".repeat(96 << 10));
     client.write_all(request.as_bytes()).await.expect_err("the gateway read it all");
     let mut status = [0; 12];
     client.read_exact(&mut status).await.unwrap();
