@@ -184,7 +184,13 @@ impl Anchor {
             self.send(peer, ToPeer::Move { anchor: takers[taker].clone() });
             self.hang_up(peer);
         }
-        self.ledger.advertise(self.engine.supply().drafting_power);
+        for _ in 0..MOVES_AT_ONCE {
+            let Some(anchor) = self.steering.draw_emptier(self.outboxes.len()) else { break };
+            let Some(peer) = self.engine.worst_peer() else { break };
+            self.send(peer, ToPeer::Move { anchor });
+            self.hang_up(peer);
+        }
+        self.ledger.advertise(self.engine.supply().drafting_power, self.outboxes.len() as u32);
     }
 
     /// A peer that does not keep up with what it is sent is of no use, and is never waited for.

@@ -33,6 +33,7 @@ const MAX_HANDSHAKES: usize = 2048;
 /// Three round trips on a very poor network, with time to spare.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Bounds the work that peers can cause by leaving and coming back.
+/// A full backlog must clear well within a peer's patience, or all in it will have given up.
 const ACCEPT_PRICE: Duration = Duration::from_micros(500);
 /// Accepting fails when file descriptors run out, and trying again at once would only spin.
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);

@@ -21,7 +21,7 @@ use tokio::time::{sleep, timeout};
 use self::ports::Ports;
 pub use self::process::raise_file_limit;
 use self::process::{Process, Watchdog};
-use crate::http::Http;
+use crate::http::{Http, get_from_anchor};
 use crate::scrape::Metrics;
 
 /// Two dozen peers, a few of them hostile: what a cluster has unless told otherwise.
@@ -245,7 +245,12 @@ impl Cluster {
 
     /// Reads a node's metrics.
     pub async fn scrape(&self, name: &str) -> Result<Metrics> {
-        let text = self.http.get(&self.node(name)?.metrics).await;
+        let text = match &self.node(name)?.metrics {
+            url if url.starts_with("https:") => {
+                get_from_anchor(url, &self.manifest.join_token).await
+            }
+            url => self.http.get(url).await,
+        };
         Ok(Metrics::parse(&text.with_context(|| format!("cannot read {name}'s metrics"))?))
     }
 

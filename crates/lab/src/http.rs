@@ -1,5 +1,6 @@
 //! A thin HTTP client that keeps its connections.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -10,6 +11,8 @@ use hyper::{Request, Response};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
+use link::{Network, Tcp, ToAnchors};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 
 /// A paused node accepts connections and never answers.
@@ -49,4 +52,22 @@ impl Http {
             .body(json.into())?;
         Ok(self.0.request(request).await?)
     }
+}
+
+/// The body of a page that an anchor serves by HTTPS, if it is of the join token's cluster.
+pub(crate) async fn get_from_anchor(url: &str, join_token: &str) -> Result<String> {
+    let url: hyper::Uri = url.parse()?;
+    let authority = secrets::authority_in(join_token).context("join_token is damaged")?;
+    let fetch = async {
+        let address = url.authority().context("no host is named")?.to_string();
+        let mut io = ToAnchors::new(Arc::new(Tcp), authority)?.connect(&address).await?;
+        io.write_all(format!("GET {} HTTP/1.0\r\n\r\n", url.path()).as_bytes()).await?;
+        io.flush().await?;
+        let mut answer = String::new();
+        io.read_to_string(&mut answer).await?;
+        let (head, body) = answer.split_once("\r\n\r\n").context("the answer is not HTTP")?;
+        ensure!(head.split(' ').nth(1) == Some("200"), "{url} refused");
+        Ok(body.to_owned())
+    };
+    timeout(GET_TIMEOUT, fetch).await.with_context(|| format!("{url} did not answer"))?
 }

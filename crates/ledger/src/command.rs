@@ -60,6 +60,7 @@ pub(crate) struct Beat {
     pub anchor: AnchorId,
     pub tenure: Tenure,
     pub drafting_power: u32,
+    pub peers: u32,
     pub appends: Vec<Append>,
     /// Streams that a gateway has followed through this anchor since it last said so.
     pub followed: Vec<StreamId>,

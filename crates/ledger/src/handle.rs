@@ -151,9 +151,9 @@ impl Ledger {
         Follower::new(self.local.clone(), self.replica.clone())
     }
 
-    /// Tells the other anchors what this one's peers are worth, with the next beat.
-    pub fn advertise(&self, drafting_power: u32) {
-        self.local.outbox.advertise(drafting_power);
+    /// Tells the other anchors what this one's peers are worth and how many they are, with the next beat.
+    pub fn advertise(&self, drafting_power: u32, peers: u32) {
+        self.local.outbox.advertise(drafting_power, peers);
     }
 
     /// Follows which anchors make up the cluster.

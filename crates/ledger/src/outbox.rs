@@ -29,6 +29,7 @@ struct Contents {
     /// Followed at some time since the last report, though perhaps no longer.
     lately_followed: BTreeSet<StreamId>,
     drafting_power: u32,
+    peers: u32,
 }
 
 impl Outbox {
@@ -43,8 +44,9 @@ impl Outbox {
         note(&mut self.contents().cancelled, stream);
     }
 
-    pub(crate) fn advertise(&self, drafting_power: u32) {
-        self.contents().drafting_power = drafting_power;
+    pub(crate) fn advertise(&self, drafting_power: u32, peers: u32) {
+        let mut contents = self.contents();
+        (contents.drafting_power, contents.peers) = (drafting_power, peers);
     }
 
     pub(crate) fn follow(&self, stream: StreamId) {
@@ -80,6 +82,7 @@ impl Outbox {
         }
         Beat {
             drafting_power: contents.drafting_power,
+            peers: contents.peers,
             appends: take(&mut contents.appends).into_values().collect(),
             cancelled: take(&mut contents.cancelled).into_iter().collect(),
             followed: followed.into_iter().collect(),

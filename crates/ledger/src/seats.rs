@@ -30,6 +30,8 @@ pub struct Member {
     pub streams: u32,
     /// What it last said that its peers are worth.
     pub drafting_power: u32,
+    /// How many it said that it has, whatever they are worth.
+    pub peers: u32,
 }
 
 impl Member {
@@ -99,7 +101,8 @@ impl Seats {
     pub(crate) fn join(&mut self, join: Join, now: Duration) -> Tenure {
         let Join { anchor: id, peer_address, cache_tokens } = join;
         let seat = self.0.entry(id).or_default();
-        seat.member = Member { id, peer_address, alive: true, drafting_power: 0, ..seat.member };
+        seat.member =
+            Member { id, peer_address, alive: true, drafting_power: 0, peers: 0, ..seat.member };
         seat.tenure.0 += 1;
         (seat.lease_ends, seat.cache_tokens) = (now + LEASE, cache_tokens);
         seat.tenure
@@ -125,10 +128,16 @@ impl Seats {
         self.seat(anchor).revision += 1;
     }
 
-    pub(crate) fn renew(&mut self, anchor: AnchorId, drafting_power: u32, now: Duration) {
+    pub(crate) fn renew(
+        &mut self,
+        anchor: AnchorId,
+        drafting_power: u32,
+        peers: u32,
+        now: Duration,
+    ) {
         let seat = self.seat(anchor);
         seat.lease_ends = now + LEASE;
-        seat.member.drafting_power = drafting_power;
+        (seat.member.drafting_power, seat.member.peers) = (drafting_power, peers);
     }
 
     pub(crate) fn depose(&mut self, leader: AnchorId, now: Duration) {

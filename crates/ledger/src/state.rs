@@ -204,7 +204,7 @@ impl State {
             events.push(Event::Left(anchor));
             self.rehome_orphans(events);
         } else if seated {
-            self.seats.renew(anchor, beat.drafting_power, self.now);
+            self.seats.renew(anchor, beat.drafting_power, beat.peers, self.now);
         }
         if let Some(tick) = beat.tick {
             self.tick(anchor, tick, events);

@@ -64,7 +64,8 @@ pub(crate) enum Change {
     Demote(AnchorId),
     StopConsulting(AnchorId),
     Remove(AnchorId),
-    /// The leader is itself to be demoted, which its successor will see to.
+    /// The leader is itself to be demoted, which its successor must see to: a leader that was no
+    /// longer consulted could still be counting the acknowledgements of a voter that has restarted.
     Resign,
 }
 

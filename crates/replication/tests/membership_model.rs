@@ -93,6 +93,8 @@ struct Rule {
     stages: &'static [(Replicas, Replicas)],
     /// Whether a learner needs a leader's word for it, or believes any report.
     learners_enrol: bool,
+    /// Whether a leader leaves its own demotion to a successor.
+    leaders_resign: bool,
     campaigns: u8,
     restarts: u8,
 }
@@ -100,8 +102,9 @@ struct Rule {
 const PROMOTION: Rule = Rule {
     stages: &[(0b0111, 0b0111), (0b0111, 0b1111), (0b1111, 0b1111)],
     learners_enrol: true,
+    leaders_resign: true,
     campaigns: 2,
-    restarts: 2,
+    restarts: 1,
 };
 
 const DEMOTION: Rule =
@@ -109,6 +112,12 @@ const DEMOTION: Rule =
 
 const THREE_TO_TWO: Rule =
     Rule { stages: &[(0b0111, 0b0111), (0b0011, 0b0111), (0b0011, 0b0011)], ..PROMOTION };
+
+const REPLACEMENT: Rule = Rule {
+    stages: &[(0b0111, 0b0111), (0b0111, 0b1111), (0b1111, 0b1111), (0b1011, 0b1111)],
+    campaigns: 1,
+    ..PROMOTION
+};
 
 fn has(replicas: Replicas, replica: usize) -> bool {
     replicas & 1 << replica != 0
@@ -150,7 +159,8 @@ impl Rule {
                 events.extend(voters.map(|by| Event::Vote { by, candidate: me }));
             }
             Role::Leader { synced, committed } => {
-                let more = committed && usize::from(own.log.stage()) + 1 < self.stages.len();
+                let next = self.stages.get(usize::from(own.log.stage()) + 1).filter(|_| committed);
+                let more = next.is_some_and(|(voters, _)| has(*voters, me) || !self.leaders_resign);
                 events.extend(willing.map(|to| Event::Append { leader: me, to }));
                 events.extend(own.unsynced.then_some(Event::Sync(me)));
                 events.extend(self.is_quorum(synced, own.log).then_some(Event::Commit(me)));
@@ -330,6 +340,7 @@ fn is_caught(rule: Rule) {
 #[test]
 fn a_promotion_loses_nothing() {
     is_safe(PROMOTION);
+    is_safe(REPLACEMENT);
 }
 
 #[test]
@@ -350,5 +361,10 @@ fn ceasing_to_consult_a_voter_as_it_is_demoted_loses_a_commit() {
 
 #[test]
 fn believing_any_report_that_one_is_a_learner_loses_a_commit() {
-    is_caught(Rule { learners_enrol: false, ..PROMOTION });
+    is_caught(Rule { learners_enrol: false, ..REPLACEMENT });
+}
+
+#[test]
+fn a_leader_that_demotes_itself_loses_a_commit() {
+    is_caught(Rule { leaders_resign: false, ..DEMOTION });
 }

@@ -7,11 +7,13 @@ use ledger::Member;
 use protocol::{Address, AnchorId};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use speculation::Supply;
 
 /// An anchor with no quorum for this long may be the only one that is cut off.
 const STRANDED_AFTER: Duration = Duration::from_secs(5);
+/// Too few to be worth moving for the work that they make.
+const FEW_PEERS: usize = 100;
 
 pub(super) struct Steering {
     id: AnchorId,
@@ -78,6 +80,18 @@ impl Steering {
         let drawn = self.others.sample(&mut self.random, 2);
         drawn.map(|member| (member.peer_address.clone(), supply(member))).unzip()
     }
+
+    /// Some anchor with far fewer peers than `peers`. Useless peers are never asked for, so they
+    /// would otherwise all pile up at the address that new peers are given.
+    pub(super) fn draw_emptier(&mut self, peers: usize) -> Option<Address> {
+        let total: usize = self.others.iter().map(|member| member.peers as usize).sum();
+        let mean = total.checked_div(self.others.len())?;
+        if peers <= mean + mean / 4 + FEW_PEERS {
+            return None;
+        }
+        let emptier = self.others.iter().filter(|member| member.peers as usize <= mean);
+        emptier.choose(&mut self.random).map(|member| member.peer_address.clone())
+    }
 }
 
 fn supply(member: &Member) -> Supply {
@@ -116,6 +130,15 @@ mod tests {
         let (ordinary, lets_go) = reviewed(even);
         assert!(!ordinary.is_crowded() && !lets_go);
         assert_eq!(ordinary.welcome(), ["0", "1", "2"]);
+    }
+
+    #[test]
+    fn useless_peers_are_passed_on_only_by_an_anchor_that_has_far_more_than_the_rest() {
+        let mut members = roster(&[100; 3]);
+        (members[1].peers, members[2].peers) = (900, 700);
+        let (mut steering, _) = reviewed(members);
+        assert_eq!(steering.draw_emptier(1_000), None);
+        assert_eq!(steering.draw_emptier(2_000).as_deref(), Some("2"));
     }
 
     #[test]

@@ -112,6 +112,11 @@ impl Engine {
         }
     }
 
+    /// A peer that has proved useless, if there is one.
+    pub fn worst_peer(&self) -> Option<PeerId> {
+        self.pool.worst()
+    }
+
     /// Gives up an idle peer, if one of the `others` needs it clearly more, and says which.
     pub fn give_peer(&mut self, others: &mut [Supply]) -> Option<(PeerId, usize)> {
         let (peer, power) = self.pool.spare()?;

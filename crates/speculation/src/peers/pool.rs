@@ -145,6 +145,11 @@ impl Pool {
         powers.find(|&(_, power)| power >= 100.0 * MIN_WORTH)
     }
 
+    /// Of the peers that have failed, the one with longest to wait for another audition.
+    pub(crate) fn worst(&self) -> Option<PeerId> {
+        self.bench.last().map(|&(_, id)| id).filter(|id| self.peers[id].strikes > 0)
+    }
+
     pub(crate) fn join(&mut self, peer: PeerId, clearance: Privacy, now: Instant) {
         self.peers.insert(peer, Peer { clearance, ..Peer::default() });
         self.bench.insert((now, peer));
