@@ -1,0 +1,51 @@
+# Membership: changing the voters under a rule that distrusts disks
+
+A voter that restarts hears from all the other voters before it takes part ([rejoining.md](rejoining.md)). That rule
+took the list of voters as fixed. Once it can change, "all the others" and "am I a voter?" both need an answer that an
+empty or old disk cannot get wrong.
+
+## Whom a voter must hear
+| | verdict |
+|---|---|
+| the voters in the longest log that it finds, as before | **unsafe**. A replica can campaign as soon as it has the entry that promotes it, while no one else yet does; and one that is being demoted can still hold a vote. The checker loses a commit in 14 and 10 events |
+| every replica, learners too | not built: one dead anchor in thirty would stop every voter from restarting |
+| the voters, and those marked as *consulted* | chosen |
+
+The mark is committed before a promotion and removed after a demotion is committed. A leader writes a membership only
+when the last is committed, so finding the later entry anywhere proves that; no one has to be asked what is committed.
+Replacing a voter takes four entries, about 100 ms apart.
+
+## Who may skip the survey
+A learner used to believe any one report. But a voter with an empty disk may find only a replica that missed its
+promotion, and the checker loses a commit that way too. Now a learner needs the word of a leader that has just confirmed its
+quorum, and takes its ballot and floor from that. The same question enrols a new anchor, and tells a removed one so.
+
+## What was checked
+`tests/membership_model.rs` has four replicas, and one restart on any old disk. Its survey is a single step. With two
+restarts it had passed 7 GB when it was stopped, so that case is covered only by the random scenarios.
+
+| change | campaigns | states |
+|---|---|---|
+| three voters to four | 2 | 6.4 million |
+| four to three | 2 | 5.0 million |
+| three to two | 2 | 0.9 million |
+| one replaced | 1 | 0.3 million |
+
+None has a violation. The first run did find one that we had not thought of: a leader that demotes itself goes on
+counting acknowledgements after no one consults it. The code already had such a leader resign, but only for tidiness.
+That is now part of the rule, and a test insists that the checker catches its absence.
+
+`tests/scenarios/membership.rs` runs the code itself, with anchors joining and leaving amid wipes, restarts and
+partitions, on 12 seeds. `crates/draftmesh/tests/membership.rs` restarts five real anchors in turn under load, and then
+removes all three founders.
+
+Adding those scenarios broke `a_seed_replays_exactly`, whenever another test ran beside it. A trace showed a crashed
+host's sockets closing in the order of tokio's task ids, which all tests share; each close draws a latency. The harness
+now closes them in the order in which they were opened. The test is unchanged.
+
+## Smaller choices
+- A lone anchor takes no others. Wiped and restarted, it would found a second cluster, having no one to ask.
+- A dead voter is demoted before its heir is promoted, since until then it only raises the quorum. A living one goes after.
+- A drain moves one stream at each of the leader's beats. Removing the leader of 30 anchors under full load took 4.6 s, and
+  the longest pause of a moved stream was 0.36 s; killing it made that 1.1 s.
+- Admission keeps room for one failure in up to four anchors, and for two or a tenth in more.
