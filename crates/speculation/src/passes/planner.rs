@@ -18,6 +18,9 @@ use crate::tree::NodeId;
 /// A guess is taken to be worth only this share of its chance, since one that is left out of this
 /// pass may still be used in the next.
 const THRIFT: f64 = 0.85;
+/// Even chains must promise this many times the rate of a plain pass. Real timings are noisy, and the
+/// best of several shapes that all break even is merely the luckiest.
+const HURDLE: f64 = 1.1;
 /// About as often as a draft model can be hoped to be right.
 const GOOD_AGREEMENT: f64 = 0.85;
 /// How far a stream may fall behind while its peer proves itself, and reads the text.
@@ -153,7 +156,7 @@ impl Planner {
         let weights: Vec<f32> = streams.iter().map(|stream| weight(stream, policy)).collect();
         let chains = Chains::of(streams);
         let mut value = f64::from(weights.iter().sum::<f32>());
-        let (mut best_depth, mut best_rate) = (0, value / seconds(0));
+        let (mut best_depth, mut best_rate) = (0, HURDLE * value / seconds(0));
         for (depth, gain) in (1..).zip(chains.gains(&weights)) {
             value += THRIFT * gain;
             if seconds(depth) <= limit && value / seconds(depth) > best_rate {
@@ -177,7 +180,7 @@ impl Planner {
             let tokens = running.len() as f64 + THRIFT * gain * helped as f64;
             tokens / self.even_seconds(running.len(), depth, context)
         };
-        (1..8).all(|depth| rate(depth) < rate(0))
+        (1..8).all(|depth| rate(depth) < HURDLE * rate(0))
     }
 
     fn even_seconds(&self, streams: usize, depth: usize, context: usize) -> f64 {
