@@ -24,6 +24,13 @@ REPLY_TOKENS = {1: 96, 4: 96, 16: 48, 64: 24}
 TOPICS = """libraries volcanoes bread chess bees railways maps glass tides comets printing tea
 bridges forests clocks music""".split()
 ASKS = ["Explain the history of", "Write a story about", "Teach a child about", "List facts on"]
+COUNTERS = {
+    "passes": "draftmesh_passes_total",
+    "pass_seconds": "draftmesh_pass_seconds_total",
+    "drafted": "vllm:spec_decode_num_draft_tokens_total",
+    "accepted": "vllm:spec_decode_num_accepted_tokens_total",
+    "steps_in_time": 'draftmesh_draft_steps_total{fate="merged"}',
+}
 
 
 def parse_flags():
@@ -32,7 +39,7 @@ def parse_flags():
     parser.add_argument("--drafter", required=True, help="a GGUF file")
     parser.add_argument("--draftmesh", default="target/release/draftmesh")
     parser.add_argument("--server", default="llama-server")
-    parser.add_argument("--arms", default="no-peers,mesh,server,server-draft")
+    parser.add_argument("--arms", default="mesh,no-peers,server,server-draft")
     parser.add_argument("--cores", default="0,1,2,3", help="for the target")
     parser.add_argument("--peer-cores", default="4,5,6,7")
     parser.add_argument("--loads", default="1,4,16,64")
@@ -159,37 +166,31 @@ def peers(flags, cluster, anchors, load):
         yield
 
 
-def measure_draftmesh(flags, arms):
-    with ExitStack() as stack:
-        data = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        command = [flags.draftmesh, "up", "--model", flags.target, "--threads", len(flags.cores)]
-        # The last slots are kept for callers who have none.
-        command += ["--slots", flags.slots + 2, "--context-tokens", flags.context, "--data", data]
-        command += ["--listen", "127.0.0.1:0", *flags.up_flags.split()]
-        up = stack.enter_context(running(flags.cores, *command))
-        cluster = wait_for(up, lambda: json.loads((data / "cluster.json").read_text()))
-        anchors = [node for node in cluster["nodes"] if node["role"] == "anchor"]
-        waves = Waves(flags, cluster["url"], cluster["api_keys"], {"model": cluster["model"]})
-        names = {
-            "passes": "draftmesh_passes_total",
-            "pass_seconds": "draftmesh_pass_seconds_total",
-            "drafted": "vllm:spec_decode_num_draft_tokens_total",
-            "accepted": "vllm:spec_decode_num_accepted_tokens_total",
-            "steps_in_time": 'draftmesh_draft_steps_total{fate="merged"}',
-            "steps_late": 'draftmesh_draft_steps_total{fate="late"}',
-        }
-        for round_ in flags.rounds:
-            for load in flags.loads:
-                for arm in arms[:: -1 if round_ % 2 else 1]:
-                    with peers(flags, cluster, anchors, load) if arm == "mesh" else ExitStack():
-                        before = {key: metric(anchors, name) for key, name in names.items()}
-                        figures = waves.send(arm, round_, load)
-                        for key, name in names.items():
-                            figures[key] = round(metric(anchors, name) - before[key], 1)
-                    print(json.dumps(figures), flush=True)
+def start_draftmesh(flags, stack):
+    """Returns a function that sends a wave, for either of our arms."""
+    data = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+    command = [flags.draftmesh, "up", "--model", flags.target, "--threads", len(flags.cores)]
+    # The last slots are kept for callers who have none.
+    command += ["--slots", flags.slots + 2, "--context-tokens", flags.context, "--data", data]
+    command += ["--listen", "127.0.0.1:0", *flags.up_flags.split()]
+    up = stack.enter_context(running(flags.cores, *command))
+    cluster = wait_for(up, lambda: json.loads((data / "cluster.json").read_text()))
+    anchors = [node for node in cluster["nodes"] if node["role"] == "anchor"]
+    waves = Waves(flags, cluster["url"], cluster["api_keys"], {"model": cluster["model"]})
+
+    def send(arm, round_, load):
+        with peers(flags, cluster, anchors, load) if arm == "mesh" else ExitStack():
+            before = {key: metric(anchors, name) for key, name in COUNTERS.items()}
+            figures = waves.send(arm, round_, load)
+            for key, name in COUNTERS.items():
+                figures[key] = round(metric(anchors, name) - before[key], 1)
+            return figures
+
+    return send
 
 
-def measure_server(flags, arm):
+def start_server(flags, stack, arm):
+    """Returns a function that sends a wave."""
     with socket.create_server(("127.0.0.1", 0)) as probe:
         port = probe.getsockname()[1]
     command = [flags.server, "--model", flags.target, "--threads", len(flags.cores)]
@@ -198,22 +199,23 @@ def measure_server(flags, arm):
     command += ["--threads-http", flags.slots + 4, *flags.server_flags.split()]
     if arm == "server-draft":
         command += ["--spec-type", "draft-simple", "--model-draft", flags.drafter]
-    with running(flags.cores, *command) as server:
-        url = f"http://127.0.0.1:{port}"
-        wait_for(server, lambda: urlopen(f"{url}/health"))
-        waves = Waves(flags, url, ["none"], {"cache_prompt": False, "min_p": 0})
-        for round_ in flags.rounds:
-            for load in flags.loads:
-                print(json.dumps(waves.send(arm, round_, load)), flush=True)
+    server = stack.enter_context(running(flags.cores, *command))
+    url = f"http://127.0.0.1:{port}"
+    wait_for(server, lambda: urlopen(f"{url}/health"))
+    return Waves(flags, url, ["none"], {"cache_prompt": False, "min_p": 0}).send
 
 
 def main():
     flags = parse_flags()
-    if ours := [arm for arm in flags.arms if not arm.startswith("server")]:
-        measure_draftmesh(flags, ours)
-    for arm in flags.arms:
-        if arm.startswith("server"):
-            measure_server(flags, arm)
+    with ExitStack() as stack:
+        # All stay up and take turns, so that the machine's moods fall on them alike.
+        senders = {arm: start_server(flags, stack, arm) for arm in flags.arms if "server" in arm}
+        if ours := [arm for arm in flags.arms if arm not in senders]:
+            senders |= dict.fromkeys(ours, start_draftmesh(flags, stack))
+        for round_ in flags.rounds:
+            for load in flags.loads:
+                for arm in flags.arms[:: -1 if round_ % 2 else 1]:
+                    print(json.dumps(senders[arm](arm, round_, load)), flush=True)
 
 
 if __name__ == "__main__":
