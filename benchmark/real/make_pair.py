@@ -5,8 +5,8 @@
 
 target.gguf is the small model followed by Q4_0 copies of its layers, up to LAYERS in all. Each
 copy does all its work, and then multiplies the result by weights of zero. So the target says what
-the small model says, at the cost of a large one. drafter.gguf is the small model rounded again to
-Q4_0, which is enough to make it guess wrong about a quarter of the time.
+the small model says, at the cost of a large one. drafter-N.gguf is the small model with every Nth
+layer rounded again to Q4_0. The example `agreement`, in crates/llama, says how often each is right.
 """
 
 import sys
@@ -49,10 +49,14 @@ def main(source, folder, layers="280"):
     small, folder, layers = GGUFReader(source), Path(folder), int(layers)
     own = small.fields["llama.block_count"].contents()
     folder.mkdir(parents=True, exist_ok=True)
-    write(folder / "drafter.gguf", small, own, {it.name: coarsened(it) for it in small.tensors})
-
     tensors = {it.name: as_it_is(it) for it in small.tensors}
-    for tensor in (it for it in small.tensors if it.name.startswith("blk.")):
+    blocks = [it for it in small.tensors if it.name.startswith("blk.")]
+    coarse = {it.name: coarsened(it) for it in blocks}
+    for nth in (1, 2):
+        chosen = {name: it for name, it in coarse.items() if int(name.split(".")[1]) % nth == 0}
+        write(folder / f"drafter-{nth}.gguf", small, own, tensors | chosen)
+
+    for tensor in blocks:
         _, layer, part = tensor.name.split(".", 2)
         copy = coarsened(tensor, 0.0 if part in LAST_OF_A_BLOCK else 1.0)
         for later in range(int(layer) + own, layers, own):
