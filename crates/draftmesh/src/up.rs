@@ -1,7 +1,8 @@
 //! `draftmesh up`: a whole cluster on this machine.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::num::NonZero;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use lab::cluster::{Cluster, Manifest, Role, SMALL_FLEET, Settings};
@@ -55,7 +56,7 @@ impl Flags {
     fn settings(self) -> Result<Settings> {
         let cost = self.cost.unwrap_or_else(|| self.choice.usual_cost().into());
         let Choice { corpus, model, context_tokens, cache_type, threads } = self.choice;
-        let threads = threads.unwrap_or_else(|| threads_each(self.anchors + 1));
+        let threads = threads.unwrap_or_else(|| usual_threads(model.as_deref(), self.anchors));
         let if_real = |value: String| model.is_some().then_some(value);
         let fleet = match self.fleet.as_deref() {
             None => model.is_none().then(|| SMALL_FLEET.into()),
@@ -93,6 +94,15 @@ impl Flags {
             ..Settings::new(std::env::current_exe()?, self.data)
         })
     }
+}
+
+/// A share of the cores, but only as many as the model needs. With six each, the smallest model had
+/// not started after two minutes on a busy machine.
+fn usual_threads(model: Option<&Path>, anchors: usize) -> NonZero<u16> {
+    const BYTES_FOR_A_THREAD: u64 = 128 << 20;
+    let bytes = model.and_then(|file| file.metadata().ok()).map_or(0, |file| file.len());
+    let needed = u16::try_from(bytes / BYTES_FOR_A_THREAD).unwrap_or(u16::MAX);
+    NonZero::<u16>::MIN.saturating_add(needed).min(threads_each(anchors + 1))
 }
 
 pub(crate) async fn run(flags: Flags) -> Result<()> {
