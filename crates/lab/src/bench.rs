@@ -14,6 +14,8 @@ mod progress;
 mod report;
 mod rules;
 mod scenario;
+mod standard;
+mod statistics;
 mod text;
 mod timeline;
 mod trial;

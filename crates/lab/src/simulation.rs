@@ -11,6 +11,7 @@ mod faults;
 mod panics;
 mod process;
 mod story;
+mod terms;
 mod wiring;
 mod witness;
 

@@ -9,8 +9,8 @@ use model::Cost;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::figures::ratio;
 use super::formula::Mix;
+use super::statistics::ratio;
 use crate::client::Exchange;
 use crate::cluster::{Cluster, Node, Role};
 use crate::scrape::Metrics;

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use super::counters::Reading;
-use super::figures::{Sample, Spread};
+use super::statistics::{Sample, Spread};
 use crate::client::Exchange;
 use crate::cluster::{Cluster, Role};
 

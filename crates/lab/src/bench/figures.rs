@@ -6,13 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use super::counters::{Audit, Usage};
 use super::failover::Failover;
-use super::goodput::Attempt;
+use super::statistics::{Sample, Spread, ratio};
 use super::timeline::Timeline;
 use crate::client::Exchange;
 use crate::load::Traffic;
-
-const GOOD_FIRST_TOKEN: Duration = Duration::from_secs(2);
-pub(super) const GOOD_PER_TOKEN: Duration = Duration::from_millis(40);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Figures {
@@ -61,6 +58,13 @@ impl Figures {
     }
 }
 
+/// One rate that the search for goodput tried.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Attempt {
+    pub(super) per_second: f64,
+    pub(super) passed: bool,
+}
+
 /// What the patrons of some finished streams waited for.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Latencies {
@@ -103,36 +107,6 @@ pub(super) struct Speedup {
     pub(super) p99: f64,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Spread {
-    pub(super) p50: f64,
-    pub(super) p90: f64,
-    pub(super) p99: f64,
-    pub(super) max: f64,
-}
-
-/// Times, in order.
-pub(super) struct Sample(Vec<Duration>);
-
-impl Sample {
-    pub(super) fn of(times: impl IntoIterator<Item = Duration>) -> Self {
-        let mut times: Vec<_> = times.into_iter().collect();
-        times.sort_unstable();
-        Self(times)
-    }
-
-    pub(super) fn spread(&self) -> Spread {
-        let [p50, p90, p99, max] = [50, 90, 99, 100].map(|percent| self.percentile(percent));
-        Spread { p50, p90, p99, max }
-    }
-
-    /// By nearest rank, so that it is a time that some stream really had. In milliseconds.
-    fn percentile(&self, percent: usize) -> f64 {
-        let rank = (self.0.len() * percent).div_ceil(100).max(1);
-        self.0.get(rank - 1).copied().map_or(0.0, milliseconds)
-    }
-}
-
 /// The numbers of the chats that are measured: the same in every arm, whichever finish first.
 pub(super) fn measured_chats(traffic: Traffic, streams: usize) -> std::ops::Range<u64> {
     let (warm_up, chats) = match traffic {
@@ -143,41 +117,4 @@ pub(super) fn measured_chats(traffic: Traffic, streams: usize) -> std::ops::Rang
         Traffic::Open { .. } => (streams * 3 / 5, streams),
     };
     warm_up as u64..(warm_up + chats) as u64
-}
-
-/// Whether a request counts towards goodput.
-pub(super) fn was_served_well(exchange: &Exchange) -> bool {
-    exchange.is_finished()
-        && exchange.first_token().is_some_and(|wait| wait <= GOOD_FIRST_TOKEN)
-        && exchange.per_token().is_none_or(|time| time <= GOOD_PER_TOKEN)
-}
-
-pub(super) fn milliseconds(time: Duration) -> f64 {
-    time.as_micros() as f64 / 1e3
-}
-
-/// Zero for a ratio to nothing, since JSON has no infinity.
-pub(super) fn ratio(numerator: f64, denominator: f64) -> f64 {
-    if denominator > 0.0 { numerator / denominator } else { 0.0 }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::client::Outcome;
-    use crate::client::tests::timed;
-
-    #[test]
-    fn the_p99_of_a_thousand_streams_has_ten_above_it() {
-        let spread = Sample::of((1..=1_000).rev().map(Duration::from_millis)).spread();
-        assert_eq!(spread, Spread { p50: 500.0, p90: 900.0, p99: 990.0, max: 1_000.0 });
-    }
-
-    #[test]
-    fn a_late_slow_or_refused_request_is_a_miss() {
-        assert!(was_served_well(&timed(0, [2_000, 2_040])));
-        assert!(!was_served_well(&timed(0, [2_001, 2_040])));
-        assert!(!was_served_well(&timed(0, [100, 141])));
-        assert!(!was_served_well(&Exchange { outcome: Outcome::Refused(429), ..timed(0, []) }));
-    }
 }

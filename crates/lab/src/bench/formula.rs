@@ -5,9 +5,12 @@ use model::Cost;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-use super::figures::{GOOD_PER_TOKEN, milliseconds};
-use super::scenario::ANCHORS;
+use super::standard::GOOD_PER_TOKEN;
+use super::statistics::milliseconds;
 use crate::workload::{prompt_tokens, reply_tokens};
+
+/// The cluster for which loads and fleets are stated.
+pub(super) const ANCHORS: usize = 3;
 
 /// Totals over some streams.
 #[derive(Clone, Copy, Debug, Default)]

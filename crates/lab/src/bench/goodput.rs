@@ -4,10 +4,10 @@
 //! and a trial stops at the miss that fails it.
 
 use anyhow::Result;
-use serde::{Deserialize, Serialize};
 
-use super::figures::Figures;
+use super::figures::{Attempt, Figures};
 use super::scenario::Arm;
+use super::standard::allowed_misses;
 use super::trial::Trial;
 use crate::load::Traffic;
 
@@ -18,17 +18,6 @@ const PRECISION: f64 = 1.05;
 /// Drafts are expected to help by about this much, so their search starts there.
 const HEAD_START: f64 = 1.4;
 const MOST_ATTEMPTS: usize = 10;
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Attempt {
-    pub(super) per_second: f64,
-    pub(super) passed: bool,
-}
-
-/// One request in a hundred may miss.
-pub(super) fn allowed_misses(streams: usize) -> usize {
-    streams / 100
-}
 
 /// Returns the figures of the best rate that passed, or of the lowest if none did.
 pub(super) async fn search(trial: Trial<'_>) -> Result<Figures> {

@@ -1,9 +1,10 @@
 //! A report as one web page, which needs no other file and no network.
 
 use super::chart::{Line, LineChart, bars, escape};
-use super::figures::{Figures, ratio};
+use super::figures::Figures;
 use super::report::{Comparison, Report};
 use super::scenario::{Arm, Scenario};
+use super::statistics::ratio;
 use super::timeline::SLICE_S;
 
 /// The formula's terms, in the order of `Passes::charges_s`, and then what it does not explain.
@@ -229,10 +230,10 @@ mod tests {
     fn points_that_were_run_apart_make_one_curve() {
         let mut report = Report::default();
         for clients in [400.0, 12.0, 1.0] {
-            let mut comparison = sound(Scenario::LoadSweep);
-            comparison.point.swept = Some(("clients".into(), clients));
-            comparison.point.name = "<script>".into();
-            report.add(comparison);
+            let (mut point, arms) = sound(Scenario::LoadSweep);
+            point.swept = Some(("clients".into(), clients));
+            point.name = "<script>".into();
+            report.add(Comparison { arms, ..Comparison::new(point) });
         }
         let page = report.page();
         assert_eq!(page.matches("<figcaption>Speed-up against load").count(), 1);

@@ -43,7 +43,7 @@ impl Comparison {
     }
 
     fn judge(&mut self) {
-        self.rules = rules::check(self);
+        self.rules = rules::check(&self.point, &self.arms);
         self.counts = self.rules.iter().all(|rule| rule.holds);
         let base = self.arms.get(&Arm::NoPeers);
         let others = self.arms.iter().filter(|(arm, _)| **arm != Arm::NoPeers);
@@ -114,10 +114,10 @@ mod tests {
     use crate::bench::rules::tests::sound;
 
     fn saved(arm: Arm) -> Report {
-        let mut comparison = sound(Scenario::Peak);
-        comparison.arms.retain(|&kept, _| kept == arm);
+        let (point, mut arms) = sound(Scenario::Peak);
+        arms.retain(|&kept, _| kept == arm);
         let mut report = Report::default();
-        report.add(comparison);
+        report.add(Comparison { arms, ..Comparison::new(point) });
         serde_json::from_str(&serde_json::to_string(&report).unwrap()).unwrap()
     }
 

@@ -1,12 +1,14 @@
 //! The conditions under which a run counts.
 
+use std::collections::BTreeMap;
+
 use model::Cost;
 use serde::{Deserialize, Serialize};
 
 use super::counters::Audit;
-use super::figures::{Figures, ratio};
-use super::report::Comparison;
+use super::figures::Figures;
 use super::scenario::{Arm, PEAK, Point, QUIET, Scenario, fewest_streams};
+use super::statistics::ratio;
 
 /// The most that useless peers may slow a stream.
 const WORST_SLOWDOWN: f64 = 1.2;
@@ -23,7 +25,7 @@ pub(super) struct Rule {
 /// A rule's name, whether it holds, and the figures that say so.
 type Finding = (&'static str, bool, String);
 
-pub(super) fn check(Comparison { point, arms, .. }: &Comparison) -> Vec<Rule> {
+pub(super) fn check(point: &Point, arms: &BTreeMap<Arm, Figures>) -> Vec<Rule> {
     let mut rules = Vec::new();
     for (&arm, figures) in arms {
         let mut findings = service(point, figures);
@@ -146,11 +148,11 @@ fn at_most_ms(name: &'static str, found: f64, limit: f64) -> Finding {
 pub(super) mod tests {
     use super::*;
     use crate::bench::counters::Passes;
-    use crate::bench::figures::Spread;
     use crate::bench::scenario::tests::points;
+    use crate::bench::statistics::Spread;
 
-    /// A comparison that breaks no rule, with the mesh at half the time per token.
-    pub(in crate::bench) fn sound(scenario: Scenario) -> Comparison {
+    /// A point and arms that break no rule, with the mesh at half the time per token.
+    pub(in crate::bench) fn sound(scenario: Scenario) -> (Point, BTreeMap<Arm, Figures>) {
         let arm = |ms: f64, accepted_tokens: f64| {
             let mut figures = Figures { predicted_ms: Some(45.0), ..Figures::default() };
             figures.all.streams = 1_000;
@@ -175,17 +177,16 @@ pub(super) mod tests {
             };
             figures
         };
-        let mut comparison = Comparison::new(points(scenario, &[]).remove(0));
-        comparison.arms = [(Arm::NoPeers, arm(45.0, 0.0)), (Arm::Mesh, arm(22.5, 500.0))].into();
-        comparison
+        let arms = [(Arm::NoPeers, arm(45.0, 0.0)), (Arm::Mesh, arm(22.5, 500.0))].into();
+        (points(scenario, &[]).remove(0), arms)
     }
 
     #[track_caller]
     fn breaks(scenario: Scenario, arm: Arm, rule: &str, spoil: fn(&mut Figures)) {
-        let mut comparison = sound(scenario);
-        assert!(check(&comparison).iter().all(|rule| rule.holds));
-        spoil(comparison.arms.get_mut(&arm).unwrap());
-        let broken: Vec<_> = check(&comparison).into_iter().filter(|rule| !rule.holds).collect();
+        let (point, mut arms) = sound(scenario);
+        assert!(check(&point, &arms).iter().all(|rule| rule.holds));
+        spoil(arms.get_mut(&arm).unwrap());
+        let broken: Vec<_> = check(&point, &arms).into_iter().filter(|rule| !rule.holds).collect();
         assert_eq!(broken.iter().map(|rule| rule.name.as_str()).collect::<Vec<_>>(), [rule]);
     }
 
@@ -206,9 +207,11 @@ pub(super) mod tests {
 
     #[test]
     fn a_shortened_run_does_not_count() {
-        let mut comparison = sound(Scenario::Peak);
-        comparison.point.streams = 999;
-        assert!(check(&comparison).iter().any(|rule| rule.name == "enough streams" && !rule.holds));
+        let (mut point, arms) = sound(Scenario::Peak);
+        point.streams = 999;
+        assert!(
+            check(&point, &arms).iter().any(|rule| rule.name == "enough streams" && !rule.holds)
+        );
     }
 
     #[test]

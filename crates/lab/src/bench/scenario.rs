@@ -10,11 +10,10 @@ use model::Cost;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::formula;
+use super::formula::{self, ANCHORS};
 use crate::load::Traffic;
 use crate::workload::TURNS;
 
-pub(super) const ANCHORS: usize = 3;
 pub(super) const PEAK: usize = 400;
 pub(super) const QUIET: usize = 12;
 const STREAMS: usize = 1_000;

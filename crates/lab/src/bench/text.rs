@@ -2,9 +2,10 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::figures::{Figures, Latencies, Spread, ratio};
+use super::figures::{Figures, Latencies};
 use super::report::{Comparison, Report};
 use super::scenario::{Arm, Point};
+use super::statistics::{Spread, ratio};
 use crate::load::Traffic;
 
 impl Display for Report {

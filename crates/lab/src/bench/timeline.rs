@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::figures::ratio;
+use super::statistics::ratio;
 use crate::client::Exchange;
 
 pub(super) const SLICE_S: f64 = 0.5;

@@ -11,11 +11,12 @@ use tokio_util::sync::CancellationToken;
 
 use super::counters::{Audit, Reading};
 use super::failover::Outage;
-use super::figures::{Figures, Latencies, Sample, Spread, measured_chats, was_served_well};
+use super::figures::{Figures, Latencies, measured_chats};
 use super::formula::Mix;
-use super::goodput::allowed_misses;
 use super::progress::Progress;
 use super::scenario::{Arm, Point, Scenario};
+use super::standard::{allowed_misses, was_served_well};
+use super::statistics::{Sample, Spread};
 use super::timeline::Timeline;
 use crate::client::{Client, Exchange, Outcome};
 use crate::cluster::{Cluster, Role, Settings};

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Instant;
 
-use super::crowd::PeerEvent;
+use speculation::PeerId;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Event {
@@ -12,6 +12,14 @@ pub(super) enum Event {
     Ask(usize),
     PassEnds(usize),
     Chores,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum PeerEvent {
+    Arrives { class: usize },
+    Wakes(PeerId),
+    Leaves(PeerId),
+    Missed { peer: PeerId, anchor: usize },
 }
 
 #[derive(Default)]

@@ -10,7 +10,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use speculation::PeerId;
 
-use super::agenda::{Agenda, Event};
+use super::agenda::{Agenda, Event, PeerEvent};
 use super::{ANCHORS, Anchor};
 use crate::fleet::{Class, Fleet, Output, SimulatedPeer};
 
@@ -19,14 +19,6 @@ const LATENESS: Duration = Duration::from_millis(1);
 /// How long an anchor's pings take to find that a peer has vanished.
 const UNNOTICED: Duration = Duration::from_secs(4);
 const RECONNECT: Duration = Duration::from_millis(500);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum PeerEvent {
-    Arrives { class: usize },
-    Wakes(PeerId),
-    Leaves(PeerId),
-    Missed { peer: PeerId, anchor: usize },
-}
 
 struct Member {
     peer: SimulatedPeer,

@@ -10,7 +10,7 @@ use ledger::{Inspection, Ledger};
 use replication::MemoryDisk;
 use tokio::time::timeout;
 
-use super::wiring::{Node, Terms};
+use super::terms::{Node, Terms};
 use super::witness::{Check, Debt, Witness};
 
 const BETWEEN_READS: Duration = Duration::from_millis(200);

@@ -22,7 +22,8 @@ use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
 use self::reading::Reading;
-use super::wiring::{API_KEYS, GATEWAYS, Node, Terms};
+use super::terms::{GATEWAYS, Node, Terms};
+use super::wiring::API_KEYS;
 use super::witness::{Check, Debt, Witness};
 
 /// Short, so that a resume reaches a recovering ledger before a lost token is made again.

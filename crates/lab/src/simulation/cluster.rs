@@ -18,7 +18,8 @@ use turmoil::Sim;
 use super::audit::Disks;
 use super::panics;
 use super::process::{Process, TICK};
-use super::wiring::{self, Life, Node, Terms};
+use super::terms::{Node, Terms};
+use super::wiring::{self, Life};
 use super::witness::{Check, Witness};
 use crate::scrape::Metrics;
 

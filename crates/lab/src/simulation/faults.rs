@@ -7,7 +7,7 @@ use rand::rngs::SmallRng;
 use replication::{DiskCopy, MemoryDisk};
 
 use super::cluster::{Cluster, PEERS, USUAL_LATENCY};
-use super::wiring::{GATEWAYS, Node};
+use super::terms::{GATEWAYS, Node};
 
 const USUAL_DISK_DELAY: Duration = Duration::from_millis(2);
 

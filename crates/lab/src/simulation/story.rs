@@ -14,7 +14,7 @@ use super::client::{Crowd, Habit};
 use super::cluster::{Cluster, Stopped};
 use super::faults::{Fault, Loss};
 use super::panics;
-use super::wiring::{Node, Terms};
+use super::terms::{Node, Terms};
 use super::witness::{Check, Witness};
 
 const REGULARS: [Habit; 7] = [

@@ -1,17 +1,15 @@
 //! What runs on each host, and with which settings.
 
 use std::cell::RefCell;
-use std::fmt;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anchor::{Anchor, Pacing};
 use link::{Identity, Network, Simulated};
 use model::Cost;
 use model::stand_in::{Target, Weights};
 use prometheus_client::registry::Registry;
-use protocol::{Address, AnchorId};
+use protocol::AnchorId;
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -20,14 +18,12 @@ use secrets::{Keyring, Kind};
 use tokio_util::sync::CancellationToken;
 
 use super::audit;
+use super::terms::{CACHE_TOKENS, Node, Terms};
 use super::witness::Witness;
 use crate::fleet::{self, Behaviour, Class, Cover, Fleet, Shard};
 
-pub(super) const GATEWAYS: usize = 2;
 pub(super) const API_KEYS: [&str; 3] = ["ash", "elm", "oak"];
 const JOIN_TOKEN: &str = "join";
-/// Room for about five of the clients' streams, so that a few dozen clients are an overload.
-const CACHE_TOKENS: usize = 600;
 
 /// Each but the babbler, whose thousands of frames a millisecond would be most of a seed's cost.
 const MISCHIEF: [Behaviour; 11] = [
@@ -44,40 +40,6 @@ const MISCHIEF: [Behaviour; 11] = [
     Behaviour::SlowLoris,
 ];
 
-/// A host that runs one of our programs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(super) enum Node {
-    Anchor(u32),
-    Gateway(usize),
-}
-
-impl Node {
-    pub(super) fn address(self) -> Address {
-        format!("{self}:7000")
-    }
-
-    fn peer_address(self) -> Address {
-        format!("{self}:7001")
-    }
-}
-
-impl fmt::Display for Node {
-    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Anchor(id) => write!(out, "anchor-{id}"),
-            Self::Gateway(id) => write!(out, "gateway-{id}"),
-        }
-    }
-}
-
-/// What a seed chooses once, for the whole cluster.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Terms {
-    pub(super) anchors: u32,
-    /// Short, since it also sets how often the log gives way to a snapshot.
-    pub(super) retention: Duration,
-}
-
 /// What one run of a program is given, and what can be seen of it from outside.
 #[derive(Clone, Default)]
 pub(super) struct Life {
@@ -86,43 +48,23 @@ pub(super) struct Life {
     pub(super) metrics: Rc<RefCell<Registry>>,
 }
 
-impl Terms {
-    pub(super) fn draw(random: &mut SmallRng) -> Self {
-        let anchors = if random.random_ratio(1, 8) { 5 } else { 3 };
-        Self { anchors, retention: Duration::from_secs(random.random_range(6..20)) }
-    }
-
-    pub(super) fn anchors(self) -> impl Iterator<Item = Node> + Clone {
-        (0..self.anchors).map(Node::Anchor)
-    }
-
-    pub(super) fn nodes(self) -> impl Iterator<Item = Node> + Clone {
-        self.anchors().chain((0..GATEWAYS).map(Node::Gateway))
-    }
-
-    /// The most that running streams may ever reserve: what all the anchors but one can hold.
-    pub(super) fn capacity(self) -> u64 {
-        u64::from(self.anchors - 1) * CACHE_TOKENS as u64
-    }
-
-    fn anchor_settings(self, id: u32, seed: u64) -> anchor::Settings {
-        let node = Node::Anchor(id);
-        let anchors = (0..).map(AnchorId).zip(self.anchors().map(Node::address)).collect();
-        let usual = ledger::Settings::new(AnchorId(id), anchors, CACHE_TOKENS as u64);
-        let (peer_address, retention) = (node.peer_address(), self.retention);
-        let reference = Cost::named("reference").expect("it is built in");
-        anchor::Settings {
-            ledger: ledger::Settings { peer_address, retention, seed, ..usual },
-            listen: node.address(),
-            peer_listen: node.peer_address(),
-            identity: Identity::unchecked(),
-            keyring: keyring(),
-            max_peers: 64,
-            model_name: "stand-in".into(),
-            cost: Cost { cache_tokens: CACHE_TOKENS, ..reference },
-            pacing: Pacing::Simulated,
-            policy: Default::default(),
-        }
+fn anchor_settings(terms: Terms, id: u32, seed: u64) -> anchor::Settings {
+    let node = Node::Anchor(id);
+    let anchors = (0..).map(AnchorId).zip(terms.anchors().map(Node::address)).collect();
+    let usual = ledger::Settings::new(AnchorId(id), anchors, CACHE_TOKENS as u64);
+    let (peer_address, retention) = (node.peer_address(), terms.retention);
+    let reference = Cost::named("reference").expect("it is built in");
+    anchor::Settings {
+        ledger: ledger::Settings { peer_address, retention, seed, ..usual },
+        listen: node.address(),
+        peer_listen: node.peer_address(),
+        identity: Identity::unchecked(),
+        keyring: keyring(),
+        max_peers: 64,
+        model_name: "stand-in".into(),
+        cost: Cost { cache_tokens: CACHE_TOKENS, ..reference },
+        pacing: Pacing::Simulated,
+        policy: Default::default(),
     }
 }
 
@@ -139,7 +81,7 @@ pub(super) async fn anchor(
     disk: MemoryDisk,
     witness: Witness,
 ) -> anyhow::Result<()> {
-    let (settings, mut registry) = (terms.anchor_settings(id, life.seed), Registry::default());
+    let (settings, mut registry) = (anchor_settings(terms, id, life.seed), Registry::default());
     let model = Box::new(Target::new(Weights::built_in()));
     let anchor = Anchor::start(settings, model, network, Arc::new(disk), &mut registry).await?;
     life.metrics.replace(registry);
