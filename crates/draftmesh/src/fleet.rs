@@ -6,7 +6,7 @@ use std::sync::Arc;
 use lab::fleet::{self, Fleet, Settings, Shard};
 use prometheus_client::registry::Registry;
 
-use crate::peer::Joining;
+use crate::joining::Joining;
 
 /// The flags of `draftmesh fleet`.
 #[derive(clap::Args)]

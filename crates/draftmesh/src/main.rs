@@ -12,6 +12,7 @@ mod files;
 mod fleet;
 mod gateway;
 mod generate;
+mod joining;
 mod models;
 mod peer;
 #[cfg(unix)]

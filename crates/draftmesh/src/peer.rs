@@ -1,20 +1,18 @@
 //! `draftmesh peer`: lends this machine to the anchors.
 
 use std::env;
-use std::net::SocketAddr;
 use std::num::NonZero;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
-use link::{Network, Tcp, ToAnchors};
-use model::stand_in::Weights;
+use link::{Network, Tcp};
 use peer::{Dialler, Hours, Manners, Proxy};
 use prometheus_client::registry::Registry;
-use protocol::Address;
 use protocol::drafting::{Hello, VERSION};
-use tokio::net::TcpListener;
 use tokio::runtime::{self, Runtime};
+
+use crate::joining::Joining;
 
 /// The flags of `draftmesh peer`.
 #[derive(clap::Args)]
@@ -45,27 +43,6 @@ pub(crate) struct Flags {
     /// Hosts, domains and networks to reach without the proxy
     #[arg(long, env = "NO_PROXY", value_delimiter = ',', value_name = "HOST,..")]
     no_proxy: Vec<String>,
-}
-
-/// The flags that real and simulated peers share.
-#[derive(clap::Args)]
-pub(crate) struct Joining {
-    /// Any anchor's peer address. The others are learned from it
-    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,..")]
-    #[arg(value_parser = host_and_port)]
-    pub(crate) join: Vec<Address>,
-    /// A join token, from `draftmesh secrets`
-    #[arg(long, env = "DRAFTMESH_JOIN_TOKEN", hide_env_values = true, value_name = "TOKEN")]
-    join_token: Option<String>,
-    /// A file that holds the join token. Overrides --join-token
-    #[arg(long, value_name = "FILE")]
-    join_token_file: Option<PathBuf>,
-    /// The corpus that the anchors were given, if any
-    #[arg(long, value_name = "FILE")]
-    corpus: Option<PathBuf>,
-    /// Where to serve Prometheus metrics
-    #[arg(long, value_name = "ADDR")]
-    metrics_listen: Option<SocketAddr>,
 }
 
 /// Drafts until the process is stopped, or every anchor has refused it.
@@ -107,47 +84,4 @@ impl Flags {
         };
         Ok(Arc::new(Proxy::new(&url, &exceptions).context("cannot use --proxy")?))
     }
-}
-
-impl Joining {
-    /// The join token, from wherever it was given.
-    pub(crate) fn token(&self) -> anyhow::Result<String> {
-        let token = match &self.join_token_file {
-            Some(path) => std::fs::read_to_string(path)
-                .with_context(|| format!("cannot read --join-token-file {}", path.display()))?,
-            None => self.join_token.clone().context(
-                "no join token: pass --join-token or --join-token-file, or set DRAFTMESH_JOIN_TOKEN",
-            )?,
-        };
-        Ok(token.trim().to_owned())
-    }
-
-    /// `network`, with TLS to the anchors of the join token's cluster and to no one else.
-    pub(crate) fn secure(&self, network: Arc<dyn Network>) -> anyhow::Result<Arc<dyn Network>> {
-        let authority = secrets::authority_in(&self.token()?);
-        let secured = authority.and_then(|authority| ToAnchors::new(network, authority).ok());
-        let damaged = "the join token is damaged; copy the whole of it, some 500 characters";
-        Ok(Arc::new(secured.context(damaged)?))
-    }
-
-    /// The stand-in model that the anchors run.
-    pub(crate) fn weights(&self) -> anyhow::Result<Arc<Weights>> {
-        crate::files::weights(self.corpus.as_deref())
-    }
-
-    /// Serves `registry` in the background, if that was asked for.
-    pub(crate) async fn serve_metrics(&self, registry: Registry) -> anyhow::Result<()> {
-        if let Some(address) = self.metrics_listen {
-            let listener = TcpListener::bind(address)
-                .await
-                .with_context(|| format!("cannot listen on --metrics-listen {address}"))?;
-            tokio::spawn(metrics::serve(listener, None, registry));
-        }
-        Ok(())
-    }
-}
-
-fn host_and_port(text: &str) -> Result<Address, &'static str> {
-    let has_port = text.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
-    (has_port && !text.contains('/')).then(|| text.to_owned()).ok_or("write it as HOST:PORT")
 }

@@ -7,22 +7,11 @@
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::{Error, Identity, Io, Link};
+use crate::{Error, Identity, Io, Link, Purpose};
 
 const MAGIC: [u8; 9] = *b"draftmesh";
 /// Raised whenever anything that travels over a link changes.
 const VERSION: u8 = 3;
-
-/// What a link will carry.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Purpose {
-    /// The messages of [`protocol::serving`].
-    Gateway = 0,
-    /// The ledger's replication, which is for anchors alone.
-    Replication = 1,
-    /// The messages of [`protocol::operating`]. A gateway, which faces the public, may not send them.
-    Operator = 2,
-}
 
 pub(crate) async fn as_dialler(
     io: Box<dyn Io>,

@@ -9,15 +9,16 @@ mod handshake;
 mod links;
 mod lobby;
 mod network;
+mod purpose;
 #[cfg(feature = "simulation")]
 mod simulation;
 mod tls;
 
 pub use frames::{Link, MAX_MESSAGE_BYTES, Receiver, Sender};
-pub use handshake::Purpose;
 pub use links::{Incoming, Links};
 pub use lobby::{Lobby, Place, origin};
 pub use network::{Io, Listener, Network, Tcp};
+pub use purpose::Purpose;
 #[cfg(feature = "simulation")]
 pub use simulation::Simulated;
 pub use tls::{

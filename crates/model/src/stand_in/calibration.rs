@@ -2,12 +2,11 @@
 //!
 //! The amount is measured on the weights' own text, so an agreement means the same for any corpus.
 
-use super::weights::{Entry, Weights};
 use crate::sampler::best_first;
 use crate::{Logits, Token, noise};
 
 /// Agreement is defined at this temperature.
-const TEMPERATURE: f32 = 0.7;
+pub(super) const TEMPERATURE: f32 = 0.7;
 /// Enough to put an agreement within about 0.01.
 const POSITIONS: usize = 12_000;
 
@@ -42,20 +41,13 @@ struct Position {
 }
 
 impl Calibration {
-    pub(super) fn measure(weights: &Weights) -> Self {
-        let sampling = weights.endless_sampling(0, TEMPERATURE);
-        let mut logits = Logits::new();
-        let text = weights.ramble(sampling).take(POSITIONS).enumerate();
-        let mut positions: Vec<_> = text
-            .map(|(index, (entry, _))| {
-                weights.logits(entry, &mut logits);
-                let scores = sampling.scores(&logits, index);
-                Position {
-                    tolerance: tolerance(&scores, &Errors::new(entry, 0)),
-                    margin: margin(&scores),
-                }
-            })
-            .collect();
+    /// `text` yields, for each position, the digest of its prefix and the sampler's scores.
+    pub(super) fn measure(text: impl Iterator<Item = (u64, Logits)>) -> Self {
+        let position = |(prefix, scores)| Position {
+            tolerance: tolerance(&scores, &Errors::new(prefix, 0)),
+            margin: margin(&scores),
+        };
+        let mut positions: Vec<_> = text.take(POSITIONS).map(position).collect();
         positions.sort_by(|left, right| right.tolerance.total_cmp(&left.tolerance));
         Self(positions)
     }
@@ -84,10 +76,10 @@ pub(super) struct Errors {
 }
 
 impl Errors {
-    pub(super) fn new(entry: Entry, draft_model: u32) -> Self {
+    pub(super) fn new(prefix_digest: u64, draft_model: u32) -> Self {
         // Counters above any token's, so that these keys are no entry's digest.
-        let shared = noise::hash(entry.digest, 1 << 32);
-        let own = noise::hash(entry.digest, (2 << 32) + u64::from(draft_model));
+        let shared = noise::hash(prefix_digest, 1 << 32);
+        let own = noise::hash(prefix_digest, (2 << 32) + u64::from(draft_model));
         Self { shared, own, size: libm::expf(UNEVENNESS * noise::bell(shared)) }
     }
 

@@ -51,7 +51,7 @@ impl Guesser {
             (entry, index) = (self.weights.elsewhere(entry), !index);
             self.weights.logits(entry, &mut self.logits);
         }
-        let errors = Errors::new(entry, self.agreement.max(WEAKEST_BLURRED).to_bits());
+        let errors = Errors::new(entry.digest, self.agreement.max(WEAKEST_BLURRED).to_bits());
         for (token, logit) in &mut self.logits {
             *logit += self.handicap.blur * errors.of(*token);
         }

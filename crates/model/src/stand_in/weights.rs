@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, LazyLock, OnceLock};
 
-use super::calibration::Calibration;
+use super::calibration::{self, Calibration};
 use super::ngrams::Ngrams;
 use super::subwords::{ASSISTANT, END, Subwords};
 use crate::{Fingerprint, Logits, Sampling, Token, Tokenizer, noise};
@@ -94,12 +94,12 @@ impl Weights {
         bytes.utf8_chunks().map(|chunk| chunk.valid()).collect()
     }
 
-    pub(super) fn endless_sampling(&self, seed: u64, temperature: f32) -> Sampling {
+    fn endless_sampling(&self, seed: u64, temperature: f32) -> Sampling {
         Sampling { key: noise::hash(1, seed), temperature, top_k: 0, top_p: 1.0, banned: Some(END) }
     }
 
     /// Writes without a prompt, yielding each token with the entry from which it was drawn.
-    pub(super) fn ramble(&self, sampling: Sampling) -> impl Iterator<Item = (Entry, Token)> {
+    fn ramble(&self, sampling: Sampling) -> impl Iterator<Item = (Entry, Token)> {
         let mut entry = Entry { digest: sampling.key, ..self.start() };
         let mut logits = Logits::new();
         (0..).map(move |index| {
@@ -116,7 +116,14 @@ impl Weights {
     }
 
     pub(super) fn calibration(&self) -> &Calibration {
-        self.calibration.get_or_init(|| Calibration::measure(self))
+        self.calibration.get_or_init(|| {
+            let sampling = self.endless_sampling(0, calibration::TEMPERATURE);
+            let mut logits = Logits::new();
+            Calibration::measure(self.ramble(sampling).enumerate().map(|(index, (entry, _))| {
+                self.logits(entry, &mut logits);
+                (entry.digest, sampling.scores(&logits, index))
+            }))
+        })
     }
 
     /// The entry for the empty prefix, which stands where a paragraph begins.

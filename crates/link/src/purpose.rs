@@ -1,0 +1,12 @@
+//! Why one node dials another.
+
+/// What a link will carry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// The messages of [`protocol::serving`].
+    Gateway = 0,
+    /// The ledger's replication, which is for anchors alone.
+    Replication = 1,
+    /// The messages of [`protocol::operating`]. A gateway, which faces the public, may not send them.
+    Operator = 2,
+}
