@@ -32,7 +32,7 @@ of the reports, and then restarts without the entry, which it had not synced its
 stateright confirmed both.
 
 ## What was checked
-`tests/rejoining_model.rs` explores every order of events, with votes and acknowledgements counted arbitrarily late, any
+`crates/replication/tests/models/rejoining.rs` explores every order of events, with votes and acknowledgements counted arbitrarily late, any
 old ballot and log, and one replica at a time that has lost synced data. It is a model of the rule, not the code.
 
 | voters | campaigns | restarts | states | in the tests |

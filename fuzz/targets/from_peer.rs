@@ -13,7 +13,7 @@ use arbitrary::Arbitrary;
 use model::stand_in::{Guesser, Target, Weights};
 use model::{Chat, Cost, Message, Model, Request, Role, Token};
 use protocol::drafting::{Draft, FromPeer, Job};
-use protocol::{Privacy, ChatId, Epoch, JobId, Position, StreamId};
+use protocol::{ChatId, Epoch, JobId, Position, Privacy, StreamId};
 use speculation::{Assignment, Drafting, Engine, PeerId, Plan, Policy, Scripts};
 
 const STREAMS: usize = 3;
@@ -218,15 +218,12 @@ fn target() -> Target {
 
 fn truth(stream: usize) -> (Arc<Request>, Vec<Token>) {
     let chat = Chat {
-        messages: vec![Message { role: Role::User, content: "May I renew a book?".into() }],
-        raw: false,
         temperature: 0.7,
-        top_k: 0,
-        top_p: 1.0,
         seed: Some(stream as i64),
         max_tokens: Some([60, 12, 200][stream]),
         stop: vec![".".into(); stream / 2],
         ignore_eos: stream == 0,
+        ..Chat::new(vec![Message { role: Role::User, content: "May I renew a book?".into() }])
     };
     let mut model = target();
     let request = chat.prepare(&*model.tokenizer(), model.context_tokens(), 0).unwrap();

@@ -64,8 +64,7 @@ impl Drafter for Liar {
 }
 
 fn door(cluster: &Cluster, anchor: usize) -> String {
-    let command = &cluster.manifest().nodes[anchor].command;
-    command[command.iter().position(|flag| flag == "--peer-listen").unwrap() + 1].clone()
+    cluster.manifest().nodes[anchor].flag("--peer-listen").unwrap().into()
 }
 
 fn peer(cluster: &Cluster, anchor: usize) -> Command {

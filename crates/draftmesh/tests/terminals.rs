@@ -45,8 +45,7 @@ impl Library {
             ..Settings::new(PROGRAM, folder.path())
         };
         let cluster = Cluster::start(&settings).await.unwrap();
-        let command = cluster.manifest().nodes.remove(0).command;
-        let door = command.into_iter().skip_while(|word| word != "--peer-listen").nth(1).unwrap();
+        let door = cluster.manifest().nodes[0].flag("--peer-listen").unwrap().into();
         Self { cluster, folder, door, desk: tempfile::tempdir().unwrap() }
     }
 

@@ -120,6 +120,13 @@ pub struct Node {
     pub command: Vec<String>,
 }
 
+impl Node {
+    /// The value that its command gives to a flag, such as `--peer-listen`.
+    pub fn flag(&self, name: &str) -> Option<&str> {
+        self.command.iter().skip_while(|word| *word != name).nth(1).map(String::as_str)
+    }
+}
+
 /// What a node does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]

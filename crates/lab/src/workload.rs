@@ -162,15 +162,9 @@ impl Workload {
             private: rng.random::<f64>() < self.private_share,
             prompt_tokens: 0,
             chat: Chat {
-                messages: vec![Message { role: Role::System, content: system.into() }],
-                raw: false,
                 temperature: TEMPERATURE,
-                top_k: 0,
-                top_p: 1.0,
-                seed: None,
-                max_tokens: None,
-                stop: Vec::new(),
                 ignore_eos: true,
+                ..Chat::new(vec![Message { role: Role::System, content: system.into() }])
             },
         };
         let length = prompt_tokens(rng);

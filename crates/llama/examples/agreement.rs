@@ -44,14 +44,9 @@ fn main() -> Result<(), Box<dyn Error>> {
 
 fn chat(content: String) -> Chat {
     Chat {
-        messages: vec![Message { role: Role::User, content }],
-        raw: false,
         temperature: 0.7,
-        top_k: 0,
-        top_p: 1.0,
-        seed: None,
         max_tokens: Some(96),
-        stop: Vec::new(),
         ignore_eos: true,
+        ..Chat::new(vec![Message { role: Role::User, content }])
     }
 }

@@ -32,15 +32,11 @@ fn question(content: &str) -> Vec<Message> {
 
 fn request(model: &Target, content: &str, temperature: f32) -> Request {
     let chat = Chat {
-        messages: question(content),
-        raw: false,
         temperature,
-        top_k: 0,
-        top_p: 1.0,
         seed: Some(1),
         max_tokens: Some(40),
-        stop: Vec::new(),
         ignore_eos: temperature > 0.0,
+        ..Chat::new(question(content))
     };
     chat.prepare(&*model.tokenizer(), model.context_tokens(), 0).unwrap()
 }

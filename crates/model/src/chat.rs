@@ -51,6 +51,21 @@ pub struct Chat {
 }
 
 impl Chat {
+    /// `messages`, with every setting left as a caller who names none would have it.
+    pub fn new(messages: Vec<Message>) -> Self {
+        Self {
+            messages,
+            raw: false,
+            temperature: 1.0,
+            top_k: 0,
+            top_p: 1.0,
+            seed: None,
+            max_tokens: None,
+            stop: Vec::new(),
+            ignore_eos: false,
+        }
+    }
+
     /// Turns the chat into tokens, and settles everything that the caller left open.
     pub fn prepare(
         &self,

@@ -62,15 +62,12 @@ fn fixed_chats() -> [Chat; 3] {
     ]
     .map(|(role, content)| Message { role, content: content.to_owned() });
     [(0.0, 0, 1.0), (0.7, 0, 1.0), (1.5, 8, 0.9)].map(|(temperature, top_k, top_p)| Chat {
-        messages: messages.to_vec(),
-        raw: false,
         temperature,
         top_k,
         top_p,
-        seed: None,
         max_tokens: Some(32),
-        stop: Vec::new(),
         ignore_eos: true,
+        ..Chat::new(messages.to_vec())
     })
 }
 

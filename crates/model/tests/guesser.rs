@@ -36,15 +36,10 @@ static STREAMS: LazyLock<Vec<(Request, Vec<Token>)>> = LazyLock::new(|| {
     let stream = |seed: usize| {
         let content = weights.prose(seed as u64, PROMPTS[seed % 8]);
         let chat = Chat {
-            messages: vec![Message { role: Role::User, content }],
-            raw: false,
             temperature: 0.7,
-            top_k: 0,
-            top_p: 1.0,
-            seed: None,
             max_tokens: Some(REPLIES[seed / 8 % 8]),
-            stop: Vec::new(),
             ignore_eos: true,
+            ..Chat::new(vec![Message { role: Role::User, content }])
         };
         let request = chat.prepare(&*weights.tokenizer(), 8192, seed as i64).unwrap();
         let reply = generate(&mut target, &request).tokens;

@@ -6,17 +6,7 @@ use proptest::prelude::*;
 
 /// Four tokens, with the template's.
 fn chat() -> Chat {
-    Chat {
-        messages: vec![Message { role: Role::User, content: "?".to_owned() }],
-        raw: false,
-        temperature: 1.0,
-        top_k: 0,
-        top_p: 1.0,
-        seed: None,
-        max_tokens: None,
-        stop: Vec::new(),
-        ignore_eos: false,
-    }
+    Chat::new(vec![Message { role: Role::User, content: "?".to_owned() }])
 }
 
 fn prepare(chat: Chat, context_tokens: usize) -> Result<Request, Unservable> {

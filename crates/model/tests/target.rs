@@ -27,15 +27,11 @@ fn logits_after(text: &[Token]) -> Logits {
 
 fn chat(temperature: f32) -> Chat {
     Chat {
-        messages: vec![Message { role: Role::User, content: "How do I renew a book?".to_owned() }],
-        raw: false,
         temperature,
-        top_k: 0,
-        top_p: 1.0,
-        seed: None,
-        max_tokens: None,
-        stop: Vec::new(),
-        ignore_eos: false,
+        ..Chat::new(vec![Message {
+            role: Role::User,
+            content: "How do I renew a book?".to_owned(),
+        }])
     }
 }
 

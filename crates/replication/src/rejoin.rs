@@ -14,8 +14,7 @@
 //! has a quorum and confirms that it is a learner. A new replica is enrolled by the same question.
 //!
 //! If no voter has a log at all, the one with the lowest id founds the cluster.
-//! `tests/rejoining_model.rs` and `tests/membership_model.rs` check the rule, and show that it fails
-//! with any part left out.
+//! The models in `tests/models` check the rule, and show that it fails with any part left out.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;

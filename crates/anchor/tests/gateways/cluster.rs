@@ -121,15 +121,10 @@ fn settings(id: u32, seed: u64) -> Settings {
 /// A request whose reply takes longer than [`GRACE`].
 pub(crate) fn opening(stream: u128) -> Opening {
     let chat = Chat {
-        messages: vec![Message { role: Role::User, content: "How do I renew a book?".into() }],
-        raw: false,
         temperature: 0.7,
-        top_k: 0,
-        top_p: 1.0,
-        seed: None,
         max_tokens: Some(200),
-        stop: Vec::new(),
         ignore_eos: true,
+        ..Chat::new(vec![Message { role: Role::User, content: "How do I renew a book?".into() }])
     };
     Opening {
         stream: StreamId(stream),

@@ -59,10 +59,7 @@ impl Site {
     /// Where each anchor takes peers.
     pub(crate) fn peer_doors(&self) -> Vec<String> {
         let anchors = self.manifest.nodes.iter().filter(|node| node.role == Role::Anchor);
-        let door = |node: &Node| {
-            node.command.iter().skip_while(|word| *word != "--peer-listen").nth(1).cloned()
-        };
-        anchors.filter_map(door).collect()
+        anchors.filter_map(|node| node.flag("--peer-listen")).map(Into::into).collect()
     }
 
     pub(crate) fn request(&self, path: &str, key: &str) -> Command {

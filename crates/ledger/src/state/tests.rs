@@ -140,15 +140,8 @@ fn open(opening: &Opening) -> Command {
 
 fn opening(stream: u128) -> Opening {
     let chat = Chat {
-        messages: vec![Message { role: Role::User, content: format!("question {stream}") }],
-        raw: false,
         temperature: 0.7,
-        top_k: 0,
-        top_p: 1.0,
-        seed: None,
-        max_tokens: None,
-        stop: Vec::new(),
-        ignore_eos: false,
+        ..Chat::new(vec![Message { role: Role::User, content: format!("question {stream}") }])
     };
     Opening {
         stream: StreamId(stream),

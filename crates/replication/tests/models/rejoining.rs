@@ -5,7 +5,9 @@
 //! replica's previous life can still be in flight. Any number of replicas may restart, and a leader
 //! that does loses an entry it had not synced. At most one at a time has lost what it *had* synced.
 
-use stateright::{Checker, Model, Property};
+use stateright::{Model, Property};
+
+use crate::search::{SAFE, Searchable, is_caught, is_safe};
 
 const MOST_REPLICAS: usize = 5;
 
@@ -218,6 +220,8 @@ impl Replica {
     }
 }
 
+impl Searchable for Rule {}
+
 impl Model for Rule {
     type State = Cluster;
     type Action = Event;
@@ -303,24 +307,7 @@ impl Model for Rule {
     }
 }
 
-const SAFE: &str = "no ballot wins twice, and every leader has all that earlier ones commit";
 const RECOVERS: &str = "everyone rejoins, and a second leader commits";
-
-fn search(rule: Rule) -> impl Checker<Rule> {
-    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
-    rule.checker().threads(threads).spawn_bfs().join()
-}
-
-fn is_safe(rule: Rule) {
-    let checked = search(rule);
-    println!("{} states", checked.unique_state_count());
-    checked.assert_properties();
-}
-
-fn is_caught(rule: Rule) {
-    let events = search(rule).assert_any_discovery(SAFE).into_actions();
-    println!("{} events: {events:?}", events.len());
-}
 
 #[test]
 fn three_voters_lose_nothing_over_three_restarts() {
@@ -339,7 +326,7 @@ fn five_voters_lose_nothing() {
 
 #[test]
 fn plain_raft_is_safe_while_no_one_restarts() {
-    search(Rule { must_hear: 0, restarts: 0, ..THREE }).assert_properties();
+    is_safe(Rule { must_hear: 0, restarts: 0, ..THREE });
 }
 
 #[test]

@@ -1,10 +1,12 @@
 //! A model of the rule in `src/rejoin.rs` while the voters change, checked in every order of events.
 //!
-//! As in `rejoining_model.rs`, votes and acknowledgements are counted arbitrarily late, a leader can
+//! As in `rejoining.rs`, votes and acknowledgements are counted arbitrarily late, a leader can
 //! lose an entry that it had not synced, and one replica at a time can lose what it had. That model
 //! shows why a survey needs two rounds; here it takes one step, and the question is whom it asks.
 
-use stateright::{Checker, Model, Property};
+use stateright::{Model, Property};
+
+use crate::search::{SAFE, Searchable, is_caught, is_safe};
 
 const REPLICAS: usize = 4;
 const MOST_STAGES: u8 = 4;
@@ -212,6 +214,8 @@ impl Replica {
     }
 }
 
+impl Searchable for Rule {}
+
 impl Model for Rule {
     type State = Cluster;
     type Action = Event;
@@ -318,24 +322,7 @@ impl Model for Rule {
     }
 }
 
-const SAFE: &str = "no ballot wins twice, and every leader has all that earlier ones commit";
 const FINISHES: &str = "the change is committed, with restarts and a new leader on the way";
-
-fn search(rule: Rule) -> impl Checker<Rule> {
-    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
-    rule.checker().threads(threads).spawn_bfs().join()
-}
-
-fn is_safe(rule: Rule) {
-    let checked = search(rule);
-    println!("{} states", checked.unique_state_count());
-    checked.assert_properties();
-}
-
-fn is_caught(rule: Rule) {
-    let events = search(rule).assert_any_discovery(SAFE).into_actions();
-    println!("{} events: {events:?}", events.len());
-}
 
 #[test]
 fn a_promotion_loses_nothing() {

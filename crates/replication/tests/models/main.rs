@@ -1,0 +1,5 @@
+//! Models of our additions to Raft, checked in every order of events.
+
+mod membership;
+mod rejoining;
+mod search;
