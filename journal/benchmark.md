@@ -52,7 +52,7 @@ still drifting (29.2, 30.6, 32.9), but its fleet is not steady either: its turnc
 climbed from 47 ms to about 82 over the first 70 s and stayed there, and measurement began at 118 s.
 
 **Lengths are cut off, not drawn again.** With draws beyond the limits held at the limits, the formula gives
-45 ms a token at `peak` and 22 when `quiet`, which are the figures that the design expects. A test holds it to that.
+45 ms a token at `peak` and 22 when `quiet`, as was expected when the costs were fixed. A test holds it to that.
 
 **A fresh cluster for every arm, and for every rate of a search.** It takes a second or two, and then every trial
 sees the same turncoats turn at the same time.

@@ -1,3 +1,6 @@
+# Bugs that were found in working code
+
+Each entry says what was wrong, what found it, and how it was mended.
 
 ## A peer guessed from the wrong text when a new job was a prefix of its last
 `Drafting` told the draft model to cut its context only when it also had tokens to add. A job that began
@@ -9,7 +12,7 @@ test that had been loosened for it is strict again. The context is now cut befor
 ## Peers could use an anchor's CPU without any overall bound
 Each peer had a rate limit, but their sum had none, and a message of empty fragments never reached the limit on
 size. Running 200 `babbler` peers against a real anchor showed it: 1.6 cores. All peers now share a limit, and
-one whose bytes make no message is hung up on (peer-sockets.md).
+one whose bytes make no message is hung up on ([peer-sockets.md](peer-sockets.md)).
 
 ## `up` announced a cluster before the anchors showed its peers
 `up` waited for the fleets to say that every peer had joined, but the anchors' gauge follows a moment later.
@@ -22,7 +25,7 @@ with their age counted afresh at each move. `draftmesh chaos` showed gaps of 5 t
 and under overload (seed 3) 18 accepted streams got no token for 90 s while new ones were served.
 Passes now read far more while a stream is recovering, and read such streams first. A dead anchor's streams also
 all went to the survivor with fewest, so one that had just returned read them alone; they now go where least is
-waiting to be read. Gaps just over 5 s remain when faults follow closely (chaos.md).
+waiting to be read. Gaps just over 5 s remain when faults follow closely ([chaos.md](chaos.md)).
 
 ## Resumes of accepted streams were refused with 429
 Just after an outage under overload, `draftmesh chaos` (seed 7) saw 47 resumes answered with `service_full`. The ledger

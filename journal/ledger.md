@@ -57,7 +57,8 @@ The longest gap that any client saw, in ms; each figure is one fault:
 All 5,075 replies equalled `generate`, and no request failed. An anchor served again 0.1 to 0.5 s after it was
 restarted or woken. At 400 streams the first three rows, which read 768 prompt tokens a pass, miss the limit of
 5 s four times in six. SIGTERM, which has nothing to detect, is hardly better than a kill, and the last row shows
-why: the time goes in reading the moved streams again. That is the planner's to cure, not the lease's.
+why: the time goes in reading the moved streams again. That is the planner's to cure, not the lease's: see
+[failover.md](failover.md).
 
 ## Admission
 A stream reserves its prompt and `max_tokens`, about 700 tokens in the benchmark, and three anchors admit what

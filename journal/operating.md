@@ -25,18 +25,17 @@ Time from making the file to the connection's closing, on a core shared with two
 The unit first asked for `SCHED_IDLE`. It no longer does: the peer was too starved to notice that it should go.
 
 ## What the Python peer found
-It shares no code with the Rust peer, though its author had read that. The protocol's document lacked three things:
+It shares no code with the Rust peer, but was not written blind to it. The protocol's document lacked three things:
 
 - How to come by the vocabulary's fingerprint without this code. A refusal now names it, to a peer with a good token.
 - That an audition waits for every step that it ordered. The document said that the anchor never waits.
 - Whether `steps` counts from the job's start or from the last message.
 
 Its model is a count of token triples in 2,000 replies from `generate`, with the anchor's noise added. That passes
-the audition and gets guesses accepted, which `tests/terminals.rs` requires.
+the audition and gets guesses accepted, which `crates/draftmesh/tests/terminals.rs` requires.
 
 ## What running it found
 With TLS, a peer that was pointed at the wrong port said only "received corrupt message of type
 InvalidContentType". It now says which port to check. Following the guide showed that `anchors resume` returns
 while a restarted anchor is still down, which invites restarting the next too soon; it now says to wait.
-[The guide](../docs/operating.md#what-was-tried) lists the rest
-of what was tried.
+[The guide](../docs/operating.md#what-was-tried) lists the rest of what was tried.

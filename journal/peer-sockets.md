@@ -33,5 +33,6 @@ After an anchor with 2,400 peers was paused for 4 s, all were back within 6 s of
 them noticed the silence after 2.7 s.
 
 ## What is not bounded
-An anchor takes 1,024 handshakes at once and gives each 3 s. Anyone who can reach the port, even with no join
-token, can hold that many open and so delay honest peers' joining. Peers that have joined are not affected.
+At first an anchor took 1,024 handshakes at once, for 3 s each, and anyone who could reach the port could hold them
+all open with no join token. Now it takes 2,048, and a newcomer displaces the longest waiter from the address that has
+most. More than 2,000 connections a second still delay honest peers' joining. Peers that have joined are not affected.

@@ -32,8 +32,9 @@ of the reports, and then restarts without the entry, which it had not synced its
 stateright confirmed both.
 
 ## What was checked
-`crates/replication/tests/models/rejoining.rs` explores every order of events, with votes and acknowledgements counted arbitrarily late, any
-old ballot and log, and one replica at a time that has lost synced data. It is a model of the rule, not the code.
+`crates/replication/tests/models/rejoining.rs` explores every order of events, with votes and acknowledgements counted
+arbitrarily late, any old ballot and log, and one replica at a time that has lost synced data. It is a model of the rule,
+not the code.
 
 | voters | campaigns | restarts | states | in the tests |
 |---|---|---|---|---|
@@ -45,7 +46,7 @@ old ballot and log, and one replica at a time that has lost synced data. It is a
 None has a violation. With the rule off, or without the ballot, the floor, the second round or the fifth voter, the
 checker finds one, and the tests insist that it does.
 
-The code itself runs in `tests/scenarios`. We removed the floor, its lowering, the raised ballot and the wait for a synced
+The code itself runs in `crates/replication/tests/scenarios`. We removed the floor, its lowering, the raised ballot and the wait for a synced
 vote in turn, and each removal fails a scenario. The raised ballot at first failed none, which is why there is a scenario
 about a forgotten vote. The random faults passed on 2,000 seeds (`SEEDS=100..2100`).
 

@@ -5,7 +5,7 @@ A seed must fix a reply's tokens whatever the peers send, on whichever anchor th
 peer must still be able to guess those tokens often.
 
 ## The choice: shared Gumbel noise
-These figures come from the research before the design: SmolLM2-135M-Instruct, drafted by three
+These figures were measured before any of this code was written: SmolLM2-135M-Instruct, drafted by three
 quantisations of itself at temperature 0.7. Only the last rule was built.
 
 | rule | drafts accepted | can a draft change the text? |

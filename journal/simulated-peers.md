@@ -1,7 +1,7 @@
 # Simulated peers
 
 ## The problem
-Every speed-up that we report rests on simulated peers paying what the benchmark says. A good peer's step takes
+Every speed-up that we report rests on simulated peers paying what their fleet file says. A good peer's step takes
 5 ms and its one-way delay 1 ms, while tokio's timers round up to the next millisecond. Sleeping through each
 step in turn would slow every step, and rounding down would give away time that no peer has.
 
@@ -27,9 +27,9 @@ is some 1.7 ms longer than its figure, and much longer on a crowded machine. Bot
 With `fleet-2400.json`, 184 peers were replaced in 48 s, for an expected 192. The anchor saw 84 hang up, and
 found 90 by their unanswered pings.
 
-## Readings of the benchmark
+## What is charged
 - A text's last token is paid for by the first step, not by the prefill, as in a real model.
-- Made-up drafts cost no time: `garbage` "answers at once". It obeys its orders' branch and size and states
+- Made-up drafts cost no time: `garbage` answers at once. It obeys its orders' branch and size and states
   0.99, so that nothing but the truth gives it away.
 - A `sybil` also sheds its identity when left idle. Otherwise benching it once would end the attack.
 - Joining costs three round trips. Pongs are not delayed; the anchor learns nothing from their timing.
@@ -43,4 +43,4 @@ Most attacks on trust are a bad behaviour plus a spell of honesty, so a class ma
 Its first run (`bench peak`, 2,000 streams, sleeping anchors, a crowded machine) changed no output, and its worst
 10 s window was no slower than with no peers. But the p99 was 94.5 ms a token against 51.6, which broke promise 4.
 The median stream's longest gap was 158 ms, which suggests that perfect drafts made passes long for the streams
-that had none.
+that had none. [fairness.md](fairness.md) has the cure.

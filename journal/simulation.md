@@ -64,7 +64,7 @@ All on a machine that was shared with other builds and runs, at a load average o
 | seeds | commit | failed | |
 |---|---|---|---|
 | 0 to 1,999 | the first version | 0 | 3.9 million tokens, 80,320 resumes, 2,889 lost disks, 800 blackouts; no erasing client or ambush yet |
-| 0 to 3,748 | 7d8720e | 0 | the beginning of a run of 10,000, which had not ended when this was written |
+| 0 to 3,748 | 7d8720e | 0 | the beginning of a run of 10,000, which was not finished |
 | 322 of 0 to 399 | 0b1aee7 | 0 | after anchors could join and leave; the test build, stopped by a time limit |
 
 No seed has found a bug in the system. [planted-bugs.md](planted-bugs.md) shows that it would have found seventeen.

@@ -78,7 +78,7 @@ which is why agreement 0 gives 0.013.
 | 0.64 | | | .58 | .52 |
 | 0.73 | | | | .58 |
 
-The benchmark asks for 0.3 or more, and **the three pairs in bold miss that**. No drafters could meet it: with
+The aim was 0.3 or more, and **the three pairs in bold miss that**. No drafters could meet it: with
 agreements p < q the correlation is at most `sqrt(p(1-q) / (q(1-p)))`, which is .26, .21 and .29 for those pairs.
 They sit at that ceiling, and the test holds them there.
 

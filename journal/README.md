@@ -1,0 +1,38 @@
+# The journal
+
+Why things are as they are: each problem, what was tried, the numbers, and the wrong guesses. A figure belongs to the
+commit and the machine named beside it. The current ones are in [results.md](results.md).
+
+## Measuring
+- [benchmark.md](benchmark.md): the job, why its number is a p99, and how it is kept honest.
+- [baseline.md](baseline.md): the first whole version, which later ones are measured against.
+- [results.md](results.md): every scenario, on the finished code.
+- [stand-in.md](stand-in.md): small models that guess, and err, as real ones do.
+- [simulated-peers.md](simulated-peers.md): making thousands of peers pay a desktop's price.
+
+## Speculating
+- [sampler.md](sampler.md): shared noise, so that a peer can guess a token and never change it.
+- [trees.md](trees.md): chains, trees and crews, and why a quiet anchor stops short of three times faster.
+- [fairness.md](fairness.md): giving up some of the median for the slowest streams.
+- [waiting.md](waiting.md): why a pass never waits for a draft.
+- [prompts.md](prompts.md): the order in which prompts are read, and reusing a chat's history.
+- [trust.md](trust.md): auditions and the bench, and the cost of turning each defence off.
+- [peer-sockets.md](peer-sockets.md): the most that a hostile peer can cost an anchor.
+
+## Surviving
+- [ledger.md](ledger.md): Raft inside the anchors, leases and admission.
+- [replication.md](replication.md): keeping slow disks and elections out of a token's way.
+- [rejoining.md](rejoining.md): the rule for a replica that cannot trust its disk.
+- [failover.md](failover.md): reading moved streams again, against keeping a standby warm.
+- [resuming.md](resuming.md): one event for each token, so that any gateway can carry on.
+
+## Operating
+- [operating.md](operating.md): settings, and a peer that gives way to patrons.
+- [pages.md](pages.md): the chat page, and whether the dashboard's gain is true.
+
+## Checking
+- [chaos.md](chaos.md): faults done to real processes, and what their clients saw.
+- [simulation.md](simulation.md): a whole cluster on one thread, from a seed.
+- [planted-bugs.md](planted-bugs.md): seventeen bugs put in to see the simulation catch them.
+- [fuzzing.md](fuzzing.md): arbitrary bytes from clients, peers and anchors.
+- [bugs.md](bugs.md): the real bugs, and what found each.
