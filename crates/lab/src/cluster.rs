@@ -1,13 +1,14 @@
 //! A whole cluster on this machine, each node a process of its own.
 
 mod layout;
+mod manifest;
 mod ports;
 mod process;
 mod secrets;
+mod settings;
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
@@ -15,17 +16,15 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::{join_all, select_all};
 pub use nix::sys::signal::Signal;
-use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
+pub use self::manifest::{Manifest, Node, Role};
 use self::ports::Ports;
 pub use self::process::raise_file_limit;
 use self::process::{Process, Watchdog};
+pub use self::settings::{SMALL_FLEET, Settings};
 use crate::http::{Http, get_from_anchor};
 use crate::scrape::Metrics;
-
-/// Two dozen peers, a few of them hostile: what a cluster has unless told otherwise.
-pub const SMALL_FLEET: &str = include_str!("../../../benchmark/fleet-small.json");
 
 /// Generous, since a busy two-core machine may be starting several clusters at once.
 const START_TIMEOUT: Duration = Duration::from_secs(120);
@@ -33,111 +32,6 @@ const START_TIMEOUT: Duration = Duration::from_secs(120);
 const REAL_START_TIMEOUT: Duration = Duration::from_secs(900);
 const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_millis(50);
-
-/// What to start.
-#[derive(Clone, Debug)]
-pub struct Settings {
-    /// The `draftmesh` binary.
-    pub program: PathBuf,
-    /// Holds the anchors' folders, `secrets`, `issued`, `logs` and `cluster.json`.
-    pub data: PathBuf,
-    /// How many anchors.
-    pub anchors: usize,
-    /// How many gateways.
-    pub gateways: usize,
-    /// The first gateway's address. The others take the ports after it; port 0 picks free ones.
-    pub listen: SocketAddr,
-    /// The text of a fleet file, or `None` for no peers.
-    pub fleet: Option<String>,
-    /// Seeds the simulated peers.
-    pub seed: u64,
-    /// The name of a cost profile, or the path of one.
-    pub cost: String,
-    /// The text that the stand-in is built from, if not its own.
-    pub corpus: Option<PathBuf>,
-    /// The real model that the anchors run, if any.
-    pub model: Option<PathBuf>,
-    /// More flags for every anchor, such as `["--pacing", "sleep"]`.
-    pub anchor_flags: Vec<String>,
-}
-
-impl Settings {
-    /// Three anchors at the reference cost, a gateway on a free port, and the small fleet.
-    pub fn new(program: impl Into<PathBuf>, data: impl Into<PathBuf>) -> Self {
-        Self {
-            program: program.into(),
-            data: data.into(),
-            anchors: 3,
-            gateways: 1,
-            listen: (Ipv4Addr::LOCALHOST, 0).into(),
-            fleet: Some(SMALL_FLEET.into()),
-            seed: 0,
-            cost: "reference".into(),
-            corpus: None,
-            model: None,
-            anchor_flags: Vec::new(),
-        }
-    }
-}
-
-/// How to reach a cluster: the contents of `cluster.json`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Manifest {
-    /// The first gateway.
-    pub url: String,
-    /// Every gateway.
-    pub urls: Vec<String>,
-    /// The first key.
-    pub api_key: String,
-    /// Every key.
-    pub api_keys: Vec<String>,
-    /// Opens the operator's pages, and nothing else.
-    pub operator_key: String,
-    /// Lets a peer join.
-    pub join_token: String,
-    /// The name to ask for.
-    pub model: String,
-    /// Anchors, then gateways, then fleets.
-    pub nodes: Vec<Node>,
-}
-
-/// One process of a cluster.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Node {
-    /// Its role and number, such as `anchor-0`.
-    pub name: String,
-    /// What it does.
-    pub role: Role,
-    /// Its process, when this cluster last started it.
-    pub pid: u32,
-    /// The folder of an anchor's ledger. No other node keeps anything.
-    pub data: Option<PathBuf>,
-    /// Where its output goes.
-    pub log: PathBuf,
-    /// The URL of its metrics.
-    pub metrics: String,
-    /// Starts it, on the same ports every time, from any folder.
-    pub command: Vec<String>,
-}
-
-impl Node {
-    /// The value that its command gives to a flag, such as `--peer-listen`.
-    pub fn flag(&self, name: &str) -> Option<&str> {
-        self.command.iter().skip_while(|word| *word != name).nth(1).map(String::as_str)
-    }
-}
-
-/// What a node does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Role {
-    /// Runs the model and holds the ledger.
-    Anchor,
-    /// Holds clients' sockets.
-    Gateway,
-    /// Runs a share of the simulated peers.
-    Fleet,
-}
 
 /// Running nodes. Dropping this kills them, and so does the death of this process.
 pub struct Cluster {

@@ -1,0 +1,64 @@
+//! What a running cluster says of itself, so that tools can reach it and restart its nodes.
+
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+/// How to reach a cluster: the contents of `cluster.json`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The first gateway.
+    pub url: String,
+    /// Every gateway.
+    pub urls: Vec<String>,
+    /// The first key.
+    pub api_key: String,
+    /// Every key.
+    pub api_keys: Vec<String>,
+    /// Opens the operator's pages, and nothing else.
+    pub operator_key: String,
+    /// Lets a peer join.
+    pub join_token: String,
+    /// The name to ask for.
+    pub model: String,
+    /// Anchors, then gateways, then fleets.
+    pub nodes: Vec<Node>,
+}
+
+/// One process of a cluster.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Node {
+    /// Its role and number, such as `anchor-0`.
+    pub name: String,
+    /// What it does.
+    pub role: Role,
+    /// Its process, when this cluster last started it.
+    pub pid: u32,
+    /// The folder of an anchor's ledger. No other node keeps anything.
+    pub data: Option<PathBuf>,
+    /// Where its output goes.
+    pub log: PathBuf,
+    /// The URL of its metrics.
+    pub metrics: String,
+    /// Starts it, on the same ports every time, from any folder.
+    pub command: Vec<String>,
+}
+
+impl Node {
+    /// The value that its command gives to a flag, such as `--peer-listen`.
+    pub fn flag(&self, name: &str) -> Option<&str> {
+        self.command.iter().skip_while(|word| *word != name).nth(1).map(String::as_str)
+    }
+}
+
+/// What a node does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// Runs the model and holds the ledger.
+    Anchor,
+    /// Holds clients' sockets.
+    Gateway,
+    /// Runs a share of the simulated peers.
+    Fleet,
+}

@@ -1,0 +1,53 @@
+//! What a cluster is asked to be.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+
+/// Two dozen peers, a few of them hostile: what a cluster has unless told otherwise.
+pub const SMALL_FLEET: &str = include_str!("../../../../benchmark/fleet-small.json");
+
+/// What to start.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// The `draftmesh` binary.
+    pub program: PathBuf,
+    /// Holds the anchors' folders, `secrets`, `issued`, `logs` and `cluster.json`.
+    pub data: PathBuf,
+    /// How many anchors.
+    pub anchors: usize,
+    /// How many gateways.
+    pub gateways: usize,
+    /// The first gateway's address. The others take the ports after it; port 0 picks free ones.
+    pub listen: SocketAddr,
+    /// The text of a fleet file, or `None` for no peers.
+    pub fleet: Option<String>,
+    /// Seeds the simulated peers.
+    pub seed: u64,
+    /// The name of a cost profile, or the path of one.
+    pub cost: String,
+    /// The text that the stand-in is built from, if not its own.
+    pub corpus: Option<PathBuf>,
+    /// The real model that the anchors run, if any.
+    pub model: Option<PathBuf>,
+    /// More flags for every anchor, such as `["--pacing", "sleep"]`.
+    pub anchor_flags: Vec<String>,
+}
+
+impl Settings {
+    /// Three anchors at the reference cost, a gateway on a free port, and the small fleet.
+    pub fn new(program: impl Into<PathBuf>, data: impl Into<PathBuf>) -> Self {
+        Self {
+            program: program.into(),
+            data: data.into(),
+            anchors: 3,
+            gateways: 1,
+            listen: (Ipv4Addr::LOCALHOST, 0).into(),
+            fleet: Some(SMALL_FLEET.into()),
+            seed: 0,
+            cost: "reference".into(),
+            corpus: None,
+            model: None,
+            anchor_flags: Vec::new(),
+        }
+    }
+}
