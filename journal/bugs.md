@@ -65,3 +65,6 @@ read and dropped; if it takes over a second, the answer says `Connection: close`
 ## aiperf showed no draft statistics
 They came with the last token and again with the usage chunk, and aiperf silently drops statistics that come twice.
 Running it found this. They now come once.
+## Patrons' text in the most detailed log
+With `DRAFTMESH_LOG=trace` the WebSocket library printed every frame, and so every job's text. Our own log lines were clean. The
+test that searches the fullest logs for a marked word found it on its first run. Libraries now log nothing below a warning.

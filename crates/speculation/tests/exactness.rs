@@ -4,7 +4,7 @@
 #[path = "exactness/limits.rs"]
 mod limits;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -62,6 +62,10 @@ struct Anchor {
     price: Box<dyn Fn(&Plan) -> Duration>,
     peers: BTreeMap<PeerId, Trickster>,
     steps_ordered: Vec<usize>,
+    /// Streams take these in turn.
+    privacies: Vec<Privacy>,
+    /// The text that each job began with.
+    shown: Vec<(PeerId, Vec<Token>)>,
     now: Instant,
 }
 
@@ -78,7 +82,16 @@ impl Anchor {
         let price = Box::new(move |plan: &Plan| cost.pass(plan.tokens(), plan.context_tokens()));
         let now = Instant::now();
         (0..peers).for_each(|peer| engine.peer_joined(PeerId(peer), Privacy::Open, now));
-        Self { engine, model, price, peers: BTreeMap::new(), steps_ordered: Vec::new(), now }
+        Self {
+            engine,
+            model,
+            price,
+            peers: BTreeMap::new(),
+            steps_ordered: Vec::new(),
+            privacies: vec![Privacy::Open],
+            shown: Vec::new(),
+            now,
+        }
     }
 
     fn let_peers_answer(&mut self, rng: &mut TestRng, lies: f64) {
@@ -87,6 +100,7 @@ impl Anchor {
             let Some((peer, job)) = self.engine.poll_job() else { break };
             match job {
                 Job::Start { id, sampling, text, .. } => {
+                    self.shown.push((peer, text.clone()));
                     self.peers.insert(peer, Trickster { job: id, sampling, text });
                 }
                 Job::Renew { tokens, orders, .. } => {
@@ -122,7 +136,7 @@ fn serve(
                     stream: StreamId(index as u128),
                     epoch: Epoch(0),
                     chat: ChatId(index as u64 % 2),
-                    privacy: Privacy::Open,
+                    privacy: anchor.privacies[index % anchor.privacies.len()],
                     request: Arc::new(requests[index].clone()),
                     reply: replies[index].clone(),
                 };
@@ -202,4 +216,29 @@ fn the_tricksters_truths_and_lies_do_reach_the_passes() {
     let (replies, tally) = serve(&requests, &mut anchor, runner.rng(), 0.25);
     assert_eq!(replies, oracle(&requests));
     assert!(tally.draft_accepted > 100 && tally.draft_rejected > 100, "{tally:?}");
+}
+
+/// With few peers they are taken from one stream for another, and with many they form crews.
+#[test]
+fn however_peers_are_shared_out_none_is_shown_a_text_beyond_its_clearance() {
+    use Privacy::{Open, Private, Trusted};
+    let mut runner = proptest::test_runner::TestRunner::deterministic();
+    let clearance = |peer: PeerId| if peer.0.is_multiple_of(3) { Trusted } else { Open };
+    let mut seen = BTreeSet::new();
+    for (streams, peers) in [(24, 4), (24, 12), (3, 40), (6, 40)] {
+        let requests = prop::collection::vec(requests(), streams).new_tree(&mut runner).unwrap();
+        let mut requests = requests.current();
+        (0..).zip(&mut requests).for_each(|(index, request)| request.prompt[0] = Token(index));
+        let mut anchor = Anchor::new(Policy::default(), 100_000, 0);
+        anchor.privacies = vec![Open, Trusted, Private];
+        for peer in (0..peers).map(PeerId) {
+            anchor.engine.peer_joined(peer, clearance(peer), anchor.now);
+        }
+        assert_eq!(serve(&requests, &mut anchor, runner.rng(), 0.1).0, oracle(&requests));
+        for (peer, text) in &anchor.shown {
+            let stream = requests.iter().position(|request| text.starts_with(&request.prompt));
+            seen.extend(stream.map(|index| (clearance(*peer), anchor.privacies[index % 3])));
+        }
+    }
+    assert_eq!(seen, [(Open, Open), (Trusted, Open), (Trusted, Trusted)].into());
 }
