@@ -21,7 +21,7 @@ promotion, and the checker loses a commit that way too. Now a learner needs the 
 quorum, and takes its ballot and floor from that. The same question enrols a new anchor, and tells a removed one so.
 
 ## What was checked
-`tests/membership_model.rs` has four replicas, and one restart on any old disk. Its survey is a single step. With two
+`crates/replication/tests/models/membership.rs` has four replicas, and one restart on any old disk. Its survey is a single step. With two
 restarts it had passed 7 GB when it was stopped, so that case is covered only by the random scenarios.
 
 | change | campaigns | states |
@@ -35,7 +35,7 @@ None has a violation. The first run did find one that we had not thought of: a l
 counting acknowledgements after no one consults it. The code already had such a leader resign, but only for tidiness.
 That is now part of the rule, and a test insists that the checker catches its absence.
 
-`tests/scenarios/membership.rs` runs the code itself, with anchors joining and leaving amid wipes, restarts and
+Beside it, `scenarios/membership.rs` runs the code itself, with anchors joining and leaving amid wipes, restarts and
 partitions, on 12 seeds. `crates/draftmesh/tests/membership.rs` restarts five real anchors in turn under load, and then
 removes all three founders.
 
