@@ -1,0 +1,121 @@
+# A real model
+
+**The problem.** The design needs logits that do not depend on the batch, and a pass whose cost is a
+straight line. llama.cpp on a CPU promises neither.
+
+## Decisions
+
+**A row of cache for each stream, gathered before each pass.** llama.cpp's unified cache takes any
+tree, but reuses holes, so a stream's sums come in an order that depends on its neighbours. With rows
+it runs all the weights once for each run of consecutive, equally long sequences. So `rows.rs` keeps a
+pass's streams in the lowest rows, and the planner gives them all one depth. A drafter need not be
+exact, so it does use the unified cache, and grows trees in it.
+
+**A stream takes a whole slot, in the ledger too.** Counted in tokens, short streams would be admitted
+beyond the slots, and a stream that a failover had moved would queue behind them.
+
+**The 256 likeliest tokens are the model.** Exact pruning would keep the tail, but `top_p` would still
+need the whole vocabulary. We did not build it, and did not measure what the cut loses.
+
+**Each shape of pass is timed for itself.** A pass of 1, 2, 3 and 4 tokens, in ms, by llama.cpp's own
+`batched-bench` (one token each from that many streams; one run):
+
+| | bf16 cache | q8_0 cache |
+|---|---|---|
+| AVX-512 | 48, 67, 83, 77 | 56, 76, 92, 86 |
+| AVX2 | 55, 72, 89, 88 | 52, 68, 90, 94 |
+
+Four tokens cost less than three, which no line can say. The table also made `bf16` the default. With
+`f16`, llama.cpp's default, the start-up test fails: "its logits change when a text is batched".
+
+**Limits that were tuned on the stand-in** now have floors in tokens: 16 drafts a pass, and 32 in the
+waste cap. Prompts take at most `recovery_ms` of a pass, and auditions stretch with the shortest pass.
+At the benchmark's costs none of these binds.
+
+## Wrong guesses, in order
+1. *Drafts can be timed for the end of a pass.* One stream gained 1.09 (AVX2, q8_0), and the peer was
+   benched now and then. With steps sent as they are made, padding to cheaper shapes, AVX-512 and bf16,
+   all at once, it gained 1.30 and 1.25. We do not know each change's share.
+2. *A peer that is not used costs nothing.* At 16 streams no draft entered a pass, yet the mesh ran at
+   0.83, with four peers busy on neighbouring cores. They now rest while no depth could pay: 2,579
+   steps in a wave fell to about 100.
+3. *The best depth is worth taking, however narrowly.* At 4 streams one draft each only breaks even,
+   and a run gave 0.87. Drafts must now promise a tenth more. That did not stop them: see round 1.
+4. *More threads are better.* With six for each anchor, the small model had not started after 131 s on
+   a busy machine. With one it started in 39 s. `up` now gives a small model few.
+5. *The template is wrong*, since the capital of France came out as "L'Étoile". llama.cpp's server says
+   the same.
+
+## The measurement
+No pair of real models was to be had, so `benchmark/real/make_pair.py` makes one. **The target is
+SmolLM2-135M deepened from 30 layers to 280** (1.0B weights), by Q4_0 layers that do all their work and
+add nothing. It gave the small model's tokens in the one reply that we compared. Being narrow, it has
+far more cache and attention than a real 1B model. **The drafters are the small model, coarsened.** At
+temperature 0.7, over 1,536 positions, their first choices were right:
+
+| layers rounded to Q4_0 | all ("coarse") | every second ("fine") | every third (not used) |
+|---|---|---|---|
+| agreement | 0.66 | 0.80 | 0.83 |
+
+`benchmark/real/compare.py` ran everything on four cores of a Xeon VM, and peers on four more: one
+peer at one stream, and four otherwise. **So the mesh has twice the cores of the other arms.** There was
+one anchor, which synced every token to its disk but had no standby. The server is llama.cpp's own, from
+the PyPI package `llama-cpp-bin` 11434, with its default cache and drafting, and our sampling. That
+may not be the very commit that we link. Both were built for AVX-512, and ours was otherwise a
+development build. Prompts have about 27 tokens, and replies 96, 96, 48 and 24 at the four loads.
+
+The VM's other 24 cores had a load of 80 to 130, and the same arm moved by a quarter within minutes. The
+arms therefore took turns, wave by wave, at a raised priority. Each cell has the three rounds, in ms: the
+median time between a stream's tokens, and in brackets the wave's whole time, prompts included, for each
+token of a stream.
+
+| streams | no peers | mesh, coarse drafter | server | server, coarse drafter |
+|---|---|---|---|---|
+| 1 | 42, 43, 48 (45, 45, 51) | 35, 45, 40 (37, 45, 42) | 45, 44, 48 (47, 46, 51) | 44, 41, 50 (46, 43, 52) |
+| 4 | 85, 73, 94 (94, 82, 105) | 88, 142, 95 (99, 158, 108) | 80, 74, 84 (87, 81, 92) | 121, 96, 130 (132, 108, 143) |
+| 16 | 215, 274, 291 (272, 346, 374) | 211, 252, 289 (272, 329, 372) | 170, 233, 239 (241, 328, 339) | 326, 681, 425 (414, 827, 555) |
+
+With the fine drafter, at one stream:
+
+| no peers | mesh | speed-up |
+|---|---|---|
+| 48, 49, 53 (50, 51, 56) | 31, 38, 33 (39, 41, 35) | 1.53, 1.28, 1.64 (1.27, 1.24, 1.59) |
+
+At 64 streams the arms did not take turns, and the hurdle of a tenth did not yet exist. No draft entered
+a pass. No peers: 740 (1,211). Mesh: 770 (1,228). Server: 799 (1,609) and 552 (1,067). Server with its
+drafter: 1,634 (2,473).
+
+Earlier runs, in which only our two arms took turns, with the coarse drafter (no peers / mesh):
+
+| streams | before peers rested | before the hurdle | server | server, drafting |
+|---|---|---|---|---|
+| 1 | 48.4 / 37.1, 54.8 / 43.9 | 54.7 / 42.3 | 55.5, 43.0 | 55.6 |
+| 4 | 85.2 / 85.1, 92.2 / 90.8 | 84.8 / 97.0 | 80.9, 68.0 | 133.9 |
+| 16 | 233.5 / 282.1 | 214.4 / 196.7 | 297.3, 161.2 | 433.7 |
+
+### Seeded replies that changed between a solo and a loaded run
+In all the runs above none did, in any arm: those texts are under 256 tokens, where llama.cpp has only one
+attention kernel. With the small model itself, prompts of about 300 tokens (`--padding 18`) and 16 streams:
+
+| draftmesh, no peers | server | server, drafting |
+|---|---|---|
+| 0 of 12 | 9 of 12 | 7 of 12 |
+
+Those runs had one thread each, on busy cores. A wave took us 1,034 to 1,063 ms a token, and the server 947
+to 983. Between tokens it was 527 to 553 against 279 to 333, because we read prompts in pieces between
+replies' tokens, so early streams start sooner and then wait.
+
+## Against the goals
+- **1.3 times faster at one stream.** With the fine drafter, 1.53, 1.28, 1.64: met at the median, and not
+  in every round. With the coarse one, 1.22, 0.96, 1.21: missed. The limit is the pass, in which three drafts
+  add 60% to its time; and after each miss comes a pass with none. We do not know why the peer sent
+  under half its usual steps in the coarse drafter's round 1.
+- **Never below 0.95.** At 4 streams, 0.96, 0.51, 0.98: **missed in round 1**. The server's next wave was
+  also far slower than usual, so the machine is partly to blame, but the planner took nearly three times
+  its usual drafts in that wave, and it may be that noise misleads it. At 16, 1.02, 1.09, 1.01. At 64, 0.96, in
+  one run.
+- **Within 15% of the server, with no peers.** Our time over its time, between tokens: 0.94, 0.97, 0.99 at one
+  stream, 1.07, 0.98, 1.11 at 4, and **1.26, 1.17, 1.22 at 16, a miss**. For whole waves at 16 it is 1.13, 1.05, 1.10,
+  so about half of that gap is the order in which prompts are read. The rest is probably the attention
+  kernel that invariance confines us to. At 64 the noise is larger than the difference.
+- **Not measured:** three anchors' speed with a real model, any real large model, and the chaos runs.
