@@ -75,7 +75,7 @@ token of a stream.
 | 4 | 85, 73, 94 (94, 82, 105) | 88, 142, 95 (99, 158, 108) | 80, 74, 84 (87, 81, 92) | 121, 96, 130 (132, 108, 143) |
 | 16 | 215, 274, 291 (272, 346, 374) | 211, 252, 289 (272, 329, 372) | 170, 233, 239 (241, 328, 339) | 326, 681, 425 (414, 827, 555) |
 
-With the fine drafter, at one stream:
+The fine drafter was made after the coarse one had fallen short, and was run only at one stream:
 
 | no peers | mesh | speed-up |
 |---|---|---|
