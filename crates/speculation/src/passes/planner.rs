@@ -94,11 +94,15 @@ impl Planner {
         let mut plan = Plan::default();
         decoders.iter().for_each(|stream| add_trunk(&mut plan, stream, 1));
         let mut prompt_tokens = policy.prompt_tokens;
-        if readers.iter().any(|stream| stream.is_recovering()) {
+        let recovering = readers.iter().filter(|stream| stream.is_recovering());
+        let to_recover: usize = recovering.map(|stream| stream.unread().len()).sum();
+        if to_recover > 0 {
             // Clients are waiting in mid-sentence, and every further pass adds its fixed cost to that.
+            // So would new prompts, if they filled up the last of these long passes.
             let seconds = f64::from(policy.recovery_ms) / 1e3;
             let tokens = self.cost.token_seconds().map_or(0.0, |token| seconds / token);
-            prompt_tokens = prompt_tokens.max(tokens.min(MAX_RECOVERY_TOKENS) as usize);
+            prompt_tokens =
+                prompt_tokens.max(to_recover.min(tokens.min(MAX_RECOVERY_TOKENS) as usize));
         } else if self.shapes.is_some() {
             self.add_even_chains(&mut plan, &decoders, policy);
         } else {
