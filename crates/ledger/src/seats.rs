@@ -77,6 +77,10 @@ impl Seats {
         self.0.get(&anchor).is_some_and(|seat| seat.member.draining)
     }
 
+    pub(crate) fn can_take(&self, anchor: AnchorId, tokens: u64) -> bool {
+        self.0.get(&anchor).is_some_and(|seat| seat.can_take(tokens))
+    }
+
     pub(crate) fn revision(&self, anchor: AnchorId) -> u64 {
         self.0.get(&anchor).map_or(0, |seat| seat.revision)
     }

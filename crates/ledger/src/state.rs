@@ -258,6 +258,7 @@ impl State {
         self.abandon_unfollowed(tick.grace, events);
         self.rehome_orphans(events);
         self.drain(events);
+        self.even_out(events);
         self.forget(tick.retention);
     }
 
@@ -298,15 +299,21 @@ impl State {
         // The longest first, so that the short ones can even out what each heir has to read.
         streams.sort_by_cached_key(|id| Reverse(self.running[id].text_tokens()));
         for id in streams {
-            let stream = self.running.get_mut(&id).expect("a seat holds only running streams");
+            let stream = &self.running[&id];
             let tokens = stream.application.reservation();
             let Some(heir) = self.seats.choose_heir(tokens, &to_read) else { continue };
             *to_read.entry(heir).or_default() += stream.text_tokens();
-            self.seats.unload(stream.owner, id, tokens);
-            self.seats.load(heir, id, tokens);
-            stream.begin_epoch(heir);
-            events.push(Event::Moved(id));
+            self.bequeath(id, heir, events);
         }
+    }
+
+    fn bequeath(&mut self, id: StreamId, heir: AnchorId, events: &mut Vec<Event>) {
+        let stream = self.running.get_mut(&id).expect("a seat holds only running streams");
+        let tokens = stream.application.reservation();
+        self.seats.unload(stream.owner, id, tokens);
+        self.seats.load(heir, id, tokens);
+        stream.begin_epoch(heir);
+        events.push(Event::Moved(id));
     }
 
     fn forget(&mut self, retention: Duration) {
@@ -319,5 +326,6 @@ impl State {
     }
 }
 
+mod balance;
 #[cfg(test)]
 mod tests;

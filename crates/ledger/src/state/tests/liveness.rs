@@ -87,3 +87,30 @@ fn moved_streams_go_where_least_is_waiting_to_be_read_again() {
         assert_eq!(cluster.loads(), loads);
     }
 }
+
+#[test]
+fn an_anchor_that_has_returned_relieves_the_fullest_a_few_streams_at_a_time() {
+    let mut cluster = Cluster::new();
+    let all_advance = |cluster: &mut Cluster| {
+        for stream in 0..300 {
+            let Running { epoch, reply, .. } = cluster.running(stream);
+            let next = reply.len() as u32;
+            cluster.append(append(stream, epoch.0, next..next + 1));
+        }
+    };
+    cluster.open_many(0, 0..300);
+    cluster.run(LEASE, &[0, 1]);
+    all_advance(&mut cluster);
+    cluster.join(2);
+    cluster.run(Duration::from_secs(1), &[0, 1, 2]);
+    assert_eq!(cluster.loads()[2], 0, "an excess that is soon read is left alone");
+
+    (0..300).for_each(|_| all_advance(&mut cluster));
+    cluster.run(Duration::from_secs(1), &[0, 1, 2]);
+    assert_eq!(cluster.loads(), [148, 148, 4], "it gets no more until it has read these");
+    for _ in 0..14 {
+        all_advance(&mut cluster);
+        cluster.run(4 * TICK, &[0, 1, 2]);
+    }
+    assert_eq!(cluster.loads(), [137, 137, 26]);
+}
