@@ -68,3 +68,8 @@ Running it found this. They now come once.
 ## Patrons' text in the most detailed log
 With `DRAFTMESH_LOG=trace` the WebSocket library printed every frame, and so every job's text. Our own log lines were clean. The
 test that searches the fullest logs for a marked word found it on its first run. Libraries now log nothing below a warning.
+
+
+## Useless peers piled up on one anchor
+With 24,000 peers given one address, that anchor ended with 2,200 against a mean of 800: it gave away the peers that others
+could use, and kept the rest. The run on 30 anchors showed it. An anchor with far more peers than the mean now passes on its worst.
