@@ -6,8 +6,10 @@
 #![no_main]
 
 #[allow(dead_code, unused_imports)]
-#[path = "../../crates/gateway/tests/api/rig/mod.rs"]
-mod rig;
+#[path = "../../crates/gateway/tests/api"]
+mod api {
+    pub(crate) mod rig;
+}
 
 use std::time::Duration;
 
@@ -17,7 +19,7 @@ use protocol::serving::{FromGateway, Refusal, ToGateway};
 use tokio::io::{AsyncWriteExt, copy, sink, split};
 use tokio::time::timeout;
 
-use crate::rig::{FINISHED, Rig, opened};
+use crate::api::rig::{FINISHED, Rig, opened};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     if input.starts_with(b"{") {

@@ -1,7 +1,6 @@
 //! Promise 1: whatever peers send, however passes are batched and prompts are cut, and wherever a
 //! stream is handed over, its tokens are those of `generate`.
 
-#[path = "exactness/limits.rs"]
 mod limits;
 
 use std::collections::{BTreeMap, BTreeSet};
