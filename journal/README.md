@@ -23,16 +23,20 @@ commit and the machine named beside it. The current ones are in [results.md](res
 - [ledger.md](ledger.md): Raft inside the anchors, leases and admission.
 - [replication.md](replication.md): keeping slow disks and elections out of a token's way.
 - [rejoining.md](rejoining.md): the rule for a replica that cannot trust its disk.
+- [membership.md](membership.md): changing the voters under that rule.
 - [failover.md](failover.md): reading moved streams again, against keeping a standby warm.
 - [resuming.md](resuming.md): one event for each token, so that any gateway can carry on.
+- [responses.md](responses.md): the Responses API, with nothing kept in a gateway.
 
 ## Operating
 - [operating.md](operating.md): settings, and a peer that gives way to patrons.
 - [pages.md](pages.md): the chat page, and whether the dashboard's gain is true.
+- [security.md](security.md): what TLS costs, and how secrets and floods are handled.
 
 ## Checking
 - [chaos.md](chaos.md): faults done to real processes, and what their clients saw.
 - [simulation.md](simulation.md): a whole cluster on one thread, from a seed.
 - [planted-bugs.md](planted-bugs.md): seventeen bugs put in to see the simulation catch them.
 - [fuzzing.md](fuzzing.md): arbitrary bytes from clients, peers and anchors.
+- [outside-tools.md](outside-tools.md): what llm-comply and aiperf made of the API.
 - [bugs.md](bugs.md): the real bugs, and what found each.

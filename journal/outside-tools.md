@@ -19,7 +19,7 @@ llm-comply 0.5.0 and aiperf 0.13.0, each from `pip install`. They are not in the
 Tools and images are refused by name, on purpose. The two compaction cases pass because they accept a 404, one of them
 with a warning: there is no compaction here. What the first run found:
 
-- **A request after an early refusal hit a broken pipe.** A real bug: see bugs.md.
+- **A request after an early refusal hit a broken pipe.** A real bug: see [bugs.md](bugs.md).
 - A request with no `model` must get 400. We had served it, as a kindness. Now it is refused, and `default` names the
   served model for clients, such as the chat page, that do not care which it is.
 - `POST /v1/responses/compact` got 405, since `compact` passed for a response's id. It now gets 404.
