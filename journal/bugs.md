@@ -45,7 +45,6 @@ election had happened to succeed. A replica that is saving a ballot now neither 
   and the peer outranked all others for as long as it stayed. Found on the dashboard, which showed 686,342 guesses a second. The
   anchor now goes by a peer's quickest rounds, and never believes a step shorter than a twelfth of a round.
 
-
 ## One long word could kill every anchor that ran a real model
 llama.cpp splits the text of many model families, Mistral's among them, with `std::regex`, which recurses at every character
 of a word. A prompt with 12,000 letters in a row overflowed a 2 MiB stack, and the gateway would have put the same question to
@@ -65,6 +64,7 @@ read and dropped; if it takes over a second, the answer says `Connection: close`
 ## aiperf showed no draft statistics
 They came with the last token and again with the usage chunk, and aiperf silently drops statistics that come twice.
 Running it found this. They now come once.
+
 ## Patrons' text in the most detailed log
 With `DRAFTMESH_LOG=trace` the WebSocket library printed every frame, and so every job's text. Our own log lines were clean. The
 test that searches the fullest logs for a marked word found it on its first run. Libraries now log nothing below a warning.
