@@ -82,7 +82,9 @@ async fn a_request_that_never_ends_holds_up_no_one_and_is_hung_up_on() {
             }
             let mut answer = Vec::new();
             timeout(Duration::from_secs(31), dawdler.read_to_end(&mut answer)).await.unwrap().ok();
-            assert!(crowded || began.elapsed().as_secs() == 30);
+            // A request whose key has been accepted keeps its place.
+            let displaced = crowded && !unfinished.contains("\r\n\r\n");
+            assert_eq!(began.elapsed().as_secs(), if displaced { 0 } else { 30 });
         }
     }
 }
