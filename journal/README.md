@@ -18,6 +18,7 @@ commit and the machine named beside it. The current ones are in [results.md](res
 - [prompts.md](prompts.md): the order in which prompts are read, and reusing a chat's history.
 - [trust.md](trust.md): auditions and the bench, and the cost of turning each defence off.
 - [peer-sockets.md](peer-sockets.md): the most that a hostile peer can cost an anchor.
+- [real-model.md](real-model.md): staying exact on llama.cpp, and where peers help a CPU.
 
 ## Surviving
 - [ledger.md](ledger.md): Raft inside the anchors, leases and admission.
@@ -32,6 +33,7 @@ commit and the machine named beside it. The current ones are in [results.md](res
 - [operating.md](operating.md): settings, and a peer that gives way to patrons.
 - [pages.md](pages.md): the chat page, and whether the dashboard's gain is true.
 - [security.md](security.md): what TLS costs, and how secrets and floods are handled.
+- [scaling.md](scaling.md): what gave way on the road to 30 anchors.
 
 ## Checking
 - [chaos.md](chaos.md): faults done to real processes, and what their clients saw.
