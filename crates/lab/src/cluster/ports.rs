@@ -13,8 +13,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 
-/// Linux lends ports from 32768 up; other systems start higher.
-const RANGE: Range<u16> = 12_000..32_000;
+/// Linux lends ports from 32768 up, or on some hosts from 16384; other systems start higher.
+const RANGE: Range<u16> = 10_300..16_384;
 
 /// The ports of the one cluster that runs in a folder.
 pub(super) struct Ports {
