@@ -73,3 +73,8 @@ test that searches the fullest logs for a marked word found it on its first run.
 ## Useless peers piled up on one anchor
 With 24,000 peers given one address, that anchor ended with 2,200 against a mean of 800: it gave away the peers that others
 could use, and kept the rest. The run on 30 anchors showed it. An anchor with far more peers than the mean now passes on its worst.
+
+## A slow spell made a real model's drafts look cheap
+When the machine slowed down, only the shapes of pass in use were timed again, so the others seemed bargains, and the waste cap,
+which was charged estimates, saw no loss. One bad wave raised the suspicion, and a rehearsal then took 1.4 to 2.0 times as long as
+with no peers. Shapes are now remembered as multiples of a plain pass, and their drafts pay the cap by the clock.

@@ -21,6 +21,9 @@ const LEARNING_RATE: f64 = 0.15;
 const MEMORY_PASSES: u64 = 500;
 
 /// How much dearer than the straight line each shape of pass has proved.
+///
+/// A shape with guesses is remembered as a multiple of the plain one. Otherwise, when the machine
+/// slows down, every shape that has not been timed since would look like a bargain.
 #[derive(Debug, Default)]
 pub(super) struct Shapes {
     timings: BTreeMap<(usize, usize), Timing>,
@@ -37,10 +40,17 @@ struct Timing {
 impl Shapes {
     /// For a pass in which each of `streams` has `depth` guesses.
     pub(super) fn ratio(&self, streams: usize, depth: usize) -> f64 {
-        self.timings.get(&shape(streams, depth)).map_or(1.0, |timing| timing.ratio)
+        let own = self.timings.get(&shape(streams, depth)).map_or(1.0, |timing| timing.ratio);
+        own * self.base(streams, depth)
+    }
+
+    /// What a shape's timing is a multiple of.
+    fn base(&self, streams: usize, depth: usize) -> f64 {
+        if depth == 0 { 1.0 } else { self.ratio(streams, 0) }
     }
 
     pub(super) fn observe(&mut self, streams: usize, depth: usize, ratio: f64) {
+        let ratio = ratio / self.base(streams, depth);
         self.passes += 1;
         self.timings.retain(|_, timing| timing.last_pass + MEMORY_PASSES > self.passes);
         let untimed = Timing { ratio: 1.0, samples: 1, last_pass: 0 };

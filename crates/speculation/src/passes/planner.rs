@@ -21,6 +21,8 @@ const THRIFT: f64 = 0.85;
 /// Even chains must promise this many times the rate of a plain pass. Real timings are noisy, and the
 /// best of several shapes that all break even is merely the luckiest.
 const HURDLE: f64 = 1.1;
+/// A pass that takes more than this many times what was expected was stopped, not slowed by drafts.
+const PAUSE: f64 = 3.0;
 /// About as often as a draft model can be hoped to be right.
 const GOOD_AGREEMENT: f64 = 0.85;
 /// How far a stream may fall behind while its peer proves itself, and reads the text.
@@ -248,7 +250,11 @@ impl Planner {
             shapes.observe(streams, depth, elapsed.as_secs_f64() / line);
         }
         let plain = self.even_seconds(streams, 0, context);
-        (plain, (self.even_seconds(streams, depth, context) - plain).max(0.0))
+        let expected = self.even_seconds(streams, depth, context);
+        // The waste cap must hold when the estimates are wrong, so drafts pay what the clock says.
+        let is_timed = drafts > 0 && tally.prompt == 0;
+        let seconds = if is_timed { elapsed.as_secs_f64().min(PAUSE * expected) } else { expected };
+        (plain, (seconds - plain).max(0.0))
     }
 }
 

@@ -64,6 +64,27 @@ impl Model for Strict {
     }
 }
 
+/// An anchor with a strict model, and where that notes its depths.
+pub(super) fn strict_anchor(slots: usize, peers: u64) -> (Anchor, Arc<Mutex<Vec<usize>>>) {
+    let depths = Arc::<Mutex<Vec<usize>>>::default();
+    let inner = Target::new(Weights::built_in());
+    let model = Strict { inner, slots, held: BTreeSet::new(), depths: depths.clone() };
+    (Anchor::of(Box::new(model), Policy::default(), slots * SLOT_TOKENS, peers), depths)
+}
+
+/// For a reply of exactly `max_tokens`.
+pub(super) fn request(seed: i64, max_tokens: u32) -> Request {
+    let tokenizer = Weights::built_in().tokenizer();
+    let banned = Some(tokenizer.end_of_reply());
+    Request {
+        prompt: tokenizer.encode_text("How do I renew a book, and when is the library open?"),
+        seed,
+        sampling: Sampling { key: seed as u64, temperature: 0.7, top_k: 0, top_p: 1.0, banned },
+        max_tokens,
+        stop: Vec::new(),
+    }
+}
+
 /// Serves `streams` long replies exactly, and returns the depth of each pass.
 fn depths(streams: i64, slots: usize, lies: f64, price_ms: fn(usize) -> usize) -> Vec<usize> {
     run(streams, slots, lies, price_ms).0
@@ -72,21 +93,9 @@ fn depths(streams: i64, slots: usize, lies: f64, price_ms: fn(usize) -> usize) -
 /// Also returns the share of the peers' orders that told them to rest.
 fn run(streams: i64, slots: usize, lies: f64, price_ms: fn(usize) -> usize) -> (Vec<usize>, f64) {
     let mut runner = proptest::test_runner::TestRunner::deterministic();
-    let sampling = |key| Sampling { key, temperature: 0.7, top_k: 0, top_p: 1.0, banned: None };
-    let tokenizer = Weights::built_in().tokenizer();
-    let request = |seed: i64| Request {
-        prompt: tokenizer.encode_text("How do I renew a book, and when is the library open?"),
-        seed,
-        sampling: Sampling { banned: Some(tokenizer.end_of_reply()), ..sampling(seed as u64) },
-        max_tokens: 800 / streams.min(8) as u32,
-        stop: Vec::new(),
-    };
+    let request = |seed| request(seed, 800 / streams.min(8) as u32);
     let requests: Vec<Request> = (0..streams).map(request).collect();
-    let depths = Arc::<Mutex<Vec<usize>>>::default();
-    let inner = Target::new(Weights::built_in());
-    let model = Strict { inner, slots, held: BTreeSet::new(), depths: depths.clone() };
-    let mut anchor =
-        Anchor::of(Box::new(model), Policy::default(), slots * SLOT_TOKENS, slots as u64);
+    let (mut anchor, depths) = strict_anchor(slots, slots as u64);
     anchor.price = Box::new(move |plan| Duration::from_millis(price_ms(plan.tokens()) as u64));
     depths.lock().unwrap().clear();
     assert_eq!(serve(&requests, &mut anchor, runner.rng(), lies).0, oracle(&requests));

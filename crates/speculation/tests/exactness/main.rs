@@ -2,6 +2,7 @@
 //! stream is handed over, its tokens are those of `generate`.
 
 mod limits;
+mod noise;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

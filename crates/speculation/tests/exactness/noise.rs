@@ -1,0 +1,78 @@
+//! Promise 4 for a model like llama.cpp on a CPU, on a machine whose speed comes and goes.
+
+use super::limits::{request, strict_anchor};
+use super::*;
+
+const REPLY_TOKENS: u32 = 96;
+
+/// About what a model of 1B weights takes on four quiet cores.
+fn quiet_seconds(tokens: usize) -> f64 {
+    0.028 + 0.0115 * tokens as f64 + 0.006 * (tokens % 4) as f64
+}
+
+struct Rehearsal {
+    anchor: Anchor,
+    rng: TestRng,
+    streams_begun: u32,
+}
+
+impl Rehearsal {
+    fn new(seed: u8) -> Self {
+        let rng = TestRng::from_seed(RngAlgorithm::ChaCha, &[seed; 32]);
+        Self { anchor: strict_anchor(8, 4).0, rng, streams_begun: 0 }
+    }
+
+    /// Serves `streams` at once, on a machine whose passes take `price` seconds, give or take.
+    /// Returns the time that took, over what it would have taken on that machine with no drafts.
+    fn wave(&mut self, streams: u32, price: impl Fn(usize) -> f64, lies: f64) -> f64 {
+        (0..streams).for_each(|_| self.begin_stream());
+        let Self { anchor, rng, .. } = self;
+        let mut seconds = 0.0;
+        while let Some(plan) = anchor.engine.plan(anchor.now) {
+            anchor.engine.dispatch(anchor.now);
+            anchor.let_peers_answer(rng, lies);
+            let usual = price(plan.tokens());
+            let elapsed = Duration::from_secs_f64(usual * rng.random_range(0.85..1.15));
+            anchor.now += elapsed;
+            let progress = anchor.engine.advance(plan.run(&mut *anchor.model), elapsed, anchor.now);
+            seconds += if progress.tally.prompt == 0 { usual } else { 0.0 };
+        }
+        seconds / (f64::from(REPLY_TOKENS - 1) * price(streams as usize))
+    }
+
+    fn begin_stream(&mut self) {
+        self.streams_begun += 1;
+        let assignment = Assignment {
+            stream: StreamId(self.streams_begun.into()),
+            epoch: Epoch(0),
+            chat: ChatId(self.streams_begun.into()),
+            privacy: Privacy::Open,
+            request: Arc::new(request(self.streams_begun.into(), REPLY_TOKENS)),
+            reply: Vec::new(),
+        };
+        self.anchor.engine.take(assignment, self.anchor.now);
+    }
+}
+
+/// The worst of several waves in which passes suddenly cost `price`, and trusted peers grow careless.
+fn worst_wave(streams: u32, price: impl Fn(usize) -> f64) -> f64 {
+    let rehearse = |seed| {
+        let mut rehearsal = Rehearsal::new(seed);
+        let quiet = [1, 1, 1, 1, 4, 1, 1, streams].map(|it| rehearsal.wave(it, quiet_seconds, 0.1));
+        assert!(quiet.iter().any(|&time| time < 0.7), "peers were never of use: {quiet:?}");
+        rehearsal.wave(streams, &price, 0.5)
+    };
+    (0..6).map(rehearse).fold(0.0, f64::max)
+}
+
+#[test]
+fn a_machine_that_slows_down_does_not_make_drafts_look_cheap() {
+    let worst = worst_wave(4, |tokens| 5.0 * quiet_seconds(tokens));
+    assert!(worst < 1.2, "{worst} times as long as with no peers");
+}
+
+#[test]
+fn the_waste_cap_holds_when_drafts_cost_far_more_than_was_learned() {
+    let worst = worst_wave(1, |tokens| quiet_seconds(tokens) + 0.046 * (tokens - 1) as f64);
+    assert!(worst < 1.2, "{worst} times as long as with no peers");
+}
