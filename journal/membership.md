@@ -22,7 +22,9 @@ quorum, and takes its ballot and floor from that. The same question enrols a new
 
 ## What was checked
 `crates/replication/tests/models/membership.rs` has four replicas, and one restart on any old disk. Its survey is a single step. With two
-restarts it had passed 7 GB when it was stopped, so that case is covered only by the random scenarios.
+restarts it had passed 7 GB when it was stopped, so the tests allow a second restart only with a single campaign (4.8 million
+states for all four changes). An independent check ran the first three rows once with both, on a larger machine: 48.8, 36.5 and
+6.3 million states, and no violation.
 
 | change | campaigns | states |
 |---|---|---|

@@ -336,6 +336,14 @@ fn a_demotion_loses_nothing() {
     is_safe(THREE_TO_TWO);
 }
 
+/// With a second campaign as well these take 90 million states, which `journal/membership.md` records.
+#[test]
+fn no_change_loses_anything_to_a_second_restart() {
+    for rule in [PROMOTION, DEMOTION, THREE_TO_TWO, REPLACEMENT] {
+        is_safe(Rule { campaigns: 1, restarts: 2, ..rule });
+    }
+}
+
 #[test]
 fn promoting_a_replica_that_is_not_yet_consulted_loses_a_commit() {
     is_caught(Rule { stages: &[(0b0111, 0b0111), (0b1111, 0b1111)], ..PROMOTION });
