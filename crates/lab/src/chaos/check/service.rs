@@ -145,7 +145,7 @@ fn shares(history: &History, verdict: &mut Verdict) {
     for (index, fault) in history.faults.iter().enumerate() {
         over = fault.over().max(over);
         let next = history.faults.get(index + 1).map_or(Millis::MAX, |next| next.from);
-        shares_during(history, over..next, verdict);
+        shares_during(history, fault.until, over..next, verdict);
     }
 }
 
@@ -153,14 +153,17 @@ fn shares(history: &History, verdict: &mut Verdict) {
 /// at least half of an even share, if there were enough resumes to be sure which anchor that is.
 ///
 /// A short calm shows few resumes, so it judges only an anchor that runs none, as one does that has
-/// just returned.
-fn shares_during(history: &History, calm: Range<Millis>, verdict: &mut Verdict) {
+/// just returned. Resumes count from when the fault was `undone`: an anchor that has restarted with
+/// its streams answers them all at once, and is then silent while it reads.
+fn shares_during(history: &History, undone: Millis, calm: Range<Millis>, verdict: &mut Verdict) {
     let (mut new, mut old) = (Vec::new(), Vec::new());
     for chat in history.chats.iter().filter(|chat| chat.habit != Habit::Abandoner) {
-        let running = calm.start..chat.finished().unwrap_or(Millis::MAX).min(calm.end);
-        let attempt = chat.accepted().find(|attempt| running.contains(&attempt.sent));
+        let ended = chat.finished().unwrap_or(Millis::MAX).min(calm.end);
+        let since = if chat.sent() < undone && calm.start < ended { undone } else { calm.start };
+        let mut answers = chat.accepted().filter_map(|attempt| attempt.answer);
+        let answer = answers.find(|answer| (since..ended).contains(&answer.at));
         let owners = if chat.sent() < calm.start { &mut old } else { &mut new };
-        owners.extend(attempt.and_then(|attempt| attempt.answer?.anchor));
+        owners.extend(answer.and_then(|answer| answer.anchor));
     }
     let anchors = history.terms.anchors;
     let count = |owners: &[u32], anchor| owners.iter().filter(|&&owner| owner == anchor).count();

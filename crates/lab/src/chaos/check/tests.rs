@@ -275,6 +275,25 @@ fn the_emptiest_anchor_must_get_half_an_even_share_of_new_streams() {
 }
 
 #[test]
+fn an_anchor_that_is_still_reading_its_own_streams_is_not_taken_for_empty() {
+    let on = |anchor, mut attempt: Attempt| {
+        attempt.answer.as_mut().unwrap().anchor = Some(anchor);
+        attempt
+    };
+    let judged = |resumed_on_1| {
+        let old = |anchor, at| {
+            let resume = Attempt { ended: 1_300, ..read(at, 3..=4, Ending::Done) };
+            chat(Habit::Hopper, [half(), on(anchor, resume)])
+        };
+        let mut chats = vec![chat(Habit::Stock, [on(0, whole(5_000))]); 30];
+        chats.extend([vec![old(2, 1_200); 20], vec![old(1, 400); resumed_on_1]].concat());
+        broken_in(&history(chats, &[fault(Harm::OneAnchor, 0, 100)]))
+    };
+    assert_eq!(judged(20), []);
+    assert_eq!(judged(0), [Rule::Shares]);
+}
+
+#[test]
 fn overload_must_admit_600_refuse_the_rest_and_starve_nobody() {
     let judged = |admitted, refused, modest: Attempt| {
         let mut chats = vec![chat(Habit::Stock, [whole(0)]); admitted];
