@@ -78,3 +78,13 @@ could use, and kept the rest. The run on 30 anchors showed it. An anchor with fa
 When the machine slowed down, only the shapes of pass in use were timed again, so the others seemed bargains, and the waste cap,
 which was charged estimates, saw no loss. One bad wave raised the suspicion, and a rehearsal then took 1.4 to 2.0 times as long as
 with no peers. Shapes are now remembered as multiples of a plain pass, and their drafts pay the cap by the clock.
+
+## A leader that restarted at once stalled the others for a second
+Seeds 415, 1943 and 3790 of the simulation's 10,000 saw pauses of 1.03 to 1.04 s, against a limit of one. The leader lost
+power, was back within 400 ms and won the election. The others still sent their proposals down links to its earlier life, which
+were given a second to answer, and were evicted for their silence. Those links now get half a second.
+
+## New requests waited seconds at an anchor that had just returned
+Four `failover` runs of five broke the rule on first tokens, with a p90 of 0.9 to 1.2 s. Two earlier fixes had met: moved streams were
+read strictly before new prompts, and the ledger kept moving streams to the returned anchor, which was also getting every new
+request. New prompts now have a share of each pass to themselves, and count as a backlog that stops further moves.

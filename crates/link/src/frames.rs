@@ -38,8 +38,10 @@ impl Link {
         let patience = match purpose {
             // Clients wait for as long as a gateway waits for a paused anchor.
             Purpose::Gateway => Duration::from_millis(400),
-            // Raft notices a silent leader by itself.
-            Purpose::Replication | Purpose::Operator => Duration::from_secs(1),
+            // Raft notices a silent leader by itself. But one that is back at once may lead again,
+            // and until its old links are given up, the others' proposals go nowhere.
+            Purpose::Replication => Duration::from_millis(500),
+            Purpose::Operator => Duration::from_secs(1),
         };
         let (reader, writer) = tokio::io::split(io);
         let (queue, queued) = mpsc::channel(QUEUED_MESSAGES);

@@ -13,7 +13,8 @@ use super::{Event, State};
 /// An anchor may hold an eighth more than its share and this much besides, which is more than
 /// chance gives it.
 const SLACK_TOKENS: usize = 16_000;
-/// An anchor that has this much to read again is given no more, so that each pause is short.
+/// An anchor that has this much to read is given no more, so that each pause is short and new
+/// prompts do not queue.
 const BACKLOG_TOKENS: usize = 2_000;
 /// A stream with less than this to go will have ended about as soon as it could be moved.
 const NEARLY_DONE_TOKENS: usize = 64;
@@ -54,7 +55,8 @@ impl State {
         for stream in self.running.values() {
             let Some(holding) = holdings.get_mut(&stream.owner) else { continue };
             holding.text += stream.text_tokens();
-            holding.to_read += if stream.recovering { stream.text_tokens() } else { 0 };
+            let unread = stream.recovering || stream.reply.is_empty();
+            holding.to_read += if unread { stream.text_tokens() } else { 0 };
         }
         holdings
     }

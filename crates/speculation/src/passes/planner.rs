@@ -95,32 +95,42 @@ impl Planner {
             admitted.partition(|stream| stream.is_decoding());
         let mut plan = Plan::default();
         decoders.iter().for_each(|stream| add_trunk(&mut plan, stream, 1));
-        let mut prompt_tokens = policy.prompt_tokens;
-        let recovering = readers.iter().filter(|stream| stream.is_recovering());
-        let to_recover: usize = recovering.map(|stream| stream.unread().len()).sum();
-        if to_recover > 0 {
-            // Clients are waiting in mid-sentence, and every further pass adds its fixed cost to that.
-            // So would new prompts, if they filled up the last of these long passes.
-            let seconds = f64::from(policy.recovery_ms) / 1e3;
-            let tokens = self.cost.token_seconds().map_or(0.0, |token| seconds / token);
-            prompt_tokens =
-                prompt_tokens.max(to_recover.min(tokens.min(MAX_RECOVERY_TOKENS) as usize));
-        } else if self.shapes.is_some() {
-            self.add_even_chains(&mut plan, &decoders, policy);
-        } else {
-            self.add_drafts(&mut plan, &decoders, policy);
+        if !readers.iter().any(|stream| stream.is_recovering()) {
+            match self.shapes {
+                Some(_) => self.add_even_chains(&mut plan, &decoders, policy),
+                None => self.add_drafts(&mut plan, &decoders, policy),
+            }
         }
-        if let Some(token_seconds) = self.cost.token_seconds() {
-            // A slow model spends no longer on new prompts than on a recovery.
-            let affordable = f64::from(policy.recovery_ms) / 1e3 / token_seconds;
-            prompt_tokens = prompt_tokens.min(affordable.max(LEAST_PROMPT_TOKENS) as usize);
-        }
-        for (stream, tokens) in prompts::share(readers, prompt_tokens, now) {
+        for (stream, tokens) in self.share_reading(readers, policy, now) {
             add_trunk(&mut plan, stream, tokens);
         }
         plan.expected =
             Duration::from_secs_f64(self.cost.seconds(plan.tokens(), plan.context_tokens()));
         plan
+    }
+
+    /// How much of each unread text a pass takes.
+    ///
+    /// The clients of streams that have been moved here are waiting in mid-sentence, and every
+    /// further pass adds its fixed cost to that. So those get long passes, of which new prompts keep
+    /// a small part: neither kind ever queues behind the other.
+    fn share_reading<'a>(
+        &self,
+        readers: Vec<&'a Stream>,
+        policy: &Policy,
+        now: Instant,
+    ) -> Vec<(&'a Stream, usize)> {
+        let longest = self.cost.token_seconds().map_or(policy.prompt_tokens, |token_seconds| {
+            let tokens = f64::from(policy.recovery_ms) / 1e3 / token_seconds;
+            tokens.clamp(LEAST_PROMPT_TOKENS, MAX_RECOVERY_TOKENS) as usize
+        });
+        let (moved, new): (Vec<_>, Vec<_>) =
+            readers.into_iter().partition(|stream| stream.is_recovering());
+        let usual = policy.prompt_tokens.min(longest);
+        let mut shares = prompts::share(new, if moved.is_empty() { usual } else { usual / 2 }, now);
+        let taken: usize = shares.iter().map(|&(_, tokens)| tokens).sum();
+        shares.extend(prompts::share(moved, longest - taken, now));
+        shares
     }
 
     /// Admits guesses, best first, while each raises the pass's expected value per second.

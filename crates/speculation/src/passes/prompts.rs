@@ -8,9 +8,6 @@ use crate::stream::Stream;
 const AGEING_TOKENS_PER_SECOND: f64 = 2000.0;
 
 /// Shares `budget` tokens among `readers`, shortest first, which makes the mean wait least.
-///
-/// Streams that a failover has brought here come before all others. Their clients are waiting in
-/// mid-sentence, and under overload the queue of new prompts is half a minute long.
 pub(crate) fn share(
     mut readers: Vec<&Stream>,
     mut budget: usize,
@@ -20,9 +17,7 @@ pub(crate) fn share(
         let waited = now.saturating_duration_since(stream.arrived).as_secs_f64();
         stream.unread().len() as f64 - AGEING_TOKENS_PER_SECOND * waited
     };
-    readers.sort_by(|a, b| {
-        b.is_recovering().cmp(&a.is_recovering()).then(rank(a).total_cmp(&rank(b)))
-    });
+    readers.sort_by(|a, b| rank(a).total_cmp(&rank(b)));
     let shares = readers.into_iter().map_while(|stream| {
         let tokens = stream.unread().len().min(budget);
         budget -= tokens;
