@@ -113,21 +113,21 @@ impl Planner {
     ///
     /// The clients of streams that have been moved here are waiting in mid-sentence, and every
     /// further pass adds its fixed cost to that. So those get long passes, of which new prompts keep
-    /// a small part: neither kind ever queues behind the other.
+    /// their usual part: neither kind ever queues behind the other.
     fn share_reading<'a>(
         &self,
         readers: Vec<&'a Stream>,
         policy: &Policy,
         now: Instant,
     ) -> Vec<(&'a Stream, usize)> {
-        let longest = self.cost.token_seconds().map_or(policy.prompt_tokens, |token_seconds| {
+        let longest = self.cost.token_seconds().map_or(2 * policy.prompt_tokens, |token_seconds| {
             let tokens = f64::from(policy.recovery_ms) / 1e3 / token_seconds;
             tokens.clamp(LEAST_PROMPT_TOKENS, MAX_RECOVERY_TOKENS) as usize
         });
         let (moved, new): (Vec<_>, Vec<_>) =
             readers.into_iter().partition(|stream| stream.is_recovering());
-        let usual = policy.prompt_tokens.min(longest);
-        let mut shares = prompts::share(new, if moved.is_empty() { usual } else { usual / 2 }, now);
+        let spare = if moved.is_empty() { longest } else { longest / 2 };
+        let mut shares = prompts::share(new, policy.prompt_tokens.min(spare), now);
         let taken: usize = shares.iter().map(|&(_, tokens)| tokens).sum();
         shares.extend(prompts::share(moved, longest - taken, now));
         shares
