@@ -258,6 +258,7 @@ impl State {
         self.abandon_unfollowed(tick.grace, events);
         self.rehome_orphans(events);
         self.drain(events);
+        self.share_reading(events);
         self.even_out(events);
         self.forget(tick.retention);
     }

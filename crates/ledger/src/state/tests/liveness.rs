@@ -114,3 +114,15 @@ fn an_anchor_that_has_returned_relieves_the_fullest_a_few_streams_at_a_time() {
     }
     assert_eq!(cluster.loads(), [137, 137, 26]);
 }
+
+#[test]
+fn an_anchor_that_restarts_with_many_streams_is_helped_to_read_them() {
+    let mut cluster = Cluster::new();
+    cluster.open_many(0, 0..300);
+    (0..300).for_each(|stream| cluster.append(append(stream, 0, 0..180)));
+    cluster.join(2);
+    for _ in 0..2 {
+        cluster.run(TICK, &[0, 1, 2]);
+        assert_eq!(cluster.loads(), [123, 123, 54]);
+    }
+}
