@@ -74,6 +74,18 @@ A chat's later turn returns to the anchor that ran the last one, unless that anc
 plus a sixteenth above the idlest. That tolerance is a guess and has not been tuned.
 
 ## What is remembered
-An erased stream's id is kept for an hour, and a private chat's digest for a day. Each such map holds at most
+An erased stream's id is kept for half an hour, and a private chat's digest for a day. Each such map holds at most
 500,000 entries. After the hour a repeat that does not say it is resuming runs again, and yields the same text,
 since a request with no seed gets a hash of its stream's id.
+
+## An hour at the peak
+One run of 57 minutes at `3c6680a`, with sleeping passes on a busy machine: 109,640 replies, none wrong or refused.
+
+| minute | 5 | 15 | 25 | 35 | 45 | 57 |
+|---|---|---|---|---|---|---|
+| the largest anchor, MB resident | 126 | 200 | 249 | 271 | 295 | 309 |
+
+Each anchor's folder stayed between 13 and 95 MB throughout. **Memory slowed, but was not flat**: it still gained 1 to 1.5 MB a
+minute at the end. A second run, of 70,000 replies in a minute with free passes and a retention of 5 s, grew by 200 bytes a reply,
+which is what the ids of erased streams take. Those were then kept for an hour, so they could not level off within one; it is now half
+an hour. That explains 0.4 MB a minute. The rest is probably the allocator's, and the long run has not been repeated since.

@@ -66,5 +66,8 @@ All on a machine that was shared with other builds and runs, at a load average o
 | 0 to 1,999 | the first version | 0 | 3.9 million tokens, 80,320 resumes, 2,889 lost disks, 800 blackouts; no erasing client or ambush yet |
 | 0 to 3,748 | 7d8720e | 0 | the beginning of a run of 10,000, which was not finished |
 | 322 of 0 to 399 | 0b1aee7 | 0 | after anchors could join and leave; the test build, stopped by a time limit |
+| 0 to 9,999 | d9a1c3c | **3** | seeds 415, 1943 and 3790: a pause of 1.04 s when a leader came back at once |
+| 0 to 9,999 | 1faf3d7 | 0 | the same seeds and limits, after the fix |
 
-No seed has found a bug in the system. [planted-bugs.md](planted-bugs.md) shows that it would have found seventeen.
+That is the one bug that a seed has found in the system; see [bugs.md](bugs.md). [planted-bugs.md](planted-bugs.md) shows
+that the simulation would have found seventeen more.

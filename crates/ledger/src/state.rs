@@ -20,8 +20,9 @@ use crate::{Append, Application};
 /// The most that one tick moves the clock. A pause, an election or a lost quorum therefore takes
 /// almost none of the ledger's time, and evicts and abandons nothing.
 const LONGEST_TICK: Duration = Duration::from_millis(100);
-/// How long a repeat of an erased stream is told that it was erased.
-const TOMBSTONE_LIFE: Duration = Duration::from_secs(60 * 60);
+/// How long a repeat of an erased stream is told that it was erased. With the default retention,
+/// the ledger stops growing after three quarters of an hour.
+const TOMBSTONE_LIFE: Duration = Duration::from_secs(30 * 60);
 /// How long after its last turn a private chat is known for one.
 const PRIVACY_MEMORY: Duration = Duration::from_secs(24 * 60 * 60);
 /// A full service finishes dozens of streams in this time.
