@@ -88,3 +88,8 @@ were given a second to answer, and were evicted for their silence. Those links n
 Four `failover` runs of five broke the rule on first tokens, with a p90 of 0.9 to 1.2 s. Two earlier fixes had met: moved streams were
 read strictly before new prompts, and the ledger kept moving streams to the returned anchor, which was also getting every new
 request. New prompts now have a share of each pass to themselves, and count as a backlog that stops further moves.
+
+## `chat` was refused while there was still room
+Two runs of three had 1 to 9 refusals among 5,600 requests. Four hundred long chats reserve nearly all that two anchors can cache, and
+the rule against greedy callers turned the busiest key away with some 27,000 tokens still free, though it held only 28%. A caller
+with under a third of the room is now refused only when that is all but gone.

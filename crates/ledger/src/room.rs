@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 /// A caller may hold this many times the room that is still free. Alone it can fill eight ninths;
 /// the rest waits for others, and its share falls as they take theirs. No quota needs setting.
 const SHARE_OF_FREE_ROOM: u64 = 8;
+/// The same for a caller that holds under a third of all the room. Such a caller is starving no one,
+/// and is refused only when the room is all but gone.
+const MODEST_SHARE_OF_FREE_ROOM: u64 = 64;
 
 /// The tokens that running streams have reserved.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -24,7 +27,9 @@ impl Room {
     pub(crate) fn admits(&self, caller: CallerId, tokens: u64, capacity: u64) -> bool {
         let Some(free) = capacity.checked_sub(self.reserved + tokens) else { return false };
         let held = self.by_caller.get(&caller.account()).copied().unwrap_or(0);
-        held <= free.saturating_mul(SHARE_OF_FREE_ROOM)
+        let share =
+            if held < capacity / 3 { MODEST_SHARE_OF_FREE_ROOM } else { SHARE_OF_FREE_ROOM };
+        held <= free.saturating_mul(share)
     }
 
     pub(crate) fn reserve(&mut self, caller: CallerId, tokens: u64) {
@@ -40,5 +45,19 @@ impl Room {
         if *held == 0 {
             self.by_caller.remove(&caller.account());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_nearly_full_room_refuses_a_greedy_caller_and_not_merely_the_busiest() {
+        let mut room = Room::default();
+        room.reserve(CallerId(1), 220_000);
+        room.reserve(CallerId(2), 560_000);
+        assert!(room.admits(CallerId(1), 2_000, 800_000));
+        assert!(!room.admits(CallerId(2), 2_000, 800_000));
     }
 }
