@@ -46,7 +46,7 @@ At the benchmark's costs none of these binds.
 5. *The template is wrong*, since the capital of France came out as "L'Étoile". llama.cpp's server says
    the same.
 
-## The measurement
+## The first measurement, on an overloaded machine
 No pair of real models was to be had, so `benchmark/real/make_pair.py` makes one. **The target is
 SmolLM2-135M deepened from 30 layers to 280** (1.0B weights), by Q4_0 layers that do all their work and
 add nothing. It gave the small model's tokens in the one reply that we compared. Being narrow, it has
@@ -105,17 +105,76 @@ Those runs had one thread each, on busy cores. A wave took us 1,034 to 1,063 ms 
 to 983. Between tokens it was 527 to 553 against 279 to 333, because we read prompts in pieces between
 replies' tokens, so early streams start sooner and then wait.
 
-## Against the goals
+### Against the goals
 - **1.3 times faster at one stream.** With the fine drafter, 1.53, 1.28, 1.64: met at the median, and not
   in every round. With the coarse one, 1.22, 0.96, 1.21: missed. The limit is the pass, in which three drafts
   add 60% to its time; and after each miss comes a pass with none. We do not know why the peer sent
   under half its usual steps in the coarse drafter's round 1.
 - **Never below 0.95.** At 4 streams, 0.96, 0.51, 0.98: **missed in round 1**. The server's next wave was
   also far slower than usual, so the machine is partly to blame, but the planner took nearly three times
-  its usual drafts in that wave, and it may be that noise misleads it. At 16, 1.02, 1.09, 1.01. At 64, 0.96, in
+  its usual drafts in that wave, and noise could indeed mislead it (see below). At 16, 1.02, 1.09, 1.01. At 64, 0.96, in
   one run.
 - **Within 15% of the server, with no peers.** Our time over its time, between tokens: 0.94, 0.97, 0.99 at one
   stream, 1.07, 0.98, 1.11 at 4, and **1.26, 1.17, 1.22 at 16, a miss**. For whole waves at 16 it is 1.13, 1.05, 1.10,
   so about half of that gap is the order in which prompts are read. The rest is probably the attention
   kernel that invariance confines us to. At 64 the noise is larger than the difference.
 - **Not measured:** three anchors' speed with a real model, any real large model, and the chaos runs.
+
+## Noise misled the planner
+Round 1 at four streams made us rehearse the engine with pass times that change suddenly
+(`crates/speculation/tests/exactness/noise.rs`). There were two faults. When the machine slows down, only the
+shape in use is timed again, so all the others look like bargains. And the waste cap was charged the
+planner's estimate, so it could not catch the planner's mistakes. Here is the time of a 96-token wave over
+that with no peers, at worst of six seeds, with peers that grow careless at the same moment:
+
+| the change | before | shapes as multiples of a plain pass | and the cap charged by the clock |
+|---|---|---|---|
+| 4 streams, every pass 3 times dearer | 1.12 | 1.02 | 1.01 |
+| the same, 5 times | 1.42 | 1.01 | 1.01 |
+| 1 stream, drafts alone 5 times dearer | 1.96 | 1.93 | 1.12 |
+| the same, 10 times | not run | 3.05 | 1.29 |
+
+We kept both. The last row is still over 1.2, and 1.44 with peers that stay good: the cap lets its savings
+be spent, and cannot foresee the first dear pass. The price is caution: while the machine is five times
+slower, one stream with a good peer takes 0.70 of the time with none, where it took 0.51.
+
+This does not explain all of round 1. That wave had 78 passes and 165 drafts, which at the usual prices is
+about 9 s, and it took 15. Most of the 0.51 was probably the machine itself.
+
+## The second measurement, on a calmer machine
+The same pair, server and requests, with **the fine drafter at every load**, at normal priority, and with
+the fix above. Our eight cores were set aside for it. The other 24 were calmer but not idle: the load
+average, ours included, was 10 to 40. Cells are as before.
+
+| streams | no peers | mesh | speed-up | server |
+|---|---|---|---|---|
+| 1 | 45, 43, 45 (47, 46, 47) | 28, 29, 29 (31, 31, 32) | 1.60, 1.50, 1.53 | 42, 43, 43 (45, 45, 45) |
+| 4 | 71, 75, 72 (81, 82, 82) | 67, 74, 69 (78, 87, 80) | 1.06, 1.00, 1.05 | 69, 73, 71 (78, 80, 80) |
+| 16 | 198, 426, 193 (252, 521, 249) | 200, 198, 198 (257, 254, 255) | 0.99, 2.15, 0.98 | 161, 199, 164 (226, 264, 232) |
+| 64 | 774, 793, 791 (1,206, 1,251, 1,246) | 621, 1,051, 796 (1,099, 1,617, 1,274) | 1.25, 0.75, 0.99 | not run |
+| 64, three more | 809, 858, 850 (1,357, 1,394, 1,399) | 818, 885, 888 (1,336, 1,393, 1,418) | 0.99, 0.97, 0.96 | not run |
+
+No draft entered a pass at 16 or 64, so both arms did the same work there, and the 2.15 is no gain: something
+slowed the wave with no peers. The 1.25 is none either: it was a fresh anchor's first wave, which reads its
+prompts in fewer passes. We ran three more rounds at 64 because of the 0.75, whose 43 passes took 39 s against
+the other arm's 30. During those we watched our cores, and saw another build's compilers stray onto them now
+and then. That may be what slowed the two odd waves, but we were not watching at the time.
+
+Just before, the first measurement's own binary, without the fix, gave these at a load average of 32 to 42:
+
+| streams | no peers | mesh | speed-up | server |
+|---|---|---|---|---|
+| 1 | 47, 51, 44 (50, 54, 46) | 31, 34, 25 (34, 36, 28) | 1.52, 1.51, 1.74 | 55, 50, 47 (55, 53, 49) |
+| 4 | 97, 94, 87 (109, 104, 95) | 83, 72, 67 (96, 83, 79) | 1.17, 1.30, 1.29 | 92, 90, 88 (99, 100, 95) |
+| 16 | 212, 194, 191 (272, 253, 250) | 240, 198, 198 (314, 252, 253) | 0.88, 0.98, 0.97 | 190, 165, 164 (261, 234, 229) |
+
+Its gain at four streams was larger, so we ran that load alone, back to back: 1.06, 1.03, 1.16 without the
+fix, and 1.03, 1.03, 1.21 with it. The fix costs nothing that we can see there.
+
+### Against the goals
+- **1.3 times faster at one stream.** Met in every round: 1.50 to 1.60, or 1.48 to 1.52 with prompts.
+- **Never below 0.95.** Met at 4 and at 16, though one round without the fix gave 0.88 at 16. At 64 it was met in
+  five rounds of six, and **missed in one, at 0.75**, which is also beyond promise 4's 1.2 times.
+- **Within 15% of the server, with no peers.** Met at one stream (1.06, 0.99, 1.04) and at 4 (1.02 in each round).
+  **Missed at 16**: 1.23, 2.14, 1.17, and 1.12, 1.17, 1.16 in the run before. For whole waves it is 1.12, 1.98, 1.07.
+- No seeded reply changed in any arm. The server's drafting and the long prompts were not run again.
