@@ -65,3 +65,9 @@ But here faults come 2 to 4 s after the last recovery, when an anchor may hold o
 are still reading; running streams are never moved back to an anchor that has returned. Sharing the reading evenly
 also leaves the streams less even for a while, and its gain is not clear from so few noisy runs. The gaps at `quiet` in seed 8 may
 be the machine's; that has not been shown. Both need runs on idle cores.
+
+## The `Shares` rule, a fourth time
+A reader who had not written `d8fb1f5` found that the rule it replaced was wrong, but that the new one was weaker: a single early
+answer from a returning anchor excused it. The rule now counts resumes as it did before, and adds an anchor's early answers only
+if there are twenty or more of them. Replayed on eight recorded histories, that clears the one false alarm, and judges every other
+calm as the old rule did.

@@ -59,9 +59,12 @@ as well, so the same thousand were also picked out of its `profile_export.jsonl`
 | | aiperf's table | 38.1 | 47.3 | 274 | 888 | 1.92 | 66% |
 
 On the same requests, time per token agrees within 6% at p50 and at p99 in every run. **The wait for the first token
-does not agree within 10%:** aiperf's is 5% longer at p50 in two runs and 44% in the other, and 10 to 41% longer at
-p99. In the first run aiperf warned that its event loops ran up to 300 ms late, which would explain it; that has not
-been confirmed on an idle machine. Its whole-run table strays further (27% at p99 in run 2), as the load changed.
+did not agree within 10% in these runs:** aiperf's is 5% longer at p50 in two runs and 44% in the other, and 10 to 41% longer at
+p99. In the first run aiperf warned that its event loops ran up to 300 ms late, which would explain it. Its whole-run table strays further (27% at p99 in run 2), as the load changed.
+
+A fourth run, at `29b9482` on a calm machine and with the tools one after the other, bears the explanation out. On the same
+thousand, aiperf gave 31.6 and 34.1 ms a token at p50 and p99, and `bench` 31.4 and 34.5. For the first token they gave 134 and
+431 ms, and 140 and 415. All four agree within 5%.
 
 Its draft statistics took two changes. It needs `acceptance_histogram`, whose sums must equal the other counts exactly.
 Run 1 had that and still showed nothing, with no warning: aiperf takes statistics that come twice for a request with

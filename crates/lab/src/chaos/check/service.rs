@@ -153,20 +153,24 @@ fn shares(history: &History, verdict: &mut Verdict) {
 /// at least half of an even share, if there were enough resumes to be sure which anchor that is.
 ///
 /// A short calm shows few resumes, so it judges only an anchor that runs none, as one does that has
-/// just returned. Resumes count from when the fault was `undone`: an anchor that has restarted with
-/// its streams answers them all at once, and is then silent while it reads.
+/// just returned. But one that has restarted with its streams answers them all once the fault is
+/// `undone`, and is then silent while it reads. Those answers count too, if there are enough of them.
 fn shares_during(history: &History, undone: Millis, calm: Range<Millis>, verdict: &mut Verdict) {
-    let (mut new, mut old) = (Vec::new(), Vec::new());
+    let (mut new, mut old, mut rereading) = (Vec::new(), Vec::new(), Vec::new());
     for chat in history.chats.iter().filter(|chat| chat.habit != Habit::Abandoner) {
-        let ended = chat.finished().unwrap_or(Millis::MAX).min(calm.end);
-        let since = if chat.sent() < undone && calm.start < ended { undone } else { calm.start };
-        let mut answers = chat.accepted().filter_map(|attempt| attempt.answer);
-        let answer = answers.find(|answer| (since..ended).contains(&answer.at));
+        let running = calm.start..chat.finished().unwrap_or(Millis::MAX).min(calm.end);
+        let attempt = chat.accepted().find(|attempt| running.contains(&attempt.sent));
         let owners = if chat.sent() < calm.start { &mut old } else { &mut new };
-        owners.extend(answer.and_then(|answer| answer.anchor));
+        owners.extend(attempt.and_then(|attempt| attempt.answer?.anchor));
+        if attempt.is_none() && chat.sent() < undone && !running.is_empty() {
+            let answers = chat.accepted().filter_map(|attempt| attempt.answer);
+            let last = answers.filter(|answer| (undone..calm.start).contains(&answer.at)).last();
+            rereading.extend(last.and_then(|answer| answer.anchor));
+        }
     }
     let anchors = history.terms.anchors;
     let count = |owners: &[u32], anchor| owners.iter().filter(|&&owner| owner == anchor).count();
+    old.extend(rereading.iter().filter(|&&anchor| count(&rereading, anchor) >= SAMPLE));
     let fewest = (0..anchors).map(|anchor| count(&old, anchor)).min().unwrap_or(0);
     let unsure = calm.end < Millis::MAX && (fewest > 0 || old.len() < SAMPLE);
     if new.len() < SAMPLE || unsure {

@@ -290,6 +290,7 @@ fn an_anchor_that_is_still_reading_its_own_streams_is_not_taken_for_empty() {
         broken_in(&history(chats, &[fault(Harm::OneAnchor, 0, 100)]))
     };
     assert_eq!(judged(20), []);
+    assert_eq!(judged(1), [Rule::Shares], "one early answer excuses nothing");
     assert_eq!(judged(0), [Rule::Shares]);
 }
 
