@@ -93,3 +93,17 @@ request. New prompts now have a share of each pass to themselves, and count as a
 Two runs of three had 1 to 9 refusals among 5,600 requests. Four hundred long chats reserve nearly all that two anchors can cache, and
 the rule against greedy callers turned the busiest key away with some 27,000 tokens still free, though it held only 28%. A caller
 with under a third of the room is now refused only when that is all but gone.
+
+## An anchor that had outlived a failover took too long to replace
+It kept half of all the text, and its longest streams stayed long after the other anchor was back. If it failed next, reading them
+again took over 5 s: `draftmesh chaos` at `peak` (seed 2) moved about 240 streams at once. The ledger now moves the longest streams
+off an anchor that holds clearly more than its share (001a0c2). In a calm minute at `peak` it moved none.
+
+## An anchor that restarted with its streams read them all alone
+After an outage one anchor could have many seconds of reading while another had none, and a further loss then made gaps of 5.3 s.
+An independent check found it (`peak`, seed 1108). Anchors with less to read now take the longest of those streams (5a4293f). When all
+have restarted there is no one to help, and a gap just over 5 s remains possible ([chaos.md](chaos.md)).
+
+## A local cluster's node could not get its port back
+Ports were chosen from 12,000 to 32,000, in the belief that Linux lends only higher ones to outgoing connections. Some hosts lend from
+16,384, and on those three `chaos` runs of six failed to start or restart a node. Ports now come from below that.
