@@ -85,7 +85,8 @@ One run of 57 minutes at `3c6680a`, with sleeping passes on a busy machine: 109,
 |---|---|---|---|---|---|---|
 | the largest anchor, MB resident | 126 | 200 | 249 | 271 | 295 | 309 |
 
+A second run, of 55 minutes at `e5d2ba8`, went much the same way: 223 MB at minute 25, and 280 at the end.
 Each anchor's folder stayed between 13 and 95 MB throughout. **Memory slowed, but was not flat**: it still gained 1 to 1.5 MB a
-minute at the end. A second run, of 70,000 replies in a minute with free passes and a retention of 5 s, grew by 200 bytes a reply,
+minute at the end. A third run, of 70,000 replies in a minute with free passes and a retention of 5 s, grew by 200 bytes a reply,
 which is what the ids of erased streams take. Those were then kept for an hour, so they could not level off within one; it is now half
 an hour. That explains 0.4 MB a minute. The rest is probably the allocator's, and the long run has not been repeated since.

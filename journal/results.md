@@ -1,0 +1,85 @@
+# Results of version 0.1
+
+Each run had an 8-core VM to itself, and TLS between all nodes. Seeds were fresh, except that five `failover`
+and two `chat` runs repeat those on which earlier versions had broken a rule. The VMs differed, and some had
+busy hosts; no run of these versions is left out, but for one that could not start. No output differed in any. Most are of `d9a1c3c`. The fixes after it touch only
+recovery and admission, so `failover` is given for `29b9482`, `chat` for `1be2728`, and the first three
+scenarios have runs from before and after.
+
+| scenario | floor, p50 / p99 | speed-up at p50 | speed-up at p99 |
+|---|---|---|---|
+| `peak` | 1.4 / 1.25 | **1.45**: 1.44 1.45 1.45 1.43 1.45 1.42 1.45 1.45 | **1.39**: 1.37 1.40 1.43 1.38 1.37 1.39 1.35 1.44 |
+| `full-pool` | 1.5 / 1.4 | **1.51**: 1.56 1.56 1.47 1.55 1.42\* 1.53 1.49\* 1.50 | **1.41**: 1.44 1.45 1.34 1.50 1.17\* 1.41 1.32\* 1.41 |
+| `quiet` | 2.5 / 1.8 | **2.61**: 2.62 2.63 2.64 2.51 2.59 2.43 2.61 2.60 | **1.94**: 1.93 1.61 1.96 2.01 1.84 1.77 1.95 2.02 |
+| `chat` | 1.3 / 1.1 | **1.74**: 1.70 1.75 1.66\* 1.74 1.74 | **1.51**: 1.40 1.57 1.44\* 1.51 1.56 |
+| `peak`, fast cost | 0.97 / 0.95 | **1.14**: 1.10 1.15 1.14 | **1.06**: 1.05 1.06 1.08 |
+| `peak`, compute-bound | 0.97 / 0.95 | **0.99**: 0.99 0.98 0.99 | **1.04**: 1.06 1.04 0.96 |
+| `quiet`, fast cost | | 1.00 | 1.01 |
+| `quiet`, compute-bound | | 0.93 0.95 0.95 | 0.82 1.04 1.03 |
+
+\* Does not count: the wait for a first token was 4 to 19 ms over its limit at p50.
+
+`full-pool` is the closest to its floors. Its 2,400 simulated peers share the eight cores with three spinning
+anchors, and the slower VMs show it. The goals beyond the floors, a p99 of 1.5 at `peak` and a median of 3 when
+`quiet`, were not reached: see [fairness.md](fairness.md) and [trees.md](trees.md). On a compute-bound anchor
+with 12 clients a pass takes under 2 ms and no peer is used, yet their mere presence on the same VM cost 5%.
+
+| | wanted | measured |
+|---|---|---|
+| no peers, `peak`, ms a token | 45 / 47, within a tenth | 45.2–46.1 / 48.0–49.6 |
+| `goodput`, requests a second | 1.6 times | 35.3 against 19.2, 35.3 against 20.1, 32.2 against 17.5: **1.84, 1.76, 1.84** |
+| `failover`, the longest gap | 3.5 s | 3.44, 3.48, 3.24, 3.34, 3.39, 3.12, 3.20, 3.38 |
+| `failover`, streams that did not move | 1 s | 0.75 in every run |
+| the bad fifth of the pool | 3% | 31.5 / 34.4 ms with it, 31.4 / 34.4 without (medians of three) |
+| a tenth private: those streams | 1.2 times slower | 1.16, 1.17, 1.19 at p50; 1.12 to 1.14 at p99 |
+| a tenth private: the others, at p50 | 1.2 | 1.29, 1.29, 1.28 |
+| `all-bad`, six settings | 1.2 times slower | at most 1.03 at p99, and 1.02 in the worst 10 s |
+| `fleet-nasty.json`, two runs | 1.2 times slower | 1.04 at p99 |
+| the model's thread in passes | 97% | 97 to 99.7% on most VMs, and down to 94% on the busiest |
+| the rest of an anchor | one core | 0.59 at most |
+
+One `failover` run of the eight does not count: its first token took 1.66 s at p99, against 1.5. Earlier
+versions broke that rule in four runs of five, and then two of eight; see [bugs.md](bugs.md).
+
+## Against load
+One run each. The last row broke the rule on first tokens from 240 clients up; the mesh did not.
+
+| clients | 1 | 3 | 12 | 48 | 120 | 240 | 400 | 600 |
+|---|---|---|---|---|---|---|---|---|
+| the mesh, p50 | 2.74 | 2.71 | 2.49 | 2.22 | 1.83 | 1.63 | 1.46 | 1.31 |
+| the mesh, p99 | 2.27 | 1.95 | 1.73 | 1.69 | 1.63 | 1.49 | 1.38 | 1.13 |
+| drafting for itself, p50 / p99 | 2.52 / 2.22 | 2.45 / 2.10 | 2.24 / 2.04 | 1.94 / 1.77 | 1.64 / 1.54 | 1.44 / 1.34 | 1.32 / 1.25 | 1.24 / 1.16 |
+
+An anchor's own drafter loses at the median everywhere, but wins the p99 at several loads: it has read the
+prompt by the time of the first token, and a peer has not.
+
+## Against the pool
+At `peak`, p50 / p99, one run each. The last three rows have 600 peers, all honest and alike.
+
+| | | | | | |
+|---|---|---|---|---|---|
+| peers: 150, 300, 600, 1,200, 2,400 | 1.11 / 1.06 | 1.23 / 1.12 | 1.47 / 1.43 | 1.55 / 1.44 | 1.54 / 1.45 |
+| agreement: 0.25, 0.5, 0.64, 0.8, 0.9 | 1.00 / 1.00 | 1.09 / 1.05 | 1.28 / 1.21 | 1.57 / 1.44 | 1.76 / 1.68 |
+| round trip: 2, 10, 25, 75, 200 ms | 1.57 / 1.45 | 1.57 / 1.47 | 1.54 / 1.45 | 0.99 / 1.01 | 1.00 / 1.00 |
+| tokens a second: 25, 50, 100, 200, 400 | 1.00 / 1.00 | 1.25 / 1.03 | 1.47 / 1.31 | 1.57 / 1.47 | 1.57 / 1.51 |
+
+## Against the baseline
+`peak` with peers, timed alternately on an otherwise idle 32-core machine, in ms a token. The baseline has no TLS.
+
+| | p50 | p99 |
+|---|---|---|
+| `baseline` (`a3610f1`) | 28.5, 28.7, 28.5 | 53.3, 57.5, 43.1 |
+| `52fd91c` | 31.4, 31.2, 31.6 | **34.6, 35.0, 34.7** |
+
+The slowest 1% take a third less time, and the median a tenth more, which is [the trade that was chosen](fairness.md).
+When that was first built, with no TLS, the figures were 30.8–31.3 and 34.0–34.1, so everything since has cost about 1 to 2%.
+
+An earlier comparison, of `392b2f1`, ran four scenarios at once on a machine whose host was taking away 15 to 25% of its
+time. It shows what contention does:
+
+| p50 / p99, medians of three | `baseline` | `392b2f1` |
+|---|---|---|
+| `peak` | 29.9 / 45.3 | 33.9 / 37.5 |
+| `full-pool` | 30.7 / 40.6 | 32.1 / 37.8 |
+| `quiet` | 12.1 / 15.2 | 9.2 / 14.5 |
+| `failover`, the longest gap | 5.9 to 6.5 s | 3.5 to 3.7 s |
