@@ -207,7 +207,7 @@ impl Planner {
     /// However good the guesses look, a pass spends no more on them than the waste cap allows, the
     /// policy allows, and its least patient stream can bear.
     fn seconds_for_drafts(&self, streams: &[&Stream], policy: &Policy) -> f64 {
-        let least = LEAST_DRAFTS * self.cost.token_seconds().unwrap_or(0.0);
+        let least = LEAST_DRAFTS * self.token_seconds();
         let allowed = f64::from(policy.draft_ms) / 1e3;
         let limit =
             self.waste.allowance().min(if allowed > 0.0 { allowed.max(least) } else { 0.0 });
@@ -232,11 +232,11 @@ impl Planner {
         self.usual_pass += 0.05 * (self.cost.seconds(tokens, tally.context) - self.usual_pass);
         let (plain, spent) = self.apportion(tally, elapsed);
         let saved = tally.draft_accepted as f64 * plain / tally.decode.max(1) as f64;
-        self.waste.settle(plain, spent, saved, self.cost.token_seconds().unwrap_or(0.0));
+        self.waste.settle(plain, spent, saved, self.token_seconds());
 
         // Slower replies would have brought fewer prompts to each pass.
         let tokens = 1.0 + tally.draft_accepted as f64 / tally.decode.max(1) as f64;
-        let reading = tally.prompt as f64 * self.cost.token_seconds().unwrap_or(0.0);
+        let reading = tally.prompt as f64 * self.token_seconds();
         self.plain_pass += 0.05 * (plain + reading / tokens - self.plain_pass);
         let seconds = (plain + spent + reading) as f32;
         Par { tokens: tokens as f32, seconds, plain_seconds: (plain + reading / tokens) as f32 }
