@@ -56,7 +56,7 @@ impl Engine {
             tokenizer,
             streams: BTreeMap::new(),
             cache: Cache::new(cache_tokens, 0),
-            planner: Planner::default(),
+            planner: Planner::new(Limits::default()),
             pool: Pool::new(scripts),
             pass_ends: None,
             fate: Fate::default(),
@@ -66,7 +66,7 @@ impl Engine {
     /// The same anchor, for a model that has `limits`. Call it before the first stream.
     pub fn within(self, limits: Limits) -> Self {
         let cache = Cache::new(self.cache.capacity(), limits.slot_tokens);
-        Self { cache, planner: Planner::new(limits.even_chains), ..self }
+        Self { cache, planner: Planner::new(limits), ..self }
     }
 
     /// Starts a stream, or goes on with one that began elsewhere.

@@ -3,11 +3,14 @@
 mod cache;
 mod cost;
 mod even;
+mod layout;
 mod plan;
 mod planner;
 mod prompts;
 mod self_draft;
+mod shapes;
 mod spending;
+mod trees;
 mod waste;
 
 pub(crate) use cache::Cache;

@@ -1,83 +1,103 @@
-//! Drafts for a model that takes only chains, and takes them best when all are equally long.
-//!
-//! The only choice is then how deep to go. Such a model's cost is no straight line either: its
-//! kernels may do four tokens sooner than three. So each shape of pass is timed for itself.
+//! Drafts for a model that takes only chains, and takes them best when all are equally long. The
+//! only choice is then how deep to go.
 
-use std::collections::BTreeMap;
 use std::iter;
+use std::time::Duration;
 
 use model::{Branch, Token};
 
-use super::Plan;
+use super::cost::PassCost;
+use super::layout::{Budget, Layout, THRIFT};
+use super::shapes::Shapes;
+use super::{Plan, Tally};
 use crate::stream::Stream;
 use crate::tree::NodeId;
 
 const MAX_DEPTH: usize = 15;
 /// A pass may go this far beyond the last guess, to reach a shape that is cheaper.
 const MAX_PADDING: usize = 2;
-/// How far one pass moves what is believed of its shape.
-const LEARNING_RATE: f64 = 0.15;
-/// A shape that has not been used for this many passes is tried afresh, in case it was unlucky.
-const MEMORY_PASSES: u64 = 500;
+/// Even chains must promise this many times the rate of a plain pass. Real timings are noisy, and the
+/// best of several shapes that all break even is merely the luckiest.
+const HURDLE: f64 = 1.1;
+/// A pass that takes more than this many times what was expected was stopped, not slowed by drafts.
+const PAUSE: f64 = 3.0;
+/// About as often as a draft model can be hoped to be right.
+const GOOD_AGREEMENT: f64 = 0.85;
 
-/// How much dearer than the straight line each shape of pass has proved.
-///
-/// A shape with guesses is remembered as a multiple of the plain one. Otherwise, when the machine
-/// slows down, every shape that has not been timed since would look like a bargain.
 #[derive(Debug, Default)]
-pub(super) struct Shapes {
-    timings: BTreeMap<(usize, usize), Timing>,
-    passes: u64,
+pub(super) struct EvenChains {
+    shapes: Shapes,
 }
 
-#[derive(Debug)]
-struct Timing {
-    ratio: f64,
-    samples: u32,
-    last_pass: u64,
-}
-
-impl Shapes {
+impl EvenChains {
     /// For a pass in which each of `streams` has `depth` guesses.
-    pub(super) fn ratio(&self, streams: usize, depth: usize) -> f64 {
-        let own = self.timings.get(&shape(streams, depth)).map_or(1.0, |timing| timing.ratio);
-        own * self.base(streams, depth)
-    }
-
-    /// What a shape's timing is a multiple of.
-    fn base(&self, streams: usize, depth: usize) -> f64 {
-        if depth == 0 { 1.0 } else { self.ratio(streams, 0) }
-    }
-
-    pub(super) fn observe(&mut self, streams: usize, depth: usize, ratio: f64) {
-        let ratio = ratio / self.base(streams, depth);
-        self.passes += 1;
-        self.timings.retain(|_, timing| timing.last_pass + MEMORY_PASSES > self.passes);
-        let untimed = Timing { ratio: 1.0, samples: 1, last_pass: 0 };
-        let timing = self.timings.entry(shape(streams, depth)).or_insert(untimed);
-        timing.samples = timing.samples.saturating_add(1);
-        timing.last_pass = self.passes;
-        // A pass during which the process was stopped says little about its shape.
-        let ratio = ratio.min(1.5 * timing.ratio);
-        timing.ratio += LEARNING_RATE.max(1.0 / f64::from(timing.samples)) * (ratio - timing.ratio);
+    fn seconds(&self, cost: &PassCost, streams: usize, depth: usize, context: usize) -> f64 {
+        self.shapes.ratio(streams, depth) * cost.seconds(streams * (1 + depth), context)
     }
 }
 
-/// Large batches whose sizes agree in their three leading bits count as one.
-fn shape(streams: usize, depth: usize) -> (usize, usize) {
-    let ignored_bits = streams.max(1).ilog2().saturating_sub(2);
-    (streams >> ignored_bits << ignored_bits, depth)
+impl Layout for EvenChains {
+    /// Gives all streams the depth at which the pass's expected value per second is highest.
+    fn add_drafts(&self, plan: &mut Plan, streams: &[&Stream], budget: &Budget) {
+        let context = plan.context_tokens();
+        let seconds = |depth| self.seconds(budget.cost, streams.len(), depth, context);
+        let limit = seconds(0) + budget.seconds;
+        let chains = Chains::of(streams);
+        let mut value = f64::from(budget.weights.iter().sum::<f32>());
+        let (mut best_depth, mut best_rate) = (0, HURDLE * value / seconds(0));
+        for (depth, gain) in (1..).zip(chains.gains(&budget.weights)) {
+            value += THRIFT * gain;
+            if seconds(depth) <= limit && value / seconds(depth) > best_rate {
+                (best_depth, best_rate) = (depth, value / seconds(depth));
+            }
+        }
+        chains.add_to(plan, best_depth);
+    }
+
+    fn apportion(&mut self, tally: &Tally, elapsed: Duration, cost: &PassCost) -> (f64, f64) {
+        let Tally { decode: streams, context, .. } = *tally;
+        if streams == 0 || cost.token_seconds().is_none() {
+            return (cost.seconds(streams, context), 0.0);
+        }
+        let depth = tally.drafts().div_ceil(streams);
+        if tally.prompt == 0 {
+            let line = cost.seconds(streams + tally.drafts(), context).max(1e-6);
+            self.shapes.observe(streams, depth, elapsed.as_secs_f64() / line);
+        }
+        let plain = self.seconds(cost, streams, 0, context);
+        let expected = self.seconds(cost, streams, depth, context);
+        // The waste cap must hold when the estimates are wrong, so drafts pay what the clock says.
+        let is_timed = depth > 0 && tally.prompt == 0;
+        let seconds = if is_timed { elapsed.as_secs_f64().min(PAUSE * expected) } else { expected };
+        (plain, (seconds - plain).max(0.0))
+    }
+
+    fn is_punctual(&self) -> bool {
+        false
+    }
+
+    fn is_saturated(&self, running: &mut dyn Iterator<Item = &Stream>, cost: &PassCost) -> bool {
+        let running: Vec<_> = running.collect();
+        let helped = running.iter().filter(|stream| !stream.crew.is_empty()).count();
+        let context = running.iter().map(|stream| stream.cached).sum();
+        let rate = |depth: usize| {
+            let gain: f64 = (1..=depth).map(|level| GOOD_AGREEMENT.powi(level as i32)).sum();
+            let tokens = running.len() as f64 + THRIFT * gain * helped as f64;
+            tokens / self.seconds(cost, running.len(), depth, context)
+        };
+        (1..8).all(|depth| rate(depth) < HURDLE * rate(0))
+    }
 }
 
 /// The likeliest chain of each stream in a pass.
-pub(super) struct Chains {
+struct Chains {
     /// Each guess, and the chance that it and all before it are right.
     chains: Vec<Vec<(Token, f32)>>,
     deepest: usize,
 }
 
 impl Chains {
-    pub(super) fn of(streams: &[&Stream]) -> Self {
+    fn of(streams: &[&Stream]) -> Self {
         let room =
             streams.iter().map(|stream| stream.room_for_drafts()).fold(MAX_DEPTH, usize::min);
         let chains: Vec<Vec<_>> = streams.iter().map(|it| chain(it).take(room).collect()).collect();
@@ -86,7 +106,7 @@ impl Chains {
     }
 
     /// The tokens that each further level is expected to add, each counted at its stream's weight.
-    pub(super) fn gains(&self, weights: &[f32]) -> impl Iterator<Item = f64> {
+    fn gains(&self, weights: &[f32]) -> impl Iterator<Item = f64> {
         (0..self.deepest).map(move |level| {
             let streams = self.chains.iter().zip(weights);
             streams
@@ -97,7 +117,7 @@ impl Chains {
 
     /// Gives every segment `depth` branches. A short chain is padded, since a wasted token costs less
     /// than an uneven pass.
-    pub(super) fn add_to(self, plan: &mut Plan, depth: usize) {
+    fn add_to(self, plan: &mut Plan, depth: usize) {
         for (segment, chain) in plan.batch.iter_mut().zip(self.chains) {
             let tokens = chain.into_iter().map(|(token, _)| token).chain(iter::repeat(Token(0)));
             let link = |(index, token): (usize, _)| Branch { token, parent: index.checked_sub(1) };

@@ -51,6 +51,11 @@ pub struct Tally {
 }
 
 impl Tally {
+    /// Guesses, right or wrong.
+    pub(crate) fn drafts(&self) -> usize {
+        self.draft_accepted + self.draft_rejected
+    }
+
     /// Counts a segment that gave its stream `gained` tokens.
     pub(crate) fn add(&mut self, segment: &Segment, gained: usize) {
         let (decode, accepted) = (usize::from(segment.samples), gained.saturating_sub(1));

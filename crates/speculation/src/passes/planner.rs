@@ -1,30 +1,20 @@
-//! A pass is a budget: which guesses, of all streams, are worth the time that they add to it.
+//! A pass is a budget: how much time it may spend on guesses, and what they turned out to cost.
+//! Which guesses that time buys is for the model's [`Layout`] to say.
 
-use std::cmp::Ordering;
-use std::collections::BinaryHeap;
 use std::time::{Duration, Instant};
 
-use model::{Branch, Segment};
+use model::{Limits, Segment};
 
 use super::cost::PassCost;
-use super::even::{Chains, Shapes};
+use super::even::EvenChains;
+use super::layout::{Budget, Layout};
+use super::trees::Trees;
 use super::waste::WasteCap;
 use super::{Part, Plan, Tally, prompts};
 use crate::Policy;
 use crate::pace::Par;
 use crate::stream::Stream;
-use crate::tree::NodeId;
 
-/// A guess is taken to be worth only this share of its chance, since one that is left out of this
-/// pass may still be used in the next.
-const THRIFT: f64 = 0.85;
-/// Even chains must promise this many times the rate of a plain pass. Real timings are noisy, and the
-/// best of several shapes that all break even is merely the luckiest.
-const HURDLE: f64 = 1.1;
-/// A pass that takes more than this many times what was expected was stopped, not slowed by drafts.
-const PAUSE: f64 = 3.0;
-/// About as often as a draft model can be hoped to be right.
-const GOOD_AGREEMENT: f64 = 0.85;
 /// How far a stream may fall behind while its peer proves itself, and reads the text.
 const LOAN_PASSES: f64 = 6.0;
 const LOAN_SECONDS_A_TOKEN: f64 = 0.0004;
@@ -35,11 +25,10 @@ const MAX_RECOVERY_TOKENS: f64 = 16_384.0;
 const LEAST_DRAFTS: f64 = 16.0;
 const LEAST_PROMPT_TOKENS: f64 = 32.0;
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Planner {
     cost: PassCost,
-    /// Only for a model that wants even chains.
-    shapes: Option<Shapes>,
+    layout: Box<dyn Layout>,
     waste: WasteCap,
     /// A running mean of the passes' length, in seconds.
     usual_pass: f64,
@@ -47,26 +36,24 @@ pub(crate) struct Planner {
     plain_pass: f64,
 }
 
-/// A guess whose parent is in the pass.
-struct Candidate {
-    /// The chance that it and all its ancestors are right: the tokens that it is expected to add.
-    chance: f32,
-    /// What a token is worth to its stream.
-    weight: f32,
-    segment: usize,
-    node: NodeId,
-    depth: usize,
-    branch: Branch,
-}
-
 impl Planner {
-    pub(crate) fn new(even_chains: bool) -> Self {
-        Self { shapes: even_chains.then(Shapes::default), ..Self::default() }
+    pub(crate) fn new(limits: Limits) -> Self {
+        let layout: Box<dyn Layout> =
+            if limits.even_chains { Box::new(EvenChains::default()) } else { Box::new(Trees) };
+        let (cost, waste) = Default::default();
+        Self { cost, layout, waste, usual_pass: 0.0, plain_pass: 0.0 }
     }
 
     /// Whether passes end near enough to when they are expected for drafts to be timed by that.
     pub(crate) fn is_punctual(&self) -> bool {
-        self.shapes.is_none()
+        self.layout.is_punctual()
+    }
+
+    /// Whether drafts would lose time, however good the streams' peers. Drafting would then only
+    /// warm their desks.
+    pub(crate) fn is_saturated<'a>(&self, streams: impl Iterator<Item = &'a Stream>) -> bool {
+        let mut running = streams.filter(|stream| stream.slot.is_some());
+        self.cost.token_seconds().is_some() && self.layout.is_saturated(&mut running, &self.cost)
     }
 
     /// How long the model takes over a single token.
@@ -95,11 +82,10 @@ impl Planner {
             admitted.partition(|stream| stream.is_decoding());
         let mut plan = Plan::default();
         decoders.iter().for_each(|stream| add_trunk(&mut plan, stream, 1));
-        if !readers.iter().any(|stream| stream.is_recovering()) {
-            match self.shapes {
-                Some(_) => self.add_even_chains(&mut plan, &decoders, policy),
-                None => self.add_drafts(&mut plan, &decoders, policy),
-            }
+        if !readers.iter().any(|stream| stream.is_recovering())
+            && let Some(budget) = self.budget(&decoders, policy)
+        {
+            self.layout.add_drafts(&mut plan, &decoders, &budget);
         }
         for (stream, tokens) in self.share_reading(readers, policy, now) {
             add_trunk(&mut plan, stream, tokens);
@@ -133,75 +119,14 @@ impl Planner {
         shares
     }
 
-    /// Admits guesses, best first, while each raises the pass's expected value per second.
-    ///
-    /// Prompts are left out of that rate. They cost the same for each reply however fast it goes.
-    fn add_drafts(&self, plan: &mut Plan, streams: &[&Stream], policy: &Policy) {
-        let Some(token_seconds) = self.cost.token_seconds() else { return };
-        let mut seconds = self.cost.seconds(plan.tokens(), plan.context_tokens());
-        let limit = seconds + self.seconds_for_drafts(streams, policy);
-        let mut value = 0.0;
-        let mut candidates = BinaryHeap::new();
-        for (segment, stream) in streams.iter().enumerate() {
-            let weight = weight(stream, policy);
-            value += f64::from(weight);
-            candidates.extend(offspring(stream, segment, weight, None));
-        }
-        while let Some(best) = candidates.pop() {
-            let pays = THRIFT * f64::from(best.value()) / token_seconds > value / seconds;
-            if !pays || seconds + token_seconds > limit {
-                break;
-            }
-            seconds += token_seconds;
-            value += f64::from(best.value());
-            let branches = &mut plan.batch[best.segment].branches;
-            let after = Some((&best, branches.len()));
-            candidates.extend(offspring(streams[best.segment], best.segment, best.weight, after));
-            branches.push(best.branch);
-        }
-    }
-
-    /// Gives all streams the depth at which the pass's expected value per second is highest.
-    fn add_even_chains(&self, plan: &mut Plan, streams: &[&Stream], policy: &Policy) {
-        if self.cost.token_seconds().is_none() {
-            return;
-        }
-        let context = plan.context_tokens();
-        let seconds = |depth| self.even_seconds(streams.len(), depth, context);
-        let limit = seconds(0) + self.seconds_for_drafts(streams, policy);
-        let weights: Vec<f32> = streams.iter().map(|stream| weight(stream, policy)).collect();
-        let chains = Chains::of(streams);
-        let mut value = f64::from(weights.iter().sum::<f32>());
-        let (mut best_depth, mut best_rate) = (0, HURDLE * value / seconds(0));
-        for (depth, gain) in (1..).zip(chains.gains(&weights)) {
-            value += THRIFT * gain;
-            if seconds(depth) <= limit && value / seconds(depth) > best_rate {
-                (best_depth, best_rate) = (depth, value / seconds(depth));
-            }
-        }
-        chains.add_to(plan, best_depth);
-    }
-
-    /// Whether even chains would lose time, however good the streams' peers. Drafting would then only
-    /// warm their desks.
-    pub(crate) fn is_saturated<'a>(&self, streams: impl Iterator<Item = &'a Stream>) -> bool {
-        if self.shapes.is_none() || self.cost.token_seconds().is_none() {
-            return false;
-        }
-        let running: Vec<_> = streams.filter(|stream| stream.slot.is_some()).collect();
-        let helped = running.iter().filter(|stream| !stream.crew.is_empty()).count();
-        let context = running.iter().map(|stream| stream.cached).sum();
-        let rate = |depth: usize| {
-            let gain: f64 = (1..=depth).map(|level| GOOD_AGREEMENT.powi(level as i32)).sum();
-            let tokens = running.len() as f64 + THRIFT * gain * helped as f64;
-            tokens / self.even_seconds(running.len(), depth, context)
-        };
-        (1..8).all(|depth| rate(depth) < HURDLE * rate(0))
-    }
-
-    fn even_seconds(&self, streams: usize, depth: usize, context: usize) -> f64 {
-        let ratio = self.shapes.as_ref().map_or(1.0, |shapes| shapes.ratio(streams, depth));
-        ratio * self.cost.seconds(streams * (1 + depth), context)
+    /// There is none until the cost of a token is known.
+    fn budget(&self, streams: &[&Stream], policy: &Policy) -> Option<Budget<'_>> {
+        Some(Budget {
+            cost: &self.cost,
+            token_seconds: self.cost.token_seconds()?,
+            seconds: self.seconds_for_drafts(streams, policy),
+            weights: streams.iter().map(|stream| weight(stream, policy)).collect(),
+        })
     }
 
     /// However good the guesses look, a pass spends no more on them than the waste cap allows, the
@@ -226,11 +151,10 @@ impl Planner {
 
     /// Learns from a pass that took `elapsed`.
     pub(crate) fn settle(&mut self, tally: &Tally, elapsed: Duration) -> Par {
-        let drafts = tally.draft_accepted + tally.draft_rejected;
-        let tokens = tally.prompt + tally.decode + drafts;
+        let tokens = tally.prompt + tally.decode + tally.drafts();
         self.cost.observe(tokens, tally.context, elapsed.as_secs_f64());
         self.usual_pass += 0.05 * (self.cost.seconds(tokens, tally.context) - self.usual_pass);
-        let (plain, spent) = self.apportion(tally, elapsed);
+        let (plain, spent) = self.layout.apportion(tally, elapsed, &self.cost);
         let saved = tally.draft_accepted as f64 * plain / tally.decode.max(1) as f64;
         self.waste.settle(plain, spent, saved, self.token_seconds());
 
@@ -240,31 +164,6 @@ impl Planner {
         self.plain_pass += 0.05 * (plain + reading / tokens - self.plain_pass);
         let seconds = (plain + spent + reading) as f32;
         Par { tokens: tokens as f32, seconds, plain_seconds: (plain + reading / tokens) as f32 }
-    }
-
-    /// What a pass's replies would have taken without drafts, and what the drafts added.
-    fn apportion(&mut self, tally: &Tally, elapsed: Duration) -> (f64, f64) {
-        let Tally { decode: streams, context, .. } = *tally;
-        let drafts = tally.draft_accepted + tally.draft_rejected;
-        let token_seconds = self.cost.token_seconds();
-        let Some(shapes) = self.shapes.as_mut().filter(|_| streams > 0 && token_seconds.is_some())
-        else {
-            return (
-                self.cost.seconds(streams, context),
-                drafts as f64 * token_seconds.unwrap_or(0.0),
-            );
-        };
-        let depth = drafts.div_ceil(streams);
-        if tally.prompt == 0 {
-            let line = self.cost.seconds(streams + drafts, context).max(1e-6);
-            shapes.observe(streams, depth, elapsed.as_secs_f64() / line);
-        }
-        let plain = self.even_seconds(streams, 0, context);
-        let expected = self.even_seconds(streams, depth, context);
-        // The waste cap must hold when the estimates are wrong, so drafts pay what the clock says.
-        let is_timed = drafts > 0 && tally.prompt == 0;
-        let seconds = if is_timed { elapsed.as_secs_f64().min(PAUSE * expected) } else { expected };
-        (plain, (seconds - plain).max(0.0))
     }
 }
 
@@ -287,48 +186,3 @@ fn add_trunk(plan: &mut Plan, stream: &Stream, tokens: usize) {
         samples: tokens == stream.unread().len(),
     });
 }
-
-/// The guesses that follow the trunk, or that follow an admitted candidate at its index.
-fn offspring(
-    stream: &Stream,
-    segment: usize,
-    weight: f32,
-    after: Option<(&Candidate, usize)>,
-) -> impl Iterator<Item = Candidate> {
-    let tree = stream.drafts.tree();
-    let (node, chance, depth) =
-        after.map_or((NodeId::ROOT, 1.0, 1), |(it, _)| (it.node, it.chance, it.depth + 1));
-    let parent = after.map(|(_, index)| index);
-    tree.children(node).filter(move |_| depth <= stream.room_for_drafts()).map(
-        move |(node, token)| {
-            let branch = Branch { token, parent };
-            Candidate { chance: chance * tree[node].chance, weight, segment, node, depth, branch }
-        },
-    )
-}
-
-impl Candidate {
-    fn value(&self) -> f32 {
-        self.chance * self.weight
-    }
-}
-
-impl Ord for Candidate {
-    fn cmp(&self, other: &Self) -> Ordering {
-        self.value().total_cmp(&other.value())
-    }
-}
-
-impl PartialOrd for Candidate {
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
-    }
-}
-
-impl PartialEq for Candidate {
-    fn eq(&self, other: &Self) -> bool {
-        self.cmp(other).is_eq()
-    }
-}
-
-impl Eq for Candidate {}

@@ -29,12 +29,14 @@ pub(crate) fn spending(tally: &Tally, par: Par, token_seconds: f64, elapsed: Dur
 
 #[cfg(test)]
 mod tests {
+    use model::Limits;
+
     use super::*;
     use crate::passes::Planner;
 
     /// The last of many passes that cost 20 ms, and 0.1 ms a token.
     fn spending_of(tally: Tally) -> Spending {
-        let mut planner = Planner::default();
+        let mut planner = Planner::new(Limits::default());
         let mut run = |tally: Tally| {
             let tokens = tally.prompt + tally.decode + tally.draft_accepted + tally.draft_rejected;
             let elapsed = Duration::from_micros(20_000 + 100 * tokens as u64);
