@@ -107,3 +107,8 @@ have restarted there is no one to help, and a gap just over 5 s remains possible
 ## A local cluster's node could not get its port back
 Ports were chosen from 12,000 to 32,000, in the belief that Linux lends only higher ones to outgoing connections. Some hosts lend from
 16,384, and on those three `chaos` runs of six failed to start or restart a node. Ports now come from below that.
+
+## One caller could fill the queue for long prompts
+An independent check noted it. An anchor tokenizes prompts over 32 KB on one thread, behind a queue of 64 places that went to whoever
+came first. A caller may now take only as many places as it leaves free, and callers reach the thread by turns: after 200 long prompts
+from one key, another key's is tokenized second. The queue for ordinary prompts has the same rule.

@@ -1,6 +1,7 @@
 //! The anchor's door for gateways: it opens streams and delivers what has been committed.
 
 mod intake;
+mod lane;
 
 use std::sync::Arc;
 use std::time::Duration;

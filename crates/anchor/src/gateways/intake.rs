@@ -5,10 +5,10 @@ use std::sync::Arc;
 use ledger::Application;
 use model::{Tokenizer, Unservable};
 use protocol::serving::{Opening, Refusal};
-use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
 use super::BUSY;
+use super::lane::Lane;
 
 /// A chat longer than this takes the slow lane. Nearly every real one is shorter.
 const BULKY_BYTES: usize = 32 << 10;
@@ -31,12 +31,6 @@ pub struct Intake {
     bulky: Lane,
 }
 
-/// A bounded queue in front of a few threads.
-struct Lane {
-    places: Semaphore,
-    threads: Semaphore,
-}
-
 impl Intake {
     /// For a model with this tokenizer and this long a context.
     pub fn new(
@@ -44,8 +38,7 @@ impl Intake {
         context_tokens: usize,
         tokenizing: Tokenizing,
     ) -> Self {
-        let ordinary = Lane { places: Semaphore::new(2048), threads: Semaphore::new(2) };
-        let bulky = Lane { places: Semaphore::new(64), threads: Semaphore::new(1) };
+        let (ordinary, bulky) = (Lane::new(2048, 2), Lane::new(64, 1));
         Self { tokenizer, context_tokens, tokenizing, ordinary, bulky }
     }
 
@@ -58,9 +51,10 @@ impl Intake {
         let bytes: usize =
             messages.map(|message| size_of_val(message) + message.content.len()).sum();
         let lane = if bytes > BULKY_BYTES { &self.bulky } else { &self.ordinary };
-        let _place = lane.places.try_acquire().map_err(|_| BUSY)?;
-        let _thread = lane.threads.acquire().await.expect("a lane is never closed");
+        lane.run(opening.caller, self.tokenize(opening)).await.unwrap_or(Err(BUSY))
+    }
 
+    async fn tokenize(&self, opening: Opening) -> Result<Application, Refusal> {
         let (tokenizer, context_tokens) = (self.tokenizer.clone(), self.context_tokens);
         let work = move || {
             let seed = ledger::fallback_seed(opening.stream);
@@ -79,4 +73,68 @@ impl Intake {
 
 fn invalid(Unservable { field, message }: Unservable) -> Refusal {
     Refusal::Invalid { field: field.into(), message }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::StreamExt;
+    use futures::stream::FuturesUnordered;
+    use model::stand_in::Weights;
+    use model::{Chat, Message, Role};
+    use protocol::{CallerId, Privacy, StreamId};
+
+    use super::*;
+
+    fn long_prompt(caller: CallerId) -> Opening {
+        let content = "library ".repeat(BULKY_BYTES / 8);
+        Opening {
+            stream: StreamId(0),
+            caller,
+            chat: Chat::new(vec![Message { role: Role::User, content }]),
+            privacy: Privacy::Open,
+            resuming: false,
+            background: false,
+            label: Vec::new(),
+        }
+    }
+
+    /// How many of the `flood`'s prompts are tokenized before one that came after them all.
+    async fn served_first(flood: impl Iterator<Item = CallerId>) -> usize {
+        let intake = &Intake::new(Weights::built_in().tokenizer(), 1 << 16, Tokenizing::OnThreads);
+        let latecomer = CallerId(2);
+        let ask = async |caller| (caller, intake.prepare(long_prompt(caller)).await);
+        let mut answers: FuturesUnordered<_> = flood.chain([latecomer]).map(ask).collect();
+        let mut served = 0;
+        loop {
+            let (caller, answer) = answers.next().await.unwrap();
+            if caller == latecomer {
+                assert_eq!(answer.err(), None);
+                return served;
+            }
+            served += usize::from(answer.is_ok());
+        }
+    }
+
+    /// Tokenizing cannot begin until every prompt has been offered a place.
+    fn with_all_offered_first<T>(test: impl Future<Output = T>) -> T {
+        let runtime = tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).build();
+        runtime.unwrap().block_on(async {
+            let (release, gate) = std::sync::mpsc::channel::<()>();
+            spawn_blocking(move || gate.recv());
+            let mut test = std::pin::pin!(tokio::task::unconstrained(test));
+            assert!(futures::poll!(&mut test).is_pending());
+            drop(release);
+            test.await
+        })
+    }
+
+    #[test]
+    fn a_flood_of_long_prompts_delays_another_callers_by_one() {
+        assert_eq!(with_all_offered_first(served_first([CallerId(1); 200].into_iter())), 1);
+    }
+
+    #[test]
+    fn patrons_have_one_share_of_the_queue_between_them() {
+        assert_eq!(with_all_offered_first(served_first((0..200).map(CallerId::of_patron))), 1);
+    }
 }
