@@ -112,3 +112,9 @@ Ports were chosen from 12,000 to 32,000, in the belief that Linux lends only hig
 An independent check noted it. An anchor tokenizes prompts over 32 KB on one thread, behind a queue of 64 places that went to whoever
 came first. A caller may now take only as many places as it leaves free, and callers reach the thread by turns: after 200 long prompts
 from one key, another key's is tokenized second. The queue for ordinary prompts has the same rule.
+
+## Erased text stayed in the model's cache
+An independent check noted it. A finished turn waited on the shelf for five minutes, whether or not its client or a short retention had
+erased it, and the model freed a slot only at its next pass, which on an idle anchor might be the next day. Ten times a second an anchor
+now drops whatever its replica of the ledger no longer holds, and with no pass to run it frees slots by themselves. The price is that
+a caller who erases each turn, or sends `store: false`, has its history read again at the next.

@@ -16,7 +16,7 @@ inside the benchmark's limits. No patron would get a reply any sooner, so it was
 
 ## A chat's history
 
-A finished turn's cache stays on a shelf until its room is needed, or for five minutes. The ledger
+A finished turn's cache stays on a shelf until its room is needed or it is erased, or for five minutes. The ledger
 sends the next turn to the same anchor unless that is clearly busier, and the anchor prefers the peer
 that still holds the text. Only the same caller's same chat can reuse a cache, so timing tells no one
 what others have asked. Sharing the twenty system prompts would save under ten tokens in three hundred.

@@ -88,6 +88,7 @@ impl Anchor {
         loop {
             self.catch_up();
             let Some(plan) = self.engine.plan(now()) else {
+                runner.free(self.engine.take_released());
                 self.attend().await;
                 continue;
             };
@@ -166,6 +167,7 @@ impl Anchor {
 
     fn do_chores(&mut self) {
         self.engine.tidy(now());
+        self.engine.forget(|stream| !self.ledger.holds(stream));
         self.meters.read(&mut self.engine);
         self.books.close_round(&self.engine, now());
         self.share_peers();

@@ -146,6 +146,11 @@ impl Ledger {
         self.local.outbox.cancel(stream);
     }
 
+    /// Whether this replica has the stream, running or ended.
+    pub fn holds(&self, stream: StreamId) -> bool {
+        self.local.state().reply(stream).is_some()
+    }
+
     /// A new reader of committed tokens.
     pub fn follower(&self) -> Follower {
         Follower::new(self.local.clone(), self.replica.clone())

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use model::{Limits, Segment, Token, Tokenizer};
+use model::{Limits, Segment, Slot, Token, Tokenizer};
 use protocol::StreamId;
 use protocol::report::{Appraisal, Spending};
 
@@ -120,6 +120,16 @@ impl Engine {
         self.pool.shortest_pass = self.planner.shortest_pass();
         self.pool.hold_auditions(now);
         self.cache.expire(now);
+    }
+
+    /// Gives up the cache of each finished stream that has since been erased.
+    pub fn forget(&mut self, is_erased: impl Fn(StreamId) -> bool) {
+        self.cache.forget(is_erased);
+    }
+
+    /// The slots that the next plan would free, for when there is no next plan.
+    pub fn take_released(&mut self) -> Vec<Slot> {
+        self.cache.take_released()
     }
 
     /// Moves every stream on by what a pass, which took `elapsed`, has verified.

@@ -5,7 +5,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use futures::future::Either;
-use model::{Cost, Model};
+use model::{Cost, Model, Slot};
 use speculation::{Plan, SelfDrafter, Verdict};
 use tokio::sync::oneshot;
 
@@ -47,6 +47,13 @@ impl Models {
         (verdict, Time { pass, self_draft })
     }
 
+    fn free(&mut self, slots: Vec<Slot>) {
+        for slot in slots {
+            self.target.release(slot);
+            self.own.iter_mut().for_each(|own| own.release(slot));
+        }
+    }
+
     /// Does a pass's work, takes at least as long as it should, and says how long that was.
     fn run_and_pay(&mut self, plan: Plan, pacing: Pacing) -> (Verdict, Time) {
         let began = Instant::now();
@@ -61,7 +68,11 @@ impl Models {
     }
 }
 
-type Reply = oneshot::Sender<(Verdict, Time)>;
+/// What the model's thread is asked to do.
+pub(super) enum Work {
+    Pass(Plan, oneshot::Sender<(Verdict, Time)>),
+    Free(Vec<Slot>),
+}
 
 /// The next plan is usually a moment away, and a thread that sleeps may be slow to get its core back.
 fn next<T>(queue: &mpsc::Receiver<T>, pacing: Pacing) -> Option<T> {
@@ -76,7 +87,7 @@ fn next<T>(queue: &mpsc::Receiver<T>, pacing: Pacing) -> Option<T> {
 }
 
 pub(super) enum Runner {
-    Thread(mpsc::Sender<(Plan, Reply)>),
+    Thread(mpsc::Sender<Work>),
     Inline(Models),
 }
 
@@ -85,23 +96,35 @@ impl Runner {
         if pacing == Pacing::Simulated {
             return Self::Inline(models);
         }
-        let (plans, queue) = mpsc::channel::<(Plan, Reply)>();
+        let (orders, queue) = mpsc::channel();
         let work = move || {
-            while let Some((plan, reply)) = next(&queue, pacing) {
-                // No one waits for the last pass of an anchor that is stopping.
-                let _ = reply.send(models.run_and_pay(plan, pacing));
+            while let Some(work) = next(&queue, pacing) {
+                match work {
+                    // No one waits for the last pass of an anchor that is stopping.
+                    Work::Pass(plan, reply) => _ = reply.send(models.run_and_pay(plan, pacing)),
+                    Work::Free(slots) => models.free(slots),
+                }
             }
         };
         thread::Builder::new().name("model".into()).spawn(work).expect("the model needs a thread");
-        Self::Thread(plans)
+        Self::Thread(orders)
+    }
+
+    /// Frees caches with no pass, so that an idle anchor keeps no text that it has let go.
+    pub(super) fn free(&mut self, slots: Vec<Slot>) {
+        match self {
+            _ if slots.is_empty() => {}
+            Self::Thread(orders) => orders.send(Work::Free(slots)).expect("the model has failed"),
+            Self::Inline(models) => models.free(slots),
+        }
     }
 
     /// Begins a pass at once. The future yields its verdict, and how long it took.
     pub(super) fn start(&mut self, plan: Plan) -> impl Future<Output = (Verdict, Time)> + use<> {
         match self {
-            Self::Thread(plans) => {
+            Self::Thread(orders) => {
                 let (reply, outcome) = oneshot::channel();
-                plans.send((plan, reply)).expect("the model has failed");
+                orders.send(Work::Pass(plan, reply)).expect("the model has failed");
                 Either::Left(async { outcome.await.expect("the model has failed") })
             }
             Self::Inline(models) => {

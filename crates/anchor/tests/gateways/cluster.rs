@@ -17,12 +17,15 @@ use replication::MemoryDisk;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
+use crate::caches::Caches;
+
 pub(crate) const GRACE: Duration = Duration::from_secs(2);
 pub(crate) const RETENTION: Duration = Duration::from_secs(6);
 
 pub(crate) struct Cluster {
     pub sim: turmoil::Sim<'static>,
     pub disks: [MemoryDisk; 3],
+    pub caches: Caches,
     stops: Vec<Rc<Notify>>,
     clients: usize,
 }
@@ -38,20 +41,22 @@ impl Cluster {
             .build();
         let stops: Vec<Rc<Notify>> = (0..3).map(|_| Rc::default()).collect();
         let disks: [MemoryDisk; 3] = Default::default();
+        let caches = Caches::default();
         for (id, stop) in (0..).zip(stops.clone()) {
+            let caches = caches.clone();
             let (disk, starts) = (Arc::new(disks[id as usize].clone()), RefCell::new(0..));
             sim.host(host(id), move || {
                 let seed = starts.borrow_mut().next().unwrap() * 3 + u64::from(id);
                 let (disk, stop) = (disk.clone(), stop.clone());
+                let model = caches.model(id);
                 async move {
-                    let model = Box::new(Target::new(Weights::built_in()));
                     let (network, registry) = (Arc::new(Simulated), &mut Registry::default());
                     let anchor = Anchor::start(settings(id, seed), model, network, disk, registry);
                     Ok(anchor.await?.run(stop.notified()).await?)
                 }
             });
         }
-        let mut cluster = Self { sim, disks, stops, clients: 0 };
+        let mut cluster = Self { sim, disks, caches, stops, clients: 0 };
         (0..3).for_each(|id| cluster.with_gateway(id, async |_| {}));
         cluster
     }
@@ -188,6 +193,10 @@ impl Gateway {
 
     pub(crate) async fn open(&mut self, opening: Opening) -> Result<Opened, Refusal> {
         self.send(FromGateway::Open { ticket: 0, opening }).await;
+        self.answer().await
+    }
+
+    pub(crate) async fn answer(&mut self) -> Result<Opened, Refusal> {
         self.until(|gateway| gateway.answer.is_some()).await;
         self.answer.take().unwrap()
     }

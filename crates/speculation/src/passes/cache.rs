@@ -4,11 +4,11 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use model::{Slot, Token};
-use protocol::ChatId;
+use protocol::{ChatId, StreamId};
 
 use crate::stream::Stream;
 
-/// How long a chat's cache waits for its next turn, if nothing needs the room.
+/// How long a chat's cache waits for its next turn, if nothing needs the room and it is not erased.
 const SHELF_LIFE: Duration = Duration::from_secs(300);
 
 /// Hands out slots. A stream reserves all that it may need before it starts, so none is ever
@@ -28,6 +28,7 @@ pub(crate) struct Cache {
 /// The cache of a finished turn. Only the same chat may reuse it, so that no caller can learn from
 /// timing what another has asked.
 struct Shelved {
+    stream: StreamId,
     chat: ChatId,
     slot: Slot,
     text: Vec<Token>,
@@ -94,13 +95,25 @@ impl Cache {
         let tokens = (stream.cached + kept_past_end).max(self.slot_tokens);
         let text = stream.text[..stream.cached].to_vec();
         self.shelved_tokens += tokens;
-        self.shelf.push_back(Shelved { chat: stream.chat, slot, text, tokens, since: now });
+        let Stream { id, chat, .. } = stream;
+        self.shelf.push_back(Shelved { stream: id, chat, slot, text, tokens, since: now });
     }
 
     pub(crate) fn expire(&mut self, now: Instant) {
         while self.shelf.front().is_some_and(|turn| now > turn.since + SHELF_LIFE) {
             self.drop_oldest();
         }
+    }
+
+    pub(crate) fn forget(&mut self, is_erased: impl Fn(StreamId) -> bool) {
+        self.shelf.retain(|turn| {
+            let erased = is_erased(turn.stream);
+            if erased {
+                self.shelved_tokens -= turn.tokens;
+                self.released.push(turn.slot);
+            }
+            !erased
+        });
     }
 
     fn drop_oldest(&mut self) {

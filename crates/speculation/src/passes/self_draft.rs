@@ -37,10 +37,15 @@ impl SelfDrafter {
         Self { cost, drafters: BTreeMap::new(), rate: 0.0 }
     }
 
+    /// Frees the draft model's cache for a slot.
+    pub fn release(&mut self, slot: Slot) {
+        self.drafters.remove(&slot);
+    }
+
     /// Adds guesses to the streams that no peer has drafted for, as deep as they pay, and returns
     /// what the draft model's passes cost.
     pub fn draft(&mut self, plan: &mut Plan, model: &dyn Model) -> Duration {
-        plan.released.iter().for_each(|slot| drop(self.drafters.remove(slot)));
+        plan.released.iter().for_each(|&slot| self.release(slot));
         for Segment { slot, cached, trunk, .. } in &plan.batch {
             self.drafters.entry(*slot).or_insert_with(|| model.drafter()).read(*cached, trunk);
         }

@@ -1,0 +1,108 @@
+//! How long a stream's text stays in the model's cache, on anchors that have nothing else to do.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use model::stand_in::{Target, Weights};
+use model::{Drafter, Fingerprint, Logits, Model, Segment, Slot, Tokenizer};
+use protocol::StreamId;
+use protocol::serving::{Errand, FromGateway};
+use tokio::time::sleep;
+
+use crate::cluster::{Cluster, RETENTION, opening};
+
+/// In simulated time.
+const PROMPTLY: Duration = Duration::from_millis(500);
+
+/// The slots that hold text, and on which anchor.
+#[derive(Clone, Default)]
+pub(crate) struct Caches(Arc<Mutex<BTreeSet<(u32, Slot)>>>);
+
+impl Caches {
+    pub(crate) fn model(&self, anchor: u32) -> Box<dyn Model> {
+        Box::new(Watched { model: Target::new(Weights::built_in()), anchor, caches: self.clone() })
+    }
+
+    fn held(&self) -> usize {
+        self.0.lock().unwrap().len()
+    }
+}
+
+struct Watched {
+    model: Target,
+    anchor: u32,
+    caches: Caches,
+}
+
+impl Model for Watched {
+    fn forward(&mut self, batch: &[Segment]) {
+        let slots = batch.iter().map(|segment| (self.anchor, segment.slot));
+        self.caches.0.lock().unwrap().extend(slots);
+        self.model.forward(batch);
+    }
+
+    fn release(&mut self, slot: Slot) {
+        self.caches.0.lock().unwrap().remove(&(self.anchor, slot));
+        self.model.release(slot);
+    }
+
+    fn tokenizer(&self) -> Arc<dyn Tokenizer> {
+        self.model.tokenizer()
+    }
+
+    fn context_tokens(&self) -> usize {
+        self.model.context_tokens()
+    }
+
+    fn weights_fingerprint(&self) -> Fingerprint {
+        self.model.weights_fingerprint()
+    }
+
+    fn drafter(&self) -> Box<dyn Drafter> {
+        self.model.drafter()
+    }
+
+    fn logits(&mut self, segment: usize, after: Option<usize>) -> &Logits {
+        self.model.logits(segment, after)
+    }
+
+    fn keep(&mut self, segment: usize, path: &[usize]) {
+        self.model.keep(segment, path);
+    }
+}
+
+#[test]
+fn an_erased_stream_leaves_the_cache_promptly_whether_or_not_it_had_finished() {
+    let mut cluster = Cluster::start();
+    let caches = cluster.caches.clone();
+    cluster.with_gateway(0, async move |gateway| {
+        for (stream, tokens) in [(1, 10), (2, 200)] {
+            gateway.open(opening(stream)).await.unwrap();
+            gateway.follow(stream).await;
+            gateway.until(|gateway| gateway.replies[&stream].tokens.len() >= tokens).await;
+            assert_eq!(caches.held(), 1);
+            let (stream, errand) = (StreamId(stream), Errand::Erase);
+            gateway.send(FromGateway::Unfollow(stream)).await;
+            gateway.send(FromGateway::Errand { ticket: 0, stream, errand }).await;
+            gateway.answer().await.unwrap_err();
+            sleep(PROMPTLY).await;
+            assert_eq!(caches.held(), 0, "after {tokens} tokens");
+        }
+    });
+}
+
+#[test]
+fn a_finished_stream_waits_in_the_cache_for_its_next_turn_but_not_beyond_the_retention() {
+    let mut cluster = Cluster::start();
+    let caches = cluster.caches.clone();
+    cluster.with_gateway(0, async move |gateway| {
+        gateway.open(opening(1)).await.unwrap();
+        gateway.follow(1).await;
+        gateway.until_all_end().await;
+        sleep(RETENTION - PROMPTLY).await;
+        assert_eq!(caches.held(), 1);
+        sleep(2 * PROMPTLY).await;
+        assert_eq!(caches.held(), 0);
+    });
+}
