@@ -118,3 +118,7 @@ An independent check noted it. A finished turn waited on the shelf for five minu
 erased it, and the model freed a slot only at its next pass, which on an idle anchor might be the next day. Ten times a second an anchor
 now drops whatever its replica of the ledger no longer holds, and with no pass to run it frees slots by themselves. The price is that
 a caller who erases each turn, or sends `store: false`, has its history read again at the next.
+
+## One dear pass could break promise 4 for a real model
+In a rehearsal in which drafts suddenly cost ten times more, a 96-token reply took 1.44 times as long as with no peers, and a shorter
+one twice as long. A pass now risks only what its own streams can cover ([real-model.md](real-model.md#one-dear-pass)).

@@ -134,8 +134,8 @@ that with no peers, at worst of six seeds, with peers that grow careless at the 
 | 1 stream, drafts alone 5 times dearer | 1.96 | 1.93 | 1.12 |
 | the same, 10 times | not run | 3.05 | 1.29 |
 
-We kept both. The last row is still over 1.2, and 1.44 with peers that stay good: the cap lets its savings
-be spent, and cannot foresee the first dear pass. The price is caution: while the machine is five times
+We kept both. The last row was still over 1.2, and 1.44 with peers that stay good: the cap let its savings
+be spent, and could not foresee the first dear pass ([since mended](#one-dear-pass)). The price is caution: while the machine is five times
 slower, one stream with a good peer takes 0.70 of the time with none, where it took 0.51.
 
 This does not explain all of round 1. That wave had 78 passes and 165 drafts, which at the usual prices is
@@ -178,3 +178,28 @@ fix, and 1.03, 1.03, 1.21 with it. The fix costs nothing that we can see there.
 - **Within 15% of the server, with no peers.** Met at one stream (1.06, 0.99, 1.04) and at 4 (1.02 in each round).
   **Missed at 16**: 1.23, 2.14, 1.17, and 1.12, 1.17, 1.16 in the run before. For whole waves it is 1.12, 1.98, 1.07.
 - No seeded reply changed in any arm. The server's drafting and the long prompts were not run again.
+
+## One dear pass
+The 1.44 above had two causes. A pass could stake all that the anchor had saved, on the estimate alone. And a pass was
+charged at most three times its estimate, in case the process had been stopped, so the next pass staked again.
+
+Now each stream must be able to cover ten times the expected price, from its time in hand and a small loan
+(`passes/cover.rs`). Drafts pay all that the clock says, also beside a prompt; it is the cap's debt that is bounded instead.
+
+Rehearsed time over that with no peers, for 96-token replies unless stated. The first three rows are means of six seeds. The
+others are the worst of 36 runs: six seeds, good and careless peers, and three moments for the change.
+
+| | before | a loan of 4 passes | **of 8** |
+|---|---|---|---|
+| 1 stream, a calm machine | 0.47 | 0.51 | 0.49 |
+| 4 streams, a calm machine | 0.85 | 1.00 | 0.96 |
+| 1 stream, every twelfth pass 3 times slower (no peers: 1.17) | 0.43 | 0.69 | 0.59 |
+| 1 stream, drafts 10 times dearer | 1.44 | 1.08 | 1.12 |
+| the same, 48 tokens | 1.86 | | 1.19 |
+| the same, 24 tokens | 2.12 | | 1.19 |
+| 4 streams, drafts 10 times dearer | 1.22 | 1.01 | 1.12 |
+| 1 stream, drafts 30 times dearer | 2.93 | 1.35 | 1.40 |
+
+**The price** is most of the gain at four streams, where one pass stakes four times as much, and some of it on a machine that
+stutters, since a slow pass is blamed on its drafts. A reply limited to 12 tokens gets no drafts at all. The last row cannot be
+mended by any rule that drafts: there is always a price at which one pass is too dear. We have not run the real model since.

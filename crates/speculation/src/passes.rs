@@ -2,6 +2,7 @@
 
 mod cache;
 mod cost;
+mod cover;
 mod even;
 mod layout;
 mod plan;

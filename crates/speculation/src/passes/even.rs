@@ -9,7 +9,7 @@ use model::{Branch, Token};
 use super::cost::PassCost;
 use super::layout::{Budget, Layout, THRIFT};
 use super::shapes::Shapes;
-use super::{Plan, Tally};
+use super::{Plan, Tally, cover};
 use crate::stream::Stream;
 use crate::tree::NodeId;
 
@@ -19,8 +19,6 @@ const MAX_PADDING: usize = 2;
 /// Even chains must promise this many times the rate of a plain pass. Real timings are noisy, and the
 /// best of several shapes that all break even is merely the luckiest.
 const HURDLE: f64 = 1.1;
-/// A pass that takes more than this many times what was expected was stopped, not slowed by drafts.
-const PAUSE: f64 = 3.0;
 /// About as often as a draft model can be hoped to be right.
 const GOOD_AGREEMENT: f64 = 0.85;
 
@@ -42,12 +40,14 @@ impl Layout for EvenChains {
         let context = plan.context_tokens();
         let seconds = |depth| self.seconds(budget.cost, streams.len(), depth, context);
         let limit = seconds(0) + budget.seconds;
+        let cover = cover::seconds(streams, seconds(0));
+        let is_covered = |depth| (streams.len() * depth) as f64 * budget.token_seconds <= cover;
         let chains = Chains::of(streams);
         let mut value = f64::from(budget.weights.iter().sum::<f32>());
         let (mut best_depth, mut best_rate) = (0, HURDLE * value / seconds(0));
         for (depth, gain) in (1..).zip(chains.gains(&budget.weights)) {
             value += THRIFT * gain;
-            if seconds(depth) <= limit && value / seconds(depth) > best_rate {
+            if seconds(depth) <= limit && is_covered(depth) && value / seconds(depth) > best_rate {
                 (best_depth, best_rate) = (depth, value / seconds(depth));
             }
         }
@@ -56,20 +56,18 @@ impl Layout for EvenChains {
 
     fn apportion(&mut self, tally: &Tally, elapsed: Duration, cost: &PassCost) -> (f64, f64) {
         let Tally { decode: streams, context, .. } = *tally;
-        if streams == 0 || cost.token_seconds().is_none() {
+        let Some(token_seconds) = cost.token_seconds().filter(|_| streams > 0) else {
             return (cost.seconds(streams, context), 0.0);
-        }
+        };
         let depth = tally.drafts().div_ceil(streams);
         if tally.prompt == 0 {
             let line = cost.seconds(streams + tally.drafts(), context).max(1e-6);
             self.shapes.observe(streams, depth, elapsed.as_secs_f64() / line);
         }
         let plain = self.seconds(cost, streams, 0, context);
-        let expected = self.seconds(cost, streams, depth, context);
-        // The waste cap must hold when the estimates are wrong, so drafts pay what the clock says.
-        let is_timed = depth > 0 && tally.prompt == 0;
-        let seconds = if is_timed { elapsed.as_secs_f64().min(PAUSE * expected) } else { expected };
-        (plain, (seconds - plain).max(0.0))
+        // The limits must hold when the estimates are wrong, so drafts pay what the clock says.
+        let unexplained = elapsed.as_secs_f64() - plain - tally.prompt as f64 * token_seconds;
+        (plain, if depth == 0 { 0.0 } else { unexplained.max(0.0) })
     }
 
     fn is_punctual(&self) -> bool {
@@ -136,4 +134,19 @@ fn chain(stream: &Stream) -> impl Iterator<Item = (Token, f32)> {
         (node, chance) = (child, chance * tree[child].chance);
         Some((token, chance))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn dear_drafts_cannot_hide_behind_a_prompt() {
+        let mut cost = PassCost::default();
+        (1..50).for_each(|tokens| cost.observe(tokens, 0, 0.03 + 0.01 * tokens as f64));
+        let tally = Tally { prompt: 20, decode: 1, draft_rejected: 3, ..Tally::default() };
+        let elapsed = Duration::from_millis(40 + 200 + 300);
+        let (_, spent) = EvenChains::default().apportion(&tally, elapsed, &cost);
+        assert!((spent - 0.3).abs() < 0.01, "{spent} s");
+    }
 }

@@ -11,7 +11,8 @@ const MAX_TOKENS: f64 = 32.0;
 /// An account from which every draft is paid before it runs.
 ///
 /// It earns the time that accepted drafts really saved, plus a small stake. So over any period the
-/// net loss is at most [`MAX_SECONDS`] plus [`STAKE`] of that period.
+/// net loss is at most [`MAX_SECONDS`] plus [`STAKE`] of that period, as long as drafts cost what
+/// was expected. What they cost beyond that is a debt, and there are no more until it is repaid.
 #[derive(Debug, Default)]
 pub(crate) struct WasteCap {
     seconds: f64,
@@ -26,7 +27,8 @@ impl WasteCap {
     /// Settles a pass that would have taken `plain` seconds without drafts.
     pub(crate) fn settle(&mut self, plain: f64, spent: f64, saved: f64, token_seconds: f64) {
         let most = MAX_SECONDS.max(MAX_TOKENS * token_seconds);
-        self.seconds = (self.seconds + STAKE * plain + saved - spent).min(most);
+        // Debt is bounded too, or one pass in which the process was stopped would end drafts for hours.
+        self.seconds = (self.seconds + STAKE * plain + saved - spent).clamp(-most, most);
     }
 }
 
@@ -46,5 +48,17 @@ mod tests {
             lost += spent;
         }
         assert!((0.2..0.5).contains(&lost), "{lost} s lost in ten");
+    }
+
+    #[test]
+    fn an_overrun_stops_drafts_at_once_but_not_for_long() {
+        let mut cap = WasteCap::default();
+        cap.settle(0.05, 0.02, 0.2, 63e-6);
+        cap.settle(0.05, 3600.0, 0.0, 63e-6);
+        let barred = (0..1000).take_while(|_| {
+            cap.settle(0.05, 0.0, 0.0, 63e-6);
+            cap.allowance() == 0.0
+        });
+        assert!((190..210).contains(&barred.count()));
     }
 }

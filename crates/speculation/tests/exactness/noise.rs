@@ -1,5 +1,7 @@
 //! Promise 4 for a model like llama.cpp on a CPU, on a machine whose speed comes and goes.
 
+use std::cell::Cell;
+
 use super::limits::{request, strict_anchor};
 use super::*;
 
@@ -14,12 +16,21 @@ struct Rehearsal {
     anchor: Anchor,
     rng: TestRng,
     streams_begun: u32,
+    reply_tokens: u32,
 }
 
 impl Rehearsal {
     fn new(seed: u8) -> Self {
         let rng = TestRng::from_seed(RngAlgorithm::ChaCha, &[seed; 32]);
-        Self { anchor: strict_anchor(8, 4).0, rng, streams_begun: 0 }
+        Self { anchor: strict_anchor(8, 4).0, rng, streams_begun: 0, reply_tokens: REPLY_TOKENS }
+    }
+
+    /// An anchor that has learned the quiet prices, trusts its peers, and has savings to spend.
+    fn at_ease(seed: u8, streams: u32) -> Self {
+        let mut rehearsal = Self::new(seed);
+        let quiet = [1, 1, 1, 1, 4, 1, 1, streams].map(|it| rehearsal.wave(it, quiet_seconds, 0.1));
+        assert!(quiet.iter().any(|&time| time < 0.7), "peers were never of use: {quiet:?}");
+        rehearsal
     }
 
     /// Serves `streams` at once, on a machine whose passes take `price` seconds, give or take.
@@ -37,7 +48,7 @@ impl Rehearsal {
             let progress = anchor.engine.advance(plan.run(&mut *anchor.model), elapsed, anchor.now);
             seconds += if progress.tally.prompt == 0 { usual } else { 0.0 };
         }
-        seconds / (f64::from(REPLY_TOKENS - 1) * price(streams as usize))
+        seconds / (f64::from(self.reply_tokens - 1) * price(streams as usize))
     }
 
     fn begin_stream(&mut self) {
@@ -47,7 +58,7 @@ impl Rehearsal {
             epoch: Epoch(0),
             chat: ChatId(self.streams_begun.into()),
             privacy: Privacy::Open,
-            request: Arc::new(request(self.streams_begun.into(), REPLY_TOKENS)),
+            request: Arc::new(request(self.streams_begun.into(), self.reply_tokens)),
             reply: Vec::new(),
         };
         self.anchor.engine.take(assignment, self.anchor.now);
@@ -56,12 +67,7 @@ impl Rehearsal {
 
 /// The worst of several waves in which passes suddenly cost `price`, and trusted peers grow careless.
 fn worst_wave(streams: u32, price: impl Fn(usize) -> f64) -> f64 {
-    let rehearse = |seed| {
-        let mut rehearsal = Rehearsal::new(seed);
-        let quiet = [1, 1, 1, 1, 4, 1, 1, streams].map(|it| rehearsal.wave(it, quiet_seconds, 0.1));
-        assert!(quiet.iter().any(|&time| time < 0.7), "peers were never of use: {quiet:?}");
-        rehearsal.wave(streams, &price, 0.5)
-    };
+    let rehearse = |seed| Rehearsal::at_ease(seed, streams).wave(streams, &price, 0.5);
     (0..6).map(rehearse).fold(0.0, f64::max)
 }
 
@@ -75,4 +81,34 @@ fn a_machine_that_slows_down_does_not_make_drafts_look_cheap() {
 fn the_waste_cap_holds_when_drafts_cost_far_more_than_was_learned() {
     let worst = worst_wave(1, |tokens| quiet_seconds(tokens) + 0.046 * (tokens - 1) as f64);
     assert!(worst < 1.2, "{worst} times as long as with no peers");
+}
+
+/// From pass `onset` on, each draft among `streams` costs ten times what a token did.
+fn dear_drafts(streams: u32, onset: u32) -> impl Fn(usize) -> f64 {
+    let passes = Cell::new(0);
+    move |tokens| {
+        let is_dear = passes.replace(passes.get() + 1) >= onset;
+        let drafts = if is_dear { tokens.saturating_sub(streams as usize) } else { 0 };
+        quiet_seconds(tokens) + 9.0 * 0.0115 * drafts as f64
+    }
+}
+
+#[test]
+fn no_reply_is_a_fifth_slower_when_drafts_suddenly_cost_ten_times_more() {
+    for (streams, reply_tokens, onset, lies) in
+        [(1, 96, 0, 0.1), (1, 96, 0, 0.5), (1, 96, 12, 0.1), (1, 24, 0, 0.1), (4, 48, 0, 0.1)]
+    {
+        for seed in 0..6 {
+            let mut rehearsal = Rehearsal { reply_tokens, ..Rehearsal::at_ease(seed, streams) };
+            let time = rehearsal.wave(streams, dear_drafts(streams, onset), lies);
+            assert!(time < 1.2, "{time} for {streams} of {reply_tokens} tokens, with seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn caution_leaves_a_lone_stream_its_gain() {
+    let times = (0..6).map(|seed| Rehearsal::at_ease(seed, 1).wave(1, quiet_seconds, 0.1));
+    let mean = times.sum::<f64>() / 6.0;
+    assert!(mean < 0.52, "{mean} of the time with no peers");
 }
