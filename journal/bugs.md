@@ -122,3 +122,7 @@ a caller who erases each turn, or sends `store: false`, has its history read aga
 ## One dear pass could break promise 4 for a real model
 In a rehearsal in which drafts suddenly cost ten times more, a 96-token reply took 1.44 times as long as with no peers, and a shorter
 one twice as long. A pass now risks only what its own streams can cover ([real-model.md](real-model.md#one-dear-pass)).
+
+## An anchor whose model hung kept its streams for ever
+Found by reading: beats do not come from the model's thread, so the lease never ran out. The anchor now stops when a pass has taken a
+minute plus ten times what the last one suggests. It counts one-second sleeps and not the clock, so being stopped and woken cannot set it off.

@@ -12,6 +12,7 @@ pub mod peers;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use ledger::Ledger;
 use link::{Identity, Incoming, Links, Listener, Network, Purpose};
 use model::{Cost, Fingerprint, Model};
@@ -75,6 +76,17 @@ pub enum Error {
     /// Its replica of the ledger has stopped.
     #[error(transparent)]
     Ledger(#[from] replication::Error),
+    /// A pass has taken so long that it will never end.
+    #[error(
+        "the model has not finished a pass of {tokens} tokens in {seconds} s, so this anchor stops and \
+         leaves its streams to the others; check the machine's memory and devices, and start it again"
+    )]
+    Hung {
+        /// The size of the pass.
+        tokens: usize,
+        /// How long it was given.
+        seconds: u64,
+    },
     /// A part that should run for ever has not. This is a bug.
     #[error("a part of the anchor stopped; please report this, with the log")]
     Broken,
@@ -83,7 +95,8 @@ pub enum Error {
 /// A running anchor. Dropping it stops it as a crash would.
 pub struct Anchor {
     ledger: Ledger,
-    parts: JoinSet<()>,
+    /// Each should run for ever, and says why it has not.
+    parts: JoinSet<Error>,
 }
 
 impl Anchor {
@@ -119,7 +132,7 @@ impl Anchor {
 
         let mut parts = JoinSet::new();
         parts.spawn(take_links(incoming, Arc::new(desk)));
-        parts.spawn(peers::serve(peer_listener, door, events, registry));
+        parts.spawn(peers::serve(peer_listener, door, events, registry).map(|()| Error::Broken));
         parts.spawn(passes::start(
             pass_settings,
             model,
@@ -150,7 +163,7 @@ impl Anchor {
                 tracing::info!("removed from the cluster");
                 return Ok(());
             }
-            _ = self.parts.join_next() => return Err(Error::Broken),
+            Some(stopped) = self.parts.join_next() => return Err(stopped.unwrap_or(Error::Broken)),
             _ = stop => {}
         }
         self.ledger.leave().await;
@@ -180,7 +193,7 @@ async fn listen(
     network.listen(&address).await.map_err(|reason| Error::Listen { flag, address, reason })
 }
 
-async fn take_links(mut incoming: Incoming, desk: Arc<Desk>) {
+async fn take_links(mut incoming: Incoming, desk: Arc<Desk>) -> Error {
     let mut visitors = JoinSet::new();
     loop {
         match incoming.next().await {

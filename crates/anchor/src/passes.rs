@@ -4,6 +4,7 @@ mod meters;
 mod runner;
 mod steering;
 mod survey;
+mod watchdog;
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -24,6 +25,8 @@ pub use self::runner::Pacing;
 use self::runner::{Models, Runner};
 use self::steering::Steering;
 pub use self::survey::{Books, Surveyor};
+use self::watchdog::Watchdog;
+use crate::Error;
 use crate::peers::PeerEvent;
 
 /// How often the gauges are refreshed, and auditions are looked after when there are no passes.
@@ -48,7 +51,7 @@ pub struct PassSettings {
     pub scripts: Scripts,
 }
 
-/// Sets up the loop, which runs for as long as the returned future does.
+/// Sets up the loop, which runs for as long as the returned future does. That ends only in failure.
 pub fn start(
     settings: PassSettings,
     model: Box<dyn Model>,
@@ -57,7 +60,7 @@ pub fn start(
     peer_events: mpsc::Receiver<PeerEvent>,
     books: Books,
     registry: &mut Registry,
-) -> impl Future<Output = ()> + use<> {
+) -> impl Future<Output = Error> + use<> {
     let PassSettings { id, cost, pacing, policy, scripts } = settings;
     let own = policy.self_draft.then(|| SelfDrafter::new(cost));
     let engine =
@@ -84,7 +87,8 @@ struct Anchor {
 }
 
 impl Anchor {
-    async fn run(mut self, mut runner: Runner) {
+    async fn run(mut self, mut runner: Runner) -> Error {
+        let mut watchdog = Watchdog::new();
         loop {
             self.catch_up();
             let Some(plan) = self.engine.plan(now()) else {
@@ -92,9 +96,12 @@ impl Anchor {
                 self.attend().await;
                 continue;
             };
-            let pass = runner.start(plan);
+            let pass = watchdog.watch(plan.tokens(), runner.start(plan));
             self.engine.dispatch(now());
-            let (verdict, time) = self.attend_until(pass).await;
+            let (verdict, time) = match self.attend_until(pass).await {
+                Ok(outcome) => outcome,
+                Err(hung) => return hung,
+            };
             let progress = self.engine.advance(verdict, time.pass, now());
             self.meters.count_pass(&progress.tally, time);
             let own_drafts = time.self_draft.as_secs_f64();

@@ -33,6 +33,11 @@ pub(crate) struct Cluster {
 impl Cluster {
     /// Returns once all three serve.
     pub(crate) fn start() -> Self {
+        Self::start_with(|_| {})
+    }
+
+    /// The same, once `adjust` has seen each anchor's settings.
+    pub(crate) fn start_with(adjust: fn(&mut Settings)) -> Self {
         let mut sim = turmoil::Builder::new()
             .rng_seed(1)
             .simulation_duration(Duration::from_secs(120))
@@ -51,7 +56,9 @@ impl Cluster {
                 let model = caches.model(id);
                 async move {
                     let (network, registry) = (Arc::new(Simulated), &mut Registry::default());
-                    let anchor = Anchor::start(settings(id, seed), model, network, disk, registry);
+                    let mut settings = settings(id, seed);
+                    adjust(&mut settings);
+                    let anchor = Anchor::start(settings, model, network, disk, registry);
                     Ok(anchor.await?.run(stop.notified()).await?)
                 }
             });

@@ -7,6 +7,7 @@ mod stuck;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use draftmesh_anchor::Error;
 use protocol::serving::{End, FromGateway, Refusal};
 use protocol::{AnchorId, StreamId};
 use tokio::time::sleep;
@@ -187,4 +188,31 @@ fn one_slow_disk_neither_moves_streams_nor_bunches_their_tokens() {
             }
         });
     }
+}
+
+#[test]
+fn an_anchor_whose_model_hangs_stops_and_its_streams_finish_elsewhere() {
+    let mut cluster = Cluster::start_with(|settings| {
+        // No one reads the replies until the anchor has stopped, a minute from now.
+        settings.ledger.grace = Duration::from_secs(600);
+        settings.ledger.retention = Duration::from_secs(600);
+        if settings.ledger.id == AnchorId(2) {
+            // Its first pass has no context to pay for, and its second would take days.
+            settings.cost.context_token_ms = 1e8;
+        }
+    });
+    cluster.with_gateway(0, async |gateway| {
+        for stream in 0..6 {
+            gateway.open(opening(stream)).await.unwrap();
+        }
+    });
+    let error = loop {
+        assert!(cluster.sim.elapsed() < Duration::from_secs(100), "it never stopped");
+        if let Err(error) = cluster.sim.step() {
+            break error;
+        }
+    };
+    assert!(matches!(error.downcast_ref(), Some(Error::Hung { .. })), "{error}");
+    cluster.cut_power(2);
+    assert_streams_finish(&mut cluster, 0, Replies::new());
 }

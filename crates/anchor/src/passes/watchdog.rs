@@ -1,0 +1,93 @@
+//! Gives up on a pass that will never end.
+//!
+//! The ledger's beats do not come from the model's thread. An anchor whose model has hung would go on
+//! renewing its lease, and keep its streams for ever.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+use crate::Error;
+
+/// Every pass may take this long,
+const GRACE: Duration = Duration::from_secs(60);
+/// and this many times what the last pass suggests, besides.
+const SLACK: u32 = 10;
+
+/// It goes by the last pass and not by the planner's fit, which may be far out for a new kind of pass.
+pub(super) struct Watchdog {
+    last_tokens: usize,
+    last_time: Duration,
+}
+
+impl Watchdog {
+    /// Until it has seen a pass, it expects a very slow model.
+    pub(super) fn new() -> Self {
+        Self { last_tokens: 1, last_time: Duration::from_secs(1) }
+    }
+
+    /// The outcome of a pass over `tokens`, unless that takes absurdly long.
+    pub(super) async fn watch<T>(
+        &mut self,
+        tokens: usize,
+        pass: impl Future<Output = T>,
+    ) -> Result<T, Error> {
+        // Twice the tokens take at most twice the time, and half of them may take as long.
+        let growth = tokens.div_ceil(self.last_tokens) as u32;
+        let seconds = (GRACE + self.last_time * growth * SLACK).as_secs();
+        let began = Instant::now();
+        tokio::select! {
+            biased;
+            outcome = pass => {
+                *self = Self { last_tokens: tokens, last_time: began.elapsed() };
+                Ok(outcome)
+            }
+            () = stay_up_for(seconds) => Err(Error::Hung { tokens, seconds }),
+        }
+    }
+}
+
+/// Sleeps a second at a time, so that an hour in which the process was stopped counts as one of them.
+async fn stay_up_for(seconds: u64) {
+    for _ in 0..seconds {
+        sleep(Duration::from_secs(1)).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+
+    use tokio::time::advance;
+
+    use super::*;
+
+    async fn after_a_pass_of(milliseconds: u64) -> Watchdog {
+        let mut watchdog = Watchdog::new();
+        watchdog.watch(1, sleep(Duration::from_millis(milliseconds))).await.unwrap();
+        watchdog
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_fast_model_that_hangs_is_given_up_after_a_minute() {
+        let outcome = after_a_pass_of(20).await.watch(1, pending::<()>()).await;
+        assert!(matches!(outcome, Err(Error::Hung { seconds: 60, .. })), "{outcome:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_hour_in_which_the_process_was_stopped_is_not_held_against_the_model() {
+        let pass = async {
+            sleep(Duration::from_secs(1)).await;
+            advance(Duration::from_secs(3600)).await;
+            sleep(Duration::from_secs(5)).await;
+        };
+        after_a_pass_of(20).await.watch(1, pass).await.unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_model_may_take_an_hour_over_a_long_prompt_first_or_later() {
+        for mut watchdog in [Watchdog::new(), after_a_pass_of(5_000).await] {
+            watchdog.watch(768, sleep(Duration::from_secs(3600))).await.unwrap();
+        }
+    }
+}
