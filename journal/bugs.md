@@ -126,3 +126,8 @@ one twice as long. A pass now risks only what its own streams can cover ([real-m
 ## An anchor whose model hung kept its streams for ever
 Found by reading: beats do not come from the model's thread, so the lease never ran out. The anchor now stops when a pass has taken a
 minute plus ten times what the last one suggests. It counts one-second sleeps and not the clock, so being stopped and woken cannot set it off.
+
+## Background responses escaped a key's `--at-once`
+An independent check noted it. Only gateways counted, and they count requests: a background response is answered at once and runs on, as
+does a stream with an `Idempotency-Key` whose client hangs up. The ledger now counts each key's running streams, so the limit holds
+across gateways and through the death of one.

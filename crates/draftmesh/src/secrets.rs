@@ -59,7 +59,7 @@ enum New {
         /// Which peers may see its streams: open (any), trusted, or private (none)
         #[arg(long, default_value_t, value_name = "LEVEL")]
         privacy: Privacy,
-        /// The most requests that each gateway serves for it at once; 0 for no limit
+        /// The most streams that it may have running, and requests at each gateway; 0 for no limit
         #[arg(long, default_value_t = AT_ONCE, value_name = "N")]
         at_once: u32,
         /// The most requests that each gateway takes from it in a minute; 0 for no limit

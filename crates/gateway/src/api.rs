@@ -1,5 +1,6 @@
 //! What the three APIs have in common: naming a model, and opening a stream for a caller.
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use axum::http::StatusCode;
@@ -19,6 +20,8 @@ pub(crate) struct Caller {
     pub(crate) id: CallerId,
     /// The least that its streams have.
     pub(crate) privacy: Privacy,
+    /// The most streams that it may have running, through all gateways together.
+    pub(crate) at_once: Option<NonZeroU32>,
 }
 
 /// What every route can reach.
@@ -58,7 +61,8 @@ impl Api {
         terms: Terms,
     ) -> Result<Reply, ApiError> {
         let ChatRequest { chat, names, privacy, .. } = request;
-        let wish = Wish { caller: caller.id, chat, privacy: privacy.max(caller.privacy), terms };
+        let privacy = privacy.max(caller.privacy);
+        let wish = Wish { caller: caller.id, at_once: caller.at_once, chat, privacy, terms };
         self.streams.open(wish).await.map_err(|refusal| match refusal {
             Refusal::Invalid { field, message } => names.blame(&field, &message),
             refusal => refusal.into(),

@@ -36,6 +36,10 @@ impl ApiError {
         Self::new(StatusCode::BAD_REQUEST, "unsupported_parameter", message).about(field)
     }
 
+    pub(crate) fn over_quota(message: impl ToString, wait: Duration) -> Self {
+        Self::new(StatusCode::TOO_MANY_REQUESTS, "rate_limit_exceeded", message).retry_after(wait)
+    }
+
     pub(crate) fn about(self, field: &str) -> Self {
         Self { field: Some(field.to_owned()), ..self }
     }
@@ -67,6 +71,7 @@ impl From<Refusal> for ApiError {
             Refusal::Full { retry_after } => {
                 error(StatusCode::TOO_MANY_REQUESTS, "service_full").retry_after(*retry_after)
             }
+            Refusal::OverQuota { .. } => Self::over_quota(&refusal, Duration::from_secs(1)),
             Refusal::Unavailable => error(StatusCode::SERVICE_UNAVAILABLE, "service_unavailable")
                 .retry_after(Duration::from_secs(1)),
         }

@@ -6,7 +6,7 @@ use axum::extract::FromRequestParts;
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use protocol::Privacy;
-use secrets::{Grant, Kind};
+use secrets::{Grant, Kind, Terms};
 
 use crate::api::{Api, Caller};
 use crate::headers::bearer_token;
@@ -19,13 +19,18 @@ impl FromRequestParts<Arc<Api>> for Caller {
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, ApiError> {
         let visit = Visit::of(request);
         if let Some(id) = patrons::caller(request).filter(|_| api.patrons) {
-            return visit.admit_patron(id).map(|()| Self { id, privacy: Privacy::Open });
+            return visit.admit_patron(id).map(|()| Self {
+                id,
+                privacy: Privacy::Open,
+                at_once: None,
+            });
         }
         let grant = shown(request, api, Kind::ApiKey).ok_or_else(|| {
             let message = "send a valid API key, as `Authorization: Bearer KEY`";
             ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", message)
         })?;
-        let caller = Self { id: grant.caller(), privacy: grant.terms.privacy };
+        let Terms { privacy, at_once, .. } = grant.terms;
+        let caller = Self { id: grant.caller(), privacy, at_once };
         visit.admit(grant).map(|()| caller)
     }
 }

@@ -5,7 +5,6 @@ use std::net::IpAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use axum::http::StatusCode;
 use protocol::CallerId;
 use protocol::serving::Refusal;
 use secrets::Terms;
@@ -135,7 +134,7 @@ impl Drop for Permit {
 
 fn over_quota(limit: String, wait: Duration) -> ApiError {
     let message = format!("you may make {limit}; slow down, or ask the operator for more");
-    ApiError::new(StatusCode::TOO_MANY_REQUESTS, "rate_limit_exceeded", message).retry_after(wait)
+    ApiError::over_quota(message, wait)
 }
 
 #[cfg(test)]

@@ -8,6 +8,7 @@ mod survey;
 mod switchboard;
 mod transcript;
 
+use std::num::NonZeroU32;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -36,6 +37,7 @@ const TIDY_EVERY: Duration = Duration::from_millis(100);
 /// A caller's wish for a reply, whichever API it came through.
 pub(crate) struct Wish {
     pub(crate) caller: CallerId,
+    pub(crate) at_once: Option<NonZeroU32>,
     pub(crate) chat: Chat,
     pub(crate) privacy: Privacy,
     pub(crate) terms: Terms,
@@ -142,10 +144,11 @@ impl Streams {
 
     async fn open_and_follow(self: Arc<Self>, wish: Wish) -> Result<Reply, Refusal> {
         let asked = Instant::now();
-        let Wish { caller, chat, privacy, terms } = wish;
+        let Wish { caller, at_once, chat, privacy, terms } = wish;
         let Terms { stream, repeatable, background, unstored, label, seen } = terms;
         let resuming = seen > Position(0);
-        let opening = Opening { stream, caller, chat, privacy, resuming, background, label };
+        let opening =
+            Opening { stream, caller, at_once, chat, privacy, resuming, background, label };
         let question = |ticket| FromGateway::Open { ticket, opening: opening.clone() };
         let opened = asking::ask(&self, question, self.turn()).await;
         if !repeatable && opened == Err(Refusal::Unavailable) {

@@ -1,5 +1,6 @@
 //! A caller's request, as the ledger is asked to record it.
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use model::{Request, Role};
@@ -16,6 +17,7 @@ pub(crate) struct BodyDigest([u8; 16]);
 pub struct Application {
     pub(crate) stream: StreamId,
     pub(crate) caller: CallerId,
+    pub(crate) at_once: Option<NonZeroU32>,
     pub(crate) body: BodyDigest,
     pub(crate) chat: ChatId,
     /// The conversation holds an earlier reply, which some anchor may still have in its cache.
@@ -32,13 +34,14 @@ pub struct Application {
 impl Application {
     /// `request` is the opening's chat, prepared with the stream's [`fallback_seed`].
     pub fn new(opening: &Opening, request: Request) -> Self {
-        let Opening { stream, caller, ref chat, privacy, resuming, background, ref label } =
+        let Opening { stream, caller, ref chat, privacy, resuming, background, ref label, .. } =
             *opening;
         let first_question = chat.messages.iter().position(|message| message.role == Role::User);
         let (first_turn, rest) = chat.messages.split_at(first_question.map_or(0, |at| at + 1));
         Self {
             stream,
             caller,
+            at_once: opening.at_once,
             body: BodyDigest(digest("draftmesh request body", &(caller, chat, privacy, label))),
             chat: ChatId(u64::from_le_bytes(digest("draftmesh chat", &(caller, first_turn)))),
             later_turn: rest.iter().any(|message| message.role == Role::Assistant),

@@ -76,6 +76,7 @@ impl Metrics {
             Refusal::Conflict => "conflict",
             Refusal::Erased => "erased",
             Refusal::Full { .. } => "full",
+            Refusal::OverQuota { .. } => "over_quota",
             Refusal::Unavailable => "unavailable",
         };
         self.refusals.get_or_create(&[("reason", reason)]).inc();

@@ -1,8 +1,10 @@
 //! Admission: how much of the anchors' caches is spoken for, and by whom.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 
 use protocol::CallerId;
+use protocol::serving::Refusal;
 use serde::{Deserialize, Serialize};
 
 /// A caller may hold this many times the room that is still free. Alone it can fill eight ninths;
@@ -16,7 +18,13 @@ const MODEST_SHARE_OF_FREE_ROOM: u64 = 64;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Room {
     reserved: u64,
-    by_caller: BTreeMap<CallerId, u64>,
+    by_caller: BTreeMap<CallerId, Holding>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Holding {
+    streams: u32,
+    tokens: u64,
 }
 
 impl Room {
@@ -24,9 +32,24 @@ impl Room {
         self.reserved
     }
 
+    fn holding(&self, caller: CallerId) -> Holding {
+        self.by_caller.get(&caller.account()).copied().unwrap_or_default()
+    }
+
+    /// A gateway can count only requests, and a stream may run on with none: in the background, or
+    /// while it waits to be resumed.
+    pub(crate) fn check_quota(
+        &self,
+        caller: CallerId,
+        at_once: Option<NonZeroU32>,
+    ) -> Result<(), Refusal> {
+        let reached = at_once.filter(|most| self.holding(caller).streams >= most.get());
+        reached.map_or(Ok(()), |at_once| Err(Refusal::OverQuota { at_once }))
+    }
+
     pub(crate) fn admits(&self, caller: CallerId, tokens: u64, capacity: u64) -> bool {
         let Some(free) = capacity.checked_sub(self.reserved + tokens) else { return false };
-        let held = self.by_caller.get(&caller.account()).copied().unwrap_or(0);
+        let held = self.holding(caller).tokens;
         let share =
             if held < capacity / 3 { MODEST_SHARE_OF_FREE_ROOM } else { SHARE_OF_FREE_ROOM };
         held <= free.saturating_mul(share)
@@ -34,15 +57,18 @@ impl Room {
 
     pub(crate) fn reserve(&mut self, caller: CallerId, tokens: u64) {
         self.reserved += tokens;
-        *self.by_caller.entry(caller.account()).or_default() += tokens;
+        let held = self.by_caller.entry(caller.account()).or_default();
+        held.streams += 1;
+        held.tokens += tokens;
     }
 
     pub(crate) fn release(&mut self, caller: CallerId, tokens: u64) {
         self.reserved -= tokens;
         let held =
             self.by_caller.get_mut(&caller.account()).expect("only what was reserved is released");
-        *held -= tokens;
-        if *held == 0 {
+        held.streams -= 1;
+        held.tokens -= tokens;
+        if held.streams == 0 {
             self.by_caller.remove(&caller.account());
         }
     }

@@ -100,6 +100,7 @@ impl State {
         if let Some(opened) = self.find(application)? {
             return Ok(Admission::Found(opened));
         }
+        self.room.check_quota(application.caller, application.at_once)?;
         let tokens = application.reservation();
         let capacity = self.seats.capacity();
         let home = self.chat_homes.get(application.chat).filter(|_| application.later_turn);

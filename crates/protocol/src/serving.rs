@@ -4,6 +4,7 @@
 //! any anchor. Each message can be repeated without harm.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use model::{Chat, Finish, Token};
@@ -72,6 +73,8 @@ pub struct Opening {
     pub stream: StreamId,
     /// Who asks.
     pub caller: CallerId,
+    /// The most streams that they may have running, this one included.
+    pub at_once: Option<NonZeroU32>,
     /// What they ask.
     pub chat: Chat,
     /// Which peers may see it.
@@ -163,6 +166,12 @@ pub enum Refusal {
     Full {
         /// When there is likely to be room.
         retry_after: Duration,
+    },
+    /// The caller has as many streams running as it may.
+    #[error("this key may have {at_once} streams running at once; wait for one, or cancel it")]
+    OverQuota {
+        /// As in the [`Opening`].
+        at_once: NonZeroU32,
     },
     /// This anchor could not reach a quorum. The stream may or may not have been opened.
     #[error("the ledger has no quorum")]

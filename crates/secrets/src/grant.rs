@@ -34,7 +34,7 @@ impl fmt::Display for Kind {
 pub struct Terms {
     /// For an API key: the least privacy that its streams have.
     pub privacy: Privacy,
-    /// For an API key: the most requests that one gateway serves for it at once.
+    /// For an API key: the most streams that it may have running, and requests at one gateway.
     pub at_once: Option<NonZeroU32>,
     /// For an API key: the most requests that one gateway takes from it in a minute.
     pub per_minute: Option<NonZeroU32>,

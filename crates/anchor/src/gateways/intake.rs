@@ -90,6 +90,7 @@ mod tests {
         Opening {
             stream: StreamId(0),
             caller,
+            at_once: None,
             chat: Chat::new(vec![Message { role: Role::User, content }]),
             privacy: Privacy::Open,
             resuming: false,

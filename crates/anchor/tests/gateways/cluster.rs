@@ -141,6 +141,7 @@ pub(crate) fn opening(stream: u128) -> Opening {
     Opening {
         stream: StreamId(stream),
         caller: CallerId(1),
+        at_once: None,
         chat,
         privacy: Privacy::Open,
         resuming: false,

@@ -78,6 +78,26 @@ async fn one_key_cannot_read_resume_cancel_or_erase_anothers_stream() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn background_responses_count_among_a_keys_streams_at_once() {
+    let site = Site::start(1, |_| {}).await;
+    let key = site.add_key("modest --at-once 2").await;
+    let body = json!({"model": "default", "input": "Hello", "background": true, "max_output_tokens": 8000, "ignore_eos": true});
+    let create = async |key| -> Value {
+        let mut request = site.request("/v1/responses", key);
+        serde_json::from_str(&printed(request.args(["--data", &body.to_string()])).await).unwrap()
+    };
+    let first = create(&key).await;
+    assert_eq!(create(&key).await["status"], "in_progress");
+    assert_eq!(create(&key).await["error"]["code"], "rate_limit_exceeded");
+    assert_eq!(status(&mut site.chat(&key, &question(1))).await, 429);
+    assert_eq!(create(&site.manifest.api_key).await["status"], "in_progress");
+
+    let cancel = format!("/v1/responses/{}/cancel", first["id"].as_str().unwrap());
+    assert_eq!(status(site.request(&cancel, &key).args(["-X", "POST"])).await, 200);
+    assert_eq!(create(&key).await["status"], "in_progress");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn revoking_disconnects_whoever_is_using_the_secret_and_keeps_them_out() {
     let site = Site::start(1, |_| {}).await;
     let key = site.add_key("leaked").await;

@@ -146,6 +146,7 @@ fn opening(stream: u128) -> Opening {
     Opening {
         stream: StreamId(stream),
         caller: CallerId(0),
+        at_once: None,
         chat,
         privacy: Privacy::Open,
         resuming: false,

@@ -30,6 +30,19 @@ fn one_caller_gets_six_hundred_streams_and_still_leaves_room_for_others() {
 }
 
 #[test]
+fn a_caller_at_its_quota_can_find_its_streams_and_start_another_once_one_has_ended() {
+    let (mut cluster, at_once) = (Cluster::new(), 2.try_into().unwrap());
+    let limited = |stream| Opening { at_once: Some(at_once), ..opening(stream) };
+    assert_eq!(cluster.open_many(9, 10..20), 10);
+    cluster.open(&limited(1)).unwrap();
+    cluster.open(&Opening { background: true, ..limited(2) }).unwrap();
+    assert_eq!(cluster.open(&limited(3)), Err(Refusal::OverQuota { at_once }));
+    cluster.open(&limited(1)).unwrap();
+    cluster.finish(2);
+    cluster.open(&limited(3)).unwrap();
+}
+
+#[test]
 fn patrons_have_one_share_between_them_however_many_sessions_they_make_up() {
     let mut cluster = Cluster::new();
     let as_patron = |n: u64| Opening { caller: CallerId::of_patron(n), ..opening(n.into()) };
