@@ -131,3 +131,13 @@ minute plus ten times what the last one suggests. It counts one-second sleeps an
 An independent check noted it. Only gateways counted, and they count requests: a background response is answered at once and runs on, as
 does a stream with an `Idempotency-Key` whose client hangs up. The ledger now counts each key's running streams, so the limit holds
 across gateways and through the death of one.
+
+## A key over its quota could not resume, cancel or erase
+An independent check noted it. A gateway charged every request alike, before looking at it, so the resume of an accepted stream could get
+429, from a key's quota or from a full gateway. Requests that name a stream now have allowances of their own, and get 503 beyond
+them ([resuming.md](resuming.md)).
+
+## One key could shut a gateway by asking and hanging up
+Found by reading the code for the above, and shown by a test. An opening outlives its client, so openings had a limit of their own, which
+was shared by all and charged to no one. While the ledger was slow, a key that hung up on each request could fill it, and every other
+key got 429. An opening now holds its request's place in the key's quota, and the shared limit is gone.

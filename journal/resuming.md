@@ -34,6 +34,13 @@ was ever opened. A reused key gets 422, because OpenAI's SDKs retry a 409.
 after 250 ms, and the first answer counts whenever it comes. The link first took 1 s to notice silence, which alone
 would have used up the whole allowed pause; gateways' links now take 400 ms.
 
+**Who pays for a resume?** This came later. If a resume is charged as a new request, a busy key loses streams that were accepted.
+If it is free, a forged `Last-Event-ID` buys any amount of tokenizing, and one stream any number of readers. So a key has three
+allowances on a gateway: for new requests, for resumes, and for requests with only an `Idempotency-Key`, which may be either. One of
+those is charged as new, and refunded if its stream already has tokens. If the key is over its quota, the ledger is asked to find the
+stream without starting it, and 429 follows only if there is none. With one allowance for both, a flood of new requests would have
+used up what resumes need. Hanging up and resuming gains no streams, because the ledger counts those.
+
 ## What was measured
 At aa32e5a, a release build with three anchors and no peers, at a cost of 19 ms a pass, on a machine that other work kept
 at a load average near 55 on 32 cores. One run each, with a throwaway client.

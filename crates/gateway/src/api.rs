@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use axum::http::StatusCode;
 use protocol::serving::Refusal;
-use protocol::{CallerId, Privacy};
+use protocol::{CallerId, Position, Privacy};
 use secrets::Keyring;
 
 use crate::ApiError;
+use crate::quotas::Permit;
 use crate::request::ChatRequest;
 use crate::streams::{Reply, Streams, Terms, Wish};
 
@@ -22,6 +23,7 @@ pub(crate) struct Caller {
     pub(crate) privacy: Privacy,
     /// The most streams that it may have running, through all gateways together.
     pub(crate) at_once: Option<NonZeroU32>,
+    pub(crate) permit: Arc<Permit>,
 }
 
 /// What every route can reach.
@@ -61,11 +63,19 @@ impl Api {
         terms: Terms,
     ) -> Result<Reply, ApiError> {
         let ChatRequest { chat, names, privacy, .. } = request;
-        let privacy = privacy.max(caller.privacy);
-        let wish = Wish { caller: caller.id, at_once: caller.at_once, chat, privacy, terms };
-        self.streams.open(wish).await.map_err(|refusal| match refusal {
-            Refusal::Invalid { field, message } => names.blame(&field, &message),
-            refusal => refusal.into(),
-        })
+        let Caller { id, at_once, permit, .. } = caller;
+        let (privacy, repeatable) = (privacy.max(caller.privacy), terms.repeatable);
+        let wish =
+            Wish { caller: id, at_once, may_start: permit.may_start(), chat, privacy, terms };
+        let reply =
+            self.streams.open(wish, permit.clone()).await.map_err(|refusal| match refusal {
+                Refusal::Invalid { field, message } => names.blame(&field, &message),
+                Refusal::Erased => permit.over_quota().unwrap_or_else(|| refusal.into()),
+                refusal => refusal.into(),
+            })?;
+        if repeatable && reply.opened.committed > Position(0) {
+            permit.recount_as_repeat();
+        }
+        Ok(reply)
     }
 }

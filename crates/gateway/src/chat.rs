@@ -13,12 +13,10 @@ use protocol::Position;
 use self::response::{Extras, Format};
 use crate::api::{Api, Caller};
 use crate::fields::{self, Field};
-use crate::headers::{self, IDEMPOTENCY_KEY, idempotency_key};
+use crate::headers::{self, IDEMPOTENCY_KEY, LAST_EVENT_ID, idempotency_key, last_event_id};
 use crate::request::{ChatRequest, Dialect};
 use crate::streams::{Terms, keyed_stream};
 use crate::{ApiError, body, events};
-
-const LAST_EVENT_ID: &str = "Last-Event-ID";
 
 /// `POST /v1/chat/completions`.
 pub(crate) async fn complete(
@@ -85,13 +83,4 @@ pub(crate) async fn erase(
     })?;
     api.streams.erase(keyed_stream(caller, key)).await?;
     Ok(StatusCode::NO_CONTENT)
-}
-
-fn last_event_id(headers: &HeaderMap) -> Result<Position, ApiError> {
-    let Some(id) = headers.get(LAST_EVENT_ID).filter(|id| !id.is_empty()) else {
-        return Ok(Position(0));
-    };
-    id.to_str().ok().and_then(|id| id.parse().ok()).map(Position).ok_or_else(|| {
-        ApiError::invalid(LAST_EVENT_ID, format!("`{LAST_EVENT_ID}` must be an event's `id`"))
-    })
 }

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use crate::streams::Broken;
 
 /// Why a request was not served.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 #[error("{message}")]
 pub struct ApiError {
     status: StatusCode,

@@ -2,11 +2,13 @@
 
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, header};
+use protocol::Position;
 use protocol::serving::Opened;
 
 use crate::ApiError;
 
 pub(crate) const IDEMPOTENCY_KEY: &str = "Idempotency-Key";
+pub(crate) const LAST_EVENT_ID: &str = "Last-Event-ID";
 const MAX_KEY_BYTES: usize = 255;
 
 pub(crate) fn bearer_token(request: &Parts) -> Option<&str> {
@@ -23,6 +25,15 @@ pub(crate) fn idempotency_key(headers: &HeaderMap) -> Result<Option<&[u8]>, ApiE
         }
         key => Ok(key),
     }
+}
+
+pub(crate) fn last_event_id(headers: &HeaderMap) -> Result<Position, ApiError> {
+    let Some(id) = headers.get(LAST_EVENT_ID).filter(|id| !id.is_empty()) else {
+        return Ok(Position(0));
+    };
+    id.to_str().ok().and_then(|id| id.parse().ok()).map(Position).ok_or_else(|| {
+        ApiError::invalid(LAST_EVENT_ID, format!("`{LAST_EVENT_ID}` must be an event's `id`"))
+    })
 }
 
 /// What goes at the head of every answer that tells of a stream.

@@ -10,6 +10,7 @@ use secrets::{Grant, Kind, Terms};
 
 use crate::api::{Api, Caller};
 use crate::headers::bearer_token;
+use crate::purpose::Purpose;
 use crate::visits::Visit;
 use crate::{ApiError, patrons};
 
@@ -17,21 +18,17 @@ impl FromRequestParts<Arc<Api>> for Caller {
     type Rejection = ApiError;
 
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, ApiError> {
-        let visit = Visit::of(request);
+        let (visit, purpose) = (Visit::of(request), Purpose::of(request));
         if let Some(id) = patrons::caller(request).filter(|_| api.patrons) {
-            return visit.admit_patron(id).map(|()| Self {
-                id,
-                privacy: Privacy::Open,
-                at_once: None,
-            });
+            let permit = visit.admit_patron(id, purpose)?;
+            return Ok(Self { id, privacy: Privacy::Open, at_once: None, permit });
         }
         let grant = shown(request, api, Kind::ApiKey).ok_or_else(|| {
             let message = "send a valid API key, as `Authorization: Bearer KEY`";
             ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", message)
         })?;
         let Terms { privacy, at_once, .. } = grant.terms;
-        let caller = Self { id: grant.caller(), privacy, at_once };
-        visit.admit(grant).map(|()| caller)
+        Ok(Self { id: grant.caller(), privacy, at_once, permit: visit.admit(grant, purpose)? })
     }
 }
 
@@ -46,7 +43,7 @@ impl FromRequestParts<Arc<Api>> for Operator {
             let message = "send the operator's key, as `Authorization: Bearer KEY`";
             ApiError::new(StatusCode::UNAUTHORIZED, "invalid_operator_key", message)
         })?;
-        Visit::of(request).admit(grant).map(|()| Self)
+        Visit::of(request).admit(grant, Purpose::New).map(|_| Self)
     }
 }
 

@@ -20,6 +20,7 @@ mod meters;
 mod operator;
 mod pages;
 mod patrons;
+mod purpose;
 mod quotas;
 mod request;
 mod responses;

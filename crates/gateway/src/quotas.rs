@@ -1,20 +1,30 @@
 //! How many requests each caller may have in progress, and how fast it may make them.
 
+mod tab;
+
 use std::collections::BTreeMap;
 use std::net::IpAddr;
+use std::num::NonZeroU32;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use axum::http::StatusCode;
 use protocol::CallerId;
 use protocol::serving::Refusal;
 use secrets::Terms;
 use tokio::time::Instant;
 
+use self::tab::Tab;
 use crate::ApiError;
+use crate::purpose::Purpose;
 
 /// Whatever its terms, a caller holds at most this many times what is left for the others.
 const SHARE_OF_FREE_ROOM: usize = 8;
-const MINUTE: Duration = Duration::from_secs(60);
+/// A connection that its client has lost may look open for a minute, beside the one that resumes it.
+const READERS_OF_A_STREAM: NonZeroU32 = NonZeroU32::new(2).unwrap();
+/// Even the smallest quota leaves room to poll a response, and to resume over a bad line.
+const FEWEST_READERS: NonZeroU32 = NonZeroU32::new(16).unwrap();
+const FEWEST_READINGS_A_MINUTE: NonZeroU32 = NonZeroU32::new(600).unwrap();
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// Whom a request is charged to.
@@ -45,16 +55,16 @@ struct Books {
     tidy_at: usize,
 }
 
-struct Account {
-    in_progress: usize,
-    /// Each request costs its share of a minute, and a caller may owe one minute.
-    paid_off_at: Instant,
-}
+/// A tab for each [`Purpose`].
+struct Account([Tab; 3]);
 
 /// A request in progress, until this is dropped.
 pub(crate) struct Permit {
     quotas: Quotas,
     payer: Payer,
+    terms: Terms,
+    charged_as: Mutex<Purpose>,
+    over_quota: Option<ApiError>,
 }
 
 impl Quotas {
@@ -73,20 +83,37 @@ impl Quotas {
         self.books().in_progress
     }
 
-    pub(crate) fn admit(&self, payer: Payer, terms: &Terms) -> Result<Permit, ApiError> {
+    /// Only a request that names no stream is refused for good here. Any other may belong to an
+    /// accepted one, and is told to try again.
+    pub(crate) fn admit(
+        &self,
+        payer: Payer,
+        terms: &Terms,
+        purpose: Purpose,
+    ) -> Result<Permit, ApiError> {
         let (mut books, now) = (self.books(), Instant::now());
         books.tidy(now);
-        let free = books.capacity - books.in_progress;
-        let keyless = payer.is_keyless().then_some(books.keyless);
-        let account =
-            books.accounts.entry(payer).or_insert(Account { in_progress: 0, paid_off_at: now });
-        if keyless.unwrap_or(account.in_progress) >= free * SHARE_OF_FREE_ROOM {
-            return Err(Refusal::Full { retry_after: RETRY_AFTER }.into());
+        if !books.has_room_for(payer) {
+            return Err(match purpose {
+                Purpose::New => Refusal::Full { retry_after: RETRY_AFTER }.into(),
+                Purpose::Repeat | Purpose::Resume => busy("this gateway has no room"),
+            });
         }
-        account.charge(terms, now)?;
+        let account = books.accounts.entry(payer).or_insert(Account([Tab::new(now); 3]));
+        let mut charge = |purpose| account.tab(purpose).charge(&allowance(terms, purpose), now);
+        let too_many = |_| busy("this key has sent this gateway too many repeats and resumes");
+        let (charged_as, over_quota) = match purpose {
+            Purpose::New => charge(purpose).map(|()| (purpose, None))?,
+            Purpose::Resume => charge(purpose).map(|()| (purpose, None)).map_err(too_many)?,
+            Purpose::Repeat => match charge(Purpose::New) {
+                Ok(()) => (Purpose::New, None),
+                Err(over) => charge(purpose).map(|()| (purpose, Some(over))).map_err(too_many)?,
+            },
+        };
         books.in_progress += 1;
         books.keyless += usize::from(payer.is_keyless());
-        Ok(Permit { quotas: self.clone(), payer })
+        let charged_as = Mutex::new(charged_as);
+        Ok(Permit { quotas: self.clone(), payer, terms: *terms, charged_as, over_quota })
     }
 
     fn books(&self) -> MutexGuard<'_, Books> {
@@ -95,31 +122,59 @@ impl Quotas {
 }
 
 impl Books {
+    fn has_room_for(&self, payer: Payer) -> bool {
+        let own = self.accounts.get(&payer).map_or(0, Account::in_progress);
+        let held = if payer.is_keyless() { self.keyless } else { own };
+        held < (self.capacity - self.in_progress) * SHARE_OF_FREE_ROOM
+    }
+
+    fn account(&mut self, permit: &Permit) -> &mut Account {
+        self.accounts.get_mut(&permit.payer).expect("it was admitted")
+    }
+
     fn tidy(&mut self, now: Instant) {
         if self.accounts.len() >= self.tidy_at {
-            self.accounts.retain(|_, account| account.in_progress > 0 || account.paid_off_at > now);
+            self.accounts.retain(|_, Account(tabs)| !tabs.iter().all(|tab| tab.is_settled(now)));
             self.tidy_at = 2 * self.accounts.len();
         }
     }
 }
 
 impl Account {
-    fn charge(&mut self, terms: &Terms, now: Instant) -> Result<(), ApiError> {
-        if let Some(most) = terms.at_once
-            && self.in_progress >= most.get() as usize
+    fn tab(&mut self, purpose: Purpose) -> &mut Tab {
+        &mut self.0[purpose as usize]
+    }
+
+    fn in_progress(&self) -> usize {
+        self.0.iter().map(Tab::in_progress).sum()
+    }
+}
+
+impl Permit {
+    /// If not, the request can only find a stream.
+    pub(crate) fn may_start(&self) -> bool {
+        *self.charged_as() == Purpose::New
+    }
+
+    /// The answer to a request that was let in only in case it is a repeat, if it is not one.
+    pub(crate) fn over_quota(&self) -> Option<ApiError> {
+        self.over_quota.clone()
+    }
+
+    /// Moves the charge for a request whose stream turns out to have been started before.
+    pub(crate) fn recount_as_repeat(&self) {
+        let (mut books, mut charged_as) = (self.quotas.books(), self.charged_as());
+        let (account, terms) = (books.account(self), allowance(&self.terms, Purpose::Repeat));
+        if *charged_as == Purpose::New
+            && account.tab(Purpose::Repeat).charge(&terms, Instant::now()).is_ok()
         {
-            return Err(over_quota(format!("{most} requests at once"), RETRY_AFTER));
+            account.tab(Purpose::New).refund(&self.terms);
+            *charged_as = Purpose::Repeat;
         }
-        if let Some(most) = terms.per_minute {
-            let paid_off_at = self.paid_off_at.max(now) + MINUTE / most.get();
-            if paid_off_at > now + MINUTE {
-                let wait = paid_off_at - (now + MINUTE);
-                return Err(over_quota(format!("{most} requests a minute"), wait));
-            }
-            self.paid_off_at = paid_off_at;
-        }
-        self.in_progress += 1;
-        Ok(())
+    }
+
+    fn charged_as(&self) -> MutexGuard<'_, Purpose> {
+        self.charged_as.lock().expect("no holder panics")
     }
 }
 
@@ -128,13 +183,26 @@ impl Drop for Permit {
         let mut books = self.quotas.books();
         books.in_progress -= 1;
         books.keyless -= usize::from(self.payer.is_keyless());
-        books.accounts.get_mut(&self.payer).expect("it was admitted").in_progress -= 1;
+        books.account(self).tab(*self.charged_as()).finish();
     }
 }
 
-fn over_quota(limit: String, wait: Duration) -> ApiError {
-    let message = format!("you may make {limit}; slow down, or ask the operator for more");
-    ApiError::over_quota(message, wait)
+/// What a caller with these `terms` may ask for one purpose.
+fn allowance(terms: &Terms, purpose: Purpose) -> Terms {
+    if purpose == Purpose::New {
+        return *terms;
+    }
+    let readers = |streams: NonZeroU32| streams.saturating_mul(READERS_OF_A_STREAM);
+    Terms {
+        at_once: terms.at_once.map(|most| readers(most).max(FEWEST_READERS)),
+        per_minute: terms.per_minute.map(|most| most.max(FEWEST_READINGS_A_MINUTE)),
+        ..*terms
+    }
+}
+
+fn busy(reason: &str) -> ApiError {
+    let message = format!("{reason}; try again, here or at another gateway");
+    ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "gateway_busy", message).retry_after(RETRY_AFTER)
 }
 
 #[cfg(test)]
@@ -146,11 +214,11 @@ mod tests {
         let (quotas, terms) = (Quotas::new(90), Terms::default());
         let flood = || -> Vec<Permit> {
             let patrons = (0..200).map(|host| Payer::Origin([10, 0, 0, host].into()));
-            patrons.filter_map(|patron| quotas.admit(patron, &terms).ok()).collect()
+            patrons.filter_map(|patron| quotas.admit(patron, &terms, Purpose::New).ok()).collect()
         };
         drop(flood());
         let held = flood();
         assert_eq!(held.len(), 80);
-        assert!(quotas.admit(Payer::Caller(CallerId(1)), &terms).is_ok());
+        assert!(quotas.admit(Payer::Caller(CallerId(1)), &terms, Purpose::New).is_ok());
     }
 }

@@ -17,7 +17,6 @@ use link::Links;
 use model::Chat;
 use protocol::serving::{Errand, FromGateway, Opened, Opening, Refusal};
 use protocol::{Address, CallerId, Position, Privacy, StreamId};
-use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -38,6 +37,8 @@ const TIDY_EVERY: Duration = Duration::from_millis(100);
 pub(crate) struct Wish {
     pub(crate) caller: CallerId,
     pub(crate) at_once: Option<NonZeroU32>,
+    /// If not, the stream must be there already.
+    pub(crate) may_start: bool,
     pub(crate) chat: Chat,
     pub(crate) privacy: Privacy,
     pub(crate) terms: Terms,
@@ -62,8 +63,6 @@ pub(crate) struct Terms {
 /// The cluster's streams, as this gateway can reach them.
 pub(crate) struct Streams {
     switchboard: Mutex<Switchboard>,
-    /// An opening outlives a client that hangs up, so the limit on clients does not bound them.
-    openings: Arc<Semaphore>,
     seed: u64,
     ids_made: AtomicU64,
     questions: AtomicUsize,
@@ -76,7 +75,6 @@ impl Streams {
     pub(crate) fn new(settings: &Settings, meters: Arc<Meters>) -> Self {
         Self {
             switchboard: Mutex::new(Switchboard::new(settings.anchors.len(), meters.clone())),
-            openings: Arc::new(Semaphore::new(settings.max_connections)),
             seed: settings.seed,
             ids_made: AtomicU64::new(0),
             questions: AtomicUsize::new(0),
@@ -129,9 +127,13 @@ impl Streams {
     }
 
     /// Starts the stream that `wish` describes, or finds it, and follows it.
-    pub(crate) async fn open(self: &Arc<Self>, wish: Wish) -> Result<Reply, Refusal> {
-        let full = |_| Refusal::Full { retry_after: Duration::from_secs(1) };
-        let permit = self.openings.clone().try_acquire_owned().map_err(full)?;
+    ///
+    /// An opening outlives a client that hangs up, so it holds the client's `permit` until it is done.
+    pub(crate) async fn open(
+        self: &Arc<Self>,
+        wish: Wish,
+        permit: impl Send + 'static,
+    ) -> Result<Reply, Refusal> {
         let streams = self.clone();
         // In a task of its own, so that if the client leaves meanwhile there is still a `Reply`
         // to drop, which cancels the stream.
@@ -144,9 +146,9 @@ impl Streams {
 
     async fn open_and_follow(self: Arc<Self>, wish: Wish) -> Result<Reply, Refusal> {
         let asked = Instant::now();
-        let Wish { caller, at_once, chat, privacy, terms } = wish;
+        let Wish { caller, at_once, may_start, chat, privacy, terms } = wish;
         let Terms { stream, repeatable, background, unstored, label, seen } = terms;
-        let resuming = seen > Position(0);
+        let resuming = seen > Position(0) || !may_start;
         let opening =
             Opening { stream, caller, at_once, chat, privacy, resuming, background, label };
         let question = |ticket| FromGateway::Open { ticket, opening: opening.clone() };

@@ -14,6 +14,7 @@ use protocol::CallerId;
 use secrets::{Grant, Keyring, Terms};
 use tokio::sync::watch;
 
+use crate::purpose::Purpose;
 use crate::quotas::{Payer, Permit, Quotas};
 use crate::{ApiError, Settings};
 
@@ -44,7 +45,7 @@ pub(crate) struct Visit {
 struct Admitted {
     /// A patron has none.
     grant: Option<Arc<Grant>>,
-    _permit: Permit,
+    _permit: Arc<Permit>,
 }
 
 /// Dropping this says that the connection's request has been answered.
@@ -78,24 +79,36 @@ impl Visit {
     }
 
     /// Charges the current request to `grant`.
-    pub(crate) fn admit(&self, grant: Arc<Grant>) -> Result<(), ApiError> {
-        let permit = self.house.quotas.admit(Payer::Caller(grant.caller()), &grant.terms)?;
-        self.serving.send_replace(Some(Admitted { grant: Some(grant), _permit: permit }));
-        Ok(())
+    pub(crate) fn admit(
+        &self,
+        grant: Arc<Grant>,
+        purpose: Purpose,
+    ) -> Result<Arc<Permit>, ApiError> {
+        let permit =
+            self.house.quotas.admit(Payer::Caller(grant.caller()), &grant.terms, purpose)?;
+        Ok(self.serve(Some(grant), permit))
     }
 
     /// Charges the current request to its address, since a patron can make up any number of names.
     /// Behind a proxy there is only the proxy's, so all patrons share what is left by the keys.
-    pub(crate) fn admit_patron(&self, patron: CallerId) -> Result<(), ApiError> {
+    pub(crate) fn admit_patron(
+        &self,
+        patron: CallerId,
+        purpose: Purpose,
+    ) -> Result<Arc<Permit>, ApiError> {
         let (at_once, per_minute, none) = (PATRONS_AT_ONCE, PATRONS_PER_MINUTE, Terms::default());
         let (payer, terms) = if self.house.behind_proxy {
             (Payer::Caller(patron.account()), none)
         } else {
             (Payer::Origin(link::origin(self.from)), Terms { at_once, per_minute, ..none })
         };
-        let permit = self.house.quotas.admit(payer, &terms)?;
-        self.serving.send_replace(Some(Admitted { grant: None, _permit: permit }));
-        Ok(())
+        Ok(self.serve(None, self.house.quotas.admit(payer, &terms, purpose)?))
+    }
+
+    fn serve(&self, grant: Option<Arc<Grant>>, permit: Permit) -> Arc<Permit> {
+        let permit = Arc::new(permit);
+        self.serving.send_replace(Some(Admitted { grant, _permit: permit.clone() }));
+        permit
     }
 
     /// Returns when the connection has lost its place, or its key has been revoked.

@@ -79,7 +79,7 @@ pub struct Opening {
     pub chat: Chat,
     /// Which peers may see it.
     pub privacy: Privacy,
-    /// The caller has seen part of this stream, so it must be found and never started.
+    /// It must be found and never started: the caller has seen part of it, or may start no more.
     pub resuming: bool,
     /// Run it to its end even if no one follows it.
     pub background: bool,

@@ -19,7 +19,7 @@ fn grant(secret: &str, terms: Terms) -> Grant {
 }
 
 /// A gateway at which `key` has these terms, and `other-key` has none.
-async fn with_terms(terms: Terms) -> (Rig, Keyring) {
+pub(crate) async fn with_terms(terms: Terms) -> (Rig, Keyring) {
     let keys = Keyring::default();
     keys.replace([grant("key", terms), grant("other-key", Terms::default())]);
     (Rig::with(|settings| settings.keys = keys.clone()).await, keys)

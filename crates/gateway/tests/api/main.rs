@@ -4,6 +4,7 @@
 
 mod anchors;
 mod clients;
+mod comebacks;
 mod doors;
 mod hostile;
 mod openapi;

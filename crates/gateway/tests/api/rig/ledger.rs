@@ -62,12 +62,19 @@ impl Ledger {
     fn handle(&mut self, rig: &Rig, anchor: usize, message: FromGateway) {
         match message {
             FromGateway::Open { ticket, opening } => {
-                self.streams.entry(opening.stream).or_insert((opening.label, self.end));
-                rig.say(anchor, self.answer(ticket, opening.stream));
+                let starts = !opening.resuming && !self.streams.contains_key(&opening.stream);
+                if starts {
+                    self.streams.insert(opening.stream, (opening.label, self.end));
+                }
+                let mut outcome = self.describe(opening.stream);
+                if let (true, Ok(opened)) = (starts, &mut outcome) {
+                    opened.committed = Position(0);
+                }
+                rig.say(anchor, ToGateway::Answer { ticket, outcome });
             }
             FromGateway::Errand { ticket, stream, errand } => {
                 self.run(rig, stream, errand);
-                rig.say(anchor, self.answer(ticket, stream));
+                rig.say(anchor, ToGateway::Answer { ticket, outcome: self.describe(stream) });
             }
             FromGateway::Cancel(stream) => self.run(rig, stream, Errand::Cancel),
             FromGateway::Follow { stream, .. } => {
@@ -88,16 +95,15 @@ impl Ledger {
         self.deliver(rig, stream);
     }
 
-    fn answer(&self, ticket: u64, stream: StreamId) -> ToGateway {
+    fn describe(&self, stream: StreamId) -> Result<Opened, Refusal> {
         let committed = Position::after(&self.texts);
-        let outcome = match (&self.refusal, self.streams.get(&stream)) {
+        match (&self.refusal, self.streams.get(&stream)) {
             (Some(refusal), _) => Err(refusal.clone()),
             (None, None) => Err(Refusal::Erased),
             (None, Some((label, end))) => {
                 Ok(Opened { committed, ended: end.is_some(), label: label.clone(), ..opened() })
             }
-        };
-        ToGateway::Answer { ticket, outcome }
+        }
     }
 
     fn deliver(&self, rig: &Rig, stream: StreamId) {
