@@ -1,5 +1,6 @@
 //! Bytes from a client, through the real server, router and parser, and on into the real tokenizer
-//! and sampler. An input that begins with `{` is a body; any other is the whole connection.
+//! and sampler. An input that begins with `{` is a body, and goes to each of the three APIs; any
+//! other is the whole connection.
 //!
 //! Nothing may panic, and the gateway must be healthy afterwards.
 
@@ -11,11 +12,14 @@ mod api {
     pub(crate) mod rig;
 }
 
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use model::stand_in::{Target, Weights};
 use model::{Chat, Model, Unservable};
-use protocol::serving::{FromGateway, Refusal, ToGateway};
+use protocol::Position;
+use protocol::serving::{End, Errand, FromGateway, Opened, Refusal, ToGateway};
+use secrets::{Grant, Kind, Terms};
 use tokio::io::{AsyncWriteExt, copy, sink, split};
 use tokio::time::timeout;
 
@@ -23,20 +27,41 @@ use crate::api::rig::{FINISHED, Rig, opened};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     if input.starts_with(b"{") {
-        let head = format!(
-            "POST /v1/chat/completions HTTP/1.1\r\nAuthorization: Bearer key\r\n\
-             Connection: close\r\nContent-Length: {}\r\n\r\n",
-            input.len()
-        );
-        converse(&[head.as_bytes(), input].concat());
+        converse(&to_every_api(input));
     } else {
         converse(input);
     }
 });
 
+/// Posts `body` three times on one connection, and reads again any response that it made.
+fn to_every_api(body: &[u8]) -> Vec<u8> {
+    let request = |line, body: &[u8]| {
+        let length = body.len();
+        let head = format!(
+            "{line} HTTP/1.1\r\nAuthorization: Bearer key\r\nContent-Length: {length}\r\n\r\n"
+        );
+        [head.as_bytes(), body].concat()
+    };
+    [
+        request("POST /v1/chat/completions", body),
+        request("POST /v1/completions", body),
+        request("POST /v1/responses", body),
+        request("GET /v1/responses/resp_0?stream=true", b""),
+        request("GET /v1/responses/resp_0", b""),
+    ]
+    .concat()
+}
+
 #[tokio::main(flavor = "current_thread", start_paused = true)]
 async fn converse(request: &[u8]) {
-    let mut rig = Rig::start().await;
+    let mut rig = Rig::with(|settings| {
+        let one = NonZeroU32::new(1);
+        let scant = Terms { at_once: one, per_minute: one, ..Terms::default() };
+        let keys = [("key", Terms::default()), ("scant", scant)];
+        settings.keys.replace(keys.map(|(key, terms)| Grant::new(key, Kind::ApiKey, terms, key)));
+        settings.patrons = true;
+    })
+    .await;
     let (mut reader, mut writer) = split(rig.connect().await.unwrap());
     let mut nowhere = sink();
     let client = async { tokio::join!(writer.write_all(request), copy(&mut reader, &mut nowhere)) };
@@ -47,16 +72,37 @@ async fn converse(request: &[u8]) {
     assert_eq!(rig.get("/health").await.status, 200);
 }
 
+/// Every id stands for the latest stream, since no fuzzer could guess one.
 async fn play_anchors(rig: &mut Rig) {
-    let mut reply = Vec::new();
+    let (mut reply, mut end, mut latest) = (Vec::new(), FINISHED, Err(Refusal::Erased));
     loop {
         match rig.hear().await {
             (anchor, FromGateway::Open { ticket, opening }) => {
-                let outcome = answer(&opening.chat).map(|pieces| reply = pieces).map(|()| opened());
-                rig.say(anchor, ToGateway::Answer { ticket, outcome });
+                if !opening.resuming {
+                    latest = answer(&opening.chat).map(|pieces| {
+                        (reply, end) = (pieces, FINISHED);
+                        Opened {
+                            committed: Position::after(&reply),
+                            label: opening.label,
+                            ..opened()
+                        }
+                    });
+                }
+                rig.say(anchor, ToGateway::Answer { ticket, outcome: latest.clone() });
+            }
+            (anchor, FromGateway::Errand { ticket, errand, .. }) => {
+                match (errand, &mut latest) {
+                    (Errand::Erase, _) => latest = Err(Refusal::Erased),
+                    (Errand::Cancel, Ok(opened)) => {
+                        (opened.ended, end) = (true, Some(End::Cancelled))
+                    }
+                    _ => {}
+                }
+                rig.say(anchor, ToGateway::Answer { ticket, outcome: latest.clone() });
             }
             (anchor, FromGateway::Follow { stream, .. }) => {
-                rig.deliver(anchor, stream, 0, &reply, FINISHED);
+                latest.iter_mut().for_each(|opened| opened.ended = true);
+                rig.deliver(anchor, stream, 0, &reply, end);
             }
             _ => {}
         }
