@@ -13,7 +13,7 @@ use arbitrary::Arbitrary;
 use model::stand_in::{Guesser, Target, Weights};
 use model::{Chat, Cost, Message, Model, Request, Role, Token};
 use protocol::drafting::{Draft, FromPeer, Job};
-use protocol::{ChatId, Epoch, JobId, Position, Privacy, StreamId};
+use protocol::{ChatId, Epoch, JobId, Pause, Position, Privacy, StreamId};
 use speculation::{Assignment, Drafting, Engine, PeerId, Plan, Policy, Scripts};
 
 const STREAMS: usize = 3;
@@ -162,6 +162,7 @@ impl Anchor {
             privacy: Privacy::Open,
             request: TRUTHS[stream].0.clone(),
             reply: self.replies[stream].clone(),
+            pause: Pause::default(),
         };
         self.engine.take(assignment, self.now);
     }

@@ -149,9 +149,9 @@ impl Anchor {
 
     fn on_duty(&mut self, duty: Duty) {
         match duty {
-            Duty::Take { stream, epoch, chat, privacy, request, reply } => {
-                self.engine
-                    .take(Assignment { stream, epoch, chat, privacy, request, reply }, now());
+            Duty::Take { stream, epoch, chat, privacy, request, reply, pause } => {
+                let assignment = Assignment { stream, epoch, chat, privacy, request, reply, pause };
+                self.engine.take(assignment, now());
             }
             Duty::Release(stream) => self.engine.release(stream),
         }

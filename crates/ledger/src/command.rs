@@ -67,8 +67,18 @@ pub(crate) struct Beat {
     pub cancelled: Vec<StreamId>,
     /// Only in the leader's beats.
     pub tick: Option<Tick>,
-    /// This is the anchor's last beat.
-    pub leaving: bool,
+    pub intent: Intent,
+}
+
+/// What an anchor means to do next.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Intent {
+    #[default]
+    Stay,
+    /// It has been asked to stop, and runs its streams only until others can take them.
+    HandOver,
+    /// This is its last beat.
+    Leave,
 }
 
 /// The leader moves the ledger's clock.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use model::{Request, Token};
-use protocol::{ChatId, Epoch, Privacy, StreamId};
+use protocol::{ChatId, Epoch, Pause, Privacy, StreamId};
 use tokio::sync::watch;
 
 use crate::command::Tenure;
@@ -28,6 +28,8 @@ pub enum Duty {
         request: Arc<Request>,
         /// What is committed so far. The next token is this anchor's to find.
         reply: Vec<Token>,
+        /// How its client has waited since.
+        pause: Pause,
     },
     /// Stop running this stream: it has moved or ended.
     Release(StreamId),
@@ -92,6 +94,7 @@ impl Duties {
                     privacy: stream.application.privacy,
                     request: stream.application.request.clone(),
                     reply: stream.reply.clone(),
+                    pause: stream.pause(state.now()),
                 });
             }
         }

@@ -25,8 +25,10 @@ use crate::{Append, Application, Duties, Follower, Member, Settings};
 
 /// A lost quorum is noticed far sooner. This bounds the wait on one that has merely stalled.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(3);
-/// For each step of leaving. Without a quorum there is no one to hand anything to.
-const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a stopping anchor gives up its streams one by one. The rest then move together.
+const HANDOVER_TIME: Duration = Duration::from_secs(5);
+/// For each later step of leaving. Without a quorum there is no one to hand anything to.
+const LEAVING_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// One anchor's handle on the ledger. The anchor's heartbeat stops when the last clone is dropped.
 #[derive(Clone)]
@@ -195,14 +197,36 @@ impl Ledger {
 
     /// Stops serving, and hands over this anchor's streams and any leadership. Takes a bounded time.
     pub async fn leave(&self) {
-        self.departure.send_replace(Departure::Leaving);
+        self.depart(Departure::HandingOver);
+        let _ = timeout(HANDOVER_TIME, self.until_handed_over()).await;
+        self.depart(Departure::Leaving);
         let mut departure = self.departure.subscribe();
         let left = departure.wait_for(|&departure| departure == Departure::Left);
-        if timeout(HANDOVER_TIMEOUT, left).await.is_err() {
+        if timeout(LEAVING_TIMEOUT, left).await.is_err() {
             tracing::warn!("no quorum took this anchor's streams; they will move when one forms");
         }
-        if timeout(HANDOVER_TIMEOUT, self.replica.resign()).await.is_err() {
+        if timeout(LEAVING_TIMEOUT, self.replica.resign()).await.is_err() {
             tracing::warn!("no anchor took the leadership over");
+        }
+    }
+
+    /// The heartbeat may be ahead: an anchor with no seat has nothing to wait for.
+    fn depart(&self, step: Departure) {
+        self.departure.send_modify(|departure| *departure = step.max(*departure));
+    }
+
+    /// Resolves once this anchor has no streams, or no one is left who could take them.
+    async fn until_handed_over(&self) {
+        let (mut changes, mut standing) = (self.local.changes(), self.replica.standing());
+        let handed_over = async {
+            while self.local.state().seats().awaits_heirs(self.settings.id) {
+                changes.changed().await.expect("the sender is in `local`");
+            }
+        };
+        tokio::select! {
+            biased;
+            () = handed_over => {}
+            _ = standing.wait_for(|standing| !standing.serving) => {}
         }
     }
 

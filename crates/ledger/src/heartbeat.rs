@@ -11,7 +11,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Settings;
-use crate::command::{Beat, Command, Join, Outcome, Tenure, Tick};
+use crate::command::{Beat, Command, Intent, Join, Outcome, Tenure, Tick};
 use crate::local::{Local, Replica};
 
 /// The time between beats when there are no tokens to commit: about a fifth of a lease.
@@ -19,9 +19,10 @@ const IDLE_BEAT: Duration = Duration::from_millis(75);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(10);
 
 /// How far this anchor has got with leaving.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Departure {
     Staying,
+    HandingOver,
     Leaving,
     Left,
 }
@@ -50,7 +51,7 @@ impl Heartbeat {
 
     pub(crate) async fn run(mut self) {
         let mut tenure = None;
-        while tenure.is_some() || !self.leaving() {
+        while tenure.is_some() || self.intent() == Intent::Stay {
             // An anchor that can speak but not hear would keep its seat and never learn its duties.
             if self.standing.wait_for(|standing| standing.serving).await.is_err() {
                 return;
@@ -103,8 +104,8 @@ impl Heartbeat {
         if with_followed {
             self.last_report_of_followed = now;
         }
-        let leaving = self.leaving();
-        Beat { anchor, tenure, tick, leaving, ..self.local.outbox.take(with_followed) }
+        let intent = self.intent();
+        Beat { anchor, tenure, tick, intent, ..self.local.outbox.take(with_followed) }
     }
 
     async fn rest(&mut self) {
@@ -119,7 +120,11 @@ impl Heartbeat {
         }
     }
 
-    fn leaving(&self) -> bool {
-        *self.departure.borrow() == Departure::Leaving
+    fn intent(&self) -> Intent {
+        match *self.departure.borrow() {
+            Departure::Staying => Intent::Stay,
+            Departure::HandingOver => Intent::HandOver,
+            Departure::Leaving | Departure::Left => Intent::Leave,
+        }
     }
 }

@@ -14,6 +14,8 @@ pub(crate) const LEASE: Duration = Duration::from_millis(400);
 /// What is left of the old leader's lease after an election. The ledger's clock stood still while
 /// the others waited for it, so it has already been silent for longer than that clock shows.
 pub(crate) const DEPOSED_LEASE: Duration = Duration::from_millis(150);
+/// Anchors that restart within this much of the ledger's time were down together.
+const TOGETHER: Duration = Duration::from_secs(1);
 
 /// An anchor, as the ledger knows it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +28,8 @@ pub struct Member {
     pub alive: bool,
     /// The operator wants it to have no streams and no peers.
     pub draining: bool,
+    /// It has been asked to stop, and is handing its streams over.
+    pub leaving: bool,
     /// How many running streams it owns.
     pub streams: u32,
     /// What it last said that its peers are worth.
@@ -37,7 +41,11 @@ pub struct Member {
 impl Member {
     /// Whether it should be given streams and peers.
     pub fn is_at_work(&self) -> bool {
-        self.alive && !self.draining
+        self.alive && !self.is_giving_up_streams()
+    }
+
+    pub(crate) fn is_giving_up_streams(&self) -> bool {
+        self.draining || self.leaving
     }
 }
 
@@ -46,6 +54,8 @@ struct Seat {
     member: Member,
     tenure: Tenure,
     lease_ends: Duration,
+    /// When it joined, if it then still had its seat from an earlier run.
+    restarted: Option<Duration>,
     cache_tokens: u64,
     reserved: u64,
     streams: BTreeSet<StreamId>,
@@ -77,6 +87,15 @@ impl Seats {
         self.0.get(&anchor).is_some_and(|seat| seat.member.draining)
     }
 
+    /// Whether an anchor has streams, and another is there to take them.
+    pub(crate) fn awaits_heirs(&self, anchor: AnchorId) -> bool {
+        self.streams(anchor).next().is_some() && !self.is_alone(anchor)
+    }
+
+    fn is_alone(&self, anchor: AnchorId) -> bool {
+        !self.members().any(|other| other.id != anchor && other.is_at_work())
+    }
+
     pub(crate) fn can_take(&self, anchor: AnchorId, tokens: u64) -> bool {
         self.0.get(&anchor).is_some_and(|seat| seat.can_take(tokens))
     }
@@ -97,7 +116,7 @@ impl Seats {
         let mut caches: Vec<u64> = seats().map(|seat| seat.cache_tokens).collect();
         caches.sort_unstable();
         caches.truncate(caches.len() - failures_to_survive(caches.len()));
-        let living = seats().filter(|seat| seat.member.alive).map(|seat| seat.cache_tokens);
+        let living = seats().filter(|seat| seat.member.is_at_work()).map(|seat| seat.cache_tokens);
         caches.into_iter().fold(0, u64::saturating_add).min(living.fold(0, u64::saturating_add))
     }
 
@@ -105,15 +124,24 @@ impl Seats {
     pub(crate) fn join(&mut self, join: Join, now: Duration) -> Tenure {
         let Join { anchor: id, peer_address, cache_tokens } = join;
         let seat = self.0.entry(id).or_default();
+        seat.restarted = seat.member.alive.then_some(now);
+        let Member { draining, streams, .. } = seat.member;
         seat.member =
-            Member { id, peer_address, alive: true, drafting_power: 0, peers: 0, ..seat.member };
+            Member { id, peer_address, alive: true, draining, streams, ..Member::default() };
         seat.tenure.0 += 1;
         (seat.lease_ends, seat.cache_tokens) = (now + LEASE, cache_tokens);
         seat.tenure
     }
 
+    /// Whether this anchor and some other have just come back before either was missed.
+    pub(crate) fn restarted_with_another(&self, anchor: AnchorId, now: Duration) -> bool {
+        let just_restarted = |seat: &Seat| seat.restarted.is_some_and(|at| now - at < TOGETHER);
+        self.0.get(&anchor).is_some_and(just_restarted)
+            && self.0.values().filter(|seat| just_restarted(seat)).count() > 1
+    }
+
     pub(crate) fn reseat(&mut self, anchor: AnchorId, reseat: Reseat) -> Result<(), Objection> {
-        let alone = !self.members().any(|other| other.id != anchor && other.is_at_work());
+        let alone = self.is_alone(anchor);
         match (self.0.get_mut(&anchor), reseat) {
             (None, Reseat::Forget) => {}
             (None, _) => return Err(Objection::Unknown(anchor)),
@@ -132,16 +160,11 @@ impl Seats {
         self.seat(anchor).revision += 1;
     }
 
-    pub(crate) fn renew(
-        &mut self,
-        anchor: AnchorId,
-        drafting_power: u32,
-        peers: u32,
-        now: Duration,
-    ) {
+    /// Extends an anchor's lease, and lets it say what has changed.
+    pub(crate) fn renew(&mut self, anchor: AnchorId, now: Duration) -> &mut Member {
         let seat = self.seat(anchor);
         seat.lease_ends = now + LEASE;
-        (seat.member.drafting_power, seat.member.peers) = (drafting_power, peers);
+        &mut seat.member
     }
 
     pub(crate) fn depose(&mut self, leader: AnchorId, now: Duration) {
@@ -171,15 +194,15 @@ impl Seats {
         Some(warm.filter(|member| member.streams <= tolerated).unwrap_or(idlest).id)
     }
 
-    /// Of the anchors with room for `tokens`, the one that has least to read again.
+    /// Of the anchors with room for `tokens`, the one that has least to read first.
     /// Clients wait for that reading, so it is shared evenly even if one anchor is nearly idle.
     pub(crate) fn choose_heir(
         &self,
         tokens: u64,
-        to_read: &BTreeMap<AnchorId, usize>,
+        to_read: impl Fn(AnchorId) -> usize,
     ) -> Option<AnchorId> {
         let able = self.0.values().filter(|seat| seat.can_take(tokens)).map(|seat| &seat.member);
-        Some(able.min_by_key(|member| (to_read.get(&member.id), member.streams))?.id)
+        Some(able.min_by_key(|member| (to_read(member.id), member.streams))?.id)
     }
 
     pub(crate) fn load(&mut self, anchor: AnchorId, stream: StreamId, tokens: u64) {

@@ -1,6 +1,5 @@
 //! The replicated state, and what each command does to it. No I/O, and no clock but its own.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +9,7 @@ use protocol::serving::{End, Errand, Opened, Refusal};
 use protocol::{AnchorId, ChatId, Epoch, Privacy, StreamId};
 use serde::{Deserialize, Serialize};
 
-use crate::command::{Beat, Command, Join, Open, Outcome, Tick};
+use crate::command::{Beat, Command, Intent, Join, Open, Outcome, Tick};
 use crate::expiring::Expiring;
 use crate::room::Room;
 use crate::seats::Seats;
@@ -63,6 +62,10 @@ pub(crate) enum Admission {
 }
 
 impl State {
+    pub(crate) fn now(&self) -> Duration {
+        self.now
+    }
+
     pub(crate) fn seats(&self) -> &Seats {
         &self.seats
     }
@@ -142,9 +145,21 @@ impl State {
         events.push(Event::Joined(anchor));
         // It may have restarted before anyone missed it.
         for stream in self.running.values_mut().filter(|stream| stream.owner == anchor) {
-            stream.begin_epoch(anchor);
+            stream.begin_epoch(anchor, self.now);
+        }
+        if self.seats.restarted_with_another(anchor, self.now) {
+            self.declare_outage();
         }
         Outcome::Seated(tenure)
+    }
+
+    /// The clock stands still in an outage, so it is known only afterwards, by who comes back.
+    fn declare_outage(&mut self) {
+        let halted = self.running.values_mut().filter(|stream| stream.halt.is_some());
+        for stream in halted.filter(|stream| !stream.is_in_outage()) {
+            stream.begin_epoch(stream.owner, self.now).in_outage = true;
+            self.seats.revise(stream.owner);
+        }
     }
 
     fn open(&mut self, open: Open) -> Result<Opened, Refusal> {
@@ -165,15 +180,8 @@ impl State {
         self.room.reserve(application.caller, application.reservation());
         self.seats.load(owner, application.stream, application.reservation());
         let (id, epoch, followed) = (application.stream, Epoch::default(), self.now);
-        let stream = Running {
-            application,
-            created,
-            owner,
-            epoch,
-            reply: Vec::new(),
-            recovering: false,
-            followed,
-        };
+        let stream =
+            Running { application, created, owner, epoch, reply: Vec::new(), halt: None, followed };
         Ok(self.running.entry(id).or_insert(stream).opened())
     }
 
@@ -201,17 +209,20 @@ impl State {
         beat.cancelled.into_iter().for_each(|stream| self.end(stream, End::Cancelled));
 
         let seated = self.seats.tenure(anchor) == Some(beat.tenure);
-        if seated && beat.leaving {
+        let leaves = beat.intent == Intent::Leave;
+        if seated && leaves {
             self.seats.vacate(anchor);
             events.push(Event::Left(anchor));
             self.rehome_orphans(events);
         } else if seated {
-            self.seats.renew(anchor, beat.drafting_power, beat.peers, self.now);
+            let member = self.seats.renew(anchor, self.now);
+            (member.drafting_power, member.peers) = (beat.drafting_power, beat.peers);
+            member.leaving |= beat.intent == Intent::HandOver;
         }
         if let Some(tick) = beat.tick {
             self.tick(anchor, tick, events);
         }
-        if seated && !beat.leaving { Outcome::Seated(beat.tenure) } else { Outcome::Unseated }
+        if seated && !leaves { Outcome::Seated(beat.tenure) } else { Outcome::Unseated }
     }
 
     fn append(&mut self, append: &Append) -> Result<(), Rejection> {
@@ -223,7 +234,7 @@ impl State {
             }
             // The owner has lost track of the text. A new epoch has it start from what is committed.
             (Err(Rejection::Alarm(_)), _) => {
-                stream.begin_epoch(stream.owner);
+                stream.begin_epoch(stream.owner, self.now);
                 self.seats.revise(stream.owner);
             }
             (Ok(()), None) | (Err(Rejection::Stale), _) => {}
@@ -275,50 +286,6 @@ impl State {
         }
     }
 
-    /// Spreads the streams of the dead over the living. One that fits nowhere waits for a later
-    /// tick, so that no anchor is ever given more than it can cache.
-    fn rehome_orphans(&mut self, events: &mut Vec<Event>) {
-        let dead = self.seats.members().filter(|member| !member.alive);
-        let orphans = dead.flat_map(|member| self.seats.streams(member.id)).collect();
-        self.rehome(orphans, events);
-    }
-
-    /// Moves one stream of each draining anchor. Its heir must read it again, and at this pace no
-    /// stream waits long behind another for that.
-    fn drain(&mut self, events: &mut Vec<Event>) {
-        let draining = self.seats.members().filter(|member| member.draining);
-        let firsts = draining.filter_map(|member| self.seats.streams(member.id).next()).collect();
-        self.rehome(firsts, events);
-    }
-
-    fn rehome(&mut self, mut streams: Vec<StreamId>, events: &mut Vec<Event>) {
-        if streams.is_empty() {
-            return;
-        }
-        let mut to_read = BTreeMap::new();
-        for stream in self.running.values().filter(|stream| stream.recovering) {
-            *to_read.entry(stream.owner).or_default() += stream.text_tokens();
-        }
-        // The longest first, so that the short ones can even out what each heir has to read.
-        streams.sort_by_cached_key(|id| Reverse(self.running[id].text_tokens()));
-        for id in streams {
-            let stream = &self.running[&id];
-            let tokens = stream.application.reservation();
-            let Some(heir) = self.seats.choose_heir(tokens, &to_read) else { continue };
-            *to_read.entry(heir).or_default() += stream.text_tokens();
-            self.bequeath(id, heir, events);
-        }
-    }
-
-    fn bequeath(&mut self, id: StreamId, heir: AnchorId, events: &mut Vec<Event>) {
-        let stream = self.running.get_mut(&id).expect("a seat holds only running streams");
-        let tokens = stream.application.reservation();
-        self.seats.unload(stream.owner, id, tokens);
-        self.seats.load(heir, id, tokens);
-        stream.begin_epoch(heir);
-        events.push(Event::Moved(id));
-    }
-
     fn forget(&mut self, retention: Duration) {
         for stream in self.ended.expire(retention, self.now) {
             self.tombstones.insert(stream, (), self.now);
@@ -329,6 +296,6 @@ impl State {
     }
 }
 
-mod balance;
+mod moves;
 #[cfg(test)]
 mod tests;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use model::{Finish, Token};
 use protocol::serving::{End, Opened};
-use protocol::{AnchorId, Epoch, Position};
+use protocol::{AnchorId, Epoch, Pause, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::application::BodyDigest;
@@ -18,10 +18,17 @@ pub(crate) struct Running {
     pub owner: AnchorId,
     pub epoch: Epoch,
     pub reply: Vec<Token>,
-    /// It has moved, or its owner has restarted, and no token has come since.
-    pub recovering: bool,
+    /// Set while an owner must read it again before it can go on.
+    pub halt: Option<Halt>,
     /// When someone was last known to want it.
     pub followed: Duration,
+}
+
+/// The start of a stream's silence, which further moves do not change.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Halt {
+    pub since: Duration,
+    pub in_outage: bool,
 }
 
 /// What a resume needs of a stream that is over. That does not include its prompt.
@@ -68,10 +75,19 @@ impl Running {
     }
 
     /// Shuts out every append that is on its way.
-    pub(crate) fn begin_epoch(&mut self, owner: AnchorId) {
+    pub(crate) fn begin_epoch(&mut self, owner: AnchorId, now: Duration) -> &mut Halt {
         self.owner = owner;
         self.epoch = Epoch(self.epoch.0 + 1);
-        self.recovering = true;
+        self.halt.get_or_insert(Halt { since: now, in_outage: false })
+    }
+
+    pub(crate) fn pause(&self, now: Duration) -> Pause {
+        let pause = |Halt { since, in_outage }| Pause { length: now - since, in_outage };
+        self.halt.map(pause).unwrap_or_default()
+    }
+
+    pub(crate) fn is_in_outage(&self) -> bool {
+        self.halt.is_some_and(|halt| halt.in_outage)
     }
 
     /// What a new owner must read before it can go on.
@@ -86,7 +102,7 @@ impl Running {
         }
         let fresh = self.fresh_tokens(append).map_err(Rejection::Alarm)?;
         self.reply.extend_from_slice(fresh);
-        self.recovering = false;
+        self.halt = None;
         Ok(())
     }
 

@@ -3,11 +3,13 @@
 pub mod drafting;
 mod ids;
 pub mod operating;
+mod pause;
 mod privacy;
 pub mod report;
 pub mod serving;
 
 pub use ids::{Address, AnchorId, CallerId, ChatId, Epoch, JobId, Position, StreamId};
+pub use pause::Pause;
 pub use privacy::Privacy;
 
 use serde::Serialize;

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use model::{Ending, Finish, Request, Slot, Token, Tokenizer};
 use protocol::serving::DraftCounts;
-use protocol::{ChatId, Epoch, Position, Privacy, StreamId};
+use protocol::{ChatId, Epoch, Pause, Position, Privacy, StreamId};
 
 use crate::drafts::Drafts;
 use crate::pace::Pace;
@@ -26,6 +26,8 @@ pub struct Assignment {
     pub request: Arc<Request>,
     /// The tokens that earlier owners committed.
     pub reply: Vec<Token>,
+    /// How its client has waited since.
+    pub pause: Pause,
 }
 
 /// Tokens that a pass has decided. No client may see them until the ledger has.
@@ -52,7 +54,10 @@ pub(crate) struct Stream {
     /// The prompt, then the reply so far.
     pub(crate) text: Vec<Token>,
     ending: Ending,
+    /// When it began to wait for its next token, here or elsewhere.
     pub(crate) arrived: Instant,
+    /// See [`Pause::in_outage`].
+    pub(crate) in_outage: bool,
     /// `None` while it waits for room in the cache.
     pub(crate) slot: Option<Slot>,
     /// How much of the text the model has read. Never all: the last token starts the next pass.
@@ -66,7 +71,7 @@ pub(crate) struct Stream {
 
 impl Stream {
     pub(crate) fn new(assignment: Assignment, tokenizer: Arc<dyn Tokenizer>, now: Instant) -> Self {
-        let Assignment { stream, epoch, chat, privacy, request, reply } = assignment;
+        let Assignment { stream, epoch, chat, privacy, request, reply, pause } = assignment;
         let mut ending = Ending::new(&request, tokenizer);
         for &token in &reply {
             assert!(ending.push(token).is_none(), "stream {stream} was handed over after its end");
@@ -79,7 +84,8 @@ impl Stream {
             text: [request.prompt.as_slice(), &reply].concat(),
             request,
             ending,
-            arrived: now,
+            arrived: now.checked_sub(pause.length).unwrap_or(now),
+            in_outage: pause.in_outage,
             slot: None,
             cached: 0,
             drafts: Drafts::default(),

@@ -1,4 +1,4 @@
-//! A stream that a failover brings to an anchor does not queue behind that anchor's new prompts.
+//! The order in which an anchor reads the streams that faults bring to it.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -6,9 +6,11 @@ use std::time::{Duration, Instant};
 use draftmesh_speculation::{Assignment, Engine, Policy, Scripts};
 use model::stand_in::{Target, Weights};
 use model::{Model, Request, Sampling, Token};
-use protocol::{ChatId, Epoch, Privacy, StreamId};
+use protocol::{ChatId, Epoch, Pause, Privacy, StreamId};
 
-fn assignment(number: u64, prompt_tokens: usize, reply: Vec<Token>) -> Assignment {
+const LONG_AGO: Duration = Duration::from_secs(10);
+
+fn new(number: u64, prompt_tokens: usize) -> Assignment {
     let sampling = Sampling { key: 0, temperature: 0.7, top_k: 0, top_p: 1.0, banned: None };
     let prompt = vec![Token(300); prompt_tokens];
     Assignment {
@@ -17,21 +19,46 @@ fn assignment(number: u64, prompt_tokens: usize, reply: Vec<Token>) -> Assignmen
         chat: ChatId(number),
         privacy: Privacy::Open,
         request: Arc::new(Request { prompt, seed: 0, sampling, max_tokens: 8, stop: Vec::new() }),
-        reply,
+        reply: Vec::new(),
+        pause: Pause::default(),
     }
+}
+
+fn moved(number: u64, prompt_tokens: usize, pause: Pause) -> Assignment {
+    Assignment { reply: vec![Token(300)], pause, ..new(number, prompt_tokens) }
+}
+
+/// Whether the first pass reaches `late`, which comes `after` a crowd that takes many passes to read.
+fn overtakes(late: Assignment, after: Duration, crowd: impl Fn(u64) -> Assignment) -> bool {
+    let mut model = Target::new(Weights::built_in());
+    let scripts = Scripts::write(&mut model, 0);
+    let mut engine = Engine::new(Policy::default(), model.tokenizer(), 400_000, scripts);
+    let (stream, earlier) = (late.stream, Instant::now() + LONG_AGO);
+    let now = earlier + after;
+    (1..200).for_each(|number| engine.take(crowd(number), earlier));
+    engine.take(late, now);
+
+    let verdict = engine.plan(now).expect("there is work").run(&mut model);
+    let progress = engine.advance(verdict, Duration::from_millis(70), now);
+    progress.verified.iter().any(|verified| verified.stream == stream)
 }
 
 #[test]
 fn a_moved_stream_is_read_before_older_and_shorter_prompts() {
-    let mut model = Target::new(Weights::built_in());
-    let scripts = Scripts::write(&mut model, 0);
-    let mut engine = Engine::new(Policy::default(), model.tokenizer(), 400_000, scripts);
-    let earlier = Instant::now();
-    let now = earlier + Duration::from_secs(10);
-    (1..200).for_each(|number| engine.take(assignment(number, 200, Vec::new()), earlier));
-    engine.take(assignment(0, 500, vec![Token(300)]), now);
+    assert!(overtakes(moved(0, 500, Pause::default()), LONG_AGO, |number| new(number, 200)));
+}
 
-    let verdict = engine.plan(now).expect("there is work").run(&mut model);
-    let progress = engine.advance(verdict, Duration::from_millis(70), now);
-    assert!(progress.verified.iter().any(|verified| verified.stream == StreamId(0)));
+#[test]
+fn a_failover_queues_behind_an_earlier_one_but_not_behind_an_outage() {
+    for in_outage in [false, true] {
+        let crowd = |number| moved(number, 200, Pause { in_outage, ..Pause::default() });
+        assert_eq!(overtakes(moved(0, 500, Pause::default()), LONG_AGO, crowd), in_outage);
+    }
+}
+
+#[test]
+fn a_stream_that_is_moved_twice_keeps_its_place() {
+    let waited = Pause { length: Duration::from_secs(2), in_outage: false };
+    let crowd = |number| moved(number, 200, Pause::default());
+    assert!(overtakes(moved(0, 500, waited), Duration::ZERO, crowd));
 }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use model::stand_in::{Target, Weights};
 use model::{Model, Token};
-use protocol::{ChatId, Epoch, Privacy, StreamId};
+use protocol::{ChatId, Epoch, Pause, Privacy, StreamId};
 use speculation::{Assignment, Verified};
 
 use super::agenda::{Agenda, Event};
@@ -104,6 +104,7 @@ impl Patrons {
             privacy: if ask.private { Privacy::Private } else { Privacy::Open },
             request: Arc::new(request.expect("the workload fits the context")),
             reply: Vec::new(),
+            pause: Pause::default(),
         };
         self.seats[seat] =
             Some(Patron { ask, anchor, asked: now, heard: None, reply: Vec::new(), running: true });

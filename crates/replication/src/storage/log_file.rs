@@ -19,7 +19,7 @@ pub(super) const NAME: &str = "log";
 pub(super) const NEXT_NAME: &str = "log.next";
 
 /// Raised whenever the meaning of any byte on the disk changes, a machine's included.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 /// Only the end of the log is ever touched, and the whole of it is in memory already.
 const CACHE_BYTES: usize = 4 << 20;
 

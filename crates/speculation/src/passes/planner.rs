@@ -18,12 +18,9 @@ use crate::stream::Stream;
 /// How far a stream may fall behind while its peer proves itself, and reads the text.
 const LOAN_PASSES: f64 = 6.0;
 const LOAN_SECONDS_A_TOKEN: f64 = 0.0004;
-/// Bounds a pass, even if tokens have so far seemed to cost nothing.
-const MAX_RECOVERY_TOKENS: f64 = 16_384.0;
 /// The policy's times were chosen for a model whose tokens cost microseconds. However dear they are,
-/// a pass may take this many drafts, and this many tokens of prompts.
+/// a pass may take this many drafts.
 const LEAST_DRAFTS: f64 = 16.0;
-const LEAST_PROMPT_TOKENS: f64 = 32.0;
 
 #[derive(Debug)]
 pub(crate) struct Planner {
@@ -87,36 +84,12 @@ impl Planner {
         {
             self.layout.add_drafts(&mut plan, &decoders, &budget);
         }
-        for (stream, tokens) in self.share_reading(readers, policy, now) {
+        for (stream, tokens) in prompts::share(readers, self.cost.token_seconds(), policy, now) {
             add_trunk(&mut plan, stream, tokens);
         }
         plan.expected =
             Duration::from_secs_f64(self.cost.seconds(plan.tokens(), plan.context_tokens()));
         plan
-    }
-
-    /// How much of each unread text a pass takes.
-    ///
-    /// The clients of streams that have been moved here are waiting in mid-sentence, and every
-    /// further pass adds its fixed cost to that. So those get long passes, of which new prompts keep
-    /// their usual part: neither kind ever queues behind the other.
-    fn share_reading<'a>(
-        &self,
-        readers: Vec<&'a Stream>,
-        policy: &Policy,
-        now: Instant,
-    ) -> Vec<(&'a Stream, usize)> {
-        let longest = self.cost.token_seconds().map_or(2 * policy.prompt_tokens, |token_seconds| {
-            let tokens = f64::from(policy.recovery_ms) / 1e3 / token_seconds;
-            tokens.clamp(LEAST_PROMPT_TOKENS, MAX_RECOVERY_TOKENS) as usize
-        });
-        let (moved, new): (Vec<_>, Vec<_>) =
-            readers.into_iter().partition(|stream| stream.is_recovering());
-        let spare = if moved.is_empty() { longest } else { longest / 2 };
-        let mut shares = prompts::share(new, policy.prompt_tokens.min(spare), now);
-        let taken: usize = shares.iter().map(|&(_, tokens)| tokens).sum();
-        shares.extend(prompts::share(moved, longest - taken, now));
-        shares
     }
 
     /// There is none until the cost of a token is known.

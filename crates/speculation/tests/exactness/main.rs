@@ -15,7 +15,7 @@ use proptest::prelude::*;
 use proptest::strategy::ValueTree;
 use proptest::test_runner::{RngAlgorithm, TestRng};
 use protocol::drafting::{Draft, Job, Step};
-use protocol::{ChatId, Epoch, JobId, Position, Privacy, StreamId};
+use protocol::{ChatId, Epoch, JobId, Pause, Position, Privacy, StreamId};
 
 /// A peer that knows every answer, so that it is trusted and its lies reach the passes.
 struct Trickster {
@@ -139,6 +139,7 @@ fn serve(
                     privacy: anchor.privacies[index % anchor.privacies.len()],
                     request: Arc::new(requests[index].clone()),
                     reply: replies[index].clone(),
+                    pause: Pause::default(),
                 };
                 anchor.engine.take(assignment, anchor.now);
             }

@@ -60,6 +60,7 @@ impl Rehearsal {
             privacy: Privacy::Open,
             request: Arc::new(request(self.streams_begun.into(), self.reply_tokens)),
             reply: Vec::new(),
+            pause: Pause::default(),
         };
         self.anchor.engine.take(assignment, self.anchor.now);
     }

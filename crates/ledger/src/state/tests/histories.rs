@@ -19,11 +19,13 @@ fn any_beat() -> impl Strategy<Value = Beat> {
         retention: Duration::from_secs(1),
         grace: Duration::from_secs(2),
     }));
-    (0..4u32, 1..4u64, prop::collection::vec(append, 0..4), tick, prop::bool::weighted(0.05))
-        .prop_map(|(anchor, tenure, appends, tick, leaving)| {
+    let intent = prop_oneof![18 => Just(Intent::Stay), 1 => Just(Intent::HandOver), 1 => Just(Intent::Leave)];
+    (0..4u32, 1..4u64, prop::collection::vec(append, 0..4), tick, intent).prop_map(
+        |(anchor, tenure, appends, tick, intent)| {
             let (anchor, tenure) = (AnchorId(anchor), Tenure(tenure));
-            Beat { anchor, tenure, appends, tick, leaving, ..Beat::default() }
-        })
+            Beat { anchor, tenure, appends, tick, intent, ..Beat::default() }
+        },
+    )
 }
 
 fn any_command() -> impl Strategy<Value = Command> {

@@ -67,7 +67,7 @@ fn an_anchor_that_restarts_unnoticed_keeps_its_streams_under_a_new_epoch() {
 fn a_leaving_anchor_commits_its_last_tokens_and_hands_over_at_once() {
     let mut cluster = busy();
     let appends = vec![append(2, 0, 0..3)];
-    cluster.apply(Command::Beat(Beat { appends, leaving: true, ..cluster.beat(2) }));
+    cluster.apply(Command::Beat(Beat { appends, intent: Intent::Leave, ..cluster.beat(2) }));
     assert_eq!(cluster.loads(), [15, 15, 0]);
     assert_eq!(cluster.progress(2), Some((3, None)));
 }
@@ -125,4 +125,59 @@ fn an_anchor_that_restarts_with_many_streams_is_helped_to_read_them() {
         cluster.run(TICK, &[0, 1, 2]);
         assert_eq!(cluster.loads(), [123, 123, 54]);
     }
+}
+
+#[test]
+fn a_stopping_anchor_gives_up_a_stream_a_tick_and_is_at_work_again_once_restarted() {
+    let mut cluster = busy();
+    cluster.apply(Command::Beat(Beat { intent: Intent::HandOver, ..cluster.beat(2) }));
+    cluster.run(4 * TICK, &[0, 1, 2]);
+    cluster.open_many(0, 100..102);
+    assert_eq!(cluster.loads(), [13, 13, 6]);
+    assert!(cluster.state.seats.awaits_heirs(AnchorId(2)));
+    cluster.join(2);
+    cluster.open_many(0, 102..104);
+    assert_eq!(cluster.loads(), [13, 13, 8]);
+}
+
+#[test]
+fn anchors_that_all_stop_do_not_wait_for_each_other() {
+    let mut cluster = busy();
+    for anchor in 0..3 {
+        cluster.apply(Command::Beat(Beat { intent: Intent::HandOver, ..cluster.beat(anchor) }));
+    }
+    assert!((0..3).all(|anchor| !cluster.state.seats.awaits_heirs(AnchorId(anchor))));
+}
+
+#[test]
+fn a_pause_runs_on_through_a_second_move() {
+    let mut cluster = busy();
+    cluster.run(LEASE, &[0, 1]);
+    cluster.join(2);
+    let heir = cluster.running(2).owner.0;
+    cluster.run(LEASE, &[1 - heir, 2]);
+    let (stream, now) = (cluster.running(2), cluster.state.now);
+    assert_eq!((stream.epoch, stream.pause(now).length), (Epoch(2), LEASE));
+}
+
+#[test]
+fn one_restart_is_no_outage_and_two_together_are() {
+    for (between, in_outage) in [(Duration::from_secs(2), 0), (TICK, 20)] {
+        let mut cluster = busy();
+        cluster.join(1);
+        cluster.run(between, &[0, 1, 2]);
+        cluster.join(2);
+        assert_eq!((0..30).filter(|&it| cluster.running(it).is_in_outage()).count(), in_outage);
+    }
+}
+
+#[test]
+fn a_failover_is_shared_evenly_whatever_an_outage_has_left_to_read() {
+    let mut cluster = busy();
+    (0..3).for_each(|anchor| cluster.join(anchor));
+    for stream in (0..30).filter(|stream| stream % 3 != 0) {
+        cluster.append(append(stream, cluster.running(stream).epoch.0, 0..1));
+    }
+    cluster.run(LEASE, &[0, 1]);
+    assert_eq!(cluster.loads(), [15, 15, 0]);
 }

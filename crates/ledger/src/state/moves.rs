@@ -1,0 +1,163 @@
+//! When a stream changes hands, and to whom.
+//!
+//! An heir must read a stream's whole text before it can go on, and the client waits for that. So
+//! the reading is shared evenly, and no anchor is left holding much more text than the others.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use protocol::{AnchorId, StreamId};
+
+use super::{Event, State};
+use crate::stream::Running;
+
+/// An anchor may hold an eighth more than its share and this much besides, which is more than
+/// chance gives it.
+const SLACK_TOKENS: usize = 16_000;
+/// An anchor that has this much to read is given no more, so that each pause is short and new
+/// prompts do not queue.
+const BACKLOG_TOKENS: usize = 2_000;
+/// Backlogs may differ by this much, since the ledger hears of reading only when a long pass ends.
+const UNEVEN_BACKLOG_TOKENS: usize = 16_000;
+
+/// Tokens, for each anchor that is at work.
+struct Amounts(BTreeMap<AnchorId, usize>);
+
+impl State {
+    /// Spreads the streams of the dead over the living. One that fits nowhere waits for a later
+    /// tick, so that no anchor is ever given more than it can cache.
+    pub(super) fn rehome_orphans(&mut self, events: &mut Vec<Event>) {
+        let dead = self.seats.members().filter(|member| !member.alive);
+        let orphans = dead.flat_map(|member| self.seats.streams(member.id)).collect();
+        self.rehome(orphans, events);
+    }
+
+    /// Moves one stream of each anchor that is draining or leaving. At this pace none waits long
+    /// behind another to be read.
+    pub(super) fn drain(&mut self, events: &mut Vec<Event>) {
+        let giving = self.seats.members().filter(|member| member.is_giving_up_streams());
+        let firsts = giving.filter_map(|member| self.seats.streams(member.id).next()).collect();
+        self.rehome(firsts, events);
+    }
+
+    /// What an outage has left is read last, so it has no say in where the other streams go.
+    fn rehome(&mut self, streams: Vec<StreamId>, events: &mut Vec<Event>) {
+        let (of_outage, of_failover) =
+            streams.into_iter().partition(|id| self.running[id].is_in_outage());
+        self.spread(of_failover, |it| it.halt.is_some() && !it.is_in_outage(), events);
+        self.spread(of_outage, |it| it.halt.is_some(), events);
+    }
+
+    /// Gives each stream to the anchor with the least text that is `read_first`.
+    fn spread(
+        &mut self,
+        mut streams: Vec<StreamId>,
+        read_first: fn(&Running) -> bool,
+        events: &mut Vec<Event>,
+    ) {
+        if streams.is_empty() {
+            return;
+        }
+        let mut backlogs = self.text_of(read_first);
+        // The longest first, so that the short ones can even out what each heir has to read.
+        streams.sort_by_cached_key(|id| Reverse(self.running[id].text_tokens()));
+        for id in streams {
+            let stream = &self.running[&id];
+            let tokens = stream.application.reservation();
+            if let Some(heir) = self.seats.choose_heir(tokens, |anchor| backlogs.0[&anchor]) {
+                *backlogs.of(heir) += stream.text_tokens();
+                self.bequeath(id, heir, events);
+            }
+        }
+    }
+
+    /// Lets idle anchors help one that has far more to read again, as it has after restarting with
+    /// its streams.
+    pub(super) fn share_reading(&mut self, events: &mut Vec<Event>) {
+        let mut backlogs = self.text_of(is_interrupted);
+        while let Some([(busiest, most), (heir, least)]) = backlogs.extremes()
+            && most - least > UNEVEN_BACKLOG_TOKENS
+            && let Some(id) =
+                self.last_to_be_read(busiest, heir, (most - least) / 2, is_interrupted)
+        {
+            let tokens = self.running[&id].text_tokens();
+            *backlogs.of(busiest) -= tokens;
+            *backlogs.of(heir) += tokens;
+            self.bequeath(id, heir, events);
+        }
+    }
+
+    /// Moves a long stream from an anchor that holds too much to the one that holds least. One that
+    /// has outlived a failover holds half of everything, and would else be slow to replace for many
+    /// seconds after the other has returned.
+    pub(super) fn even_out(&mut self, events: &mut Vec<Event>) {
+        let held = self.text_of(|_| true);
+        let Some([(fullest, most), (heir, _)]) = held.extremes() else { return };
+        let share = held.0.values().sum::<usize>() / held.0.len();
+        if most > share + share / 8 + SLACK_TOKENS
+            && self.text_of(|stream| !is_flowing(stream)).0[&heir] < BACKLOG_TOKENS
+            && let Some(id) = self.last_to_be_read(fullest, heir, most - share, is_flowing)
+        {
+            self.bequeath(id, heir, events);
+        }
+    }
+
+    /// Of an anchor's `movable` streams that fit on `heir`, up to `most_tokens`, the one that would
+    /// wait longest in a queue for reading.
+    fn last_to_be_read(
+        &self,
+        owner: AnchorId,
+        heir: AnchorId,
+        most_tokens: usize,
+        movable: fn(&Running) -> bool,
+    ) -> Option<StreamId> {
+        let streams = self.seats.streams(owner).map(|id| (id, &self.running[&id]));
+        let fitting = streams.filter(|(_, stream)| {
+            movable(stream)
+                && stream.text_tokens() <= most_tokens
+                && self.seats.can_take(heir, stream.application.reservation())
+        });
+        let last = fitting.max_by_key(|(_, stream)| (stream.is_in_outage(), stream.text_tokens()));
+        last.map(|(id, _)| id)
+    }
+
+    fn bequeath(&mut self, id: StreamId, heir: AnchorId, events: &mut Vec<Event>) {
+        let stream = self.running.get_mut(&id).expect("a seat holds only running streams");
+        let tokens = stream.application.reservation();
+        self.seats.unload(stream.owner, id, tokens);
+        self.seats.load(heir, id, tokens);
+        stream.begin_epoch(heir, self.now);
+        events.push(Event::Moved(id));
+    }
+
+    fn text_of(&self, counted: fn(&Running) -> bool) -> Amounts {
+        let at_work = self.seats.members().filter(|member| member.is_at_work());
+        let mut amounts: BTreeMap<_, _> = at_work.map(|member| (member.id, 0)).collect();
+        for stream in self.running.values().filter(|stream| counted(stream)) {
+            amounts.entry(stream.owner).and_modify(|tokens| *tokens += stream.text_tokens());
+        }
+        Amounts(amounts)
+    }
+}
+
+impl Amounts {
+    fn of(&mut self, anchor: AnchorId) -> &mut usize {
+        self.0.get_mut(&anchor).expect("streams move only among anchors that are at work")
+    }
+
+    /// The anchors with most and with least, and how much.
+    fn extremes(&self) -> Option<[(AnchorId, usize); 2]> {
+        let all = || self.0.iter().map(|(&anchor, &tokens)| (anchor, tokens));
+        Some([all().max_by_key(|it| it.1)?, all().min_by_key(|it| it.1)?])
+    }
+}
+
+/// Its client is waiting in mid-sentence for its owner to read it.
+fn is_interrupted(stream: &Running) -> bool {
+    stream.halt.is_some() && !stream.reply.is_empty()
+}
+
+/// Its owner has read it all.
+fn is_flowing(stream: &Running) -> bool {
+    stream.halt.is_none() && !stream.reply.is_empty()
+}
