@@ -11,8 +11,7 @@ use protocol::{AnchorId, StreamId};
 use super::{Event, State};
 use crate::stream::Running;
 
-/// An anchor may hold an eighth more than its share and this much besides, which is more than
-/// chance gives it.
+/// Anchors may differ by this much text, which two heirs read in half a second.
 const SLACK_TOKENS: usize = 16_000;
 /// An anchor that has this much to read is given no more, so that each pause is short and new
 /// prompts do not queue.
@@ -72,31 +71,35 @@ impl State {
     }
 
     /// Lets idle anchors help one that has far more to read again, as it has after restarting with
-    /// its streams.
+    /// its streams. One that holds too much already is no help: it may be the next to fail.
     pub(super) fn share_reading(&mut self, events: &mut Vec<Event>) {
-        let mut backlogs = self.text_of(is_interrupted);
-        while let Some([(busiest, most), (heir, least)]) = backlogs.extremes()
+        let (mut held, mut backlogs) = (self.text_of(|_| true), self.text_of(is_interrupted));
+        let too_much = held.too_much();
+        while let Some((busiest, most)) = backlogs.most()
+            && let Some((heir, least)) = backlogs.least(|anchor| held.0[&anchor] < too_much)
             && most - least > UNEVEN_BACKLOG_TOKENS
             && let Some(id) =
                 self.last_to_be_read(busiest, heir, (most - least) / 2, is_interrupted)
         {
             let tokens = self.running[&id].text_tokens();
-            *backlogs.of(busiest) -= tokens;
-            *backlogs.of(heir) += tokens;
+            backlogs.shift(busiest, heir, tokens);
+            held.shift(busiest, heir, tokens);
             self.bequeath(id, heir, events);
         }
     }
 
-    /// Moves a long stream from an anchor that holds too much to the one that holds least. One that
-    /// has outlived a failover holds half of everything, and would else be slow to replace for many
-    /// seconds after the other has returned.
+    /// Moves a long stream from an anchor that holds too much to one that has time to read it. One
+    /// that has outlived a failover holds half of everything, and would else be slow to replace for
+    /// many seconds after the other has returned.
     pub(super) fn even_out(&mut self, events: &mut Vec<Event>) {
         let held = self.text_of(|_| true);
-        let Some([(fullest, most), (heir, _)]) = held.extremes() else { return };
-        let share = held.0.values().sum::<usize>() / held.0.len();
-        if most > share + share / 8 + SLACK_TOKENS
-            && self.text_of(|stream| !is_flowing(stream)).0[&heir] < BACKLOG_TOKENS
-            && let Some(id) = self.last_to_be_read(fullest, heir, most - share, is_flowing)
+        let Some((fullest, most)) = held.most().filter(|&(_, most)| most > held.too_much()) else {
+            return;
+        };
+        let backlogs = self.text_of(|stream| !is_flowing(stream));
+        if let Some((heir, least)) = held.least(|anchor| backlogs.0[&anchor] < BACKLOG_TOKENS)
+            && most - least > SLACK_TOKENS
+            && let Some(id) = self.last_to_be_read(fullest, heir, (most - least) / 2, is_flowing)
         {
             self.bequeath(id, heir, events);
         }
@@ -145,10 +148,27 @@ impl Amounts {
         self.0.get_mut(&anchor).expect("streams move only among anchors that are at work")
     }
 
-    /// The anchors with most and with least, and how much.
-    fn extremes(&self) -> Option<[(AnchorId, usize); 2]> {
-        let all = || self.0.iter().map(|(&anchor, &tokens)| (anchor, tokens));
-        Some([all().max_by_key(|it| it.1)?, all().min_by_key(|it| it.1)?])
+    fn shift(&mut self, from: AnchorId, to: AnchorId, tokens: usize) {
+        *self.of(from) -= tokens;
+        *self.of(to) += tokens;
+    }
+
+    fn most(&self) -> Option<(AnchorId, usize)> {
+        self.iter().max_by_key(|&(_, tokens)| tokens)
+    }
+
+    fn least(&self, among: impl Fn(AnchorId) -> bool) -> Option<(AnchorId, usize)> {
+        self.iter().filter(|&(anchor, _)| among(anchor)).min_by_key(|&(_, tokens)| tokens)
+    }
+
+    /// An eighth more than an even share, and some slack, is more than chance gives an anchor.
+    fn too_much(&self) -> usize {
+        let share = self.0.values().sum::<usize>() / self.0.len().max(1);
+        share + share / 8 + SLACK_TOKENS
+    }
+
+    fn iter(&self) -> impl Iterator<Item = (AnchorId, usize)> {
+        self.0.iter().map(|(&anchor, &tokens)| (anchor, tokens))
     }
 }
 

@@ -181,3 +181,34 @@ fn a_failover_is_shared_evenly_whatever_an_outage_has_left_to_read() {
     cluster.run(LEASE, &[0, 1]);
     assert_eq!(cluster.loads(), [15, 15, 0]);
 }
+
+/// Anchors 0 and 1 hold 150 streams of 1,000 tokens each, and anchor 2 has just come back.
+fn after_a_failover() -> Cluster {
+    let mut cluster = Cluster::new();
+    cluster.run(LEASE, &[0, 1]);
+    for stream in 0..300 {
+        let mut opening = opening(stream);
+        opening.chat.max_tokens = Some(1_000);
+        cluster.open(&opening).unwrap();
+        cluster.append(append(stream, 0, 0..680));
+    }
+    cluster.join(2);
+    cluster
+}
+
+#[test]
+fn an_anchor_that_holds_too_much_is_given_none_of_anothers_reading() {
+    let mut cluster = after_a_failover();
+    cluster.join(1);
+    cluster.run(TICK, &[0, 1, 2]);
+    assert_eq!(cluster.loads(), [150, 83, 67]);
+}
+
+#[test]
+fn the_fullest_anchor_is_relieved_by_the_middling_one_while_the_emptiest_is_busy() {
+    let mut cluster = after_a_failover();
+    (0..120).step_by(2).for_each(|stream| drop(cluster.errand(stream, Errand::Cancel)));
+    cluster.open_many(0, 300..310);
+    cluster.run(TICK, &[0, 1, 2]);
+    assert_eq!(cluster.loads(), [91, 149, 10]);
+}
