@@ -3,15 +3,23 @@
 //! A [`Replica`] applies the same commands as all the others, in the same order, to a [`Machine`]
 //! that lives in memory. It knows nothing of what the commands mean.
 //!
+//! Its parts, from the bottom up:
+//!
 //! - `storage` holds the log and the snapshots. Raft never waits for a disk; its messages do.
-//! - `network` carries Raft's messages, proposals and images between replicas.
+//! - `network` carries Raft's messages, proposals and images to other replicas.
+//! - `node` is what the rest share.
 //! - `rejoin` is what Raft lacks: the rule by which a replica that cannot trust its disk takes part
 //!   again, and by which a cluster is founded only once.
 //! - `members` says who should vote, and `steward` has the leader bring that about.
-//! - `standing` says whether this replica may serve, and `node` runs all the parts.
+//! - `requests` takes a request to Raft, here or on the leader, and `answering` takes the others'.
+//! - `service` says whether this replica may serve.
+//! - `life` runs them all.
 
+mod answering;
 mod applier;
 mod error;
+mod floor;
+mod life;
 mod machine;
 mod members;
 mod metrics;
@@ -20,6 +28,8 @@ mod node;
 mod raft;
 mod rejoin;
 mod replica;
+mod requests;
+mod service;
 mod settings;
 mod standing;
 mod steward;

@@ -1,6 +1,7 @@
-//! Calls between replicas. `channel` makes them, `peers` makes Raft's, and `answering` answers.
+//! Calls to other replicas. A `channel` carries them, `others` keeps two channels to each replica,
+//! and `client` puts Raft's messages on those.
 
-pub(crate) mod answering;
 mod channel;
+mod client;
 pub(crate) mod messages;
-pub(crate) mod peers;
+pub(crate) mod others;

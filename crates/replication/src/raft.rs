@@ -17,6 +17,10 @@ use crate::members::Place;
 /// is the longest stall that causes no election, and most of the time that a failover takes.
 pub(crate) const LEASE: Duration = Duration::from_millis(300);
 const HEARTBEAT_MS: u64 = 30;
+/// How often a lease is looked at, since nothing announces its end.
+pub(crate) const TICK: Duration = Duration::from_millis(10);
+/// A replica further behind than this many entries is catching up, not following.
+pub(crate) const LONGEST_LAG: u64 = 2_000;
 
 /// Draws its randomness from a seed that each task inherits from the one that spawned it.
 pub(crate) type Runtime = DeterministicRng<TokioRuntime>;

@@ -17,7 +17,6 @@
 //! The models in `tests/models` check the rule, and show that it fails with any part left out.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Mutex;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -30,7 +29,7 @@ use crate::network::messages::{Enrolled, Enrolment, Reply, Report, Request};
 use crate::node::Node;
 use crate::raft::{Ballot, Entry, LogId};
 use crate::storage::{ClusterId, Holdings};
-use crate::{Error, Settings, lock};
+use crate::{Error, Settings};
 
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(20);
 const BETWEEN_SURVEYS: Duration = Duration::from_millis(200);
@@ -40,21 +39,6 @@ const LONGEST_ENROLMENT: Duration = Duration::from_millis(500);
 const BETWEEN_COMPLAINTS: Duration = Duration::from_secs(5);
 /// A refused replica goes on reporting for this long, since the others may be waiting to hear it.
 const LINGER: Duration = Duration::from_secs(2);
-
-/// The last entry that this replica may have acknowledged and then lost.
-#[derive(Default)]
-pub(crate) struct Floor(Mutex<Option<LogId>>);
-
-impl Floor {
-    /// Whether a log that ends with `last` may be voted for.
-    pub(crate) fn admits(&self, last: Option<LogId>) -> bool {
-        last >= *lock(&self.0)
-    }
-
-    fn set(&self, floor: Option<LogId>) {
-        *lock(&self.0) = floor;
-    }
-}
 
 /// One round of reports.
 struct Round {
@@ -129,7 +113,7 @@ async fn ask(node: &Node, best: &mut Holdings) -> Round {
     let asked = voters(best, &node.settings);
     let others = asked.iter().filter(|(other, _)| **other != id);
     let calls = others.map(async |(other, address)| {
-        match node.peers.get(*other, address).control.call(Request::Report).await {
+        match node.others.get(*other, address).control.call(Request::Report).await {
             Ok(Reply::Report(report)) => Some((*other, *report)),
             _ => None,
         }
@@ -149,7 +133,7 @@ async fn ask(node: &Node, best: &mut Holdings) -> Round {
 /// Learns who the voters are from the addresses that the operator gave.
 async fn seek_introduction(node: &Node, best: &mut Holdings) -> Result<(), Error> {
     let calls = node.settings.join.iter().map(async |address| {
-        let channel = node.peers.stranger(address);
+        let channel = node.others.stranger(address);
         channel.call(Request::Introduction).await
     });
     let own = node.log.holdings().cluster;
@@ -192,7 +176,7 @@ async fn enrol(node: &Node, best: &Holdings, new: bool) -> Result<Option<Verdict
     let id = node.settings.id;
     let asker = Enrolment { id, address: new.then(|| node.settings.anchors[&id].clone()) };
     let calls = voters(best, &node.settings).into_iter().map(|(voter, address)| {
-        let call = node.peers.get(voter, &address).control.call(Request::Enrol(asker.clone()));
+        let call = node.others.get(voter, &address).control.call(Request::Enrol(asker.clone()));
         timeout(LONGEST_ENROLMENT, call)
     });
     for reply in join_all(calls).await {

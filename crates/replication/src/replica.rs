@@ -10,11 +10,11 @@ use protocol::AnchorId;
 use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::network::answering;
 use crate::network::messages::{Reply, Request};
 use crate::node::Node;
 use crate::raft::Command;
-use crate::{Disk, Error, Listing, Machine, Settings, Standing, Unavailable};
+use crate::requests::{ask_leader, through_leader};
+use crate::{Disk, Error, Listing, Machine, Settings, Standing, Unavailable, answering, life};
 
 /// A longer command might be logged and then fit no message, which would stop all replication.
 const LONGEST_COMMAND_BYTES: usize = MAX_MESSAGE_BYTES / 2;
@@ -41,7 +41,7 @@ impl<M: Machine> Replica<M> {
         disk: Arc<dyn Disk>,
     ) -> Result<Self, Error> {
         let stop = CancellationToken::new();
-        let node = Node::start(settings, Box::new(machine), links, disk, stop.clone()).await?;
+        let node = life::start(settings, Box::new(machine), links, disk, stop.clone()).await?;
         Ok(Self { node, running: Arc::new(stop.drop_guard()), machine: PhantomData })
     }
 
@@ -63,13 +63,13 @@ impl<M: Machine> Replica<M> {
             tracing::error!(bytes = command.len(), "a command is too long to replicate");
             return Err(Unavailable);
         }
-        let outcome = self.node.through_leader(Request::Propose(Command(command.into()))).await?;
+        let outcome = through_leader(&self.node, Request::Propose(Command(command.into()))).await?;
         protocol::decode(&outcome).map_err(|_| Unavailable)
     }
 
     /// Returns once the local machine holds everything committed before the call.
     pub async fn catch_up(&self) -> Result<(), Unavailable> {
-        self.node.through_leader(Request::ReadIndex).await.map(drop)
+        through_leader(&self.node, Request::ReadIndex).await.map(drop)
     }
 
     /// Follows this replica's standing.
@@ -93,7 +93,7 @@ impl<M: Machine> Replica<M> {
     /// with [`Error::Removed`].
     pub async fn dismiss(&self, id: AnchorId) -> Result<bool, Unavailable> {
         let leader = self.node.standing.borrow().leader.ok_or(Unavailable)?;
-        match self.node.ask(leader, Request::Dismiss(id)).await {
+        match ask_leader(&self.node, leader, Request::Dismiss(id)).await {
             Some(Reply::Dismissed(allowed)) => Ok(allowed),
             _ => Err(Unavailable),
         }

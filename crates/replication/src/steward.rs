@@ -14,8 +14,7 @@ use crate::applier::Raft;
 use crate::members::{Candidacy, Change, Health, Place, next_change};
 use crate::network::messages::{Enrolled, Enrolment};
 use crate::node::Node;
-use crate::raft::{LEASE, Members, Types};
-use crate::standing::LONGEST_LAG;
+use crate::raft::{LEASE, LONGEST_LAG, Members, Types};
 
 const BETWEEN_CHANGES: Duration = Duration::from_millis(100);
 /// Bounds every list of anchors. Far more than one leader can feed.

@@ -13,24 +13,24 @@ use crate::raft::{Ballot, Command, LogId, SnapshotMeta, Types, Vote};
 use crate::storage::{ClusterId, Holdings};
 
 /// The most calls that one link has unanswered. It covers seconds of a slow disk under full load.
-pub(super) const MOST_CALLS: usize = 16_384;
+pub(crate) const MOST_CALLS: usize = 16_384;
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Call {
-    pub(super) number: u64,
+pub(crate) struct Call {
+    pub(crate) number: u64,
     /// Checked, so that two names for one address cannot make one replica count twice.
-    pub(super) to: AnchorId,
-    pub(super) model: Fingerprint,
-    pub(super) cluster: Option<ClusterId>,
-    pub(super) request: Request,
+    pub(crate) to: AnchorId,
+    pub(crate) model: Fingerprint,
+    pub(crate) cluster: Option<ClusterId>,
+    pub(crate) request: Request,
 }
 
 /// Answers come as they are ready, so that none waits behind one that needs the disk.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Answer {
-    pub(super) number: u64,
+pub(crate) struct Answer {
+    pub(crate) number: u64,
     /// None if the call was refused or failed.
-    pub(super) reply: Option<Reply>,
+    pub(crate) reply: Option<Reply>,
 }
 
 #[derive(Serialize, Deserialize)]

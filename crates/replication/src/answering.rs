@@ -2,18 +2,15 @@
 
 use std::convert::Infallible;
 
-use bytes::Bytes;
 use futures::future::{BoxFuture, ready};
 use futures::{FutureExt, StreamExt, stream};
 use link::{Link, Receiver};
-use openraft::ReadPolicy;
 use tokio::sync::mpsc;
 use tokio::task::coop::unconstrained;
 
-use super::messages::{Answer, Call, MOST_CALLS, Reply, Request};
+use crate::network::messages::{Answer, Call, MOST_CALLS, Reply, Request};
 use crate::node::Node;
-use crate::raft::{Image, Snapshot};
-use crate::steward;
+use crate::requests::ask_raft;
 
 const LARGEST_IMAGE_BYTES: usize = 4 << 30;
 
@@ -80,48 +77,4 @@ fn reply<'a>(node: &'a Node, call: Call, image: &mut Pieces) -> BoxFuture<'a, Op
         request => return ask_raft(node, request, image.0.take()).boxed(),
     };
     ready(at_once).boxed()
-}
-
-/// Answers a request that needs Raft, from another replica or from this one.
-pub(crate) async fn ask_raft(
-    node: &Node,
-    request: Request,
-    image: Option<Vec<u8>>,
-) -> Option<Reply> {
-    let raft = node.raft.get()?;
-    let reply = match request {
-        Request::Report | Request::Introduction | Request::Chunk(_) => return None,
-        Request::Enrol(asker) => Reply::Enrolled(steward::enrol(node, raft, asker).await?),
-        Request::Dismiss(id) => Reply::Dismissed(steward::dismiss(node, raft, id).await?),
-        Request::PreVote(_) if node.log.is_saving_ballot() => return None,
-        Request::PreVote(request) if node.floor.admits(request.last_log_id) => {
-            Reply::Voted(raft.pre_vote(request).await.ok()?)
-        }
-        Request::Vote(request) if node.floor.admits(request.last_log_id) => {
-            Reply::Voted(raft.vote(request).await.ok()?)
-        }
-        Request::HandOver(request) if node.floor.admits(node.log.last()) => {
-            Reply::HandedOver(raft.handle_transfer_leader(request).await.ok()?)
-        }
-        Request::PreVote(_) | Request::Vote(_) | Request::HandOver(_) => return None,
-        Request::Append(append) => {
-            Reply::Appended(raft.append_entries(append).await.ok()?.map_err(Into::into))
-        }
-        Request::Install(vote, meta) => {
-            let snapshot = Snapshot { meta, snapshot: Image::Received(image?.into()) };
-            Reply::Installed(raft.install_full_snapshot(vote, snapshot).await.ok()?)
-        }
-        Request::Propose(command) => {
-            let written = raft.client_write(command).await.ok()?;
-            Reply::Committed { index: written.log_id.index, outcome: written.data }
-        }
-        Request::ReadIndex => {
-            let read = raft.get_read_linearizer(ReadPolicy::ReadIndex).await.ok()?;
-            Reply::Committed { index: read.read_log_id().index(), outcome: Bytes::new() }
-        }
-    };
-    if matches!(reply, Reply::Voted(_) | Reply::Appended(Ok(Some(_))) | Reply::Installed(_)) {
-        node.log.ballot_durable().await.ok()?;
-    }
-    Some(reply)
 }

@@ -1,15 +1,13 @@
-//! The other replicas, and how Raft's messages reach them.
+//! How Raft's messages reach another replica.
 
 use std::collections::BTreeMap;
 use std::io::{self, Write};
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
-use link::Links;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
@@ -17,19 +15,18 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
-use protocol::{Address, AnchorId};
+use protocol::AnchorId;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
-use tokio_util::sync::CancellationToken;
 
-use super::channel::{Channel, Route};
+use super::channel::Channel;
 use super::messages::{MOST_CALLS, Reply, Request};
+use super::others::{Lines, Others};
 use crate::applier::Applier;
 use crate::machine::CHUNK_BYTES;
 use crate::members::Place;
 use crate::raft::{Image, LEASE, Snapshot, Types, Vote};
-use crate::storage::Log;
-use crate::{Listing, Pace, Settings, Unavailable, lock};
+use crate::{Listing, Pace, Unavailable};
 
 /// A leader sends no entries to a follower that has answered nothing for this long. If it can be
 /// heard but cannot hear, its entries would otherwise put off its replacement by a whole lease.
@@ -41,84 +38,21 @@ const CHUNKS_IN_FLIGHT: usize = 8;
 
 type Called<T> = Result<T, RPCError<Types>>;
 
-/// Clones share their links.
-#[derive(Clone)]
-pub(crate) struct Peers {
-    pub(crate) settings: Arc<Settings>,
-    pub(crate) links: Links,
-    pub(crate) log: Log,
-    pub(crate) applier: Applier,
-    pub(crate) pace: Pace,
-    pub(crate) stop: CancellationToken,
-    pub(crate) listings: watch::Receiver<BTreeMap<AnchorId, Listing>>,
-    pub(crate) known: Arc<Mutex<BTreeMap<AnchorId, Peer>>>,
-}
-
-/// Two links to one replica, so that no heartbeat or vote waits behind entries.
-#[derive(Clone)]
-pub(crate) struct Peer {
-    pub(crate) control: Channel,
-    pub(crate) bulk: Channel,
-    route: Route,
-}
-
-impl Peers {
-    /// The operator's address for a replica is preferred to the one in the log, which may be old.
-    pub(crate) fn get(&self, id: AnchorId, logged: &Address) -> Peer {
-        let address = self.settings.anchors.get(&id).unwrap_or(logged);
-        let mut known = lock(&self.known);
-        if let Some(peer) = known.get(&id).filter(|peer| peer.route.address == *address) {
-            return peer.clone();
-        }
-        let route = self.route(id, address);
-        let (control, bulk) = (Channel::open(route.clone()), Channel::open(route.clone()));
-        known.entry(id).insert_entry(Peer { control, bulk, route }).get().clone()
-    }
-
-    /// A channel to whoever is at `address`, which serves only for an introduction.
-    pub(crate) fn stranger(&self, address: &Address) -> Channel {
-        Channel::open(self.route(self.settings.id, address))
-    }
-
-    fn route(&self, to: AnchorId, address: &Address) -> Route {
-        Route {
-            links: self.links.clone(),
-            model: self.settings.model,
-            log: self.log.clone(),
-            to,
-            address: address.clone(),
-            heard: watch::Sender::new(None),
-            stop: self.stop.clone(),
-        }
-    }
-
-    fn client(&self, id: AnchorId, node: &Place, heartbeats: bool) -> Client {
-        let (applier, pace) = (self.applier.clone(), self.pace);
-        Client {
-            peer: self.get(id, &node.address),
-            applier,
-            pace,
-            heartbeats,
-            listings: self.listings.clone(),
-        }
-    }
-}
-
-impl RaftNetworkFactory<Types> for Peers {
+impl RaftNetworkFactory<Types> for Others {
     type Network = Client;
 
-    async fn new_client(&mut self, id: AnchorId, node: &Place) -> Client {
-        self.client(id, node, false)
+    async fn new_client(&mut self, id: AnchorId, place: &Place) -> Client {
+        Client::new(self, id, place)
     }
 
-    async fn new_heartbeat_client(&mut self, id: AnchorId, node: &Place) -> Client {
-        self.client(id, node, true)
+    async fn new_heartbeat_client(&mut self, id: AnchorId, place: &Place) -> Client {
+        Client { heartbeats: true, ..Client::new(self, id, place) }
     }
 }
 
-/// One of Raft's tasks' way to one replica.
+/// The way to one replica, for one of Raft's tasks.
 pub(crate) struct Client {
-    peer: Peer,
+    lines: Lines,
     applier: Applier,
     pace: Pace,
     heartbeats: bool,
@@ -126,10 +60,20 @@ pub(crate) struct Client {
 }
 
 impl Client {
+    fn new(others: &Others, id: AnchorId, place: &Place) -> Self {
+        Self {
+            lines: others.get(id, &place.address),
+            applier: others.applier.clone(),
+            pace: others.pace,
+            heartbeats: false,
+            listings: others.listings.clone(),
+        }
+    }
+
     /// The time to leave after a message of entries, if any. Commits wait for voters.
     fn pause(&self) -> Option<Duration> {
         let listings = self.listings.borrow();
-        let learns = listings.get(&self.peer.route.to).is_some_and(|listing| !listing.voter);
+        let learns = listings.get(&self.lines.route.to).is_some_and(|listing| !listing.voter);
         (learns && !self.heartbeats).then(|| PAUSE_PER_REPLICA * listings.len() as u32)
     }
 
@@ -139,13 +83,13 @@ impl Client {
         append: AppendEntriesRequest<Types>,
     ) -> Called<impl Future<Output = Called<AppendResult<Types>>> + use<>> {
         let channel = if self.heartbeats {
-            &self.peer.control
+            &self.lines.control
         } else {
-            let mut heard = self.peer.route.heard.subscribe();
+            let mut heard = self.lines.route.heard.subscribe();
             let lately =
                 |heard: &Option<Instant>| heard.is_some_and(|at| at.elapsed() < DEAF_AFTER);
             timeout(LEASE, heard.wait_for(lately)).await.map_err(|_| unreachable())?.ok();
-            &self.peer.bulk
+            &self.lines.bulk
         };
         let reply = channel.call(Request::Append(append));
         Ok(async {
@@ -155,8 +99,8 @@ impl Client {
     }
 
     async fn canvass(&self, request: Request) -> Called<VoteResponse<Types>> {
-        self.peer.route.log.ballot_durable().await.map_err(|_| unreachable())?;
-        match self.peer.control.call(request).await {
+        self.lines.route.log.ballot_durable().await.map_err(|_| unreachable())?;
+        match self.lines.control.call(request).await {
             Ok(Reply::Voted(response)) => Ok(response),
             _ => Err(unreachable().into()),
         }
@@ -164,7 +108,7 @@ impl Client {
 
     /// Encodes the machine's image straight onto a link of its own.
     async fn send_image(&self, vote: Vote) -> Result<Reply, Unavailable> {
-        let channel = Channel::open(self.peer.route.clone());
+        let channel = Channel::open(self.lines.route.clone());
         channel.call(Request::Chunk(Bytes::new())).await?;
         let (meta, image) = self.applier.image();
         if meta.last_log_id.is_some_and(|last| last.leader_id > vote.leader_id) {
@@ -229,7 +173,7 @@ impl RaftNetworkV2<Types> for Client {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Called<VoteResponse<Types>> {
-        if self.peer.route.log.is_saving_ballot() {
+        if self.lines.route.log.is_saving_ballot() {
             return Err(unreachable().into());
         }
         self.canvass(Request::PreVote(request)).await
@@ -240,7 +184,7 @@ impl RaftNetworkV2<Types> for Client {
         request: TransferLeaderRequest<Types>,
         _: RPCOption,
     ) -> Called<TransferLeaderResponse<Types>> {
-        match self.peer.control.call(Request::HandOver(request)).await {
+        match self.lines.control.call(Request::HandOver(request)).await {
             Ok(Reply::HandedOver(response)) => Ok(response),
             _ => Err(unreachable().into()),
         }

@@ -1,0 +1,21 @@
+//! What a restarted voter asks of a log before it votes for it. `rejoin` says why.
+
+use std::sync::Mutex;
+
+use crate::lock;
+use crate::raft::LogId;
+
+/// The last entry that this replica may have acknowledged and then lost.
+#[derive(Default)]
+pub(crate) struct Floor(Mutex<Option<LogId>>);
+
+impl Floor {
+    /// Whether a log that ends with `last` may be voted for.
+    pub(crate) fn admits(&self, last: Option<LogId>) -> bool {
+        last >= *lock(&self.0)
+    }
+
+    pub(crate) fn set(&self, floor: Option<LogId>) {
+        *lock(&self.0) = floor;
+    }
+}

@@ -1,0 +1,101 @@
+//! How a request reaches Raft: on this replica, or on whichever leads.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use openraft::ReadPolicy;
+use openraft::async_runtime::WatchReceiver;
+use protocol::AnchorId;
+use tokio::time::{sleep, timeout};
+
+use crate::network::messages::{Reply, Request};
+use crate::node::Node;
+use crate::raft::{Image, Snapshot};
+use crate::{Standing, Unavailable, steward};
+
+/// A request made during an election waits this long for its result.
+const WAIT_FOR_LEADER: Duration = Duration::from_millis(250);
+/// Bounds a request whose leader is alive and cannot commit, as when most disks hang.
+const LONGEST_REQUEST: Duration = Duration::from_secs(5);
+/// A refusal can be instant, and callers retry in a loop.
+const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(10);
+
+/// Has the leader commit a proposal or confirm a read, and waits for the local machine to get there.
+pub(crate) async fn through_leader(node: &Node, request: Request) -> Result<Bytes, Unavailable> {
+    let mut standing = node.standing.subscribe();
+    let led = standing.wait_for(|standing| standing.leader.is_some());
+    let led = timeout(WAIT_FOR_LEADER, led).await.ok().and_then(|led| led.ok().map(|led| *led));
+    let Some(Standing { leader: Some(leader), term, .. }) = led else {
+        return Err(Unavailable);
+    };
+    let deposed = standing.wait_for(|now| (now.leader, now.term) != (Some(leader), term));
+    let done = async {
+        let Some(Reply::Committed { index, outcome }) = ask_leader(node, leader, request).await
+        else {
+            sleep(PAUSE_AFTER_REFUSAL).await;
+            return Err(Unavailable);
+        };
+        node.applier.reaches(index).await;
+        Ok(outcome)
+    };
+    tokio::select! {
+        biased;
+        done = timeout(LONGEST_REQUEST, done) => done.unwrap_or(Err(Unavailable)),
+        _ = deposed => Err(Unavailable),
+    }
+}
+
+pub(crate) async fn ask_leader(node: &Node, leader: AnchorId, request: Request) -> Option<Reply> {
+    if leader == node.settings.id {
+        return ask_raft(node, request, None).await;
+    }
+    let members = node.raft.get()?.server_metrics().borrow_watched().membership_config.clone();
+    let logged = members.get_node(&leader).map(|node| &node.address);
+    let lines = node.others.get(leader, logged.or(node.settings.anchors.get(&leader))?);
+    let channel = if matches!(request, Request::Propose(_)) { lines.bulk } else { lines.control };
+    channel.call(request).await.ok()
+}
+
+/// Answers a request that needs Raft, from another replica or from this one.
+pub(crate) async fn ask_raft(
+    node: &Node,
+    request: Request,
+    image: Option<Vec<u8>>,
+) -> Option<Reply> {
+    let raft = node.raft.get()?;
+    let reply = match request {
+        Request::Report | Request::Introduction | Request::Chunk(_) => return None,
+        Request::Enrol(asker) => Reply::Enrolled(steward::enrol(node, raft, asker).await?),
+        Request::Dismiss(id) => Reply::Dismissed(steward::dismiss(node, raft, id).await?),
+        Request::PreVote(_) if node.log.is_saving_ballot() => return None,
+        Request::PreVote(request) if node.floor.admits(request.last_log_id) => {
+            Reply::Voted(raft.pre_vote(request).await.ok()?)
+        }
+        Request::Vote(request) if node.floor.admits(request.last_log_id) => {
+            Reply::Voted(raft.vote(request).await.ok()?)
+        }
+        Request::HandOver(request) if node.floor.admits(node.log.last()) => {
+            Reply::HandedOver(raft.handle_transfer_leader(request).await.ok()?)
+        }
+        Request::PreVote(_) | Request::Vote(_) | Request::HandOver(_) => return None,
+        Request::Append(append) => {
+            Reply::Appended(raft.append_entries(append).await.ok()?.map_err(Into::into))
+        }
+        Request::Install(vote, meta) => {
+            let snapshot = Snapshot { meta, snapshot: Image::Received(image?.into()) };
+            Reply::Installed(raft.install_full_snapshot(vote, snapshot).await.ok()?)
+        }
+        Request::Propose(command) => {
+            let written = raft.client_write(command).await.ok()?;
+            Reply::Committed { index: written.log_id.index, outcome: written.data }
+        }
+        Request::ReadIndex => {
+            let read = raft.get_read_linearizer(ReadPolicy::ReadIndex).await.ok()?;
+            Reply::Committed { index: read.read_log_id().index(), outcome: Bytes::new() }
+        }
+    };
+    if matches!(reply, Reply::Voted(_) | Reply::Appended(Ok(Some(_))) | Reply::Installed(_)) {
+        node.log.ballot_durable().await.ok()?;
+    }
+    Some(reply)
+}
