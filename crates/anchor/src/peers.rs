@@ -11,9 +11,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use link::{Acceptor, Io, Listener, Lobby, Place};
+use metrics::{Labelled, add};
 use model::Fingerprint;
 use prometheus_client::metrics::counter::Counter;
-use prometheus_client::metrics::family::Family;
 use prometheus_client::registry::Registry;
 use protocol::Privacy;
 use protocol::drafting::{Draft, ToPeer};
@@ -134,7 +134,7 @@ struct Hall {
     commons: Commons,
     events: mpsc::Sender<PeerEvent>,
     drafts: Counter,
-    partings: Family<[(&'static str, &'static str); 1], Counter>,
+    partings: Labelled<Counter>,
 }
 
 /// Lets peers in and carries their messages. Dropping the future hangs up on them all.
@@ -171,13 +171,9 @@ pub fn serve(
 impl Hall {
     fn new(door: Door, events: mpsc::Sender<PeerEvent>, registry: &mut Registry) -> Self {
         let seats = Arc::new(Semaphore::new(door.max_peers.min(Semaphore::MAX_PERMITS)));
-        let (drafts, partings) = (Counter::default(), Family::default());
-        registry.register("draftmesh_peer_drafts_read", "Drafts read from peers", drafts.clone());
-        registry.register(
-            "draftmesh_peer_partings",
-            "Connections from peers that ended, by reason",
-            partings.clone(),
-        );
+        let drafts = add(registry, "draftmesh_peer_drafts_read", "Drafts read from peers");
+        let help = "Connections from peers that ended, by reason";
+        let partings = add(registry, "draftmesh_peer_partings", help);
         Self { door, seats, commons: Commons::new(), events, drafts, partings }
     }
 

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
+use metrics::{Labelled, add};
 use prometheus_client::metrics::counter::Counter;
-use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
-use prometheus_client::registry::{Metric, Registry};
+use prometheus_client::registry::Registry;
 use protocol::serving::Refusal;
 
 use crate::state::{Event, State};
@@ -22,7 +22,7 @@ pub(crate) struct Metrics {
     moved_streams: Counter,
     abandoned_streams: Counter,
     alarms: Counter,
-    refusals: Family<[(&'static str, &'static str); 1], Counter>,
+    refusals: Labelled<Counter>,
 }
 
 impl Metrics {
@@ -81,10 +81,4 @@ impl Metrics {
         };
         self.refusals.get_or_create(&[("reason", reason)]).inc();
     }
-}
-
-fn add<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
-    let metric = M::default();
-    registry.register(name, help, metric.clone());
-    metric
 }

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::sync::mpsc::{self as blocking, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
+use metrics::add;
 use model::Drafter;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
@@ -18,7 +19,6 @@ use crate::{Connection, Dialler, Lost, Manners, Refused};
 const QUEUED_JOBS: usize = 4096;
 const QUEUED_DRAFTS: usize = 16;
 
-#[derive(Default)]
 struct Metrics {
     joined: Gauge,
     paused: Gauge,
@@ -34,13 +34,14 @@ pub fn run(
     manners: Manners,
     registry: &mut Registry,
 ) -> impl Future<Output = Result<Infallible, Refused>> + use<> {
-    let metrics = Metrics::default();
     let registry = registry.sub_registry_with_prefix("draftmesh_peer");
-    registry.register("joined", "1 while joined to an anchor", metrics.joined.clone());
-    registry.register("paused", "1 while standing aside", metrics.paused.clone());
-    registry.register("joins", "Times that an anchor welcomed this peer", metrics.joins.clone());
-    registry.register("jobs", "Jobs started", metrics.jobs.clone());
-    registry.register("drafts", "Drafts sent", metrics.drafts.clone());
+    let metrics = Metrics {
+        joined: add(registry, "joined", "1 while joined to an anchor"),
+        paused: add(registry, "paused", "1 while standing aside"),
+        joins: add(registry, "joins", "Times that an anchor welcomed this peer"),
+        jobs: add(registry, "jobs", "Jobs started"),
+        drafts: add(registry, "drafts", "Drafts sent"),
+    };
     async move {
         let mut drafting = Drafting::new(drafter);
         loop {

@@ -2,26 +2,24 @@
 
 use std::sync::atomic::AtomicU64;
 
+use metrics::{Labelled, add};
 use prometheus_client::metrics::counter::Counter;
-use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
-use prometheus_client::registry::{Metric, Registry};
+use prometheus_client::registry::Registry;
 use speculation::{Engine, Tally};
 
 use super::runner::Time;
-
-type By<M> = Family<[(&'static str, &'static str); 1], M>;
 
 pub(super) struct Meters {
     passes: Counter,
     seconds: Counter<f64, AtomicU64>,
     self_draft_seconds: Counter<f64, AtomicU64>,
     context_tokens: Counter,
-    tokens: By<Counter>,
+    tokens: Labelled<Counter>,
     drafted: Counter,
     accepted: Counter,
-    steps: By<Counter>,
-    peers: By<Gauge>,
+    steps: Labelled<Counter>,
+    peers: Labelled<Gauge>,
     running: Gauge,
     waiting: Gauge,
     cache_usage: Gauge<f64, AtomicU64>,
@@ -29,11 +27,6 @@ pub(super) struct Meters {
 
 impl Meters {
     pub(super) fn register(registry: &mut Registry) -> Self {
-        fn add<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
-            let metric = M::default();
-            registry.register(name, help, metric.clone());
-            metric
-        }
         Self {
             passes: add(registry, "draftmesh_passes", "Passes of the model"),
             seconds: add(registry, "draftmesh_pass_seconds", "Time spent in passes"),

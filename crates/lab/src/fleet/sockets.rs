@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use link::{Io, Network};
+use metrics::add;
 use model::stand_in::Weights;
 use peer::{Connection, Dialler, Lost, Refused};
 use prometheus_client::metrics::counter::Counter;
@@ -71,7 +72,6 @@ impl FromStr for Shard {
     }
 }
 
-#[derive(Default)]
 struct Metrics {
     joined: Gauge,
     connected: Gauge,
@@ -101,13 +101,13 @@ pub fn run(
     network: Arc<dyn Network>,
     registry: &mut Registry,
 ) -> impl Future<Output = Result<Infallible, Refused>> + use<> {
-    let metrics = Metrics::default();
-    let Metrics { joined, connected, strangers, outputs } = &metrics;
     let registry = registry.sub_registry_with_prefix("draftmesh_fleet");
-    registry.register("peers_joined", "Peers of the file that have ever got in", joined.clone());
-    registry.register("peers_connected", "Peers that are joined now", connected.clone());
-    registry.register("strangers", "Peers that replaced others", strangers.clone());
-    registry.register("messages", "Drafts and breaches sent", outputs.clone());
+    let metrics = Metrics {
+        joined: add(registry, "peers_joined", "Peers of the file that have ever got in"),
+        connected: add(registry, "peers_connected", "Peers that are joined now"),
+        strangers: add(registry, "strangers", "Peers that replaced others"),
+        outputs: add(registry, "messages", "Drafts and breaches sent"),
+    };
     async move {
         let shared = Arc::new(Shared { settings, network, started: Instant::now(), metrics });
         let Settings { fleet, shard, seed, .. } = &shared.settings;
