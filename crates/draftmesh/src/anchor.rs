@@ -15,10 +15,9 @@ use prometheus_client::registry::Registry;
 use protocol::{Address, AnchorId, Privacy};
 use replication::Folder;
 use secrets::Role;
-use tokio::net::TcpListener;
 
-use crate::models::{Choice, Use};
-use crate::stop;
+use crate::models::{self, Choice, Use};
+use crate::{scraping, stop};
 
 /// The flags of `draftmesh anchor`.
 #[derive(clap::Args)]
@@ -98,9 +97,7 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
     let purpose = Use::Serving { slots: flags.slots };
     let model = anchor::on_a_passing_thread(|| flags.choice.load(purpose))?;
     let settings = flags.settings(&*model)?;
-    let metrics_listener = TcpListener::bind(flags.metrics_listen)
-        .await
-        .with_context(|| format!("cannot listen at --metrics-listen {}", flags.metrics_listen))?;
+    let metrics_listener = scraping::listen(flags.metrics_listen).await?;
     let (tls, stop) = (settings.identity.acceptor(), stop::signal()?);
 
     let mut registry = Registry::default();
@@ -112,8 +109,7 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
 
 impl Flags {
     fn settings(&self, model: &dyn Model) -> Result<Settings> {
-        let mut cost =
-            crate::files::cost(self.cost.as_deref().unwrap_or(self.choice.usual_cost()))?;
+        let mut cost = models::cost(self.cost.as_deref().unwrap_or(self.choice.usual_cost()))?;
         let slot_tokens = model.limits().slot_tokens;
         if slot_tokens > 0 {
             cost.cache_tokens = usize::from(self.slots) * slot_tokens;

@@ -13,9 +13,8 @@ use link::{Acceptor, Tcp};
 use prometheus_client::registry::Registry;
 use protocol::Address;
 use secrets::{Folder, Role};
-use tokio::net::TcpListener;
 
-use crate::stop;
+use crate::{scraping, stop};
 
 /// The flags of `draftmesh gateway`.
 #[derive(clap::Args)]
@@ -70,9 +69,7 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
     let (tls, mut registry) = (identity.acceptor(), Registry::default());
     let gateway = gateway::run(settings, Arc::new(Tcp), identity, &mut registry, stop::signal()?);
     if let Some(address) = flags.metrics_listen {
-        let listener = TcpListener::bind(address)
-            .await
-            .with_context(|| format!("cannot listen at --metrics-listen {address}"))?;
+        let listener = scraping::listen(address).await?;
         tokio::spawn(metrics::serve(listener, Some(tls), registry));
     }
     gateway.await.with_context(|| format!("cannot listen at --listen {}", flags.listen))

@@ -9,7 +9,8 @@ use link::{Network, ToAnchors};
 use model::stand_in::Weights;
 use prometheus_client::registry::Registry;
 use protocol::Address;
-use tokio::net::TcpListener;
+
+use crate::{models, scraping};
 
 /// The flags that real and simulated peers share.
 #[derive(clap::Args)]
@@ -55,15 +56,13 @@ impl Joining {
 
     /// The stand-in model that the anchors run.
     pub(crate) fn weights(&self) -> anyhow::Result<Arc<Weights>> {
-        crate::files::weights(self.corpus.as_deref())
+        models::weights(self.corpus.as_deref())
     }
 
     /// Serves `registry` in the background, if that was asked for.
     pub(crate) async fn serve_metrics(&self, registry: Registry) -> anyhow::Result<()> {
         if let Some(address) = self.metrics_listen {
-            let listener = TcpListener::bind(address)
-                .await
-                .with_context(|| format!("cannot listen on --metrics-listen {address}"))?;
+            let listener = scraping::listen(address).await?;
             tokio::spawn(metrics::serve(listener, None, registry));
         }
         Ok(())

@@ -7,7 +7,6 @@ mod bench;
 #[cfg(unix)]
 mod chaos;
 mod config;
-mod files;
 #[cfg(unix)]
 mod fleet;
 mod gateway;
@@ -17,6 +16,7 @@ mod models;
 mod peer;
 #[cfg(unix)]
 mod rehearse;
+mod scraping;
 mod secrets;
 mod status;
 mod stop;

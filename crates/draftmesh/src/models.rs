@@ -1,14 +1,13 @@
-//! Which model a subcommand runs: the stand-in, or a real one from a GGUF file.
+//! Which model a subcommand runs, the stand-in or a real one, and what its passes are charged.
 
+use std::fs::read_to_string;
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use model::stand_in::{Guesser, Target, Weights};
-use model::{Drafter, Fingerprint, Model};
-
-use crate::files::weights;
+use model::{Cost, Drafter, Fingerprint, Model};
 
 /// The flags that choose a target. Anchors and `generate` agree only if these do.
 #[derive(clap::Args)]
@@ -52,6 +51,25 @@ impl Choice {
             Some(path) => real::target(path, self, purpose).with_context(|| unusable(path)),
         }
     }
+}
+
+/// The stand-in model that `--corpus` describes, or else the built-in one.
+pub(crate) fn weights(corpus: Option<&Path>) -> Result<Arc<Weights>> {
+    let Some(path) = corpus else { return Ok(Weights::built_in()) };
+    let corpus =
+        read_to_string(path).with_context(|| format!("cannot read --corpus {}", path.display()))?;
+    Weights::from_corpus(&corpus).map_err(|error| anyhow!("cannot use --corpus: {error}"))
+}
+
+/// The profile that `--cost` names.
+pub(crate) fn cost(name: &str) -> Result<Cost> {
+    if let Some(cost) = Cost::named(name) {
+        return Ok(cost);
+    }
+    let profile = read_to_string(name).with_context(|| {
+        format!("--cost {name} is not reference, fast, compute-bound, free or a file")
+    })?;
+    serde_json::from_str(&profile).with_context(|| format!("cannot use --cost {name}"))
 }
 
 /// A stand-in draft model, and the fingerprint of its vocabulary.

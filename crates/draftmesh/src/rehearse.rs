@@ -7,7 +7,7 @@ use lab::fleet::Fleet;
 use lab::rehearsal::{Outcome, Rehearsal};
 use speculation::Policy;
 
-use crate::files;
+use crate::models;
 
 #[derive(clap::Args)]
 pub(crate) struct Flags {
@@ -44,7 +44,7 @@ pub(crate) fn run(flags: Flags) -> Result<()> {
         private_share: flags.private,
         streams: flags.streams,
         fleet: Some(Fleet::read(&flags.fleet)?),
-        cost: files::cost(&flags.cost)?,
+        cost: models::cost(&flags.cost)?,
         policy: serde_json::from_str(&flags.policy).context("cannot use --policy")?,
         seed: flags.seed,
     };
