@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::calibration::{Errors, Handicap, WEAKEST_BLURRED, margin};
 use super::weights::{Entry, Weights};
-use crate::sampler::best_first;
+use crate::sampler::{best_first, keep_best};
 use crate::{Drafter, Guess, Logits, Sampling, Token};
 
 const MAX_GUESSES: usize = 4;
@@ -73,10 +73,7 @@ impl Guesser {
         let all_odds = 1.0 + second_odds / (1.0 - falloff);
         let not_lost = (self.agreement / WEAKEST_BLURRED).min(1.0);
 
-        if scores.len() > MAX_GUESSES {
-            scores.select_nth_unstable_by(MAX_GUESSES, best_first);
-            scores.truncate(MAX_GUESSES);
-        }
+        keep_best(&mut scores, MAX_GUESSES);
         scores.sort_unstable_by(best_first);
         iter::zip(scores, iter::once(1.0).chain(later_odds))
             .map(|((token, _), odds)| Guess { token, confidence: not_lost * odds / all_odds })

@@ -51,15 +51,10 @@ impl Scripts {
         let count = if is_real { SCRIPTS_OF_A_REAL_MODEL } else { SCRIPTS };
         let script = |number| {
             let chat = Chat {
-                messages: vec![Message { role: Role::User, content: QUESTION.into() }],
-                raw: false,
                 temperature: 0.7,
-                top_k: 0,
-                top_p: 1.0,
-                seed: None,
                 max_tokens: Some((GUESSES + STEPS) as u32),
-                stop: Vec::new(),
                 ignore_eos: true,
+                ..Chat::new(vec![Message { role: Role::User, content: QUESTION.into() }])
             };
             let request = chat.prepare(
                 &*model.tokenizer(),

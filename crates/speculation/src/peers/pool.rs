@@ -129,10 +129,7 @@ impl Pool {
     }
 
     pub(super) fn idle(&self) -> impl Iterator<Item = (PeerId, &Peer)> {
-        self.peers
-            .iter()
-            .filter(|(_, peer)| peer.post == Some(Post::Idle))
-            .map(|(&id, peer)| (id, peer))
+        self.iter().filter(|(_, peer)| peer.post == Some(Post::Idle))
     }
 
     pub(crate) fn drafting_power(&self) -> f32 {
