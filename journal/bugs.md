@@ -108,6 +108,10 @@ have restarted there is no one to help, and a gap just over 5 s remains possible
 Ports were chosen from 12,000 to 32,000, in the belief that Linux lends only higher ones to outgoing connections. Some hosts lend from
 16,384, and on those three `chaos` runs of six failed to start or restart a node. Ports now come from below that.
 
+## A local cluster found a port in use that it had just found free
+A test that starts several clusters at once failed in one run of twenty. A port was tried by listening on it, and a process that another
+thread was starting at that moment kept a copy of the socket until its `exec`. A port is now tried by binding it without listening.
+
 ## One caller could fill the queue for long prompts
 An independent check noted it. An anchor tokenizes prompts over 32 KB on one thread, behind a queue of 64 places that went to whoever
 came first. A caller may now take only as many places as it leaves free, and callers reach the thread by turns: after 200 long prompts

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use model::Cost;
 
-use super::ports::Ports;
+use super::ports::{Ports, probe};
 use super::secrets::Issued;
 use super::{Manifest, Node, Role, Settings, secrets};
 use crate::fleet::Fleet;
@@ -115,7 +115,7 @@ impl Plan<'_> {
                 first => u16::try_from(usize::from(first) + number).context("--listen")?,
             });
             // Checked here, or whatever holds the port might answer for the gateway's health.
-            std::net::TcpListener::bind(listen).with_context(|| {
+            probe(listen).with_context(|| {
                 format!("--listen: cannot use {listen}; choose another port, or 0 for a free one")
             })?;
             let mut flags = flags([

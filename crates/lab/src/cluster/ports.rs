@@ -7,11 +7,13 @@
 
 use std::fs::File;
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use tokio::net::TcpSocket;
 
 /// Linux lends ports from 32768 up, or on some hosts from 16384; other systems start higher.
 const RANGE: Range<u16> = 10_300..16_384;
@@ -45,7 +47,7 @@ impl Ports {
             self.next = (self.next + 1) % RANGE.len();
             let address = SocketAddr::from((Ipv4Addr::LOCALHOST, RANGE.start + self.next as u16));
             if let Ok(reservation) = UdpSocket::bind(address)
-                && TcpListener::bind(address).is_ok()
+                && probe(address).is_ok()
             {
                 self.reservations.push(reservation);
                 return Ok(address);
@@ -59,6 +61,16 @@ impl Ports {
     }
 }
 
+/// Fails if something listens at `address`.
+///
+/// It does not listen itself: a process that another thread is just starting holds a copy of every
+/// socket for a moment, and a copy that listened would keep the port from its node.
+pub(super) fn probe(address: SocketAddr) -> io::Result<()> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -70,6 +82,28 @@ mod tests {
         let mut second = Ports::claim(folders[1].path()).unwrap();
         second.next = first.next;
         assert_ne!(first.take().unwrap(), second.take().unwrap());
+    }
+
+    #[test]
+    fn a_port_can_be_used_at_once_though_other_threads_are_starting_processes() {
+        let start_processes = || {
+            (0..200).for_each(|_| {
+                assert!(std::process::Command::new("true").status().unwrap().success())
+            });
+        };
+        let starter = std::thread::spawn(start_processes);
+        let folder = tempfile::tempdir().unwrap();
+        let mut ports = Ports::claim(folder.path()).unwrap();
+        while !starter.is_finished() {
+            std::net::TcpListener::bind(ports.take().unwrap()).unwrap();
+            ports.reservations.clear();
+        }
+    }
+
+    #[test]
+    fn a_port_that_has_a_listener_is_not_free() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        assert!(probe(listener.local_addr().unwrap()).is_err());
     }
 
     #[test]
