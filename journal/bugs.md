@@ -145,3 +145,11 @@ them ([resuming.md](resuming.md)).
 Found by reading the code for the above, and shown by a test. An opening outlives its client, so openings had a limit of their own, which
 was shared by all and charged to no one. While the ledger was slow, a key that hung up on each request could fill it, and every other
 key got 429. An opening now holds its request's place in the key's quota, and the shared limit is gone.
+
+## A failover could wait behind an outage's reading
+`chaos` at `peak`, seed 1105, had a gap of 5.18 s. Runs with only such faults found four causes, which
+[failover.md](failover.md#when-faults-come-close-together) describes.
+
+## The ledger looked at `max_tokens` to choose which stream to move
+Found by reading. It spared streams with under 64 tokens to go, which a real reply does not announce, and which the benchmark forbids a
+scheduler to use. The rule is gone.
