@@ -94,9 +94,14 @@ impl Cluster {
         self.sim.crash(host(anchor));
     }
 
-    /// As SIGTERM would, and waits for the anchor to exit.
-    pub(crate) fn stop(&mut self, anchor: u32) {
+    /// As SIGTERM would.
+    pub(crate) fn ask_to_stop(&self, anchor: u32) {
         self.stops[anchor as usize].notify_one();
+    }
+
+    /// The same, and waits for the anchor to exit.
+    pub(crate) fn stop(&mut self, anchor: u32) {
+        self.ask_to_stop(anchor);
         while self.sim.is_host_running(host(anchor)) {
             assert!(self.sim.elapsed() < Duration::from_secs(120), "it never exited");
             self.sim.step().unwrap();

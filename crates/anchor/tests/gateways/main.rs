@@ -89,6 +89,27 @@ fn an_anchor_that_is_told_to_stop_owns_nothing_by_the_time_it_exits() {
 }
 
 #[test]
+fn an_anchor_that_is_told_to_stop_gives_up_its_streams_one_by_one() {
+    let mut cluster = Cluster::start();
+    let own = cluster.with_gateway(0, async |gateway| {
+        let mut own = Vec::new();
+        for stream in 0..60 {
+            let owner = gateway.open(opening(stream)).await.unwrap().owner;
+            own.extend((owner == AnchorId(2)).then_some(stream));
+        }
+        own
+    });
+    cluster.ask_to_stop(2);
+    cluster.with_gateway(0, async move |gateway| {
+        let mut owner = async |stream| gateway.open(opening(stream)).await.unwrap().owner;
+        let (first, last) = (own[0], own[own.len() - 1]);
+        while owner(first).await == AnchorId(2) {}
+        assert_eq!(owner(last).await, AnchorId(2));
+        while owner(last).await == AnchorId(2) {}
+    });
+}
+
+#[test]
 fn without_a_quorum_nothing_is_opened_and_nothing_is_abandoned() {
     let mut cluster = Cluster::start();
     let begun = begin_streams(&mut cluster);
