@@ -148,7 +148,11 @@ fn replace(path: &Path, text: &str, mode: u32) -> io::Result<()> {
         create(OpenOptions::new().write(true).create(true).truncate(true), &draft, mode)?;
     file.write_all(text.as_bytes())?;
     file.sync_all()?;
-    fs::rename(draft, path)
+    fs::rename(draft, path)?;
+    // Or a power cut could bring the old file back, and a revoked key with it.
+    #[cfg(unix)]
+    File::open(path.with_file_name("."))?.sync_all()?;
+    Ok(())
 }
 
 #[cfg(unix)]
