@@ -20,7 +20,7 @@ use tokio::time::{Instant, timeout};
 use crate::command::{Command, Open, Outcome};
 use crate::heartbeat::{Departure, Heartbeat};
 use crate::local::{Applier, Local, Replica};
-use crate::metrics::Metrics;
+use crate::meters::Meters;
 use crate::{Append, Application, Duties, Follower, Member, Settings};
 
 /// A lost quorum is noticed far sooner. This bounds the wait on one that has merely stalled.
@@ -52,7 +52,7 @@ impl Ledger {
         registry: &mut Registry,
     ) -> Result<(Self, Duties), replication::Error> {
         let started = Instant::now();
-        let local = Arc::new(Local::new(settings.id, Metrics::new(registry)));
+        let local = Arc::new(Local::new(settings.id, Meters::new(registry)));
         let duties = Duties::new(local.clone());
         let machine = Applier(local.clone());
         let replica = Replica::start(settings.replication(model), machine, links, disk).await?;
@@ -97,7 +97,7 @@ impl Ledger {
         let open = Open { application, created };
         let answer = timeout(OPEN_TIMEOUT, self.decide(open)).await;
         let answer = answer.ok().flatten().unwrap_or(Err(Refusal::Unavailable));
-        answer.inspect_err(|refusal| self.local.metrics.refused(refusal))
+        answer.inspect_err(|refusal| self.local.meters.refused(refusal))
     }
 
     /// `None` if there is no quorum.
@@ -255,7 +255,7 @@ async fn track_serving(
         let staying = *departure.borrow_and_update() == Departure::Staying;
         let staying = !*draining.borrow_and_update() && staying;
         let serving = staying && standing.borrow_and_update().serving;
-        local.metrics.serving.set(serving.into());
+        local.meters.serving.set(serving.into());
         if serving != *announce.borrow() {
             tracing::info!("{}", if serving { "serving" } else { "not serving" });
             announce.send_replace(serving);

@@ -87,7 +87,7 @@ impl Heartbeat {
         if outcome.is_err() {
             self.local.outbox.put_back(beat);
         } else if !beat.appends.is_empty() {
-            self.local.metrics.committed(self.last_beat.elapsed());
+            self.local.meters.committed(self.last_beat.elapsed());
         }
         outcome
     }

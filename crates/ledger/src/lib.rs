@@ -16,7 +16,7 @@ mod heartbeat;
 #[cfg(feature = "simulation")]
 mod inspection;
 mod local;
-mod metrics;
+mod meters;
 mod outbox;
 mod room;
 mod seats;

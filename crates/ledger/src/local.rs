@@ -6,7 +6,7 @@ use protocol::AnchorId;
 use tokio::sync::watch;
 
 use crate::command::{Command, Outcome, Tenure};
-use crate::metrics::Metrics;
+use crate::meters::Meters;
 use crate::outbox::Outbox;
 use crate::state::{Event, State};
 
@@ -15,7 +15,7 @@ pub(crate) type Replica = replication::Replica<Applier>;
 pub(crate) struct Local {
     pub anchor: AnchorId,
     pub outbox: Outbox,
-    pub metrics: Metrics,
+    pub meters: Meters,
     pub draining: watch::Sender<bool>,
     /// Changes when the streams that this anchor is to run may have.
     pub revision: watch::Sender<(Option<Tenure>, u64)>,
@@ -26,9 +26,9 @@ pub(crate) struct Local {
 }
 
 impl Local {
-    pub(crate) fn new(anchor: AnchorId, metrics: Metrics) -> Self {
+    pub(crate) fn new(anchor: AnchorId, meters: Meters) -> Self {
         let (outbox, draining, revision, state, tenure) = Default::default();
-        Self { anchor, outbox, metrics, draining, revision, state, tenure }
+        Self { anchor, outbox, meters, draining, revision, state, tenure }
     }
 
     pub(crate) fn state(&self) -> MutexGuard<'_, State> {
@@ -52,7 +52,7 @@ impl Local {
     fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state();
         let result = change(&mut state);
-        self.metrics.observe(&state);
+        self.meters.observe(&state);
         let (seats, anchor) = (state.seats(), self.anchor);
         announce(&self.draining, seats.is_draining(anchor));
         announce(&self.revision, (seats.tenure(anchor), seats.revision(anchor)));
@@ -62,7 +62,7 @@ impl Local {
     }
 
     fn report(&self, event: Event) {
-        self.metrics.count(event);
+        self.meters.count(event);
         match event {
             Event::Joined(anchor) => tracing::info!(%anchor, "joined"),
             Event::Left(anchor) => tracing::info!(%anchor, "left and handed its streams over"),

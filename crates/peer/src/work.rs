@@ -19,7 +19,7 @@ use crate::{Connection, Dialler, Lost, Manners, Refused};
 const QUEUED_JOBS: usize = 4096;
 const QUEUED_DRAFTS: usize = 16;
 
-struct Metrics {
+struct Meters {
     joined: Gauge,
     paused: Gauge,
     joins: Counter,
@@ -35,7 +35,7 @@ pub fn run(
     registry: &mut Registry,
 ) -> impl Future<Output = Result<Infallible, Refused>> + use<> {
     let registry = registry.sub_registry_with_prefix("draftmesh_peer");
-    let metrics = Metrics {
+    let meters = Meters {
         joined: add(registry, "joined", "1 while joined to an anchor"),
         paused: add(registry, "paused", "1 while standing aside"),
         joins: add(registry, "joins", "Times that an anchor welcomed this peer"),
@@ -47,9 +47,9 @@ pub fn run(
         loop {
             if let Some(objection) = manners.objection() {
                 tracing::info!("standing aside: {objection}");
-                metrics.paused.set(1);
+                meters.paused.set(1);
                 manners.until_welcome().await;
-                metrics.paused.set(0);
+                meters.paused.set(0);
                 dialler.stagger();
             }
             let mut connection = tokio::select! {
@@ -57,18 +57,18 @@ pub fn run(
                 () = manners.until_unwelcome() => continue,
             };
             tracing::info!(anchor = %connection.anchor, "joined");
-            metrics.joins.inc();
-            metrics.joined.set(1);
+            meters.joins.inc();
+            meters.joined.set(1);
             // New queues each time, so that no draft reaches an anchor that did not ask for it.
             let (jobs, queued_jobs) = blocking::sync_channel(QUEUED_JOBS);
             let (drafts, queued_drafts) = mpsc::channel(QUEUED_DRAFTS);
             let model = tokio::task::spawn_blocking(move || draft(drafting, &queued_jobs, &drafts));
             let lost = tokio::select! {
-                Err(lost) = carry(&mut connection, jobs, queued_drafts, &metrics) => lost,
+                Err(lost) = carry(&mut connection, jobs, queued_drafts, &meters) => lost,
                 () = manners.until_unwelcome() => Lost::Unwelcome,
             };
             tracing::info!(anchor = %connection.anchor, "left: {lost}");
-            metrics.joined.set(0);
+            meters.joined.set(0);
             dialler.part(connection, &lost);
             drafting = model.await.expect("the draft model does not panic");
         }
@@ -80,18 +80,18 @@ async fn carry(
     connection: &mut Connection,
     jobs: blocking::SyncSender<Job>,
     mut drafts: mpsc::Receiver<Draft>,
-    metrics: &Metrics,
+    meters: &Meters,
 ) -> Result<Infallible, Lost> {
     loop {
         tokio::select! {
             job = connection.next_job() => {
                 let job = job?;
-                metrics.jobs.inc_by(matches!(job, Job::Start { .. }).into());
+                meters.jobs.inc_by(matches!(job, Job::Start { .. }).into());
                 jobs.try_send(job).map_err(|_| Lost::Behind)?;
             }
             draft = drafts.recv() => {
                 connection.send(draft.ok_or(Lost::Behind)?).await?;
-                metrics.drafts.inc();
+                meters.drafts.inc();
             }
         }
     }

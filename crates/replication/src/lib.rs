@@ -22,7 +22,7 @@ mod floor;
 mod life;
 mod machine;
 mod members;
-mod metrics;
+mod meters;
 mod network;
 mod node;
 mod raft;

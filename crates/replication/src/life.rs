@@ -17,7 +17,7 @@ use crate::applier::{Applier, Raft};
 use crate::error::Alarm;
 use crate::floor::Floor;
 use crate::machine::Opaque;
-use crate::metrics::Metrics;
+use crate::meters::Meters;
 use crate::network::others::Others;
 use crate::node::Node;
 use crate::raft::{self, LEASE, Runtime, TICK};
@@ -55,7 +55,7 @@ pub(crate) async fn start(
         floor: Floor::default(),
         standing: watch::Sender::default(),
         listings,
-        metrics: Metrics::new(),
+        meters: Meters::new(),
         alarm,
         stop,
         applier,
@@ -69,7 +69,7 @@ async fn run(node: Arc<Node>, writer: Writer, image: Option<StoredImage>) {
     let error = tokio::select! {
         biased;
         () = node.stop.cancelled() => None,
-        error = writer.run(node.metrics.sync_seconds.clone()) => Some(error),
+        error = writer.run(node.meters.sync_seconds.clone()) => Some(error),
         error = node.alarm.raised() => Some(error),
         Err(error) = take_part(&node, image) => Some(error),
     };

@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 use crate::applier::{Applier, Raft};
 use crate::error::Alarm;
 use crate::floor::Floor;
-use crate::metrics::Metrics;
+use crate::meters::Meters;
 use crate::network::messages::Report;
 use crate::network::others::Others;
 use crate::storage::Log;
@@ -32,7 +32,7 @@ pub(crate) struct Node {
     pub(crate) standing: watch::Sender<Standing>,
     /// The membership as of the last entry in the log. Empty until Raft runs.
     pub(crate) listings: watch::Sender<BTreeMap<AnchorId, Listing>>,
-    pub(crate) metrics: Metrics,
+    pub(crate) meters: Meters,
     pub(crate) alarm: Alarm,
     pub(crate) stop: CancellationToken,
     pub(crate) applier: Applier,
@@ -53,8 +53,8 @@ impl Node {
             if let Some(leader) = standing.leader.filter(|_| standing.leader != old.leader) {
                 tracing::info!(term = standing.term, "{leader} leads the ledger");
             }
-            self.metrics.leader.set((standing.leader == Some(self.settings.id)).into());
-            self.metrics.term.set(standing.term as i64);
+            self.meters.leader.set((standing.leader == Some(self.settings.id)).into());
+            self.meters.term.set(standing.term as i64);
             *standing != old
         });
     }

@@ -106,6 +106,6 @@ impl<M: Machine> Replica<M> {
 
     /// Adds this replica's metrics.
     pub fn register(&self, registry: &mut Registry) {
-        self.node.metrics.register(registry);
+        self.node.meters.register(registry);
     }
 }

@@ -72,7 +72,7 @@ impl FromStr for Shard {
     }
 }
 
-struct Metrics {
+struct Meters {
     joined: Gauge,
     connected: Gauge,
     strangers: Counter,
@@ -83,7 +83,7 @@ struct Shared {
     settings: Settings,
     network: Arc<dyn Network>,
     started: Instant,
-    metrics: Metrics,
+    meters: Meters,
 }
 
 /// One place in the fleet, held by one peer after another.
@@ -102,14 +102,14 @@ pub fn run(
     registry: &mut Registry,
 ) -> impl Future<Output = Result<Infallible, Refused>> + use<> {
     let registry = registry.sub_registry_with_prefix("draftmesh_fleet");
-    let metrics = Metrics {
+    let meters = Meters {
         joined: add(registry, "peers_joined", "Peers of the file that have ever got in"),
         connected: add(registry, "peers_connected", "Peers that are joined now"),
         strangers: add(registry, "strangers", "Peers that replaced others"),
         outputs: add(registry, "messages", "Drafts and breaches sent"),
     };
     async move {
-        let shared = Arc::new(Shared { settings, network, started: Instant::now(), metrics });
+        let shared = Arc::new(Shared { settings, network, started: Instant::now(), meters });
         let Settings { fleet, shard, seed, .. } = &shared.settings;
         let mut seeds = SmallRng::seed_from_u64(*seed);
         let peers = fleet.peers.iter().flat_map(|class| std::iter::repeat_n(class, class.count));
@@ -133,7 +133,7 @@ impl Seat {
                 Behaviour::SlowLoris => self.trickle().await,
                 _ => self.live().await?,
             }
-            self.shared.metrics.strangers.inc();
+            self.shared.meters.strangers.inc();
         }
     }
 
@@ -150,13 +150,13 @@ impl Seat {
             let mut connection = dialler.join().await?;
             peer.reconnect(Instant::now().into_std());
             self.count_as_joined();
-            shared.metrics.connected.inc();
+            shared.meters.connected.inc();
             let ended = tokio::select! {
                 biased;
                 () = &mut churned => None,
-                ended = converse(&mut connection, &mut peer, &class, &shared.metrics) => Some(ended),
+                ended = converse(&mut connection, &mut peer, &class, &shared.meters) => Some(ended),
             };
-            shared.metrics.connected.dec();
+            shared.meters.connected.dec();
             match ended {
                 Some(Err(lost)) => dialler.part(connection, &lost),
                 None if self.random.random() => break self.vanish(connection),
@@ -206,7 +206,7 @@ impl Seat {
 
     fn count_as_joined(&mut self) {
         if !std::mem::replace(&mut self.has_joined, true) {
-            self.shared.metrics.joined.inc();
+            self.shared.meters.joined.inc();
         }
     }
 }
@@ -216,7 +216,7 @@ async fn converse(
     connection: &mut Connection,
     peer: &mut SimulatedPeer,
     class: &Class,
-    metrics: &Metrics,
+    meters: &Meters,
 ) -> Result<(), Lost> {
     match class.behaviour {
         Behaviour::Deaf => {
@@ -247,7 +247,7 @@ async fn converse(
                 Output::Bytes(bytes) => connection.io().write_all(&bytes).await?,
                 Output::HangUp => return Ok(()),
             }
-            metrics.outputs.inc();
+            meters.outputs.inc();
         }
         alarm.as_mut().reset(peer.wake_at().map_or(now + YEAR, Instant::from_std));
     }

@@ -11,7 +11,7 @@ use protocol::serving::Refusal;
 
 use crate::state::{Event, State};
 
-pub(crate) struct Metrics {
+pub(crate) struct Meters {
     pub serving: Gauge,
     commit_seconds: Histogram,
     running_streams: Gauge,
@@ -25,7 +25,7 @@ pub(crate) struct Metrics {
     refusals: Labelled<Counter>,
 }
 
-impl Metrics {
+impl Meters {
     pub(crate) fn new(registry: &mut Registry) -> Self {
         let registry = registry.sub_registry_with_prefix("draftmesh");
         let serving = add(registry, "serving", "1 while this anchor can serve gateways");
