@@ -12,7 +12,7 @@ Three libFuzzer targets in `fuzz/` cover what strangers can send. They are outsi
 
 | target | input | goes through | must hold |
 |---|---|---|---|
-| `http` | a connection's bytes, or a body | hyper, the router, the parser, the tokenizer and sampler, the reply's writer | no panic; `/health` is 200 afterwards |
+| `http` | a connection's bytes, or a body for all three APIs | hyper, the router, the quotas, the parser, the tokenizer and sampler, the reply's writer | no panic; `/health` is 200 afterwards |
 | `from_peer` | peers' raw, damaged and honest drafts, among passes, hand-overs and reconnections | the decoder, the engine, the stand-in | no panic; every token is `generate`'s |
 | `to_peer` | an anchor's raw and sound jobs, among a peer's steps | the decoder, `Drafting`, the draft model | no panic; every draft is within the protocol's bounds |
 
@@ -31,8 +31,33 @@ One process for 60 s, and then, at aa32e5a, two processes for 240 s on the corpu
 These are short runs, and their inputs stayed small: under 500 bytes, 600 bytes and 2 KB. They say little about long
 bodies or large trees.
 
+### Before the release
+At 1e96f2e, for eight minutes from no corpus but `http`'s eight seeds. Each target's processes shared a corpus, and one of them ran
+with `-len_control=0`, so that its inputs were long from the start.
+
+| target | processes | inputs in all | edges covered | longest input kept | found |
+|---|---|---|---|---|---|
+| `http` | 3 | 1,188,000 | 12,307 | 8 KB | nothing |
+| `from_peer` | 3 | 1,508,000 | 2,325 | 4 KB | nothing |
+| `to_peer` | 2 | 7,518,000 | 1,115 | 15 KB | nothing |
+
+Until then `http` sent bodies only to Chat Completions, and its anchors answered no errand, so it could never have read a response again.
+To see what it reaches now, the 11,000 inputs that it kept were replayed through a gateway that printed each route and status:
+
+| route | served | 400 | 429 |
+|---|---|---|---|
+| `POST /v1/chat/completions` | 143 | 3,863 | 0 |
+| `POST /v1/completions` | 558 | 4,055 | 76 |
+| `POST /v1/responses` | 3,439 | 6,171 | 499 |
+| `GET /v1/responses/ID` | 3,089 | 146 | 0 |
+| `POST /v1/responses/ID/cancel` | 1,220 | 0 | 0 |
+| `DELETE /v1/responses/ID` | 813 | 0 | 0 |
+| `DELETE /v1/completions` | 101 | 14 | 19 |
+
+A body near the limit of 512 KiB is still beyond these runs, and so is more than one connection at a time.
+
 ## Can they find anything?
-One bug was planted for each, and each target started again with no corpus but `http`'s four seeds.
+One bug was planted for each, and each target started again with no corpus but the four seeds that `http` then had.
 
 | planted | found after |
 |---|---|
