@@ -153,3 +153,6 @@ key got 429. An opening now holds its request's place in the key's quota, and th
 ## The ledger looked at `max_tokens` to choose which stream to move
 Found by reading. It spared streams with under 64 tokens to go, which a real reply does not announce, and which the benchmark forbids a
 scheduler to use. The rule is gone.
+## An anchor that restarted with a smaller cache could run nothing
+Found by reading. It kept its streams, and one that was now larger than the whole cache stood at the head of the queue for ever. The
+ledger now drains an anchor while it holds more than it can cache, and the queue passes over a stream that could never fit.

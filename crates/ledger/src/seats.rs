@@ -96,6 +96,11 @@ impl Seats {
         !self.members().any(|other| other.id != anchor && other.is_at_work())
     }
 
+    /// Whether it has restarted with a cache that is too small for the streams that it kept.
+    pub(crate) fn is_overfull(&self, anchor: AnchorId) -> bool {
+        self.0.get(&anchor).is_some_and(|seat| seat.reserved > seat.cache_tokens)
+    }
+
     pub(crate) fn can_take(&self, anchor: AnchorId, tokens: u64) -> bool {
         self.0.get(&anchor).is_some_and(|seat| seat.can_take(tokens))
     }

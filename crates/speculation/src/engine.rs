@@ -95,12 +95,14 @@ impl Engine {
     }
 
     /// Gives waiting streams their slots. In order of arrival, or small streams could keep a large
-    /// one out for ever.
+    /// one out for ever. One that could never fit is passed over, until the ledger moves it.
     fn admit(&mut self) {
         let mut waiting: Vec<_> =
             self.streams.values_mut().filter(|stream| stream.slot.is_none()).collect();
         waiting.sort_by_key(|stream| stream.arrived);
-        waiting.into_iter().all(|stream| self.cache.admit(stream));
+        waiting
+            .into_iter()
+            .all(|stream| self.cache.admit(stream) || self.cache.is_too_small(stream));
     }
 
     /// The next pass, with whatever drafts have arrived. `None` if there is nothing to do.

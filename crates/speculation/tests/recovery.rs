@@ -62,3 +62,14 @@ fn a_stream_that_is_moved_twice_keeps_its_place() {
     let crowd = |number| moved(number, 200, Pause::default());
     assert!(overtakes(moved(0, 500, waited), Duration::ZERO, crowd));
 }
+
+#[test]
+fn a_stream_that_is_larger_than_the_whole_cache_holds_up_no_other() {
+    let mut model = Target::new(Weights::built_in());
+    let scripts = Scripts::write(&mut model, 0);
+    let mut engine = Engine::new(Policy::default(), model.tokenizer(), 400, scripts);
+    let now = Instant::now();
+    engine.take(moved(0, 500, Pause::default()), now);
+    engine.take(moved(1, 200, Pause::default()), now + Duration::from_secs(1));
+    assert_eq!(engine.stream_counts(), (1, 1));
+}

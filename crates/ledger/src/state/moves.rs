@@ -31,10 +31,13 @@ impl State {
         self.rehome(orphans, events);
     }
 
-    /// Moves one stream of each anchor that is draining or leaving. At this pace none waits long
-    /// behind another to be read.
+    /// Moves one stream of each anchor that is draining, leaving or overfull. At this pace none
+    /// waits long behind another to be read.
     pub(super) fn drain(&mut self, events: &mut Vec<Event>) {
-        let giving = self.seats.members().filter(|member| member.is_giving_up_streams());
+        let giving = self
+            .seats
+            .members()
+            .filter(|it| it.is_giving_up_streams() || self.seats.is_overfull(it.id));
         let firsts = giving.filter_map(|member| self.seats.streams(member.id).next()).collect();
         self.rehome(firsts, events);
     }

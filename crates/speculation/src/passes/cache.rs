@@ -59,6 +59,11 @@ impl Cache {
         self.capacity
     }
 
+    /// Whether the stream would not fit even alone.
+    pub(crate) fn is_too_small(&self, stream: &Stream) -> bool {
+        self.room(stream) > self.capacity
+    }
+
     /// Gives the stream a slot, with as much of its text as is still cached, if there is room.
     pub(crate) fn admit(&mut self, stream: &mut Stream) -> bool {
         if self.reserved + self.room(stream) > self.capacity {

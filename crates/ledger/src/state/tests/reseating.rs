@@ -52,3 +52,16 @@ fn admission_keeps_room_for_the_failures_that_the_cluster_survives() {
     reseat(&mut cluster, 0, Reseat::Drain).unwrap();
     assert_eq!(cluster.state.seats.capacity(), CACHE_TOKENS);
 }
+
+#[test]
+fn an_anchor_that_restarts_with_a_smaller_cache_gives_up_what_no_longer_fits() {
+    let reservation = PROMPT_TOKENS as u64 + u64::from(MAX_TOKENS);
+    for (cache_tokens, loads) in [(reservation - 1, [6, 6, 0]), (2 * reservation, [5, 5, 2])] {
+        let mut cluster = Cluster::new();
+        cluster.open_many(0, 0..12);
+        let (anchor, peer_address) = (AnchorId(2), String::new());
+        cluster.apply(Command::Join(Join { anchor, peer_address, cache_tokens }));
+        cluster.run(Duration::from_secs(1), &[0, 1, 2]);
+        assert_eq!(cluster.loads(), loads);
+    }
+}
