@@ -73,3 +73,16 @@ the path. One token in fifty is in no peer's top four, and costs a whole pass. R
 peers show where the 8.3 ms goes: 8.1 with no round trip, 8.1 with four times the pool, 7.6 with instant
 reading, 6.9 with all three, and 5.4 with a drafter that is never wrong. A speed-up of 3 needs 7.3, so no
 change to the handover alone can reach it.
+
+## Why a quiet, compute-bound anchor is a little slower with peers
+
+`quiet` at the compute-bound cost ran at 0.93 to 0.95 of the no-peer arm, and once at 0.82 at p99. It is not the planner's
+choices. Rehearsed on two seeds, it takes 0.00 guesses a pass, and both arms are the same: 1.00 at p50 and at p99.
+
+What a rehearsal does not charge for is the work around a pass. A token takes under 2 ms here, and each anchor still exchanges 2,600 to
+3,700 messages a second with peers whose guesses it never uses. A tenth of a millisecond a pass would be the whole loss. Three real
+runs of one seed, in ms a token at p50 with peers, agree that drafts are not to blame: 1.79 as it is (0.91 of the no-peer arm), 1.84
+with no drafts allowed (0.98), and 1.91 with no crews (0.89). But the machine's load was 20 to 55, and the no-peer arm itself moved
+from 1.6 to 1.8, so they cannot tell the anchor's own work from the fleet's taking its cores. Two of them had a 10 s window at 1.22 and 1.23.
+
+Nothing was changed. The thing to try is to rest peers while no guess is being taken, as is done for real models.
