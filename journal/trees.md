@@ -85,4 +85,8 @@ runs of one seed, in ms a token at p50 with peers, agree that drafts are not to 
 with no drafts allowed (0.98), and 1.91 with no crews (0.89). But the machine's load was 20 to 55, and the no-peer arm itself moved
 from 1.6 to 1.8, so they cannot tell the anchor's own work from the fleet's taking its cores. Two of them had a 10 s window at 1.22 and 1.23.
 
-Nothing was changed. The thing to try is to rest peers while no guess is being taken, as is done for real models.
+**The cause** was the running mean of a pass's length, by which a peer's worth is judged. One long prompt tripled it for a moment, peers
+were seated on the strength of that, and they stayed until the reply ended. A pass now counts as at most three usual ones. On four VMs,
+each running both versions on one seed, the speed-up at p99 went from 0.88, 1.01, 0.91 and 0.97 to 1.08, 0.98, 1.05 and 1.03, and at p50
+from 0.84, 0.97, 0.98 and 0.98 to 1.00, 1.00, 0.97 and 0.93. Rehearsals of six other settings, three seeds each, moved by 0.02 or less at p50
+and both ways at p99.

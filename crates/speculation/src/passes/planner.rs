@@ -21,6 +21,9 @@ const LOAN_SECONDS_A_TOKEN: f64 = 0.0004;
 /// The policy's times were chosen for a model whose tokens cost microseconds. However dear they are,
 /// a pass may take this many drafts.
 const LEAST_DRAFTS: f64 = 16.0;
+/// A pass counts as at most this many usual ones. Where passes are too short for any peer, one long
+/// prompt would else have peers seated, and shown its text, for nothing.
+const OUTLIER: f64 = 3.0;
 
 #[derive(Debug)]
 pub(crate) struct Planner {
@@ -126,7 +129,9 @@ impl Planner {
     pub(crate) fn settle(&mut self, tally: &Tally, elapsed: Duration) -> Par {
         let tokens = tally.prompt + tally.decode + tally.drafts();
         self.cost.observe(tokens, tally.context, elapsed.as_secs_f64());
-        self.usual_pass += 0.05 * (self.cost.seconds(tokens, tally.context) - self.usual_pass);
+        let longest = OUTLIER * self.usual_pass.max(self.cost.seconds(tally.decode, tally.context));
+        let seconds = self.cost.seconds(tokens, tally.context).min(longest);
+        self.usual_pass += 0.05 * (seconds - self.usual_pass);
         let (plain, spent) = self.layout.apportion(tally, elapsed, &self.cost);
         let saved = tally.draft_accepted as f64 * plain / tally.decode.max(1) as f64;
         self.waste.settle(plain, spent, saved, self.token_seconds());
