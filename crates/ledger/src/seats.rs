@@ -89,7 +89,13 @@ impl Seats {
 
     /// Whether an anchor has streams, and another is there to take them.
     pub(crate) fn awaits_heirs(&self, anchor: AnchorId) -> bool {
-        self.streams(anchor).next().is_some() && !self.is_alone(anchor)
+        self.streams(anchor).next().is_some() && !self.is_alone(anchor) && self.most_are_staying()
+    }
+
+    /// If not, the quorum is about to go. Handing over would then gain no time, and would leave
+    /// the few that stay with everything.
+    pub(crate) fn most_are_staying(&self) -> bool {
+        2 * self.members().filter(|member| member.alive && !member.leaving).count() > self.0.len()
     }
 
     fn is_alone(&self, anchor: AnchorId) -> bool {
@@ -199,15 +205,14 @@ impl Seats {
         Some(warm.filter(|member| member.streams <= tolerated).unwrap_or(idlest).id)
     }
 
-    /// Of the anchors with room for `tokens`, the one that has least to read first.
-    /// Clients wait for that reading, so it is shared evenly even if one anchor is nearly idle.
+    /// Of the anchors with room for `tokens`, the one with the least `burden`.
     pub(crate) fn choose_heir(
         &self,
         tokens: u64,
-        to_read: impl Fn(AnchorId) -> usize,
+        burden: impl Fn(AnchorId) -> usize,
     ) -> Option<AnchorId> {
         let able = self.0.values().filter(|seat| seat.can_take(tokens)).map(|seat| &seat.member);
-        Some(able.min_by_key(|member| (to_read(member.id), member.streams))?.id)
+        Some(able.min_by_key(|member| (burden(member.id), member.streams))?.id)
     }
 
     pub(crate) fn load(&mut self, anchor: AnchorId, stream: StreamId, tokens: u64) {

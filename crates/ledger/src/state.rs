@@ -210,14 +210,15 @@ impl State {
 
         let seated = self.seats.tenure(anchor) == Some(beat.tenure);
         let leaves = beat.intent == Intent::Leave;
-        if seated && leaves {
+        if seated {
+            let member = self.seats.renew(anchor, self.now);
+            (member.drafting_power, member.peers) = (beat.drafting_power, beat.peers);
+            member.leaving |= beat.intent != Intent::Stay;
+        }
+        if seated && leaves && self.seats.most_are_staying() {
             self.seats.vacate(anchor);
             events.push(Event::Left(anchor));
             self.rehome_orphans(events);
-        } else if seated {
-            let member = self.seats.renew(anchor, self.now);
-            (member.drafting_power, member.peers) = (beat.drafting_power, beat.peers);
-            member.leaving |= beat.intent == Intent::HandOver;
         }
         if let Some(tick) = beat.tick {
             self.tick(anchor, tick, events);

@@ -27,40 +27,43 @@ impl State {
     /// tick, so that no anchor is ever given more than it can cache.
     pub(super) fn rehome_orphans(&mut self, events: &mut Vec<Event>) {
         let dead = self.seats.members().filter(|member| !member.alive);
-        let orphans = dead.flat_map(|member| self.seats.streams(member.id)).collect();
-        self.rehome(orphans, events);
+        let orphans = dead.flat_map(|member| self.seats.streams(member.id));
+        let (of_outage, of_failover) = orphans.partition(|id| self.running[id].is_in_outage());
+        // What an outage has left is read last, so it has no say in where the others go.
+        self.spread(of_failover, is_read_first, events);
+        self.spread(of_outage, |stream| stream.halt.is_some(), events);
     }
 
-    /// Moves one stream of each anchor that is draining, leaving or overfull. At this pace none
-    /// waits long behind another to be read.
+    /// Moves one stream of each anchor that is draining, leaving or overfull. There is no hurry, so
+    /// it waits for the anchor that holds least, and a rolling restart heaps nothing on the last.
     pub(super) fn drain(&mut self, events: &mut Vec<Event>) {
         let giving = self
             .seats
             .members()
             .filter(|it| it.is_giving_up_streams() || self.seats.is_overfull(it.id));
-        let firsts = giving.filter_map(|member| self.seats.streams(member.id).next()).collect();
-        self.rehome(firsts, events);
+        let firsts: Vec<_> = giving.filter_map(|it| self.seats.streams(it.id).next()).collect();
+        for id in firsts {
+            let (held, backlogs) = (self.text_of(|_| true), self.text_of(is_read_first));
+            let tokens = self.running[&id].application.reservation();
+            if let Some(heir) = self.seats.choose_heir(tokens, |anchor| held.0[&anchor])
+                && backlogs.0[&heir] < 2 * BACKLOG_TOKENS
+            {
+                self.bequeath(id, heir, events);
+            }
+        }
     }
 
-    /// What an outage has left is read last, so it has no say in where the other streams go.
-    fn rehome(&mut self, streams: Vec<StreamId>, events: &mut Vec<Event>) {
-        let (of_outage, of_failover) =
-            streams.into_iter().partition(|id| self.running[id].is_in_outage());
-        self.spread(of_failover, |it| it.halt.is_some() && !it.is_in_outage(), events);
-        self.spread(of_outage, |it| it.halt.is_some(), events);
-    }
-
-    /// Gives each stream to the anchor with the least text that is `read_first`.
+    /// Gives each stream to the anchor with the least text that is `ahead` of it.
     fn spread(
         &mut self,
         mut streams: Vec<StreamId>,
-        read_first: fn(&Running) -> bool,
+        ahead: fn(&Running) -> bool,
         events: &mut Vec<Event>,
     ) {
         if streams.is_empty() {
             return;
         }
-        let mut backlogs = self.text_of(read_first);
+        let mut backlogs = self.text_of(ahead);
         // The longest first, so that the short ones can even out what each heir has to read.
         streams.sort_by_cached_key(|id| Reverse(self.running[id].text_tokens()));
         for id in streams {
@@ -173,6 +176,11 @@ impl Amounts {
     fn iter(&self) -> impl Iterator<Item = (AnchorId, usize)> {
         self.0.iter().map(|(&anchor, &tokens)| (anchor, tokens))
     }
+}
+
+/// It waits to be read, and not because of an outage.
+fn is_read_first(stream: &Running) -> bool {
+    stream.halt.is_some() && !stream.is_in_outage()
 }
 
 /// Its client is waiting in mid-sentence for its owner to read it.

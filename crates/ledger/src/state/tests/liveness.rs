@@ -141,12 +141,17 @@ fn a_stopping_anchor_gives_up_a_stream_a_tick_and_is_at_work_again_once_restarte
 }
 
 #[test]
-fn anchors_that_all_stop_do_not_wait_for_each_other() {
-    let mut cluster = busy();
-    for anchor in 0..3 {
-        cluster.apply(Command::Beat(Beat { intent: Intent::HandOver, ..cluster.beat(anchor) }));
+fn anchors_that_stop_together_wait_for_no_one_and_keep_their_streams() {
+    for stopping in [1..3, 0..3] {
+        let mut cluster = busy();
+        for intent in [Intent::HandOver, Intent::Leave] {
+            for anchor in stopping.clone() {
+                cluster.apply(Command::Beat(Beat { intent, ..cluster.beat(anchor) }));
+            }
+            assert!(stopping.clone().all(|it| !cluster.state.seats.awaits_heirs(AnchorId(it))));
+        }
+        assert_eq!(cluster.loads(), [10, 10, 10]);
     }
-    assert!((0..3).all(|anchor| !cluster.state.seats.awaits_heirs(AnchorId(anchor))));
 }
 
 #[test]
@@ -211,4 +216,12 @@ fn the_fullest_anchor_is_relieved_by_the_middling_one_while_the_emptiest_is_busy
     cluster.open_many(0, 300..310);
     cluster.run(TICK, &[0, 1, 2]);
     assert_eq!(cluster.loads(), [91, 149, 10]);
+}
+
+#[test]
+fn a_rolling_restart_gives_nothing_to_the_anchor_that_holds_half() {
+    let mut cluster = after_a_failover();
+    cluster.apply(Command::Beat(Beat { intent: Intent::HandOver, ..cluster.beat(1) }));
+    cluster.run(10 * TICK, &[0, 1, 2]);
+    assert_eq!(cluster.loads(), [149, 147, 4], "no more move until those have been read");
 }
