@@ -25,8 +25,9 @@ use crate::{Append, Application, Duties, Follower, Member, Settings};
 
 /// A lost quorum is noticed far sooner. This bounds the wait on one that has merely stalled.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long a stopping anchor gives up its streams one by one. The rest then move together.
-const HANDOVER_TIME: Duration = Duration::from_secs(5);
+/// How long a stopping anchor may give up its streams one by one. Any that are left then move
+/// together. At the peak it takes 5 s, and twice that just after another anchor has been restarted.
+const HANDOVER_TIME: Duration = Duration::from_secs(12);
 /// For each later step of leaving. Without a quorum there is no one to hand anything to.
 const LEAVING_TIMEOUT: Duration = Duration::from_secs(1);
 

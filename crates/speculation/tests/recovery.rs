@@ -73,3 +73,11 @@ fn a_stream_that_is_larger_than_the_whole_cache_holds_up_no_other() {
     engine.take(moved(1, 200, Pause::default()), now + Duration::from_secs(1));
     assert_eq!(engine.stream_counts(), (1, 1));
 }
+
+#[test]
+fn new_prompts_give_way_only_to_a_failover_that_is_close_to_its_limit() {
+    for (waited, gets_through) in [(1, true), (4, false), (8, true)] {
+        let crowd = |number| moved(number, 200, Pause::default());
+        assert_eq!(overtakes(new(0, 50), Duration::from_secs(waited), crowd), gets_through);
+    }
+}

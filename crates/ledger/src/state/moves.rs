@@ -77,12 +77,12 @@ impl State {
     }
 
     /// Lets idle anchors help one that has far more to read again, as it has after restarting with
-    /// its streams. One that holds too much already is no help: it may be the next to fail.
+    /// its streams. One that holds well over its share is no help: it may be the next to fail.
     pub(super) fn share_reading(&mut self, events: &mut Vec<Event>) {
         let (mut held, mut backlogs) = (self.text_of(|_| true), self.text_of(is_interrupted));
-        let too_much = held.too_much();
+        let enough = held.even_share() + SLACK_TOKENS;
         while let Some((busiest, most)) = backlogs.most()
-            && let Some((heir, least)) = backlogs.least(|anchor| held.0[&anchor] < too_much)
+            && let Some((heir, least)) = backlogs.least(|anchor| held.0[&anchor] < enough)
             && most - least > UNEVEN_BACKLOG_TOKENS
             && let Some(id) =
                 self.last_to_be_read(busiest, heir, (most - least) / 2, is_interrupted)
@@ -99,7 +99,9 @@ impl State {
     /// many seconds after the other has returned.
     pub(super) fn even_out(&mut self, events: &mut Vec<Event>) {
         let held = self.text_of(|_| true);
-        let Some((fullest, most)) = held.most().filter(|&(_, most)| most > held.too_much()) else {
+        // This is more than chance gives an anchor.
+        let too_much = held.even_share() * 9 / 8 + SLACK_TOKENS;
+        let Some((fullest, most)) = held.most().filter(|&(_, most)| most > too_much) else {
             return;
         };
         let backlogs = self.text_of(|stream| !is_flowing(stream));
@@ -167,10 +169,8 @@ impl Amounts {
         self.iter().filter(|&(anchor, _)| among(anchor)).min_by_key(|&(_, tokens)| tokens)
     }
 
-    /// An eighth more than an even share, and some slack, is more than chance gives an anchor.
-    fn too_much(&self) -> usize {
-        let share = self.0.values().sum::<usize>() / self.0.len().max(1);
-        share + share / 8 + SLACK_TOKENS
+    fn even_share(&self) -> usize {
+        self.0.values().sum::<usize>() / self.0.len().max(1)
     }
 
     fn iter(&self) -> impl Iterator<Item = (AnchorId, usize)> {
