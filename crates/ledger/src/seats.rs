@@ -14,6 +14,9 @@ pub(crate) const LEASE: Duration = Duration::from_millis(400);
 /// What is left of the old leader's lease after an election. The ledger's clock stood still while
 /// the others waited for it, so it has already been silent for longer than that clock shows.
 pub(crate) const DEPOSED_LEASE: Duration = Duration::from_millis(150);
+/// The lease of an anchor that has stopped with its streams. It runs only once there is a quorum
+/// again, and the anchors that make one do not all join at the same instant.
+const RETURNING_LEASE: Duration = Duration::from_secs(2);
 /// Anchors that restart within this much of the ledger's time were down together.
 const TOGETHER: Duration = Duration::from_secs(1);
 
@@ -89,13 +92,13 @@ impl Seats {
 
     /// Whether an anchor has streams, and another is there to take them.
     pub(crate) fn awaits_heirs(&self, anchor: AnchorId) -> bool {
-        self.streams(anchor).next().is_some() && !self.is_alone(anchor) && self.most_are_staying()
+        self.streams(anchor).next().is_some() && !self.is_alone(anchor) && !self.is_closing_down()
     }
 
-    /// If not, the quorum is about to go. Handing over would then gain no time, and would leave
-    /// the few that stay with everything.
-    pub(crate) fn most_are_staying(&self) -> bool {
-        2 * self.members().filter(|member| member.alive && !member.leaving).count() > self.0.len()
+    /// With no standby left the quorum is about to go. Handing over would then gain no time, and
+    /// would leave one anchor with everything.
+    pub(crate) fn is_closing_down(&self) -> bool {
+        self.members().filter(|member| member.alive && !member.leaving).count() < 2
     }
 
     fn is_alone(&self, anchor: AnchorId) -> bool {
@@ -178,8 +181,12 @@ impl Seats {
         &mut seat.member
     }
 
+    pub(crate) fn await_return(&mut self, anchor: AnchorId, now: Duration) {
+        self.seat(anchor).lease_ends = now + RETURNING_LEASE;
+    }
+
     pub(crate) fn depose(&mut self, leader: AnchorId, now: Duration) {
-        if let Some(seat) = self.0.get_mut(&leader) {
+        if let Some(seat) = self.0.get_mut(&leader).filter(|seat| !seat.member.leaving) {
             seat.lease_ends = seat.lease_ends.min(now + DEPOSED_LEASE);
         }
     }

@@ -209,21 +209,29 @@ impl State {
         beat.cancelled.into_iter().for_each(|stream| self.end(stream, End::Cancelled));
 
         let seated = self.seats.tenure(anchor) == Some(beat.tenure);
-        let leaves = beat.intent == Intent::Leave;
+        let stays = seated && beat.intent != Intent::Leave;
         if seated {
             let member = self.seats.renew(anchor, self.now);
             (member.drafting_power, member.peers) = (beat.drafting_power, beat.peers);
             member.leaving |= beat.intent != Intent::Stay;
         }
-        if seated && leaves && self.seats.most_are_staying() {
-            self.seats.vacate(anchor);
-            events.push(Event::Left(anchor));
-            self.rehome_orphans(events);
+        if seated && !stays {
+            self.leave(anchor, events);
         }
         if let Some(tick) = beat.tick {
             self.tick(anchor, tick, events);
         }
-        if seated && !leaves { Outcome::Seated(beat.tenure) } else { Outcome::Unseated }
+        if stays { Outcome::Seated(beat.tenure) } else { Outcome::Unseated }
+    }
+
+    fn leave(&mut self, anchor: AnchorId, events: &mut Vec<Event>) {
+        if self.seats.is_closing_down() {
+            self.seats.await_return(anchor, self.now);
+        } else {
+            self.seats.vacate(anchor);
+            events.push(Event::Left(anchor));
+            self.rehome_orphans(events);
+        }
     }
 
     fn append(&mut self, append: &Append) -> Result<(), Rejection> {

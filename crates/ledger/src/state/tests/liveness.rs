@@ -225,3 +225,19 @@ fn a_rolling_restart_gives_nothing_to_the_anchor_that_holds_half() {
     cluster.run(10 * TICK, &[0, 1, 2]);
     assert_eq!(cluster.loads(), [149, 147, 4], "no more move until those have been read");
 }
+
+#[test]
+fn anchors_that_stopped_together_are_not_evicted_for_returning_a_moment_apart() {
+    let mut cluster = busy();
+    for intent in [Intent::HandOver, Intent::Leave] {
+        for anchor in [0, 1] {
+            cluster.apply(Command::Beat(Beat { intent, ..cluster.beat(anchor) }));
+        }
+    }
+    cluster.join(1);
+    cluster.term += 1;
+    cluster.run(2 * LEASE, &[2, 1]);
+    assert_eq!(cluster.alive(), [0, 1, 2]);
+    cluster.run(4 * LEASE, &[2, 1]);
+    assert_eq!(cluster.alive(), [1, 2]);
+}
