@@ -156,3 +156,10 @@ scheduler to use. The rule is gone.
 ## An anchor that restarted with a smaller cache could run nothing
 Found by reading. It kept its streams, and one that was now larger than the whole cache stood at the head of the queue for ever. The
 ledger now drains an anchor while it holds more than it can cache, and the queue passes over a stream that could never fit.
+
+## Stopping two anchors left the third with nearly everything
+An independent check found it, by then killing the third: gaps of 5.0 to 5.9 s. It took three tries to mend, and the first made one case worse
+([failover.md](failover.md#no-orderly-stop-may-heap-streams-on-one-anchor)).
+
+## A power cut could undo a revocation
+Found by reading. `secrets` synced the new file but not the folder in which it was renamed. It now does; no test cuts the power there.

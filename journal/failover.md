@@ -74,7 +74,32 @@ no one's reading, and any anchor with time to spare relieves it.
 - *Calling every unnoticed restart an outage* is simpler than waiting for a second anchor to restart. But an anchor is back in
   0.2 s, well within its lease, so one short kill would often be taken for an outage, and its streams would lose their bound.
 
-**What is left.** The 4.86 and 4.47 of seed 1200 are not failovers. In the first, which was traced, a client had hung up just as the
-outage began, came back 6 ms after it ended, got two tokens from before it, and then waited for its stream to be read. The checker rightly
-knows nothing of that, and such a wait could pass 5 s. The other figures are the death of an anchor that still held nearly half of all text,
-2 to 4 s after another had returned. The returning one is then reading nearly every new prompt, so it cannot take text much faster.
+The 4.86 and 4.47 of seed 1200 are not failovers. In the first, which was traced, a client had hung up just as the outage began, came back
+6 ms after it ended, got two tokens from before it, and then waited for its stream to be read. That is the outage's own pause.
+
+## No orderly stop may heap streams on one anchor
+
+An independent check then broke the limit twice more, at 107% of `peak`, by stopping two anchors and killing the third 1 to 3 s after they
+were back. A pause is about 0.6 s, and a second for each 27,000 tokens that the lost anchor held; so half of all text takes 4.5 s, and no
+more than that may ever be left on one anchor.
+
+| the longest gap, in seconds | as above | `16047db` | `57aecfc` | `131e03f` |
+|---|---|---|---|---|
+| two stopped together | **5.89** | **5.58**, 4.93, 4.78 | 4.90, 4.94 | 4.60, 4.59, 4.62 |
+| two restarted in turn | **5.03** | **5.57**, **5.58**, **5.59** | 4.10, 4.23, 4.33 | 4.22 |
+
+- **Together**, both had handed everything to the third. Now they keep their streams when no standby would be left (`16047db`). That was not
+  enough, because the one that rejoined a moment later was evicted, so they are also waited for longer (`131e03f`).
+- **In turn**, the second had shared its streams between one anchor that held nothing and one that held half. Now each stream waits for the
+  anchor that holds least (`16047db`). *That made it worse:* the emptiest is busy with every new prompt, so after the 5 s that a hand-over
+  was allowed, half was left, and was dumped on both. I had guessed that the choice of heir was the fault; a timeline of what each anchor held showed
+  that it was the deadline. It is now 12 s (`57aecfc`). A lone stop takes 4 to 6 s, and the second of two takes 7 to 9.
+- With `57aecfc` came three small margins, which were not measured apart. A pass that reads only an outage's text is half as long, since a
+  failover must wait it out. New prompts give up their 7% of a pass while a failover is close to the limit. And an anchor helps another to
+  read only up to 16,000 tokens over its share.
+
+At `131e03f` seeds 1200, 1203 and 1204 above gave 3.61, 3.92 and 4.19, and seed 1105 gave 4.36.
+
+**What is left.** A crash cannot be paced. If a second anchor crashes just after the first has returned, the third holds two thirds of all text
+for some seconds, and its own crash then could pass 5 s. No run has drawn that, but nothing prevents it: the limit is for the usual third of the
+streams, and holds up to about half.
