@@ -138,8 +138,59 @@ The other four faults cut a gateway from an anchor twice, killed one, and cut th
 that last one hear nothing until they give up, since it sends no reset; the others resume. The disks and logs were not
 searched in these runs. No run, on one machine or on eight, showed a wrong, lost or repeated token, or progress with no quorum.
 
-## Still open
-The limit of 5 s at `peak` holds for a loss by itself, but not always for one that comes within seconds of an outage. After
-every anchor has restarted, each has about 6 s of its own text to read again, and a dead one's streams wait for part of that.
-So it was in seed 1105, where a SIGTERM came 2.8 s after a blackout. That is one run in the 15 at `peak` since 5a4293f, and
-nothing since has addressed it. A lone loss left 1.2 s to spare on 8 VMs; with faults 2 to 4 s apart, passing runs came as near as 4.9 s.
+## Two more independent checks
+Each was by someone who had written none of the system. Besides `chaos`, they scripted faults that it lacks, pressed with `chaos load`
+and judged with `chaos check`. Those runs had a second client, with rules of its own for responses, completions, quotas and erasure, and a second
+search of disks and logs. Neither the scripts nor that client are in the repository. Runs are at `peak` on an idle VM of 8 cores unless they
+say otherwise. Figures are the longest gap, in seconds, that no outage or gateway's fault excuses; bold runs broke a rule.
+**None of the 45 runs showed a wrong, lost or repeated token.**
+
+### The first, while the code still changed
+Runs at `peak` or overload compared 1.0 to 1.7 million tokens, and twice that on 8 VMs.
+
+| commit | seeds |
+|---|---|
+| `739af3c` | all faults: 3001 3.99, quiet 3002 0.66, overload 3003. SIGTERMs together, 3004: 5.15, in an outage's own pause. Rolling restarts 3005 2.89; long pauses 3006 3.19; 8 VMs 3010 3.45 |
+| `4991063` | **stop two, kill the third, 3020: 5.89, 75 times**. Blackouts 3022 4.07, 3023 4.51; quiet 3021 under 0.3, 3024 0.78; nasty fleet 3025 3.63 |
+| `5ab84e0` | **roll two, kill the third, 3030: 5.03, 17 times**. Overload 3031; a hung model 3032 |
+| `16047db` | **3020 5.58, 7 times; 3030 5.57, 32 times**. 3004 2.32; 3005 3.28; all faults 3040 4.73, quiet 3041 0.64. **8 VMs 3010: 3.52, and 7 `Finishes`** |
+
+[failover.md](failover.md#no-orderly-stop-may-heap-streams-on-one-anchor) tells how 3020 and 3030 were mended. The 7 streams broke 2 to 3 ms
+before the recorded time of their gateway's kill, which was rounded to 0.1 s. This check also found that a request which races its own twin can get 429
+at a quota of one; api.md now says so.
+
+### The second, at `131e03f`
+Each run was made once.
+
+| faults | seed | million tokens | longest gap |
+|---|---|---|---|
+| all 21 | 1105; **4101** | 1.17; 1.18 | 4.62; **3.87, misjudged as 13.34** |
+| all 21: nasty fleet; quiet; overload | 4103; 4104; 4102 | 1.11; 0.17; 1.31 | 4.04; 0.65; 9.09 (no limit) |
+| stop two, kill the third | 3020; 4107 | 1.57; 1.60 | 4.29; 4.46 |
+| roll two, kill the third | 3030; 4106; 4109 | 1.50 each | 4.18; 4.29; 4.09 |
+| SIGTERMs together, or with no quorum | 3004 | 1.41 | 0.77 |
+| rolling restarts, some cut short: peak; quiet; overload | 3005; 4108; **4110** | 1.58; 0.22; 1.83 | 3.15; 0.33; 8.53 (no limit), **4 `Available`** |
+| one anchor paused for 75 s, then all for 70 s | **4111** | 1.11 | 2.76, **and an anchor exited** |
+| crashes in turn, 0, 1, 2 and 3 s after all serve | **4113**; 4114; 4115; 4116 | 1.16; 1.29; 1.36; 1.43 | **6.07, 164 times**; 4.85; 4.24; 4.00 |
+| 2,400 more peers at once, another fingerprint, and anchors added, drained and removed | 4105 | 1.91 | 0.44; 3.38 at a kill |
+| 8 VMs: 23 faults, with partitions, power cuts, and slow, full and wiped disks | 3010 | 2.76 | 3.43 |
+| 8 VMs: power cuts and a partition, during and after hand-overs | 4112 | 1.50 | 3.26 |
+
+What failed, as it stood at that commit:
+- **4113.** Each anchor was down for 6 s, and the next was killed as soon as it served again. All seven rounds passed 5 s.
+- **4111.** On waking, one anchor exited with `a write took over 60s`, since that limit counts time in which the process was stopped. The other two served on.
+- **4101** is the checker's error. A racing client had two connections, and its resume of one was joined to the last token of the other.
+  That chat's true gap was 3.49 s. The error could also hide a gap, so the racers of every run but 4113 to 4116 were measured again. None broke its limit.
+- **4110.** Four long replies that were not streamed outlasted the client's patience of 90 s. Streamed ones took up to 133 s in the same run, and
+  finished. No speed is promised under overload, but that those four would have ended was not shown.
+
+A leader also logged `cannot reach` ten times a second while an anchor was down. An outage's own pause reached 11.7 s, of which the outage
+was 3.2, when an anchor was killed 3 s after it.
+
+| a test that had been changed | judged |
+|---|---|
+| the gateway's kill, dated 100 ms earlier after those 7 `Finishes` | justified, since clocks differed by 40 ms, but more lenient. The killer now asks the clients' machine for the time just before it kills, with no allowance; 3010 above passed so |
+| a hung model, with a longer retention | as strict. Replies were erased before the test read them; with the watchdog put off, it fails |
+| anchors that stop together | stricter: the old case, and two of three, and that no stream moves |
+| two expected values in `liveness.rs`, corrected after their first run | right. The pause is one lease, and the stream that the fullest anchor loses is moved by evening out. Both fail when what they test is taken out |
+| the rest since `239b587` | additions, or the same assertions on new types. The checker did not change |
