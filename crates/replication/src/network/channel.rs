@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 use link::{Link, Links, Purpose, Receiver, Sender};
 use model::Fingerprint;
@@ -28,6 +28,8 @@ pub(super) struct Route {
     pub(super) address: Address,
     /// When the other replica last answered anything.
     pub(super) heard: watch::Sender<Option<Instant>>,
+    /// What the log last said of this route. Its channels come and go, and must not each repeat it.
+    pub(super) last_complaint: Arc<Mutex<String>>,
     pub(super) stop: CancellationToken,
 }
 
@@ -54,11 +56,10 @@ impl Channel {
 
 impl Route {
     async fn carry(self, mut queued: mpsc::Receiver<Queued>) {
-        let mut last_complaint = String::new();
         while let Some(first) = queued.recv().await {
             let error = match self.links.dial(&self.address, Purpose::Replication).await {
                 Ok(link) => {
-                    last_complaint.clear();
+                    lock(&self.last_complaint).clear();
                     let Err(error) = self.converse(link, first, &mut queued).await else { return };
                     error
                 }
@@ -66,9 +67,10 @@ impl Route {
             };
             // What was queued behind a lost request must not arrive as if nothing were missing.
             while queued.try_recv().is_ok() {}
-            if error.to_string() != last_complaint {
+            let mut last_complaint = lock(&self.last_complaint);
+            if error.to_string() != *last_complaint {
                 tracing::info!(%error, address = self.address, "cannot reach {}", self.to);
-                last_complaint = error.to_string();
+                *last_complaint = error.to_string();
             }
         }
     }

@@ -60,6 +60,7 @@ impl Others {
             to,
             address: address.clone(),
             heard: watch::Sender::new(None),
+            last_complaint: Arc::default(),
             stop: self.stop.clone(),
         }
     }
