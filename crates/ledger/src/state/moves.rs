@@ -76,20 +76,22 @@ impl State {
         }
     }
 
-    /// Lets idle anchors help one that has far more to read again, as it has after restarting with
-    /// its streams. One that holds well over its share is no help: it may be the next to fail.
+    /// Lets idle anchors help while another has far more to read again. An anchor that holds too
+    /// much is helped first and is no help itself, since it may be the next to fail.
     pub(super) fn share_reading(&mut self, events: &mut Vec<Event>) {
         let (mut held, mut backlogs) = (self.text_of(|_| true), self.text_of(is_interrupted));
-        let enough = held.even_share() + SLACK_TOKENS;
+        let (laden, enough) = (held.excess().map(|it| it.0), held.even_share() + SLACK_TOKENS);
         while let Some((busiest, most)) = backlogs.most()
-            && let Some((heir, least)) = backlogs.least(|anchor| held.0[&anchor] < enough)
+            && let Some((heir, least)) =
+                backlogs.least(|it| Some(it) != laden && held.0[&it] < enough)
             && most - least > UNEVEN_BACKLOG_TOKENS
-            && let Some(id) =
-                self.last_to_be_read(busiest, heir, (most - least) / 2, is_interrupted)
+            && let giver =
+                laden.filter(|it| backlogs.0[it] > UNEVEN_BACKLOG_TOKENS).unwrap_or(busiest)
+            && let Some(id) = self.last_to_be_read(giver, heir, (most - least) / 2, is_interrupted)
         {
             let tokens = self.running[&id].text_tokens();
-            backlogs.shift(busiest, heir, tokens);
-            held.shift(busiest, heir, tokens);
+            backlogs.shift(giver, heir, tokens);
+            held.shift(giver, heir, tokens);
             self.bequeath(id, heir, events);
         }
     }
@@ -99,11 +101,7 @@ impl State {
     /// many seconds after the other has returned.
     pub(super) fn even_out(&mut self, events: &mut Vec<Event>) {
         let held = self.text_of(|_| true);
-        // This is more than chance gives an anchor.
-        let too_much = held.even_share() * 9 / 8 + SLACK_TOKENS;
-        let Some((fullest, most)) = held.most().filter(|&(_, most)| most > too_much) else {
-            return;
-        };
+        let Some((fullest, most)) = held.excess() else { return };
         let backlogs = self.text_of(|stream| !is_flowing(stream));
         if let Some((heir, least)) = held.least(|anchor| backlogs.0[&anchor] < BACKLOG_TOKENS)
             && most - least > SLACK_TOKENS
@@ -167,6 +165,11 @@ impl Amounts {
 
     fn least(&self, among: impl Fn(AnchorId) -> bool) -> Option<(AnchorId, usize)> {
         self.iter().filter(|&(anchor, _)| among(anchor)).min_by_key(|&(_, tokens)| tokens)
+    }
+
+    /// The anchor with most, if that is more than chance would give it.
+    fn excess(&self) -> Option<(AnchorId, usize)> {
+        self.most().filter(|&(_, most)| most > self.even_share() * 9 / 8 + SLACK_TOKENS)
     }
 
     fn even_share(&self) -> usize {

@@ -241,3 +241,13 @@ fn anchors_that_stopped_together_are_not_evicted_for_returning_a_moment_apart() 
     cluster.run(4 * LEASE, &[2, 1]);
     assert_eq!(cluster.alive(), [1, 2]);
 }
+
+#[test]
+fn an_anchor_that_returns_in_mid_failover_takes_its_reading_from_the_fullest() {
+    let mut cluster = after_a_failover();
+    cluster.apply(Command::Beat(Beat { intent: Intent::Leave, ..cluster.beat(1) }));
+    assert_eq!(cluster.loads(), [225, 0, 75]);
+    cluster.join(1);
+    cluster.run(TICK, &[0, 1, 2]);
+    assert_eq!(cluster.loads(), [166, 59, 75]);
+}
