@@ -58,21 +58,30 @@ fn gaps(history: &History, verdict: &mut Verdict) {
     }
 }
 
-/// The spans between one event and the next, or the end. A client that can resume soon tries
-/// another connection, and its wait goes on there.
+/// The spans between one event and the next, or the end. A racer's first two connections run side
+/// by side, and it goes on from the one that got further, so the other is measured by itself.
 fn silences(chat: &Chat) -> Vec<RangeInclusive<Millis>> {
+    let mut attempts: Vec<&Attempt> = chat.attempts.iter().collect();
+    let mut outrun = Vec::new();
+    if let (Habit::Racer, [one, other, ..]) = (chat.habit, &attempts[..]) {
+        let progress = |it: &Attempt| it.events.last().map(|last| (last.id, Reverse(last.at)));
+        outrun.push(attempts.remove(usize::from(progress(other) <= progress(one))));
+    }
+    [attempts, outrun].iter().flat_map(|attempts| silences_along(attempts, chat.habit)).collect()
+}
+
+/// A client that can resume soon tries another connection, and its wait goes on there.
+fn silences_along(attempts: &[&Attempt], habit: Habit) -> Vec<RangeInclusive<Millis>> {
     let (mut silences, mut waiting_since) = (Vec::new(), None);
-    for attempt in chat.own_attempts() {
+    for attempt in attempts.iter().filter(|attempt| attempt.other_body.is_none()) {
         for event in &attempt.events {
             silences.extend(waiting_since.replace(event.at).map(|since| since..=event.at));
         }
-        if attempt.ending != Ending::Silent
-            || matches!(chat.habit, Habit::Abandoner | Habit::Eraser)
-        {
+        if attempt.ending != Ending::Silent || matches!(habit, Habit::Abandoner | Habit::Eraser) {
             silences.extend(waiting_since.take().map(|since| since..=attempt.ended));
         }
     }
-    let last = chat.attempts.last();
+    let last = attempts.last();
     silences.extend(waiting_since.zip(last).map(|(since, last)| since..=last.ended));
     silences
 }

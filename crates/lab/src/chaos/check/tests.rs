@@ -208,6 +208,21 @@ fn a_gap_goes_on_when_a_restless_client_tries_another_connection() {
 }
 
 #[test]
+fn a_racers_gap_goes_on_from_the_connection_that_got_further() {
+    let ahead = || Attempt { ended: 600, ..read(0, 1..=2, Ending::Silent) };
+    let behind = |at| Attempt { sent: 0, ended: at + 600, ..read(at, 1..=1, Ending::Silent) };
+    for behind_at in [0, 300] {
+        for (back_at, expected) in [(1_000, &[][..]), (1_100, &[Rule::ShortGaps])] {
+            let resume = || read(back_at, 3..=4, Ending::Done);
+            assert_eq!(broken(Habit::Racer, [ahead(), behind(behind_at), resume()], &[]), expected);
+            assert_eq!(broken(Habit::Racer, [behind(behind_at), ahead(), resume()], &[]), expected);
+        }
+    }
+    let stuck = Attempt { ended: 1_100, ..behind(0) };
+    assert_eq!(broken(Habit::Racer, [stuck, whole(0)], &[]), [Rule::ShortGaps]);
+}
+
+#[test]
 fn a_gateway_cut_off_from_one_anchor_is_excused_nothing() {
     let cut = [fault(Harm::GatewayLink, 0, 9_000)];
     assert_eq!(broken(Habit::Stock, [paced([0, 0, 1_001, 1_001])], &cut), [Rule::ShortGaps]);
