@@ -34,6 +34,7 @@ mod settings;
 mod standing;
 mod steward;
 mod storage;
+mod uptime;
 
 pub use error::{Error, Unavailable};
 pub use machine::{Machine, Portable};
@@ -44,6 +45,7 @@ pub use standing::Standing;
 pub use storage::disk::{Disk, Folder, Pace};
 #[cfg(feature = "simulation")]
 pub use storage::memory_disk::{DiskCopy, MemoryDisk};
+pub use uptime::within_uptime;
 
 fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
     mutex.lock().expect("a panic elsewhere has broken this replica")

@@ -5,7 +5,8 @@
 
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use replication::within_uptime;
+use tokio::time::Instant;
 
 use crate::Error;
 
@@ -36,21 +37,9 @@ impl Watchdog {
         let growth = tokens.div_ceil(self.last_tokens) as u32;
         let seconds = (GRACE + self.last_time * growth * SLACK).as_secs();
         let began = Instant::now();
-        tokio::select! {
-            biased;
-            outcome = pass => {
-                *self = Self { last_tokens: tokens, last_time: began.elapsed() };
-                Ok(outcome)
-            }
-            () = stay_up_for(seconds) => Err(Error::Hung { tokens, seconds }),
-        }
-    }
-}
-
-/// Sleeps a second at a time, so that an hour in which the process was stopped counts as one of them.
-async fn stay_up_for(seconds: u64) {
-    for _ in 0..seconds {
-        sleep(Duration::from_secs(1)).await;
+        let outcome = within_uptime(seconds, pass).await.ok_or(Error::Hung { tokens, seconds })?;
+        *self = Self { last_tokens: tokens, last_time: began.elapsed() };
+        Ok(outcome)
     }
 }
 
@@ -58,7 +47,7 @@ async fn stay_up_for(seconds: u64) {
 mod tests {
     use std::future::pending;
 
-    use tokio::time::advance;
+    use tokio::time::{advance, sleep};
 
     use super::*;
 

@@ -14,12 +14,13 @@ use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use prometheus_client::metrics::histogram::Histogram;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, oneshot, watch};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use super::disk::{Disk, on_disk};
 use super::log_file::{Contents, Header, LogFile, Tail};
 use super::snapshot_file::SnapshotFile;
 use crate::raft::{Ballot, Entry, LogId, Members, Types, Vote};
+use crate::uptime::within_uptime;
 use crate::{Error, Unavailable, lock};
 
 /// A disk that takes longer has failed. Otherwise memory would fill with what it has not written.
@@ -213,10 +214,10 @@ impl Writer {
     pub(crate) async fn run(mut self, commit_seconds: Histogram) -> Error {
         loop {
             self.log.0.changed.notified().await;
-            match timeout(LONGEST_COMMIT, self.commit(&commit_seconds)).await {
-                Ok(Ok(writer)) => self = writer,
-                Ok(Err(error)) => return error.into(),
-                Err(_) => return Error::Disk(format!("a write took over {LONGEST_COMMIT:?}")),
+            match within_uptime(LONGEST_COMMIT.as_secs(), self.commit(&commit_seconds)).await {
+                Some(Ok(writer)) => self = writer,
+                Some(Err(error)) => return error.into(),
+                None => return Error::Disk(format!("a write took over {LONGEST_COMMIT:?}")),
             }
         }
     }
