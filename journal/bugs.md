@@ -163,3 +163,7 @@ An independent check found it, by then killing the third: gaps of 5.0 to 5.9 s. 
 
 ## A power cut could undo a revocation
 Found by reading. `secrets` synced the new file but not the folder in which it was renamed. It now does; no test cuts the power there.
+
+## A fresh anchor's first passes can last many seconds with a real model
+Found by killing anchors of the small model: a short stream waited 13.9 s on one that had just restarted, and did not yet know what a token
+costs. It costs only time, and is **not mended** ([real-model.md](real-model.md#faults)).

@@ -202,4 +202,74 @@ others are the worst of 36 runs: six seeds, good and careless peers, and three m
 
 **The price** is most of the gain at four streams, where one pass stakes four times as much, and some of it on a machine that
 stutters, since a slow pass is blamed on its drafts. A reply limited to 12 tokens gets no drafts at all. The last row cannot be
-mended by any rule that drafts: there is always a price at which one pass is too dear. We have not run the real model since.
+mended by any rule that drafts: there is always a price at which one pass is too dear. The real model [lost less](#the-third-measurement-with-that-limit)
+than these rehearsals.
+
+## The third measurement, with that limit
+The same target, fine drafter, requests and cores, in four runs of `compare.py`: A to C at 16047db, and D at b9285e1. This was a release
+build with the three AVX-512 settings that the docs name; the first measurement's also had VBMI and AVX-VNNI. The server was not run.
+Every wave is here. A cell is ms between tokens, no peers / mesh = speed-up. Run D was added because of the slow rounds at 16, and has
+a control, in brackets: the no-peer arm a second time.
+
+| run and round | 1 stream | 4 | 16 | 64 | load average, of 32 cores |
+|---|---|---|---|---|---|
+| A0 | 47 / 31 = 1.54 | 80 / 89 = 0.90 | 204 / 217 = 0.94 | | 13 to 16 |
+| A1 | 44 / 28 = 1.62 | 77 / 75 = 1.02 | 201 / 317 = 0.64 | | 11 to 16 |
+| A2 | 69 / 39 = 1.77 | 128 / 92 = 1.39 | 306 / 315 = 0.97 | | 14 to 17 |
+| B3 | 52 / 29 = 1.79 | 96 / 74 = 1.29 | 202 / 286 = 0.71 | | 14 to 15 |
+| B4 | 59 / 41 = 1.44 | 107 / 98 = 1.09 | 222 / 237 = 0.94 | | 14 to 16 |
+| B5 | 52 / 28 = 1.82 | 81 / 88 = 0.92 | 211 / 204 = 1.04 | | 12 to 14 |
+| B6 | 50 / 28 = 1.77 | 76 / 77 = 0.99 | 186 / 193 = 0.96 | | 13 to 14 |
+| B7 | 47 / 29 = 1.63 | 85 / 65 = 1.31 | 199 / 203 = 0.98 | | 14 to 17 |
+| B8 | 45 / 26 = 1.70 | 74 / 75 = 0.98 | 221 / 205 = 1.08 | | 19 to 31 |
+| C0 | 49 / 31 = 1.58 | | | 762 / 783 = 0.97 | 14 to 23 |
+| C1 | 47 / 28 = 1.66 | | | 762 / 783 = 0.97 | 10 to 14 |
+| C2 | 48 / 26 = 1.85 | | | 889 / 826 = 1.08 | 12 to 21 |
+| D9 | 59 / 38 = 1.55 (58) | 94 / 100 = 0.95 (99) | 237 / 200 = 1.18 (248) | | 18 to 21 |
+| D10 | 48 / 29 = 1.64 (47) | 77 / 69 = 1.12 (76) | 207 / 197 = 1.05 (207) | | 9 to 18 |
+| D11 | 48 / 27 = 1.76 (47) | 77 / 66 = 1.16 (77) | 216 / 229 = 0.94 (201) | | 6 to 9 |
+| D12 | 53 / 30 = 1.76 (53) | 86 / 76 = 1.13 (88) | 226 / 223 = 1.01 (228) | | 7 to 20 |
+| **median** | **1.68** | **1.09** | **0.97** | **0.97** | |
+| the same, with prompts | 1.62 | 1.05 | 0.98 | 0.98 | |
+
+We looked twice a second for other processes on our eight cores. The most was a mean of 0.3 threads, in B8's no-peer wave at 16; all but
+eight waves had none. Yet the no-peer arm alone ranged from 44 to 69 ms at one stream, so the machine has slow spells that we cannot see.
+The first four replies of each wave were compared with the same requests' solo replies, across both arms. None changed.
+
+### Against the goals
+- **1.3 times faster at one stream.** Met in all 16 rounds: 1.44 to 1.85, or 1.41 to 1.78 with prompts. The rise from 1.53 is not
+  the mesh's doing. It took 29 ms both times, and the no-peer arm took 48 where it had taken 45.
+- **Never below 0.95. Missed** in three rounds of 13 at four streams (0.90, 0.92, and just under 0.95), and in five of 13 at 16.
+- At four streams the limit did not stop drafting, as rehearsals had suggested: a wave took 63 to 223 drafts.
+- At 16, **0.64 and 0.71 are beyond promise 4's 1.2 times.** No draft entered a pass, and the arms ran the same number of passes, to within
+  one. Both waves were followed by slow waves in both arms (A2 and B4), so a slow spell probably began in them. That is not shown:
+  the control differed from its twin by 7% at most, and without those two rounds the median is still 0.98.
+
+## Faults
+The test suite kills one anchor of the small model, once. Here `draftmesh up --model` ran three anchors of one thread each, with two
+real peers (the fine drafter), all on eight cores. Clients asked without a break. Their requests had prompts of about 35, 320 or 675 tokens, up
+to 300 of reply, temperatures of 0 to 1.8, and now and then stop strings, Chinese or emoji. Every second request had a key, and hung up and
+resumed if its reply lasted until a chosen token; the others were never repeated.
+
+Each run had 13 faults in a random order, 6 to 8 s after all anchors served again, and aimed at those with the largest batches: three each of
+SIGKILL, SIGTERM and a 4 s pause; a 20 s pause; a kill with the disk wiped; SIGTERM to two; and SIGKILL to all three. Anchors were restarted
+from `cluster.json` after 2 s. A drafter as slow as its target is of little use, so in two runs a pass was made to last at least 100 ms.
+
+| commit | pass | clients | replies | tokens | resumes | drafts accepted, at least | wrong or broken | longest gap: from a lone loss | of all |
+|---|---|---|---|---|---|---|---|---|---|
+| 16047db | its own time | 6 | 98 | 15,203 | 48 | 28 | 0 | 16.6 s | 43.5 s |
+| 16047db | 100 ms | 4 | 50 | 7,792 | 24 | 1,173 | 0 | 12.5 s | 26.2 s |
+| b9285e1 | 100 ms | 4 | 56 | 8,671 | 26 | 1,603 | 0 | 10.7 s | 23.6 s |
+
+Every reply's tokens, text and finish reason equalled those of `draftmesh generate --model`, and its ids counted up by one. Two to six
+replies were under way at each fault. No request was refused, no node exited unasked, and both peers were connected at the end. The load
+average was 14 to 47 as the runs ended. This was a script for the occasion, not `draftmesh chaos`: it tried no partition, and could not
+tell a lost token from one made again.
+
+**The gaps are far beyond the 1 s promised for a quiet cluster.** A new prompt of 675 tokens takes 6 s to read, and so does a moved one.
+The longest gap of each run began with the loss of all three, whose restart took 11 to 13 s, and lasted into the next fault or two.
+
+One gap had another cause: a stream of some 80 tokens waited 13.9 s, on an anchor that had just restarted. Until eight passes have been timed,
+`passes/prompts.rs` bounds a pass by tokens alone, at 768 of new prompts and 1,536 in all, which suits the stand-in. On a lone anchor, a short reply
+beside a 675-token prompt paused for 6.0, 6.5 and 7.2 s when the anchor was fresh, and 0.8 to 0.9 s the next time. **This is not mended.** The
+start-up test already runs passes of many sizes, and their times could give the planner its first estimate.
