@@ -167,3 +167,13 @@ Found by reading. `secrets` synced the new file but not the folder in which it w
 ## A fresh anchor's first passes can last many seconds with a real model
 Found by killing anchors of the small model: a short stream waited 13.9 s on one that had just restarted, and did not yet know what a token
 costs. It costs only time, and is **not mended** ([real-model.md](real-model.md#faults)).
+
+## A long pause was blamed on the disk
+An independent check stopped all three anchors for 70 s, and one exited on waking: its write had "taken" over a minute. That limit now counts only
+seconds in which the process runs, as the model's watchdog already did.
+
+## The chaos checker joined a racer's resume to the wrong connection
+It reported a gap of 13.3 s for one of 3.5, and could also have hidden one. Each of the two connections is now measured by itself.
+
+## A leader logged ten lines a second while an anchor was down
+Each try at sending a snapshot opened a new channel, with no memory of having complained. An independent check saw it in the logs.

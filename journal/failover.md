@@ -100,6 +100,18 @@ more than that may ever be left on one anchor.
 
 At `131e03f` seeds 1200, 1203 and 1204 above gave 3.61, 3.92 and 4.19, and seed 1105 gave 4.36.
 
-**What is left.** A crash cannot be paced. If a second anchor crashes just after the first has returned, the third holds two thirds of all text
-for some seconds, and its own crash then could pass 5 s. No run has drawn that, but nothing prevents it: the limit is for the usual third of the
-streams, and holds up to about half.
+## Three crashes in turn
+
+A crash cannot be paced. If a second anchor crashes just after the first has returned, the third holds two thirds of all text for some seconds.
+So one was killed for 6 s, the next for 1.4 s, and then the third, each 2 s after all served again, seven times a run, at 107% of `peak`.
+
+| the longest gap, in seconds | at the second crash | at the third |
+|---|---|---|
+| `131e03f` | 3.66, 3.54, 3.63 | **5.16**, **5.23**, **5.18** |
+| the one that returns takes its reading from the fullest (`e95bada`) | 4.10, 4.04, 4.11 | 4.94, 4.87, 4.80 |
+
+That spends half a second of the second pause, which has it to spare, on the third.
+
+**What is left.** With no time at all between one anchor's return and the next crash, gaps reached 6.1 s ([chaos.md](chaos.md)). The last anchor then
+holds some 160,000 tokens, and two heirs need 5 s for those at the reference cost even with nothing else to do. Only a warm standby would avoid it.
+The limit of 5 s is for the usual third of the streams, and holds up to a little over half.

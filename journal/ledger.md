@@ -89,4 +89,15 @@ A second run, of 55 minutes at `e5d2ba8`, went much the same way: 223 MB at minu
 Each anchor's folder stayed between 13 and 95 MB throughout. **Memory slowed, but was not flat**: it still gained 1 to 1.5 MB a
 minute at the end. A third run, of 70,000 replies in a minute with free passes and a retention of 5 s, grew by 200 bytes a reply,
 which is what the ids of erased streams take. Those were then kept for an hour, so they could not level off within one; it is now half
-an hour. That explains 0.4 MB a minute. The rest is probably the allocator's, and the long run has not been repeated since.
+an hour. That explains 0.4 MB a minute. I put the rest down to the allocator.
+
+**That guess was wrong.** Two runs of 90 minutes at `239b587` went side by side, one with the system's allocator and one with jemalloc. Each had
+181,700 replies, none wrong or refused.
+
+| the largest anchor, MB resident, at minute | 5 | 15 | 30 | 45 | 60 | 70 | 80 | 90 |
+|---|---|---|---|---|---|---|---|---|
+| the system's allocator | 134 | 174 | 196 | 203 | 207 | 206 | 208 | 207 |
+
+With jemalloc, an anchor went up and down between 173 and 218 MB from minute 45 on, following its log, so it was not adopted. Each folder stayed between
+29 and 92 MB. Memory is level once the oldest ids expire. Why the first two runs went 70 to 100 MB higher is not known; they shared the machine with
+heavier work, and a heap keeps its high-water mark.

@@ -1,5 +1,47 @@
 # Results of version 0.1
 
+## The release
+Every scenario at `131e03f`, on fresh seeds, each run on an 8-core VM of its own, with TLS between all nodes. No run is left out, and
+no output differed in any. The fixes after that commit act only during faults.
+
+| scenario | floor, p50 / p99 | speed-up at p50 | speed-up at p99 |
+|---|---|---|---|
+| `peak` | 1.4 / 1.25 | **1.46**: 1.45 1.46 1.44 1.46 1.46 | **1.40**: 1.41 1.40 1.40 1.38 1.37 |
+| `full-pool` | 1.5 / 1.4 | **1.56**: 1.57 1.57 1.53 1.56 1.55 | **1.43**: 1.43 1.46 1.42 1.41 1.45 |
+| `quiet` | 2.5 / 1.8 | **2.61**: 2.64 2.60 2.60 2.64 2.61 | **1.88**: 2.00 1.75 1.88 1.97 1.55 |
+| `chat` | 1.3 / 1.1 | **1.74**: 1.74 1.74 1.75 1.71 1.74 | **1.53**: 1.53 1.55 1.59 1.52 1.51 |
+| `peak`, fast cost | 0.97 / 0.95 | **1.16**: 1.16 1.17 1.15 | **1.09**: 1.09 1.09 1.11 |
+| `peak`, compute-bound | 0.97 / 0.95 | **0.99**: 0.99 1.00 0.99 | **0.99**: 0.99 0.98 1.01 |
+| `quiet`, fast cost | | 1.00 1.00 1.00 | 1.01 1.01 1.01 |
+| `quiet`, compute-bound | | 0.98 0.99\* 0.99 | 1.11 1.04\* 0.94 |
+
+\* Does not count: the no-peer arm was over a tenth from what the formula predicts (1.6 ms against 1.8). Nor, for that rule, does one
+`all-bad` run of the same setting.
+
+Two of the five `quiet` runs were under the floor at p99, which there is the second or third slowest of 200 streams.
+
+| | wanted | measured |
+|---|---|---|
+| no peers, `peak`, ms a token | 45 / 47, within a tenth | 44.7–45.4 / 47.1–47.9 |
+| `goodput`, requests a second | 1.6 times | 33.7 against 19.2, 35.3 against 19.2, 36.9 against 20.1: **1.76, 1.84, 1.84** |
+| `failover`, the longest gap | 3.5 s | 3.19, 3.11, 3.24, 3.09, 3.40 |
+| `failover`, streams that did not move | 1 s | 0.75 in every run |
+| a tenth private: those streams | 1.2 times slower | 1.15 at p50 in all three; 1.11, 1.20, 1.14 at p99 |
+| a tenth private: the others, at p50 | 1.2 | 1.30, 1.31, 1.31 |
+| `all-bad`, six settings, three runs each | 1.2 times slower | at most 1.01 at p50, and 1.03 in the worst 10 s; at most 1.03 at p99, but 1.15 in the run that does not count |
+| `fleet-nasty.json`, three runs | 1.2 times slower | 1.03 to 1.05 at p99 |
+| the model's thread in passes; the rest of an anchor | 97%; one core | 96.4 to 99.6%; 0.48 at most |
+
+`peak` with peers, timed alternately against the baseline on an idle 32-core machine, in ms a token:
+
+| | p50 | p99 |
+|---|---|---|
+| `baseline` (`a3610f1`) | 29.0, 29.2, 28.4 | 56.4, 44.8, 44.3 |
+| `131e03f` | 31.3, 31.1, 30.5 | **35.9, 34.8, 34.2** |
+
+Everything below is from before the last round of fixes. The sweeps were not run again.
+
+## The first full measurement
 Each run had an 8-core VM to itself, and TLS between all nodes. Seeds were fresh, except that five `failover`
 and two `chat` runs repeat those on which earlier versions had broken a rule. The VMs differed, and some had
 busy hosts; no run of these versions is left out, but for one that could not start. No output differed in any. Most are of `d9a1c3c`. The fixes after it touch only
@@ -63,7 +105,7 @@ At `peak`, p50 / p99, one run each. The last three rows have 600 peers, all hone
 | round trip: 2, 10, 25, 75, 200 ms | 1.57 / 1.45 | 1.57 / 1.47 | 1.54 / 1.45 | 0.99 / 1.01 | 1.00 / 1.00 |
 | tokens a second: 25, 50, 100, 200, 400 | 1.00 / 1.00 | 1.25 / 1.03 | 1.47 / 1.31 | 1.57 / 1.47 | 1.57 / 1.51 |
 
-## Against the baseline
+## Against the baseline, earlier
 `peak` with peers, timed alternately on an otherwise idle 32-core machine, in ms a token. The baseline has no TLS.
 
 | | p50 | p99 |
