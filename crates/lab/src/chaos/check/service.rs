@@ -59,12 +59,15 @@ fn gaps(history: &History, verdict: &mut Verdict) {
 }
 
 /// The spans between one event and the next, or the end. A racer's first two connections run side
-/// by side, and it goes on from the one that got further, so the other is measured by itself.
+/// by side, and its wait goes on from the one that fell silent furthest on. The other is measured
+/// by itself.
 fn silences(chat: &Chat) -> Vec<RangeInclusive<Millis>> {
     let mut attempts: Vec<&Attempt> = chat.attempts.iter().collect();
     let mut outrun = Vec::new();
     if let (Habit::Racer, [one, other, ..]) = (chat.habit, &attempts[..]) {
-        let progress = |it: &Attempt| it.events.last().map(|last| (last.id, Reverse(last.at)));
+        let progress = |it: &Attempt| {
+            (it.ending == Ending::Silent, it.events.last().map(|last| (last.id, Reverse(last.at))))
+        };
         outrun.push(attempts.remove(usize::from(progress(other) <= progress(one))));
     }
     [attempts, outrun].iter().flat_map(|attempts| silences_along(attempts, chat.habit)).collect()

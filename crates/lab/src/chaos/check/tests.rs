@@ -223,6 +223,16 @@ fn a_racers_gap_goes_on_from_the_connection_that_got_further() {
 }
 
 #[test]
+fn a_racers_wait_goes_on_from_a_silent_connection_when_the_other_is_cut() {
+    let cut = || read(0, 1..=2, Ending::Broken("reset".into()));
+    let silent = || Attempt { ended: 600, ..read(0, 1..=1, Ending::Silent) };
+    for [one, other] in [[cut(), silent()], [silent(), cut()]] {
+        let attempts = [one, other, read(60_000, 3..=4, Ending::Done)];
+        assert!(broken(Habit::Racer, attempts, &[]).contains(&Rule::ShortGaps));
+    }
+}
+
+#[test]
 fn a_gateway_cut_off_from_one_anchor_is_excused_nothing() {
     let cut = [fault(Harm::GatewayLink, 0, 9_000)];
     assert_eq!(broken(Habit::Stock, [paced([0, 0, 1_001, 1_001])], &cut), [Rule::ShortGaps]);
