@@ -194,3 +194,31 @@ was 3.2, when an anchor was killed 3 s after it.
 | anchors that stop together | stricter: the old case, and two of three, and that no stream moves |
 | two expected values in `liveness.rs`, corrected after their first run | right. The pause is one lease, and the stream that the fullest anchor loses is moved by evening out. Both fail when what they test is taken out |
 | the rest since `239b587` | additions, or the same assertions on new types. The checker did not change |
+
+## The last check, at `67546d0`
+It was made by someone else again, with the same scripts. Each run was made once. **None of the 13 showed a wrong, lost or repeated token**,
+progress with no quorum, or text in a log or left on a disk.
+
+| faults | seed | million tokens | longest gap |
+|---|---|---|---|
+| all 21 | 1105; 4101; 5101 | 1.18; 1.18; 1.13 | 4.49; 3.92; 3.51 |
+| all 21: quiet; overload | 5102; 5103 | 0.16; 1.44 | 0.67; 9.74 (no limit) |
+| stop two, or roll two, and kill the third | 3020; 3030 | 1.59; 1.49 | 4.66; 4.25 |
+| one anchor paused for 75 s, then all for 70 s | 4111 | 1.20 | 3.05 |
+| crashes in turn, 0, 1 and 2 s after all serve | **4113**; 4114; 4115 | 1.17; 1.30; 1.36 | **6.00, 130 times**; 4.91; 4.51 |
+| rolling restarts at overload, with one more client | **4110** | 1.80 | 8.73 (no limit), **3 `Available`** |
+| 8 VMs: 23 faults | 3010 | 2.75 | 3.69 |
+
+- **4113** still fails, in all seven rounds.
+- **4110** fails as before: three replies that were not streamed outlasted the 90 s. The added client asked for such a reply every 2 s, half of them
+  with the bodies that had timed out before, and waited with no limit. Two got 429. The other 111 all finished and equalled `generate`; 17 took over 90 s, and the longest 108.
+- **4111** needs a write in flight, so one was forced: the file system was frozen just before a pause of 70 s. At `131e03f` all three anchors exited
+  on waking, and now none does. The test suite has no such test. Frozen with no pause, they stop serving after 60 s as they should, but
+  exit and say why only once the write returns.
+
+| a change | judged |
+|---|---|
+| a racer's connections measured apart (`78f6095`) | right for the old 4101, which now passes, and the old 4113 keeps its 164 violations. But laxer in one case, found with a history made by hand: if the leading connection was cut and the other fell silent, the wait for the resume went unmeasured |
+| that case mended (`9080f78`) | as strict as both before it. Each of the two new tests fails on the code before it. Judged again with it, those two histories and the 13 above keep their verdicts |
+| the gateway's kill, timed by the clients' clock | stricter: here the excuse began 0.5 s later than the planned time would have had it |
+| the watchdog's use of `within_uptime` | the same logic, with the same tests |
