@@ -137,3 +137,41 @@ impl Snapshots {
         .await
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use prometheus_client::metrics::histogram::Histogram;
+    use tokio::task::JoinHandle;
+    use tokio::time::{advance, sleep};
+
+    use super::*;
+    use crate::MemoryDisk;
+
+    /// A writer, a second into a commit in which each use of the disk takes `delay`.
+    async fn in_mid_write(delay: Duration) -> JoinHandle<Error> {
+        let disk = MemoryDisk::new();
+        let Recovered { log, writer, .. } = recover(Arc::new(disk.clone())).await.unwrap();
+        disk.set_delay(delay);
+        let writing = tokio::spawn(writer.run(Histogram::new([1.0])));
+        log.join(ClusterId(1), None);
+        sleep(Duration::from_secs(1)).await;
+        writing
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_write_that_hangs_is_a_failure_of_the_disk() {
+        let writing = in_mid_write(Duration::from_secs(3600)).await;
+        sleep(Duration::from_secs(70)).await;
+        assert!(writing.is_finished());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_write_is_not_blamed_for_time_in_which_the_process_was_stopped() {
+        let writing = in_mid_write(Duration::from_secs(75)).await;
+        advance(Duration::from_secs(70)).await;
+        sleep(Duration::from_secs(100)).await;
+        assert!(!writing.is_finished());
+    }
+}
