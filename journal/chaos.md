@@ -213,7 +213,7 @@ progress with no quorum, or text in a log or left on a disk.
 - **4110** fails as before: three replies that were not streamed outlasted the 90 s. The added client asked for such a reply every 2 s, half of them
   with the bodies that had timed out before, and waited with no limit. Two got 429. The other 111 all finished and equalled `generate`; 17 took over 90 s, and the longest 108.
 - **4111** needs a write in flight, so one was forced: the file system was frozen just before a pause of 70 s. At `131e03f` all three anchors exited
-  on waking, and now none does. The test suite has no such test. Frozen with no pause, they stop serving after 60 s as they should, but
+  on waking, and now none does. A unit test now covers it too. Frozen with no pause, they stop serving after 60 s as they should, but
   exit and say why only once the write returns.
 
 | a change | judged |

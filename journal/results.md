@@ -2,7 +2,7 @@
 
 ## The release
 Every scenario at `131e03f`, on fresh seeds, each run on an 8-core VM of its own, with TLS between all nodes. No run is left out, and
-no output differed in any. The fixes after that commit act only during faults.
+no output differed in any. The fixes after that commit act only during faults; the runs after them are further down.
 
 | scenario | floor, p50 / p99 | speed-up at p50 | speed-up at p99 |
 |---|---|---|---|
@@ -31,6 +31,9 @@ Two of the five `quiet` runs were under the floor at p99, which there is the sec
 | `all-bad`, six settings, three runs each | 1.2 times slower | at most 1.01 at p50, and 1.03 in the worst 10 s; at most 1.03 at p99, but 1.15 in the run that does not count |
 | `fleet-nasty.json`, three runs | 1.2 times slower | 1.03 to 1.05 at p99 |
 | the model's thread in passes; the rest of an anchor | 97%; one core | 96.4 to 99.6%; 0.48 at most |
+
+Three more VMs ran `peak` and `failover` at `67546d0`, the last change. `peak` gave 1.46 / 1.39, 1.45 / 1.40 and 1.46 / 1.44. The longest gaps were
+**3.54**, which is over the 3.5 s wanted, 3.38 and 3.41; and the last of those runs does not count, since its first token took 1.79 s at p99, against 1.5.
 
 `peak` with peers, timed alternately against the baseline on an idle 32-core machine, in ms a token:
 

@@ -68,6 +68,7 @@ All on a machine that was shared with other builds and runs, at a load average o
 | 322 of 0 to 399 | 0b1aee7 | 0 | after anchors could join and leave; the test build, stopped by a time limit |
 | 0 to 9,999 | d9a1c3c | **3** | seeds 415, 1943 and 3790: a pause of 1.04 s when a leader came back at once |
 | 0 to 9,999 | 1faf3d7 | 0 | the same seeds and limits, after the fix |
+| 0 to 9,999 | 131e03f, e95bada and 67546d0 | 0 | once at each of the release's last changes: 25 million tokens and 18,000 lost disks a time |
 
 That is the one bug that a seed has found in the system; see [bugs.md](bugs.md). [planted-bugs.md](planted-bugs.md) shows
 that the simulation would have found seventeen more.
