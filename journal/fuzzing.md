@@ -56,6 +56,9 @@ To see what it reaches now, the 11,000 inputs that it kept were replayed through
 
 A body near the limit of 512 KiB is still beyond these runs, and so is more than one connection at a time.
 
+On the release's code each target ran for seven minutes on 8 cores: 3.2 million inputs for `http`, 6.7 million for `from_peer` and 24 million for
+`to_peer`. Nothing was found.
+
 ## Can they find anything?
 One bug was planted for each, and each target started again with no corpus but the four seeds that `http` then had.
 
