@@ -101,3 +101,6 @@ an hour. That explains 0.4 MB a minute. I put the rest down to the allocator.
 With jemalloc, an anchor went up and down between 173 and 218 MB from minute 45 on, following its log, so it was not adopted. Each folder stayed between
 29 and 92 MB. Memory is level once the oldest ids expire. Why the first two runs went 70 to 100 MB higher is not known; they shared the machine with
 heavier work, and a heap keeps its high-water mark.
+
+A last run, of 80 minutes at `57aecfc`, had an idle VM and spinning passes: 161,657 replies, none wrong or refused. The largest anchor held 181 MB at
+minute 30, 181 at 60 and 183 at 80, and the folders again stayed between 29 and 92 MB.
