@@ -18,7 +18,7 @@ no output differed in any. The fixes after that commit act only during faults; t
 \* Does not count: the no-peer arm was over a tenth from what the formula predicts (1.6 ms against 1.8). Nor, for that rule, does one
 `all-bad` run of the same setting.
 
-Two of the five `quiet` runs were under the floor at p99, which there is the second or third slowest of 200 streams.
+Two of the five `quiet` runs were under the floor at p99, which there is the third slowest of 200 streams.
 
 | | wanted | measured |
 |---|---|---|
