@@ -280,8 +280,7 @@ impl State {
         self.abandon_unfollowed(tick.grace, events);
         self.rehome_orphans(events);
         self.drain(events);
-        self.share_reading(events);
-        self.even_out(events);
+        self.balance(events);
         self.forget(tick.retention);
     }
 

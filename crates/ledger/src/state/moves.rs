@@ -76,10 +76,18 @@ impl State {
         }
     }
 
+    /// Moves streams among the anchors that are at work, first to shorten pauses and then to even
+    /// out what they hold.
+    pub(super) fn balance(&mut self, events: &mut Vec<Event>) {
+        let mut held = self.text_of(|_| true);
+        self.share_reading(&mut held, events);
+        self.even_out(&held, events);
+    }
+
     /// Lets idle anchors help while another has far more to read again. An anchor that holds too
     /// much is helped first and is no help itself, since it may be the next to fail.
-    pub(super) fn share_reading(&mut self, events: &mut Vec<Event>) {
-        let (mut held, mut backlogs) = (self.text_of(|_| true), self.text_of(is_interrupted));
+    fn share_reading(&mut self, held: &mut Amounts, events: &mut Vec<Event>) {
+        let mut backlogs = self.text_of(is_interrupted);
         let (laden, enough) = (held.excess().map(|it| it.0), held.even_share() + SLACK_TOKENS);
         while let Some((busiest, most)) = backlogs.most()
             && let Some((heir, least)) =
@@ -99,8 +107,7 @@ impl State {
     /// Moves a long stream from an anchor that holds too much to one that has time to read it. One
     /// that has outlived a failover holds half of everything, and would else be slow to replace for
     /// many seconds after the other has returned.
-    pub(super) fn even_out(&mut self, events: &mut Vec<Event>) {
-        let held = self.text_of(|_| true);
+    fn even_out(&mut self, held: &Amounts, events: &mut Vec<Event>) {
         let Some((fullest, most)) = held.excess() else { return };
         let backlogs = self.text_of(|stream| !is_flowing(stream));
         if let Some((heir, least)) = held.least(|anchor| backlogs.0[&anchor] < BACKLOG_TOKENS)

@@ -34,7 +34,7 @@ pub(crate) fn share<'a>(
 
     // A failover would have to wait out a pass that reads only an outage's text.
     let is_patient = of_failover.is_empty() && !of_outage.is_empty();
-    let seconds = f64::from(policy.recovery_ms) / if is_patient { 2e3 } else { 1e3 };
+    let seconds = f64::from(policy.recovery_ms) / 1e3 * if is_patient { 0.5 } else { 1.0 };
     let longest = token_seconds.map_or(2 * policy.prompt_tokens, |token_seconds| {
         (seconds / token_seconds).clamp(LEAST_TOKENS, MOST_TOKENS) as usize
     });

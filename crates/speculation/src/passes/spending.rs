@@ -13,7 +13,7 @@ pub(crate) fn spending(tally: &Tally, par: Par, token_seconds: f64, elapsed: Dur
     let is_learned = par.seconds > 0.0;
     let token = if is_learned { token_seconds * elapsed / f64::from(par.seconds) } else { 0.0 };
     let gain = if is_learned { par.plain_seconds * par.tokens / par.seconds } else { 1.0 };
-    let extra_tokens = tally.prompt + tally.draft_accepted + tally.draft_rejected;
+    let extra_tokens = tally.prompt + tally.drafts();
     let waited = elapsed * tally.decode as f64;
     Spending {
         prompts: token * tally.prompt as f64,
