@@ -42,3 +42,9 @@ commit and the machine named beside it. The current ones are in [results.md](res
 - [fuzzing.md](fuzzing.md): arbitrary bytes from clients, peers and anchors.
 - [outside-tools.md](outside-tools.md): what llm-comply and aiperf made of the API.
 - [bugs.md](bugs.md): the real bugs, and what found each.
+
+## Old words
+Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.
+
+| 0.1 said | now |
+|---|---|
