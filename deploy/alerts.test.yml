@@ -13,7 +13,7 @@ tests:
       - { series: 'draftmesh_ledger_alarms_total{instance="b"}', values: 0x41 }
       - { series: 'draftmesh_ledger_refusals_total{reason="invalid"}', values: 0+60x41 }
       - { series: 'draftmesh_peers{state="drafting"}', values: 90x41 }
-      - { series: 'draftmesh_peers{state="benched"}', values: 10x41 }
+      - { series: 'draftmesh_peers{state="quarantined"}', values: 10x41 }
       - { series: 'vllm:num_requests_running', values: 100x41 }
     promql_expr_test:
       - expr: &fired count by (alertname) (max_over_time(ALERTS{alertstate="firing"}[1h]))
@@ -59,7 +59,7 @@ tests:
       - { series: 'vllm:time_to_first_token_seconds_bucket{le="7.5"}', values: 0+50x41 }
       - { series: 'vllm:time_to_first_token_seconds_bucket{le="+Inf"}', values: 0+100x41 }
       - { series: 'draftmesh_peers{state="drafting"}', values: 0x41 }
-      - { series: 'draftmesh_peers{state="benched"}', values: 10x41 }
+      - { series: 'draftmesh_peers{state="quarantined"}', values: 10x41 }
       - { series: 'vllm:num_requests_running', values: 100x41 }
     promql_expr_test:
       - expr: *fired
@@ -70,7 +70,7 @@ tests:
           - { labels: '{alertname="DraftmeshFull"}', value: 1 }
           - { labels: '{alertname="DraftmeshGatewayCutOff"}', value: 1 }
           - { labels: '{alertname="DraftmeshLedgerAlarm"}', value: 1 }
-          - { labels: '{alertname="DraftmeshManyPeersBenched"}', value: 1 }
+          - { labels: '{alertname="DraftmeshManyPeersQuarantined"}', value: 1 }
           - { labels: '{alertname="DraftmeshNoTrustedPeers"}', value: 1 }
           - { labels: '{alertname="DraftmeshSlowDisk"}', value: 1 }
           - { labels: '{alertname="DraftmeshSlowFirstToken"}', value: 1 }

@@ -100,11 +100,11 @@ groups:
           action: Nothing, if the terminals are switched off. Otherwise a peer's log says why it cannot join.
           runbook: docs/runbooks.md#draftmeshnotrustedpeers
 
-      - alert: DraftmeshManyPeersBenched
-        expr: sum(draftmesh_peers{state="benched"}) / sum(draftmesh_peers) > 0.5
+      - alert: DraftmeshManyPeersQuarantined
+        expr: sum(draftmesh_peers{state="quarantined"}) / sum(draftmesh_peers) > 0.5
         for: 15m
         labels: { severity: info }
         annotations:
-          summary: Most peers are benched.
+          summary: Most peers are quarantined.
           action: The dashboard gives each one's reason. Many wrong guesses suggest the wrong draft model.
-          runbook: docs/runbooks.md#draftmeshmanypeersbenched
+          runbook: docs/runbooks.md#draftmeshmanypeersquarantined

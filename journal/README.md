@@ -48,3 +48,12 @@ Entries written for 0.1 keep its vocabulary. The code and the other documents us
 
 | 0.1 said | now |
 |---|---|
+| audition, script | probe, probe text |
+| the bench, benched | quarantine, quarantined |
+| `Record` | `Reputation` |
+| `Seat` (of a peer), crew | `DraftJob`, drafters |
+| `Pace`, `Par`, patience | slack, baseline |
+| `Planner` | `Scheduler` |
+| `Verdict`, `Tally` | `PassOutput`, `TokenCounts` |
+| `Books`, `Surveyor` | `StatusRecorder`, `StatusClient` |
+| `Hall`, `Door`, `Parting` | `PeerServer`, `JoinRules`, `CloseReason` |

@@ -14,12 +14,12 @@ use model::stand_in::{Guesser, Target, Weights};
 use model::{Chat, Cost, Message, Model, Request, Role, Token};
 use protocol::drafting::{Draft, FromPeer, Job};
 use protocol::{ChatId, Epoch, JobId, Pause, Position, Privacy, StreamId};
-use speculation::{Assignment, Drafting, Engine, PeerId, Plan, Policy, Scripts};
+use speculation::{Assignment, Drafting, Engine, PeerId, Plan, Policy, ProbeTexts};
 
 const STREAMS: usize = 3;
 const PEERS: usize = 3;
 
-static SCRIPTS: LazyLock<Scripts> = LazyLock::new(|| Scripts::write(&mut target(), 0));
+static SCRIPTS: LazyLock<ProbeTexts> = LazyLock::new(|| ProbeTexts::write(&mut target(), 0));
 /// Each stream's request, and its true reply.
 static TRUTHS: LazyLock<[(Arc<Request>, Vec<Token>); STREAMS]> =
     LazyLock::new(|| std::array::from_fn(truth));
@@ -137,8 +137,8 @@ impl Anchor {
             let elapsed =
                 Cost::named("reference").unwrap().pass(plan.tokens(), plan.context_tokens());
             self.now += elapsed;
-            let verdict = plan.run(&mut self.model);
-            for verified in self.engine.advance(verdict, elapsed, self.now).verified {
+            let output = plan.run(&mut self.model);
+            for verified in self.engine.advance(output, elapsed, self.now).verified {
                 let stream = verified.stream.0 as usize;
                 let (reply, truth) = (&mut self.replies[stream], &TRUTHS[stream].1);
                 assert_eq!(verified.from, Position::after(reply));

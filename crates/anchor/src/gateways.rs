@@ -16,7 +16,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 pub use self::intake::{Intake, Tokenizing};
-use crate::passes::Surveyor;
+use crate::passes::StatusClient;
 
 /// A gateway that reads nothing for this long is hung up on, and can follow its streams afresh.
 const SEND_TIMEOUT: Duration = Duration::from_secs(2);
@@ -39,7 +39,7 @@ pub struct Desk {
     /// Turns chats into tokens.
     pub intake: Intake,
     /// Asks the pass loop what it is doing.
-    pub surveyor: Surveyor,
+    pub status_client: StatusClient,
 }
 
 /// Why a gateway's link ended.
@@ -170,7 +170,7 @@ async fn answer(desk: Arc<Desk>, ticket: u64, opening: Opening) -> ToGateway {
 }
 
 async fn report(desk: Arc<Desk>, ticket: u64, named: String) -> Option<ToGateway> {
-    let work = desk.surveyor.survey(named).await?;
+    let work = desk.status_client.survey(named).await?;
     let serving = *desk.ledger.serving().borrow();
     let report = Report { anchor: desk.anchor, serving, ledger: desk.ledger.report(), work };
     Some(ToGateway::Report { ticket, report: Box::new(report) })

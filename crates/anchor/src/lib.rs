@@ -20,15 +20,15 @@ use prometheus_client::registry::Registry;
 use protocol::Address;
 use replication::Disk;
 use secrets::Keyring;
-use speculation::{Policy, Scripts};
+use speculation::{Policy, ProbeTexts};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use self::gateways::{Desk, Intake, Tokenizing};
 pub use self::passes::Pacing;
-use self::passes::{PassSettings, Surveyor};
-use self::peers::Door;
+use self::passes::{PassSettings, StatusClient};
+use self::peers::JoinRules;
 
 /// Room for every peer's drafts during a long pass.
 const PEER_EVENTS: usize = 4096;
@@ -124,9 +124,10 @@ impl Anchor {
             Pacing::Spin | Pacing::Sleep => Tokenizing::OnThreads,
         };
         let intake = Intake::new(model.tokenizer(), model.context_tokens(), tokenizing);
-        let (surveyor, books) = Surveyor::new();
-        let desk = Desk { anchor: id, model_name, ledger: ledger.clone(), intake, surveyor };
-        let door = Door { tls, keyring, vocabulary: model.tokenizer().fingerprint(), max_peers };
+        let (status_client, books) = StatusClient::new();
+        let desk = Desk { anchor: id, model_name, ledger: ledger.clone(), intake, status_client };
+        let door =
+            JoinRules { tls, keyring, vocabulary: model.tokenizer().fingerprint(), max_peers };
         let pass_settings = PassSettings { id, cost, pacing, policy, scripts };
         let (events, peer_events) = mpsc::channel(PEER_EVENTS);
 
@@ -174,8 +175,8 @@ impl Anchor {
 
 /// All that the model must do before it serves. That can take a while, so it comes before the ledger
 /// is told that this anchor wants streams.
-fn warm_up(model: &mut dyn Model, seed: u64, pacing: Pacing) -> (Fingerprint, Scripts) {
-    let mut work = || (model::fingerprint(model), Scripts::write(model, seed));
+fn warm_up(model: &mut dyn Model, seed: u64, pacing: Pacing) -> (Fingerprint, ProbeTexts) {
+    let mut work = || (model::fingerprint(model), ProbeTexts::write(model, seed));
     if pacing == Pacing::Simulated { work() } else { on_a_passing_thread(work) }
 }
 

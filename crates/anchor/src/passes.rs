@@ -1,9 +1,9 @@
 //! The anchor's loop: plan a pass, run it, and give what it verified to the ledger.
 
-mod meters;
+mod metrics;
+mod peer_balancing;
 mod runner;
-mod steering;
-mod survey;
+mod status;
 mod watchdog;
 
 use std::collections::BTreeMap;
@@ -15,21 +15,21 @@ use model::{Cost, Model};
 use prometheus_client::registry::Registry;
 use protocol::AnchorId;
 use protocol::drafting::ToPeer;
-use protocol::report::Spending;
-use speculation::{Assignment, Engine, PeerId, Policy, Scripts, SelfDrafter, Verified};
+use protocol::report::TimeUse;
+use speculation::{Assignment, Engine, PeerId, Policy, ProbeTexts, SelfDrafter, Verified};
 use tokio::sync::mpsc;
 use tokio::time::{Interval, MissedTickBehavior, interval};
 
-use self::meters::Meters;
+use self::metrics::PassMetrics;
+use self::peer_balancing::PeerBalancer;
 pub use self::runner::Pacing;
 use self::runner::{Models, Runner};
-use self::steering::Steering;
-pub use self::survey::{Books, Surveyor};
+pub use self::status::{StatusClient, StatusRecorder};
 use self::watchdog::Watchdog;
 use crate::Error;
 use crate::peers::PeerEvent;
 
-/// How often the gauges are refreshed, and auditions are looked after when there are no passes.
+/// How often the gauges are refreshed, and probes are looked after when there are no passes.
 const CHORES: Duration = Duration::from_millis(100);
 /// The most peer events taken in between two passes, so that no flood can hold up the model.
 const EVENTS_BETWEEN_PASSES: usize = 128;
@@ -47,8 +47,8 @@ pub struct PassSettings {
     pub pacing: Pacing,
     /// How to speculate.
     pub policy: Policy,
-    /// The auditions' texts.
-    pub scripts: Scripts,
+    /// The probes' texts.
+    pub scripts: ProbeTexts,
 }
 
 /// Sets up the loop, which runs for as long as the returned future does. That ends only in failure.
@@ -58,7 +58,7 @@ pub fn start(
     ledger: Ledger,
     duties: Duties,
     peer_events: mpsc::Receiver<PeerEvent>,
-    books: Books,
+    status: StatusRecorder,
     registry: &mut Registry,
 ) -> impl Future<Output = Error> + use<> {
     let PassSettings { id, cost, pacing, policy, scripts } = settings;
@@ -68,22 +68,22 @@ pub fn start(
     let runner = Runner::new(Models { target: model, own, cost }, pacing);
     let mut chores = interval(CHORES);
     chores.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let (outboxes, meters) = (BTreeMap::new(), Meters::register(registry));
-    let steering = Steering::new(id, now());
-    Anchor { steering, engine, ledger, duties, peer_events, outboxes, chores, meters, books }
+    let (outboxes, metrics) = (BTreeMap::new(), PassMetrics::register(registry));
+    let balancer = PeerBalancer::new(id, now());
+    Anchor { balancer, engine, ledger, duties, peer_events, outboxes, chores, metrics, status }
         .run(runner)
 }
 
 struct Anchor {
-    steering: Steering,
+    balancer: PeerBalancer,
     engine: Engine,
     ledger: Ledger,
     duties: Duties,
     peer_events: mpsc::Receiver<PeerEvent>,
     outboxes: BTreeMap<PeerId, mpsc::Sender<ToPeer>>,
     chores: Interval,
-    meters: Meters,
-    books: Books,
+    metrics: PassMetrics,
+    status: StatusRecorder,
 }
 
 impl Anchor {
@@ -98,14 +98,14 @@ impl Anchor {
             };
             let pass = watchdog.watch(plan.tokens(), runner.start(plan));
             self.engine.dispatch(now());
-            let (verdict, time) = match self.attend_until(pass).await {
+            let (output, time) = match self.attend_until(pass).await {
                 Ok(outcome) => outcome,
                 Err(hung) => return hung,
             };
-            let progress = self.engine.advance(verdict, time.pass, now());
-            self.meters.count_pass(&progress.tally, time);
+            let progress = self.engine.advance(output, time.pass, now());
+            self.metrics.count_pass(&progress.tally, time);
             let own_drafts = time.self_draft.as_secs_f64();
-            self.books.count_pass(Spending { own_drafts, ..progress.spending });
+            self.status.count_pass(TimeUse { own_drafts, ..progress.spending });
             // Clients see these tokens only once a standby has them. The next pass does not wait.
             self.ledger.append(progress.verified.into_iter().map(append).collect());
         }
@@ -160,9 +160,9 @@ impl Anchor {
     fn on_peer(&mut self, event: PeerEvent) {
         match event {
             PeerEvent::Joined { peer, clearance, name, outbox } => {
-                let welcome = ToPeer::Welcome { anchors: self.steering.welcome() };
-                if outbox.try_send(welcome).is_ok() && !self.steering.is_crowded() {
-                    self.books.peer_joined(peer, name);
+                let welcome = ToPeer::Welcome { anchors: self.balancer.welcome() };
+                if outbox.try_send(welcome).is_ok() && !self.balancer.is_crowded() {
+                    self.status.peer_joined(peer, name);
                     self.outboxes.insert(peer, outbox);
                     self.engine.peer_joined(peer, clearance, now());
                 }
@@ -175,26 +175,26 @@ impl Anchor {
     fn do_chores(&mut self) {
         self.engine.tidy(now());
         self.engine.forget(|stream| !self.ledger.holds(stream));
-        self.meters.read(&mut self.engine);
-        self.books.close_round(&self.engine, now());
+        self.metrics.read(&mut self.engine);
+        self.status.close_round(&self.engine, now());
         self.share_peers();
     }
 
     /// Says what this anchor's peers are worth, and sends a few to any anchor that is much poorer.
     fn share_peers(&mut self) {
         let (own, serving) = (self.engine.supply(), *self.ledger.serving().borrow());
-        if self.steering.review(self.ledger.roster(), own, serving, now()) {
+        if self.balancer.review(self.ledger.roster(), own, serving, now()) {
             let peers: Vec<PeerId> = self.outboxes.keys().copied().collect();
             peers.into_iter().for_each(|peer| self.hang_up(peer));
         }
-        let (takers, mut supplies) = self.steering.draw_takers();
+        let (takers, mut supplies) = self.balancer.draw_takers();
         for _ in 0..MOVES_AT_ONCE {
             let Some((peer, taker)) = self.engine.give_peer(&mut supplies) else { break };
             self.send(peer, ToPeer::Move { anchor: takers[taker].clone() });
             self.hang_up(peer);
         }
         for _ in 0..MOVES_AT_ONCE {
-            let Some(anchor) = self.steering.draw_emptier(self.outboxes.len()) else { break };
+            let Some(anchor) = self.balancer.draw_emptier(self.outboxes.len()) else { break };
             let Some(peer) = self.engine.worst_peer() else { break };
             self.send(peer, ToPeer::Move { anchor });
             self.hang_up(peer);
@@ -211,7 +211,7 @@ impl Anchor {
 
     fn hang_up(&mut self, peer: PeerId) {
         self.outboxes.remove(&peer);
-        self.books.peer_left(peer);
+        self.status.peer_left(peer);
         self.engine.peer_left(peer);
     }
 }

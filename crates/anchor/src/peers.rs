@@ -1,10 +1,10 @@
-//! The anchor's door for peers: WebSockets in, [`PeerEvent`]s out.
+//! The anchor's rules for peers: WebSockets in, [`PeerEvent`]s out.
 //!
 //! No peer is trusted, so everything that one can make an anchor spend has a bound here, and the
 //! pass loop sees only well-formed drafts from peers that showed a join token.
 
-mod admission;
-mod conversation;
+mod connection;
+mod handshake;
 mod throttle;
 
 use std::sync::Arc;
@@ -24,7 +24,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_tungstenite::{WebSocketStream, tungstenite};
 
-use self::admission::Admitted;
+use self::handshake::Admitted;
 use self::throttle::{Commons, Throttled};
 
 /// Connections that have yet to say Hello. At [`ACCEPT_PRICE`], no flood can replace them all in
@@ -42,7 +42,7 @@ const OUTBOX_MESSAGES: usize = 128;
 
 /// Who may join.
 #[derive(Clone)]
-pub struct Door {
+pub struct JoinRules {
     /// Proves to a peer that this is its anchor.
     pub tls: Acceptor,
     /// The join tokens.
@@ -85,7 +85,7 @@ type Socket = WebSocketStream<Box<dyn Io>>;
 
 /// Why a connection ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Parting {
+enum CloseReason {
     Refused,
     /// Its join token was revoked.
     Revoked,
@@ -99,7 +99,7 @@ enum Parting {
     Dismissed,
 }
 
-impl Parting {
+impl CloseReason {
     fn label(self) -> &'static str {
         match self {
             Self::Refused => "refused",
@@ -113,7 +113,7 @@ impl Parting {
     }
 }
 
-impl From<tungstenite::Error> for Parting {
+impl From<tungstenite::Error> for CloseReason {
     fn from(error: tungstenite::Error) -> Self {
         use tungstenite::Error::{AlreadyClosed, ConnectionClosed, Io, Protocol};
         use tungstenite::error::ProtocolError::ResetWithoutClosingHandshake;
@@ -128,13 +128,13 @@ impl From<tungstenite::Error> for Parting {
 }
 
 /// What all connections share.
-struct Hall {
-    door: Door,
+struct PeerServer {
+    rules: JoinRules,
     seats: Arc<Semaphore>,
     commons: Commons,
     events: mpsc::Sender<PeerEvent>,
     drafts: Counter,
-    partings: Labelled<Counter>,
+    closed: Labelled<Counter>,
 }
 
 /// Lets peers in and carries their messages. Dropping the future hangs up on them all.
@@ -142,20 +142,20 @@ struct Hall {
 /// While `events` is full, peers are not read, and they take turns when it has room again.
 pub fn serve(
     mut listener: Box<dyn Listener>,
-    door: Door,
+    rules: JoinRules,
     events: mpsc::Sender<PeerEvent>,
     registry: &mut Registry,
 ) -> impl Future<Output = ()> + use<> {
-    let hall = Arc::new(Hall::new(door, events, registry));
+    let server = Arc::new(PeerServer::new(rules, events, registry));
     async move {
         let lobby = Lobby::default();
-        let mut allowance = hall.commons.allowance();
+        let mut allowance = server.commons.allowance();
         let mut connections = JoinSet::new();
         for peer in (0..).map(PeerId) {
             allowance.pay(ACCEPT_PRICE).await;
             match listener.accept_from().await {
                 Ok((io, from)) => {
-                    connections.spawn(hall.clone().attend(peer, io, lobby.enter(from)));
+                    connections.spawn(server.clone().attend(peer, io, lobby.enter(from)));
                     lobby.trim(MAX_HANDSHAKES);
                 }
                 Err(error) => {
@@ -168,40 +168,40 @@ pub fn serve(
     }
 }
 
-impl Hall {
-    fn new(door: Door, events: mpsc::Sender<PeerEvent>, registry: &mut Registry) -> Self {
-        let seats = Arc::new(Semaphore::new(door.max_peers.min(Semaphore::MAX_PERMITS)));
+impl PeerServer {
+    fn new(rules: JoinRules, events: mpsc::Sender<PeerEvent>, registry: &mut Registry) -> Self {
+        let seats = Arc::new(Semaphore::new(rules.max_peers.min(Semaphore::MAX_PERMITS)));
         let drafts = add(registry, "draftmesh_peer_drafts_read", "Drafts read from peers");
         let help = "Connections from peers that ended, by reason";
-        let partings = add(registry, "draftmesh_peer_partings", help);
-        Self { door, seats, commons: Commons::new(), events, drafts, partings }
+        let closed = add(registry, "draftmesh_peer_connections_closed", help);
+        Self { rules, seats, commons: Commons::new(), events, drafts, closed }
     }
 
     /// Sees one connection through from start to end.
     async fn attend(self: Arc<Self>, peer: PeerId, io: Box<dyn Io>, place: Place) {
         // Beneath TLS, so that padding and records with nothing in them are paid for too.
         let io = Throttled::new(io, self.commons.allowance());
-        let handshake = timeout(HANDSHAKE_TIMEOUT, admission::admit(io, &self.door, &self.seats));
+        let handshake = timeout(HANDSHAKE_TIMEOUT, handshake::admit(io, &self.rules, &self.seats));
         let admitted = place.during(handshake).await.and_then(Result::ok);
-        match admitted.unwrap_or(Err(Parting::SlowHandshake)) {
+        match admitted.unwrap_or(Err(CloseReason::SlowHandshake)) {
             Ok(admitted) => self.host(peer, admitted).await,
-            Err(parting) => self.count(peer, parting),
+            Err(reason) => self.count(peer, reason),
         }
     }
 
     async fn host(&self, peer: PeerId, admitted: Admitted) {
         let Admitted { socket, unexplained, name, grant, seat } = admitted;
-        let (outbox, letters) = mpsc::channel(OUTBOX_MESSAGES);
+        let (outbox, outgoing) = mpsc::channel(OUTBOX_MESSAGES);
         let clearance = if grant.terms.trusted { Privacy::Trusted } else { Privacy::Open };
         if self.events.send(PeerEvent::Joined { peer, name, clearance, outbox }).await.is_err() {
             return;
         }
-        let parting = tokio::select! {
+        let reason = tokio::select! {
             biased;
-            () = self.door.keyring.until_revoked(&grant) => Parting::Revoked,
-            parting = conversation::hold(socket, unexplained, peer, letters, self) => parting,
+            () = self.rules.keyring.until_revoked(&grant) => CloseReason::Revoked,
+            reason = connection::hold(socket, unexplained, peer, outgoing, self) => reason,
         };
-        self.count(peer, parting);
+        self.count(peer, reason);
         // The seat is kept until the pass loop can be told, which bounds the tasks that wait here.
         if let Ok(room) = self.events.reserve().await {
             drop(seat);
@@ -209,8 +209,8 @@ impl Hall {
         }
     }
 
-    fn count(&self, peer: PeerId, parting: Parting) {
-        tracing::debug!(peer = peer.0, reason = parting.label(), "a peer's connection ended");
-        self.partings.get_or_create(&[("reason", parting.label())]).inc();
+    fn count(&self, peer: PeerId, reason: CloseReason) {
+        tracing::debug!(peer = peer.0, reason = reason.label(), "a peer's connection ended");
+        self.closed.get_or_create(&[("reason", reason.label())]).inc();
     }
 }

@@ -5,7 +5,7 @@
 use std::io;
 use std::time::Duration;
 
-use draftmesh_anchor::peers::{self, Door, PeerEvent};
+use draftmesh_anchor::peers::{self, JoinRules, PeerEvent};
 use futures::{SinkExt, StreamExt};
 use link::{Identity, Io, Listener, Network, Tcp};
 use model::{Fingerprint, Guess, Token};
@@ -85,14 +85,14 @@ impl Anchor {
 
 fn serve(listener: Box<dyn Listener>, max_peers: usize) -> mpsc::Receiver<PeerEvent> {
     let keyring = Keyring::default().with(Kind::JoinToken, &hello().join_token);
-    let door = Door {
+    let rules = JoinRules {
         tls: Identity::unchecked().acceptor(),
         keyring,
         vocabulary: hello().vocabulary,
         max_peers,
     };
     let (sender, events) = mpsc::channel(8);
-    tokio::spawn(peers::serve(listener, door, sender, &mut Registry::default()));
+    tokio::spawn(peers::serve(listener, rules, sender, &mut Registry::default()));
     events
 }
 

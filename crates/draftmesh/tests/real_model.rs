@@ -24,7 +24,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_draftmesh");
-/// Every prompt is longer than this, and no audition is.
+/// Every prompt is longer than this, and no probe is.
 const LONG: usize = 300;
 /// A drafter as slow as its target is of no use, so each pass is made to last as long as a large
 /// model's. It is computed all the same.
@@ -33,7 +33,7 @@ const MODEL_FLAGS: [&str; 4] = ["--threads", "1", "--context-tokens", "512"];
 /// Only a hang takes this long.
 const PATIENCE: Duration = Duration::from_secs(900);
 
-/// Passes its audition, and then swears to a wrong token at every third place of a patron's text.
+/// Passes its probe, and then swears to a wrong token at every third place of a patron's text.
 struct Liar {
     honest: llama::Guesser,
     context_tokens: usize,

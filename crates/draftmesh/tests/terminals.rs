@@ -172,7 +172,7 @@ async fn a_peer_that_cannot_join_says_why() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn the_python_peer_passes_its_audition_and_has_its_guesses_accepted() {
+async fn the_python_peer_passes_its_probe_and_has_its_guesses_accepted() {
     let library = Library::open(1).await;
     let question = |seed| json!({"messages": [{"role": "user", "content": "Hello"}], "seed": seed});
     let questions: Vec<_> = (0..2000).map(question).collect();

@@ -7,8 +7,8 @@ const KEY = "draftmesh.operator";
 const TONES = {
   healthy: "good", leader: "good", drafting: "good",
   follower: "plain", drained: "plain", idle: "plain",
-  degraded: "warn", not_serving: "warn", auditioning: "warn",
-  down: "bad", unreachable: "bad", benched: "bad",
+  degraded: "warn", not_serving: "warn", probing: "warn",
+  down: "bad", unreachable: "bad", quarantined: "bad",
 };
 
 const words = (name) => name[0].toUpperCase() + name.slice(1).replaceAll("_", " ");
@@ -42,8 +42,8 @@ function drawTiles({ pace, ledger, census }) {
   drawTile("tokens", pace?.tokens_per_second ?? 0, count, "All anchors together, over the last five seconds");
   const room = ledger && `${percent(ledger.room_taken)} of the room is taken. When it is full, requests are refused`;
   drawTile("streams", ledger?.running_streams, count, room ?? "The ledger cannot be reached");
-  const { drafting, idle, auditioning, benched } = census;
-  drawTile("drafting", drafting, count, `${count(idle)} more are idle, ${count(auditioning)} auditioning and ${count(benched)} benched`);
+  const { drafting, idle, probing, quarantined } = census;
+  drawTile("drafting", drafting, count, `${count(idle)} more are idle, ${count(probing)} probing and ${count(quarantined)} quarantined`);
 }
 
 function describeLedger(ledger) {

@@ -43,9 +43,9 @@ impl Payer {
 
 /// Every caller's requests on one gateway.
 #[derive(Clone)]
-pub(crate) struct Quotas(Arc<Mutex<Books>>);
+pub(crate) struct Quotas(Arc<Mutex<StatusRecorder>>);
 
-struct Books {
+struct StatusRecorder {
     capacity: usize,
     in_progress: usize,
     /// Of those, the ones with no key. They have one share between them, from however many addresses.
@@ -70,7 +70,7 @@ pub(crate) struct Permit {
 impl Quotas {
     /// For at most `capacity` requests at once.
     pub(crate) fn new(capacity: usize) -> Self {
-        Self(Arc::new(Mutex::new(Books {
+        Self(Arc::new(Mutex::new(StatusRecorder {
             capacity,
             in_progress: 0,
             keyless: 0,
@@ -116,12 +116,12 @@ impl Quotas {
         Ok(Permit { quotas: self.clone(), payer, terms: *terms, charged_as, over_quota })
     }
 
-    fn books(&self) -> MutexGuard<'_, Books> {
+    fn books(&self) -> MutexGuard<'_, StatusRecorder> {
         self.0.lock().expect("no holder panics")
     }
 }
 
-impl Books {
+impl StatusRecorder {
     fn has_room_for(&self, payer: Payer) -> bool {
         let own = self.accounts.get(&payer).map_or(0, Account::in_progress);
         let held = if payer.is_keyless() { self.keyless } else { own };

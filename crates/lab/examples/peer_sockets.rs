@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anchor::peers::{self, Door, PeerEvent};
+use anchor::peers::{self, JoinRules, PeerEvent};
 use anyhow::Context;
 use link::{Network, Tcp};
 use model::stand_in::Weights;
@@ -38,7 +38,7 @@ struct Guest {
 }
 
 #[derive(Default)]
-struct Tally {
+struct TokenCounts {
     messages: u32,
     first_drafts: Vec<Duration>,
     last_drafts: Vec<Duration>,
@@ -54,13 +54,13 @@ async fn main() -> anyhow::Result<()> {
     secrets.create(&[])?;
     println!("{}", secrets.add("example", Kind::JoinToken, Terms::default())?);
     let (tls, keyring) = (secrets.identity(Role::Anchor)?.acceptor(), secrets.keyring()?);
-    let door = Door { tls, keyring, vocabulary, max_peers: 10_000 };
+    let rules = JoinRules { tls, keyring, vocabulary, max_peers: 10_000 };
     let (sender, mut events) = mpsc::channel(4096);
-    tokio::spawn(peers::serve(listener, door, sender, &mut Registry::default()));
+    tokio::spawn(peers::serve(listener, rules, sender, &mut Registry::default()));
 
     let orders = Orders { branch: Vec::new(), shape: Shape::Chain, steps, due_in: None };
     let (mut passes, mut reports) = (interval(PASS), interval(REPORT_EVERY));
-    let (mut guests, mut tally, mut cpu_s) = (BTreeMap::new(), Tally::default(), 0.0);
+    let (mut guests, mut tally, mut cpu_s) = (BTreeMap::new(), TokenCounts::default(), 0.0);
     loop {
         tokio::select! {
             Some(event) = events.recv() => match event {
@@ -102,7 +102,7 @@ impl Guest {
     }
 }
 
-impl Tally {
+impl TokenCounts {
     fn count(&mut self, guest: &mut Guest, steps: u16) {
         self.messages += 1;
         guest.answers = guest.answers.saturating_add(1);

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use model::stand_in::{Target, Weights};
 use model::{Cost, Model};
-use speculation::{Engine, Policy, Scripts, SelfDrafter, Tally, Verdict};
+use speculation::{Engine, PassOutput, Policy, ProbeTexts, SelfDrafter, TokenCounts};
 
 use self::agenda::{Agenda, Event};
 use self::crowd::Crowd;
@@ -57,7 +57,7 @@ pub struct Outcome {
     /// Passes, warm-up included.
     pub passes: usize,
     /// What they were spent on.
-    pub tally: Tally,
+    pub tally: TokenCounts,
     /// Messages between anchors and peers, per anchor and second.
     pub messages_per_second: f64,
 }
@@ -66,7 +66,7 @@ struct Anchor {
     engine: Engine,
     model: Target,
     own: Option<SelfDrafter>,
-    pass: Option<(Verdict, Duration)>,
+    pass: Option<(PassOutput, Duration)>,
 }
 
 struct Stage {
@@ -108,7 +108,7 @@ impl Rehearsal {
 
     fn anchor(&self) -> Anchor {
         let mut model = Target::new(Weights::built_in());
-        let scripts = Scripts::write(&mut model, self.seed);
+        let scripts = ProbeTexts::write(&mut model, self.seed);
         let engine =
             Engine::new(self.policy.clone(), model.tokenizer(), self.cost.cache_tokens, scripts);
         Anchor {
@@ -158,9 +158,9 @@ impl Stage {
                 .as_mut()
                 .map_or(Duration::ZERO, |own| own.draft(&mut plan, &anchor.model));
             let price = self.cost.pass(plan.tokens(), plan.context_tokens());
-            let verdict = plan.run(&mut anchor.model);
-            anchor.own.iter_mut().for_each(|own| own.follow(&verdict));
-            anchor.pass = Some((verdict, price));
+            let output = plan.run(&mut anchor.model);
+            anchor.own.iter_mut().for_each(|own| own.follow(&output));
+            anchor.pass = Some((output, price));
             anchor.engine.dispatch(now);
             self.agenda.add(now + drafting + price + BETWEEN_PASSES, Event::PassEnds(index));
         }
@@ -168,8 +168,8 @@ impl Stage {
 
     fn end_pass(&mut self, index: usize, now: Instant) {
         let anchor = &mut self.anchors[index];
-        let (verdict, elapsed) = anchor.pass.take().expect("a pass ends once");
-        let progress = anchor.engine.advance(verdict, elapsed, now);
+        let (output, elapsed) = anchor.pass.take().expect("a pass ends once");
+        let progress = anchor.engine.advance(output, elapsed, now);
         self.outcome.passes += 1;
         self.outcome.tally += progress.tally;
         for verified in progress.verified {

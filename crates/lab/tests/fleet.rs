@@ -1,10 +1,10 @@
-//! Fleets on real sockets, against the anchor's real door.
+//! Fleets on real sockets, against the anchor's real rules.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anchor::peers::{self, Door, PeerEvent};
+use anchor::peers::{self, JoinRules, PeerEvent};
 use draftmesh_lab::fleet::{self, Behaviour, Class, Fleet, Settings, Shard};
 use link::{Identity, Network, Tcp};
 use model::stand_in::Weights;
@@ -38,14 +38,14 @@ impl Mesh {
             let listener = Tcp.listen(&"127.0.0.1:0".into()).await.unwrap();
             anchors.push(listener.address().unwrap());
             let keyring = Keyring::default().with(Kind::JoinToken, JOIN_TOKEN);
-            let door = Door {
+            let rules = JoinRules {
                 tls: Identity::unchecked().acceptor(),
                 keyring,
                 vocabulary,
                 max_peers: 1000,
             };
             let (sender, receiver) = mpsc::channel(1024);
-            tokio::spawn(peers::serve(listener, door, sender, &mut registry));
+            tokio::spawn(peers::serve(listener, rules, sender, &mut registry));
             events.push(receiver);
         }
         let class = Class {

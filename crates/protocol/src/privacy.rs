@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Privacy {
-    /// Any that has passed its audition.
+    /// Any that has passed its probe.
     #[default]
     Open,
     /// Only those of them whose join token the operator has marked as trusted.

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Address, AnchorId, Privacy};
 
-/// The most peers of one [`Standing`] that a report lists. The rest are only counted.
-pub const LISTED_OF_EACH_STANDING: usize = 25;
+/// The most peers of one [`PeerState`] that a report lists. The rest are only counted.
+pub const LISTED_OF_EACH_STATE: usize = 25;
 
 /// One anchor's account of itself.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -66,16 +66,16 @@ pub struct WorkReport {
     /// How far back `spending` goes, in seconds.
     pub period: f64,
     /// Its latest passes.
-    pub spending: Spending,
+    pub spending: TimeUse,
     /// How many of its peers have each standing.
-    pub standings: Vec<(Standing, u32)>,
+    pub standings: Vec<(PeerState, u32)>,
     /// Some peers of each standing, by the names that they chose. A name may be anything at all.
-    pub peers: Vec<(String, Appraisal)>,
+    pub peers: Vec<(String, PeerStats)>,
 }
 
 /// Where the time of some passes went, in seconds, and what it bought.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Spending {
+pub struct TimeUse {
     /// Reading prompts.
     pub prompts: f64,
     /// What the passes would have cost with no prompts and no guesses in them.
@@ -94,7 +94,7 @@ pub struct Spending {
     pub waited_without_peers: f64,
 }
 
-impl AddAssign for Spending {
+impl AddAssign for TimeUse {
     fn add_assign(&mut self, other: Self) {
         self.prompts += other.prompts;
         self.decoding += other.decoding;
@@ -109,41 +109,41 @@ impl AddAssign for Spending {
 
 /// What an anchor has measured of a peer. It takes the peer's word for none of it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Appraisal {
+pub struct PeerStats {
     /// How far it is trusted, and why.
-    pub standing: Standing,
-    /// How often its first guess is right; for a benched peer, as it was when benched.
+    pub standing: PeerState,
+    /// How often its first guess is right; for a quarantined peer, as it was when quarantined.
     pub accuracy: Option<f32>,
-    /// Its speed, if it is trusted and its audition could time that.
+    /// Its speed, if it is trusted and its probe could time that.
     pub guesses_per_second: Option<f32>,
     /// Its distance, if it is trusted.
     pub round_trip_ms: Option<f32>,
     /// The most private streams that its join token lets it see.
     pub clearance: Privacy,
-    /// Times benched, less those forgiven. Each makes the next spell on the bench longer.
+    /// Times quarantined, less those forgiven. Each makes the next spell on the bench longer.
     pub strikes: u32,
 }
 
 /// How far a peer is trusted, and why.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Standing {
-    /// Benched: it passed its audition, and then guessed badly at real text.
-    Turned,
-    /// Benched: it was seated, and sent nothing of use in time.
-    Lapsed,
-    /// Benched: it guessed badly in its audition.
-    AuditionWrong,
-    /// Benched: it did not keep up with its audition.
-    AuditionLate,
-    /// New, and in or waiting for its first audition.
-    Auditioning,
+pub enum PeerState {
+    /// Quarantined: it passed its probe, and then guessed badly at real text.
+    Inaccurate,
+    /// Quarantined: it was seated, and sent nothing of use in time.
+    Unresponsive,
+    /// Quarantined: it guessed badly in its probe.
+    ProbeWrong,
+    /// Quarantined: it did not keep up with its probe.
+    ProbeLate,
+    /// New, and in or waiting for its first probe.
+    Probing,
     /// Seated, but its guesses are only scored as yet.
-    Shadowing,
+    Shadow,
     /// Seated, and its guesses enter passes.
     Drafting,
     /// Trusted, with no job.
     Ready,
     /// Trusted, but given no job: too few of its guesses would arrive in time.
-    Outpaced,
+    TooSlow,
 }

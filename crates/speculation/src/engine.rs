@@ -8,14 +8,16 @@ use std::time::{Duration, Instant};
 
 use model::{Limits, Segment, Slot, Token, Tokenizer};
 use protocol::StreamId;
-use protocol::report::{Appraisal, Spending};
+use protocol::report::{PeerStats, TimeUse};
 
 use self::dispatch::judge_crew;
 use crate::Policy;
-use crate::drafts::Fate;
-use crate::passes::{Cache, Plan, Planner, Tally, Verdict, spending};
-use crate::peers::{Census, PeerId, Pool, Scripts};
+use crate::draft_tree::StepCounts;
+use crate::kv_cache::KvCache;
+use crate::peers::{PeerCounts, PeerId, Pool, ProbeTexts};
+use crate::scheduler::{Scheduler, spending};
 use crate::stream::{Assignment, Stream, Verified};
+use crate::verify::{PassOutput, Plan, TokenCounts};
 
 /// What one pass achieved.
 #[derive(Debug, Default)]
@@ -23,24 +25,24 @@ pub struct Progress {
     /// For the ledger.
     pub verified: Vec<Verified>,
     /// For the metrics.
-    pub tally: Tally,
+    pub tally: TokenCounts,
     /// For the operator.
-    pub spending: Spending,
+    pub spending: TimeUse,
 }
 
 /// Call [`plan`](Self::plan), start the pass, call [`dispatch`](Self::dispatch), and hand the
-/// pass's verdict to [`advance`](Self::advance). Streams, peers and drafts may come and go at any
+/// pass's output to [`advance`](Self::advance). Streams, peers and drafts may come and go at any
 /// point; nothing here ever waits for them.
 pub struct Engine {
     policy: Policy,
     tokenizer: Arc<dyn Tokenizer>,
     streams: BTreeMap<StreamId, Stream>,
-    cache: Cache,
-    planner: Planner,
+    cache: KvCache,
+    planner: Scheduler,
     pool: Pool,
     /// When the latest pass should end.
     pass_ends: Option<Instant>,
-    fate: Fate,
+    fate: StepCounts,
 }
 
 impl Engine {
@@ -49,24 +51,24 @@ impl Engine {
         policy: Policy,
         tokenizer: Arc<dyn Tokenizer>,
         cache_tokens: usize,
-        scripts: Scripts,
+        scripts: ProbeTexts,
     ) -> Self {
         Self {
             policy,
             tokenizer,
             streams: BTreeMap::new(),
-            cache: Cache::new(cache_tokens, 0),
-            planner: Planner::new(Limits::default()),
+            cache: KvCache::new(cache_tokens, 0),
+            planner: Scheduler::new(Limits::default()),
             pool: Pool::new(scripts),
             pass_ends: None,
-            fate: Fate::default(),
+            fate: StepCounts::default(),
         }
     }
 
     /// The same anchor, for a model that has `limits`. Call it before the first stream.
     pub fn within(self, limits: Limits) -> Self {
-        let cache = Cache::new(self.cache.capacity(), limits.slot_tokens);
-        Self { cache, planner: Planner::new(limits), ..self }
+        let cache = KvCache::new(self.cache.capacity(), limits.slot_tokens);
+        Self { cache, planner: Scheduler::new(limits), ..self }
     }
 
     /// Starts a stream, or goes on with one that began elsewhere.
@@ -117,10 +119,10 @@ impl Engine {
         Some(plan)
     }
 
-    /// Looks after auditions and the cache. Call it a few times a second.
+    /// Looks after probes and the cache. Call it a few times a second.
     pub fn tidy(&mut self, now: Instant) {
         self.pool.shortest_pass = self.planner.shortest_pass();
-        self.pool.hold_auditions(now);
+        self.pool.hold_probes(now);
         self.cache.expire(now);
     }
 
@@ -135,8 +137,8 @@ impl Engine {
     }
 
     /// Moves every stream on by what a pass, which took `elapsed`, has verified.
-    pub fn advance(&mut self, verdict: Verdict, elapsed: Duration, now: Instant) -> Progress {
-        let Verdict { plan, tokens } = verdict;
+    pub fn advance(&mut self, output: PassOutput, elapsed: Duration, now: Instant) -> Progress {
+        let PassOutput { plan, tokens } = output;
         let mut progress = Progress::default();
         for ((segment, part), tokens) in plan.batch.iter().zip(&plan.parts).zip(tokens) {
             let verified = self.advance_stream(part.stream, segment, tokens, now);
@@ -195,17 +197,17 @@ impl Engine {
     }
 
     /// Where the peers stand.
-    pub fn census(&self) -> Census {
+    pub fn census(&self) -> PeerCounts {
         self.pool.census()
     }
 
     /// What is known of each peer.
-    pub fn appraisals(&self) -> impl Iterator<Item = (PeerId, Appraisal)> {
+    pub fn appraisals(&self) -> impl Iterator<Item = (PeerId, PeerStats)> {
         self.pool.iter().map(|(id, peer)| (id, peer.appraise(self.planner.usual_pass())))
     }
 
     /// What has become of peers' steps since this was last asked.
-    pub fn take_fate(&mut self) -> Fate {
+    pub fn take_fate(&mut self) -> StepCounts {
         std::mem::take(&mut self.fate)
     }
 }

@@ -4,20 +4,22 @@
 //! peer's. Both take the time as an argument, so the same code runs in a server, in a unit test and
 //! in a simulated evening.
 
+mod draft_tree;
 mod drafting;
-mod drafts;
 mod engine;
-mod pace;
-mod passes;
+mod kv_cache;
 mod peers;
 mod policy;
+mod scheduler;
 mod stream;
 mod tree;
+mod verify;
 
+pub use draft_tree::StepCounts;
 pub use drafting::{Drafting, Work};
-pub use drafts::Fate;
 pub use engine::{Engine, Progress};
-pub use passes::{Plan, SelfDrafter, Tally, Verdict};
-pub use peers::{Census, PeerId, Scripts, Supply};
+pub use peers::{PeerCounts, PeerId, ProbeTexts, Supply};
 pub use policy::Policy;
+pub use scheduler::SelfDrafter;
 pub use stream::{Assignment, Verified};
+pub use verify::{PassOutput, Plan, TokenCounts};

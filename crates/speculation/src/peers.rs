@@ -2,21 +2,21 @@
 
 mod appraisal;
 mod assignment;
-mod audition;
 mod balance;
 mod crew;
 mod id;
+mod job;
 mod pool;
-mod record;
-mod seat;
+mod probe;
+mod reputation;
 mod speed;
 
 pub(crate) use assignment::Matching;
-pub use audition::Scripts;
 pub use balance::Supply;
 pub(crate) use crew::{SMALLEST_CREW, steer};
 pub use id::PeerId;
-pub use pool::Census;
+pub(crate) use job::{DraftJob, Task};
+pub use pool::PeerCounts;
 pub(crate) use pool::{Pool, Post};
-pub(crate) use record::{Claim, Record};
-pub(crate) use seat::{Seat, Task};
+pub use probe::ProbeTexts;
+pub(crate) use reputation::{Claim, Reputation};

@@ -7,9 +7,9 @@ use model::{Ending, Finish, Request, Slot, Token, Tokenizer};
 use protocol::serving::DraftCounts;
 use protocol::{ChatId, Epoch, Pause, Position, Privacy, StreamId};
 
-use crate::drafts::Drafts;
-use crate::pace::Pace;
-use crate::peers::Seat;
+use crate::draft_tree::DraftTree;
+use crate::peers::DraftJob;
+use crate::scheduler::slack::Slack;
 
 /// A stream for this anchor to run.
 #[derive(Clone, Debug)]
@@ -62,10 +62,10 @@ pub(crate) struct Stream {
     pub(crate) slot: Option<Slot>,
     /// How much of the text the model has read. Never all: the last token starts the next pass.
     pub(crate) cached: usize,
-    pub(crate) drafts: Drafts,
+    pub(crate) drafts: DraftTree,
     /// The peers that draft for it.
-    pub(crate) crew: Vec<Seat>,
-    pub(crate) pace: Pace,
+    pub(crate) crew: Vec<DraftJob>,
+    pub(crate) pace: Slack,
     counts: DraftCounts,
 }
 
@@ -88,9 +88,9 @@ impl Stream {
             in_outage: pause.in_outage,
             slot: None,
             cached: 0,
-            drafts: Drafts::default(),
+            drafts: DraftTree::default(),
             crew: Vec::new(),
-            pace: Pace::default(),
+            pace: Slack::default(),
             counts: DraftCounts::default(),
         }
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use draftmesh_speculation::{Assignment, Engine, Policy, Scripts};
+use draftmesh_speculation::{Assignment, Engine, Policy, ProbeTexts};
 use model::stand_in::{Target, Weights};
 use model::{Model, Request, Sampling, Token};
 use protocol::{ChatId, Epoch, Pause, Privacy, StreamId};
@@ -31,15 +31,15 @@ fn moved(number: u64, prompt_tokens: usize, pause: Pause) -> Assignment {
 /// Whether the first pass reaches `late`, which comes `after` a crowd that takes many passes to read.
 fn overtakes(late: Assignment, after: Duration, crowd: impl Fn(u64) -> Assignment) -> bool {
     let mut model = Target::new(Weights::built_in());
-    let scripts = Scripts::write(&mut model, 0);
+    let scripts = ProbeTexts::write(&mut model, 0);
     let mut engine = Engine::new(Policy::default(), model.tokenizer(), 400_000, scripts);
     let (stream, earlier) = (late.stream, Instant::now() + LONG_AGO);
     let now = earlier + after;
     (1..200).for_each(|number| engine.take(crowd(number), earlier));
     engine.take(late, now);
 
-    let verdict = engine.plan(now).expect("there is work").run(&mut model);
-    let progress = engine.advance(verdict, Duration::from_millis(70), now);
+    let output = engine.plan(now).expect("there is work").run(&mut model);
+    let progress = engine.advance(output, Duration::from_millis(70), now);
     progress.verified.iter().any(|verified| verified.stream == stream)
 }
 
@@ -66,7 +66,7 @@ fn a_stream_that_is_moved_twice_keeps_its_place() {
 #[test]
 fn a_stream_that_is_larger_than_the_whole_cache_holds_up_no_other() {
     let mut model = Target::new(Weights::built_in());
-    let scripts = Scripts::write(&mut model, 0);
+    let scripts = ProbeTexts::write(&mut model, 0);
     let mut engine = Engine::new(Policy::default(), model.tokenizer(), 400, scripts);
     let now = Instant::now();
     engine.take(moved(0, 500, Pause::default()), now);

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::Either;
 use model::{Cost, Model, Slot};
-use speculation::{Plan, SelfDrafter, Verdict};
+use speculation::{PassOutput, Plan, SelfDrafter};
 use tokio::sync::oneshot;
 
 const STAY_AWAKE: Duration = Duration::from_millis(5);
@@ -38,13 +38,13 @@ pub(super) struct Time {
 
 impl Models {
     /// Does a pass's work, and says what it should cost.
-    fn run(&mut self, mut plan: Plan) -> (Verdict, Time) {
+    fn run(&mut self, mut plan: Plan) -> (PassOutput, Time) {
         let self_draft =
             self.own.as_mut().map_or(Duration::ZERO, |own| own.draft(&mut plan, &*self.target));
         let pass = self.cost.pass(plan.tokens(), plan.context_tokens());
-        let verdict = plan.run(&mut *self.target);
-        self.own.iter_mut().for_each(|own| own.follow(&verdict));
-        (verdict, Time { pass, self_draft })
+        let output = plan.run(&mut *self.target);
+        self.own.iter_mut().for_each(|own| own.follow(&output));
+        (output, Time { pass, self_draft })
     }
 
     fn free(&mut self, slots: Vec<Slot>) {
@@ -55,22 +55,22 @@ impl Models {
     }
 
     /// Does a pass's work, takes at least as long as it should, and says how long that was.
-    fn run_and_pay(&mut self, plan: Plan, pacing: Pacing) -> (Verdict, Time) {
+    fn run_and_pay(&mut self, plan: Plan, pacing: Pacing) -> (PassOutput, Time) {
         let began = Instant::now();
-        let (verdict, Time { pass, self_draft }) = self.run(plan);
+        let (output, Time { pass, self_draft }) = self.run(plan);
         if pacing == Pacing::Sleep {
             thread::sleep((pass + self_draft).saturating_sub(began.elapsed()));
         }
         while began.elapsed() < pass + self_draft {
             std::hint::spin_loop();
         }
-        (verdict, Time { pass: began.elapsed() - self_draft, self_draft })
+        (output, Time { pass: began.elapsed() - self_draft, self_draft })
     }
 }
 
 /// What the model's thread is asked to do.
 pub(super) enum Work {
-    Pass(Plan, oneshot::Sender<(Verdict, Time)>),
+    Pass(Plan, oneshot::Sender<(PassOutput, Time)>),
     Free(Vec<Slot>),
 }
 
@@ -119,8 +119,8 @@ impl Runner {
         }
     }
 
-    /// Begins a pass at once. The future yields its verdict, and how long it took.
-    pub(super) fn start(&mut self, plan: Plan) -> impl Future<Output = (Verdict, Time)> + use<> {
+    /// Begins a pass at once. The future yields its output, and how long it took.
+    pub(super) fn start(&mut self, plan: Plan) -> impl Future<Output = (PassOutput, Time)> + use<> {
         match self {
             Self::Thread(orders) => {
                 let (reply, outcome) = oneshot::channel();
@@ -128,11 +128,11 @@ impl Runner {
                 Either::Left(async { outcome.await.expect("the model has failed") })
             }
             Self::Inline(models) => {
-                let (verdict, time) = models.run(plan);
+                let (output, time) = models.run(plan);
                 let paid = tokio::time::sleep(time.pass + time.self_draft);
                 Either::Right(async move {
                     paid.await;
-                    (verdict, time)
+                    (output, time)
                 })
             }
         }

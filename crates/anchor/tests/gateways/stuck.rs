@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use draftmesh_anchor::gateways::{self, Desk, Intake, Tokenizing};
-use draftmesh_anchor::passes::Surveyor;
+use draftmesh_anchor::passes::StatusClient;
 use ledger::{Append, Ledger, Settings};
 use link::{Identity, Links, Purpose, Tcp};
 use model::stand_in::Weights;
@@ -28,8 +28,9 @@ async fn a_gateway_that_stops_reading_is_hung_up_on_rather_than_queued_for() {
     ledger.serving().wait_for(|&serving| serving).await.unwrap();
 
     let intake = Intake::new(Weights::built_in().tokenizer(), 8192, Tokenizing::OnThreads);
-    let (surveyor, _) = Surveyor::new();
-    let desk = Desk { anchor, model_name: String::new(), ledger: ledger.clone(), intake, surveyor };
+    let (status_client, _) = StatusClient::new();
+    let desk =
+        Desk { anchor, model_name: String::new(), ledger: ledger.clone(), intake, status_client };
     let (dialled, (_, accepted)) =
         tokio::join!(links.dial(&address, Purpose::Gateway), incoming.next());
     let served = tokio::spawn(gateways::serve(Arc::new(desk), accepted));

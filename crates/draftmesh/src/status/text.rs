@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use gateway::overview::{Anchor, Ledger, Overview, Pace, Peer, Role, State};
 
 /// The JSON has more, and `--peer` finds any.
-const LISTED_OF_EACH_STANDING: usize = 8;
+const LISTED_OF_EACH_STATE: usize = 8;
 
 type Row = Vec<String>;
 
@@ -78,7 +78,7 @@ fn time_row(anchor: &Anchor) -> Option<Row> {
 
 fn peers(Overview { peers, census, .. }: &Overview) -> String {
     let standings = peers.chunk_by(|a, b| a.appraisal.standing == b.appraisal.standing);
-    let listed = standings.flat_map(|peers| peers.iter().take(LISTED_OF_EACH_STANDING));
+    let listed = standings.flat_map(|peers| peers.iter().take(LISTED_OF_EACH_STATE));
     let rows: Vec<Row> = listed.map(peer_row).collect();
     let unlisted = (census.values().sum::<u32>() as usize).saturating_sub(rows.len());
     let table = table("peer|>anchor|standing|>accuracy|>guesses/s|>trip ms|>strikes|why", rows);
@@ -127,8 +127,8 @@ fn word(state: State) -> &'static str {
     match state {
         State::Drafting => "drafting",
         State::Idle => "idle",
-        State::Auditioning => "auditioning",
-        State::Benched => "benched",
+        State::Probing => "probing",
+        State::Quarantined => "quarantined",
     }
 }
 

@@ -41,7 +41,7 @@ test("nothing is shown without the operator's key, or after signing out", async 
   assert.equal(await page.evaluate(() => sessionStorage.length), 0);
 });
 
-test("a bad peer is shown benched with the reason, and its name is only text", async (t) => {
+test("a bad peer is shown quarantined with the reason, and its name is only text", async (t) => {
   const [program, , ...flags] = cluster.node("fleet-0").command;
   const borrowed = ["--join", "--join-token-file"].flatMap((flag) => [flag, flags[flags.indexOf(flag) + 1]]);
   cluster.spawn([program, "peer", ...borrowed, "--name", HOSTILE_NAME, "--agreement=0.1"]);
@@ -52,7 +52,7 @@ test("a bad peer is shown benched with the reason, and its name is only text", a
   await until("only that peer is listed", async () => (await rows.count()) === 1);
   await rows.filter({ hasText: HOSTILE_NAME }).getByText("too many wrong guesses").waitFor();
   assert.equal(await page.locator("main img").count(), 0);
-  assert.match(status("--peer", "<img"), /<img .* benched .* Failed its audition/);
+  assert.match(status("--peer", "<img"), /<img .* quarantined .* Failed its probe/);
 
   await page.getByRole("radio", { name: /All/ }).press("ArrowRight");
   assert.equal(await rows.count(), 0);

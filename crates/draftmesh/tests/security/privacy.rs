@@ -69,7 +69,7 @@ async fn every_kind_of_chat(site: &Site, [plain, trusted, private]: &[String; 3]
     join_all(chats).await.into_iter().flatten().collect()
 }
 
-/// The privacy of each patron's text that the spies were sent. Anything else must be an audition.
+/// The privacy of each patron's text that the spies were sent. Anything else must be a probe.
 fn seen(spies: &Spies, exchanges: &[Exchange]) -> Vec<Privacy> {
     let tokenizer = Weights::built_in().tokenizer();
     let identify = |text: Vec<Token>| {
@@ -79,8 +79,8 @@ fn seen(spies: &Spies, exchanges: &[Exchange]) -> Vec<Privacy> {
         let bytes: Vec<u8> =
             text.iter().flat_map(|&token| tokenizer.bytes(token).to_vec()).collect();
         let words = String::from_utf8_lossy(&bytes);
-        let is_audition = words.contains("just moved to the town") && !words.contains("zq");
-        assert!(privacy.is_some() || is_audition, "a peer was sent: {words}");
+        let is_probe = words.contains("just moved to the town") && !words.contains("zq");
+        assert!(privacy.is_some() || is_probe, "a peer was sent: {words}");
         privacy
     };
     spies.texts().into_iter().filter_map(identify).collect()

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use protocol::report::{Appraisal, Listed, Report, Spending, Standing};
+use protocol::report::{Listed, PeerState, PeerStats, Report, TimeUse};
 use protocol::{Address, AnchorId, Privacy};
 use serde::{Deserialize, Serialize};
 
@@ -22,7 +22,7 @@ pub struct Overview {
     pub anchors: Vec<Anchor>,
     /// How many peers stand where.
     pub census: BTreeMap<State, u32>,
-    /// Some peers of each standing from each anchor, the benched first.
+    /// Some peers of each standing from each anchor, the quarantined first.
     pub peers: Vec<Peer>,
 }
 
@@ -142,9 +142,9 @@ pub enum State {
     /// Trusted, with none.
     Idle,
     /// New.
-    Auditioning,
+    Probing,
     /// Not trusted.
-    Benched,
+    Quarantined,
 }
 
 /// One peer.
@@ -160,7 +160,7 @@ pub struct Peer {
     pub reason: String,
     /// The measurements behind that.
     #[serde(flatten)]
-    pub appraisal: Appraisal,
+    pub appraisal: PeerStats,
 }
 
 impl Overview {
@@ -172,7 +172,7 @@ impl Overview {
         let anchors: Vec<_> = members.map(|listed| anchor(listed, &reports)).collect();
         let (health, summary) = diagnose(&anchors);
 
-        let states = [State::Drafting, State::Idle, State::Auditioning, State::Benched];
+        let states = [State::Drafting, State::Idle, State::Probing, State::Quarantined];
         let mut census = BTreeMap::from(states.map(|state| (state, 0)));
         for &(standing, count) in reports.iter().flat_map(|report| &report.work.standings) {
             *census.entry(explain(standing).0).or_default() += count;
@@ -243,7 +243,7 @@ fn anchor(&Listed { id, ref address, voter, draining }: &Listed, reports: &[Repo
 
 /// An anchor that is cut off goes on making tokens, but no one gets them.
 fn pace<'a>(reports: impl IntoIterator<Item = &'a Report>) -> Option<Pace> {
-    let (mut all, mut tokens_per_second) = (Spending::default(), 0.0);
+    let (mut all, mut tokens_per_second) = (TimeUse::default(), 0.0);
     for Report { serving, work, .. } in reports {
         if *serving && work.period > 0.0 {
             all += work.spending;
@@ -258,8 +258,8 @@ fn pace<'a>(reports: impl IntoIterator<Item = &'a Report>) -> Option<Pace> {
     })
 }
 
-fn time(spending: &Spending, period: f64) -> Time {
-    let Spending { decoding, prompts, right_guesses, wrong_guesses, own_drafts, .. } = *spending;
+fn time(spending: &TimeUse, period: f64) -> Time {
+    let TimeUse { decoding, prompts, right_guesses, wrong_guesses, own_drafts, .. } = *spending;
     let busy = decoding + prompts + right_guesses + wrong_guesses + own_drafts;
     // A pass that began before the period is counted whole.
     let whole = period.max(busy).max(f64::MIN_POSITIVE);
@@ -287,18 +287,20 @@ fn tame(name: &str) -> String {
     name.chars().map(|c| if is_plain(c) { c } else { '?' }).collect()
 }
 
-fn explain(standing: Standing) -> (State, &'static str) {
+fn explain(standing: PeerState) -> (State, &'static str) {
     match standing {
-        Standing::Turned => {
-            (State::Benched, "Passed its audition, then guessed badly at real text")
+        PeerState::Inaccurate => {
+            (State::Quarantined, "Passed its probe, then guessed badly at real text")
         }
-        Standing::Lapsed => (State::Benched, "Stopped sending guesses that could be used"),
-        Standing::AuditionWrong => (State::Benched, "Failed its audition: too many wrong guesses"),
-        Standing::AuditionLate => (State::Benched, "Failed its audition: no usable guess in time"),
-        Standing::Auditioning => (State::Auditioning, "New: sees only a script until it passes"),
-        Standing::Shadowing => (State::Drafting, "On trial: its guesses are scored, not yet used"),
-        Standing::Drafting => (State::Drafting, "Trusted: its guesses keep proving right"),
-        Standing::Ready => (State::Idle, "Trusted: passed its audition, and waits for a stream"),
-        Standing::Outpaced => (State::Idle, "Trusted, but too slow for passes this short"),
+        PeerState::Unresponsive => {
+            (State::Quarantined, "Stopped sending guesses that could be used")
+        }
+        PeerState::ProbeWrong => (State::Quarantined, "Failed its probe: too many wrong guesses"),
+        PeerState::ProbeLate => (State::Quarantined, "Failed its probe: no usable guess in time"),
+        PeerState::Probing => (State::Probing, "New: sees only a script until it passes"),
+        PeerState::Shadow => (State::Drafting, "On trial: its guesses are scored, not yet used"),
+        PeerState::Drafting => (State::Drafting, "Trusted: its guesses keep proving right"),
+        PeerState::Ready => (State::Idle, "Trusted: passed its probe, and waits for a stream"),
+        PeerState::TooSlow => (State::Idle, "Trusted, but too slow for passes this short"),
     }
 }

@@ -1,6 +1,6 @@
 //! Patrons, the operator, and the files of their pages.
 
-use protocol::report::{Appraisal, Listed, Report, Spending, Standing};
+use protocol::report::{Listed, PeerState, PeerStats, Report, TimeUse};
 use protocol::serving::{FromGateway, ToGateway};
 use protocol::{AnchorId, Privacy};
 use serde_json::{Value, json};
@@ -75,7 +75,7 @@ async fn the_gain_counts_only_anchors_whose_tokens_reach_clients() {
         let waited_without_peers = if report.serving { 3.0 } else { 100.0 };
         report.work.period = 5.0;
         report.work.spending =
-            Spending { tokens: 100.0, waited: 2.0, waited_without_peers, ..Spending::default() };
+            TimeUse { tokens: 100.0, waited: 2.0, waited_without_peers, ..TimeUse::default() };
         Some(report)
     });
     let pace = json!({"tokens_per_second": 40.0, "ms_per_token": 20.0,
@@ -87,8 +87,8 @@ async fn the_gain_counts_only_anchors_whose_tokens_reach_clients() {
 async fn a_peers_name_cannot_steer_a_terminal_or_reverse_a_line() {
     let overview = overview(|mut report| {
         let (accuracy, guesses_per_second, round_trip_ms) = (None, None, None);
-        let (standing, clearance) = (Standing::Turned, Privacy::Open);
-        let peer = Appraisal {
+        let (standing, clearance) = (PeerState::Inaccurate, Privacy::Open);
+        let peer = PeerStats {
             standing,
             accuracy,
             guesses_per_second,

@@ -25,7 +25,7 @@ use crate::oracle;
 use crate::workload::Workload;
 
 /// Short enough that the load is at its height before the earliest turncoats turn, at 12 s.
-const AUDITION_WAIT: Duration = Duration::from_secs(3);
+const PROBE_WAIT: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
@@ -62,7 +62,7 @@ impl Trial<'_> {
             Some(manifest) => Cluster::attach(manifest).context("--cluster")?,
             None => Cluster::start(&self.settings(folder)).await?,
         };
-        let _ = timeout(AUDITION_WAIT, until_auditioned(&cluster)).await;
+        let _ = timeout(PROBE_WAIT, until_probed(&cluster)).await;
         let (figures, exchanges) = self.measure(&cluster, &mut progress).await?;
         drop(cluster);
 
@@ -248,10 +248,10 @@ impl Run<'_> {
 }
 
 /// Some peers never pass, so most will do.
-async fn until_auditioned(cluster: &Cluster) {
+async fn until_probed(cluster: &Cluster) {
     loop {
         let anchors = cluster.scrape_all(Role::Anchor).await;
-        let waiting = anchors.sum_where("draftmesh_peers", "\"auditioning\"");
+        let waiting = anchors.sum_where("draftmesh_peers", "\"probing\"");
         if waiting <= anchors.sum("draftmesh_peers") / 4.0 {
             return;
         }

@@ -86,7 +86,7 @@ pub enum Behaviour {
 pub enum Cover {
     /// Until this long after the fleet's start, so that all turn at the same instant.
     UntilFleetS(f64),
-    /// For its first jobs, which are its auditions.
+    /// For its first jobs, which are its probes.
     FirstJobs(usize),
     /// Until each job's text has grown by this much.
     FirstTokensOfEachJob(usize),

@@ -12,7 +12,7 @@ use super::agenda::{Agenda, Event};
 use super::{ANCHORS, Rehearsal};
 use crate::workload::{Ask, Workload};
 
-/// Patrons begin once the first peers have auditioned, and sit down one by one.
+/// Patrons begin once the first peers have probed, and sit down one by one.
 const OPENING: Duration = Duration::from_secs(3);
 const SEATING: Duration = Duration::from_secs(7);
 /// From the end of a reply until its patron's next request reaches an anchor.

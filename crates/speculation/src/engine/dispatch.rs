@@ -7,7 +7,7 @@ use protocol::Privacy;
 use protocol::drafting::{Draft, Job};
 
 use super::Engine;
-use crate::drafts::Author;
+use crate::draft_tree::Author;
 use crate::peers::{self, Matching, PeerId, Pool, Post, Supply, Task};
 use crate::stream::Stream;
 use crate::tree::NodeId;
@@ -16,7 +16,7 @@ impl Engine {
     /// A peer has connected, which may see streams no more private than its `clearance`.
     pub fn peer_joined(&mut self, peer: PeerId, clearance: Privacy, now: Instant) {
         self.pool.join(peer, clearance, now);
-        self.pool.hold_auditions(now);
+        self.pool.hold_probes(now);
     }
 
     /// A peer has gone. Its guesses stay, and are as good as they were.
@@ -31,7 +31,7 @@ impl Engine {
     pub fn peer_drafted(&mut self, peer: PeerId, draft: &Draft, now: Instant) {
         let Some(sender) = self.pool.get(peer) else { return };
         let Some(Post::Seated(stream)) = sender.post else {
-            return self.pool.hear_audition(peer, draft, now);
+            return self.pool.hear_probe(peer, draft, now);
         };
         let stream = self.streams.get_mut(&stream).expect("a seat ends with its stream");
         let seat = stream.crew.iter_mut().find(|seat| seat.peer == peer && seat.job == draft.job);

@@ -8,8 +8,8 @@
 use std::collections::BTreeSet;
 use std::time::Instant;
 
-use super::seat::{Seat, Task};
-use crate::drafts::Drafts;
+use super::job::{DraftJob, Task};
+use crate::draft_tree::DraftTree;
 use crate::tree::NodeId;
 
 /// Two peers that follow chains do no better than one that drafts a tree by itself.
@@ -21,7 +21,7 @@ const MIN_CHANCE: f32 = 0.003;
 const WORTH_MOVING: f32 = 2.0;
 
 /// Gives the likeliest leaves to the crew, and returns the seats whose task has changed.
-pub(crate) fn steer(crew: &mut [Seat], drafts: &Drafts, now: Instant) -> BTreeSet<usize> {
+pub(crate) fn steer(crew: &mut [DraftJob], drafts: &DraftTree, now: Instant) -> BTreeSet<usize> {
     let tree = drafts.tree();
     let chances = tree.products(NodeId::ROOT, |guess| guess.chance);
     let chance = |node: NodeId| chances[node.index()];
@@ -60,7 +60,7 @@ struct Muster {
 
 /// Finds where each peer's chain has got to, and stands down any whose branch has died or is
 /// another's.
-fn muster(crew: &mut [Seat], drafts: &Drafts, now: Instant) -> Muster {
+fn muster(crew: &mut [DraftJob], drafts: &DraftTree, now: Instant) -> Muster {
     let proven = crew.iter().filter(|seat| seat.shadow.is_none());
     let soonest_warm = proven.map(|seat| seat.warm_at).min().unwrap_or(now).max(now);
     let mut muster = Muster::default();

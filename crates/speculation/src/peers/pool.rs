@@ -1,19 +1,19 @@
-//! Every peer of one anchor, and where each stands: benched, auditioning, idle or seated.
+//! Every peer of one anchor, and where each stands: quarantined, probing, idle or seated.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use protocol::drafting::{Draft, Job};
-use protocol::report::Standing;
+use protocol::report::PeerState;
 use protocol::{ChatId, JobId, Privacy, StreamId};
 
-use super::audition::{Audition, Turn};
+use super::probe::{Probe, Turn};
 use super::speed::{MIN_WORTH, Speed};
-use super::{Claim, PeerId, Record, Scripts, Seat};
+use super::{Claim, DraftJob, PeerId, ProbeTexts, Reputation};
 use crate::stream::Stream;
 
 /// Auditions are chatty, so only this many run at once.
-const MAX_AUDITIONS: usize = 96;
+const MAX_PROBES: usize = 96;
 /// A peer's first spell on the bench. Each further one is four times as long.
 const BENCH_TIME: Duration = Duration::from_millis(500);
 const MAX_STRIKES: u32 = 5;
@@ -25,11 +25,11 @@ const STANDARD_PASS: Duration = Duration::from_millis(50);
 
 /// How many peers stand where.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Census {
-    /// New, and in or waiting for their first audition.
-    pub auditioning: usize,
-    /// Failed or lapsed, and in or waiting for another audition.
-    pub benched: usize,
+pub struct PeerCounts {
+    /// New, and in or waiting for their first probe.
+    pub probing: usize,
+    /// Failed or lapsed, and in or waiting for another probe.
+    pub quarantined: usize,
     /// Trusted, with no job.
     pub idle: usize,
     /// Trusted, and drafting for a stream.
@@ -47,13 +47,13 @@ pub(crate) enum Post {
 pub(crate) struct Peer {
     /// The most private stream that the operator lets it see. No record raises this.
     pub(super) clearance: Privacy,
-    pub(crate) record: Record,
+    pub(crate) record: Reputation,
     pub(super) speed: Speed,
-    /// `None` until it has passed an audition.
+    /// `None` until it has passed a probe.
     pub(crate) post: Option<Post>,
     memory: Option<Memory>,
-    /// Why it was last benched.
-    pub(super) benched: Option<Benching>,
+    /// Why it was last quarantined.
+    pub(super) quarantined: Option<Benching>,
     pub(super) strikes: u32,
     right_since_strike: u32,
 }
@@ -61,7 +61,7 @@ pub(crate) struct Peer {
 /// What was known of a peer as it went to the bench, which wipes its record.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Benching {
-    pub(super) standing: Standing,
+    pub(super) standing: PeerState,
     pub(super) accuracy: Option<f32>,
 }
 
@@ -100,10 +100,10 @@ impl Peer {
 
 pub(crate) struct Pool {
     peers: BTreeMap<PeerId, Peer>,
-    /// Peers that wait for an audition, by when they may have it.
+    /// Peers that wait for a probe, by when they may have it.
     bench: BTreeSet<(Instant, PeerId)>,
-    auditions: BTreeMap<PeerId, Audition>,
-    scripts: Scripts,
+    probes: BTreeMap<PeerId, Probe>,
+    scripts: ProbeTexts,
     jobs_started: u64,
     /// How long the model takes over a single token, as far as is known.
     pub(crate) shortest_pass: Duration,
@@ -111,9 +111,9 @@ pub(crate) struct Pool {
 }
 
 impl Pool {
-    pub(crate) fn new(scripts: Scripts) -> Self {
-        let (peers, bench, auditions, shortest_pass, outbox) = Default::default();
-        Self { peers, bench, auditions, scripts, jobs_started: 0, shortest_pass, outbox }
+    pub(crate) fn new(scripts: ProbeTexts) -> Self {
+        let (peers, bench, probes, shortest_pass, outbox) = Default::default();
+        Self { peers, bench, probes, scripts, jobs_started: 0, shortest_pass, outbox }
     }
 
     pub(crate) fn get(&self, peer: PeerId) -> Option<&Peer> {
@@ -142,7 +142,7 @@ impl Pool {
         powers.find(|&(_, power)| power >= 100.0 * MIN_WORTH)
     }
 
-    /// Of the peers that have failed, the one with longest to wait for another audition.
+    /// Of the peers that have failed, the one with longest to wait for another probe.
     pub(crate) fn worst(&self) -> Option<PeerId> {
         self.bench.last().map(|&(_, id)| id).filter(|id| self.peers[id].strikes > 0)
     }
@@ -155,39 +155,36 @@ impl Pool {
     /// Forgets a peer, and says where it worked.
     pub(crate) fn leave(&mut self, id: PeerId) -> Option<Post> {
         let post = self.peers.remove(&id)?.post;
-        if post.is_none() && self.auditions.remove(&id).is_none() {
+        if post.is_none() && self.probes.remove(&id).is_none() {
             self.bench.retain(|&(_, waiting)| waiting != id);
         }
         post
     }
 
-    /// Fails the auditions that have run out of time, and begins those for which there is room.
-    pub(crate) fn hold_auditions(&mut self, now: Instant) {
-        let overdue = self
-            .auditions
-            .iter()
-            .filter(|(_, audition)| audition.is_overdue(self.shortest_pass, now));
+    /// Fails the probes that have run out of time, and begins those for which there is room.
+    pub(crate) fn hold_probes(&mut self, now: Instant) {
+        let overdue =
+            self.probes.iter().filter(|(_, probe)| probe.is_overdue(self.shortest_pass, now));
         for peer in overdue.map(|(&peer, _)| peer).collect::<Vec<_>>() {
             self.send_to_bench(peer, now);
         }
-        while self.auditions.len() < MAX_AUDITIONS
+        while self.probes.len() < MAX_PROBES
             && let Some(&(from, peer)) = self.bench.first()
             && from <= now
         {
             self.bench.pop_first();
-            let (audition, start) = Audition::begin(self.next_job(), &self.scripts, now);
-            self.auditions.insert(peer, audition);
+            let (probe, start) = Probe::begin(self.next_job(), &self.scripts, now);
+            self.probes.insert(peer, probe);
             self.outbox.push_back((peer, start));
         }
     }
 
     /// Takes a draft from a peer that has no seat.
-    pub(crate) fn hear_audition(&mut self, id: PeerId, draft: &Draft, now: Instant) {
-        let (Some(audition), Some(peer)) = (self.auditions.get_mut(&id), self.peers.get_mut(&id))
-        else {
+    pub(crate) fn hear_probe(&mut self, id: PeerId, draft: &Draft, now: Instant) {
+        let (Some(probe), Some(peer)) = (self.probes.get_mut(&id), self.peers.get_mut(&id)) else {
             return;
         };
-        match audition.hear(id, draft, &mut peer.record, now) {
+        match probe.hear(id, draft, &mut peer.record, now) {
             Turn::Waiting => {}
             Turn::Next(renewal) => self.outbox.push_back((id, renewal)),
             Turn::Failed => self.send_to_bench(id, now),
@@ -195,7 +192,7 @@ impl Pool {
                 peer.speed = speed;
                 peer.record.enter_shadow();
                 peer.post = Some(Post::Idle);
-                self.auditions.remove(&id);
+                self.probes.remove(&id);
                 self.outbox.push_back((id, Job::Stop));
             }
         }
@@ -214,10 +211,11 @@ impl Pool {
     pub(super) fn seat(&mut self, id: PeerId, stream: &mut Stream, pass: Duration, now: Instant) {
         let job = self.next_job();
         let peer = self.peers.get_mut(&id).expect("only known peers are seated");
-        assert!(peer.post.is_some(), "a patron's text is only for peers that have auditioned");
+        assert!(peer.post.is_some(), "a patron's text is only for peers that have probed");
         assert!(peer.may_see(stream), "a stream is only for peers that are cleared to see it");
         peer.post = Some(Post::Seated(stream.id));
-        let mut seat = Seat::new(id, job, peer.speed, peer.worth(pass), peer.unread(stream), now);
+        let mut seat =
+            DraftJob::new(id, job, peer.speed, peer.worth(pass), peer.unread(stream), now);
         seat.shadow = peer.record.in_shadow().then(Default::default);
         stream.crew.push(seat);
     }
@@ -230,18 +228,18 @@ impl Pool {
         self.outbox.push_back((id, Job::Stop));
     }
 
-    /// Ends a peer's job and all trust in it. It may audition again after a while.
+    /// Ends a peer's job and all trust in it. It may probe again after a while.
     pub(crate) fn send_to_bench(&mut self, id: PeerId, now: Instant) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         self.bench.insert((now + BENCH_TIME * 4_u32.pow(peer.strikes), id));
-        let benched = Some(peer.benching());
+        let quarantined = Some(peer.benching());
         *peer = Peer {
             clearance: peer.clearance,
-            benched,
+            quarantined,
             strikes: MAX_STRIKES.min(peer.strikes + 1),
             ..Peer::default()
         };
-        self.auditions.remove(&id);
+        self.probes.remove(&id);
         self.outbox.push_back((id, Job::Stop));
     }
 
@@ -250,12 +248,12 @@ impl Pool {
         JobId(self.jobs_started)
     }
 
-    pub(crate) fn census(&self) -> Census {
-        let mut census = Census::default();
+    pub(crate) fn census(&self) -> PeerCounts {
+        let mut census = PeerCounts::default();
         for peer in self.peers.values() {
             *match peer.post {
-                None if peer.strikes == 0 => &mut census.auditioning,
-                None => &mut census.benched,
+                None if peer.strikes == 0 => &mut census.probing,
+                None => &mut census.quarantined,
                 Some(Post::Idle) => &mut census.idle,
                 Some(Post::Seated(_)) => &mut census.drafting,
             } += 1;

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use draftmesh_speculation::{Assignment, Engine, PeerId, Plan, Policy, Scripts, Tally};
+use draftmesh_speculation::{Assignment, Engine, PeerId, Plan, Policy, ProbeTexts, TokenCounts};
 use model::stand_in::{Target, Weights};
 use model::{Chat, Cost, Guess, Message, Model, Request, Role, Sampling, Token};
 use proptest::prelude::*;
@@ -75,7 +75,7 @@ impl Anchor {
     }
 
     fn of(mut model: Box<dyn Model>, policy: Policy, cache_tokens: usize, peers: u64) -> Self {
-        let scripts = Scripts::write(&mut *model, 0);
+        let scripts = ProbeTexts::write(&mut *model, 0);
         let mut engine =
             Engine::new(policy, model.tokenizer(), cache_tokens, scripts).within(model.limits());
         let cost = Cost::named("reference").unwrap();
@@ -120,11 +120,11 @@ fn serve(
     anchor: &mut Anchor,
     rng: &mut TestRng,
     lies: f64,
-) -> (Vec<Vec<Token>>, Tally) {
+) -> (Vec<Vec<Token>>, TokenCounts) {
     let mut replies = vec![Vec::new(); requests.len()];
     let mut unfinished: BTreeMap<usize, bool> =
         (0..requests.len()).map(|index| (index, false)).collect();
-    let mut total = Tally::default();
+    let mut total = TokenCounts::default();
     while !unfinished.is_empty() {
         let plan = anchor.engine.plan(anchor.now);
         anchor.engine.dispatch(anchor.now);

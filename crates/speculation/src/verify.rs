@@ -29,7 +29,7 @@ pub(crate) struct Part {
 
 /// A pass that has run.
 #[derive(Debug)]
-pub struct Verdict {
+pub struct PassOutput {
     pub(crate) plan: Plan,
     /// The tokens that follow each segment's trunk: none for an unfinished prompt.
     pub(crate) tokens: Vec<Vec<Token>>,
@@ -37,7 +37,7 @@ pub struct Verdict {
 
 /// What a pass was spent on, in tokens.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Tally {
+pub struct TokenCounts {
     /// Prompts, and text read again after a failover.
     pub prompt: usize,
     /// One for each stream that got a token without anyone's help.
@@ -50,7 +50,7 @@ pub struct Tally {
     pub context: usize,
 }
 
-impl Tally {
+impl TokenCounts {
     /// Guesses, right or wrong.
     pub(crate) fn drafts(&self) -> usize {
         self.draft_accepted + self.draft_rejected
@@ -67,7 +67,7 @@ impl Tally {
     }
 }
 
-impl AddAssign for Tally {
+impl AddAssign for TokenCounts {
     fn add_assign(&mut self, other: Self) {
         self.prompt += other.prompt;
         self.decode += other.decode;
@@ -89,13 +89,13 @@ impl Plan {
     }
 
     /// Runs the pass, and verifies its drafts.
-    pub fn run(self, model: &mut dyn Model) -> Verdict {
+    pub fn run(self, model: &mut dyn Model) -> PassOutput {
         self.released.iter().for_each(|&slot| model.release(slot));
         model.forward(&self.batch);
         let segments = self.batch.iter().zip(&self.parts).enumerate();
         let tokens =
             segments.map(|(index, (segment, part))| verify(model, index, segment, &part.sampling));
-        Verdict { tokens: tokens.collect(), plan: self }
+        PassOutput { tokens: tokens.collect(), plan: self }
     }
 }
 

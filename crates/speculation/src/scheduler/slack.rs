@@ -8,7 +8,7 @@ const SOON_TOKENS: f32 = 40.0;
 
 /// What a pass meant for the streams in it.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Par {
+pub(crate) struct Baseline {
     /// The tokens that a stream got, on average.
     pub(crate) tokens: f32,
     /// How long the pass took.
@@ -18,7 +18,7 @@ pub(crate) struct Par {
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Pace {
+pub(crate) struct Slack {
     tokens: f32,
     /// What the average stream got over the same passes.
     par_tokens: f32,
@@ -26,8 +26,8 @@ pub(crate) struct Pace {
     seconds_in_hand: f32,
 }
 
-impl Pace {
-    pub(crate) fn record(&mut self, tokens: usize, par: Par, tolerance: f32) {
+impl Slack {
+    pub(crate) fn record(&mut self, tokens: usize, par: Baseline, tolerance: f32) {
         self.tokens += tokens as f32;
         self.par_tokens += par.tokens;
         self.seconds_in_hand += tokens as f32 * par.plain_seconds * (1.0 + tolerance) - par.seconds;

@@ -15,7 +15,7 @@ const STRANDED_AFTER: Duration = Duration::from_secs(5);
 /// Too few to be worth moving for the work that they make.
 const FEW_PEERS: usize = 100;
 
-pub(super) struct Steering {
+pub(super) struct PeerBalancer {
     id: AnchorId,
     /// The other anchors that are at work.
     others: Vec<Member>,
@@ -27,7 +27,7 @@ pub(super) struct Steering {
     random: SmallRng,
 }
 
-impl Steering {
+impl PeerBalancer {
     pub(super) fn new(id: AnchorId, now: Instant) -> Self {
         let (others, welcome, crowded) = Default::default();
         Self {
@@ -113,11 +113,11 @@ mod tests {
         (0..).zip(powers).map(member).collect()
     }
 
-    fn reviewed(roster: Vec<Member>) -> (Steering, bool) {
+    fn reviewed(roster: Vec<Member>) -> (PeerBalancer, bool) {
         let (now, own) = (Instant::now(), supply(&roster[0]));
-        let mut steering = Steering::new(AnchorId(0), now);
-        let lets_go = steering.review(roster, own, true, now);
-        (steering, lets_go)
+        let mut balancer = PeerBalancer::new(AnchorId(0), now);
+        let lets_go = balancer.review(roster, own, true, now);
+        (balancer, lets_go)
     }
 
     #[test]
@@ -136,21 +136,21 @@ mod tests {
     fn useless_peers_are_passed_on_only_by_an_anchor_that_has_far_more_than_the_rest() {
         let mut members = roster(&[100; 3]);
         (members[1].peers, members[2].peers) = (900, 700);
-        let (mut steering, _) = reviewed(members);
-        assert_eq!(steering.draw_emptier(1_000), None);
-        assert_eq!(steering.draw_emptier(2_000).as_deref(), Some("2"));
+        let (mut balancer, _) = reviewed(members);
+        assert_eq!(balancer.draw_emptier(1_000), None);
+        assert_eq!(balancer.draw_emptier(2_000).as_deref(), Some("2"));
     }
 
     #[test]
     fn an_anchor_lets_its_peers_go_when_drained_or_long_without_a_quorum() {
         let mut drained = roster(&[100, 100]);
         drained[0].draining = true;
-        let (steering, lets_go) = reviewed(drained);
-        assert!(steering.is_crowded() && lets_go);
+        let (balancer, lets_go) = reviewed(drained);
+        assert!(balancer.is_crowded() && lets_go);
 
-        let (mut steering, _) = reviewed(roster(&[100, 100]));
-        let (own, cut_off) = (supply(&roster(&[100])[0]), steering.useful);
-        let mut lets_go = |after| steering.review(roster(&[100, 100]), own, false, cut_off + after);
+        let (mut balancer, _) = reviewed(roster(&[100, 100]));
+        let (own, cut_off) = (supply(&roster(&[100])[0]), balancer.useful);
+        let mut lets_go = |after| balancer.review(roster(&[100, 100]), own, false, cut_off + after);
         assert!(!lets_go(STRANDED_AFTER / 2));
         assert!(lets_go(STRANDED_AFTER * 2));
     }

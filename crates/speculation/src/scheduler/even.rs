@@ -9,7 +9,7 @@ use model::{Branch, Token};
 use super::cost::PassCost;
 use super::layout::{Budget, Layout, THRIFT};
 use super::shapes::Shapes;
-use super::{Plan, Tally, cover};
+use super::{Plan, TokenCounts, cover};
 use crate::stream::Stream;
 use crate::tree::NodeId;
 
@@ -54,8 +54,8 @@ impl Layout for EvenChains {
         chains.add_to(plan, best_depth);
     }
 
-    fn apportion(&mut self, tally: &Tally, elapsed: Duration, cost: &PassCost) -> (f64, f64) {
-        let Tally { decode: streams, context, .. } = *tally;
+    fn apportion(&mut self, tally: &TokenCounts, elapsed: Duration, cost: &PassCost) -> (f64, f64) {
+        let TokenCounts { decode: streams, context, .. } = *tally;
         let Some(token_seconds) = cost.token_seconds().filter(|_| streams > 0) else {
             return (cost.seconds(streams, context), 0.0);
         };
@@ -144,7 +144,8 @@ mod tests {
     fn dear_drafts_cannot_hide_behind_a_prompt() {
         let mut cost = PassCost::default();
         (1..50).for_each(|tokens| cost.observe(tokens, 0, 0.03 + 0.01 * tokens as f64));
-        let tally = Tally { prompt: 20, decode: 1, draft_rejected: 3, ..Tally::default() };
+        let tally =
+            TokenCounts { prompt: 20, decode: 1, draft_rejected: 3, ..TokenCounts::default() };
         let elapsed = Duration::from_millis(40 + 200 + 300);
         let (_, spent) = EvenChains::default().apportion(&tally, elapsed, &cost);
         assert!((spent - 0.3).abs() < 0.01, "{spent} s");

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
 
-use protocol::report::{Appraisal, LISTED_OF_EACH_STANDING, Spending, Standing, WorkReport};
+use protocol::report::{LISTED_OF_EACH_STATE, PeerState, PeerStats, TimeUse, WorkReport};
 use speculation::{Engine, PeerId};
 use tokio::sync::{mpsc, oneshot};
 
@@ -19,13 +19,13 @@ type Question = (String, oneshot::Sender<WorkReport>);
 
 /// Asks the pass loop what it is doing.
 #[derive(Clone)]
-pub struct Surveyor(mpsc::Sender<Question>);
+pub struct StatusClient(mpsc::Sender<Question>);
 
-impl Surveyor {
-    /// A surveyor, and what the pass loop needs to answer it.
-    pub fn new() -> (Self, Books) {
+impl StatusClient {
+    /// A status_client, and what the pass loop needs to answer it.
+    pub fn new() -> (Self, StatusRecorder) {
         let (ask, questions) = mpsc::channel(MAX_QUESTIONS);
-        (Self(ask), Books { questions, names: BTreeMap::new(), rounds: VecDeque::new() })
+        (Self(ask), StatusRecorder { questions, names: BTreeMap::new(), rounds: VecDeque::new() })
     }
 
     /// Lists only the peers whose names hold `named`. `None` if too many are asking at once.
@@ -37,14 +37,14 @@ impl Surveyor {
 }
 
 /// What the pass loop notes down for no one but the operator.
-pub struct Books {
+pub struct StatusRecorder {
     questions: mpsc::Receiver<Question>,
     names: BTreeMap<PeerId, String>,
     /// When each of the latest rounds began, and the passes that ended in it.
-    rounds: VecDeque<(Instant, Spending)>,
+    rounds: VecDeque<(Instant, TimeUse)>,
 }
 
-impl Books {
+impl StatusRecorder {
     pub(super) fn peer_joined(&mut self, peer: PeerId, name: String) {
         self.names.insert(peer, name);
     }
@@ -53,7 +53,7 @@ impl Books {
         self.names.remove(&peer);
     }
 
-    pub(super) fn count_pass(&mut self, spending: Spending) {
+    pub(super) fn count_pass(&mut self, spending: TimeUse) {
         if let Some((_, round)) = self.rounds.back_mut() {
             *round += spending;
         }
@@ -68,11 +68,11 @@ impl Books {
         if self.rounds.len() == ROUNDS {
             self.rounds.pop_front();
         }
-        self.rounds.push_back((now, Spending::default()));
+        self.rounds.push_back((now, TimeUse::default()));
     }
 
     fn report(&self, engine: &Engine, named: &str, now: Instant) -> WorkReport {
-        let mut spending = Spending::default();
+        let mut spending = TimeUse::default();
         self.rounds.iter().for_each(|&(_, round)| spending += round);
         let peers = engine.appraisals();
         let peers = peers.filter_map(|(id, peer)| Some((self.names.get(&id)?.as_str(), peer)));
@@ -92,15 +92,15 @@ impl Books {
 
 /// Counts every peer, and lists a few of each standing, so that no crowd hides one bad peer.
 fn roll<'a>(
-    peers: impl Iterator<Item = (&'a str, Appraisal)>,
+    peers: impl Iterator<Item = (&'a str, PeerStats)>,
     named: &str,
-) -> (BTreeMap<Standing, u32>, Vec<(String, Appraisal)>) {
+) -> (BTreeMap<PeerState, u32>, Vec<(String, PeerStats)>) {
     let mut counts = BTreeMap::new();
     let mut lists = BTreeMap::<_, Vec<_>>::new();
     for (name, peer) in peers {
         *counts.entry(peer.standing).or_default() += 1;
         let list = lists.entry(peer.standing).or_default();
-        if list.len() < LISTED_OF_EACH_STANDING && name.contains(named) {
+        if list.len() < LISTED_OF_EACH_STATE && name.contains(named) {
             list.push((name.to_owned(), peer));
         }
     }
@@ -118,9 +118,10 @@ mod tests {
         let names: Vec<String> = (0..5000).map(|number| format!("desk-{number}")).collect();
         let peers = || {
             names.iter().map(|name| {
-                let standing = if name == "desk-4999" { Standing::Turned } else { Standing::Ready };
+                let standing =
+                    if name == "desk-4999" { PeerState::Inaccurate } else { PeerState::Ready };
                 let (accuracy, guesses_per_second, round_trip_ms) = (None, None, None);
-                let peer = Appraisal {
+                let peer = PeerStats {
                     standing,
                     accuracy,
                     guesses_per_second,
@@ -132,8 +133,8 @@ mod tests {
             })
         };
         let (counts, listed) = roll(peers(), "");
-        assert_eq!(counts, [(Standing::Turned, 1), (Standing::Ready, 4999)].into());
-        assert_eq!((listed.len(), &*listed[0].0), (LISTED_OF_EACH_STANDING + 1, "desk-4999"));
+        assert_eq!(counts, [(PeerState::Inaccurate, 1), (PeerState::Ready, 4999)].into());
+        assert_eq!((listed.len(), &*listed[0].0), (LISTED_OF_EACH_STATE + 1, "desk-4999"));
 
         let (_, found) = roll(peers(), "-3210");
         assert_eq!((found.len(), &*found[0].0), (1, "desk-3210"));

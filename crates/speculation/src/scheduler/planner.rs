@@ -10,9 +10,9 @@ use super::even::EvenChains;
 use super::layout::{Budget, Layout};
 use super::trees::Trees;
 use super::waste::WasteCap;
-use super::{Part, Plan, Tally, prompts};
+use super::{Part, Plan, TokenCounts, prefill};
 use crate::Policy;
-use crate::pace::Par;
+use crate::scheduler::slack::Baseline;
 use crate::stream::Stream;
 
 /// How far a stream may fall behind while its peer proves itself, and reads the text.
@@ -26,7 +26,7 @@ const LEAST_DRAFTS: f64 = 16.0;
 const OUTLIER: f64 = 3.0;
 
 #[derive(Debug)]
-pub(crate) struct Planner {
+pub(crate) struct Scheduler {
     cost: PassCost,
     layout: Box<dyn Layout>,
     waste: WasteCap,
@@ -36,7 +36,7 @@ pub(crate) struct Planner {
     plain_pass: f64,
 }
 
-impl Planner {
+impl Scheduler {
     pub(crate) fn new(limits: Limits) -> Self {
         let layout: Box<dyn Layout> =
             if limits.even_chains { Box::new(EvenChains::default()) } else { Box::new(Trees) };
@@ -87,7 +87,7 @@ impl Planner {
         {
             self.layout.add_drafts(&mut plan, &decoders, &budget);
         }
-        for (stream, tokens) in prompts::share(readers, self.cost.token_seconds(), policy, now) {
+        for (stream, tokens) in prefill::share(readers, self.cost.token_seconds(), policy, now) {
             add_trunk(&mut plan, stream, tokens);
         }
         plan.expected =
@@ -126,7 +126,7 @@ impl Planner {
     }
 
     /// Learns from a pass that took `elapsed`.
-    pub(crate) fn settle(&mut self, tally: &Tally, elapsed: Duration) -> Par {
+    pub(crate) fn settle(&mut self, tally: &TokenCounts, elapsed: Duration) -> Baseline {
         let tokens = tally.prompt + tally.decode + tally.drafts();
         self.cost.observe(tokens, tally.context, elapsed.as_secs_f64());
         let longest = OUTLIER * self.usual_pass.max(self.cost.seconds(tally.decode, tally.context));
@@ -141,7 +141,11 @@ impl Planner {
         let reading = tally.prompt as f64 * self.token_seconds();
         self.plain_pass += 0.05 * (plain + reading / tokens - self.plain_pass);
         let seconds = (plain + spent + reading) as f32;
-        Par { tokens: tokens as f32, seconds, plain_seconds: (plain + reading / tokens) as f32 }
+        Baseline {
+            tokens: tokens as f32,
+            seconds,
+            plain_seconds: (plain + reading / tokens) as f32,
+        }
     }
 }
 

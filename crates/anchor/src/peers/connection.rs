@@ -13,7 +13,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 use tokio_tungstenite::tungstenite::{self, Message};
 
 use super::throttle::Unexplained;
-use super::{Hall, Parting, PeerEvent, Socket};
+use super::{CloseReason, PeerEvent, PeerServer, Socket};
 
 const PING_EVERY: Duration = Duration::from_secs(1);
 /// How many pings' time a peer has to answer one.
@@ -31,22 +31,22 @@ pub(super) async fn hold(
     socket: Socket,
     unexplained: Unexplained,
     peer: PeerId,
-    letters: mpsc::Receiver<ToPeer>,
-    hall: &Hall,
-) -> Parting {
+    outgoing: mpsc::Receiver<ToPeer>,
+    server: &PeerServer,
+) -> CloseReason {
     let (sink, stream) = socket.split();
     let mut stream = stream.inspect_ok(|message| unexplained.explain(message.len()));
     let open_ping = AtomicU64::new(ANSWERED);
-    let Err(parting) = tokio::select! {
+    let Err(reason) = tokio::select! {
         biased;
-        ended = speak(sink, letters, &open_ping) => ended,
-        ended = listen(&mut stream, peer, hall, &open_ping) => ended,
+        ended = speak(sink, outgoing, &open_ping) => ended,
+        ended = listen(&mut stream, peer, server, &open_ping) => ended,
     };
-    if parting == Parting::Dismissed {
+    if reason == CloseReason::Dismissed {
         // Closing with drafts unread resets the connection, which could lose a last `Move`.
         timeout(LINGER, stream.take(LINGER_MESSAGES).count()).await.ok();
     }
-    parting
+    reason
 }
 
 /// Sends the pass loop's messages, and pings.
@@ -55,9 +55,9 @@ pub(super) async fn hold(
 /// that, so one that has stopped reading is found long before the kernel's buffers fill.
 async fn speak(
     mut sink: impl Sink<Message, Error = tungstenite::Error> + Unpin,
-    mut letters: mpsc::Receiver<ToPeer>,
+    mut outgoing: mpsc::Receiver<ToPeer>,
     open_ping: &AtomicU64,
-) -> Result<Infallible, Parting> {
+) -> Result<Infallible, CloseReason> {
     let mut pings = interval_at(Instant::now() + PING_EVERY, PING_EVERY);
     pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (mut sent_bytes, mut unanswered_for) = (1_u64, 0);
@@ -71,20 +71,22 @@ async fn speak(
                     unanswered_for += 1;
                 }
                 if unanswered_for == PATIENCE {
-                    return Err(Parting::Unresponsive);
+                    return Err(CloseReason::Unresponsive);
                 }
                 Message::Ping(open_ping.load(Relaxed).to_le_bytes().to_vec().into())
             }
-            letter = letters.recv() => match letter {
-                Some(letter) => Message::binary(protocol::encode(&letter)),
+            message = outgoing.recv() => match message {
+                Some(message) => Message::binary(protocol::encode(&message)),
                 None => Message::Close(None),
             },
         };
         let last = message.is_close();
         sent_bytes += message.len() as u64;
-        timeout(WRITE_TIMEOUT, sink.send(message)).await.map_err(|_| Parting::Unresponsive)??;
+        timeout(WRITE_TIMEOUT, sink.send(message))
+            .await
+            .map_err(|_| CloseReason::Unresponsive)??;
         if last {
-            return Err(Parting::Dismissed);
+            return Err(CloseReason::Dismissed);
         }
     }
 }
@@ -92,29 +94,29 @@ async fn speak(
 async fn listen(
     mut stream: impl Stream<Item = tungstenite::Result<Message>> + Unpin,
     peer: PeerId,
-    hall: &Hall,
+    server: &PeerServer,
     open_ping: &AtomicU64,
-) -> Result<Infallible, Parting> {
-    let mut allowance = hall.commons.allowance();
+) -> Result<Infallible, CloseReason> {
+    let mut allowance = server.commons.allowance();
     loop {
         allowance.pay(MESSAGE_PRICE).await;
-        match stream.next().await.ok_or(Parting::Closed)?? {
+        match stream.next().await.ok_or(CloseReason::Closed)?? {
             Message::Binary(bytes) => {
                 let drafted = PeerEvent::Drafted { peer, draft: read_draft(&bytes)? };
-                hall.drafts.inc();
-                hall.events.send(drafted).await.map_err(|_| Parting::Dismissed)?;
+                server.drafts.inc();
+                server.events.send(drafted).await.map_err(|_| CloseReason::Dismissed)?;
             }
             Message::Pong(echo) if *echo == open_ping.load(Relaxed).to_le_bytes() => {
                 open_ping.store(ANSWERED, Relaxed);
             }
             Message::Ping(_) | Message::Pong(_) => {}
-            Message::Close(_) => return Err(Parting::Closed),
-            Message::Text(_) | Message::Frame(_) => return Err(Parting::Malformed),
+            Message::Close(_) => return Err(CloseReason::Closed),
+            Message::Text(_) | Message::Frame(_) => return Err(CloseReason::Malformed),
         }
     }
 }
 
-fn read_draft(bytes: &[u8]) -> Result<Draft, Parting> {
+fn read_draft(bytes: &[u8]) -> Result<Draft, CloseReason> {
     let sound = |step: &Step| {
         step.path.len() <= MAX_DEPTH
             && step.guesses.len() <= MAX_GUESSES
@@ -126,6 +128,6 @@ fn read_draft(bytes: &[u8]) -> Result<Draft, Parting> {
         {
             Ok(draft)
         }
-        _ => Err(Parting::Malformed),
+        _ => Err(CloseReason::Malformed),
     }
 }

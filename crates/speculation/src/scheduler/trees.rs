@@ -8,7 +8,7 @@ use model::Branch;
 
 use super::cost::PassCost;
 use super::layout::{Budget, Layout, THRIFT};
-use super::{Plan, Tally};
+use super::{Plan, TokenCounts};
 use crate::stream::Stream;
 use crate::tree::NodeId;
 
@@ -41,7 +41,7 @@ impl Layout for Trees {
         }
     }
 
-    fn apportion(&mut self, tally: &Tally, _: Duration, cost: &PassCost) -> (f64, f64) {
+    fn apportion(&mut self, tally: &TokenCounts, _: Duration, cost: &PassCost) -> (f64, f64) {
         let spent = tally.drafts() as f64 * cost.token_seconds().unwrap_or(0.0);
         (cost.seconds(tally.decode, tally.context), spent)
     }

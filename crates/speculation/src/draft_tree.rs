@@ -3,14 +3,14 @@
 use model::Token;
 use protocol::drafting::{Draft, MAX_DEPTH, MAX_GUESSES, Step};
 
-use crate::peers::{Claim, PeerId, Record};
+use crate::peers::{Claim, PeerId, Reputation};
 use crate::tree::{NodeId, Tree};
 
 const MAX_NODES: usize = 1024;
 
 /// What became of the steps that peers sent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Fate {
+pub struct StepCounts {
     /// They joined a tree.
     pub merged: u64,
     /// Their place had been passed, or their path contradicted the verified text.
@@ -30,27 +30,33 @@ pub(crate) struct Guessed {
 
 /// The guesses that are still alive for one text.
 #[derive(Debug, Default)]
-pub(crate) struct Drafts {
+pub(crate) struct DraftTree {
     tree: Tree<Guessed>,
 }
 
 /// Who sent a draft, and what they may add.
 pub(crate) struct Author<'a> {
     pub(crate) peer: PeerId,
-    pub(crate) record: &'a Record,
+    pub(crate) record: &'a Reputation,
     /// How many more of their steps will be looked at.
     pub(crate) allowance: &'a mut usize,
     pub(crate) vocabulary_size: u32,
 }
 
-impl Drafts {
+impl DraftTree {
     pub(crate) fn tree(&self) -> &Tree<Guessed> {
         &self.tree
     }
 
     /// Adds whatever in `draft` still continues `text`. A late draft keeps the tail that follows
     /// the tokens verified since its version; the rest is dropped here, by comparison alone.
-    pub(crate) fn merge(&mut self, text: &[Token], draft: &Draft, author: Author, fate: &mut Fate) {
+    pub(crate) fn merge(
+        &mut self,
+        text: &[Token],
+        draft: &Draft,
+        author: Author,
+        fate: &mut StepCounts,
+    ) {
         let allowed = draft.steps.len().min(*author.allowance);
         *author.allowance -= allowed;
         fate.unwanted += (draft.steps.len() - allowed) as u64;
@@ -137,7 +143,12 @@ mod tests {
     }
 
     /// Merges steps, each a path and its guesses, that were made when the text was `version` long.
-    fn merge(drafts: &mut Drafts, text: &str, version: u32, steps: &[(&str, &str)]) -> Fate {
+    fn merge(
+        drafts: &mut DraftTree,
+        text: &str,
+        version: u32,
+        steps: &[(&str, &str)],
+    ) -> StepCounts {
         let step = |&(path, guesses): &(&str, &str)| Step {
             path: tokens(path),
             guesses: tokens(guesses)
@@ -152,16 +163,16 @@ mod tests {
         };
         let author = Author {
             peer: PeerId(0),
-            record: &Record::default(),
+            record: &Reputation::default(),
             allowance: &mut 8,
             vocabulary_size: 123,
         };
-        let mut fate = Fate::default();
+        let mut fate = StepCounts::default();
         drafts.merge(&tokens(text), &draft, author, &mut fate);
         fate
     }
 
-    fn paths(drafts: &Drafts) -> Vec<String> {
+    fn paths(drafts: &DraftTree) -> Vec<String> {
         let spell =
             |node| drafts.tree.path(node).iter().map(|token| token.0 as u8 as char).collect();
         drafts.tree.nodes().skip(1).map(spell).collect()
@@ -169,16 +180,16 @@ mod tests {
 
     #[test]
     fn a_late_draft_keeps_the_tail_that_still_fits() {
-        let mut drafts = Drafts::default();
+        let mut drafts = DraftTree::default();
         let fate =
             merge(&mut drafts, "abc", 2, &[("", "cx"), ("c", "d"), ("x", "y"), ("cd", "ef")]);
         assert_eq!(paths(&drafts), ["d", "de", "df"]);
-        assert_eq!(fate, Fate { merged: 2, late: 2, unwanted: 0 });
+        assert_eq!(fate, StepCounts { merged: 2, late: 2, unwanted: 0 });
     }
 
     #[test]
     fn nothing_that_contradicts_the_text_is_left_for_a_pass() {
-        let mut drafts = Drafts::default();
+        let mut drafts = DraftTree::default();
         merge(&mut drafts, "ab", 2, &[("", "cx"), ("c", "d"), ("x", "y")]);
         drafts.reveal(&tokens("x"), |_, _, _| {});
         assert_eq!(paths(&drafts), ["y"]);
@@ -188,7 +199,7 @@ mod tests {
 
     #[test]
     fn only_guesses_made_before_their_answer_are_scored() {
-        let mut drafts = Drafts::default();
+        let mut drafts = DraftTree::default();
         merge(
             &mut drafts,
             "abc",
@@ -202,13 +213,16 @@ mod tests {
 
     #[test]
     fn impossible_steps_and_steps_beyond_the_allowance_are_refused() {
-        let mut drafts = Drafts::default();
+        let mut drafts = DraftTree::default();
         assert_eq!(merge(&mut drafts, "ab", 3, &[("", "c")]).unwanted, 1);
         assert_eq!(
             merge(&mut drafts, "ab", 2, &[("", "~"), ("", ""), ("", "cdefg"), ("q", "r")]).unwanted,
             4
         );
         let chain: Vec<_> = (0..12).map(|depth| (&"aaaaaaaaaaaa"[..depth], "a")).collect();
-        assert_eq!(merge(&mut drafts, "ab", 2, &chain), Fate { merged: 8, late: 0, unwanted: 4 });
+        assert_eq!(
+            merge(&mut drafts, "ab", 2, &chain),
+            StepCounts { merged: 8, late: 0, unwanted: 4 }
+        );
     }
 }

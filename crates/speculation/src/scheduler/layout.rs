@@ -5,7 +5,7 @@ use std::fmt::Debug;
 use std::time::Duration;
 
 use super::cost::PassCost;
-use super::{Plan, Tally};
+use super::{Plan, TokenCounts};
 use crate::stream::Stream;
 
 /// A guess is taken to be worth only this share of its chance, since one that is left out of this
@@ -31,7 +31,7 @@ pub(super) trait Layout: Debug + Send {
 
     /// Learns from a pass, and says in seconds what its replies would have taken without drafts, and
     /// what the drafts added.
-    fn apportion(&mut self, tally: &Tally, elapsed: Duration, cost: &PassCost) -> (f64, f64);
+    fn apportion(&mut self, tally: &TokenCounts, elapsed: Duration, cost: &PassCost) -> (f64, f64);
 
     /// Whether passes end when they are expected to.
     fn is_punctual(&self) -> bool;

@@ -12,7 +12,7 @@ use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::tungstenite::{self, Message};
 
 use super::throttle::{Throttled, Unexplained};
-use super::{Door, Parting, Socket};
+use super::{CloseReason, JoinRules, Socket};
 
 /// The library's default is 128 KiB, which thousands of peers would multiply.
 const BUFFER_BYTES: usize = 2 * 1024;
@@ -30,9 +30,9 @@ pub(super) struct Admitted {
 
 pub(super) async fn admit(
     io: Throttled<Box<dyn Io>>,
-    door: &Door,
+    rules: &JoinRules,
     seats: &Arc<Semaphore>,
-) -> Result<Admitted, Parting> {
+) -> Result<Admitted, CloseReason> {
     let limits = WebSocketConfig::default()
         .read_buffer_size(BUFFER_BYTES)
         .write_buffer_size(BUFFER_BYTES)
@@ -40,31 +40,34 @@ pub(super) async fn admit(
         .max_frame_size(Some(MAX_MESSAGE_BYTES))
         .max_message_size(Some(MAX_MESSAGE_BYTES));
     let unexplained = io.unexplained.clone();
-    let io = door.tls.accept(io).await.map_err(tungstenite::Error::Io)?;
+    let io = rules.tls.accept(io).await.map_err(tungstenite::Error::Io)?;
     let mut socket = accept_async_with_config(io, Some(limits)).await?;
-    let Message::Binary(first) = socket.next().await.ok_or(Parting::Closed)?? else {
-        return Err(Parting::Malformed);
+    let Message::Binary(first) = socket.next().await.ok_or(CloseReason::Closed)?? else {
+        return Err(CloseReason::Malformed);
     };
-    let refusal = match (judge(&first, door)?, seats.clone().try_acquire_owned()) {
+    let refusal = match (judge(&first, rules)?, seats.clone().try_acquire_owned()) {
         (Ok((name, grant)), Ok(seat)) => {
             return Ok(Admitted { socket, unexplained, name, grant, seat });
         }
         (Ok(_), Err(_)) => {
-            let reason = format!("this anchor is full: it takes {} peers", door.max_peers);
+            let reason = format!("this anchor is full: it takes {} peers", rules.max_peers);
             ToPeer::Refused { reason, lasting: false }
         }
         (Err(reason), _) => ToPeer::Refused { reason, lasting: true },
     };
     socket.feed(Message::binary(protocol::encode(&refusal))).await?;
     socket.close(None).await?;
-    Err(Parting::Refused)
+    Err(CloseReason::Refused)
 }
 
 /// The name in a Hello and what its token grants, or the reason to refuse it.
-fn judge(first: &[u8], door: &Door) -> Result<Result<(String, Arc<Grant>), String>, Parting> {
+fn judge(
+    first: &[u8],
+    rules: &JoinRules,
+) -> Result<Result<(String, Arc<Grant>), String>, CloseReason> {
     // Only a Hello's tag and version are sure to be the same in every release.
     let Ok((0, version)) = protocol::decode::<(u32, u32)>(first) else {
-        return Err(Parting::Malformed);
+        return Err(CloseReason::Malformed);
     };
     if version != VERSION {
         return Ok(Err(format!(
@@ -73,15 +76,15 @@ fn judge(first: &[u8], door: &Door) -> Result<Result<(String, Arc<Grant>), Strin
         )));
     }
     let Ok(FromPeer::Hello(hello)) = protocol::decode(first) else {
-        return Err(Parting::Malformed);
+        return Err(CloseReason::Malformed);
     };
     let name = hello.name.chars().filter(|c| !c.is_control()).take(MAX_NAME_CHARACTERS).collect();
-    Ok(match door.keyring.find(Kind::JoinToken, &hello.join_token) {
+    Ok(match rules.keyring.find(Kind::JoinToken, &hello.join_token) {
         None => {
             Err("the join token is wrong, or has been revoked; ask the operator for one".into())
         }
-        Some(_) if hello.vocabulary != door.vocabulary => {
-            let ours = u128::from_be_bytes(door.vocabulary.0);
+        Some(_) if hello.vocabulary != rules.vocabulary => {
+            let ours = u128::from_be_bytes(rules.vocabulary.0);
             Err(format!(
                 "the peer's vocabulary is not the anchor's, which is {ours:032x}; \
                  give it a --model of the anchor's family, or give both the same --corpus"

@@ -13,7 +13,7 @@ const SHELF_LIFE: Duration = Duration::from_secs(300);
 
 /// Hands out slots. A stream reserves all that it may need before it starts, so none is ever
 /// thrown out half-way. Room that no stream has reserved holds the shelf.
-pub(crate) struct Cache {
+pub(crate) struct KvCache {
     capacity: usize,
     /// The least room that a stream takes, on the shelf too. See [`model::Limits`].
     slot_tokens: usize,
@@ -37,7 +37,7 @@ struct Shelved {
     since: Instant,
 }
 
-impl Cache {
+impl KvCache {
     pub(crate) fn new(capacity: usize, slot_tokens: usize) -> Self {
         let (shelf, released) = Default::default();
         Self {

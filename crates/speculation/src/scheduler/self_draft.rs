@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use model::{Branch, Cost, Drafter, Guess, Model, Sampling, Segment, Slot, Token};
 
-use super::{Plan, Verdict};
+use super::{PassOutput, Plan};
 
 /// What a pass of the draft model costs, as a share of the same pass of the target.
 const SHARE_OF_COST: f64 = 0.15;
@@ -113,8 +113,8 @@ impl SelfDrafter {
     }
 
     /// Brings the draft model's caches up to the target's.
-    pub fn follow(&mut self, verdict: &Verdict) {
-        for (segment, tokens) in verdict.plan.batch.iter().zip(&verdict.tokens) {
+    pub fn follow(&mut self, output: &PassOutput) {
+        for (segment, tokens) in output.plan.batch.iter().zip(&output.tokens) {
             if let (Some(drafter), Some((_, accepted))) =
                 (self.drafters.get_mut(&segment.slot), tokens.split_last())
             {

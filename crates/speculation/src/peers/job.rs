@@ -8,7 +8,7 @@ use protocol::{JobId, Position};
 
 use super::PeerId;
 use super::speed::Speed;
-use crate::drafts::Drafts;
+use crate::draft_tree::DraftTree;
 
 /// The most places that one set of orders lets a peer guess at.
 const STEPS: usize = 24;
@@ -33,7 +33,7 @@ pub(crate) enum Task {
     Follow(Vec<Token>),
 }
 
-pub(crate) struct Seat {
+pub(crate) struct DraftJob {
     pub(crate) peer: PeerId,
     pub(crate) job: JobId,
     pub(super) speed: Speed,
@@ -41,7 +41,7 @@ pub(crate) struct Seat {
     pub(super) worth: f32,
     pub(crate) task: Task,
     /// While the peer is in shadow its guesses go here, to be scored but never used.
-    pub(crate) shadow: Option<Drafts>,
+    pub(crate) shadow: Option<DraftTree>,
     /// How much of the text the peer has been sent.
     told: usize,
     /// How many more of its steps will be looked at before the next pass.
@@ -55,7 +55,7 @@ pub(crate) struct Seat {
     passes_since_useful: u32,
 }
 
-impl Seat {
+impl DraftJob {
     pub(super) fn new(
         peer: PeerId,
         job: JobId,

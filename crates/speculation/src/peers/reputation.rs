@@ -63,7 +63,7 @@ impl Score {
 /// Trust is slow to gain, since it takes many guesses to move a mean, and quick to lose, since a
 /// separate test watches for a run of surprises.
 #[derive(Debug, Default)]
-pub(crate) struct Record {
+pub(crate) struct Reputation {
     first_choices: Score,
     /// By whether the guess was a first choice, then by band.
     bands: [[Score; BANDS.len() + 1]; 2],
@@ -72,7 +72,7 @@ pub(crate) struct Record {
     shadow_guesses_left: u32,
 }
 
-impl Record {
+impl Reputation {
     /// How likely a guess really is, given what this peer's like claims were worth.
     pub(crate) fn chance(&self, claim: Claim) -> f32 {
         let honesty = self.first_choices.kept(0.0, 1.0).min(1.0);
@@ -124,8 +124,8 @@ impl Record {
 mod tests {
     use super::*;
 
-    fn after(guesses: usize, confidence: f32, right_in_ten: usize) -> Record {
-        let mut record = Record::default();
+    fn after(guesses: usize, confidence: f32, right_in_ten: usize) -> Reputation {
+        let mut record = Reputation::default();
         (0..guesses).for_each(|guess| {
             record.score(Claim::new(0, confidence), guess * 3 % 10 < right_in_ten)
         });
@@ -134,7 +134,7 @@ mod tests {
 
     #[test]
     fn a_strangers_certainty_is_worth_nothing() {
-        assert_eq!(Record::default().chance(Claim::new(0, 1.0)), 0.0);
+        assert_eq!(Reputation::default().chance(Claim::new(0, 1.0)), 0.0);
     }
 
     #[test]

@@ -9,15 +9,15 @@ use protocol::drafting::{Draft, Job, Orders, Shape};
 use protocol::{JobId, Position};
 
 use super::speed::Speed;
-use super::{PeerId, Record};
-use crate::drafts::{Author, Drafts, Fate};
+use super::{PeerId, Reputation};
+use crate::draft_tree::{Author, DraftTree, StepCounts};
 use crate::tree::NodeId;
 
 const SCRIPTS: u64 = 8;
 /// A real model takes seconds over each, and its anchor cannot serve until they are written.
 const SCRIPTS_OF_A_REAL_MODEL: u64 = 2;
 const QUESTION: &str = "Good evening. I have just moved to the town and would like to join the library. \
-    What should I bring with me, how many books may I borrow at a time, and for how long? My daughter needs a \
+    What should I bring with me, how many status may I borrow at a time, and for how long? My daughter needs a \
     quiet place to study after school, and my father would like help with the computers and the printer. I \
     would also like to know whether you can order a book from another branch, and what happens if I am late \
     in bringing one back.";
@@ -34,7 +34,7 @@ const QUICK_PASS: Duration = Duration::from_millis(50);
 
 /// Texts whose continuation the anchor has already worked out.
 #[derive(Clone, Debug)]
-pub struct Scripts(Vec<Arc<Script>>);
+pub struct ProbeTexts(Vec<Arc<Script>>);
 
 #[derive(Debug)]
 struct Script {
@@ -43,7 +43,7 @@ struct Script {
     prompt_tokens: usize,
 }
 
-impl Scripts {
+impl ProbeTexts {
     /// Has the model write them, once, before it serves. With a secret `seed`, no peer can know
     /// them beforehand.
     pub fn write(model: &mut dyn Model, seed: u64) -> Self {
@@ -61,7 +61,7 @@ impl Scripts {
                 model.context_tokens(),
                 seed.wrapping_add(number) as i64,
             );
-            let request = request.expect("every model has room for an audition");
+            let request = request.expect("every model has room for a probe");
             let text = [request.prompt.clone(), model::generate(model, &request).tokens].concat();
             Arc::new(Script {
                 sampling: request.sampling,
@@ -73,11 +73,11 @@ impl Scripts {
     }
 }
 
-pub(crate) struct Audition {
+pub(crate) struct Probe {
     job: JobId,
     script: Arc<Script>,
     revealed: usize,
-    drafts: Drafts,
+    drafts: DraftTree,
     began: Instant,
     round_began: Instant,
     steps_left: usize,
@@ -85,7 +85,7 @@ pub(crate) struct Audition {
     rounds: Vec<(Duration, Duration)>,
 }
 
-/// Where an audition stands.
+/// Where a probe stands.
 pub(crate) enum Turn {
     Waiting,
     Next(Job),
@@ -93,8 +93,8 @@ pub(crate) enum Turn {
     Failed,
 }
 
-impl Audition {
-    pub(crate) fn begin(job: JobId, scripts: &Scripts, now: Instant) -> (Self, Job) {
+impl Probe {
+    pub(crate) fn begin(job: JobId, scripts: &ProbeTexts, now: Instant) -> (Self, Job) {
         let script = Arc::clone(&scripts.0[job.0 as usize % scripts.0.len()]);
         let revealed = script.prompt_tokens;
         let text = script.text[..revealed].to_vec();
@@ -125,7 +125,7 @@ impl Audition {
         &mut self,
         peer: PeerId,
         draft: &Draft,
-        record: &mut Record,
+        record: &mut Reputation,
         now: Instant,
     ) -> Turn {
         if draft.job != self.job || draft.steps.is_empty() {
@@ -139,14 +139,19 @@ impl Audition {
         // These guesses will never reach the model, so any token will do.
         let author =
             Author { peer, record, allowance: &mut self.steps_left, vocabulary_size: u32::MAX };
-        self.drafts.merge(&self.script.text[..self.revealed], draft, author, &mut Fate::default());
+        self.drafts.merge(
+            &self.script.text[..self.revealed],
+            draft,
+            author,
+            &mut StepCounts::default(),
+        );
         if self.steps_left > 0 {
             return Turn::Waiting;
         }
         self.end_round(record, now)
     }
 
-    fn end_round(&mut self, record: &mut Record, now: Instant) -> Turn {
+    fn end_round(&mut self, record: &mut Reputation, now: Instant) -> Turn {
         let truth = &self.script.text[self.revealed..][..STEPS];
         let was_guessed_at = |&depth: &usize| {
             self.drafts
@@ -174,7 +179,7 @@ impl Audition {
 
     /// From the quickest rounds. Auditions are often held in a crowd, which only ever adds time.
     fn speed(&self) -> Speed {
-        let (opening, later) = self.rounds.split_first().expect("an audition has rounds");
+        let (opening, later) = self.rounds.split_first().expect("a probe has rounds");
         let answer = later.iter().map(|&(first, _)| first).min().unwrap_or_default();
         let round = later.iter().map(|&(_, all)| all).min().unwrap_or_default();
         // Steps that arrive in a bunch were not made in no time.

@@ -6,11 +6,11 @@ use metrics::{Labelled, add};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use speculation::{Engine, Tally};
+use speculation::{Engine, TokenCounts};
 
 use super::runner::Time;
 
-pub(super) struct Meters {
+pub(super) struct PassMetrics {
     passes: Counter,
     seconds: Counter<f64, AtomicU64>,
     self_draft_seconds: Counter<f64, AtomicU64>,
@@ -25,7 +25,7 @@ pub(super) struct Meters {
     cache_usage: Gauge<f64, AtomicU64>,
 }
 
-impl Meters {
+impl PassMetrics {
     pub(super) fn register(registry: &mut Registry) -> Self {
         Self {
             passes: add(registry, "draftmesh_passes", "Passes of the model"),
@@ -71,8 +71,8 @@ impl Meters {
         }
     }
 
-    pub(super) fn count_pass(&self, tally: &Tally, time: Time) {
-        let Tally { prompt, decode, draft_accepted, draft_rejected, context } = *tally;
+    pub(super) fn count_pass(&self, tally: &TokenCounts, time: Time) {
+        let TokenCounts { prompt, decode, draft_accepted, draft_rejected, context } = *tally;
         self.passes.inc();
         self.seconds.inc_by(time.pass.as_secs_f64());
         self.self_draft_seconds.inc_by(time.self_draft.as_secs_f64());
@@ -99,8 +99,8 @@ impl Meters {
         }
         let census = engine.census();
         let states = [
-            ("auditioning", census.auditioning),
-            ("benched", census.benched),
+            ("probing", census.probing),
+            ("quarantined", census.quarantined),
             ("idle", census.idle),
             ("drafting", census.drafting),
         ];
