@@ -57,3 +57,6 @@ Entries written for 0.1 keep its vocabulary. The code and the other documents us
 | `Verdict`, `Tally` | `PassOutput`, `TokenCounts` |
 | `Books`, `Surveyor` | `StatusRecorder`, `StatusClient` |
 | `Hall`, `Door`, `Parting` | `PeerServer`, `JoinRules`, `CloseReason` |
+| `Drafter`, `Guesser`; its `read` and `guess` | `DraftModel` (`StandInDraft`, `LlamaDraft`); `prefill` and `draft` |
+| `Guess` | `DraftToken` |
+| a segment's trunk and branches | its `tokens` and `drafts` (`DraftNode`) |

@@ -41,7 +41,7 @@ part common to all draft models, one part fixed by the agreement. Scores are lin
 each position has one size at which the guess turns wrong. The size for any agreement is a quantile of those, over
 12,000 positions of the weights' own text, which spares us a table that would suit only one corpus.
 
-Measured on 47,968 positions of benchmark-like streams (`cargo test -p draftmesh-model --test guesser --
+Measured on 47,968 positions of benchmark-like streams (`cargo test -p draftmesh-stand-in --test draft --
 --nocapture`), with the real drafters' figures beneath:
 
 | drafter | first choice | without shared noise | top 2 | top 4 | right, by fifths of margin or confidence |

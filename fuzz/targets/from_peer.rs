@@ -10,7 +10,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use arbitrary::Arbitrary;
-use model::stand_in::{Guesser, Target, Weights};
+use stand_in::{StandInDraft, Target, Weights};
 use model::{Chat, Cost, Message, Model, Request, Role, Token};
 use protocol::drafting::{Draft, FromPeer, Job};
 use protocol::{ChatId, Epoch, JobId, Pause, Position, Privacy, StreamId};
@@ -170,7 +170,7 @@ impl Anchor {
     fn reconnect(&mut self, place: usize) {
         self.joined += 1;
         let id = PeerId(self.joined);
-        let drafting = Drafting::new(Box::new(Guesser::new(Weights::built_in(), 0.9)));
+        let drafting = Drafting::new(Box::new(StandInDraft::new(Weights::built_in(), 0.9)));
         let peer = Peer { id, drafting, job: JobId(0), version: Position(0) };
         if let Some(old) = self.peers.insert(place, peer) {
             self.engine.peer_left(old.id);

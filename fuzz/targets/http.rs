@@ -15,7 +15,7 @@ mod api {
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use model::stand_in::{Target, Weights};
+use stand_in::{Target, Weights};
 use model::{Chat, Model, Unservable};
 use protocol::Position;
 use protocol::serving::{End, Errand, FromGateway, Opened, Refusal, ToGateway};

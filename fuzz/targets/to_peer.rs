@@ -7,7 +7,7 @@
 use std::time::{Duration, Instant};
 
 use arbitrary::Arbitrary;
-use model::stand_in::{Guesser, Weights};
+use stand_in::{StandInDraft, Weights};
 use model::{Sampling, Token};
 use protocol::drafting::{
     Draft, FromPeer, Job, MAX_DEPTH, MAX_GUESSES, MAX_MESSAGE_BYTES, MAX_STEPS, Orders, Shape,
@@ -43,7 +43,7 @@ enum Event {
 }
 
 libfuzzer_sys::fuzz_target!(|events: Vec<Event>| {
-    let mut drafting = Drafting::new(Box::new(Guesser::new(Weights::built_in(), 0.8)));
+    let mut drafting = Drafting::new(Box::new(StandInDraft::new(Weights::built_in(), 0.8)));
     let (mut now, mut version, mut path) = (Instant::now(), Position(0), Vec::new());
     for event in events.into_iter().take(40) {
         match event {

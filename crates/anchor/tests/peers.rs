@@ -8,7 +8,7 @@ use std::time::Duration;
 use draftmesh_anchor::peers::{self, JoinRules, PeerEvent};
 use futures::{SinkExt, StreamExt};
 use link::{Identity, Io, Listener, Network, Tcp};
-use model::{Fingerprint, Guess, Token};
+use model::{DraftToken, Fingerprint, Token};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use prometheus_client::registry::Registry;
 use protocol::drafting::*;
@@ -102,7 +102,7 @@ fn hello() -> Hello {
 }
 
 fn draft(steps: usize, depth: usize, guesses: usize, confidence: f32) -> Message {
-    let guesses = vec![Guess { token: Token(1), confidence }; guesses];
+    let guesses = vec![DraftToken { token: Token(1), confidence }; guesses];
     let steps = vec![Step { path: vec![Token(1); depth], guesses }; steps];
     let draft = Draft { job: JobId(1), version: Position(9), steps };
     Message::binary(protocol::encode(&FromPeer::Draft(draft)))

@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use link::{Network, ToAnchors};
-use model::stand_in::Weights;
 use prometheus_client::registry::Registry;
 use protocol::Address;
+use stand_in::Weights;
 
 use crate::{models, scraping};
 

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
-use model::stand_in::{Guesser, Target, Weights};
-use model::{Cost, Drafter, Fingerprint, Model};
+use model::{Cost, DraftModel, Fingerprint, Model};
+use stand_in::{StandInDraft, Target, Weights};
 
 /// The flags that choose a target. Anchors and `generate` agree only if these do.
 #[derive(clap::Args)]
@@ -76,16 +76,16 @@ pub(crate) fn cost(name: &str) -> Result<Cost> {
 pub(crate) fn stand_in_drafter(
     weights: Arc<Weights>,
     agreement: f32,
-) -> (Box<dyn Drafter>, Fingerprint) {
+) -> (Box<dyn DraftModel>, Fingerprint) {
     let vocabulary = weights.tokenizer().fingerprint();
-    (Box::new(Guesser::new(weights, agreement)), vocabulary)
+    (Box::new(StandInDraft::new(weights, agreement)), vocabulary)
 }
 
 /// The real draft model in a file, and the fingerprint of its vocabulary.
 pub(crate) fn drafter(
     path: &Path,
     threads: Option<NonZero<u16>>,
-) -> Result<(Box<dyn Drafter>, Fingerprint)> {
+) -> Result<(Box<dyn DraftModel>, Fingerprint)> {
     real::drafter(path, threads.unwrap_or_else(|| threads_each(2))).with_context(|| unusable(path))
 }
 
@@ -102,7 +102,7 @@ fn unusable(path: &Path) -> String {
 
 #[cfg(feature = "llama")]
 mod real {
-    use llama::{CacheType, Guesser, Settings, Target, Weights};
+    use llama::{CacheType, LlamaDraft, Settings, Target, Weights};
 
     use super::*;
 
@@ -126,9 +126,9 @@ mod real {
     pub(super) fn drafter(
         path: &Path,
         threads: NonZero<u16>,
-    ) -> Result<(Box<dyn Drafter>, Fingerprint)> {
+    ) -> Result<(Box<dyn DraftModel>, Fingerprint)> {
         let weights = Weights::load(path)?;
-        Ok((Box::new(Guesser::new(&weights, threads)?), weights.tokenizer().fingerprint()))
+        Ok((Box::new(LlamaDraft::new(&weights, threads)?), weights.tokenizer().fingerprint()))
     }
 }
 
@@ -142,7 +142,7 @@ mod real {
         anyhow::bail!(ABSENT)
     }
 
-    pub(super) fn drafter(_: &Path, _: NonZero<u16>) -> Result<(Box<dyn Drafter>, Fingerprint)> {
+    pub(super) fn drafter(_: &Path, _: NonZero<u16>) -> Result<(Box<dyn DraftModel>, Fingerprint)> {
         anyhow::bail!(ABSENT)
     }
 }

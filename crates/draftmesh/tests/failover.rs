@@ -7,7 +7,7 @@ use lab::cluster::{Cluster, Settings};
 use lab::load::{Load, Traffic};
 use lab::oracle;
 use lab::workload::Workload;
-use model::stand_in::Weights;
+use stand_in::Weights;
 use tokio::time::{sleep, timeout};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_draftmesh");

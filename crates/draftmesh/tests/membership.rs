@@ -7,7 +7,7 @@ use lab::cluster::{Cluster, Node, Role, Settings, Signal};
 use lab::load::{Load, Traffic};
 use lab::oracle;
 use lab::workload::Workload;
-use model::stand_in::Weights;
+use stand_in::Weights;
 use tokio::process::Command;
 use tokio::time::{sleep, timeout};
 

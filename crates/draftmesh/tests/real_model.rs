@@ -15,7 +15,7 @@ use lab::cluster::{Cluster, Role, Settings};
 use lab::oracle;
 use lab::workload::{Ask, Workload};
 use link::{Tcp, ToAnchors};
-use model::{Drafter, Guess, Message, Sampling, Token};
+use model::{DraftModel, DraftToken, Message, Sampling, Token};
 use peer::{Dialler, Manners};
 use protocol::drafting::{Hello, VERSION};
 use tokio::process::Command;
@@ -35,19 +35,19 @@ const PATIENCE: Duration = Duration::from_secs(900);
 
 /// Passes its probe, and then swears to a wrong token at every third place of a patron's text.
 struct Liar {
-    honest: llama::Guesser,
+    honest: llama::LlamaDraft,
     context_tokens: usize,
     lies: Arc<AtomicUsize>,
 }
 
-impl Drafter for Liar {
-    fn read(&mut self, keep: usize, tokens: &[Token]) {
+impl DraftModel for Liar {
+    fn prefill(&mut self, keep: usize, tokens: &[Token]) {
         self.context_tokens = keep + tokens.len();
-        self.honest.read(keep, tokens);
+        self.honest.prefill(keep, tokens);
     }
 
-    fn guess(&mut self, paths: &[Vec<Token>], sampling: &Sampling) -> Vec<Vec<Guess>> {
-        let mut steps = self.honest.guess(paths, sampling);
+    fn draft(&mut self, paths: &[Vec<Token>], sampling: &Sampling) -> Vec<Vec<DraftToken>> {
+        let mut steps = self.honest.draft(paths, sampling);
         for (path, guesses) in paths.iter().zip(&mut steps) {
             let position = self.context_tokens + path.len();
             if let Some(last) =
@@ -55,7 +55,7 @@ impl Drafter for Liar {
             {
                 // Its last choice is plausible. Now and then it sends what is no token at all.
                 let token = if position.is_multiple_of(12) { Token(u32::MAX) } else { last.token };
-                *guesses = vec![Guess { token, confidence: 1.0 }];
+                *guesses = vec![DraftToken { token, confidence: 1.0 }];
                 self.lies.fetch_add(1, Ordering::Relaxed);
             }
         }
@@ -77,7 +77,7 @@ fn peer(cluster: &Cluster, anchor: usize) -> Command {
 /// Returns its task, and a count of its lies.
 fn start_liar(cluster: &Cluster, anchor: usize, file: &Path) -> (AbortHandle, Arc<AtomicUsize>) {
     let weights = llama::Weights::load(file).unwrap();
-    let honest = llama::Guesser::new(&weights, NonZero::<u16>::MIN).unwrap();
+    let honest = llama::LlamaDraft::new(&weights, NonZero::<u16>::MIN).unwrap();
     let lies = Arc::<AtomicUsize>::default();
     let liar = Box::new(Liar { honest, context_tokens: 0, lies: lies.clone() });
     let join_token = cluster.manifest().join_token;
@@ -91,7 +91,7 @@ fn start_liar(cluster: &Cluster, anchor: usize, file: &Path) -> (AbortHandle, Ar
 
 /// Every request has its own seed, and those of one `chat` have the same prompt.
 fn ask(number: u64, chat: usize) -> Ask {
-    let mut ask = Workload::new(model::stand_in::Weights::built_in(), 1).ask(number);
+    let mut ask = Workload::new(stand_in::Weights::built_in(), 1).ask(number);
     let notice = "The reading room closes at nine, and books may be renewed at the desk. ";
     let content = notice.repeat(18 + chat % 3) + "Tell me a story about it.";
     ask.chat.messages = vec![Message { role: model::Role::User, content }];

@@ -5,8 +5,8 @@
 
 use anyhow::Context;
 use draftmesh_lab::workload::Workload;
-use model::stand_in::Weights;
 use serde_json::json;
+use stand_in::Weights;
 
 fn main() -> anyhow::Result<()> {
     let number = |place| -> anyhow::Result<u64> {

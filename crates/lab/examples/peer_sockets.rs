@@ -12,7 +12,6 @@ use std::time::Duration;
 use anchor::peers::{self, JoinRules, PeerEvent};
 use anyhow::Context;
 use link::{Network, Tcp};
-use model::stand_in::Weights;
 use model::{Sampling, Token};
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
@@ -20,6 +19,7 @@ use prometheus_client::registry::Registry;
 use protocol::drafting::{Job, Orders, Shape, ToPeer};
 use protocol::{JobId, Position};
 use secrets::{Folder, Kind, Role, Terms};
+use stand_in::Weights;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, interval};
 

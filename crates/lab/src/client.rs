@@ -209,7 +209,7 @@ impl Events {
 
 #[cfg(test)]
 pub(crate) mod tests {
-    use model::stand_in::Weights;
+    use stand_in::Weights;
 
     use super::*;
     use crate::workload::Workload;

@@ -10,9 +10,9 @@ mod patrons;
 
 use std::time::{Duration, Instant};
 
-use model::stand_in::{Target, Weights};
 use model::{Cost, Model};
 use speculation::{Engine, PassOutput, Policy, ProbeTexts, SelfDrafter, TokenCounts};
+use stand_in::{Target, Weights};
 
 use self::agenda::{Agenda, Event};
 use self::crowd::Crowd;

@@ -4,12 +4,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use model::stand_in::Weights;
 use model::{Chat, Message, Role, Tokenizer};
 use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
 use rand_distr::{Gamma, LogNormal, Zipf};
 use serde_json::{Value, json};
+use stand_in::Weights;
 
 /// How many callers there are, each with an API key of its own.
 pub const CALLERS: usize = 20;

@@ -7,13 +7,13 @@ use std::time::Duration;
 use anchor::peers::{self, JoinRules, PeerEvent};
 use draftmesh_lab::fleet::{self, Behaviour, Class, Fleet, Settings, Shard};
 use link::{Identity, Network, Tcp};
-use model::stand_in::Weights;
 use model::{Sampling, Token};
 use prometheus_client::registry::Registry;
 use protocol::JobId;
 use protocol::drafting::{Job, Orders, Shape, ToPeer};
 use secrets::{Keyring, Kind};
 use speculation::PeerId;
+use stand_in::Weights;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
 

@@ -4,11 +4,11 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use draftmesh_lab::fleet::{Behaviour, Class, Cover, Fleet, Output, SimulatedPeer};
-use model::stand_in::{Target, Weights};
 use model::{Message, Model, Role, Sampling, Segment, Slot, Token};
 use protocol::drafting::{Draft, Job, MAX_DEPTH, MAX_STEPS, Orders, Shape, ToPeer};
 use protocol::{JobId, Position};
 use speculation::Work;
+use stand_in::{Target, Weights};
 
 const MS: Duration = Duration::from_millis(1);
 const PROMPT_TOKENS: usize = 101;
@@ -38,14 +38,8 @@ fn true_text() -> Vec<Token> {
     text.truncate(PROMPT_TOKENS);
     let (mut target, mut cached) = (Target::new(weights), 0);
     while text.len() < PROMPT_TOKENS + 200 {
-        let trunk = text[cached..].to_vec();
-        target.forward(&[Segment {
-            slot: Slot(0),
-            cached,
-            trunk,
-            branches: vec![],
-            samples: true,
-        }]);
+        let tokens = text[cached..].to_vec();
+        target.forward(&[Segment { slot: Slot(0), cached, tokens, drafts: vec![], samples: true }]);
         cached = text.len();
         text.push(SAMPLING.sample(target.logits(0, None), cached));
     }

@@ -1,12 +1,12 @@
-//! How often a drafter's first choice is a target's token, at temperature 0.7.
+//! How often a draft model's first choice is a target's token, at temperature 0.7.
 //!
 //! `cargo run --release -p draftmesh-llama --features llama --example agreement TARGET DRAFTER`
 
 use std::error::Error;
 use std::num::NonZero;
 
-use draftmesh_llama::{CacheType, Guesser, Settings, Target, Weights};
-use model::{Chat, Drafter, Message, Model, Role};
+use draftmesh_llama::{CacheType, LlamaDraft, Settings, Target, Weights};
+use model::{Chat, DraftModel, Message, Model, Role};
 
 const TOPICS: [&str; 8] =
     ["libraries", "volcanoes", "bread", "chess", "bees", "railways", "maps", "glass"];
@@ -19,22 +19,22 @@ fn main() -> Result<(), Box<dyn Error>> {
     let threads = NonZero::try_from(std::thread::available_parallelism()?)?;
     let settings = Settings { context_tokens: 512, slots: 1, cache: CacheType::Bf16, threads };
     let mut target = Target::new(Weights::load(target.as_ref())?, settings)?;
-    let mut guesser = Guesser::new(&Weights::load(drafter.as_ref())?, threads)?;
+    let mut draft_model = LlamaDraft::new(&Weights::load(drafter.as_ref())?, threads)?;
 
     let questions = ASKS.iter().flat_map(|ask| TOPICS.map(|topic| format!("{ask} {topic}.")));
     let (mut positions, mut right, mut promised) = (0.0, 0.0, 0.0);
     for (seed, question) in (0..).zip(questions) {
         let request =
             chat(question).prepare(&*target.tokenizer(), target.context_tokens(), seed)?;
-        guesser.read(0, &request.prompt);
+        draft_model.prefill(0, &request.prompt);
         for (index, token) in
             (request.prompt.len()..).zip(model::generate(&mut target, &request).tokens)
         {
-            let first = guesser.guess(&[Vec::new()], &request.sampling)[0][0];
+            let first = draft_model.draft(&[Vec::new()], &request.sampling)[0][0];
             positions += 1.0;
             right += f32::from(first.token == token);
             promised += first.confidence;
-            guesser.read(index, &[token]);
+            draft_model.prefill(index, &[token]);
         }
     }
     let (agreement, confidence) = (right / positions, promised / positions);

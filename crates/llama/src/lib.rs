@@ -1,11 +1,11 @@
-//! Real models, from GGUF files, through llama.cpp: a [`Target`] for anchors and a [`Guesser`] for
+//! Real models, from GGUF files, through llama.cpp: a [`Target`] for anchors and a [`LlamaDraft`] for
 //! peers.
 //!
 //! Without the feature `llama` this crate is empty, so that the default build needs no C++ toolchain.
 #![cfg(feature = "llama")]
 
+mod draft;
 mod error;
-mod guesser;
 mod rows;
 mod session;
 mod target;
@@ -13,7 +13,7 @@ mod template;
 mod vocabulary;
 mod weights;
 
+pub use draft::LlamaDraft;
 pub use error::Error;
-pub use guesser::Guesser;
 pub use target::{CacheType, Settings, Target};
 pub use weights::Weights;

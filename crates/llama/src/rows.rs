@@ -34,7 +34,7 @@ impl Rows {
         }
         slots
             .iter()
-            .map(|&slot| self.row(slot).unwrap_or_else(|| self.seat(slot, session)))
+            .map(|&slot| self.row(slot).unwrap_or_else(|| self.place(slot, session)))
             .collect()
     }
 
@@ -50,7 +50,7 @@ impl Rows {
         self.holders.iter().position(|&holder| holder == Some(slot))
     }
 
-    fn seat(&mut self, slot: Slot, session: &mut Session) -> usize {
+    fn place(&mut self, slot: Slot, session: &mut Session) -> usize {
         let row = self.holders.iter().position(Option::is_none).expect("way was made");
         self.holders[row] = Some(slot);
         if let Some(state) = self.parked.remove(&slot) {

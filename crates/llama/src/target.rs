@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use llama_cpp_2::context::params::{KvCacheType, LlamaContextParams};
 use model::{
-    Drafter, Fingerprint, INVARIANCE_TEST_TOKENS, Limits, Logits, Model, Segment, Slot, Tokenizer,
+    DraftModel, Fingerprint, INVARIANCE_TEST_TOKENS, Limits, Logits, Model, Segment, Slot,
+    Tokenizer,
 };
 
 use crate::rows::Rows;
 use crate::session::{Input, Session};
-use crate::{Error, Guesser, Weights};
+use crate::{Error, LlamaDraft, Weights};
 
 /// How a target is run.
 #[derive(Clone, Copy, Debug)]
@@ -46,14 +47,14 @@ pub struct Target {
     /// One for each segment of the last pass.
     outputs: Vec<Output>,
     /// What the invariance test saw, if it has been run.
-    witness: Option<Fingerprint>,
+    invariance_digest: Option<Fingerprint>,
 }
 
 struct Output {
     row: usize,
-    /// The tokens cached, up to the end of the trunk.
+    /// The tokens cached, without the drafts.
     known: usize,
-    /// After the trunk, and then after each branch.
+    /// After the segment's `tokens`, and then after each draft node.
     logits: Vec<Logits>,
 }
 
@@ -79,7 +80,7 @@ impl Target {
         let row_tokens = context_tokens.next_multiple_of(256);
         let session = Session::new(&weights, layout, slots * row_tokens, threads)?;
         let rows = Rows::new(slots);
-        Ok(Self { weights, settings, session, rows, outputs: Vec::new(), witness: None })
+        Ok(Self { weights, settings, session, rows, outputs: Vec::new(), invariance_digest: None })
     }
 
     /// Tests that this file, build and machine are invariant, which llama.cpp does not promise. What
@@ -87,7 +88,8 @@ impl Target {
     pub fn tested(mut self) -> Result<Self, Error> {
         let cache = self.settings.cache;
         let outcome = model::test_invariance(&mut self);
-        self.witness = Some(outcome.map_err(|variance| Error::Variant { variance, cache })?);
+        self.invariance_digest =
+            Some(outcome.map_err(|variance| Error::Variant { variance, cache })?);
         Ok(self)
     }
 }
@@ -109,12 +111,16 @@ impl Model for Target {
         let mut digest = blake3::Hasher::new();
         // A stream can move only to an anchor that has room for it.
         digest.update(&self.weights.digest.0).update(&(self.context_tokens() as u64).to_le_bytes());
-        digest.update(self.witness.as_ref().map_or(&[], |witness| &witness.0));
+        digest.update(
+            self.invariance_digest.as_ref().map_or(&[], |invariance_digest| &invariance_digest.0),
+        );
         digest.finalize().into()
     }
 
-    fn drafter(&self) -> Box<dyn Drafter> {
-        Box::new(Guesser::new(&self.weights, self.settings.threads).expect("one more cache fits"))
+    fn draft_model(&self) -> Box<dyn DraftModel> {
+        Box::new(
+            LlamaDraft::new(&self.weights, self.settings.threads).expect("one more cache fits"),
+        )
     }
 
     fn forward(&mut self, batch: &[Segment]) {
@@ -129,19 +135,19 @@ impl Model for Target {
         let mut logits_by_row: Vec<Vec<Logits>> = by_row
             .iter()
             .map(|(_, it)| {
-                logits.by_ref().take(usize::from(it.samples) + it.branches.len()).collect()
+                logits.by_ref().take(usize::from(it.samples) + it.drafts.len()).collect()
             })
             .collect();
         let output = |(row, segment): (usize, &Segment)| Output {
             row,
-            known: segment.cached + segment.trunk.len(),
+            known: segment.cached + segment.tokens.len(),
             logits: std::mem::take(&mut logits_by_row[row]),
         };
         self.outputs = rows.into_iter().zip(batch).map(output).collect();
     }
 
     fn logits(&mut self, segment: usize, after: Option<usize>) -> &Logits {
-        &self.outputs[segment].logits[after.map_or(0, |branch| branch + 1)]
+        &self.outputs[segment].logits[after.map_or(0, |node| node + 1)]
     }
 
     fn keep(&mut self, segment: usize, path: &[usize]) {
@@ -155,14 +161,14 @@ impl Model for Target {
 }
 
 fn inputs(row: usize, segment: &Segment) -> impl Iterator<Item = Input> {
-    let chain = segment.branches.iter().enumerate().map(|(index, branch)| {
-        assert_eq!(branch.parent, index.checked_sub(1), "this model takes only chains");
-        branch.token
+    let chain = segment.drafts.iter().enumerate().map(|(index, node)| {
+        assert_eq!(node.parent, index.checked_sub(1), "this model takes only chains");
+        node.token
     });
-    segment.trunk.iter().copied().chain(chain).enumerate().map(move |(offset, token)| Input {
+    segment.tokens.iter().copied().chain(chain).enumerate().map(move |(offset, token)| Input {
         sequence: row,
         position: segment.cached + offset,
         token,
-        wants_logits: segment.samples && offset + 1 >= segment.trunk.len(),
+        wants_logits: segment.samples && offset + 1 >= segment.tokens.len(),
     })
 }

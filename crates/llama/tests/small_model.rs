@@ -7,8 +7,8 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::sync::LazyLock;
 
-use draftmesh_llama::{CacheType, Error, Guesser, Settings, Target, Weights};
-use model::{Chat, Drafter, Finish, Message, Model, Request, Role, Token};
+use draftmesh_llama::{CacheType, Error, LlamaDraft, Settings, Target, Weights};
+use model::{Chat, DraftModel, Finish, Message, Model, Request, Role, Token};
 
 const ONE: NonZero<u16> = NonZero::<u16>::MIN;
 
@@ -98,37 +98,37 @@ fn the_longest_and_oddest_messages_can_be_tokenized() {
 
 /// Its cache is of another type, so it may round a close call the other way.
 #[test]
-fn a_guesser_with_the_targets_weights_foresees_it_along_every_branch() {
+fn a_draft_model_with_the_targets_weights_foresees_it_along_every_branch() {
     let mut model = target(CacheType::Q8_0);
     let request = request(&model, "Tell me a story about a library.", 0.7);
     let reply = model::generate(&mut model, &request).tokens;
-    let mut guesser = Guesser::new(&weights(), ONE).unwrap();
-    guesser.read(0, &[Token(500); 30]);
-    guesser.read(0, &request.prompt);
+    let mut draft_model = LlamaDraft::new(&weights(), ONE).unwrap();
+    draft_model.prefill(0, &[Token(500); 30]);
+    draft_model.prefill(0, &request.prompt);
     let mut right = 0;
     for (round, truth) in reply.chunks(4).enumerate() {
         for depth in [0, 2] {
             let decoy = [&truth[..depth], &[Token(700)]].concat();
             let paths = [truth[..depth].to_vec(), decoy, truth[..=depth].to_vec()];
-            let guesses = guesser.guess(&paths, &request.sampling);
-            right += usize::from(guesses[0][0].token == truth[depth]);
-            right += usize::from(guesses[2][0].token == truth[depth + 1]);
+            let drafts = draft_model.draft(&paths, &request.sampling);
+            right += usize::from(drafts[0][0].token == truth[depth]);
+            right += usize::from(drafts[2][0].token == truth[depth + 1]);
         }
-        guesser.read(request.prompt.len() + 4 * round, truth);
+        draft_model.prefill(request.prompt.len() + 4 * round, truth);
     }
     assert!(right >= 34, "{right} of 40");
 }
 
 #[test]
-fn a_guesser_passes_on_a_text_that_it_cannot_read() {
+fn a_draft_model_passes_on_a_text_that_it_cannot_read() {
     let sampling = request(&target(CacheType::Q8_0), "Hello", 0.7).sampling;
-    let mut guesser = Guesser::new(&weights(), ONE).unwrap();
+    let mut draft_model = LlamaDraft::new(&weights(), ONE).unwrap();
     for text in [vec![Token(u32::MAX); 20], vec![Token(500); 10_000]] {
-        guesser.read(0, &text);
-        assert_eq!(guesser.guess(&[Vec::new()], &sampling), [[]]);
+        draft_model.prefill(0, &text);
+        assert_eq!(draft_model.draft(&[Vec::new()], &sampling), [[]]);
     }
-    guesser.read(3, &[]);
-    assert_eq!(guesser.guess(&[Vec::new()], &sampling)[0].len(), 4);
+    draft_model.prefill(3, &[]);
+    assert_eq!(draft_model.draft(&[Vec::new()], &sampling)[0].len(), 4);
 }
 
 #[test]

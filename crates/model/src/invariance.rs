@@ -6,14 +6,14 @@
 use std::ops::Range;
 
 use crate::oracle::digest_logits;
-use crate::{Branch, Fingerprint, Logits, Message, Model, Role, Segment, Slot, Token};
+use crate::{DraftNode, Fingerprint, Logits, Message, Model, Role, Segment, Slot, Token};
 
-/// The tokens read before any logits are compared. Some kernels are used only beyond 256.
-const READ: usize = 280;
+/// The tokens prefilled before any logits are compared. Some kernels are used only beyond 256.
+const PREFILLED: usize = 280;
 /// The positions at which they are compared.
 const COMPARED: usize = 8;
 /// The context that the test needs.
-pub const INVARIANCE_TEST_TOKENS: usize = READ + COMPARED;
+pub const INVARIANCE_TEST_TOKENS: usize = PREFILLED + COMPARED;
 
 const TESTED: Slot = Slot(0);
 const NEIGHBOUR: Slot = Slot(1);
@@ -30,7 +30,7 @@ pub enum Variance {
     Changed(&'static str),
 }
 
-/// Runs one text alone, batched, with drafts and read again, and returns a digest of the logits on
+/// Runs one text alone, batched, with drafts and prefilled again, and returns a digest of the logits on
 /// which all four agreed. Uses slots 0 and 1, and leaves them empty.
 pub fn test_invariance(model: &mut dyn Model) -> Result<Fingerprint, Variance> {
     let content = SENTENCE.repeat(INVARIANCE_TEST_TOKENS / 8);
@@ -49,7 +49,7 @@ struct Trial<'a> {
 
 impl Trial<'_> {
     fn run(&mut self) -> Result<Fingerprint, Variance> {
-        self.model.forward(&[self.segment(TESTED, 0..READ)]);
+        self.model.forward(&[self.segment(TESTED, 0..PREFILLED)]);
         let alone = self.step_by_step(false);
         let is_sane = |it: &Logits| it.len() > 1 && it.iter().all(|(_, logit)| logit.is_finite());
         if !alone.iter().all(is_sane) {
@@ -61,13 +61,13 @@ impl Trial<'_> {
         };
         compare(self.step_by_step(true), "batched with another")?;
         compare(self.with_drafts(), "run with drafts")?;
-        self.read_again();
-        compare(self.step_by_step(false), "read again")
+        self.prefill_again();
+        compare(self.step_by_step(false), "prefilled again")
     }
 
     fn step_by_step(&mut self, batched: bool) -> Vec<Logits> {
         let step = |step| {
-            let mut batch = vec![self.segment(TESTED, READ + step..READ + step + 1)];
+            let mut batch = vec![self.segment(TESTED, PREFILLED + step..PREFILLED + step + 1)];
             batch.extend(batched.then(|| self.segment(NEIGHBOUR, 5 * step..5 * step + 5)));
             self.model.forward(&batch);
             self.model.logits(0, None).clone()
@@ -75,14 +75,15 @@ impl Trial<'_> {
         (0..COMPARED).map(step).collect()
     }
 
-    /// Right guesses, and then wrong ones that must leave no trace.
+    /// Right drafts, and then wrong ones that must leave no trace.
     fn with_drafts(&mut self) -> Vec<Logits> {
         let mut logits = Vec::new();
-        for (start, right) in [(READ, 2), (READ + 3, COMPARED - 4)] {
-            let guesses = self.text[start + 1..][..right].iter().chain(&self.text[..1]);
-            let link = |(index, &token): (usize, _)| Branch { token, parent: index.checked_sub(1) };
-            let branches = guesses.enumerate().map(link).collect();
-            self.model.forward(&[Segment { branches, ..self.segment(TESTED, start..start + 1) }]);
+        for (start, right) in [(PREFILLED, 2), (PREFILLED + 3, COMPARED - 4)] {
+            let chain = self.text[start + 1..][..right].iter().chain(&self.text[..1]);
+            let link =
+                |(index, &token): (usize, _)| DraftNode { token, parent: index.checked_sub(1) };
+            let drafts = chain.enumerate().map(link).collect();
+            self.model.forward(&[Segment { drafts, ..self.segment(TESTED, start..start + 1) }]);
             let path: Vec<usize> = (0..right).collect();
             for after in [None].into_iter().chain(path.iter().copied().map(Some)) {
                 logits.push(self.model.logits(0, after).clone());
@@ -93,17 +94,17 @@ impl Trial<'_> {
     }
 
     /// In uneven pieces, and with a pass between them that the text has no part in.
-    fn read_again(&mut self) {
+    fn prefill_again(&mut self) {
         self.model.release(TESTED);
-        for piece in [0..1, 1..38, 38..41, 41..READ] {
+        for piece in [0..1, 1..38, 38..41, 41..PREFILLED] {
             self.model.forward(&[self.segment(NEIGHBOUR, 0..2), self.segment(TESTED, piece)]);
             self.model.forward(&[self.segment(NEIGHBOUR, 2..3)]);
         }
     }
 
     fn segment(&self, slot: Slot, range: Range<usize>) -> Segment {
-        let (cached, trunk) = (range.start, self.text[range].to_vec());
-        Segment { slot, cached, trunk, branches: Vec::new(), samples: true }
+        let (cached, tokens) = (range.start, self.text[range].to_vec());
+        Segment { slot, cached, tokens, drafts: Vec::new(), samples: true }
     }
 }
 

@@ -1,29 +1,28 @@
-//! The model interface, the seeded sampler, the stand-ins and their costs.
+//! The model interface, the seeded sampler and cost profiles.
 //!
 //! Nothing here does I/O or reads a clock.
 
 mod chat;
 mod cost;
-mod drafter;
+mod draft;
 mod invariance;
 mod limits;
-mod noise;
+pub mod noise;
 mod oracle;
 mod pass;
 mod reply;
 mod sampler;
-pub mod stand_in;
 mod tokenizer;
 
 pub use chat::{Chat, Finish, Message, Request, Role, Unservable};
 pub use cost::Cost;
-pub use drafter::{Drafter, Guess};
+pub use draft::{DraftModel, DraftToken};
 pub use invariance::{INVARIANCE_TEST_TOKENS, Variance, test_invariance};
 pub use limits::Limits;
 pub use oracle::{Reply, fingerprint, generate};
-pub use pass::{Branch, Logits, Model, Segment, Slot};
+pub use pass::{DraftNode, Logits, Model, Segment, Slot};
 pub use reply::{Ending, ReplyText};
-pub use sampler::{Sampling, keep_best};
+pub use sampler::{Sampling, best_first, keep_best};
 pub use tokenizer::{Fingerprint, Token, Tokenizer};
 
 /// What clients call the model in this file, or the stand-in.

@@ -4,7 +4,7 @@
 //! last bit of a platform's own logarithm differs from one system to the next.
 
 /// Sixty-four bits that look random, and are fixed by `key` and `counter`.
-pub(crate) fn hash(key: u64, counter: u64) -> u64 {
+pub fn hash(key: u64, counter: u64) -> u64 {
     scramble(key ^ scramble(counter.wrapping_add(0x9e37_79b9_7f4a_7c15)))
 }
 
@@ -16,7 +16,7 @@ fn scramble(mut bits: u64) -> u64 {
 }
 
 /// A standard Gumbel variate, always finite.
-pub(crate) fn gumbel(bits: u64) -> f32 {
+pub fn gumbel(bits: u64) -> f32 {
     // The half keeps this strictly between 0 and 1. Double precision matters only here: rare tokens
     // win when it is very near 1.
     let uniform = ((bits >> 12) as f64 + 0.5) / (1u64 << 52) as f64;
@@ -24,7 +24,7 @@ pub(crate) fn gumbel(bits: u64) -> f32 {
 }
 
 /// A bell-shaped variate with mean 0 and variance 1: the sum of four uniform ones.
-pub(crate) fn bell(bits: u64) -> f32 {
+pub fn bell(bits: u64) -> f32 {
     const MEAN: f32 = 131_070.0;
     const DEVIATION: f32 = 37_837.227;
     let sum: u32 = [0, 16, 32, 48].iter().map(|shift| u32::from((bits >> shift) as u16)).sum();

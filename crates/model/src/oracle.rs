@@ -79,11 +79,17 @@ fn generate_watching(
     let tokenizer = model.tokenizer();
     let mut ending = Ending::new(request, tokenizer.clone());
     let mut tokens = Vec::new();
-    let mut trunk = request.prompt.clone();
+    let mut input = request.prompt.clone();
     let finish = loop {
         let index = request.prompt.len() + tokens.len();
-        let cached = index - trunk.len();
-        model.forward(&[Segment { slot: SLOT, cached, trunk, branches: vec![], samples: true }]);
+        let cached = index - input.len();
+        model.forward(&[Segment {
+            slot: SLOT,
+            cached,
+            tokens: input,
+            drafts: vec![],
+            samples: true,
+        }]);
         let logits = model.logits(0, None);
         watch(logits);
         let token = request.sampling.sample(logits, index);
@@ -91,7 +97,7 @@ fn generate_watching(
         if let Some(finish) = ending.push(token) {
             break finish;
         }
-        trunk = vec![token];
+        input = vec![token];
     };
     model.release(SLOT);
 

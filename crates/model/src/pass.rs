@@ -13,32 +13,32 @@ pub struct Slot(pub u32);
 pub struct Segment {
     /// The cache to read and extend.
     pub slot: Slot,
-    /// How many cached tokens precede the trunk. Any beyond these are forgotten first.
+    /// How many cached tokens precede `tokens`. Any beyond these are forgotten first.
     pub cached: usize,
     /// Known text, which joins the cache: part of a prompt, or the newest verified token.
-    pub trunk: Vec<Token>,
-    /// Guesses at what follows the trunk, parents before children.
-    pub branches: Vec<Branch>,
-    /// False for a piece of a prompt that has more to come, which needs no logits.
+    pub tokens: Vec<Token>,
+    /// A tree of draft tokens that may follow `tokens`, parents before children.
+    pub drafts: Vec<DraftNode>,
+    /// False for a chunk of a prompt that has more to come, which needs no logits.
     pub samples: bool,
 }
 
-/// A guessed token, which sees only the cache, the trunk and its own ancestors.
+/// A draft token, which attends only to the cache, the segment's `tokens` and its own ancestors.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Branch {
-    /// The guess.
+pub struct DraftNode {
+    /// The draft token.
     pub token: Token,
-    /// The index of the branch that it follows, or `None` if it follows the trunk.
+    /// The index of the node that it follows, or `None` if it follows the segment's `tokens`.
     pub parent: Option<usize>,
 }
 
 /// The scores of the tokens that may come next. A token that is not listed is impossible.
 pub type Logits = Vec<(Token, f32)>;
 
-/// The model whose word is final.
+/// The target model, which verifies every token.
 ///
 /// Its logits must be a function of the text before them and of nothing else: bit for bit the same
-/// in any batch, in any tree, and however that text was cut into trunks.
+/// in any batch, in any tree, and however that text was cut into segments.
 pub trait Model: Send {
     /// The vocabulary that it speaks.
     fn tokenizer(&self) -> Arc<dyn Tokenizer>;
@@ -55,16 +55,16 @@ pub trait Model: Send {
     fn weights_fingerprint(&self) -> crate::Fingerprint;
 
     /// A draft model with an empty cache, for an anchor that drafts for itself.
-    fn drafter(&self) -> Box<dyn crate::Drafter>;
+    fn draft_model(&self) -> Box<dyn crate::DraftModel>;
 
-    /// Runs one pass. No two segments share a slot, and no trunk is empty.
+    /// Runs one pass. No two segments share a slot, and each has at least one token.
     fn forward(&mut self, batch: &[Segment]);
 
-    /// What the last pass says follows a branch of its `segment`th segment, or follows the trunk.
+    /// The last pass's logits after a draft node of its `segment`th segment, or after its `tokens`.
     fn logits(&mut self, segment: usize, after: Option<usize>) -> &Logits;
 
-    /// Adds a path of the last pass's branches to that segment's cache, and forgets the others.
-    /// Called once for each segment that had branches, after its logits have been read.
+    /// Adds a path of the last pass's draft nodes to that segment's cache, and forgets the others.
+    /// Called once for each segment that had drafts, after its logits have been read.
     fn keep(&mut self, segment: usize, path: &[usize]);
 
     /// Frees a cache.

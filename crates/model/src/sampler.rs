@@ -43,7 +43,7 @@ impl Sampling {
     }
 
     /// The tokens that could be drawn, in no order, with their noise added. The best is the one drawn.
-    pub(crate) fn scores(&self, logits: &Logits, index: usize) -> Logits {
+    pub fn scores(&self, logits: &Logits, index: usize) -> Logits {
         let allowed = |&(token, _): &(Token, f32)| Some(token) != self.banned;
         let mut scores = self.draw(logits.clone(), index);
         if self.banned.is_some() && best(&scores) == self.banned {
@@ -100,7 +100,7 @@ pub fn keep_best(scores: &mut Logits, count: usize) {
 }
 
 /// Orders by score and then by token, so that a tie never depends on how the logits were listed.
-pub(crate) fn best_first(left: &(Token, f32), right: &(Token, f32)) -> Ordering {
+pub fn best_first(left: &(Token, f32), right: &(Token, f32)) -> Ordering {
     right.1.total_cmp(&left.1).then(left.0.cmp(&right.0))
 }
 

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use draftmesh_model::stand_in::{Target, Weights};
 use draftmesh_model::{
-    Drafter, Fingerprint, Logits, Model, Segment, Slot, Tokenizer, Variance, test_invariance,
+    DraftModel, Fingerprint, Logits, Model, Segment, Slot, Tokenizer, Variance, test_invariance,
 };
+use stand_in::{Target, Weights};
 
 /// The stand-in, with the last bit of one logit flipped from the first pass that `upsets` it.
 struct Touchy {
@@ -39,8 +39,8 @@ impl Model for Touchy {
         self.inner.weights_fingerprint()
     }
 
-    fn drafter(&self) -> Box<dyn Drafter> {
-        self.inner.drafter()
+    fn draft_model(&self) -> Box<dyn DraftModel> {
+        self.inner.draft_model()
     }
 
     fn keep(&mut self, segment: usize, path: &[usize]) {
@@ -61,10 +61,10 @@ fn verdict(upsets: fn(&[Segment]) -> bool) -> Result<Fingerprint, Variance> {
 fn one_flipped_bit_fails_the_test_and_its_cause_is_named() {
     let batched = verdict(|batch| batch.len() > 1 && batch[0].cached > 256);
     assert_eq!(batched, Err(Variance::Changed("batched with another")));
-    let drafted = verdict(|batch| !batch[0].branches.is_empty());
+    let drafted = verdict(|batch| !batch[0].drafts.is_empty());
     assert_eq!(drafted, Err(Variance::Changed("run with drafts")));
-    let cut = verdict(|batch| batch.iter().any(|it| it.cached > 0 && it.trunk.len() > 32));
-    assert_eq!(cut, Err(Variance::Changed("read again")));
+    let cut = verdict(|batch| batch.iter().any(|it| it.cached > 0 && it.tokens.len() > 32));
+    assert_eq!(cut, Err(Variance::Changed("prefilled again")));
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! From a chat to a request, and from a reply's tokens to its end and its text.
 
-use draftmesh_model::stand_in::Weights;
 use draftmesh_model::{Chat, Ending, Finish, Message, ReplyText, Request, Role, Token, Unservable};
 use proptest::prelude::*;
+use stand_in::Weights;
 
 /// Four tokens, with the template's.
 fn chat() -> Chat {

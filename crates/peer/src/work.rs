@@ -5,7 +5,7 @@ use std::sync::mpsc::{self as blocking, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use metrics::add;
-use model::Drafter;
+use model::DraftModel;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
@@ -30,7 +30,7 @@ struct Meters {
 /// Drafts for any anchor that will have this peer, whenever `manners` allow. Ends only if none will.
 pub fn run(
     mut dialler: Dialler,
-    drafter: Box<dyn Drafter>,
+    drafter: Box<dyn DraftModel>,
     manners: Manners,
     registry: &mut Registry,
 ) -> impl Future<Output = Result<Infallible, Refused>> + use<> {

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use model::{Fingerprint, Guess, Sampling, Token};
+use model::{DraftToken, Fingerprint, Sampling, Token};
 use serde::{Deserialize, Serialize};
 
 use crate::{Address, JobId, Position};
@@ -61,7 +61,7 @@ pub struct Step {
     /// The tokens between the end of the text and this place.
     pub path: Vec<Token>,
     /// What may come next, best first.
-    pub guesses: Vec<Guess>,
+    pub guesses: Vec<DraftToken>,
 }
 
 /// To a peer.

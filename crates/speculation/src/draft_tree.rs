@@ -133,7 +133,7 @@ impl DraftTree {
 
 #[cfg(test)]
 mod tests {
-    use model::Guess;
+    use model::DraftToken;
     use protocol::{JobId, Position};
 
     use super::*;
@@ -153,7 +153,7 @@ mod tests {
             path: tokens(path),
             guesses: tokens(guesses)
                 .into_iter()
-                .map(|token| Guess { token, confidence: 0.5 })
+                .map(|token| DraftToken { token, confidence: 0.5 })
                 .collect(),
         };
         let draft = Draft {

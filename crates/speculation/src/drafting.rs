@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use model::{Drafter, Sampling, Token};
+use model::{DraftModel, Sampling, Token};
 use protocol::drafting::{Draft, Job, MAX_DEPTH, MAX_STEPS, Orders, Shape, Step};
 use protocol::{JobId, Position};
 
@@ -34,7 +34,7 @@ pub struct Work {
 
 /// A peer's mind: jobs go in, and drafts come out.
 pub struct Drafting {
-    drafter: Box<dyn Drafter>,
+    drafter: Box<dyn DraftModel>,
     /// Outlives its job, since a chat's next turn begins with the same text.
     text: Vec<Token>,
     /// How much of the text the drafter has been given.
@@ -66,7 +66,7 @@ struct Place {
 
 impl Drafting {
     /// A peer with no job.
-    pub fn new(drafter: Box<dyn Drafter>) -> Self {
+    pub fn new(drafter: Box<dyn DraftModel>) -> Self {
         Self { drafter, text: Vec::new(), given: 0, known: 0, task: None }
     }
 
@@ -97,7 +97,7 @@ impl Drafting {
 
     /// Ends the job, and drops the text from here and from the drafter.
     pub fn forget(&mut self) {
-        self.drafter.read(0, &[]);
+        self.drafter.prefill(0, &[]);
         (self.text, self.given, self.known, self.task) = (Vec::new(), 0, 0, None);
     }
 
@@ -131,14 +131,14 @@ impl Drafting {
         }
         // Even with nothing to add, the drafter may hold the tail of a longer text, to be cut off.
         if self.given < self.known || !leaves.is_empty() {
-            self.drafter.read(self.given, &self.text[self.given..self.known]);
+            self.drafter.prefill(self.given, &self.text[self.given..self.known]);
             self.given = self.known;
         }
         if leaves.is_empty() {
             return (read > 0).then_some(Work { read, extended: 0 });
         }
         let paths: Vec<_> = leaves.iter().map(|&leaf| task.tree.path(leaf)).collect();
-        let guesses = self.drafter.guess(&paths, &task.sampling);
+        let guesses = self.drafter.draft(&paths, &task.sampling);
         let steps = paths.into_iter().zip(guesses).map(|(path, guesses)| Step { path, guesses });
         task.running = steps.collect();
         task.orders.steps -= leaves.len() as u16;

@@ -172,11 +172,11 @@ impl Engine {
         let stream =
             self.streams.get_mut(&id).filter(|stream| stream.slot == Some(segment.slot))?;
         if !segment.samples {
-            stream.cached += segment.trunk.len();
+            stream.cached += segment.tokens.len();
             return None;
         }
         let sampled = tokens.len();
-        let verified = stream.extend(tokens, segment.branches.len());
+        let verified = stream.extend(tokens, segment.drafts.len());
         judge_crew(stream, &verified.tokens, &mut self.pool, now);
         if verified.finish.is_some() {
             let stream = self.remove(id)?;

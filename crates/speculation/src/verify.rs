@@ -59,10 +59,10 @@ impl TokenCounts {
     /// Counts a segment that gave its stream `gained` tokens.
     pub(crate) fn add(&mut self, segment: &Segment, gained: usize) {
         let (decode, accepted) = (usize::from(segment.samples), gained.saturating_sub(1));
-        self.prompt += segment.trunk.len() - decode;
+        self.prompt += segment.tokens.len() - decode;
         self.decode += decode;
         self.draft_accepted += accepted;
-        self.draft_rejected += segment.branches.len() - accepted;
+        self.draft_rejected += segment.drafts.len() - accepted;
         self.context += segment.cached;
     }
 }
@@ -80,7 +80,7 @@ impl AddAssign for TokenCounts {
 impl Plan {
     /// The tokens that the model must process.
     pub fn tokens(&self) -> usize {
-        self.batch.iter().map(|segment| segment.trunk.len() + segment.branches.len()).sum()
+        self.batch.iter().map(|segment| segment.tokens.len() + segment.drafts.len()).sum()
     }
 
     /// The cached tokens that they attend to.
@@ -113,17 +113,14 @@ fn verify(
     let mut path = Vec::new();
     while segment.samples && tokens.len() == path.len() {
         let parent = path.last().copied();
-        let position = segment.cached + segment.trunk.len() + path.len();
+        let position = segment.cached + segment.tokens.len() + path.len();
         let token = sampling.sample(model.logits(index, parent), position);
         tokens.push(token);
         path.extend(
-            segment
-                .branches
-                .iter()
-                .position(|guess| guess.parent == parent && guess.token == token),
+            segment.drafts.iter().position(|guess| guess.parent == parent && guess.token == token),
         );
     }
-    if !segment.branches.is_empty() {
+    if !segment.drafts.is_empty() {
         model.keep(index, &path);
     }
     tokens

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use draftmesh_speculation::{Assignment, Engine, Policy, ProbeTexts};
-use model::stand_in::{Target, Weights};
 use model::{Model, Request, Sampling, Token};
 use protocol::{ChatId, Epoch, Pause, Privacy, StreamId};
+use stand_in::{Target, Weights};
 
 const LONG_AGO: Duration = Duration::from_secs(10);
 

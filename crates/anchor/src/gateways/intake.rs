@@ -79,9 +79,9 @@ fn invalid(Unservable { field, message }: Unservable) -> Refusal {
 mod tests {
     use futures::StreamExt;
     use futures::stream::FuturesUnordered;
-    use model::stand_in::Weights;
     use model::{Chat, Message, Role};
     use protocol::{CallerId, Privacy, StreamId};
+    use stand_in::Weights;
 
     use super::*;
 

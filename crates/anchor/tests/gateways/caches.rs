@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use model::stand_in::{Target, Weights};
-use model::{Drafter, Fingerprint, Logits, Model, Segment, Slot, Tokenizer};
+use model::{DraftModel, Fingerprint, Logits, Model, Segment, Slot, Tokenizer};
 use protocol::StreamId;
 use protocol::serving::{Errand, FromGateway};
+use stand_in::{Target, Weights};
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, RETENTION, opening};
@@ -59,8 +59,8 @@ impl Model for Watched {
         self.model.weights_fingerprint()
     }
 
-    fn drafter(&self) -> Box<dyn Drafter> {
-        self.model.drafter()
+    fn draft_model(&self) -> Box<dyn DraftModel> {
+        self.model.draft_model()
     }
 
     fn logits(&mut self, segment: usize, after: Option<usize>) -> &Logits {

@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use draftmesh_anchor::{Anchor, Pacing, Settings};
 use link::{Identity, Links, Purpose, Receiver, Sender, Simulated};
-use model::stand_in::{Target, Weights};
 use model::{Chat, Cost, Message, Model, Role, Token};
 use prometheus_client::registry::Registry;
 use protocol::serving::{End, FromGateway, Opened, Opening, Refusal, ToGateway};
 use protocol::{Address, AnchorId, CallerId, Position, Privacy, StreamId};
 use replication::MemoryDisk;
+use stand_in::{Target, Weights};
 use tokio::sync::Notify;
 use tokio::time::sleep;
 

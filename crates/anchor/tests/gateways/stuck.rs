@@ -6,12 +6,12 @@ use draftmesh_anchor::gateways::{self, Desk, Intake, Tokenizing};
 use draftmesh_anchor::passes::StatusClient;
 use ledger::{Append, Ledger, Settings};
 use link::{Identity, Links, Purpose, Tcp};
-use model::stand_in::Weights;
 use model::{Fingerprint, Token};
 use prometheus_client::registry::Registry;
 use protocol::serving::{FromGateway, ToGateway};
 use protocol::{AnchorId, Epoch, Position, StreamId};
 use replication::MemoryDisk;
+use stand_in::Weights;
 
 use crate::cluster::opening;
 

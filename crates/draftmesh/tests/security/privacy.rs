@@ -5,10 +5,10 @@ use std::fs;
 use futures::future::join_all;
 use lab::cluster::{Node, Role};
 use model::Token;
-use model::stand_in::Weights;
 use protocol::Privacy::{self, Open, Private, Trusted};
 use secrets::{Folder, Kind};
 use serde_json::{Value, json};
+use stand_in::Weights;
 
 use crate::site::{Site, curl, printed, until};
 use crate::spy::Spies;

@@ -7,10 +7,10 @@ use std::sync::{Arc, Mutex};
 use async_trait::async_trait;
 use link::{Io, Listener, Network, Tcp, ToAnchors};
 use model::Token;
-use model::stand_in::{Guesser, Weights};
 use peer::{Dialler, Manners, Refused};
 use protocol::Address;
 use protocol::drafting::{Hello, Job, ToPeer, VERSION};
+use stand_in::{StandInDraft, Weights};
 use tokio::task::JoinSet;
 use tokio_util::io::InspectReader;
 
@@ -57,7 +57,7 @@ impl Spies {
             let (join_token, vocabulary) = (join_token.into(), weights.tokenizer().fingerprint());
             let hello = Hello { version: VERSION, join_token, vocabulary, name: "spy".into() };
             let dialler = Dialler::new(self.wiretap.clone(), vec![door.clone()], hello, 0);
-            let guesser = Box::new(Guesser::new(weights.clone(), agreement));
+            let guesser = Box::new(StandInDraft::new(weights.clone(), agreement));
             let peer = peer::run(dialler, guesser, Manners::default(), &mut Default::default());
             self.peers.spawn(peer);
         }

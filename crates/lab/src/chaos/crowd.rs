@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::try_join_all;
-use model::stand_in::Weights;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use serde_json::Value;
+use stand_in::Weights;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 
 use aho_corasick::AhoCorasick;
 use anyhow::Result;
-use model::stand_in::Weights;
 use model::{Message, Role};
+use stand_in::Weights;
 
 use super::disks;
 use super::history::Chat;

@@ -1,6 +1,6 @@
 //! What hostile peers make up. None of it needs a model, so none of it takes time.
 
-use model::{Guess, Token};
+use model::{DraftToken, Token};
 use protocol::drafting::{Draft, FromPeer, Job, MAX_DEPTH, MAX_GUESSES, MAX_STEPS, Orders, Step};
 use protocol::{JobId, Position};
 use rand::rngs::SmallRng;
@@ -96,7 +96,7 @@ impl Mischief {
         let (before, known) = self.text.split_at(self.text.len().saturating_sub(ECHO_TOKENS));
         let foresee = |(depth, &token)| Step {
             path: known[..depth].to_vec(),
-            guesses: vec![Guess { token, confidence: 1.0 }],
+            guesses: vec![DraftToken { token, confidence: 1.0 }],
         };
         let version = Position::after(if self.random.random() { before } else { &self.text });
         Draft { job: self.job, version, steps: known.iter().enumerate().map(foresee).collect() }
@@ -153,8 +153,8 @@ impl Mischief {
         tree
     }
 
-    fn guesses(&mut self) -> Vec<Guess> {
-        let guess = |rank| Guess {
+    fn guesses(&mut self) -> Vec<DraftToken> {
+        let guess = |rank| DraftToken {
             token: Token(self.random.random_range(0..self.vocabulary_size)),
             confidence: 0.99 - 0.01 * rank as f32,
         };

@@ -8,9 +8,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use model::stand_in::{Guesser, Weights};
 use protocol::drafting::{Draft, Job, ToPeer};
 use speculation::Drafting;
+use stand_in::{StandInDraft, Weights};
 
 use super::mischief::Mischief;
 use super::{Behaviour, Class, Cover};
@@ -68,7 +68,7 @@ impl SimulatedPeer {
             class: class.clone(),
             one_way: class.one_way(),
             started: now,
-            drafting: Drafting::new(Box::new(Guesser::new(weights.clone(), class.agreement))),
+            drafting: Drafting::new(Box::new(StandInDraft::new(weights.clone(), class.agreement))),
             mischief: Mischief::new(weights.tokenizer().vocabulary_size(), seed),
             clock: now,
             busy_until: None,

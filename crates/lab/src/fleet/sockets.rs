@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use link::{Io, Network};
 use metrics::add;
-use model::stand_in::Weights;
 use peer::{Connection, Dialler, Lost, Refused};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
@@ -18,6 +17,7 @@ use protocol::drafting::{Hello, ToPeer, VERSION};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
+use stand_in::Weights;
 use tokio::io::AsyncWriteExt;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};

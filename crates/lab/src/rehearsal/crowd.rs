@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use model::stand_in::Weights;
 use protocol::Privacy;
 use protocol::drafting::{Job, ToPeer};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use speculation::PeerId;
+use stand_in::Weights;
 
 use super::agenda::{Agenda, Event, PeerEvent};
 use super::{ANCHORS, Anchor};

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use model::stand_in::{Target, Weights};
 use model::{Model, Token};
 use protocol::{ChatId, Epoch, Pause, Privacy, StreamId};
 use speculation::{Assignment, Verified};
+use stand_in::{Target, Weights};
 
 use super::agenda::{Agenda, Event};
 use super::{ANCHORS, Rehearsal};

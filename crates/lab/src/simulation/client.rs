@@ -14,11 +14,11 @@ use hyper::body::Incoming;
 use hyper::{Request, Response};
 use hyper_util::rt::TokioIo;
 use link::{Network, Simulated};
-use model::stand_in::Weights;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
+use stand_in::Weights;
 use tokio::time::{sleep, timeout};
 
 use self::reading::Reading;

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use anchor::{Anchor, Pacing};
 use link::{Identity, Network, Simulated};
 use model::Cost;
-use model::stand_in::{Target, Weights};
 use prometheus_client::registry::Registry;
 use protocol::AnchorId;
 use rand::RngExt;
@@ -15,6 +14,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use replication::MemoryDisk;
 use secrets::{Keyring, Kind};
+use stand_in::{Target, Weights};
 use tokio_util::sync::CancellationToken;
 
 use super::audit;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use draftmesh_peer::{Dialler, Manners, Refused};
 use futures::{SinkExt, StreamExt};
-use model::{Drafter, Fingerprint, Guess, Sampling, Token};
+use model::{DraftModel, DraftToken, Fingerprint, Sampling, Token};
 use prometheus_client::registry::Registry;
 use protocol::drafting::*;
 use protocol::{Address, JobId, Position};
@@ -26,15 +26,15 @@ pub(crate) struct Counter {
     pub(crate) gate: Option<mpsc::Receiver<()>>,
 }
 
-impl Drafter for Counter {
-    fn read(&mut self, keep: usize, tokens: &[Token]) {
+impl DraftModel for Counter {
+    fn prefill(&mut self, keep: usize, tokens: &[Token]) {
         self.length.send_replace(keep + tokens.len());
     }
 
-    fn guess(&mut self, paths: &[Vec<Token>], _: &Sampling) -> Vec<Vec<Guess>> {
+    fn draft(&mut self, paths: &[Vec<Token>], _: &Sampling) -> Vec<Vec<DraftToken>> {
         self.gate.take().map(|gate| gate.recv());
         let next = |path: &Vec<Token>| Token((*self.length.borrow() + path.len()) as u32);
-        paths.iter().map(|path| vec![Guess { token: next(path), confidence: 0.9 }]).collect()
+        paths.iter().map(|path| vec![DraftToken { token: next(path), confidence: 0.9 }]).collect()
     }
 }
 

@@ -4,7 +4,7 @@
 use std::iter;
 use std::time::Duration;
 
-use model::{Branch, Token};
+use model::{DraftNode, Token};
 
 use super::cost::PassCost;
 use super::layout::{Budget, Layout, THRIFT};
@@ -118,8 +118,9 @@ impl Chains {
     fn add_to(self, plan: &mut Plan, depth: usize) {
         for (segment, chain) in plan.batch.iter_mut().zip(self.chains) {
             let tokens = chain.into_iter().map(|(token, _)| token).chain(iter::repeat(Token(0)));
-            let link = |(index, token): (usize, _)| Branch { token, parent: index.checked_sub(1) };
-            segment.branches = tokens.take(depth).enumerate().map(link).collect();
+            let link =
+                |(index, token): (usize, _)| DraftNode { token, parent: index.checked_sub(1) };
+            segment.drafts = tokens.take(depth).enumerate().map(link).collect();
         }
     }
 }

@@ -81,14 +81,14 @@ impl Scheduler {
         let (decoders, readers): (Vec<_>, Vec<_>) =
             admitted.partition(|stream| stream.is_decoding());
         let mut plan = Plan::default();
-        decoders.iter().for_each(|stream| add_trunk(&mut plan, stream, 1));
+        decoders.iter().for_each(|stream| add_segment(&mut plan, stream, 1));
         if !readers.iter().any(|stream| stream.is_recovering())
             && let Some(budget) = self.budget(&decoders, policy)
         {
             self.layout.add_drafts(&mut plan, &decoders, &budget);
         }
         for (stream, tokens) in prefill::share(readers, self.cost.token_seconds(), policy, now) {
-            add_trunk(&mut plan, stream, tokens);
+            add_segment(&mut plan, stream, tokens);
         }
         plan.expected =
             Duration::from_secs_f64(self.cost.seconds(plan.tokens(), plan.context_tokens()));
@@ -154,7 +154,7 @@ fn weight(stream: &Stream, policy: &Policy) -> f32 {
     if stream.is_private() { 1.0 } else { stream.pace.lag().powf(policy.fairness).clamp(0.25, 4.0) }
 }
 
-fn add_trunk(plan: &mut Plan, stream: &Stream, tokens: usize) {
+fn add_segment(plan: &mut Plan, stream: &Stream, tokens: usize) {
     plan.parts.push(Part {
         stream: stream.id,
         sampling: stream.request.sampling,
@@ -163,8 +163,8 @@ fn add_trunk(plan: &mut Plan, stream: &Stream, tokens: usize) {
     plan.batch.push(Segment {
         slot: stream.slot.expect("only admitted streams are planned"),
         cached: stream.cached,
-        trunk: stream.unread()[..tokens].to_vec(),
-        branches: Vec::new(),
+        tokens: stream.unread()[..tokens].to_vec(),
+        drafts: Vec::new(),
         samples: tokens == stream.unread().len(),
     });
 }

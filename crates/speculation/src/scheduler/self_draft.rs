@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use model::{Branch, Cost, Drafter, Guess, Model, Sampling, Segment, Slot, Token};
+use model::{Cost, DraftModel, DraftNode, DraftToken, Model, Sampling, Segment, Slot, Token};
 
 use super::{PassOutput, Plan};
 
@@ -18,7 +18,7 @@ const MAX_DEPTH: usize = 12;
 /// A draft model beside the target, with a cache for each of the target's slots.
 pub struct SelfDrafter {
     cost: Cost,
-    drafters: BTreeMap<Slot, Box<dyn Drafter>>,
+    drafters: BTreeMap<Slot, Box<dyn DraftModel>>,
     /// Tokens a millisecond, as the last plan expected. Time spent on a guess must beat this.
     rate: f64,
 }
@@ -46,20 +46,23 @@ impl SelfDrafter {
     /// what the draft model's passes cost.
     pub fn draft(&mut self, plan: &mut Plan, model: &dyn Model) -> Duration {
         plan.released.iter().for_each(|&slot| self.release(slot));
-        for Segment { slot, cached, trunk, .. } in &plan.batch {
-            self.drafters.entry(*slot).or_insert_with(|| model.drafter()).read(*cached, trunk);
+        for Segment { slot, cached, tokens, .. } in &plan.batch {
+            self.drafters
+                .entry(*slot)
+                .or_insert_with(|| model.draft_model())
+                .prefill(*cached, tokens);
         }
         let decoders = plan.batch.iter().filter(|segment| segment.samples).count();
         let context = plan.context_tokens();
         let bare =
-            plan.batch.iter().enumerate().filter(|(_, it)| it.samples && it.branches.is_empty());
+            plan.batch.iter().enumerate().filter(|(_, it)| it.samples && it.drafts.is_empty());
         let mut tips: Vec<Tip> = bare
             .map(|(segment, _)| Tip { segment, path: Vec::new(), branch: None, chance: 1.0 })
             .collect();
 
         // The draft model's first pass reads every trunk, prompts included.
         let mut price =
-            self.cost.pass(plan.batch.iter().map(|segment| segment.trunk.len()).sum(), context);
+            self.cost.pass(plan.batch.iter().map(|segment| segment.tokens.len()).sum(), context);
         let mut drafting = self.cost.pass(decoders, context);
         let mut expected = decoders as f64;
         for _ in 0..MAX_DEPTH {
@@ -80,7 +83,7 @@ impl SelfDrafter {
             }
             (price, drafting) = (price + next_pass, drafting + next_pass);
         }
-        let guesses: usize = plan.batch.iter().map(|segment| segment.branches.len()).sum();
+        let guesses: usize = plan.batch.iter().map(|segment| segment.drafts.len()).sum();
         let target = milliseconds(self.cost.pass(decoders + guesses, context));
         self.rate += 0.2
             * (expected / (target + SHARE_OF_COST * milliseconds(drafting)).max(1e-3) - self.rate);
@@ -95,16 +98,16 @@ impl SelfDrafter {
         sampling: &Sampling,
         expected: &mut f64,
     ) -> bool {
-        let drafter = self.drafters.get_mut(&segment.slot).expect("every trunk has been read");
-        let guesses = drafter.guess(std::slice::from_ref(&tip.path), sampling).swap_remove(0);
-        let (parent, above, first) = (tip.branch, tip.chance, segment.branches.len());
+        let drafter = self.drafters.get_mut(&segment.slot).expect("every segment was prefilled");
+        let guesses = drafter.draft(std::slice::from_ref(&tip.path), sampling).swap_remove(0);
+        let (parent, above, first) = (tip.branch, tip.chance, segment.drafts.len());
         let bar = self.rate * self.cost.token_ms;
-        let chance = |guess: &Guess| above * f64::from(guess.confidence);
+        let chance = |guess: &DraftToken| above * f64::from(guess.confidence);
         for guess in guesses.iter().take_while(|guess| chance(guess) > bar) {
-            segment.branches.push(Branch { token: guess.token, parent });
+            segment.drafts.push(DraftNode { token: guess.token, parent });
             *expected += chance(guess);
         }
-        if segment.branches.len() == first {
+        if segment.drafts.len() == first {
             return false;
         }
         tip.path.push(guesses[0].token);
@@ -118,7 +121,7 @@ impl SelfDrafter {
             if let (Some(drafter), Some((_, accepted))) =
                 (self.drafters.get_mut(&segment.slot), tokens.split_last())
             {
-                drafter.read(segment.cached + segment.trunk.len(), accepted);
+                drafter.prefill(segment.cached + segment.tokens.len(), accepted);
             }
         }
     }

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use model::Branch;
+use model::DraftNode;
 
 use super::cost::PassCost;
 use super::layout::{Budget, Layout, THRIFT};
@@ -34,10 +34,10 @@ impl Layout for Trees {
             }
             seconds += token_seconds;
             value += f64::from(best.value());
-            let branches = &mut plan.batch[best.segment].branches;
-            let after = Some((&best, branches.len()));
+            let drafts = &mut plan.batch[best.segment].drafts;
+            let after = Some((&best, drafts.len()));
             candidates.extend(offspring(streams[best.segment], best.segment, best.weight, after));
-            branches.push(best.branch);
+            drafts.push(best.branch);
         }
     }
 
@@ -65,7 +65,7 @@ struct Candidate {
     segment: usize,
     node: NodeId,
     depth: usize,
-    branch: Branch,
+    branch: DraftNode,
 }
 
 /// The guesses that follow the trunk, or that follow an admitted candidate at its index.
@@ -81,7 +81,7 @@ fn offspring(
     let parent = after.map(|(_, index)| index);
     tree.children(node).filter(move |_| depth <= stream.room_for_drafts()).map(
         move |(node, token)| {
-            let branch = Branch { token, parent };
+            let branch = DraftNode { token, parent };
             Candidate { chance: chance * tree[node].chance, weight, segment, node, depth, branch }
         },
     )

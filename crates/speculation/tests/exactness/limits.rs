@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Mutex;
 
-use model::{Drafter, Fingerprint, Limits, Logits, Segment, Slot, Tokenizer};
+use model::{DraftModel, Fingerprint, Limits, Logits, Segment, Slot, Tokenizer};
 
 use super::*;
 
@@ -25,10 +25,10 @@ impl Model for Strict {
     fn forward(&mut self, batch: &[Segment]) {
         self.held.extend(batch.iter().map(|segment| segment.slot));
         assert!(self.held.len() <= self.slots, "too many slots are in use");
-        let depth = batch.iter().map(|segment| segment.branches.len()).max().unwrap();
-        for Segment { branches, .. } in batch.iter().filter(|it| !it.branches.is_empty()) {
-            assert_eq!(branches.len(), depth);
-            assert!(branches.iter().enumerate().all(|(at, it)| it.parent == at.checked_sub(1)));
+        let depth = batch.iter().map(|segment| segment.drafts.len()).max().unwrap();
+        for Segment { drafts, .. } in batch.iter().filter(|it| !it.drafts.is_empty()) {
+            assert_eq!(drafts.len(), depth);
+            assert!(drafts.iter().enumerate().all(|(at, it)| it.parent == at.checked_sub(1)));
         }
         self.depths.lock().unwrap().push(depth);
         self.inner.forward(batch);
@@ -51,8 +51,8 @@ impl Model for Strict {
         self.inner.weights_fingerprint()
     }
 
-    fn drafter(&self) -> Box<dyn Drafter> {
-        self.inner.drafter()
+    fn draft_model(&self) -> Box<dyn DraftModel> {
+        self.inner.draft_model()
     }
 
     fn logits(&mut self, segment: usize, after: Option<usize>) -> &Logits {

@@ -9,13 +9,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use draftmesh_speculation::{Assignment, Engine, PeerId, Plan, Policy, ProbeTexts, TokenCounts};
-use model::stand_in::{Target, Weights};
-use model::{Chat, Cost, Guess, Message, Model, Request, Role, Sampling, Token};
+use model::{Chat, Cost, DraftToken, Message, Model, Request, Role, Sampling, Token};
 use proptest::prelude::*;
 use proptest::strategy::ValueTree;
 use proptest::test_runner::{RngAlgorithm, TestRng};
 use protocol::drafting::{Draft, Job, Step};
 use protocol::{ChatId, Epoch, JobId, Pause, Position, Privacy, StreamId};
+use stand_in::{Target, Weights};
 
 /// A peer that knows every answer, so that it is trusted and its lies reach the passes.
 struct Trickster {
@@ -48,7 +48,7 @@ impl Trickster {
             // Sometimes the rest hangs under a lie: right tokens in the wrong place.
             truth[depth] = tokens[0];
             let guesses =
-                tokens.into_iter().map(|token| Guess { token, confidence: 0.6 }).collect();
+                tokens.into_iter().map(|token| DraftToken { token, confidence: 0.6 }).collect();
             steps.push(Step { path: truth[..depth].to_vec(), guesses });
         }
         let version = Position(version as u32 + u32::from(rng.random_bool(lies / 4.0)));

@@ -1,9 +1,9 @@
 //! One client's place in one reply, and whether the next event is the one that is due.
 
-use model::stand_in::{Target, Weights};
 use model::{Model, Reply};
 use protocol::StreamId;
 use serde_json::{Value, json};
+use stand_in::{Target, Weights};
 
 use crate::simulation::Check;
 

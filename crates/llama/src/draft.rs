@@ -1,30 +1,30 @@
 //! The real draft model that peers run.
 //!
-//! Its guesses need not be exact, so it uses llama.cpp's unified cache, in which sequences share
+//! Its drafts need not be exact, so it uses llama.cpp's unified cache, in which sequences share
 //! what they have in common at no cost. Each branch of the tree that is being grown is a *lane*.
 
 use std::num::NonZero;
 
 use llama_cpp_2::context::params::LlamaContextParams;
-use model::{Drafter, Guess, Logits, Sampling, Token, Tokenizer};
+use model::{DraftModel, DraftToken, Logits, Sampling, Token, Tokenizer};
 
 use crate::session::{Input, Session};
 use crate::{Error, Weights};
 
-const MAX_GUESSES: usize = 4;
+const MAX_CANDIDATES: usize = 4;
 /// The gap between two scores that makes one `e` times as likely to be right. An anchor corrects
-/// each peer's confidence by its record, so this need only be near.
-const DOUBT: f32 = 0.45;
+/// each peer's confidence by its reputation, so this need only be near.
+const CONFIDENCE_SCALE: f32 = 0.45;
 const LANES: usize = 16;
-/// It makes no guess at the end of a longer path...
+/// It makes no draft at the end of a longer path...
 const MAX_PATH: usize = 64;
 /// ...or of a longer text.
 const MAX_CONTEXT: usize = 8192;
-/// This few new tokens are left for the next step to read, which saves a pass.
-const READ_LATER: usize = 8;
+/// This few new tokens are left for the next step to prefill, which saves a pass.
+const DEFERRED_PREFILL: usize = 8;
 
-/// A GGUF model that guesses, with the anchor's own noise.
-pub struct Guesser {
+/// A GGUF model that drafts, with the anchor's own noise.
+pub struct LlamaDraft {
     session: Session,
     vocabulary_size: u32,
     max_context: usize,
@@ -38,7 +38,7 @@ struct Lane {
     text: Vec<Token>,
 }
 
-impl Guesser {
+impl LlamaDraft {
     /// A draft model with an empty cache.
     pub fn new(weights: &Weights, threads: NonZero<u16>) -> Result<Self, Error> {
         let max_context = weights.context_tokens().min(MAX_CONTEXT);
@@ -60,7 +60,7 @@ impl Guesser {
         tokens.iter().all(|token| token.0 < self.vocabulary_size)
     }
 
-    fn can_read_context(&self) -> bool {
+    fn can_prefill(&self) -> bool {
         self.context.len() <= self.max_context && self.knows(&self.context)
     }
 
@@ -83,7 +83,7 @@ impl Guesser {
         }
     }
 
-    /// Puts each text in a lane, reading only what no lane holds yet, in one pass.
+    /// Puts each text in a lane, prefilling only what no lane holds yet, in one pass.
     fn run(&mut self, texts: Vec<Vec<Token>>, wants_logits: bool) -> Vec<Logits> {
         let mut inputs = Vec::new();
         let mut growing = Vec::new();
@@ -123,36 +123,39 @@ impl Guesser {
     }
 }
 
-impl Drafter for Guesser {
-    fn read(&mut self, keep: usize, tokens: &[Token]) {
+impl DraftModel for LlamaDraft {
+    fn prefill(&mut self, keep: usize, tokens: &[Token]) {
         self.context.truncate(keep);
         self.context.extend(tokens);
         self.prune();
         let held = self.lanes.iter().map(|lane| lane.text.len()).max().unwrap_or(0);
-        if held + READ_LATER < self.context.len() && self.can_read_context() {
+        if held + DEFERRED_PREFILL < self.context.len() && self.can_prefill() {
             self.run(vec![self.context.clone()], false);
         }
     }
 
-    fn guess(&mut self, paths: &[Vec<Token>], sampling: &Sampling) -> Vec<Vec<Guess>> {
+    fn draft(&mut self, paths: &[Vec<Token>], sampling: &Sampling) -> Vec<Vec<DraftToken>> {
         let is_fit = |path: &Vec<Token>| path.len() <= MAX_PATH && self.knows(path);
-        if paths.len() > LANES || !paths.iter().all(is_fit) || !self.can_read_context() {
+        if paths.len() > LANES || !paths.iter().all(is_fit) || !self.can_prefill() {
             return vec![Vec::new(); paths.len()];
         }
         let texts = paths.iter().map(|path| [self.context.as_slice(), path].concat()).collect();
         let logits = self.run(texts, true);
-        let guesses = paths.iter().zip(&logits).map(|(path, logits)| {
-            weigh(&sampling.leaders(logits, self.context.len() + path.len(), MAX_GUESSES))
+        let drafts = paths.iter().zip(&logits).map(|(path, logits)| {
+            weigh(&sampling.leaders(logits, self.context.len() + path.len(), MAX_CANDIDATES))
         });
-        guesses.collect()
+        drafts.collect()
     }
 }
 
 /// Turns noisy scores, best first, into confidences.
-fn weigh(leaders: &Logits) -> Vec<Guess> {
-    let odds = |score: f32| ((score - leaders[0].1) / DOUBT).exp();
+fn weigh(leaders: &Logits) -> Vec<DraftToken> {
+    let odds = |score: f32| ((score - leaders[0].1) / CONFIDENCE_SCALE).exp();
     let total: f32 = leaders.iter().map(|&(_, score)| odds(score)).sum();
-    leaders.iter().map(|&(token, score)| Guess { token, confidence: odds(score) / total }).collect()
+    leaders
+        .iter()
+        .map(|&(token, score)| DraftToken { token, confidence: odds(score) / total })
+        .collect()
 }
 
 fn shared_length(left: &[Token], right: &[Token]) -> usize {

@@ -3,23 +3,23 @@
 use std::iter;
 use std::sync::Arc;
 
-use super::calibration::{Errors, Handicap, WEAKEST_BLURRED, margin};
-use super::weights::{Entry, Weights};
-use crate::sampler::{best_first, keep_best};
-use crate::{Drafter, Guess, Logits, Sampling, Token};
+use crate::calibration::{Errors, Handicap, WEAKEST_BLURRED, margin};
+use crate::weights::{Entry, Weights};
+use model::{DraftModel, DraftToken, Logits, Sampling, Token};
+use model::{best_first, keep_best};
 
-const MAX_GUESSES: usize = 4;
+const MAX_CANDIDATES: usize = 4;
 
 /// The gap between two scores, in units of blur, that makes one `e` times as likely to be right.
-const DOUBT: f32 = 0.88;
+const CONFIDENCE_SCALE: f32 = 0.88;
 /// The odds of each choice after the second, against the one before, for each unit of disagreement.
 const FALLOFF: f32 = 1.6;
 
 /// A draft model: the target's logits with errors added, put through the target's sampler.
 ///
-/// The errors are a function of the context and the agreement, so two guessers of one agreement
-/// are the same model and guess alike.
-pub struct Guesser {
+/// The errors are a function of the context and the agreement, so two draft models of one agreement
+/// are the same model and draft alike.
+pub struct StandInDraft {
     weights: Arc<Weights>,
     agreement: f32,
     handicap: Handicap,
@@ -27,7 +27,7 @@ pub struct Guesser {
     logits: Logits,
 }
 
-impl Guesser {
+impl StandInDraft {
     /// A model whose first choice is the target's `agreement` of the time, at temperature 0.7.
     /// An agreement outside 0 to 1 counts as the nearer of the two.
     pub fn new(weights: Arc<Weights>, agreement: f32) -> Self {
@@ -41,13 +41,13 @@ impl Guesser {
         }
     }
 
-    fn guess_after(&mut self, path: &[Token], sampling: &Sampling) -> Vec<Guess> {
+    fn draft_after(&mut self, path: &[Token], sampling: &Sampling) -> Vec<DraftToken> {
         let mut index = self.context.len() + path.len();
         let root = self.context.last().copied().unwrap_or_else(|| self.weights.start());
         let mut entry = path.iter().fold(root, |entry, &token| self.weights.advance(entry, token));
         self.weights.logits(entry, &mut self.logits);
         if self.is_lost(sampling, index) {
-            // It guesses for another place in another text, as sure of itself as ever.
+            // It drafts for another place in another text, as sure of itself as ever.
             (entry, index) = (self.weights.elsewhere(entry), !index);
             self.weights.logits(entry, &mut self.logits);
         }
@@ -64,30 +64,30 @@ impl Guesser {
     }
 
     /// The best few. Their confidences come from the margin between the first two and nothing else,
-    /// because that is the one clue whose worth was measured in a real drafter.
-    fn rank(&self, mut scores: Logits) -> Vec<Guess> {
-        let scale = (DOUBT * self.handicap.blur).max(f32::MIN_POSITIVE);
+    /// because that is the one clue whose worth was measured in a real draft model.
+    fn rank(&self, mut scores: Logits) -> Vec<DraftToken> {
+        let scale = (CONFIDENCE_SCALE * self.handicap.blur).max(f32::MIN_POSITIVE);
         let second_odds = libm::expf(-margin(&scores) / scale);
         let falloff = FALLOFF * (1.0 - self.agreement.max(WEAKEST_BLURRED));
         let later_odds = iter::successors(Some(second_odds), |odds| Some(odds * falloff));
         let all_odds = 1.0 + second_odds / (1.0 - falloff);
         let not_lost = (self.agreement / WEAKEST_BLURRED).min(1.0);
 
-        keep_best(&mut scores, MAX_GUESSES);
+        keep_best(&mut scores, MAX_CANDIDATES);
         scores.sort_unstable_by(best_first);
         iter::zip(scores, iter::once(1.0).chain(later_odds))
-            .map(|((token, _), odds)| Guess { token, confidence: not_lost * odds / all_odds })
+            .map(|((token, _), odds)| DraftToken { token, confidence: not_lost * odds / all_odds })
             .collect()
     }
 }
 
-impl Drafter for Guesser {
-    fn read(&mut self, keep: usize, tokens: &[Token]) {
+impl DraftModel for StandInDraft {
+    fn prefill(&mut self, keep: usize, tokens: &[Token]) {
         self.context.truncate(keep);
         self.weights.extend(&mut self.context, tokens);
     }
 
-    fn guess(&mut self, paths: &[Vec<Token>], sampling: &Sampling) -> Vec<Vec<Guess>> {
-        paths.iter().map(|path| self.guess_after(path, sampling)).collect()
+    fn draft(&mut self, paths: &[Vec<Token>], sampling: &Sampling) -> Vec<Vec<DraftToken>> {
+        paths.iter().map(|path| self.draft_after(path, sampling)).collect()
     }
 }

@@ -1,48 +1,48 @@
-//! How a guesser errs, and how much error gives the agreement that was asked for.
+//! How a draft model errs, and how much error gives the agreement that was asked for.
 //!
 //! The amount is measured on the weights' own text, so an agreement means the same for any corpus.
 
-use crate::sampler::best_first;
-use crate::{Logits, Token, noise};
+use model::best_first;
+use model::{Logits, Token, noise};
 
 /// Agreement is defined at this temperature.
-pub(super) const TEMPERATURE: f32 = 0.7;
+pub(crate) const TEMPERATURE: f32 = 0.7;
 /// Enough to put an agreement within about 0.01.
 const POSITIONS: usize = 12_000;
 
 /// The weakest real draft model that was measured. More blur than its own would leave the answer
-/// among the runners-up far more often than a weak drafter does, so below this a guesser is instead
+/// among the runners-up far more often than a weak draft model does, so below this a draft model is instead
 /// lost at the hardest positions.
-pub(super) const WEAKEST_BLURRED: f32 = 0.64;
+pub(crate) const WEAKEST_BLURRED: f32 = 0.64;
 
 /// The weights of the error that all draft models share and of a model's own. Their squares sum to 1.
 const SHARED_ERROR: f32 = 0.8;
 const OWN_ERROR: f32 = 0.6;
 /// How much the size of the errors varies from one prefix to the next, as the deviation of its
-/// logarithm. A drafter cannot see this, which is why a wide margin sometimes misleads it.
+/// logarithm. A draft model cannot see this, which is why a wide margin sometimes misleads it.
 const UNEVENNESS: f32 = 0.5;
 
 /// What sets a draft model apart from the target.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Handicap {
+pub(crate) struct Handicap {
     /// The typical size of the error in a logit.
-    pub(super) blur: f32,
+    pub(crate) blur: f32,
     /// The model is lost wherever the target's choice wins by less than this.
-    pub(super) least_margin: f32,
+    pub(crate) least_margin: f32,
 }
 
 /// A sample of the positions in the target's text, the most forgiving first.
-pub(super) struct Calibration(Vec<Position>);
+pub(crate) struct Calibration(Vec<Position>);
 
 struct Position {
-    /// The blur at which a guesser's first choice stops being right.
+    /// The blur at which a draft model's first choice stops being right.
     tolerance: f32,
     margin: f32,
 }
 
 impl Calibration {
     /// `text` yields, for each position, the digest of its prefix and the sampler's scores.
-    pub(super) fn measure(text: impl Iterator<Item = (u64, Logits)>) -> Self {
+    pub(crate) fn measure(text: impl Iterator<Item = (u64, Logits)>) -> Self {
         let position = |(prefix, scores)| Position {
             tolerance: tolerance(&scores, &Errors::new(prefix, 0)),
             margin: margin(&scores),
@@ -52,7 +52,7 @@ impl Calibration {
         Self(positions)
     }
 
-    pub(super) fn handicap(&self, agreement: f32) -> Handicap {
+    pub(crate) fn handicap(&self, agreement: f32) -> Handicap {
         let share = |agreement: f32| (agreement * POSITIONS as f32) as usize;
         let (forgiving, unforgiving) = self.0.split_at(share(agreement.max(WEAKEST_BLURRED)));
         let blur = unforgiving.first().map_or(0.0, |position| position.tolerance);
@@ -69,21 +69,21 @@ impl Calibration {
 }
 
 /// One draft model's errors after one prefix, in units of blur.
-pub(super) struct Errors {
+pub(crate) struct Errors {
     shared: u64,
     own: u64,
     size: f32,
 }
 
 impl Errors {
-    pub(super) fn new(prefix_digest: u64, draft_model: u32) -> Self {
+    pub(crate) fn new(prefix_digest: u64, draft_model: u32) -> Self {
         // Counters above any token's, so that these keys are no entry's digest.
         let shared = noise::hash(prefix_digest, 1 << 32);
         let own = noise::hash(prefix_digest, (2 << 32) + u64::from(draft_model));
         Self { shared, own, size: libm::expf(UNEVENNESS * noise::bell(shared)) }
     }
 
-    pub(super) fn of(&self, token: Token) -> f32 {
+    pub(crate) fn of(&self, token: Token) -> f32 {
         let bell = |key| noise::bell(noise::hash(key, token.0.into()));
         self.size * (SHARED_ERROR * bell(self.shared) + OWN_ERROR * bell(self.own))
     }
@@ -93,7 +93,7 @@ impl Errors {
 const UNRIVALLED: f32 = 100.0;
 
 /// How far the best score is ahead of the next.
-pub(super) fn margin(scores: &Logits) -> f32 {
+pub(crate) fn margin(scores: &Logits) -> f32 {
     leads(scores).map(|(_, _, lead)| lead).fold(UNRIVALLED, f32::min)
 }
 

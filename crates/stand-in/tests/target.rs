@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use draftmesh_model::stand_in::{Target, Weights};
-use draftmesh_model::{
-    Branch, Chat, Finish, Logits, Message, Model, Reply, Request, Role, Segment, Slot, Token,
+use draftmesh_stand_in::{Target, Weights};
+use model::{
+    Chat, DraftNode, Finish, Logits, Message, Model, Reply, Request, Role, Segment, Slot, Token,
     fingerprint, generate,
 };
 use proptest::prelude::*;
@@ -14,14 +14,14 @@ fn target() -> Target {
     Target::new(Weights::built_in())
 }
 
-fn trunk(slot: u32, cached: usize, tokens: &[Token]) -> Segment {
-    Segment { slot: Slot(slot), cached, trunk: tokens.to_vec(), branches: vec![], samples: true }
+fn segment(slot: u32, cached: usize, tokens: &[Token]) -> Segment {
+    Segment { slot: Slot(slot), cached, tokens: tokens.to_vec(), drafts: vec![], samples: true }
 }
 
 /// From a fresh model that reads the text in one piece.
 fn logits_after(text: &[Token]) -> Logits {
     let mut target = target();
-    target.forward(&[trunk(0, 0, text)]);
+    target.forward(&[segment(0, 0, text)]);
     target.logits(0, None).clone()
 }
 
@@ -46,9 +46,9 @@ fn answer(target: &mut Target, chat: &Chat, seed: i64) -> (Request, Reply) {
 struct Move {
     /// How many cached tokens it takes back first.
     rewind: usize,
-    trunk: Vec<Token>,
-    branches: Vec<Branch>,
-    /// Picks the branch whose path it keeps.
+    tokens: Vec<Token>,
+    drafts: Vec<DraftNode>,
+    /// Picks the node whose path it keeps.
     kept: Index,
 }
 
@@ -59,19 +59,19 @@ fn tokens() -> impl Strategy<Value = Token> {
 prop_compose! {
     fn moves()(
         rewind in prop_oneof![3 => Just(0), 1 => 0..20_usize],
-        trunk in prop::collection::vec(tokens(), 1..20),
-        guesses in prop::collection::vec((tokens(), any::<Index>()), 0..10),
+        tokens in prop::collection::vec(tokens(), 1..20),
+        drafts in prop::collection::vec((tokens(), any::<Index>()), 0..10),
         kept: Index,
     ) -> Move {
-        let branch = |(at, (token, parent)): (usize, (Token, Index))| {
-            Branch { token, parent: parent.index(at + 1).checked_sub(1) }
+        let node = |(at, (token, parent)): (usize, (Token, Index))| {
+            DraftNode { token, parent: parent.index(at + 1).checked_sub(1) }
         };
-        Move { rewind, trunk, branches: guesses.into_iter().enumerate().map(branch).collect(), kept }
+        Move { rewind, tokens, drafts: drafts.into_iter().enumerate().map(node).collect(), kept }
     }
 }
 
-fn path_to(branches: &[Branch], last: Option<usize>) -> Vec<usize> {
-    let mut path: Vec<_> = std::iter::successors(last, |&at| branches[at].parent).collect();
+fn path_to(drafts: &[DraftNode], last: Option<usize>) -> Vec<usize> {
+    let mut path: Vec<_> = std::iter::successors(last, |&at| drafts[at].parent).collect();
     path.reverse();
     path
 }
@@ -88,22 +88,22 @@ proptest! {
             for (&slot, next) in &pass {
                 let text = &mut texts[slot as usize];
                 text.truncate(text.len().saturating_sub(next.rewind));
-                let branches = next.branches.clone();
-                batch.push(Segment { branches, ..trunk(slot, text.len(), &next.trunk) });
-                text.extend(&next.trunk);
+                let drafts = next.drafts.clone();
+                batch.push(Segment { drafts, ..segment(slot, text.len(), &next.tokens) });
+                text.extend(&next.tokens);
             }
             target.forward(&batch);
 
-            for (segment, (&slot, Move { branches, kept, .. })) in pass.iter().enumerate() {
+            for (segment, (&slot, Move { drafts, kept, .. })) in pass.iter().enumerate() {
                 let text_to = |last| -> Vec<Token> {
-                    let guessed = path_to(branches, last).into_iter().map(|at| branches[at].token);
-                    texts[slot as usize].iter().copied().chain(guessed).collect()
+                    let drafted = path_to(drafts, last).into_iter().map(|at| drafts[at].token);
+                    texts[slot as usize].iter().copied().chain(drafted).collect()
                 };
-                for after in (0..branches.len()).map(Some).chain([None]) {
+                for after in (0..drafts.len()).map(Some).chain([None]) {
                     prop_assert_eq!(target.logits(segment, after), &logits_after(&text_to(after)));
                 }
-                let last_kept = kept.index(branches.len() + 1).checked_sub(1);
-                target.keep(segment, &path_to(branches, last_kept));
+                let last_kept = kept.index(drafts.len() + 1).checked_sub(1);
+                target.keep(segment, &path_to(drafts, last_kept));
                 texts[slot as usize] = text_to(last_kept);
             }
         }
@@ -135,23 +135,23 @@ proptest! {
 #[should_panic(expected = "has 0 tokens cached, not 1")]
 fn a_released_cache_cannot_be_read() {
     let mut target = target();
-    target.forward(&[trunk(0, 0, &[Token(1)])]);
+    target.forward(&[segment(0, 0, &[Token(1)])]);
     target.release(Slot(0));
-    target.forward(&[trunk(0, 1, &[Token(1)])]);
+    target.forward(&[segment(0, 1, &[Token(1)])]);
 }
 
 #[test]
 #[should_panic(expected = "share a slot")]
 fn two_segments_cannot_share_a_cache() {
-    target().forward(&[3, 1, 3].map(|slot| trunk(slot, 0, &[Token(1)])));
+    target().forward(&[3, 1, 3].map(|slot| segment(slot, 0, &[Token(1)])));
 }
 
 #[test]
 #[should_panic(expected = "parent to child")]
 fn siblings_cannot_both_be_kept() {
     let mut target = target();
-    let branches = [2, 3].map(|token| Branch { token: Token(token), parent: None }).to_vec();
-    target.forward(&[Segment { branches, ..trunk(0, 0, &[Token(1)]) }]);
+    let drafts = [2, 3].map(|token| DraftNode { token: Token(token), parent: None }).to_vec();
+    target.forward(&[Segment { drafts, ..segment(0, 0, &[Token(1)]) }]);
     target.keep(0, &[0, 1]);
 }
 

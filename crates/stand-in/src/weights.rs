@@ -2,10 +2,10 @@
 
 use std::sync::{Arc, LazyLock, OnceLock};
 
-use super::calibration::{self, Calibration};
-use super::ngrams::Ngrams;
-use super::subwords::{ASSISTANT, END, Subwords};
-use crate::{Fingerprint, Logits, Sampling, Token, Tokenizer, noise};
+use crate::calibration::{self, Calibration};
+use crate::ngrams::Ngrams;
+use crate::subwords::{ASSISTANT, END, Subwords};
+use model::{Fingerprint, Logits, Sampling, Token, Tokenizer, noise};
 
 const MIN_CORPUS_WORDS: usize = 20;
 const PARAGRAPH_BREAK: &str = "\n\n";
@@ -27,7 +27,7 @@ pub struct Weights {
     /// The corpus in tokens, each paragraph followed by a break.
     text: Vec<Token>,
     fingerprint: Fingerprint,
-    /// Measured when the first guesser is made, since anchors have no use for it.
+    /// Measured when the first draft model is made, since anchors have no use for it.
     calibration: OnceLock<Calibration>,
 }
 
@@ -41,9 +41,9 @@ pub struct UnusableCorpus {
 /// What is cached for one token. Each entry is made from the one before, so a single wrong or
 /// misplaced entry spoils all that follow, as it would in a transformer.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Entry {
+pub(crate) struct Entry {
     /// A hash of the whole prefix.
-    pub(super) digest: u64,
+    pub(crate) digest: u64,
     /// The last two tokens that the corpus knows.
     recent: [Token; 2],
     /// Tokens since the assistant last began to speak.
@@ -54,7 +54,7 @@ impl Weights {
     /// Learnt, once in a process, from the library-help corpus.
     pub fn built_in() -> Arc<Self> {
         static BUILT_IN: LazyLock<Arc<Weights>> = LazyLock::new(|| {
-            Weights::from_corpus(include_str!("../../corpus.txt"))
+            Weights::from_corpus(include_str!("../corpus.txt"))
                 .expect("the built-in corpus is long enough")
         });
         Arc::clone(&BUILT_IN)
@@ -86,7 +86,7 @@ impl Weights {
     /// Fresh English of about `tokens` tokens, fixed by `seed`. It may stop in mid-sentence.
     pub fn prose(&self, seed: u64, tokens: usize) -> String {
         let bytes: Vec<u8> = self
-            .ramble(self.endless_sampling(seed, 1.0))
+            .generate_unprompted(self.endless_sampling(seed, 1.0))
             .take(tokens)
             .flat_map(|(_, token)| self.subwords.bytes(token))
             .copied()
@@ -99,7 +99,7 @@ impl Weights {
     }
 
     /// Writes without a prompt, yielding each token with the entry from which it was drawn.
-    fn ramble(&self, sampling: Sampling) -> impl Iterator<Item = (Entry, Token)> {
+    fn generate_unprompted(&self, sampling: Sampling) -> impl Iterator<Item = (Entry, Token)> {
         let mut entry = Entry { digest: sampling.key, ..self.start() };
         let mut logits = Logits::new();
         (0..).map(move |index| {
@@ -111,30 +111,32 @@ impl Weights {
         })
     }
 
-    pub(super) fn fingerprint(&self) -> Fingerprint {
+    pub(crate) fn fingerprint(&self) -> Fingerprint {
         self.fingerprint
     }
 
-    pub(super) fn calibration(&self) -> &Calibration {
+    pub(crate) fn calibration(&self) -> &Calibration {
         self.calibration.get_or_init(|| {
             let sampling = self.endless_sampling(0, calibration::TEMPERATURE);
             let mut logits = Logits::new();
-            Calibration::measure(self.ramble(sampling).enumerate().map(|(index, (entry, _))| {
-                self.logits(entry, &mut logits);
-                (entry.digest, sampling.scores(&logits, index))
-            }))
+            Calibration::measure(self.generate_unprompted(sampling).enumerate().map(
+                |(index, (entry, _))| {
+                    self.logits(entry, &mut logits);
+                    (entry.digest, sampling.scores(&logits, index))
+                },
+            ))
         })
     }
 
     /// The entry for the empty prefix, which stands where a paragraph begins.
-    pub(super) fn start(&self) -> Entry {
+    pub(crate) fn start(&self) -> Entry {
         // The corpus never has two breaks in a row, so no one opening is favoured.
         let paragraph_break = self.text[self.text.len() - 1];
         Entry { digest: 0, recent: [paragraph_break; 2], reply_tokens: 0 }
     }
 
     /// The entry for one more token.
-    pub(super) fn advance(&self, entry: Entry, token: Token) -> Entry {
+    pub(crate) fn advance(&self, entry: Entry, token: Token) -> Entry {
         let digest = noise::hash(entry.digest, token.0.into());
         if token == ASSISTANT {
             return Entry { digest, ..self.start() };
@@ -144,7 +146,7 @@ impl Weights {
     }
 
     /// Adds the entries for `tokens` to a cache.
-    pub(super) fn extend(&self, cache: &mut Vec<Entry>, tokens: &[Token]) {
+    pub(crate) fn extend(&self, cache: &mut Vec<Entry>, tokens: &[Token]) {
         let mut entry = cache.last().copied().unwrap_or_else(|| self.start());
         cache.extend(tokens.iter().map(|&token| {
             entry = self.advance(entry, token);
@@ -153,14 +155,14 @@ impl Weights {
     }
 
     /// An entry for some other text altogether, fixed by this one.
-    pub(super) fn elsewhere(&self, entry: Entry) -> Entry {
+    pub(crate) fn elsewhere(&self, entry: Entry) -> Entry {
         let digest = noise::hash(entry.digest, u64::MAX);
         let at = (digest % (self.text.len() as u64 - 1)) as usize;
         Entry { digest, recent: [self.text[at], self.text[at + 1]], reply_tokens: 0 }
     }
 
     /// Replaces `logits` with those that follow `entry`. They always hold more than the ending.
-    pub(super) fn logits(&self, entry: Entry, logits: &mut Logits) {
+    pub(crate) fn logits(&self, entry: Entry, logits: &mut Logits) {
         self.ngrams.followers(entry.recent, entry.digest, logits);
         let after_sentence =
             matches!(self.subwords.bytes(entry.recent[1]).last(), Some(b'.' | b'?' | b'!'));

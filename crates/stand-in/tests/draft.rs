@@ -1,11 +1,11 @@
-//! The stand-in drafters are as good as real ones were measured to be, and no better.
+//! The stand-in draft models are as good as real ones were measured to be, and no better.
 //!
 //! Run with `--nocapture` to see the figures.
 
 use std::sync::LazyLock;
 
-use draftmesh_model::stand_in::{Guesser, Target, Weights};
-use draftmesh_model::{Chat, Drafter, Guess, Message, Request, Role, Sampling, Token, generate};
+use draftmesh_stand_in::{StandInDraft, Target, Weights};
+use model::{Chat, DraftModel, DraftToken, Message, Request, Role, Sampling, Token, generate};
 
 /// How far a figure may be from the real one.
 const TOLERANCE: f64 = 0.04;
@@ -48,24 +48,24 @@ static STREAMS: LazyLock<Vec<(Request, Vec<Token>)>> = LazyLock::new(|| {
     (0..128).map(stream).collect()
 });
 
-/// What a guesser said at one position, and what the target then chose.
+/// What a draft model said at one position, and what the target then chose.
 #[derive(Clone)]
 struct Trial {
-    guesses: Vec<Guess>,
+    drafts: Vec<DraftToken>,
     answer: Token,
 }
 
 impl Trial {
     fn right_within(&self, choices: usize) -> bool {
-        self.guesses.iter().take(choices).any(|guess| guess.token == self.answer)
+        self.drafts.iter().take(choices).any(|draft| draft.token == self.answer)
     }
 
     fn right_at(&self, rank: usize) -> bool {
-        self.guesses.get(rank).is_some_and(|guess| guess.token == self.answer)
+        self.drafts.get(rank).is_some_and(|draft| draft.token == self.answer)
     }
 
     fn confidence(&self, rank: usize) -> f64 {
-        self.guesses.get(rank).map_or(0.0, |guess| guess.confidence.into())
+        self.drafts.get(rank).map_or(0.0, |draft| draft.confidence.into())
     }
 
     /// Ranks as the gap between the two best noisy scores does.
@@ -79,14 +79,14 @@ fn trials(agreement: f32) -> Vec<Trial> {
 }
 
 fn trials_with(agreement: f32, told: impl Fn(Sampling) -> Sampling) -> Vec<Trial> {
-    let mut guesser = Guesser::new(Weights::built_in(), agreement);
+    let mut draft_model = StandInDraft::new(Weights::built_in(), agreement);
     let mut trials = Vec::new();
     for (request, reply) in STREAMS.iter() {
-        guesser.read(0, &request.prompt);
+        draft_model.prefill(0, &request.prompt);
         for (position, &answer) in reply.iter().enumerate() {
-            let guesses = guesser.guess(&[vec![]], &told(request.sampling)).remove(0);
-            trials.push(Trial { guesses, answer });
-            guesser.read(request.prompt.len() + position, &[answer]);
+            let drafts = draft_model.draft(&[vec![]], &told(request.sampling)).remove(0);
+            trials.push(Trial { drafts, answer });
+            draft_model.prefill(request.prompt.len() + position, &[answer]);
         }
     }
     trials
@@ -170,21 +170,21 @@ fn without_the_noise_key_it_does_as_badly_as_a_real_drafter() {
 }
 
 #[test]
-fn every_guess_is_right_about_as_often_as_it_claims() {
+fn every_draft_is_right_about_as_often_as_it_claims() {
     for agreement in [0.64, 0.73, 0.8] {
         let trials = trials(agreement);
         for rank in 0..4 {
             let confidence = |trial: &Trial| trial.confidence(rank);
             let right = by_fifths(&trials, confidence, |trial| trial.right_at(rank).into());
             let claimed = by_fifths(&trials, confidence, confidence);
-            assert_near(&format!("guess {rank} at {agreement}"), &right, &claimed, 0.06);
+            assert_near(&format!("draft {rank} at {agreement}"), &right, &claimed, 0.06);
         }
     }
 }
 
 /// If they did, some third or fourth guess would be a better bet than the one above it.
 #[test]
-fn later_guesses_and_their_confidences_do_not_give_the_answer_away() {
+fn later_drafts_and_their_confidences_do_not_give_the_answer_away() {
     for agreement in [0.25, 0.64, 0.8] {
         let trials = trials(agreement);
         for rank in 1..4 {
@@ -199,7 +199,7 @@ fn later_guesses_and_their_confidences_do_not_give_the_answer_away() {
     }
 }
 
-/// The only weak drafter measured is prompt lookup, which gains 0.03 and 0.06 from its later choices.
+/// The only weak draft model measured is prompt lookup, which gains 0.03 and 0.06 from its later choices.
 #[test]
 fn a_weak_drafters_later_choices_and_confidence_are_weak_too() {
     let [least_sure, .., surest] = MEASURED[2].by_fifths;
@@ -245,18 +245,18 @@ fn voting_conjures_no_accuracy() {
 
     let by_majority = share(&positions, |&at| {
         let votes =
-            |token| models.iter().filter(|model| model[at].guesses[0].token == token).count();
+            |token| models.iter().filter(|model| model[at].drafts[0].token == token).count();
         // The last of equals wins, so ties go to the best model.
-        let choices = models.iter().rev().map(|model| model[at].guesses[0].token);
+        let choices = models.iter().rev().map(|model| model[at].drafts[0].token);
         choices.max_by_key(|&token| votes(token)) == Some(models[0][at].answer)
     });
     let by_confidence = share(&positions, |&at| {
-        let guesses = || models[..3].iter().flat_map(|model| &model[at].guesses);
+        let drafts = || models[..3].iter().flat_map(|model| &model[at].drafts);
         let support = |token| -> f32 {
-            guesses().filter(|guess| guess.token == token).map(|guess| guess.confidence).sum()
+            drafts().filter(|draft| draft.token == token).map(|draft| draft.confidence).sum()
         };
-        let winner = guesses().max_by(|a, b| support(a.token).total_cmp(&support(b.token)));
-        winner.is_some_and(|guess| guess.token == models[0][at].answer)
+        let winner = drafts().max_by(|a, b| support(a.token).total_cmp(&support(b.token)));
+        winner.is_some_and(|draft| draft.token == models[0][at].answer)
     });
     let two_opinions =
         share(&positions, |&at| models[..2].iter().any(|model| model[at].right_at(0)));
@@ -269,26 +269,26 @@ fn voting_conjures_no_accuracy() {
 }
 
 #[test]
-fn guesses_depend_on_the_text_and_not_on_who_read_it_or_how() {
+fn drafts_depend_on_the_text_and_not_on_who_read_it_or_how() {
     let (request, reply) = &STREAMS[0];
     let paths: Vec<Vec<Token>> = (0..40).map(|length| reply[..length].to_vec()).collect();
     for agreement in [0.25, 0.8] {
-        let mut other = Guesser::new(Weights::built_in(), agreement);
-        other.read(0, &[&request.prompt[..5], reply].concat());
-        other.read(5, &request.prompt[5..]);
-        let one_by_one = trials(agreement).into_iter().take(40).map(|trial| trial.guesses);
-        assert_eq!(other.guess(&paths, &request.sampling), one_by_one.collect::<Vec<_>>());
+        let mut other = StandInDraft::new(Weights::built_in(), agreement);
+        other.prefill(0, &[&request.prompt[..5], reply].concat());
+        other.prefill(5, &request.prompt[5..]);
+        let one_by_one = trials(agreement).into_iter().take(40).map(|trial| trial.drafts);
+        assert_eq!(other.draft(&paths, &request.sampling), one_by_one.collect::<Vec<_>>());
     }
 }
 
 #[test]
-fn nonsense_from_an_anchor_still_gets_a_guess() {
-    let mut guesser = Guesser::new(Weights::built_in(), 0.25);
-    guesser.read(9, &[Token(u32::MAX)]);
+fn nonsense_from_an_anchor_still_gets_a_draft() {
+    let mut draft_model = StandInDraft::new(Weights::built_in(), 0.25);
+    draft_model.prefill(9, &[Token(u32::MAX)]);
     for number in [f32::NAN, f32::INFINITY, -1.0, 0.0] {
         let sampling =
             Sampling { key: 0, temperature: number, top_k: 1, top_p: number, banned: None };
-        assert_eq!(guesser.guess(&[vec![Token(u32::MAX)]], &sampling)[0].len(), 1);
+        assert_eq!(draft_model.draft(&[vec![Token(u32::MAX)]], &sampling)[0].len(), 1);
     }
 }
 

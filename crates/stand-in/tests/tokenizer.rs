@@ -1,7 +1,7 @@
 //! The stand-in's tokenizer.
 
-use draftmesh_model::stand_in::Weights;
-use draftmesh_model::{Message, Role, Token};
+use draftmesh_stand_in::Weights;
+use model::{Message, Role, Token};
 use proptest::prelude::*;
 
 /// Written apart from the corpus, and on other subjects.

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::Guesser;
-use super::weights::{Entry, Weights};
-use crate::{Drafter, Fingerprint, Logits, Model, Segment, Slot, Tokenizer};
+use crate::StandInDraft;
+use crate::weights::{Entry, Weights};
+use model::{DraftModel, Fingerprint, Logits, Model, Segment, Slot, Tokenizer};
 
 const CONTEXT_TOKENS: usize = 8192;
 
-/// How well an anchor's own draft model guesses, as the benchmark fixes it.
+/// The agreement of an anchor's own draft model, as the benchmark fixes it.
 const OWN_AGREEMENT: f32 = 0.8;
 
 /// The stand-in model. It asserts the whole of [`Model`]'s contract, so that a caller's mistake
@@ -25,10 +25,10 @@ pub struct Target {
 /// What a pass computed for one segment.
 struct Tree {
     slot: Slot,
-    /// The entry for the trunk's last token, unless the segment needs no logits.
+    /// The entry for the segment's last token, unless the segment needs no logits.
     root: Option<Entry>,
-    /// Each branch's parent and entry.
-    branches: Vec<(Option<usize>, Entry)>,
+    /// Each draft node's parent and entry.
+    drafts: Vec<(Option<usize>, Entry)>,
 }
 
 impl Target {
@@ -39,7 +39,7 @@ impl Target {
 
     fn run(&mut self, segment: &Segment) -> Tree {
         let cache = self.caches.entry(segment.slot).or_default();
-        assert!(!segment.trunk.is_empty(), "a trunk is never empty");
+        assert!(!segment.tokens.is_empty(), "a segment has at least one token");
         assert!(
             segment.cached <= cache.len(),
             "{:?} has {} tokens cached, not {}",
@@ -47,19 +47,19 @@ impl Target {
             cache.len(),
             segment.cached
         );
-        assert!(segment.cached + segment.trunk.len() <= CONTEXT_TOKENS, "the context overflows");
+        assert!(segment.cached + segment.tokens.len() <= CONTEXT_TOKENS, "the context overflows");
         cache.truncate(segment.cached);
-        self.weights.extend(cache, &segment.trunk);
+        self.weights.extend(cache, &segment.tokens);
 
         let root = cache[cache.len() - 1];
-        let mut branches: Vec<(_, Entry)> = Vec::with_capacity(segment.branches.len());
-        for branch in &segment.branches {
-            let before = branch.parent.map_or(root, |parent| {
-                branches.get(parent).expect("parents come before their children").1
+        let mut drafts: Vec<(_, Entry)> = Vec::with_capacity(segment.drafts.len());
+        for node in &segment.drafts {
+            let before = node.parent.map_or(root, |parent| {
+                drafts.get(parent).expect("parents come before their children").1
             });
-            branches.push((branch.parent, self.weights.advance(before, branch.token)));
+            drafts.push((node.parent, self.weights.advance(before, node.token)));
         }
-        Tree { slot: segment.slot, root: segment.samples.then_some(root), branches }
+        Tree { slot: segment.slot, root: segment.samples.then_some(root), drafts }
     }
 
     fn check(&self, batch: &[Segment]) {
@@ -69,9 +69,9 @@ impl Target {
 
         let vocabulary_size = self.tokenizer().vocabulary_size();
         for segment in batch {
-            let guesses = segment.branches.iter().map(|branch| &branch.token);
+            let drafts = segment.drafts.iter().map(|node| &node.token);
             assert!(
-                segment.trunk.iter().chain(guesses).all(|token| token.0 < vocabulary_size),
+                segment.tokens.iter().chain(drafts).all(|token| token.0 < vocabulary_size),
                 "a token is outside the vocabulary"
             );
         }
@@ -87,8 +87,8 @@ impl Model for Target {
         CONTEXT_TOKENS
     }
 
-    fn drafter(&self) -> Box<dyn Drafter> {
-        Box::new(Guesser::new(self.weights.clone(), OWN_AGREEMENT))
+    fn draft_model(&self) -> Box<dyn DraftModel> {
+        Box::new(StandInDraft::new(self.weights.clone(), OWN_AGREEMENT))
     }
 
     fn weights_fingerprint(&self) -> Fingerprint {
@@ -104,7 +104,7 @@ impl Model for Target {
         let tree = &self.trees[segment];
         let root =
             tree.root.expect("logits are read only from a segment that samples, before keep");
-        let entry = after.map_or(root, |branch| tree.branches[branch].1);
+        let entry = after.map_or(root, |node| tree.drafts[node].1);
         self.weights.logits(entry, &mut self.logits);
         &self.logits
     }
@@ -112,14 +112,14 @@ impl Model for Target {
     fn keep(&mut self, segment: usize, path: &[usize]) {
         let tree = &mut self.trees[segment];
         let mut previous = None;
-        for &branch in path {
-            let (parent, entry) = tree.branches[branch];
-            assert_eq!(parent, previous, "a path leads from the trunk, parent to child");
+        for &node in path {
+            let (parent, entry) = tree.drafts[node];
+            assert_eq!(parent, previous, "a path leads from the root, parent to child");
             self.caches.get_mut(&tree.slot).expect("the slot was not released").push(entry);
-            previous = Some(branch);
+            previous = Some(node);
         }
         tree.root = None;
-        tree.branches.clear();
+        tree.drafts.clear();
     }
 
     fn release(&mut self, slot: Slot) {

@@ -5,15 +5,15 @@
 
 use std::collections::HashMap;
 
-use super::merges::{Pair, Trainer, spell};
-use crate::{Fingerprint, Message, Role, Token, Tokenizer};
+use crate::merges::{Pair, Trainer, spell};
+use model::{Fingerprint, Message, Role, Token, Tokenizer};
 
 /// Closes every message, and so ends a reply.
-pub(super) const END: Token = Token(256);
+pub(crate) const END: Token = Token(256);
 const SYSTEM: Token = Token(257);
 const USER: Token = Token(258);
 /// Opens the assistant's message.
-pub(super) const ASSISTANT: Token = Token(259);
+pub(crate) const ASSISTANT: Token = Token(259);
 
 const MAX_VOCABULARY: usize = 32_768;
 
@@ -22,14 +22,14 @@ const MAX_VOCABULARY: usize = 32_768;
 const MAX_WORD_BYTES: usize = 32;
 
 /// A vocabulary learnt from a corpus.
-pub(super) struct Subwords {
+pub(crate) struct Subwords {
     spellings: Vec<Vec<u8>>,
     merges: HashMap<Pair, Token>,
     fingerprint: Fingerprint,
 }
 
 impl Subwords {
-    pub(super) fn train(corpus: &str) -> Self {
+    pub(crate) fn train(corpus: &str) -> Self {
         let mut spellings: Vec<Vec<u8>> = (0..=u8::MAX).map(|byte| vec![byte]).collect();
         spellings.resize(ASSISTANT.0 as usize + 1, Vec::new());
         let mut merges = HashMap::new();
@@ -52,12 +52,12 @@ impl Subwords {
         Self { spellings, merges, fingerprint: digest.finalize().into() }
     }
 
-    pub(super) fn encode(&self, text: &str) -> impl Iterator<Item = Token> {
+    pub(crate) fn encode(&self, text: &str) -> impl Iterator<Item = Token> {
         words(text.as_bytes()).flat_map(|word| self.encode_word(word))
     }
 
     /// Whether `right`, written after `left`, goes on with the same word.
-    pub(super) fn same_word(&self, left: Token, right: Token) -> bool {
+    pub(crate) fn same_word(&self, left: Token, right: Token) -> bool {
         match (self.bytes(left).last(), self.bytes(right).first()) {
             (Some(&left), Some(&right)) => same_word(left, right),
             _ => false,

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use super::subwords::Subwords;
-use crate::sampler::best_first;
-use crate::{Logits, Token, Tokenizer};
+use crate::subwords::Subwords;
+use model::best_first;
+use model::{Logits, Token, Tokenizer};
 
 /// The most candidates that are taken from one list of followers.
 const MAX_FOLLOWERS: usize = 24;
@@ -17,7 +17,7 @@ const TRIGRAM_BONUS: f32 = 2.5;
 const CONNECTIVE_LOGIT: f32 = -4.0;
 
 /// The corpus's runs of two and three tokens.
-pub(super) struct Ngrams {
+pub(crate) struct Ngrams {
     /// By token.
     bigrams: Vec<Followers>,
     trigrams: HashMap<[Token; 2], Logits>,
@@ -35,7 +35,7 @@ struct Followers {
 
 impl Ngrams {
     /// Reads `text` as a ring, so that every token in it has a follower.
-    pub(super) fn count(text: &[Token], subwords: &Subwords) -> Self {
+    pub(crate) fn count(text: &[Token], subwords: &Subwords) -> Self {
         let ring: Vec<Token> = text.iter().cycle().take(text.len() + 2).copied().collect();
         let runs = || ring.array_windows::<3>();
         let ends_in_letter =
@@ -63,13 +63,13 @@ impl Ngrams {
     }
 
     /// Whether the corpus holds this token.
-    pub(super) fn knows(&self, token: Token) -> bool {
+    pub(crate) fn knows(&self, token: Token) -> bool {
         self.bigrams.get(token.0 as usize).is_some_and(|followers| !followers.logits.is_empty())
     }
 
     /// Lists what may follow two tokens that the corpus holds. Where there is too much to list,
     /// `choice` picks a part.
-    pub(super) fn followers(&self, recent: [Token; 2], choice: u64, logits: &mut Logits) {
+    pub(crate) fn followers(&self, recent: [Token; 2], choice: u64, logits: &mut Logits) {
         logits.clear();
         if let Some(followers) = self.trigrams.get(&recent) {
             offer(followers, choice, logits);

@@ -3,14 +3,14 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::Token;
+use model::Token;
 
 /// Two neighbouring tokens.
-pub(super) type Pair = (Token, Token);
+pub(crate) type Pair = (Token, Token);
 
 /// A corpus's distinct words, spelt in the tokens learnt so far.
 #[derive(Default)]
-pub(super) struct Trainer {
+pub(crate) struct Trainer {
     words: Vec<Word>,
     pairs: BTreeMap<Pair, Occurrences>,
     /// Among equally common pairs the oldest tokens come first: they are the shortest, and so the
@@ -32,7 +32,7 @@ struct Occurrences {
 
 impl Trainer {
     /// Starts with one token for each byte.
-    pub(super) fn new<'a>(words: impl Iterator<Item = &'a [u8]>) -> Self {
+    pub(crate) fn new<'a>(words: impl Iterator<Item = &'a [u8]>) -> Self {
         let mut counts = BTreeMap::new();
         for word in words {
             *counts.entry(word).or_default() += 1;
@@ -46,12 +46,12 @@ impl Trainer {
     }
 
     /// Takes the commonest pair out of the running, and returns it with its count.
-    pub(super) fn pop_commonest(&mut self) -> Option<(Pair, u64)> {
+    pub(crate) fn pop_commonest(&mut self) -> Option<(Pair, u64)> {
         self.ranking.pop_first().map(|(Reverse(count), pair)| (pair, count))
     }
 
     /// Writes `joined` wherever `pair` stands.
-    pub(super) fn merge(&mut self, pair: Pair, joined: Token) {
+    pub(crate) fn merge(&mut self, pair: Pair, joined: Token) {
         for index in self.pairs[&pair].words.clone() {
             self.tally(index, u64::strict_sub);
             self.words[index].spelling.dedup_by(|right, left| {
@@ -82,6 +82,6 @@ impl Trainer {
 }
 
 /// One token for each byte.
-pub(super) fn spell(word: &[u8]) -> Vec<Token> {
+pub(crate) fn spell(word: &[u8]) -> Vec<Token> {
     word.iter().map(|&byte| Token(byte.into())).collect()
 }
