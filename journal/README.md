@@ -60,3 +60,8 @@ Entries written for 0.1 keep its vocabulary. The code and the other documents us
 | `Drafter`, `Guesser`; its `read` and `guess` | `DraftModel` (`StandInDraft`, `LlamaDraft`); `prefill` and `draft` |
 | `Guess` | `DraftToken` |
 | a segment's trunk and branches | its `tokens` and `drafts` (`DraftNode`) |
+| `Switchboard`, `Line`, `Streams` (gateway) | `AnchorRouter`, `AnchorConnection`, `Upstream` |
+| `Wish`, `Terms` (gateway), `Broken` | `OpenRequest`, `StreamOptions`, `StreamError` |
+| `House`, `Visit`, `Door` (gateway) | `ConnectionLimits`, `ClientConnection`, `Server` |
+| `Tab`, `Books`, `Purpose` (gateway) | `RateLimiter`, `QuotaTable`, `RequestKind` |
+| `Narrator`, `Story`, `Dialect` | `EventEncoder`, `ResponseEvents`, `Endpoint` |

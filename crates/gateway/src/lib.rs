@@ -1,32 +1,27 @@
-//! The OpenAI-compatible front door.
+//! The OpenAI-compatible HTTP server.
 //!
 //! A gateway keeps nothing that outlives a request. It holds the client's socket while anchors come
 //! and go behind it, so that a stock client sees a failover only as a pause.
 //!
-//! `streams` opens and follows streams and knows nothing of HTTP; `chat` and `responses` are wire
-//! formats over it and know nothing of anchors.
+//! | module | what it does |
+//! |---|---|
+//! | `server`, `routes`, `state` | accept connections, and send each request to its handler |
+//! | `openai` | the wire formats; knows nothing of anchors |
+//! | `auth` | API keys, the operator's key, and patrons |
+//! | `limits` | quotas, rate limits, and bounds on connections and bodies |
+//! | `upstream` | opens and follows streams across failovers; knows nothing of HTTP |
+//! | `admin`, `pages` | the operator's status, the dashboard and the chat page |
 
-mod api;
-mod body;
-mod chat;
-mod connections;
-mod drafts;
-mod error;
-mod events;
-mod fields;
-mod headers;
-mod keys;
-mod meters;
-mod operator;
+mod admin;
+mod auth;
+mod limits;
+mod metrics;
+mod openai;
 mod pages;
-mod patrons;
-mod purpose;
-mod quotas;
-mod request;
-mod responses;
 mod routes;
-mod streams;
-mod visits;
+mod server;
+mod state;
+mod upstream;
 
 use std::io;
 use std::sync::Arc;
@@ -37,14 +32,14 @@ use prometheus_client::registry::Registry;
 use protocol::Address;
 use secrets::Keyring;
 
-pub use error::ApiError;
-pub use keys::Operator;
-pub use operator::overview;
-pub use request::{Names, parse_chat};
-pub use streams::finish_reason;
+pub use admin::overview;
+pub use auth::Operator;
+pub use openai::error::ApiError;
+pub use openai::request::{FieldNames, parse_chat};
+pub use upstream::finish_reason;
 
-use crate::meters::Meters;
-use crate::streams::Streams;
+use crate::metrics::Metrics;
+use crate::upstream::Upstream;
 
 /// How a gateway is set up.
 #[derive(Clone, Debug)]
@@ -53,7 +48,7 @@ pub struct Settings {
     pub listen: Address,
     /// Where some of the anchors take links. The gateway learns of the rest from them.
     pub anchors: Vec<Address>,
-    /// Who may ask.
+    /// The API keys and the operator's key.
     pub keys: Keyring,
     /// Whether the chat page may be used with no API key.
     pub patrons: bool,
@@ -96,15 +91,15 @@ pub fn run<Stop: Future<Output = ()>>(
     registry: &mut Registry,
     stop: Stop,
 ) -> impl Future<Output = io::Result<()>> + use<Stop> {
-    let meters = Arc::new(Meters::new(registry));
+    let metrics = Arc::new(Metrics::new(registry));
     async move {
         let listener = network.listen(&settings.listen).await?;
         tracing::info!(address = listener.address()?, "the gateway is listening");
-        let streams = Arc::new(Streams::new(&settings, meters.clone()));
+        let upstream = Arc::new(Upstream::new(&settings, metrics.clone()));
         let tls = settings.certificate.clone().unwrap_or_else(|| identity.acceptor());
-        let _lines = streams.connect(&Links::new(network, identity), &settings.anchors);
-        let router = routes::router(streams, &settings, meters.clone());
-        connections::serve(listener, tls, router, &settings, &meters, stop).await;
+        let _connections = upstream.connect(&Links::new(network, identity), &settings.anchors);
+        let router = routes::router(upstream, &settings, metrics.clone());
+        server::serve(listener, tls, router, &settings, &metrics, stop).await;
         Ok(())
     }
 }

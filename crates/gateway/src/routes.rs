@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use axum::extract::rejection::PathRejection;
-use axum::extract::{Path, State};
+use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::middleware::{from_fn, map_response_with_state};
 use axum::response::{IntoResponse, Response};
@@ -12,20 +11,22 @@ use axum::{Json, Router};
 use protocol::serving::Refusal;
 use serde_json::{Value, json};
 
-use crate::api::{Api, Caller};
-use crate::meters::Meters;
-use crate::streams::Streams;
-use crate::{ApiError, Settings, body, chat, operator, pages, responses};
+use crate::limits::body;
+use crate::metrics::Metrics;
+use crate::openai::{chat, models, responses};
+use crate::state::Gateway;
+use crate::upstream::Upstream;
+use crate::{ApiError, Settings, admin, pages};
 
 const OPENAPI: &str = include_str!("../openapi.json");
 
 /// The paths of the API. Tests hold [`OPENAPI`] to them, and to their answers.
-fn documented() -> Vec<(&'static str, MethodRouter<Arc<Api>>)> {
+fn documented() -> Vec<(&'static str, MethodRouter<Arc<Gateway>>)> {
     vec![
         ("/health", get(health)),
         ("/openapi.json", get(openapi)),
-        ("/v1/models", get(models)),
-        ("/v1/models/{*name}", get(one_model)),
+        ("/v1/models", get(models::list)),
+        ("/v1/models/{*name}", get(models::retrieve)),
         ("/v1/chat/completions", post(chat::complete).delete(chat::erase)),
         ("/v1/completions", post(chat::complete_text).delete(chat::erase)),
         ("/v1/responses", post(responses::create)),
@@ -34,12 +35,16 @@ fn documented() -> Vec<(&'static str, MethodRouter<Arc<Api>>)> {
     ]
 }
 
-pub(crate) fn router(streams: Arc<Streams>, settings: &Settings, meters: Arc<Meters>) -> Router {
+pub(crate) fn router(
+    upstream: Arc<Upstream>,
+    settings: &Settings,
+    metrics: Arc<Metrics>,
+) -> Router {
     let route = |router: Router<_>, (path, methods)| router.route(path, methods);
     documented()
         .into_iter()
         .fold(Router::new(), route)
-        .route("/operator/status", get(operator::status))
+        .route("/operator/status", get(admin::status))
         .merge(pages::router())
         // Or it would pass for a response's id, and clients that probe for it would get 405.
         .route("/v1/responses/compact", post(unknown_path))
@@ -48,10 +53,10 @@ pub(crate) fn router(streams: Arc<Streams>, settings: &Settings, meters: Arc<Met
             let message = "this path does not take that method";
             ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", message)
         })
-        .layer(from_fn(body::leave_none_unread))
-        .layer(map_response_with_state(meters, count))
-        .with_state(Arc::new(Api {
-            streams,
+        .layer(from_fn(body::drain_unread))
+        .layer(map_response_with_state(metrics, count))
+        .with_state(Arc::new(Gateway {
+            upstream,
             keys: settings.keys.clone(),
             patrons: settings.patrons,
         }))
@@ -62,13 +67,13 @@ async fn unknown_path() -> ApiError {
     ApiError::new(StatusCode::NOT_FOUND, "unknown_url", message)
 }
 
-async fn count(State(meters): State<Arc<Meters>>, response: Response) -> Response {
-    meters.responses.get_or_create(&[("status", response.status().as_u16())]).inc();
+async fn count(State(metrics): State<Arc<Metrics>>, response: Response) -> Response {
+    metrics.responses.get_or_create(&[("status", response.status().as_u16())]).inc();
     response
 }
 
-async fn health(State(api): State<Arc<Api>>) -> Result<Json<Value>, ApiError> {
-    match api.streams.anchors_serving() {
+async fn health(State(gateway): State<Arc<Gateway>>) -> Result<Json<Value>, ApiError> {
+    match gateway.upstream.anchors_serving() {
         0 => Err(Refusal::Unavailable.into()),
         anchors => Ok(Json(json!({"status": "ok", "anchors_serving": anchors}))),
     }
@@ -76,23 +81,6 @@ async fn health(State(api): State<Arc<Api>>) -> Result<Json<Value>, ApiError> {
 
 async fn openapi() -> impl IntoResponse {
     ([(header::CONTENT_TYPE, "application/json")], OPENAPI)
-}
-
-async fn models(State(api): State<Arc<Api>>, _: Caller) -> Result<Json<Value>, ApiError> {
-    Ok(Json(json!({"object": "list", "data": [describe(api.model(None).await?)]})))
-}
-
-async fn one_model(
-    State(api): State<Arc<Api>>,
-    _: Caller,
-    name: Result<Path<String>, PathRejection>,
-) -> Result<Json<Value>, ApiError> {
-    let name = name.map(|Path(name)| name).unwrap_or_default();
-    Ok(Json(describe(api.model(Some(&name)).await?)))
-}
-
-fn describe(model: String) -> Value {
-    json!({"id": model, "object": "model", "created": 0, "owned_by": "draftmesh"})
 }
 
 #[cfg(test)]

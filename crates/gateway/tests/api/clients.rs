@@ -1,4 +1,4 @@
-//! Clients that leave, dawdle or crowd.
+//! Clients that disconnect, read slowly or hold connections open.
 
 use std::time::Duration;
 
@@ -74,14 +74,17 @@ async fn a_request_that_never_ends_holds_up_no_one_and_is_hung_up_on() {
     {
         for crowded in [false, true] {
             let rig = Rig::with(|settings| settings.max_connections = 1).await;
-            let mut dawdler = rig.connect().await.unwrap();
-            dawdler.write_all(unfinished.as_bytes()).await.unwrap();
+            let mut slow_client = rig.connect().await.unwrap();
+            slow_client.write_all(unfinished.as_bytes()).await.unwrap();
             let began = Instant::now();
             if crowded {
                 assert_eq!((rig.get("/health").await.status, began.elapsed().as_secs()), (200, 0));
             }
             let mut answer = Vec::new();
-            timeout(Duration::from_secs(31), dawdler.read_to_end(&mut answer)).await.unwrap().ok();
+            timeout(Duration::from_secs(31), slow_client.read_to_end(&mut answer))
+                .await
+                .unwrap()
+                .ok();
             // A request whose key has been accepted keeps its place.
             let displaced = crowded && !unfinished.contains("\r\n\r\n");
             assert_eq!(began.elapsed().as_secs(), if displaced { 0 } else { 30 });

@@ -2,15 +2,15 @@
 //!
 //! The network is in memory and the clock is tokio's paused one, so the times here are exact.
 
-mod anchors;
 mod clients;
-mod comebacks;
-mod doors;
+mod failover;
 mod hostile;
+mod limits;
 mod openapi;
 mod pages;
 mod replies;
 mod requests;
 mod responses;
+mod resume_quotas;
 mod resuming;
 mod rig;

@@ -13,7 +13,7 @@ const METHODS: [&str; 5] = ["get", "post", "put", "patch", "delete"];
 const KEY: (&str, &str) = ("idempotency-key", "key");
 
 /// Makes requests, and checks each of them and its answer against the document.
-struct Examiner {
+struct SpecChecker {
     rig: Rig,
     ledger: Ledger,
     document: Value,
@@ -24,7 +24,7 @@ struct Examiner {
     response_id: String,
 }
 
-impl Examiner {
+impl SpecChecker {
     async fn start() -> Self {
         let rig = Rig::start().await;
         let document = rig.get("/openapi.json").await.json().await;
@@ -99,7 +99,7 @@ impl Examiner {
     }
 
     /// Makes every request that can succeed, with every documented field in it.
-    async fn tour(&mut self) -> BTreeSet<u16> {
+    async fn call_every_route(&mut self) -> BTreeSet<u16> {
         let mut statuses = BTreeSet::new();
         for stream in [false, true] {
             for (path, schema) in [
@@ -168,17 +168,17 @@ fn forbid_unlisted_fields(value: &mut Value) {
 
 #[tokio::test(start_paused = true)]
 async fn a_path_takes_exactly_the_documented_methods_and_needs_a_key_unless_it_says_not() {
-    let mut examiner = Examiner::start().await;
-    for path in examiner.paths() {
+    let mut checker = SpecChecker::start().await;
+    for path in checker.paths() {
         for method in METHODS {
-            let expected = match examiner.document.pointer(&operation(method, &path)) {
+            let expected = match checker.document.pointer(&operation(method, &path)) {
                 None => 405,
                 Some(operation) if operation["security"] == json!([]) => 200,
                 Some(_) => 401,
             };
             let wrong_key = [("authorization", "Bearer wrong")];
             assert_eq!(
-                examiner.call(method, &path, &wrong_key, Value::Null).await,
+                checker.call(method, &path, &wrong_key, Value::Null).await,
                 expected,
                 "{method} {path}"
             );
@@ -188,9 +188,9 @@ async fn a_path_takes_exactly_the_documented_methods_and_needs_a_key_unless_it_s
 
 #[tokio::test(start_paused = true)]
 async fn every_success_is_as_documented_and_every_documented_success_happens() {
-    let mut examiner = Examiner::start().await;
-    assert_eq!(examiner.tour().await, [200, 204].into());
-    for (path, methods) in examiner.document["paths"].as_object().unwrap() {
+    let mut checker = SpecChecker::start().await;
+    assert_eq!(checker.call_every_route().await, [200, 204].into());
+    for (path, methods) in checker.document["paths"].as_object().unwrap() {
         for (method, described) in methods.as_object().unwrap() {
             let answers = format!("{}/responses", operation(method, path));
             let successes = match described["responses"]["200"]["content"].as_object() {
@@ -202,7 +202,7 @@ async fn every_success_is_as_documented_and_every_documented_success_happens() {
             };
             for success in successes {
                 assert!(
-                    examiner.seen.contains(&format!("{answers}/{success}")),
+                    checker.seen.contains(&format!("{answers}/{success}")),
                     "{method} {path} {success}"
                 );
             }
@@ -212,21 +212,21 @@ async fn every_success_is_as_documented_and_every_documented_success_happens() {
 
 #[tokio::test(start_paused = true)]
 async fn refusals_and_cancelled_replies_are_as_documented() {
-    let mut examiner = Examiner::start().await;
-    examiner.ledger.end = Some(End::Cancelled);
-    let mut statuses = examiner.tour().await;
+    let mut checker = SpecChecker::start().await;
+    checker.ledger.end = Some(End::Cancelled);
+    let mut statuses = checker.call_every_route().await;
     for refusal in [
         Refusal::Erased,
         Refusal::Full { retry_after: Duration::from_secs(1) },
         Refusal::Unavailable,
     ] {
-        examiner.ledger.refusal = Some(refusal);
-        statuses.extend(examiner.tour().await);
+        checker.ledger.refusal = Some(refusal);
+        statuses.extend(checker.call_every_route().await);
     }
-    examiner.ledger.refusal = Some(Refusal::Conflict);
+    checker.ledger.refusal = Some(Refusal::Conflict);
     for input in ["Hi".into(), json!(5), "a".repeat(600_000).into()] {
         statuses.insert(
-            examiner
+            checker
                 .call("post", "/v1/responses", &[], json!({"model": "default", "input": input}))
                 .await,
         );

@@ -108,7 +108,7 @@ async fn a_cancelled_reply_that_is_not_streamed_is_an_error() {
     let mut rig = Rig::start().await;
     let (stream, response) = rig.open(&[], json!({"stream": false})).await;
     rig.deliver(OWNER, stream, 0, &["half"], Some(End::Cancelled));
-    assert_eq!(response.await.unwrap().complaint().await.0, 410);
+    assert_eq!(response.await.unwrap().error_param().await.0, 410);
 }
 
 #[tokio::test(start_paused = true)]

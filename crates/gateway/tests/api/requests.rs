@@ -72,12 +72,12 @@ async fn a_bad_or_unsupported_field_is_named_and_reaches_no_anchor() {
         ("messages", said(json!([{"type": "image_url"}])), "[0].content[0].type"),
     ] {
         let response = rig.ask(&[], json!({field: value})).await.unwrap();
-        assert_eq!(response.complaint().await, (400, json!(format!("{field}{path}"))));
+        assert_eq!(response.error_param().await, (400, json!(format!("{field}{path}"))));
     }
     let unknown = rig.ask(&[], json!({"model": "gpt"})).await.unwrap();
-    assert_eq!(unknown.complaint().await, (404, json!("model")));
+    assert_eq!(unknown.error_param().await, (404, json!("model")));
     let huge = rig.ask(&[], json!({"messages": said(json!("long ".repeat(200_000)))}));
-    assert_eq!(huge.await.unwrap().complaint().await, (413, json!("messages")));
+    assert_eq!(huge.await.unwrap().error_param().await, (413, json!("messages")));
     assert_eq!(rig.all_heard().await, []);
 }
 
@@ -86,7 +86,7 @@ async fn each_refusal_has_its_status() {
     let mut rig = Rig::start().await;
     let invalid = Refusal::Invalid { field: "max_tokens".into(), message: "Too long".into() };
     let full = Refusal::Full { retry_after: Duration::from_millis(2100) };
-    for (refusal, complaint, retry_after) in [
+    for (refusal, error_param, retry_after) in [
         (invalid, (400, json!("max_completion_tokens")), None),
         (Refusal::Conflict, (422, json!("Idempotency-Key")), None),
         (Refusal::Erased, (410, json!(null)), None),
@@ -100,7 +100,7 @@ async fn each_refusal_has_its_status() {
             response.headers.get("retry-after").map(|wait| wait.to_str().unwrap()),
             retry_after
         );
-        assert_eq!(response.complaint().await, complaint);
+        assert_eq!(response.error_param().await, error_param);
     }
 }
 
@@ -110,7 +110,7 @@ async fn only_health_can_be_had_without_a_key() {
     for credentials in ["", "Bearer ", "Bearer wrong", "Basic key", "key"] {
         let send = |route| rig.send(route, &[("authorization", credentials)], Vec::new());
         for route in ["POST /v1/chat/completions", "GET /v1/models", "GET /v1/models/stand-in"] {
-            assert_eq!(send(route).await.unwrap().complaint().await.0, 401);
+            assert_eq!(send(route).await.unwrap().error_param().await.0, 401);
         }
         assert_eq!(send("GET /health").await.unwrap().status, 200);
     }
@@ -121,13 +121,13 @@ async fn the_model_is_the_anchors_and_other_paths_get_errors_in_the_usual_shape(
     let rig = Rig::start().await;
     assert_eq!(rig.get("/v1/models").await.json().await["data"][0]["id"], "stand-in");
     assert_eq!(rig.get("/v1/models/stand-in").await.json().await["object"], "model");
-    assert_eq!(rig.get("/v1/models/%ff").await.complaint().await.0, 404);
-    assert_eq!(rig.get("/v1/embeddings").await.complaint().await.0, 404);
-    assert_eq!(rig.get("/v1/chat/completions").await.complaint().await.0, 405);
+    assert_eq!(rig.get("/v1/models/%ff").await.error_param().await.0, 404);
+    assert_eq!(rig.get("/v1/embeddings").await.error_param().await.0, 404);
+    assert_eq!(rig.get("/v1/chat/completions").await.error_param().await.0, 405);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_completion_continues_its_bare_prompt_and_blames_it_by_its_own_name() {
+async fn a_completion_continues_its_bare_prompt_and_errors_name_the_prompt() {
     let mut rig = Rig::start().await;
     let send =
         |rig: &Rig, body: Value| rig.send("POST /v1/completions", &[], body.to_string().into());
@@ -136,10 +136,10 @@ async fn a_completion_continues_its_bare_prompt_and_blames_it_by_its_own_name() 
     let chat = &asked.opening.chat;
     assert_eq!((chat.raw, &*chat.messages[0].content, chat.max_tokens), (true, "Once", Some(16)));
     rig.answer(&asked, Err(Refusal::Invalid { field: "messages".into(), message: "long".into() }));
-    assert_eq!(response.await.unwrap().complaint().await, (400, json!("prompt")));
+    assert_eq!(response.await.unwrap().error_param().await, (400, json!("prompt")));
 
     for prompt in [json!(["one", "two"]), json!([1]), Value::Null] {
         let response = send(&rig, json!({"prompt": prompt})).await.unwrap();
-        assert_eq!(response.complaint().await, (400, json!("prompt")));
+        assert_eq!(response.error_param().await, (400, json!("prompt")));
     }
 }

@@ -62,7 +62,7 @@ async fn resuming_after_any_event_gives_exactly_the_events_that_followed() {
     }
     for wrong in [after(last + 1), format!("{get}?stream=true&starting_after=-1")] {
         assert_eq!(
-            elsewhere(&mut ledger, &wrong).await.complaint().await,
+            elsewhere(&mut ledger, &wrong).await.error_param().await,
             (400, json!("starting_after"))
         );
     }
@@ -132,9 +132,13 @@ async fn another_api_key_cannot_read_resume_cancel_or_delete_a_response() {
     for (method, suffix) in
         [("GET", ""), ("GET", "?stream=true"), ("POST", "/cancel"), ("DELETE", "")]
     {
-        let (door, other) =
+        let (route, other) =
             (format!("{method} {path}{suffix}"), [("authorization", "Bearer other-key")]);
-        assert_eq!(ledger.call(&mut rig, &door, &other, &Value::Null).await.status, 404, "{door}");
+        assert_eq!(
+            ledger.call(&mut rig, &route, &other, &Value::Null).await.status,
+            404,
+            "{route}"
+        );
     }
     assert_eq!(ledger.streams, before);
 }
@@ -194,7 +198,7 @@ async fn what_cannot_be_honoured_is_refused_by_name() {
         (json!({"metadata": {"a": "b".repeat(2000)}}), "metadata"),
     ] {
         assert_eq!(
-            create(&mut ledger, &mut rig, fields).await.complaint().await,
+            create(&mut ledger, &mut rig, fields).await.error_param().await,
             (400, json!(name))
         );
     }

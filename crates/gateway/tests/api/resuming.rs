@@ -1,4 +1,4 @@
-//! Coming back to a stream.
+//! Resuming a stream.
 
 use proptest::prelude::*;
 use protocol::serving::{Errand, FromGateway, Opened, Refusal, ToGateway};
@@ -77,7 +77,7 @@ async fn a_resume_may_only_find_a_stream_and_not_claim_more_than_it_has() {
     let asked = rig.hear_open().await;
     assert!(asked.opening.resuming);
     rig.answer(&asked, Ok(Opened { committed: Position(5), ..opened() }));
-    assert_eq!(response.await.unwrap().complaint().await, (400, json!("Last-Event-ID")));
+    assert_eq!(response.await.unwrap().error_param().await, (400, json!("Last-Event-ID")));
 }
 
 #[tokio::test(start_paused = true)]
@@ -91,7 +91,7 @@ async fn a_resume_needs_a_key_a_stream_and_a_position() {
         (&[("idempotency-key", "")], true, "Idempotency-Key"),
     ] {
         let response = rig.ask(headers, json!({"stream": streamed})).await.unwrap();
-        assert_eq!(response.complaint().await, (400, json!(field)));
+        assert_eq!(response.error_param().await, (400, json!(field)));
     }
     assert_eq!(rig.all_heard().await, []);
 }

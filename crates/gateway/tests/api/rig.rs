@@ -38,7 +38,7 @@ pub(crate) const OWNER: usize = 1;
 pub(crate) struct Rig {
     pub(crate) gateway: JoinHandle<std::io::Result<()>>,
     pub(crate) network: Arc<Memory>,
-    mouths: Vec<mpsc::UnboundedSender<ToGateway>>,
+    to_gateway: Vec<mpsc::UnboundedSender<ToGateway>>,
     heard: mpsc::UnboundedReceiver<(usize, FromGateway)>,
     registry: Registry,
     stop: Option<oneshot::Sender<()>>,
@@ -59,13 +59,13 @@ impl Rig {
     pub(crate) async fn with(adjust: impl FnOnce(&mut Settings)) -> Self {
         let (network, identity) = (Arc::new(Memory::default()), Identity::unchecked());
         let links = Links::new(network.clone(), identity.clone());
-        let (ears, heard) = mpsc::unbounded_channel();
-        let mut mouths = Vec::new();
+        let (received, heard) = mpsc::unbounded_channel();
+        let mut to_gateway = Vec::new();
         for anchor in 0..3 {
-            let (mouth, script) = mpsc::unbounded_channel();
+            let (sender, script) = mpsc::unbounded_channel();
             let incoming = links.listen(&address(anchor)).await.unwrap();
-            tokio::spawn(play_anchor(anchor, incoming, script, ears.clone()));
-            mouths.push(mouth);
+            tokio::spawn(play_anchor(anchor, incoming, script, received.clone()));
+            to_gateway.push(sender);
         }
         let keys = Keyring::default()
             .with(Kind::ApiKey, "key")
@@ -80,7 +80,7 @@ impl Rig {
             draftmesh_gateway::run(settings, network.clone(), identity, &mut registry, stopped);
         let gateway = tokio::spawn(gateway);
         settle().await;
-        Self { gateway, network, mouths, heard, registry, stop: Some(stop) }
+        Self { gateway, network, to_gateway, heard, registry, stop: Some(stop) }
     }
 
     pub(crate) fn stop(&mut self) {
@@ -203,7 +203,7 @@ impl Rig {
     }
 
     pub(crate) fn say(&self, anchor: usize, message: ToGateway) {
-        self.mouths[anchor].send(message).unwrap();
+        self.to_gateway[anchor].send(message).unwrap();
     }
 }
 
@@ -244,7 +244,7 @@ async fn play_anchor(
     anchor: usize,
     mut incoming: Incoming,
     mut script: mpsc::UnboundedReceiver<ToGateway>,
-    ears: mpsc::UnboundedSender<(usize, FromGateway)>,
+    received: mpsc::UnboundedSender<(usize, FromGateway)>,
 ) {
     loop {
         let (mut sender, mut receiver) = incoming.next().await.1.split();
@@ -253,7 +253,7 @@ async fn play_anchor(
             tokio::select! {
                 Some(message) = script.recv() => drop(sender.send(&message).await),
                 heard = receiver.recv() => match heard {
-                    Ok(message) => _ = ears.send((anchor, message)),
+                    Ok(message) => _ = received.send((anchor, message)),
                     Err(_) => break,
                 },
             }

@@ -56,7 +56,7 @@ impl Response {
     }
 
     /// The status, and the field that the error names.
-    pub(crate) async fn complaint(self) -> (u16, Value) {
+    pub(crate) async fn error_param(self) -> (u16, Value) {
         let (status, body) = (self.status, self.json().await);
         let error = &body["error"];
         assert!(["message", "type", "code"].iter().all(|key| error[key].is_string()), "{body}");

@@ -27,11 +27,11 @@ pub(crate) struct Memory(Mutex<BTreeMap<Address, Host>>, Mutex<Option<IpAddr>>);
 
 #[derive(Clone)]
 struct Host {
-    door: mpsc::Sender<(Box<dyn Io>, IpAddr)>,
+    backlog: mpsc::Sender<(Box<dyn Io>, IpAddr)>,
     health: watch::Sender<Health>,
 }
 
-struct Door(Address, mpsc::Receiver<(Box<dyn Io>, IpAddr)>);
+struct MemoryListener(Address, mpsc::Receiver<(Box<dyn Io>, IpAddr)>);
 
 impl Memory {
     /// Connections come from loopback until this is called.
@@ -47,10 +47,10 @@ impl Memory {
 #[async_trait]
 impl Network for Memory {
     async fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>> {
-        let (door, arrivals) = mpsc::channel(1024);
-        let host = Host { door, health: watch::Sender::new(Health::Up) };
+        let (backlog, arrivals) = mpsc::channel(1024);
+        let host = Host { backlog, health: watch::Sender::new(Health::Up) };
         self.0.lock().unwrap().insert(address.clone(), host);
-        Ok(Box::new(Door(address.clone(), arrivals)))
+        Ok(Box::new(MemoryListener(address.clone(), arrivals)))
     }
 
     async fn connect(&self, address: &Address) -> io::Result<Box<dyn Io>> {
@@ -58,7 +58,9 @@ impl Network for Memory {
         let host = host.ok_or(io::ErrorKind::ConnectionRefused)?;
         let ((near, mut left), (mut right, far)) = (duplex(BUFFER_BYTES), duplex(BUFFER_BYTES));
         let from = self.1.lock().unwrap().unwrap_or(Ipv4Addr::LOCALHOST.into());
-        host.door.try_send((Box::new(far), from)).map_err(|_| io::ErrorKind::ConnectionRefused)?;
+        host.backlog
+            .try_send((Box::new(far), from))
+            .map_err(|_| io::ErrorKind::ConnectionRefused)?;
         let mut health = host.health.subscribe();
         tokio::spawn(async move {
             tokio::select! {
@@ -73,7 +75,7 @@ impl Network for Memory {
 }
 
 #[async_trait]
-impl Listener for Door {
+impl Listener for MemoryListener {
     async fn accept(&mut self) -> io::Result<Box<dyn Io>> {
         Ok(self.accept_from().await?.0)
     }

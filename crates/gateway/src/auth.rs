@@ -1,0 +1,73 @@
+//! Authentication: API keys, the operator's key, and patrons who have no key.
+
+mod patrons;
+
+use std::num::NonZeroU32;
+use std::sync::Arc;
+
+use axum::extract::FromRequestParts;
+use axum::http::StatusCode;
+use axum::http::request::Parts;
+use protocol::{CallerId, Privacy};
+use secrets::{Grant, Kind, Terms};
+
+use crate::ApiError;
+use crate::limits::connections::ClientConnection;
+use crate::limits::quotas::Permit;
+use crate::limits::request_kind::RequestKind;
+use crate::openai::headers::bearer_token;
+use crate::state::Gateway;
+
+/// Someone who sent a valid API key, or a patron where patrons are let in.
+pub(crate) struct Caller {
+    pub(crate) id: CallerId,
+    /// The lowest privacy level that its streams get.
+    pub(crate) privacy: Privacy,
+    /// The most streams that it may have running, through all gateways together.
+    pub(crate) at_once: Option<NonZeroU32>,
+    pub(crate) permit: Arc<Permit>,
+}
+
+impl FromRequestParts<Arc<Gateway>> for Caller {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(
+        request: &mut Parts,
+        gateway: &Arc<Gateway>,
+    ) -> Result<Self, ApiError> {
+        let (client, kind) = (ClientConnection::of(request), RequestKind::of(request));
+        if let Some(id) = patrons::caller(request).filter(|_| gateway.patrons) {
+            let permit = client.admit_patron(id, kind)?;
+            return Ok(Self { id, privacy: Privacy::Open, at_once: None, permit });
+        }
+        let grant = find_grant(request, gateway, Kind::ApiKey).ok_or_else(|| {
+            let message = "send a valid API key, as `Authorization: Bearer KEY`";
+            ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", message)
+        })?;
+        let Terms { privacy, at_once, .. } = grant.terms;
+        Ok(Self { id: grant.caller(), privacy, at_once, permit: client.admit(grant, kind)? })
+    }
+}
+
+/// Someone who sent the operator's key.
+pub struct Operator;
+
+impl FromRequestParts<Arc<Gateway>> for Operator {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(
+        request: &mut Parts,
+        gateway: &Arc<Gateway>,
+    ) -> Result<Self, ApiError> {
+        let grant = find_grant(request, gateway, Kind::OperatorKey).ok_or_else(|| {
+            let message = "send the operator's key, as `Authorization: Bearer KEY`";
+            ApiError::new(StatusCode::UNAUTHORIZED, "invalid_operator_key", message)
+        })?;
+        ClientConnection::of(request).admit(grant, RequestKind::New).map(|_| Self)
+    }
+}
+
+/// What the request's key is granted, if it is of this `kind`.
+fn find_grant(request: &Parts, gateway: &Gateway, kind: Kind) -> Option<Arc<Grant>> {
+    gateway.keys.find(kind, bearer_token(request)?)
+}

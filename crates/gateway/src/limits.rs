@@ -1,0 +1,7 @@
+//! What a client may take of a gateway: connections, requests at once and per minute, and bytes.
+
+pub(crate) mod body;
+pub(crate) mod connections;
+pub(crate) mod quotas;
+mod rate_limiter;
+pub(crate) mod request_kind;

@@ -1,0 +1,77 @@
+//! Reading a request's body, within limits of size and time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, HttpBody};
+use axum::extract::Request;
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::middleware::Next;
+use axum::response::Response;
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::Mutex;
+use tokio::time::timeout;
+
+use crate::ApiError;
+
+/// Room for a whole context even with every character escaped.
+const MAX_BYTES: usize = 512 << 10;
+/// A socket that is closed with bytes unread is reset, and its client never reads the answer.
+/// So this much of a body that is too long is read anyway, and thrown away.
+const MAX_DISCARDED_BYTES: usize = 32 << 20;
+const TIME_LIMIT: Duration = Duration::from_secs(30);
+/// How long an answer waits for a body that its route had no use for.
+const UNWANTED_TIME_LIMIT: Duration = Duration::from_secs(1);
+
+/// Reads and drops a body that the route left alone, as when it refused the key. hyper would
+/// otherwise close the connection unannounced, and the client's next request on it would fail.
+pub(crate) async fn drain_unread(request: Request, route: Next) -> Response {
+    if request.body().is_end_stream() {
+        return route.run(request).await;
+    }
+    let (head, body) = request.into_parts();
+    let untouched = Arc::new(Mutex::new(Some(body)));
+    let lent = untouched.clone();
+    let take = async move { lent.lock().await.take().unwrap_or_default().into_data_stream() };
+    let on_demand = Body::from_stream(stream::once(take).flatten());
+    let mut response = route.run(Request::from_parts(head, on_demand)).await;
+    if let Some(body) = untouched.lock().await.take()
+        && !matches!(timeout(UNWANTED_TIME_LIMIT, discard(body)).await, Ok(Ok(())))
+    {
+        response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+    }
+    response
+}
+
+async fn discard(body: Body) -> Result<(), axum::Error> {
+    body.into_data_stream().try_for_each(async |_| Ok(())).await
+}
+
+pub(crate) async fn read(body: Body) -> Result<Vec<u8>, ApiError> {
+    timeout(TIME_LIMIT, collect(body)).await.map_err(|_| {
+        ApiError::new(StatusCode::REQUEST_TIMEOUT, "body_too_slow", "the body came too slowly")
+    })?
+}
+
+async fn collect(body: Body) -> Result<Vec<u8>, ApiError> {
+    let mut chunks = body.into_data_stream();
+    let (mut bytes, mut length) = (Vec::new(), 0);
+    while length <= MAX_DISCARDED_BYTES
+        && let Some(chunk) = chunks.next().await
+    {
+        let chunk = chunk.map_err(|_| {
+            ApiError::new(StatusCode::BAD_REQUEST, "body_unreadable", "the body was cut short")
+        })?;
+        length += chunk.len();
+        if length <= MAX_BYTES {
+            bytes.extend_from_slice(&chunk);
+        }
+    }
+    if length > MAX_BYTES {
+        let message =
+            format!("the body is longer than {MAX_BYTES} bytes; shorten the conversation");
+        let error = ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "body_too_long", message);
+        return Err(error.about("messages"));
+    }
+    Ok(bytes)
+}

@@ -1,0 +1,144 @@
+//! The limit on connections, and which are evicted to keep it.
+//!
+//! A connection is safe only while it serves a request whose key is good. At any other time it
+//! is pending, and a new connection may evict it. No address has a limit on its
+//! connections, for a whole library may sit behind one.
+
+use std::net::IpAddr;
+use std::num::NonZeroU32;
+use std::sync::Arc;
+
+use axum::http::request::Parts;
+use link::Lobby;
+use protocol::CallerId;
+use secrets::{Grant, Keyring, Terms};
+use tokio::sync::watch;
+
+use crate::limits::quotas::{Permit, QuotaOwner, Quotas};
+use crate::limits::request_kind::RequestKind;
+use crate::{ApiError, Settings};
+
+/// One connection in this many is kept from requests in progress, so that a new client can always connect.
+const PENDING_SHARE: usize = 8;
+/// What the patrons at one address may ask: ample for a large branch.
+const PATRONS_AT_ONCE: Option<NonZeroU32> = NonZeroU32::new(128);
+const PATRONS_PER_MINUTE: Option<NonZeroU32> = NonZeroU32::new(1200);
+
+/// What all connections share.
+pub(crate) struct ConnectionLimits {
+    max_connections: usize,
+    behind_proxy: bool,
+    lobby: Lobby,
+    quotas: Quotas,
+    keys: Keyring,
+}
+
+/// One connection. Each of its requests carries a clone.
+#[derive(Clone)]
+pub(crate) struct ClientConnection {
+    limits: Arc<ConnectionLimits>,
+    from: IpAddr,
+    serving: watch::Sender<Option<Admitted>>,
+}
+
+/// A request in progress.
+struct Admitted {
+    /// A patron has none.
+    grant: Option<Arc<Grant>>,
+    _permit: Arc<Permit>,
+}
+
+/// Dropping this says that the connection's request has been answered.
+pub(crate) struct RequestGuard(ClientConnection);
+
+impl ConnectionLimits {
+    pub(crate) fn new(settings: &Settings) -> Arc<Self> {
+        let Settings { max_connections, behind_proxy, ref keys, .. } = *settings;
+        let quotas = Quotas::new(max_connections - max_connections / PENDING_SHARE);
+        Arc::new(Self {
+            max_connections,
+            behind_proxy,
+            lobby: Lobby::default(),
+            quotas,
+            keys: keys.clone(),
+        })
+    }
+}
+
+impl ClientConnection {
+    pub(crate) fn new(limits: Arc<ConnectionLimits>, from: IpAddr) -> Self {
+        Self { limits, from, serving: watch::Sender::new(None) }
+    }
+
+    pub(crate) fn of(request: &Parts) -> &Self {
+        request.extensions.get().expect("every request comes from a connection")
+    }
+
+    pub(crate) fn begin_request(&self) -> RequestGuard {
+        RequestGuard(self.clone())
+    }
+
+    /// Charges the current request to `grant`.
+    pub(crate) fn admit(
+        &self,
+        grant: Arc<Grant>,
+        kind: RequestKind,
+    ) -> Result<Arc<Permit>, ApiError> {
+        let permit =
+            self.limits.quotas.admit(QuotaOwner::Caller(grant.caller()), &grant.terms, kind)?;
+        Ok(self.serve(Some(grant), permit))
+    }
+
+    /// Charges the current request to its address, since a patron can make up any number of names.
+    /// Behind a proxy there is only the proxy's, so all patrons share what is left by the keys.
+    pub(crate) fn admit_patron(
+        &self,
+        patron: CallerId,
+        kind: RequestKind,
+    ) -> Result<Arc<Permit>, ApiError> {
+        let (at_once, per_minute, none) = (PATRONS_AT_ONCE, PATRONS_PER_MINUTE, Terms::default());
+        let (owner, terms) = if self.limits.behind_proxy {
+            (QuotaOwner::Caller(patron.account()), none)
+        } else {
+            (QuotaOwner::Origin(link::origin(self.from)), Terms { at_once, per_minute, ..none })
+        };
+        Ok(self.serve(None, self.limits.quotas.admit(owner, &terms, kind)?))
+    }
+
+    fn serve(&self, grant: Option<Arc<Grant>>, permit: Permit) -> Arc<Permit> {
+        let permit = Arc::new(permit);
+        self.serving.send_replace(Some(Admitted { grant, _permit: permit.clone() }));
+        permit
+    }
+
+    /// Returns when the connection is evicted, or its key has been revoked.
+    pub(crate) async fn until_evicted(&self) {
+        let ConnectionLimits { max_connections, lobby, quotas, keys, .. } = &*self.limits;
+        let mut serving = self.serving.subscribe();
+        loop {
+            let admitted =
+                serving.borrow_and_update().as_ref().map(|request| request.grant.clone());
+            match admitted {
+                Some(Some(grant)) => tokio::select! {
+                    biased;
+                    _ = serving.changed() => {}
+                    () = keys.until_revoked(&grant) => return,
+                },
+                Some(None) => serving.changed().await.expect("this holds the sender"),
+                None => {
+                    let place = lobby.enter(self.from);
+                    lobby.trim((max_connections - quotas.in_progress()).max(1));
+                    if place.during(serving.changed()).await.is_none() {
+                        return;
+                    }
+                }
+            }
+        }
+    }
+}
+
+impl Drop for RequestGuard {
+    fn drop(&mut self) {
+        self.0.serving.send_replace(None);
+    }
+}

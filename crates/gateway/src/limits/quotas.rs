@@ -1,0 +1,226 @@
+//! How many requests each caller may have in progress, and how fast it may make them.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::num::NonZeroU32;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use protocol::CallerId;
+use protocol::serving::Refusal;
+use secrets::Terms;
+use tokio::time::Instant;
+
+use super::rate_limiter::RateLimiter;
+use crate::ApiError;
+use crate::limits::request_kind::RequestKind;
+
+/// Whatever its terms, a caller holds at most this many times what is left for the others.
+const SHARE_OF_FREE_ROOM: usize = 8;
+/// A connection that its client has lost may look open for a minute, beside the one that resumes it.
+const READERS_PER_STREAM: NonZeroU32 = NonZeroU32::new(2).unwrap();
+/// Even the smallest quota leaves room to poll a response, and to resume over a bad network.
+const MIN_READERS: NonZeroU32 = NonZeroU32::new(16).unwrap();
+const MIN_READS_PER_MINUTE: NonZeroU32 = NonZeroU32::new(600).unwrap();
+pub(super) const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// Whom a request is charged to.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum QuotaOwner {
+    Caller(CallerId),
+    /// For those who have no key.
+    Origin(IpAddr),
+}
+
+impl QuotaOwner {
+    fn is_keyless(self) -> bool {
+        matches!(self, Self::Origin(_))
+    }
+}
+
+/// Every caller's requests on one gateway.
+#[derive(Clone)]
+pub(crate) struct Quotas(Arc<Mutex<QuotaTable>>);
+
+struct QuotaTable {
+    capacity: usize,
+    in_progress: usize,
+    /// Of those, the ones with no key. They have one share between them, from however many addresses.
+    keyless: usize,
+    accounts: BTreeMap<QuotaOwner, Account>,
+    /// Idle accounts are dropped whenever there are this many accounts.
+    sweep_at: usize,
+}
+
+/// A rate limiter for each [`RequestKind`].
+struct Account([RateLimiter; 3]);
+
+/// A request in progress, until this is dropped.
+pub(crate) struct Permit {
+    quotas: Quotas,
+    owner: QuotaOwner,
+    terms: Terms,
+    charged_as: Mutex<RequestKind>,
+    over_quota: Option<ApiError>,
+}
+
+impl Quotas {
+    /// For at most `capacity` requests at once.
+    pub(crate) fn new(capacity: usize) -> Self {
+        Self(Arc::new(Mutex::new(QuotaTable {
+            capacity,
+            in_progress: 0,
+            keyless: 0,
+            accounts: BTreeMap::new(),
+            sweep_at: 0,
+        })))
+    }
+
+    pub(crate) fn in_progress(&self) -> usize {
+        self.table().in_progress
+    }
+
+    /// Only a request that names no stream is refused for good here. Any other may belong to an
+    /// accepted one, and is told to try again.
+    pub(crate) fn admit(
+        &self,
+        owner: QuotaOwner,
+        terms: &Terms,
+        kind: RequestKind,
+    ) -> Result<Permit, ApiError> {
+        let (mut table, now) = (self.table(), Instant::now());
+        table.sweep(now);
+        if !table.has_room_for(owner) {
+            return Err(match kind {
+                RequestKind::New => Refusal::Full { retry_after: RETRY_AFTER }.into(),
+                RequestKind::Repeat | RequestKind::Resume => busy("this gateway has no room"),
+            });
+        }
+        let account = table.accounts.entry(owner).or_insert(Account([RateLimiter::new(now); 3]));
+        let mut charge = |kind| account.limiter(kind).charge(&allowance(terms, kind), now);
+        let too_many = |_| busy("this key has sent this gateway too many repeats and resumes");
+        let (charged_as, over_quota) = match kind {
+            RequestKind::New => charge(kind).map(|()| (kind, None))?,
+            RequestKind::Resume => charge(kind).map(|()| (kind, None)).map_err(too_many)?,
+            RequestKind::Repeat => match charge(RequestKind::New) {
+                Ok(()) => (RequestKind::New, None),
+                Err(over) => charge(kind).map(|()| (kind, Some(over))).map_err(too_many)?,
+            },
+        };
+        table.in_progress += 1;
+        table.keyless += usize::from(owner.is_keyless());
+        let charged_as = Mutex::new(charged_as);
+        Ok(Permit { quotas: self.clone(), owner, terms: *terms, charged_as, over_quota })
+    }
+
+    fn table(&self) -> MutexGuard<'_, QuotaTable> {
+        self.0.lock().expect("no holder panics")
+    }
+}
+
+impl QuotaTable {
+    fn has_room_for(&self, owner: QuotaOwner) -> bool {
+        let own = self.accounts.get(&owner).map_or(0, Account::in_progress);
+        let held = if owner.is_keyless() { self.keyless } else { own };
+        held < (self.capacity - self.in_progress) * SHARE_OF_FREE_ROOM
+    }
+
+    fn account(&mut self, permit: &Permit) -> &mut Account {
+        self.accounts.get_mut(&permit.owner).expect("it was admitted")
+    }
+
+    fn sweep(&mut self, now: Instant) {
+        if self.accounts.len() >= self.sweep_at {
+            self.accounts.retain(|_, Account(limiters)| {
+                !limiters.iter().all(|limiter| limiter.is_idle(now))
+            });
+            self.sweep_at = 2 * self.accounts.len();
+        }
+    }
+}
+
+impl Account {
+    fn limiter(&mut self, kind: RequestKind) -> &mut RateLimiter {
+        &mut self.0[kind as usize]
+    }
+
+    fn in_progress(&self) -> usize {
+        self.0.iter().map(RateLimiter::in_progress).sum()
+    }
+}
+
+impl Permit {
+    /// If not, the request can only find a stream.
+    pub(crate) fn may_start(&self) -> bool {
+        *self.charged_as() == RequestKind::New
+    }
+
+    /// The answer to a request that was let in only in case it is a repeat, if it is not one.
+    pub(crate) fn over_quota(&self) -> Option<ApiError> {
+        self.over_quota.clone()
+    }
+
+    /// Moves the charge for a request whose stream turns out to have been started before.
+    pub(crate) fn recount_as_repeat(&self) {
+        let (mut table, mut charged_as) = (self.quotas.table(), self.charged_as());
+        let (account, terms) = (table.account(self), allowance(&self.terms, RequestKind::Repeat));
+        if *charged_as == RequestKind::New
+            && account.limiter(RequestKind::Repeat).charge(&terms, Instant::now()).is_ok()
+        {
+            account.limiter(RequestKind::New).refund(&self.terms);
+            *charged_as = RequestKind::Repeat;
+        }
+    }
+
+    fn charged_as(&self) -> MutexGuard<'_, RequestKind> {
+        self.charged_as.lock().expect("no holder panics")
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        let mut table = self.quotas.table();
+        table.in_progress -= 1;
+        table.keyless -= usize::from(self.owner.is_keyless());
+        table.account(self).limiter(*self.charged_as()).finish();
+    }
+}
+
+/// What a caller with these `terms` may ask for one kind of request.
+fn allowance(terms: &Terms, kind: RequestKind) -> Terms {
+    if kind == RequestKind::New {
+        return *terms;
+    }
+    let readers = |streams: NonZeroU32| streams.saturating_mul(READERS_PER_STREAM);
+    Terms {
+        at_once: terms.at_once.map(|most| readers(most).max(MIN_READERS)),
+        per_minute: terms.per_minute.map(|most| most.max(MIN_READS_PER_MINUTE)),
+        ..*terms
+    }
+}
+
+fn busy(reason: &str) -> ApiError {
+    let message = format!("{reason}; try again, here or at another gateway");
+    ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "gateway_busy", message).retry_after(RETRY_AFTER)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn patrons_at_many_addresses_still_leave_room_for_a_key() {
+        let (quotas, terms) = (Quotas::new(90), Terms::default());
+        let flood = || -> Vec<Permit> {
+            let patrons = (0..200).map(|host| QuotaOwner::Origin([10, 0, 0, host].into()));
+            patrons
+                .filter_map(|patron| quotas.admit(patron, &terms, RequestKind::New).ok())
+                .collect()
+        };
+        drop(flood());
+        let held = flood();
+        assert_eq!(held.len(), 80);
+        assert!(quotas.admit(QuotaOwner::Caller(CallerId(1)), &terms, RequestKind::New).is_ok());
+    }
+}

@@ -1,0 +1,35 @@
+//! Whether a request starts, repeats or resumes a stream, as far as its headers can tell.
+//!
+//! A client may claim anything, but gains no stream by it: only a request that has been charged to
+//! the quota for new ones can start one.
+
+use axum::http::Method;
+use axum::http::request::Parts;
+use protocol::Position;
+
+use crate::openai::headers::{IDEMPOTENCY_KEY, last_event_id};
+
+/// Each has an allowance of its own, so that a flood of one kind stops no request of the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum RequestKind {
+    /// It names no stream.
+    New,
+    /// It has an idempotency key, and only the ledger knows whether that is new.
+    Repeat,
+    /// It reads, cancels or erases a stream that its caller has had.
+    Resume,
+}
+
+impl RequestKind {
+    pub(crate) fn of(request: &Parts) -> Self {
+        let is_keyed = request.headers.contains_key(IDEMPOTENCY_KEY);
+        let has_seen = last_event_id(&request.headers).is_ok_and(|seen| seen > Position(0));
+        match request.method {
+            _ if request.uri.path().starts_with("/v1/responses/") => Self::Resume,
+            Method::DELETE if is_keyed => Self::Resume,
+            Method::POST if is_keyed && has_seen => Self::Resume,
+            Method::POST if is_keyed => Self::Repeat,
+            _ => Self::New,
+        }
+    }
+}

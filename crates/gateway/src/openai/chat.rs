@@ -1,0 +1,93 @@
+//! The Chat Completions API, and the older Completions API, whose replies differ only in a few names.
+
+mod response;
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use protocol::Position;
+
+use self::response::{CompletionEncoder, OutputOptions};
+use crate::ApiError;
+use crate::auth::Caller;
+use crate::limits::body;
+use crate::openai::fields::{self, Field};
+use crate::openai::headers::{
+    self, IDEMPOTENCY_KEY, LAST_EVENT_ID, idempotency_key, last_event_id,
+};
+use crate::openai::request::{ChatRequest, Endpoint};
+use crate::openai::sse;
+use crate::state::Gateway;
+use crate::upstream::{StreamOptions, keyed_stream};
+
+/// `POST /v1/chat/completions`.
+pub(crate) async fn complete(
+    State(gateway): State<Arc<Gateway>>,
+    caller: Caller,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Response, ApiError> {
+    answer(&gateway, caller, &headers, body, Endpoint::ChatCompletions).await
+}
+
+/// `POST /v1/completions`.
+pub(crate) async fn complete_text(
+    State(gateway): State<Arc<Gateway>>,
+    caller: Caller,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Response, ApiError> {
+    answer(&gateway, caller, &headers, body, Endpoint::Completions).await
+}
+
+async fn answer(
+    gateway: &Gateway,
+    caller: Caller,
+    headers: &HeaderMap,
+    body: Body,
+    endpoint: Endpoint,
+) -> Result<Response, ApiError> {
+    let body = fields::parse(&body::read(body).await?)?;
+    let request = ChatRequest::read(&Field::top(&body), endpoint)?;
+    let output = OutputOptions::read(&Field::top(&body))?;
+    // It takes many times the room of its text, and a reply may take minutes.
+    drop(body);
+    let streamed = request.streamed;
+    let key = idempotency_key(headers)?;
+    let seen = last_event_id(headers)?;
+    if seen > Position(0) && (key.is_none() || !streamed) {
+        let message = "to resume, repeat a streamed request with the same `Idempotency-Key`";
+        return Err(ApiError::invalid(LAST_EVENT_ID, message));
+    }
+    let model = gateway.model_for(&request).await?;
+    let stream =
+        key.map_or_else(|| gateway.upstream.fresh_id(), |key| keyed_stream(caller.id, key));
+    let options =
+        StreamOptions { stream, repeatable: key.is_some(), seen, ..StreamOptions::default() };
+    let mut reply = gateway.open(caller, request, options).await?;
+
+    let stream_headers = headers::stream_headers(&reply.opened);
+    let encoder = CompletionEncoder::new(endpoint, stream, &reply.opened, model, output);
+    if streamed {
+        return Ok((stream_headers, sse::respond(reply, encoder)).into_response());
+    }
+    let (steps, end) = reply.whole().await;
+    let json = [(header::CONTENT_TYPE, "application/json")];
+    Ok((stream_headers, json, encoder.whole(&steps, end?)).into_response())
+}
+
+/// `DELETE` on either path: ends the stream of an `Idempotency-Key`, and erases it.
+pub(crate) async fn erase(
+    State(gateway): State<Arc<Gateway>>,
+    Caller { id: caller, .. }: Caller,
+    headers: HeaderMap,
+) -> Result<StatusCode, ApiError> {
+    let key = idempotency_key(&headers)?.ok_or_else(|| {
+        ApiError::invalid(IDEMPOTENCY_KEY, "send the `Idempotency-Key` of the stream to erase")
+    })?;
+    gateway.upstream.erase(keyed_stream(caller, key)).await?;
+    Ok(StatusCode::NO_CONTENT)
+}

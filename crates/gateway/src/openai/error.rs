@@ -1,0 +1,100 @@
+//! Errors, in the shape that OpenAI's clients read.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use protocol::serving::Refusal;
+use serde_json::{Value, json};
+
+use crate::upstream::StreamError;
+
+/// Why a request was not served.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{message}")]
+pub struct ApiError {
+    status: StatusCode,
+    code: &'static str,
+    field: Option<String>,
+    message: String,
+    retry_after: Option<Duration>,
+}
+
+impl ApiError {
+    pub(crate) fn new(status: StatusCode, code: &'static str, message: impl ToString) -> Self {
+        Self { status, code, field: None, message: message.to_string(), retry_after: None }
+    }
+
+    /// The request's `field` is wrong, in the way that `message` says.
+    pub(crate) fn invalid(field: &str, message: impl ToString) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, "invalid_value", message).about(field)
+    }
+
+    pub(crate) fn unsupported(field: &str) -> Self {
+        let message = format!("`{field}` is not supported; leave it out");
+        Self::new(StatusCode::BAD_REQUEST, "unsupported_parameter", message).about(field)
+    }
+
+    pub(crate) fn over_quota(message: impl ToString, wait: Duration) -> Self {
+        Self::new(StatusCode::TOO_MANY_REQUESTS, "rate_limit_exceeded", message).retry_after(wait)
+    }
+
+    pub(crate) fn about(self, field: &str) -> Self {
+        Self { field: Some(field.to_owned()), ..self }
+    }
+
+    pub(crate) fn retry_after(self, wait: Duration) -> Self {
+        Self { retry_after: Some(wait), ..self }
+    }
+
+    /// The body that tells a client of it.
+    pub fn to_json(&self) -> Value {
+        let kind = match self.status {
+            StatusCode::TOO_MANY_REQUESTS => "rate_limit_error",
+            status if status.is_server_error() => "server_error",
+            _ => "invalid_request_error",
+        };
+        json!({"error": {"message": self.message, "type": kind, "param": self.field, "code": self.code}})
+    }
+}
+
+impl From<Refusal> for ApiError {
+    fn from(refusal: Refusal) -> Self {
+        let error = |status, code| Self::new(status, code, &refusal);
+        match &refusal {
+            Refusal::Invalid { field, message } => Self::invalid(field, message),
+            // Not 409, which OpenAI's SDKs retry.
+            Refusal::Conflict => error(StatusCode::UNPROCESSABLE_ENTITY, "idempotency_key_reused")
+                .about("Idempotency-Key"),
+            Refusal::Erased => error(StatusCode::GONE, "stream_erased"),
+            Refusal::Full { retry_after } => {
+                error(StatusCode::TOO_MANY_REQUESTS, "service_full").retry_after(*retry_after)
+            }
+            Refusal::OverQuota { .. } => Self::over_quota(&refusal, Duration::from_secs(1)),
+            Refusal::Unavailable => error(StatusCode::SERVICE_UNAVAILABLE, "service_unavailable")
+                .retry_after(Duration::from_secs(1)),
+        }
+    }
+}
+
+impl From<StreamError> for ApiError {
+    fn from(broken: StreamError) -> Self {
+        let (status, code) = match broken {
+            StreamError::Cancelled => (StatusCode::GONE, "stream_cancelled"),
+            StreamError::Erased => (StatusCode::GONE, "stream_erased"),
+            StreamError::Contradicted => (StatusCode::BAD_GATEWAY, "stream_contradicted"),
+        };
+        Self::new(status, code, broken)
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let seconds = self.retry_after.map(|wait| wait.as_secs_f64().ceil().max(1.0));
+        let retry_after = seconds.map(|seconds| [(header::RETRY_AFTER, seconds.to_string())]);
+        let challenge = (self.status == StatusCode::UNAUTHORIZED)
+            .then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
+        (self.status, retry_after, challenge, Json(self.to_json())).into_response()
+    }
+}

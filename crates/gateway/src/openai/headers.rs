@@ -1,0 +1,46 @@
+//! The headers that the three APIs share.
+
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, HeaderValue, header};
+use protocol::Position;
+use protocol::serving::Opened;
+
+use crate::ApiError;
+
+pub(crate) const IDEMPOTENCY_KEY: &str = "Idempotency-Key";
+pub(crate) const LAST_EVENT_ID: &str = "Last-Event-ID";
+const MAX_KEY_BYTES: usize = 255;
+
+pub(crate) fn bearer_token(request: &Parts) -> Option<&str> {
+    let credentials = request.headers.get(header::AUTHORIZATION)?.to_str().ok()?;
+    let (scheme, token) = credentials.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
+}
+
+pub(crate) fn idempotency_key(headers: &HeaderMap) -> Result<Option<&[u8]>, ApiError> {
+    match headers.get(IDEMPOTENCY_KEY).map(HeaderValue::as_bytes) {
+        Some(key) if key.is_empty() || key.len() > MAX_KEY_BYTES => {
+            let message = format!("`{IDEMPOTENCY_KEY}` must be 1 to {MAX_KEY_BYTES} bytes long");
+            Err(ApiError::invalid(IDEMPOTENCY_KEY, message))
+        }
+        key => Ok(key),
+    }
+}
+
+pub(crate) fn last_event_id(headers: &HeaderMap) -> Result<Position, ApiError> {
+    let Some(id) = headers.get(LAST_EVENT_ID).filter(|id| !id.is_empty()) else {
+        return Ok(Position(0));
+    };
+    id.to_str().ok().and_then(|id| id.parse().ok()).map(Position).ok_or_else(|| {
+        ApiError::invalid(LAST_EVENT_ID, format!("`{LAST_EVENT_ID}` must be an event's `id`"))
+    })
+}
+
+/// The headers of every answer about a stream.
+pub(crate) fn stream_headers(opened: &Opened) -> [(&'static str, String); 3] {
+    [
+        ("x-draftmesh-seed", opened.seed.to_string()),
+        ("x-draftmesh-anchor", opened.owner.0.to_string()),
+        ("cache-control", "no-store".to_owned()),
+    ]
+}

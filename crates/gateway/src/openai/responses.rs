@@ -1,0 +1,185 @@
+//! The Responses API, for text. A response is a stream in the ledger, and nothing else.
+
+mod events;
+mod id;
+mod object;
+mod stored;
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{FromRequestParts, Path, Query, State};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Response};
+use protocol::StreamId;
+use protocol::serving::{Errand, Refusal};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use self::events::ResponseEvents;
+use self::id::ResponseId;
+use self::object::{Ending, ResponseHead};
+use self::stored::StoredSettings;
+use crate::ApiError;
+use crate::auth::Caller;
+use crate::limits::body;
+use crate::openai::fields::{self, Field};
+use crate::openai::headers::{idempotency_key, stream_headers};
+use crate::openai::request::{ChatRequest, Endpoint};
+use crate::openai::sse;
+use crate::state::Gateway;
+use crate::upstream::{Reply, StreamError, StreamOptions};
+
+/// `POST /v1/responses`.
+pub(crate) async fn create(
+    State(gateway): State<Arc<Gateway>>,
+    caller: Caller,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Response, ApiError> {
+    let (request, label) = read_request(&body::read(body).await?)?;
+    let (streamed, background) = (request.streamed, label.background);
+    let key = idempotency_key(&headers)?;
+    let model = gateway.model_for(&request).await?;
+    let name = ResponseId::new(&gateway.upstream, caller.id, key);
+    let options = StreamOptions {
+        stream: name.stream(caller.id),
+        repeatable: key.is_some(),
+        background,
+        unstored: !label.store,
+        label: label.encode()?,
+        ..StreamOptions::default()
+    };
+    let reply = gateway.open(caller, request, options).await?;
+
+    let head = ResponseHead { name, model, label, opened: reply.opened.clone() };
+    let stream_headers = stream_headers(&head.opened);
+    let response = if streamed {
+        sse::respond(reply, ResponseEvents::new(head, 0))
+    } else if background && !head.opened.ended {
+        Json(head.in_progress()).into_response()
+    } else {
+        read_to_end(reply, &head).await?.into_response()
+    };
+    Ok((stream_headers, response).into_response())
+}
+
+fn read_request(body: &[u8]) -> Result<(ChatRequest, StoredSettings), ApiError> {
+    let body = fields::parse(body)?;
+    let request = ChatRequest::read(&Field::top(&body), Endpoint::Responses)?;
+    let label = StoredSettings::read(&Field::top(&body), &request.chat)?;
+    Ok((request, label))
+}
+
+/// The query of a retrieval.
+#[derive(Deserialize)]
+pub(crate) struct Retrieval {
+    #[serde(default)]
+    stream: bool,
+    starting_after: Option<u32>,
+}
+
+/// `GET /v1/responses/{id}`.
+pub(crate) async fn retrieve(
+    stored: StoredResponse,
+    query: Result<Query<Retrieval>, QueryRejection>,
+) -> Result<Response, ApiError> {
+    let Query(query) = query.map_err(|rejection| {
+        let message = rejection.body_text();
+        let field = if message.contains("starting_after") { "starting_after" } else { "stream" };
+        ApiError::invalid(field, message)
+    })?;
+    let head = stored.errand(Errand::Find).await?;
+    if !query.stream {
+        return stored.describe(head).await;
+    }
+    let seen = query.starting_after.map_or(0, |last| u64::from(last) + 1);
+    let total = events::events_so_far(&head.opened);
+    if seen > total {
+        let message = format!("this response's latest event is number {}", total - 1);
+        return Err(ApiError::invalid("starting_after", message));
+    }
+    let (stream_headers, reply) = (stream_headers(&head.opened), stored.reread(&head));
+    Ok((stream_headers, sse::respond(reply, ResponseEvents::new(head, seen))).into_response())
+}
+
+/// `POST /v1/responses/{id}/cancel`.
+pub(crate) async fn cancel(stored: StoredResponse) -> Result<Response, ApiError> {
+    let mut head = stored.errand(Errand::Find).await?;
+    if !head.opened.ended {
+        head = stored.errand(Errand::Cancel).await?;
+    }
+    stored.describe(head).await
+}
+
+/// `DELETE /v1/responses/{id}`.
+pub(crate) async fn delete(stored: StoredResponse) -> Result<Json<Value>, ApiError> {
+    stored.errand(Errand::Find).await?;
+    stored.gateway.upstream.erase(stored.stream).await?;
+    Ok(Json(json!({"id": stored.name.to_string(), "object": "response", "deleted": true})))
+}
+
+/// The response that a path names for a caller. The ledger has yet to say whether it exists.
+pub(crate) struct StoredResponse {
+    gateway: Arc<Gateway>,
+    name: ResponseId,
+    stream: StreamId,
+}
+
+impl FromRequestParts<Arc<Gateway>> for StoredResponse {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(
+        request: &mut Parts,
+        gateway: &Arc<Gateway>,
+    ) -> Result<Self, ApiError> {
+        let caller = Caller::from_request_parts(request, gateway).await?;
+        let id = Path::<String>::from_request_parts(request, gateway).await;
+        let name = id.ok().and_then(|id| ResponseId::parse(&id)).ok_or_else(not_found)?;
+        Ok(Self { gateway: gateway.clone(), name, stream: name.stream(caller.id) })
+    }
+}
+
+impl StoredResponse {
+    async fn errand(&self, errand: Errand) -> Result<ResponseHead, ApiError> {
+        let opened = match self.gateway.upstream.errand(self.stream, errand).await {
+            Err(Refusal::Erased) => return Err(not_found()),
+            outcome => outcome?,
+        };
+        let label =
+            protocol::decode::<StoredSettings>(&opened.label).ok().filter(|label| label.store);
+        let label = label.ok_or_else(not_found)?;
+        Ok(ResponseHead { name: self.name, model: self.gateway.model(None).await?, label, opened })
+    }
+
+    fn reread(&self, head: &ResponseHead) -> Reply {
+        self.gateway.upstream.reread(self.stream, head.opened.clone(), &head.label.stop)
+    }
+
+    /// The response as it stands. One that is running shows no text, so that polling is cheap.
+    async fn describe(&self, head: ResponseHead) -> Result<Response, ApiError> {
+        let response = if head.opened.ended {
+            let whole = read_to_end(self.reread(&head), &head).await;
+            whole.map_err(|broken| {
+                if broken == StreamError::Erased { not_found() } else { broken.into() }
+            })?
+        } else {
+            Json(head.in_progress())
+        };
+        Ok((stream_headers(&head.opened), response).into_response())
+    }
+}
+
+async fn read_to_end(mut reply: Reply, head: &ResponseHead) -> Result<Json<Value>, StreamError> {
+    let (steps, end) = reply.whole().await;
+    let text: String = steps.into_iter().map(|step| step.text).collect();
+    Ok(Json(head.ended(&text, Ending::of(end)?)))
+}
+
+fn not_found() -> ApiError {
+    let message = "this API key has no such response; it may have been deleted, or have expired";
+    ApiError::new(StatusCode::NOT_FOUND, "response_not_found", message)
+}

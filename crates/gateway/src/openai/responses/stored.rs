@@ -1,0 +1,56 @@
+//! What the ledger keeps of a request, so that any gateway can describe its response.
+
+use std::collections::BTreeMap;
+
+use model::Chat;
+use serde::{Deserialize, Serialize};
+
+use crate::ApiError;
+use crate::openai::fields::Field;
+
+/// Every anchor holds every label for as long as its response is kept.
+const MAX_BYTES: usize = 1024;
+
+/// The settings that a response repeats. The input and instructions are not among them: the ledger
+/// forgets a prompt when its reply ends.
+#[derive(Serialize, Deserialize)]
+pub(super) struct StoredSettings {
+    pub(super) temperature: f32,
+    pub(super) top_p: f32,
+    pub(super) max_output_tokens: Option<u32>,
+    pub(super) background: bool,
+    pub(super) store: bool,
+    pub(super) metadata: BTreeMap<String, String>,
+    /// A gateway that reads the tokens again must cut the text where the first did.
+    pub(super) stop: Vec<String>,
+}
+
+impl StoredSettings {
+    pub(super) fn read(body: &Field, chat: &Chat) -> Result<Self, ApiError> {
+        let background = body.flag("background")?;
+        let store = body.get("store").is_none() || body.flag("store")?;
+        if background && !store {
+            return Err(body.required("store").must_be("true for a background response"));
+        }
+        let metadata = |field: &Field| {
+            BTreeMap::deserialize(field.value).map_err(|_| field.must_be("an object of strings"))
+        };
+        Ok(Self {
+            temperature: chat.temperature,
+            top_p: chat.top_p,
+            max_output_tokens: chat.max_tokens,
+            background,
+            store,
+            metadata: body.optional("metadata", metadata)?.unwrap_or_default(),
+            stop: chat.stop.clone(),
+        })
+    }
+
+    pub(super) fn encode(&self) -> Result<Vec<u8>, ApiError> {
+        Some(protocol::encode(self)).filter(|bytes| bytes.len() <= MAX_BYTES).ok_or_else(|| {
+            let message =
+                format!("`metadata` and `stop` must together fit in about {MAX_BYTES} bytes");
+            ApiError::invalid(if self.metadata.is_empty() { "stop" } else { "metadata" }, message)
+        })
+    }
+}

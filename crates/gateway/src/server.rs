@@ -1,0 +1,156 @@
+//! The HTTP server: accepting clients, TLS, timeouts and graceful shutdown.
+
+use std::error::Error;
+use std::net::IpAddr;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::http::{Request, StatusCode};
+use http_body_util::BodyExt;
+use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::server::graceful::{GracefulShutdown, Watcher};
+use hyper_util::service::TowerToHyperService;
+use link::{Acceptor, Io, Listener};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use tokio_io_timeout::TimeoutStream;
+use tokio_util::sync::CancellationToken;
+
+use crate::limits::connections::{ClientConnection, ConnectionLimits};
+use crate::metrics::Metrics;
+use crate::{ApiError, Settings};
+
+/// Also how long an idle connection is kept.
+const HEADER_TIME_LIMIT: Duration = Duration::from_secs(30);
+/// A client that takes no byte for this long is disconnected.
+const STALL_TIME_LIMIT: Duration = Duration::from_secs(60);
+/// Bounds a request's headers, and what is buffered for a slow reader.
+const BUFFER_BYTES: usize = 64 << 10;
+/// Accepting fails when file descriptors have run out, which a retry at once will not cure.
+const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
+/// How many new connections may be accepted before those that they evict have closed.
+const OVERLAP: usize = 32;
+
+type Failure = Box<dyn Error + Send + Sync>;
+
+/// What every connection shares.
+struct Server {
+    tls: Acceptor,
+    behind_proxy: bool,
+    router: Router,
+    limits: Arc<ConnectionLimits>,
+    closed: CancellationToken,
+}
+
+/// Serves `router` until `stop` resolves, then lets running requests finish for a while.
+pub(crate) async fn serve(
+    mut listener: Box<dyn Listener>,
+    tls: Acceptor,
+    router: Router,
+    settings: &Settings,
+    metrics: &Metrics,
+    stop: impl Future<Output = ()>,
+) {
+    let (limits, closed) = (ConnectionLimits::new(settings), CancellationToken::new());
+    let server =
+        Arc::new(Server { tls, behind_proxy: settings.behind_proxy, router, limits, closed });
+    let mut stop = pin!(stop);
+    let shutdown = GracefulShutdown::new();
+    let mut connections = JoinSet::new();
+    loop {
+        metrics.connections.set(connections.len() as i64);
+        let has_room = connections.len() < settings.max_connections + OVERLAP;
+        tokio::select! {
+            biased;
+            () = &mut stop => break,
+            Some(ended) = connections.join_next() => ended.expect("no request causes a panic"),
+            accepted = listener.accept_from(), if has_room => match accepted {
+                Ok((io, from)) => {
+                    connections.spawn(server.clone().serve_connection(io, from, shutdown.watcher()));
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "could not accept a client");
+                    sleep(PAUSE_AFTER_FAILED_ACCEPT).await;
+                }
+            },
+        }
+    }
+    drop(listener);
+    server.closed.cancel();
+    if timeout(settings.drain, shutdown.shutdown()).await.is_err() {
+        tracing::warn!("stopping with replies unfinished; raise --drain to wait longer");
+    }
+}
+
+impl Server {
+    async fn serve_connection(self: Arc<Self>, io: Box<dyn Io>, from: IpAddr, shutdown: Watcher) {
+        let client = ClientConnection::new(self.limits.clone(), from);
+        let serving = async {
+            let handshake = timeout(HEADER_TIME_LIMIT, self.handshake(io, from));
+            let Some(accepted) = self.closed.run_until_cancelled(handshake).await else {
+                return Ok(());
+            };
+            let (io, router) = accepted??;
+            serve_http(io, router, &client, shutdown).await
+        };
+        tokio::select! {
+            biased;
+            ended = serving => if let Err(error) = ended {
+                tracing::debug!(%error, "a client's connection failed");
+            },
+            () = client.until_evicted() => tracing::debug!("evicted a client"),
+        }
+    }
+
+    async fn handshake(
+        &self,
+        io: Box<dyn Io>,
+        from: IpAddr,
+    ) -> Result<(Box<dyn Io>, Router), Failure> {
+        let mut io = TimeoutStream::new(io);
+        io.set_write_timeout(Some(STALL_TIME_LIMIT));
+        let (io, is_tls) = self.tls.accept_if_offered(Box::pin(io)).await?;
+        if is_tls || from.is_loopback() || self.behind_proxy {
+            Ok((io, self.router.clone()))
+        } else {
+            Ok((io, Router::new().fallback(async || use_https())))
+        }
+    }
+}
+
+fn use_https() -> ApiError {
+    let message = "use https://; plain HTTP is only for the gateway's own machine, unless it is \
+                   started with --behind-proxy";
+    ApiError::new(StatusCode::BAD_REQUEST, "https_required", message)
+}
+
+async fn serve_http(
+    io: impl Io,
+    router: Router,
+    client: &ClientConnection,
+    shutdown: Watcher,
+) -> Result<(), Failure> {
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(move |mut request: Request<_>| {
+        request.extensions_mut().insert(client.clone());
+        let (guard, answer) = (client.begin_request(), router.call(request));
+        // The request lasts as long as the response's body.
+        let with_guard = move |error| {
+            let _held = &guard;
+            error
+        };
+        async { answer.await.map(|response| response.map(|body| body.map_err(with_guard))) }
+    });
+    let connection = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(HEADER_TIME_LIMIT)
+        .max_buf_size(BUFFER_BYTES)
+        // The date would be the gateway's only use of the real clock.
+        .auto_date_header(false)
+        .serve_connection(TokioIo::new(io), service);
+    Ok(shutdown.watch(connection).await?)
+}

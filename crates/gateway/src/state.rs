@@ -1,0 +1,76 @@
+//! The state that every handler shares, and what all APIs do with it: name a model, and open a stream.
+
+use std::sync::Arc;
+
+use axum::http::StatusCode;
+use protocol::Position;
+use protocol::serving::Refusal;
+use secrets::Keyring;
+
+use crate::ApiError;
+use crate::auth::Caller;
+use crate::openai::request::ChatRequest;
+use crate::upstream::{OpenRequest, Reply, StreamOptions, Upstream};
+
+/// Stands for whichever model is served.
+const ANY_MODEL: &str = "default";
+
+/// What every route can reach.
+pub(crate) struct Gateway {
+    pub(crate) upstream: Arc<Upstream>,
+    pub(crate) keys: Keyring,
+    /// Whether patrons may do without a key.
+    pub(crate) patrons: bool,
+}
+
+impl Gateway {
+    /// The name of the model being served, provided that it is the one `wanted`.
+    pub(crate) async fn model(&self, wanted: Option<&str>) -> Result<String, ApiError> {
+        let served = self.upstream.model().await?;
+        if wanted.is_some_and(|wanted| wanted != served && wanted != ANY_MODEL) {
+            let message = format!("there is no such model; this service has `{served}`");
+            let error = ApiError::new(StatusCode::NOT_FOUND, "model_not_found", message);
+            return Err(error.about("model"));
+        }
+        Ok(served)
+    }
+
+    /// As [`model`](Self::model), for a request for a reply, which must name one.
+    pub(crate) async fn model_for(&self, request: &ChatRequest) -> Result<String, ApiError> {
+        let wanted = request.model.as_deref().ok_or_else(|| {
+            let message = format!("name a `model`; `{ANY_MODEL}` means whichever is served");
+            ApiError::invalid("model", message)
+        })?;
+        self.model(Some(wanted)).await
+    }
+
+    /// Starts or finds the stream that `request` asks for. Every API opens its streams here.
+    pub(crate) async fn open(
+        &self,
+        caller: Caller,
+        request: ChatRequest,
+        options: StreamOptions,
+    ) -> Result<Reply, ApiError> {
+        let ChatRequest { chat, names, privacy, .. } = request;
+        let Caller { id, at_once, permit, .. } = caller;
+        let (privacy, repeatable) = (privacy.max(caller.privacy), options.repeatable);
+        let open = OpenRequest {
+            caller: id,
+            at_once,
+            may_start: permit.may_start(),
+            chat,
+            privacy,
+            options,
+        };
+        let reply =
+            self.upstream.open(open, permit.clone()).await.map_err(|refusal| match refusal {
+                Refusal::Invalid { field, message } => names.error_for(&field, &message),
+                Refusal::Erased => permit.over_quota().unwrap_or_else(|| refusal.into()),
+                refusal => refusal.into(),
+            })?;
+        if repeatable && reply.opened.committed > Position(0) {
+            permit.recount_as_repeat();
+        }
+        Ok(reply)
+    }
+}

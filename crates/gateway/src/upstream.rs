@@ -1,0 +1,220 @@
+//! The gateway's side of its links to anchors: opening streams, and following them through failovers.
+//! Nothing here knows of HTTP.
+
+mod connection;
+mod discovery;
+mod reply;
+mod reports;
+mod retry;
+mod router;
+mod transcript;
+
+use std::num::NonZeroU32;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use link::Links;
+use model::Chat;
+use protocol::serving::{Errand, FromGateway, Opened, Opening, Refusal};
+use protocol::{Address, CallerId, Position, Privacy, StreamId};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+
+pub use reply::finish_reason;
+pub(crate) use reply::{Completion, Progress, Reply, Step};
+pub(crate) use transcript::StreamError;
+
+use self::router::AnchorRouter;
+use crate::Settings;
+use crate::metrics::Metrics;
+
+/// How long a new request waits for a quorum: several elections' worth.
+const QUORUM_TIMEOUT: Duration = Duration::from_secs(4);
+/// How often gaps are repaired and unawaited tickets forgotten.
+const SWEEP_EVERY: Duration = Duration::from_millis(100);
+
+/// A caller's request for a stream, whichever API it came through.
+pub(crate) struct OpenRequest {
+    pub(crate) caller: CallerId,
+    pub(crate) at_once: Option<NonZeroU32>,
+    /// If not, the stream must be there already.
+    pub(crate) may_start: bool,
+    pub(crate) chat: Chat,
+    pub(crate) privacy: Privacy,
+    pub(crate) options: StreamOptions,
+}
+
+/// What a stream is called, and how its caller may come back to it.
+#[derive(Default)]
+pub(crate) struct StreamOptions {
+    pub(crate) stream: StreamId,
+    /// The id comes from an idempotency key, so the caller can find the stream by retry again.
+    pub(crate) repeatable: bool,
+    /// It runs to its end whether or not anyone reads it.
+    pub(crate) background: bool,
+    /// It is erased as soon as its caller has all of it, or has gone.
+    pub(crate) unstored: bool,
+    /// Kept with the stream, for whichever gateway is asked about it.
+    pub(crate) label: Vec<u8>,
+    /// How much of the reply the caller has already.
+    pub(crate) seen: Position,
+}
+
+/// The cluster's streams, as this gateway can reach them.
+pub(crate) struct Upstream {
+    router: Mutex<AnchorRouter>,
+    seed: u64,
+    ids_made: AtomicU64,
+    requests_sent: AtomicUsize,
+    metrics: Arc<Metrics>,
+    /// The most messages that may wait for one anchor.
+    outbox_capacity: usize,
+}
+
+impl Upstream {
+    pub(crate) fn new(settings: &Settings, metrics: Arc<Metrics>) -> Self {
+        Self {
+            router: Mutex::new(AnchorRouter::new(settings.anchors.len(), metrics.clone())),
+            seed: settings.seed,
+            ids_made: AtomicU64::new(0),
+            requests_sent: AtomicUsize::new(0),
+            metrics,
+            // Every client's open, follow and cancel may fall on one anchor at once.
+            outbox_capacity: 4 * settings.max_connections,
+        }
+    }
+
+    /// Keeps a link to each of `anchors`, and to all that they name, for as long as the result is kept.
+    pub(crate) fn connect(self: &Arc<Self>, links: &Links, anchors: &[Address]) -> JoinSet<()> {
+        let mut tasks = JoinSet::new();
+        for (index, address) in anchors.iter().enumerate() {
+            tasks.spawn(connection::maintain(
+                self.clone(),
+                connection::ConnectionId(index),
+                links.clone(),
+                address.clone(),
+            ));
+        }
+        tasks.spawn(discovery::follow(self.clone(), links.clone()));
+        let upstream = self.clone();
+        tasks.spawn(async move {
+            loop {
+                sleep(SWEEP_EVERY).await;
+                upstream.router().repair_gaps();
+                upstream.router().sweep_tickets();
+            }
+        });
+        tasks
+    }
+
+    pub(crate) fn anchors_serving(&self) -> usize {
+        self.router().anchors_serving()
+    }
+
+    /// The name of the anchors' model. Waits only if no anchor has ever been heard from.
+    pub(crate) async fn model(&self) -> Result<String, Refusal> {
+        let mut model = self.router().model();
+        match timeout(QUORUM_TIMEOUT, model.wait_for(Option::is_some)).await {
+            Ok(Ok(model)) => model.clone().ok_or(Refusal::Unavailable),
+            _ => Err(Refusal::Unavailable),
+        }
+    }
+
+    /// An id that no gateway has made before.
+    pub(crate) fn fresh_id(&self) -> StreamId {
+        let number = self.ids_made.fetch_add(1, Ordering::Relaxed);
+        stream_id("draftmesh keyless stream", self.seed, &number.to_le_bytes())
+    }
+
+    /// Starts the stream that `request` describes, or finds it, and follows it.
+    ///
+    /// An opening outlives a client that hangs up, so it holds the client's `permit` until it is done.
+    pub(crate) async fn open(
+        self: &Arc<Self>,
+        request: OpenRequest,
+        permit: impl Send + 'static,
+    ) -> Result<Reply, Refusal> {
+        let upstream = self.clone();
+        // In a task of its own, so that if the client leaves meanwhile there is still a `Reply`
+        // to drop, which cancels the stream.
+        let opening = tokio::spawn(async move {
+            let _permit = permit;
+            upstream.open_and_follow(request).await
+        });
+        opening.await.unwrap_or(Err(Refusal::Unavailable))
+    }
+
+    async fn open_and_follow(self: Arc<Self>, request: OpenRequest) -> Result<Reply, Refusal> {
+        let asked = Instant::now();
+        let OpenRequest { caller, at_once, may_start, chat, privacy, options } = request;
+        let StreamOptions { stream, repeatable, background, unstored, label, seen } = options;
+        let resuming = seen > Position(0) || !may_start;
+        let opening =
+            Opening { stream, caller, at_once, chat, privacy, resuming, background, label };
+        let request = |ticket| FromGateway::Open { ticket, opening: opening.clone() };
+        let opened = retry::ask(&self, request, self.round_robin()).await;
+        if !repeatable && opened == Err(Refusal::Unavailable) {
+            // It may have been opened all the same.
+            self.router().cancel(stream);
+        }
+        let opened = opened?;
+        if seen > opened.committed {
+            let message = format!("this stream has only {} tokens so far", opened.committed);
+            return Err(Refusal::Invalid { field: "Last-Event-ID".to_owned(), message });
+        }
+        let transcript = self.router().follow(stream, opened.owner, repeatable || background);
+        let asked = (!resuming).then_some(asked);
+        let mut reply =
+            Reply::new(self, stream, &opening.chat.stop, opened, transcript, seen, asked);
+        reply.unstored = unstored;
+        Ok(reply)
+    }
+
+    /// Reads from its start a stream that an errand has found. Leaving does not cancel it.
+    pub(crate) fn reread(
+        self: &Arc<Self>,
+        stream: StreamId,
+        opened: Opened,
+        stop: &[String],
+    ) -> Reply {
+        let transcript = self.router().follow(stream, opened.owner, true);
+        Reply::new(self.clone(), stream, stop, opened, transcript, Position(0), None)
+    }
+
+    /// Ends a stream and has the ledger forget it, whether or not it was ever opened.
+    pub(crate) async fn erase(&self, stream: StreamId) -> Result<(), Refusal> {
+        match self.errand(stream, Errand::Erase).await {
+            Ok(_) | Err(Refusal::Erased) => Ok(()),
+            Err(refusal) => Err(refusal),
+        }
+    }
+
+    /// Runs an errand, and says what the ledger then holds of the stream.
+    pub(crate) async fn errand(&self, stream: StreamId, errand: Errand) -> Result<Opened, Refusal> {
+        let request = |ticket| FromGateway::Errand { ticket, stream, errand };
+        retry::ask(self, request, self.round_robin()).await
+    }
+
+    /// Spreads requests over the anchors.
+    fn round_robin(&self) -> usize {
+        self.requests_sent.fetch_add(1, Ordering::Relaxed)
+    }
+
+    fn router(&self) -> MutexGuard<'_, AnchorRouter> {
+        self.router.lock().expect("nothing panics while it holds the router")
+    }
+}
+
+/// The stream that a caller's idempotency key names. No other caller can name it.
+pub(crate) fn keyed_stream(caller: CallerId, key: &[u8]) -> StreamId {
+    stream_id("draftmesh keyed stream", caller.0, key)
+}
+
+/// An id that cannot be worked out without `scope` and `name`, and does not give them away.
+pub(crate) fn stream_id(kind: &str, scope: u64, name: &[u8]) -> StreamId {
+    let mut hasher = blake3::Hasher::new_derive_key(kind);
+    let mut id = [0; 16];
+    hasher.update(&scope.to_le_bytes()).update(name).finalize_xof().fill(&mut id);
+    StreamId(u128::from_le_bytes(id))
+}

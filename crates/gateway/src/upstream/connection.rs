@@ -1,0 +1,102 @@
+//! The connection to one anchor, dialled again whenever it breaks.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use link::{Error, Link, Links, Purpose};
+use protocol::serving::{FromGateway, Status, ToGateway};
+use protocol::{Address, AnchorId};
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+
+use super::Upstream;
+
+const REDIAL_AFTER: Duration = Duration::from_millis(100);
+/// An anchor that keeps its link alive but takes no message for this long is stuck.
+const SEND_TIME_LIMIT: Duration = Duration::from_secs(2);
+
+/// A connection's index in the router. Those in the gateway's settings come first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct ConnectionId(pub(super) usize);
+
+/// One connection to an anchor, and the status last heard on it.
+#[derive(Default)]
+pub(super) struct AnchorConnection {
+    pub(super) outbox: Option<mpsc::Sender<FromGateway>>,
+    pub(super) status: Option<Status>,
+}
+
+impl AnchorConnection {
+    /// The anchor at the other end, if it serves.
+    pub(super) fn serving(&self) -> Option<AnchorId> {
+        self.status.as_ref().filter(|status| status.serving).map(|status| status.anchor)
+    }
+
+    /// Never waits. If the message cannot be queued the link is closed, and what depended on it
+    /// is then asked of another.
+    pub(super) fn send(&mut self, message: FromGateway) {
+        self.outbox.take_if(|outbox| outbox.try_send(message).is_err());
+    }
+}
+
+/// Keeps one connection up, for ever.
+pub(super) async fn maintain(
+    upstream: Arc<Upstream>,
+    connection: ConnectionId,
+    links: Links,
+    address: Address,
+) {
+    let mut last_error = String::new();
+    loop {
+        let failure = match links.dial(&address, Purpose::Gateway).await {
+            Ok(link) => {
+                tracing::info!(address, "linked to an anchor");
+                last_error.clear();
+                let (outbox, queued) = mpsc::channel(upstream.outbox_capacity);
+                upstream.router().connected(connection, outbox);
+                let failure = pump(&upstream, connection, link, queued).await;
+                upstream.router().disconnected(connection);
+                failure
+            }
+            Err(failure) => failure,
+        };
+        let error = failure.to_string();
+        if error != last_error {
+            tracing::warn!(address, "no link to an anchor: {error}");
+            last_error = error;
+        }
+        sleep(REDIAL_AFTER).await;
+    }
+}
+
+/// Carries messages both ways until the link fails.
+async fn pump(
+    upstream: &Upstream,
+    connection: ConnectionId,
+    link: Link,
+    mut queued: mpsc::Receiver<FromGateway>,
+) -> Error {
+    let (mut sender, mut receiver) = link.split::<FromGateway, ToGateway>();
+    let receiving = async {
+        loop {
+            match receiver.recv().await {
+                Ok(message) => upstream.router().handle(connection, message),
+                Err(failure) => return failure,
+            }
+        }
+    };
+    let sending = async {
+        while let Some(message) = queued.recv().await {
+            let sent = timeout(SEND_TIME_LIMIT, sender.send(&message)).await;
+            if let Err(failure) = sent.unwrap_or(Err(Error::Silent)) {
+                return failure;
+            }
+        }
+        Error::Closed
+    };
+    tokio::select! {
+        biased;
+        failure = sending => failure,
+        failure = receiving => failure,
+    }
+}

@@ -1,0 +1,50 @@
+//! Discovering the anchors that are not in the gateway's settings.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use link::Links;
+use protocol::Address;
+use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
+
+use super::{Upstream, connection};
+
+/// Keeps a connection to each anchor that the others name, until they no longer do.
+pub(super) async fn follow(upstream: Arc<Upstream>, links: Links) {
+    let mut wanted = upstream.router().discovered();
+    let mut kept = BTreeMap::<Address, CancellationToken>::new();
+    let mut connections = JoinSet::new();
+    while wanted.changed().await.is_ok() {
+        let addresses = wanted.borrow_and_update().clone();
+        for (_, unwanted) in kept.extract_if(.., |address, _| !addresses.contains(address)) {
+            unwanted.cancel();
+        }
+        while connections.try_join_next().is_some() {}
+        for address in addresses {
+            kept.entry(address).or_insert_with_key(|address| {
+                let unwanted = CancellationToken::new();
+                connections.spawn(keep(
+                    upstream.clone(),
+                    links.clone(),
+                    address.clone(),
+                    unwanted.clone(),
+                ));
+                unwanted
+            });
+        }
+    }
+}
+
+async fn keep(
+    upstream: Arc<Upstream>,
+    links: Links,
+    address: Address,
+    unwanted: CancellationToken,
+) {
+    let connection = upstream.router().add_connection();
+    unwanted
+        .run_until_cancelled(connection::maintain(upstream.clone(), connection, links, address))
+        .await;
+    upstream.router().remove_connection(connection);
+}

@@ -1,0 +1,174 @@
+//! One client's reading of a stream: incremental detokenization, as fast as that client reads.
+
+use std::sync::Arc;
+
+use model::{Finish, ReplyText, Token};
+use protocol::serving::{DraftCounts, Opened};
+use protocol::{Position, StreamId};
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use super::Upstream;
+use super::transcript::{StreamError, Transcript};
+
+/// Keeps each write to a client who is far behind to a modest size.
+const MAX_STEPS: usize = 128;
+
+/// A stream being read. Dropping it lets the stream go, or cancels it if no one can come back.
+pub(crate) struct Reply {
+    stream: StreamId,
+    pub(crate) opened: Opened,
+    /// Dropping it also erases the stream.
+    pub(super) unstored: bool,
+    upstream: Arc<Upstream>,
+    transcript: watch::Receiver<Transcript>,
+    text: ReplyText,
+    /// How much of the transcript has gone through `text`.
+    read: Position,
+    /// Tokens up to here are read only to learn what text they held back.
+    seen: Position,
+    /// Only for a first reading, since a replay's TTFT and TPOT say nothing about the cluster.
+    asked: Option<Instant>,
+    /// When the first token and the latest were read.
+    times: Option<(Instant, Instant)>,
+}
+
+/// One token and the text that it settles. These depend on the reply's tokens and stop strings
+/// alone, never on how the tokens arrived or where a client resumed.
+pub(crate) struct Step {
+    /// The number of tokens up to and including this one.
+    pub(crate) position: Position,
+    pub(crate) token: Token,
+    pub(crate) text: String,
+}
+
+/// How a whole reply ended.
+#[derive(Clone, Copy)]
+pub(crate) struct Completion {
+    pub(crate) tokens: Position,
+    pub(crate) finish: Finish,
+    pub(crate) drafts: DraftCounts,
+}
+
+/// What the API and the metrics call a way to finish.
+pub fn finish_reason(finish: Finish) -> &'static str {
+    match finish {
+        Finish::Stop => "stop",
+        Finish::Length => "length",
+    }
+}
+
+/// What was ready together.
+pub(crate) struct Progress {
+    pub(crate) steps: Vec<Step>,
+    /// Set if nothing follows. A completion comes with the last step, unless that was seen before.
+    pub(crate) end: Option<Result<Completion, StreamError>>,
+}
+
+impl Reply {
+    pub(super) fn new(
+        upstream: Arc<Upstream>,
+        stream: StreamId,
+        stop: &[String],
+        opened: Opened,
+        transcript: watch::Receiver<Transcript>,
+        seen: Position,
+        asked: Option<Instant>,
+    ) -> Self {
+        Self {
+            stream,
+            opened,
+            unstored: false,
+            upstream,
+            transcript,
+            text: ReplyText::new(stop),
+            read: Position(0),
+            seen,
+            asked,
+            times: None,
+        }
+    }
+
+    /// Waits, through any outage, for new tokens or the end. Cancelling this loses nothing.
+    pub(crate) async fn next(&mut self) -> Progress {
+        loop {
+            let read = self.read;
+            let news =
+                |transcript: &Transcript| transcript.length() > read || transcript.end().is_some();
+            drop(self.transcript.wait_for(news).await.expect("a follow lasts until it ends"));
+            let progress = self.decode_new();
+            if !progress.steps.is_empty() || progress.end.is_some() {
+                self.measure(&progress);
+                return progress;
+            }
+        }
+    }
+
+    /// Waits for the end, and returns all that had not been read.
+    pub(crate) async fn whole(&mut self) -> (Vec<Step>, Result<Completion, StreamError>) {
+        let mut all_steps = Vec::new();
+        loop {
+            let Progress { steps, end } = self.next().await;
+            all_steps.extend(steps);
+            if let Some(end) = end {
+                return (all_steps, end);
+            }
+        }
+    }
+
+    fn decode_new(&mut self) -> Progress {
+        let transcript = self.transcript.borrow();
+        let mut steps = Vec::new();
+        for piece in transcript.pieces()[self.read.index()..].iter().take(MAX_STEPS) {
+            self.read = self.read + 1;
+            let text = self.text.push(&piece.bytes);
+            if self.read > self.seen {
+                steps.push(Step { position: self.read, token: piece.token, text });
+            }
+        }
+        let end = transcript.end().filter(|_| self.read == transcript.length());
+        if let (Some(Ok(_)), Some(last)) = (end, steps.last_mut()) {
+            last.text += &self.text.finish();
+        }
+        let completion = |(finish, drafts)| Completion { tokens: self.read, finish, drafts };
+        Progress { steps, end: end.map(|end| end.map(completion)) }
+    }
+
+    fn measure(&mut self, progress: &Progress) {
+        let metrics = &self.upstream.metrics;
+        metrics.tokens.inc_by(progress.steps.len() as u64);
+        match progress.end {
+            Some(Ok(Completion { finish, .. })) => {
+                metrics.finished.get_or_create(&[("finished_reason", finish_reason(finish))]).inc();
+            }
+            Some(Err(_)) => _ = metrics.broken.inc(),
+            None => {}
+        }
+        let Some(asked) = self.asked.filter(|_| !progress.steps.is_empty()) else { return };
+        let now = Instant::now();
+        let (first, latest) = self.times.unwrap_or((now, now));
+        match self.times.replace((first, now)) {
+            None => metrics.ttft.observe((now - asked).as_secs_f64()),
+            Some(_) => metrics.inter_token_latency.observe((now - latest).as_secs_f64()),
+        }
+        if let Some(Ok(Completion { tokens, .. })) = progress.end {
+            metrics.e2e_latency.observe((now - asked).as_secs_f64());
+            if let Some(mean) = (now - first).checked_div(tokens.0 - 1) {
+                metrics.tpot.observe(mean.as_secs_f64());
+            }
+        }
+    }
+}
+
+impl Drop for Reply {
+    fn drop(&mut self) {
+        self.upstream.router().leave(self.stream, &self.transcript);
+        // Without a runtime, or a quorum, it is erased when the ledger's retention ends.
+        if self.unstored
+            && let Ok(runtime) = tokio::runtime::Handle::try_current()
+        {
+            let (upstream, stream) = (self.upstream.clone(), self.stream);
+            runtime.spawn(async move { upstream.erase(stream).await });
+        }
+    }
+}

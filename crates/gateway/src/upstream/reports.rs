@@ -1,0 +1,26 @@
+//! Asking every anchor for its report.
+
+use std::time::Duration;
+
+use protocol::report::Report;
+use tokio::time::timeout;
+
+use super::Upstream;
+
+/// An anchor that has not answered by now is left out.
+const TIMEOUT: Duration = Duration::from_millis(1500);
+
+impl Upstream {
+    /// The reports of the anchors that answer, listing only peers whose names hold `named`.
+    pub(crate) async fn survey(&self, named: &str) -> Vec<Report> {
+        let mut answers = self.router().survey(named);
+        let mut reports = Vec::new();
+        let gather = async {
+            while let Some(report) = answers.recv().await {
+                reports.push(report);
+            }
+        };
+        timeout(TIMEOUT, gather).await.ok();
+        reports
+    }
+}

@@ -1,0 +1,56 @@
+//! Retries and hedged requests to the ledger, across anchors.
+//!
+//! Every attempt names the same stream, so any number of them do what one does.
+
+use std::time::Duration;
+
+use protocol::serving::{FromGateway, Opened, Refusal};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::{QUORUM_TIMEOUT, Upstream};
+
+/// An anchor that takes this long may be paused, so another is asked as well.
+const HEDGE_AFTER: Duration = Duration::from_millis(250);
+/// The pause after an anchor finds no quorum, or when there is none to ask.
+const RETRY_AFTER: Duration = Duration::from_millis(25);
+/// When it is the ledger that is slow, more attempts only slow it further.
+const MAX_UNANSWERED: usize = 3;
+
+/// Asks the anchors in round_robin, from the `first`, until one gives a definite answer or time runs out.
+/// `request` is given each attempt's ticket.
+pub(super) async fn ask(
+    upstream: &Upstream,
+    request: impl Fn(u64) -> FromGateway,
+    first: usize,
+) -> Result<Opened, Refusal> {
+    timeout(QUORUM_TIMEOUT, retry(upstream, request, first))
+        .await
+        .unwrap_or(Err(Refusal::Unavailable))
+}
+
+async fn retry(
+    upstream: &Upstream,
+    request: impl Fn(u64) -> FromGateway,
+    mut next: usize,
+) -> Result<Opened, Refusal> {
+    let (answer, mut answers) = mpsc::channel(MAX_UNANSWERED);
+    let mut unanswered = Vec::new();
+    loop {
+        let mut next_attempt = Instant::now() + RETRY_AFTER;
+        if unanswered.len() < MAX_UNANSWERED
+            && let Some(connection) = upstream.router().ask(&request, next, &unanswered, &answer)
+        {
+            unanswered.push(connection);
+            next = connection.0 + 1;
+            next_attempt = Instant::now() + HEDGE_AFTER;
+        }
+        while let Ok(Some((connection, outcome))) = timeout_at(next_attempt, answers.recv()).await {
+            if outcome != Err(Refusal::Unavailable) {
+                return outcome;
+            }
+            unanswered.retain(|&asked| asked != connection);
+            next_attempt = next_attempt.min(Instant::now() + RETRY_AFTER);
+        }
+    }
+}

@@ -1,0 +1,338 @@
+//! Which anchor each request and each followed stream goes through. Nothing here waits.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use protocol::report::Report;
+use protocol::serving::{Delivery, FromGateway, Opened, Refusal, Status, ToGateway};
+use protocol::{Address, AnchorId, StreamId};
+use tokio::sync::{mpsc, watch};
+
+use super::connection::{AnchorConnection, ConnectionId};
+use super::transcript::{Merge, StreamError, Transcript};
+use crate::metrics::Metrics;
+
+/// What became of one attempt to ask the ledger.
+pub(super) type Answer = (ConnectionId, Result<Opened, Refusal>);
+
+pub(super) struct AnchorRouter {
+    connections: Vec<AnchorConnection>,
+    /// Places in `connections` that are not in use.
+    vacant: Vec<ConnectionId>,
+    /// For each connection in the settings, the anchor that last answered on it.
+    configured: Vec<Option<AnchorId>>,
+    /// The cluster's anchors, as one of them last listed them.
+    listed: BTreeMap<AnchorId, Address>,
+    /// The addresses of those that no connection in the settings leads to.
+    discovered: watch::Sender<BTreeSet<Address>>,
+    /// Only streams that have not ended.
+    follows: BTreeMap<StreamId, Follow>,
+    /// Each is answered exactly once: by its anchor, or for it when its connection goes down.
+    tickets: BTreeMap<u64, (ConnectionId, mpsc::Sender<Answer>)>,
+    /// Where each awaited report is to go.
+    surveys: BTreeMap<u64, (ConnectionId, mpsc::Sender<Report>)>,
+    next_ticket: u64,
+    model: watch::Sender<Option<String>>,
+    metrics: Arc<Metrics>,
+}
+
+/// One stream, followed once for all the clients who read it here.
+struct Follow {
+    transcript: watch::Sender<Transcript>,
+    readers: usize,
+    /// Whether a client who has left could come back.
+    resumable: bool,
+    owner: AnchorId,
+    /// The connection that was last asked for its tokens, if that is still up.
+    via: Option<ConnectionId>,
+    /// The last delivery began beyond the end of the transcript.
+    gap: bool,
+}
+
+impl AnchorRouter {
+    pub(super) fn new(anchors: usize, metrics: Arc<Metrics>) -> Self {
+        Self {
+            connections: (0..anchors).map(|_| AnchorConnection::default()).collect(),
+            vacant: Vec::new(),
+            configured: vec![None; anchors],
+            listed: BTreeMap::new(),
+            discovered: watch::Sender::default(),
+            follows: BTreeMap::new(),
+            tickets: BTreeMap::new(),
+            surveys: BTreeMap::new(),
+            next_ticket: 0,
+            model: watch::Sender::new(None),
+            metrics,
+        }
+    }
+
+    pub(super) fn model(&self) -> watch::Receiver<Option<String>> {
+        self.model.subscribe()
+    }
+
+    pub(super) fn anchors_serving(&self) -> usize {
+        self.connections.iter().filter_map(AnchorConnection::serving).collect::<BTreeSet<_>>().len()
+    }
+
+    pub(super) fn discovered(&self) -> watch::Receiver<BTreeSet<Address>> {
+        let mut discovered = self.discovered.subscribe();
+        discovered.mark_changed();
+        discovered
+    }
+
+    pub(super) fn add_connection(&mut self) -> ConnectionId {
+        self.vacant.pop().unwrap_or_else(|| {
+            self.connections.push(AnchorConnection::default());
+            ConnectionId(self.connections.len() - 1)
+        })
+    }
+
+    pub(super) fn remove_connection(&mut self, connection: ConnectionId) {
+        self.disconnected(connection);
+        self.vacant.push(connection);
+    }
+
+    pub(super) fn connected(
+        &mut self,
+        connection: ConnectionId,
+        outbox: mpsc::Sender<FromGateway>,
+    ) {
+        self.connections[connection.0].outbox = Some(outbox);
+    }
+
+    pub(super) fn disconnected(&mut self, connection: ConnectionId) {
+        self.connections[connection.0] = AnchorConnection::default();
+        for (_, (_, answers)) in self.tickets.extract_if(.., |_, (asked, _)| *asked == connection) {
+            answers.try_send((connection, Err(Refusal::Unavailable))).ok();
+        }
+        self.surveys.retain(|_, (asked, _)| *asked != connection);
+        for follow in self.follows.values_mut() {
+            follow.via.take_if(|via| *via == connection);
+        }
+        self.reroute();
+    }
+
+    pub(super) fn handle(&mut self, connection: ConnectionId, message: ToGateway) {
+        match message {
+            ToGateway::Status(status) => self.handle_status(connection, status),
+            ToGateway::Answer { ticket, outcome } => {
+                if let Some((asked, answers)) = self.tickets.remove(&ticket) {
+                    answers.try_send((asked, outcome)).ok();
+                }
+            }
+            ToGateway::Report { ticket, report } => {
+                if let Some((_, reports)) = self.surveys.remove(&ticket) {
+                    reports.try_send(*report).ok();
+                }
+            }
+            ToGateway::Deliveries(deliveries) => {
+                deliveries.into_iter().for_each(|delivery| self.deliver(delivery));
+            }
+            ToGateway::Anchors(listed) => {
+                self.listed = listed;
+                self.update_discovered();
+            }
+            ToGateway::Gone(stream) => {
+                if self.follows.get(&stream).is_some_and(|follow| follow.via == Some(connection)) {
+                    self.abort(stream, StreamError::Erased);
+                }
+            }
+        }
+    }
+
+    /// Sends `request` on the first serving connection from `first` onward that is not `busy`.
+    pub(super) fn ask(
+        &mut self,
+        request: impl Fn(u64) -> FromGateway,
+        first: usize,
+        busy: &[ConnectionId],
+        answers: &mpsc::Sender<Answer>,
+    ) -> Option<ConnectionId> {
+        let connection =
+            serving(&self.connections, first).find(|connection| !busy.contains(connection))?;
+        let ticket = self.next_ticket;
+        self.next_ticket += 1;
+        self.tickets.insert(ticket, (connection, answers.clone()));
+        self.connections[connection.0].send(request(ticket));
+        Some(connection)
+    }
+
+    /// Asks on every connection that is up. The channel closes when no more reports can come.
+    pub(super) fn survey(&mut self, named: &str) -> mpsc::Receiver<Report> {
+        let (reports, answers) = mpsc::channel(self.connections.len().max(1));
+        for (index, connection) in self.connections.iter_mut().enumerate() {
+            if connection.outbox.is_some() {
+                let ticket = self.next_ticket;
+                self.next_ticket += 1;
+                self.surveys.insert(ticket, (ConnectionId(index), reports.clone()));
+                connection.send(FromGateway::Survey { ticket, named: named.to_owned() });
+            }
+        }
+        answers
+    }
+
+    /// Forgets the tickets that no one waits for any more.
+    pub(super) fn sweep_tickets(&mut self) {
+        self.tickets.retain(|_, (_, answers)| !answers.is_closed());
+        self.surveys.retain(|_, (_, reports)| !reports.is_closed());
+    }
+
+    /// Adds a reader to a stream. It must later [`leave`](Self::leave).
+    pub(super) fn follow(
+        &mut self,
+        stream: StreamId,
+        owner: AnchorId,
+        resumable: bool,
+    ) -> watch::Receiver<Transcript> {
+        let follow = self.follows.entry(stream).or_insert_with(|| Follow {
+            transcript: watch::Sender::default(),
+            readers: 0,
+            resumable,
+            owner,
+            via: None,
+            gap: false,
+        });
+        follow.readers += 1;
+        follow.route(stream, &mut self.connections);
+        let transcript = follow.transcript.subscribe();
+        self.metrics.followed.set(self.follows.len() as i64);
+        transcript
+    }
+
+    pub(super) fn leave(&mut self, stream: StreamId, transcript: &watch::Receiver<Transcript>) {
+        // An ended follow is gone already, and any that is here now belongs to later readers.
+        if transcript.borrow().end().is_some() {
+            return;
+        }
+        let follow = self.follows.get_mut(&stream).expect("a follow lasts until it ends");
+        follow.readers -= 1;
+        if follow.readers == 0 {
+            let resumable = follow.resumable;
+            self.unfollow(stream);
+            if !resumable {
+                self.cancel(stream);
+            }
+        }
+    }
+
+    /// If this is lost, the ledger ends the stream anyway when its grace period is over.
+    pub(super) fn cancel(&mut self, stream: StreamId) {
+        let connection = serving(&self.connections, stream.0 as usize).next();
+        if let Some(connection) = connection {
+            self.connections[connection.0].send(FromGateway::Cancel(stream));
+        }
+    }
+
+    /// Asks again for what is missing. Doing so at each gap would ask once for every delivery that
+    /// was already on its way.
+    pub(super) fn repair_gaps(&mut self) {
+        for (&stream, follow) in &mut self.follows {
+            if let (true, Some(connection)) = (follow.gap, follow.via) {
+                follow.ask(stream, connection, &mut self.connections);
+            }
+        }
+    }
+
+    fn handle_status(&mut self, connection: ConnectionId, status: Status) {
+        if status.serving || self.model.borrow().is_none() {
+            self.model.send_replace(Some(status.model.clone()));
+        }
+        if let Some(configured) = self.configured.get_mut(connection.0) {
+            *configured = Some(status.anchor);
+        }
+        self.connections[connection.0].status = Some(status);
+        self.update_discovered();
+        self.reroute();
+    }
+
+    /// A configured address is preferred to a discovered one, which this gateway may be unable to reach.
+    fn update_discovered(&mut self) {
+        let discovered =
+            self.listed.iter().filter(|(id, _)| !self.configured.contains(&Some(**id)));
+        let discovered = discovered.map(|(_, address)| address.clone()).collect();
+        self.discovered.send_if_modified(|old| std::mem::replace(old, discovered) != *old);
+    }
+
+    fn reroute(&mut self) {
+        self.metrics.anchors_serving.set(self.anchors_serving() as i64);
+        for (&stream, follow) in &mut self.follows {
+            if follow.route(stream, &mut self.connections) {
+                self.metrics.moves.inc();
+            }
+        }
+    }
+
+    /// Takes tokens from any connection: what is committed is the same wherever it is read.
+    fn deliver(&mut self, delivery: Delivery) {
+        let stream = delivery.stream;
+        let Some(follow) = self.follows.get_mut(&stream) else { return };
+        let mut merge = Merge::Repeat;
+        follow.transcript.send_if_modified(|transcript| {
+            merge = transcript.add(delivery);
+            matches!(merge, Merge::Grew | Merge::Ended)
+        });
+        match merge {
+            Merge::Repeat => {}
+            Merge::Grew => follow.gap = false,
+            Merge::Gap => follow.gap = true,
+            Merge::Ended => self.unfollow(stream),
+            Merge::Contradiction => {
+                tracing::error!(%stream, "anchors disagree about a stream's committed tokens");
+                self.abort(stream, StreamError::Contradicted);
+            }
+        }
+    }
+
+    fn abort(&mut self, stream: StreamId, why: StreamError) {
+        self.follows[&stream].transcript.send_modify(|transcript| transcript.abort(why));
+        self.unfollow(stream);
+    }
+
+    fn unfollow(&mut self, stream: StreamId) {
+        if let Some(connection) = self.follows.remove(&stream).and_then(|follow| follow.via) {
+            self.connections[connection.0].send(FromGateway::Unfollow(stream));
+        }
+        self.metrics.followed.set(self.follows.len() as i64);
+    }
+}
+
+impl Follow {
+    /// Moves to a serving anchor, unless it is on one or there is none. Says whether it moved.
+    fn route(&mut self, stream: StreamId, connections: &mut [AnchorConnection]) -> bool {
+        if self.via.is_some_and(|via| connections[via.0].serving().is_some()) {
+            return false;
+        }
+        let owner = connections
+            .iter()
+            .position(|connection| connection.serving() == Some(self.owner))
+            .map(ConnectionId);
+        let Some(connection) = owner.or_else(|| serving(connections, stream.0 as usize).next())
+        else {
+            return false;
+        };
+        if let Some(old) = self.via {
+            connections[old.0].send(FromGateway::Unfollow(stream));
+        }
+        self.ask(stream, connection, connections);
+        true
+    }
+
+    fn ask(
+        &mut self,
+        stream: StreamId,
+        connection: ConnectionId,
+        connections: &mut [AnchorConnection],
+    ) {
+        let from = self.transcript.borrow().length();
+        connections[connection.0].send(FromGateway::Follow { stream, from });
+        self.via = Some(connection);
+        self.gap = false;
+    }
+}
+
+/// The connections that serve, in a circle that starts at `first`.
+fn serving(connections: &[AnchorConnection], first: usize) -> impl Iterator<Item = ConnectionId> {
+    let circle = (0..connections.len())
+        .map(move |step| (first % connections.len() + step) % connections.len());
+    circle.filter(|&index| connections[index].serving().is_some()).map(ConnectionId)
+}

@@ -1,0 +1,149 @@
+//! Anchors that die, hang, lag or repeat themselves.
+
+use std::time::Duration;
+
+use protocol::Position;
+use protocol::serving::{FromGateway, Refusal, ToGateway};
+use serde_json::json;
+use tokio::time::{Instant, sleep};
+
+use crate::rig::{Event, FINISHED, Health, OWNER, Rig, opened, settle, tokens};
+
+#[tokio::test(start_paused = true)]
+async fn a_follow_moves_within_400_ms_when_its_anchor_dies_or_hangs() {
+    for (fault, limit_ms) in [(Health::Killed, 1), (Health::Paused, 401)] {
+        let mut rig = Rig::start().await;
+        let (stream, mut response) = rig.stream(&[]).await;
+        // The fault falls inside a character.
+        rig.deliver(OWNER, stream, 0, &[&b"caf"[..], b"\xc3"], None);
+        settle().await;
+        let failed = Instant::now();
+        rig.set_health(OWNER, fault);
+
+        let (survivor, follow) = rig.hear().await;
+        assert!(failed.elapsed() <= Duration::from_millis(limit_ms));
+        assert_eq!(follow, FromGateway::Follow { stream, from: Position(2) });
+        rig.deliver(survivor, stream, 2, &[b"\xa9"], FINISHED);
+        assert_eq!(tokens(&response.events().await), [(1, "caf"), (2, ""), (3, "é")]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follow_leaves_an_anchor_that_stops_serving_and_no_longer_believes_it() {
+    let mut rig = Rig::start().await;
+    let (stream, mut response) = rig.stream(&[]).await;
+    rig.set_serving(0, false);
+    settle().await;
+    rig.set_serving(OWNER, false);
+    let mut heard = rig.all_heard().await;
+    heard.sort_by_key(|(anchor, _)| *anchor);
+    let follow = FromGateway::Follow { stream, from: Position(0) };
+    assert_eq!(heard, [(OWNER, FromGateway::Unfollow(stream)), (2, follow)]);
+
+    rig.say(OWNER, ToGateway::Gone(stream));
+    settle().await;
+    rig.deliver(2, stream, 0, &["a"], FINISHED);
+    assert_eq!(tokens(&response.events().await), [(1, "a")]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeats_are_dropped_and_a_gap_is_asked_for_again_once() {
+    let mut rig = Rig::start().await;
+    let (stream, mut response) = rig.stream(&[]).await;
+    rig.deliver(OWNER, stream, 0, &["a", "b"], None);
+    rig.deliver(OWNER, stream, 0, &["a"], None);
+    rig.deliver(OWNER, stream, 1, &["b", "c"], None);
+    rig.deliver(OWNER, stream, 4, &["e"], None);
+    rig.deliver(OWNER, stream, 5, &["f"], FINISHED);
+
+    assert_eq!(rig.hear().await, (OWNER, FromGateway::Follow { stream, from: Position(3) }));
+    assert_eq!(rig.all_heard().await, []);
+    rig.deliver(OWNER, stream, 3, &["d", "e", "f"], FINISHED);
+    let events = response.events().await;
+    assert_eq!(tokens(&events), [(1, "a"), (2, "b"), (3, "c"), (4, "d"), (5, "e"), (6, "f")]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_running_stream_waits_through_a_long_outage_with_keep_alives() {
+    let mut rig = Rig::start().await;
+    let (stream, mut response) = rig.stream(&[]).await;
+    rig.deliver(OWNER, stream, 0, &["a"], None);
+    response.event().await;
+    (0..3).for_each(|anchor| rig.set_health(anchor, Health::Killed));
+    sleep(Duration::from_secs(300)).await;
+    assert_eq!(rig.get("/health").await.status, 503);
+
+    let revived = Instant::now();
+    rig.set_health(2, Health::Up);
+    assert_eq!(rig.hear().await, (2, FromGateway::Follow { stream, from: Position(1) }));
+    assert!(revived.elapsed() < Duration::from_millis(200));
+    assert_eq!(rig.get("/health").await.status, 200);
+    rig.deliver(2, stream, 1, &["b"], FINISHED);
+    let events = response.events().await;
+    assert_eq!((events[0].token(), &events[1]), (Some((2, "b")), &Event::Done));
+    assert!(response.keep_alives >= 60);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_opening_goes_round_failing_anchors_under_one_stream_id() {
+    let mut rig = Rig::start().await;
+    let began = Instant::now();
+    let response = rig.ask(&[], json!({}));
+    let hangs = rig.hear_open().await;
+    let has_no_quorum = rig.hear_open().await;
+    rig.answer(&has_no_quorum, Err(Refusal::Unavailable));
+    let dies = rig.hear_open().await;
+    rig.set_health(dies.anchor, Health::Killed);
+    let recovers = rig.hear_open().await;
+    rig.answer(&recovers, Ok(opened()));
+
+    assert_eq!(response.await.unwrap().status, 200);
+    assert!(began.elapsed() < Duration::from_millis(400));
+    assert_eq!(recovers.anchor, has_no_quorum.anchor);
+    assert!([has_no_quorum, dies, recovers].iter().all(|asked| asked.opening == hangs.opening));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_answer_still_counts_after_others_have_been_asked() {
+    let mut rig = Rig::start().await;
+    let response = rig.ask(&[], json!({}));
+    let first = rig.hear_open().await;
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(rig.all_heard().await.len(), 2);
+    rig.answer(&first, Ok(opened()));
+    assert_eq!(response.await.unwrap().status, 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_request_waits_out_an_election() {
+    let mut rig = Rig::start().await;
+    (0..3).for_each(|anchor| rig.set_serving(anchor, false));
+    settle().await;
+    let response = rig.ask(&[], json!({}));
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(rig.all_heard().await, []);
+    rig.set_serving(2, true);
+    let stream = rig.admit().await;
+    assert_eq!(rig.hear().await, (2, FromGateway::Follow { stream, from: Position(0) }));
+    assert_eq!(response.await.unwrap().status, 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn without_a_quorum_a_new_request_gets_503_and_is_cancelled_in_case_it_opened() {
+    let mut rig = Rig::start().await;
+    let began = Instant::now();
+    let response = rig.ask(&[], json!({}));
+    let stream = rig.hear_open().await.opening.stream;
+    let response = response.await.unwrap();
+    assert!((3..=5).contains(&began.elapsed().as_secs()));
+    assert_eq!(response.headers["retry-after"], "1");
+    assert_eq!(response.error_param().await.0, 503);
+    assert_eq!(rig.all_heard().await.pop().unwrap().1, FromGateway::Cancel(stream));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_has_never_reached_an_anchor_says_503() {
+    let rig = Rig::with(|settings| settings.anchors = vec!["nowhere".into()]).await;
+    assert_eq!(rig.get("/health").await.status, 503);
+    assert_eq!(rig.ask(&[], json!({})).await.unwrap().status, 503);
+}

@@ -1,0 +1,149 @@
+//! Authentication, quotas and rate limits, and isolation between callers.
+
+use std::num::NonZeroU32;
+use std::time::Duration;
+
+use protocol::Privacy;
+use secrets::{Grant, Keyring, Kind, Terms};
+use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::rig::{Event, FINISHED, OWNER, Rig, settle, tokens};
+
+const OTHER_KEY: (&str, &str) = ("authorization", "Bearer other-key");
+const SECOND: Duration = Duration::from_secs(1);
+
+fn grant(secret: &str, terms: Terms) -> Grant {
+    Grant::new(secret, Kind::ApiKey, terms, secret)
+}
+
+/// A gateway at which `key` has these terms, and `other-key` has none.
+pub(crate) async fn with_terms(terms: Terms) -> (Rig, Keyring) {
+    let keys = Keyring::default();
+    keys.replace([grant("key", terms), grant("other-key", Terms::default())]);
+    (Rig::with(|settings| settings.keys = keys.clone()).await, keys)
+}
+
+async fn status(rig: &Rig, headers: &[(&'static str, &str)]) -> u16 {
+    rig.send("GET /v1/models", headers, Vec::new()).await.unwrap().status
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_is_as_private_as_its_key_or_its_request_asks() {
+    use Privacy::{Open, Private, Trusted};
+    for (privacy, fields, expected) in [
+        (Open, json!({}), Open),
+        (Open, json!({"privacy": "trusted"}), Trusted),
+        (Open, json!({"privacy": "open", "private": true}), Private),
+        (Trusted, json!({"privacy": "open"}), Trusted),
+        (Trusted, json!({"privacy": "private", "private": false}), Private),
+        (Private, json!({"privacy": "trusted", "private": false}), Private),
+    ] {
+        let (mut rig, _) = with_terms(Terms { privacy, ..Terms::default() }).await;
+        let _response = rig.ask(&[], fields);
+        assert_eq!(rig.hear_open().await.opening.privacy, expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn revoking_a_key_cuts_its_replies_and_no_others() {
+    let (mut rig, keys) = with_terms(Terms::default()).await;
+    let (_, mut revoked) = rig.stream(&[]).await;
+    let (stream, mut kept) = rig.stream(&[OTHER_KEY]).await;
+    keys.replace([grant("other-key", Terms::default())]);
+    assert_eq!(timeout(2 * SECOND, revoked.events()).await.unwrap(), [Event::Aborted]);
+    assert_eq!(status(&rig, &[]).await, 401);
+    sleep(2 * SECOND).await;
+    rig.deliver(OWNER, stream, 0, &["a"], FINISHED);
+    assert_eq!(tokens(&kept.events().await), [(1, "a")]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_has_only_so_many_requests_at_once() {
+    let (mut rig, _) = with_terms(Terms { at_once: NonZeroU32::new(2), ..Terms::default() }).await;
+    let ((stream, mut first), _second) = (rig.stream(&[]).await, rig.stream(&[]).await);
+    assert_eq!((status(&rig, &[]).await, status(&rig, &[OTHER_KEY]).await), (429, 200));
+    rig.deliver(OWNER, stream, 0, &["a"], FINISHED);
+    first.events().await;
+    assert_eq!(status(&rig, &[]).await, 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_that_asks_too_often_is_told_when_to_come_back() {
+    let (rig, _) = with_terms(Terms { per_minute: NonZeroU32::new(6), ..Terms::default() }).await;
+    for _ in 0..6 {
+        assert_eq!(status(&rig, &[]).await, 200);
+    }
+    let refused = rig.get("/v1/models").await;
+    assert_eq!((refused.status, refused.headers["retry-after"].to_str().unwrap()), (429, "10"));
+    assert_eq!(status(&rig, &[OTHER_KEY]).await, 200);
+    sleep(10 * SECOND).await;
+    assert_eq!((status(&rig, &[]).await, status(&rig, &[]).await), (200, 429));
+}
+
+#[tokio::test(start_paused = true)]
+async fn even_a_key_with_no_quota_cannot_take_every_connection() {
+    let rig = Rig::with(|settings| settings.max_connections = 64).await;
+    let mut held = Vec::new();
+    for _ in 0..200 {
+        let head = "POST /v1/chat/completions HTTP/1.1\r\nAuthorization: Bearer key\r\n\
+                    Content-Length: 9\r\n\r\n";
+        held.push(rig.connect().await.unwrap());
+        held.last_mut().unwrap().write_all(head.as_bytes()).await.unwrap();
+        settle().await;
+    }
+    let began = Instant::now();
+    assert_eq!((status(&rig, &[]).await, status(&rig, &[OTHER_KEY]).await), (429, 200));
+    assert!(began.elapsed() < SECOND);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_of_idle_sockets_displaces_no_reply_and_no_one_from_elsewhere() {
+    let mut rig = Rig::with(|settings| {
+        (settings.max_connections, settings.behind_proxy) = (64, true);
+    })
+    .await;
+    rig.network.dial_from("192.0.2.1");
+    let mut unhurried = rig.connect().await.unwrap();
+    rig.network.dial_from("192.0.2.66");
+    let (stream, mut neighbour) = rig.stream(&[]).await;
+    let (mut flood, began) = (Vec::new(), Instant::now());
+    for _ in 0..1000 {
+        flood.push(rig.connect().await.unwrap());
+    }
+
+    assert_eq!(status(&rig, &[]).await, 200);
+    assert_eq!(flood[900].read(&mut [0]).await.unwrap(), 0);
+    assert!(began.elapsed() < SECOND);
+    rig.deliver(OWNER, stream, 0, &["a"], FINISHED);
+    assert_eq!(tokens(&neighbour.events().await), [(1, "a")]);
+    unhurried.write_all(b"GET /health HTTP/1.0\r\n\r\n").await.unwrap();
+    let mut answer = String::new();
+    unhurried.read_to_string(&mut answer).await.unwrap();
+    assert!(answer.starts_with("HTTP/1.0 200"), "{answer}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn patrons_at_one_address_share_a_limit_whatever_they_call_themselves() {
+    let rig = Rig::with(|settings| settings.patrons = true).await;
+    let patron = async |number: u32| {
+        status(&rig, &[("authorization", &format!("Bearer patron-{number:032x}"))]).await
+    };
+    for number in 0..1200 {
+        assert_eq!(patron(number).await, 200);
+    }
+    assert_eq!((patron(1200).await, status(&rig, &[]).await), (429, 200));
+    rig.network.dial_from("127.0.0.2");
+    assert_eq!(patron(1200).await, 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn plain_http_from_another_machine_is_refused_unless_a_proxy_is_in_front() {
+    for (behind_proxy, expected) in [(false, 400), (true, 200)] {
+        let rig = Rig::with(|settings| settings.behind_proxy = behind_proxy).await;
+        assert_eq!(status(&rig, &[]).await, 200);
+        rig.network.dial_from("192.0.2.1");
+        assert_eq!(status(&rig, &[]).await, expected);
+    }
+}
