@@ -65,3 +65,8 @@ Entries written for 0.1 keep its vocabulary. The code and the other documents us
 | `House`, `Visit`, `Door` (gateway) | `ConnectionLimits`, `ClientConnection`, `Server` |
 | `Tab`, `Books`, `Purpose` (gateway) | `RateLimiter`, `QuotaTable`, `RequestKind` |
 | `Narrator`, `Story`, `Dialect` | `EventEncoder`, `ResponseEvents`, `Endpoint` |
+| steward | membership controller |
+| `Holdings`, `Place` (replication) | `LogSummary`, `Member` |
+| a replica's life | boot, boot id |
+| enrol, dismiss, hand over | register, remove, transfer leadership |
+| `Lobby` | `PendingConnections` |

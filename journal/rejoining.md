@@ -5,7 +5,7 @@ empty, corrupt or restored from last week, and an old disk looks exactly like a 
 model checker finds a lost commit within 13 events.
 
 ## The rule
-It is in `crates/replication/src/rejoin.rs`, and runs at every start, before Raft does. A voter
+It is in `crates/replication/src/membership/rejoin.rs`, and runs at every start, before Raft does. A voter
 
 1. hears from all the other voters, twice running, with none of them restarting in between;
 2. raises its ballot to the highest of theirs;

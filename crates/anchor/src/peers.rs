@@ -10,7 +10,7 @@ mod throttle;
 use std::sync::Arc;
 use std::time::Duration;
 
-use link::{Acceptor, Io, Listener, Lobby, Place};
+use link::{Acceptor, Io, Listener, PendingConnection, PendingConnections};
 use metrics::{Labelled, add};
 use model::Fingerprint;
 use prometheus_client::metrics::counter::Counter;
@@ -148,15 +148,15 @@ pub fn serve(
 ) -> impl Future<Output = ()> + use<> {
     let server = Arc::new(PeerServer::new(rules, events, registry));
     async move {
-        let lobby = Lobby::default();
+        let pending = PendingConnections::default();
         let mut allowance = server.commons.allowance();
         let mut connections = JoinSet::new();
         for peer in (0..).map(PeerId) {
             allowance.pay(ACCEPT_PRICE).await;
             match listener.accept_from().await {
                 Ok((io, from)) => {
-                    connections.spawn(server.clone().attend(peer, io, lobby.enter(from)));
-                    lobby.trim(MAX_HANDSHAKES);
+                    connections.spawn(server.clone().attend(peer, io, pending.enter(from)));
+                    pending.trim(MAX_HANDSHAKES);
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a peer");
@@ -178,7 +178,7 @@ impl PeerServer {
     }
 
     /// Sees one connection through from start to end.
-    async fn attend(self: Arc<Self>, peer: PeerId, io: Box<dyn Io>, place: Place) {
+    async fn attend(self: Arc<Self>, peer: PeerId, io: Box<dyn Io>, place: PendingConnection) {
         // Beneath TLS, so that padding and records with nothing in them are paid for too.
         let io = Throttled::new(io, self.commons.allowance());
         let handshake = timeout(HANDSHAKE_TIMEOUT, handshake::admit(io, &self.rules, &self.seats));

@@ -27,7 +27,7 @@ const READ_BYTES: usize = 16 << 10;
 /// A connection whose other end is of the same cluster.
 pub struct Link {
     reader: ReadHalf<Box<dyn Io>>,
-    patience: Duration,
+    silence_timeout: Duration,
     queue: mpsc::Sender<Vec<u8>>,
     unwanted: CancellationToken,
     wanted: Arc<DropGuard>,
@@ -35,7 +35,7 @@ pub struct Link {
 
 impl Link {
     pub(crate) fn new(io: Box<dyn Io>, purpose: Purpose) -> Self {
-        let patience = match purpose {
+        let silence_timeout = match purpose {
             // Clients wait for as long as a gateway waits for a paused anchor.
             Purpose::Gateway => Duration::from_millis(400),
             // Raft notices a silent leader by itself. But one that is back at once may lead again,
@@ -47,12 +47,18 @@ impl Link {
         let (queue, queued) = mpsc::channel(QUEUED_MESSAGES);
         let unwanted = CancellationToken::new();
         tokio::spawn(write_while_wanted(writer, queued, unwanted.clone()));
-        Self { reader, patience, queue, wanted: Arc::new(unwanted.clone().drop_guard()), unwanted }
+        Self {
+            reader,
+            silence_timeout,
+            queue,
+            wanted: Arc::new(unwanted.clone().drop_guard()),
+            unwanted,
+        }
     }
 
     /// Its two directions. Dropping the sender closes the link, after what was sent has left.
     pub fn split<Out: Serialize, In: DeserializeOwned>(self) -> (Sender<Out>, Receiver<In>) {
-        let Self { reader, patience, queue, unwanted, wanted } = self;
+        let Self { reader, silence_timeout, queue, unwanted, wanted } = self;
         let sender = Sender {
             queue,
             unwanted: unwanted.clone(),
@@ -62,7 +68,7 @@ impl Link {
         let receiver = Receiver {
             reader,
             buffer: BytesMut::new(),
-            patience,
+            silence_timeout,
             heard: Instant::now(),
             unwanted,
             _wanted: wanted,
@@ -99,7 +105,7 @@ impl<Out: Serialize> Sender<Out> {
 pub struct Receiver<In> {
     reader: ReadHalf<Box<dyn Io>>,
     buffer: BytesMut,
-    patience: Duration,
+    silence_timeout: Duration,
     heard: Instant,
     unwanted: CancellationToken,
     _wanted: Arc<DropGuard>,
@@ -140,7 +146,7 @@ impl<In: DeserializeOwned> Receiver<In> {
     async fn read_more(&mut self) -> Result<(), Error> {
         self.buffer.reserve(READ_BYTES);
         let reading =
-            timeout_at(self.heard + self.patience, self.reader.read_buf(&mut self.buffer));
+            timeout_at(self.heard + self.silence_timeout, self.reader.read_buf(&mut self.buffer));
         if reading.await.map_err(|_| Error::Silent)?? == 0 {
             return Err(Error::Closed);
         }

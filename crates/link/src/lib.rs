@@ -7,8 +7,8 @@
 mod frames;
 mod handshake;
 mod links;
-mod lobby;
 mod network;
+mod pending;
 mod purpose;
 #[cfg(feature = "simulation")]
 mod simulation;
@@ -16,8 +16,8 @@ mod tls;
 
 pub use frames::{Link, MAX_MESSAGE_BYTES, Receiver, Sender};
 pub use links::{Incoming, Links};
-pub use lobby::{Lobby, Place, origin};
 pub use network::{Io, Listener, Network, Tcp};
+pub use pending::{PendingConnection, PendingConnections, origin};
 pub use purpose::Purpose;
 #[cfg(feature = "simulation")]
 pub use simulation::Simulated;

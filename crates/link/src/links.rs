@@ -7,7 +7,10 @@ use protocol::Address;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::{Error, Identity, Io, Link, Listener, Lobby, Network, Place, Purpose, handshake};
+use crate::{
+    Error, Identity, Io, Link, Listener, Network, PendingConnection, PendingConnections, Purpose,
+    handshake,
+};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_HANDSHAKES: usize = 512;
@@ -46,7 +49,7 @@ impl Links {
         Incoming {
             listener,
             identity: self.identity.clone(),
-            lobby: Lobby::default(),
+            pending: PendingConnections::default(),
             handshakes: JoinSet::new(),
         }
     }
@@ -56,7 +59,7 @@ impl Links {
 pub struct Incoming {
     listener: Box<dyn Listener>,
     identity: Identity,
-    lobby: Lobby,
+    pending: PendingConnections,
     handshakes: JoinSet<Result<(Purpose, Link), Error>>,
 }
 
@@ -80,9 +83,9 @@ impl Incoming {
                 },
                 accepted = self.listener.accept_from() => match accepted {
                     Ok((io, from)) => {
-                        let place = self.lobby.enter(from);
-                        self.handshakes.spawn(greet(io, self.identity.clone(), place));
-                        self.lobby.trim(MAX_HANDSHAKES);
+                        let connection = self.pending.enter(from);
+                        self.handshakes.spawn(greet(io, self.identity.clone(), connection));
+                        self.pending.trim(MAX_HANDSHAKES);
                     }
                     Err(error) => {
                         tracing::warn!(%error, "could not accept a link");
@@ -97,8 +100,8 @@ impl Incoming {
 async fn greet(
     io: Box<dyn Io>,
     identity: Identity,
-    place: Place,
+    connection: PendingConnection,
 ) -> Result<(Purpose, Link), Error> {
     let greeting = timeout(HANDSHAKE_TIMEOUT, handshake::as_listener(io, &identity));
-    place.during(greeting).await.and_then(Result::ok).ok_or(Error::Silent)?
+    connection.during(greeting).await.and_then(Result::ok).ok_or(Error::Silent)?
 }

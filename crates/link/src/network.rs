@@ -1,4 +1,4 @@
-//! The one door to the network, so that a simulation can stand behind it.
+//! The network as a trait, so that a simulation can replace it.
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr};

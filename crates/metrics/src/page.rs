@@ -13,7 +13,7 @@ use axum::routing::get;
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
-use link::{Acceptor, Io, Listener, Lobby};
+use link::{Acceptor, Io, Listener, PendingConnections};
 use prometheus_client::encoding::text;
 use prometheus_client::registry::Registry;
 use tokio::task::JoinSet;
@@ -34,15 +34,15 @@ pub async fn serve(mut listener: impl Listener, tls: Option<Acceptor>, mut regis
     #[cfg(unix)]
     registry.register_collector(Box::new(crate::process::Process));
     let router = Router::new().route("/metrics", get(page)).with_state(Arc::new(registry));
-    let (lobby, mut scrapes) = (Lobby::default(), JoinSet::new());
+    let (pending, mut scrapes) = (PendingConnections::default(), JoinSet::new());
     loop {
         let Ok((io, from)) = listener.accept_from().await else {
             sleep(PAUSE_AFTER_FAILED_ACCEPT).await;
             continue;
         };
         let scrape = timeout(TIME_LIMIT, answer(io, from, tls.clone(), router.clone()));
-        scrapes.spawn(lobby.enter(from).during(scrape));
-        lobby.trim(MAX_CONNECTIONS);
+        scrapes.spawn(pending.enter(from).during(scrape));
+        pending.trim(MAX_CONNECTIONS);
         while scrapes.try_join_next().is_some() {}
     }
 }

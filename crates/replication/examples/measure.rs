@@ -79,13 +79,13 @@ impl Cluster {
     async fn start(&mut self, id: AnchorId) {
         let mut settings = Settings::new(id, self.anchors.clone(), Fingerprint([0; 16]));
         (settings.seed, settings.compact_every) = (rand::random(), self.compact_every);
-        let mut door = links().listen(&self.anchors[&id]).await.unwrap();
+        let mut listener = links().listen(&self.anchors[&id]).await.unwrap();
         let disk = Arc::new(Folder::new(self.path(id)));
         let replica = Replica::start(settings, Streams::default(), links(), disk).await.unwrap();
         let accepting = replica.clone();
         let listening = tokio::spawn(async move {
             loop {
-                accepting.accept(door.next().await.1);
+                accepting.accept(listener.next().await.1);
             }
         });
         self.running.insert(id, (replica, listening));

@@ -9,11 +9,11 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder};
 use tokio::sync::watch;
 
-use crate::error::Alarm;
-use crate::machine::{Encoder, Opaque};
+use crate::error::FatalError;
+use crate::machine::{Encoder, ErasedMachine};
 use crate::raft::{Entry, Image, LogId, Members, Snapshot, SnapshotMeta, Types};
 use crate::storage::Snapshots;
-use crate::{Error, Pace, lock};
+use crate::{Error, IoMode, lock};
 
 pub(crate) type Raft = openraft::Raft<Types, Applier>;
 
@@ -24,24 +24,24 @@ pub(crate) struct Applier {
     /// How many entries have been applied.
     count: watch::Sender<u64>,
     snapshots: Snapshots,
-    pace: Pace,
-    alarm: Alarm,
+    io_mode: IoMode,
+    fatal: FatalError,
 }
 
 struct Applied {
-    machine: Box<dyn Opaque>,
+    machine: Box<dyn ErasedMachine>,
     meta: SnapshotMeta,
 }
 
 impl Applier {
     pub(crate) fn new(
-        machine: Box<dyn Opaque>,
+        machine: Box<dyn ErasedMachine>,
         snapshots: Snapshots,
-        pace: Pace,
-        alarm: Alarm,
+        io_mode: IoMode,
+        fatal: FatalError,
     ) -> Self {
         let applied = Arc::new(Mutex::new(Applied { machine, meta: SnapshotMeta::default() }));
-        Self { applied, count: watch::Sender::new(0), snapshots, pace, alarm }
+        Self { applied, count: watch::Sender::new(0), snapshots, io_mode, fatal }
     }
 
     /// Returns once the machine has applied the entry at `index`.
@@ -60,7 +60,7 @@ impl Applier {
             let mut applied = lock(&applied);
             applied.machine.restore(&image).map(|()| applied.meta = meta)
         };
-        self.pace.run(restore).await?;
+        self.io_mode.run(restore).await?;
         self.count.send_replace(count);
         Ok(())
     }
@@ -76,7 +76,7 @@ impl Applier {
             EntryPayload::Blank => {}
             EntryPayload::Normal(command) => {
                 outcome =
-                    applied.machine.apply(&command.0).map_err(|error| self.alarm.raise(error))?;
+                    applied.machine.apply(&command.0).map_err(|error| self.fatal.raise(error))?;
             }
             EntryPayload::Membership(members) => {
                 applied.meta.last_membership = Members::new(Some(entry.log_id), members);
@@ -88,7 +88,7 @@ impl Applier {
     }
 
     async fn store(&self, meta: &SnapshotMeta, image: Encoder) -> io::Result<()> {
-        self.snapshots.store(meta.clone(), image).await.map_err(|error| self.alarm.raise(error))
+        self.snapshots.store(meta.clone(), image).await.map_err(|error| self.fatal.raise(error))
     }
 }
 
@@ -129,7 +129,7 @@ impl RaftStateMachine<Types> for Applier {
         let Image::Received(image) = image else {
             unreachable!("a replica's own image is never ahead of its machine");
         };
-        self.restore(meta.clone(), image.clone()).await.map_err(|error| self.alarm.raise(error))?;
+        self.restore(meta.clone(), image.clone()).await.map_err(|error| self.fatal.raise(error))?;
         self.store(meta, Box::new(move |sink| sink.write_all(&image))).await
     }
 

@@ -76,9 +76,9 @@ impl From<protocol::Malformed> for Error {
 
 /// Keeps a replica's first fatal error, which is the cause of any others.
 #[derive(Clone, Default)]
-pub(crate) struct Alarm(watch::Sender<Option<Error>>);
+pub(crate) struct FatalError(watch::Sender<Option<Error>>);
 
-impl Alarm {
+impl FatalError {
     /// Returns the error in the form that Raft takes.
     pub(crate) fn raise(&self, error: impl Into<Error>) -> io::Error {
         let error = error.into();

@@ -6,43 +6,34 @@
 //! Its parts, from the bottom up:
 //!
 //! - `storage` holds the log and the snapshots. Raft never waits for a disk; its messages do.
-//! - `network` carries Raft's messages, proposals and images to other replicas.
-//! - `node` is what the rest share.
-//! - `rejoin` is what Raft lacks: the rule by which a replica that cannot trust its disk takes part
-//!   again, and by which a cluster is founded only once.
-//! - `members` says who should vote, and `steward` has the leader bring that about.
-//! - `requests` takes a request to Raft, here or on the leader, and `answering` takes the others'.
-//! - `service` says whether this replica may serve.
-//! - `life` runs them all.
+//! - `rpc` carries Raft's messages, proposals and snapshots between replicas.
+//! - `membership` says who votes, and when a restarted replica may vote again.
+//! - `health` says whether this replica may serve.
+//! - `lifecycle` runs them all, and `node` is what they share.
 
-mod answering;
 mod applier;
 mod error;
-mod floor;
-mod life;
+mod health;
+mod lifecycle;
 mod machine;
-mod members;
-mod meters;
-mod network;
+mod membership;
+mod metrics;
 mod node;
 mod raft;
-mod rejoin;
 mod replica;
-mod requests;
-mod service;
+mod rpc;
 mod settings;
-mod standing;
-mod steward;
+mod status;
 mod storage;
 mod uptime;
 
 pub use error::{Error, Unavailable};
 pub use machine::{Machine, Portable};
-pub use members::Listing;
+pub use membership::policy::Listing;
 pub use replica::Replica;
 pub use settings::Settings;
-pub use standing::Standing;
-pub use storage::disk::{Disk, Folder, Pace};
+pub use status::Standing;
+pub use storage::disk::{Disk, Folder, IoMode};
 #[cfg(feature = "simulation")]
 pub use storage::memory_disk::{DiskCopy, MemoryDisk};
 pub use uptime::within_uptime;

@@ -38,13 +38,13 @@ pub trait Machine: Send + 'static {
 pub(crate) type Encoder = Box<dyn FnOnce(&mut dyn Write) -> io::Result<()> + Send>;
 
 /// A machine seen as bytes, which is all that the rest of this crate needs to know of it.
-pub(crate) trait Opaque: Send {
+pub(crate) trait ErasedMachine: Send {
     fn apply(&mut self, command: &[u8]) -> Result<Bytes, Malformed>;
     fn image(&self) -> Encoder;
     fn restore(&mut self, image: &[u8]) -> Result<(), Malformed>;
 }
 
-impl<M: Machine> Opaque for M {
+impl<M: Machine> ErasedMachine for M {
     fn apply(&mut self, command: &[u8]) -> Result<Bytes, Malformed> {
         Ok(encode(&Machine::apply(self, decode(command)?)).into())
     }

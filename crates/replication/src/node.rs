@@ -12,28 +12,28 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::applier::{Applier, Raft};
-use crate::error::Alarm;
-use crate::floor::Floor;
-use crate::meters::Meters;
-use crate::network::messages::Report;
-use crate::network::others::Others;
+use crate::error::FatalError;
+use crate::membership::floor::Floor;
+use crate::metrics::Metrics;
+use crate::rpc::connections::Connections;
+use crate::rpc::messages::Report;
 use crate::storage::Log;
 use crate::{Listing, Settings, Standing, raft};
 
-const LONGEST_HANDOVER: Duration = Duration::from_secs(1);
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) struct Node {
     pub(crate) settings: Arc<Settings>,
     pub(crate) log: Log,
-    pub(crate) others: Others,
+    pub(crate) connections: Connections,
     /// Empty until `rejoin` has heard from the other voters.
     pub(crate) raft: OnceLock<Raft>,
     pub(crate) floor: Floor,
     pub(crate) standing: watch::Sender<Standing>,
     /// The membership as of the last entry in the log. Empty until Raft runs.
     pub(crate) listings: watch::Sender<BTreeMap<AnchorId, Listing>>,
-    pub(crate) meters: Meters,
-    pub(crate) alarm: Alarm,
+    pub(crate) metrics: Metrics,
+    pub(crate) fatal: FatalError,
     pub(crate) stop: CancellationToken,
     pub(crate) applier: Applier,
 }
@@ -41,9 +41,9 @@ pub(crate) struct Node {
 impl Node {
     pub(crate) fn report(&self) -> Report {
         Report {
-            life: self.settings.seed,
+            boot_id: self.settings.seed,
             model: self.settings.model,
-            holdings: self.log.holdings(),
+            summary: self.log.summary(),
         }
     }
 
@@ -53,8 +53,8 @@ impl Node {
             if let Some(leader) = standing.leader.filter(|_| standing.leader != old.leader) {
                 tracing::info!(term = standing.term, "{leader} leads the ledger");
             }
-            self.meters.leader.set((standing.leader == Some(self.settings.id)).into());
-            self.meters.term.set(standing.term as i64);
+            self.metrics.leader.set((standing.leader == Some(self.settings.id)).into());
+            self.metrics.term.set(standing.term as i64);
             *standing != old
         });
     }
@@ -63,7 +63,7 @@ impl Node {
         let Some((raft, successor)) = self.raft.get().zip(self.successor()) else { return };
         _ = raft.trigger().transfer_leader(successor).await;
         let succeeded = |now: &Standing| now.leader.is_some_and(|id| id != self.settings.id);
-        _ = timeout(LONGEST_HANDOVER, self.standing.subscribe().wait_for(succeeded)).await;
+        _ = timeout(TRANSFER_TIMEOUT, self.standing.subscribe().wait_for(succeeded)).await;
     }
 
     /// Of the other voters that still answer, the one with the most entries that is not leaving.

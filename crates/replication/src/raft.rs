@@ -11,7 +11,7 @@ use openraft::{Config, SnapshotPolicy, TokioRuntime};
 use protocol::AnchorId;
 use serde::{Deserialize, Serialize};
 
-use crate::members::Place;
+use crate::membership::policy::Member;
 
 /// How long a follower stays loyal to a silent leader, and a leader goes on without a quorum. It
 /// is the longest stall that causes no election, and most of the time that a failover takes.
@@ -20,13 +20,13 @@ const HEARTBEAT_MS: u64 = 30;
 /// How often a lease is looked at, since nothing announces its end.
 pub(crate) const TICK: Duration = Duration::from_millis(10);
 /// A replica further behind than this many entries is catching up, not following.
-pub(crate) const LONGEST_LAG: u64 = 2_000;
+pub(crate) const MAX_LAG: u64 = 2_000;
 
 /// Draws its randomness from a seed that each task inherits from the one that spawned it.
 pub(crate) type Runtime = DeterministicRng<TokioRuntime>;
 
 openraft::declare_raft_types!(
-    pub(crate) Types: D = Command, R = Bytes, NodeId = AnchorId, Node = Place, AsyncRuntime = Runtime
+    pub(crate) Types: D = Command, R = Bytes, NodeId = AnchorId, Node = Member, AsyncRuntime = Runtime
 );
 
 pub(crate) type Entry = alias::EntryOf<Types>;

@@ -10,14 +10,15 @@ use protocol::AnchorId;
 use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::network::messages::{Reply, Request};
 use crate::node::Node;
 use crate::raft::Command;
-use crate::requests::{ask_leader, through_leader};
-use crate::{Disk, Error, Listing, Machine, Settings, Standing, Unavailable, answering, life};
+use crate::rpc::dispatch::{ask_leader, through_leader};
+use crate::rpc::messages::{Reply, Request};
+use crate::rpc::server;
+use crate::{Disk, Error, Listing, Machine, Settings, Standing, Unavailable, lifecycle};
 
 /// A longer command might be logged and then fit no message, which would stop all replication.
-const LONGEST_COMMAND_BYTES: usize = MAX_MESSAGE_BYTES / 2;
+const MAX_COMMAND_BYTES: usize = MAX_MESSAGE_BYTES / 2;
 
 /// A running replica of a machine. It stops when the last clone is dropped.
 pub struct Replica<M: Machine> {
@@ -41,7 +42,7 @@ impl<M: Machine> Replica<M> {
         disk: Arc<dyn Disk>,
     ) -> Result<Self, Error> {
         let stop = CancellationToken::new();
-        let node = life::start(settings, Box::new(machine), links, disk, stop.clone()).await?;
+        let node = lifecycle::start(settings, Box::new(machine), links, disk, stop.clone()).await?;
         Ok(Self { node, running: Arc::new(stop.drop_guard()), machine: PhantomData })
     }
 
@@ -49,7 +50,7 @@ impl<M: Machine> Replica<M> {
     pub fn accept(&self, link: Link) {
         let node = self.node.clone();
         tokio::spawn(
-            async move { node.stop.run_until_cancelled(answering::serve(&node, link)).await },
+            async move { node.stop.run_until_cancelled(server::serve(&node, link)).await },
         );
     }
 
@@ -59,7 +60,7 @@ impl<M: Machine> Replica<M> {
     /// encodes to more than 8 MiB always fails.
     pub async fn propose(&self, command: M::Command) -> Result<M::Outcome, Unavailable> {
         let command = protocol::encode(&command);
-        if command.len() > LONGEST_COMMAND_BYTES {
+        if command.len() > MAX_COMMAND_BYTES {
             tracing::error!(bytes = command.len(), "a command is too long to replicate");
             return Err(Unavailable);
         }
@@ -93,19 +94,19 @@ impl<M: Machine> Replica<M> {
     /// with [`Error::Removed`].
     pub async fn dismiss(&self, id: AnchorId) -> Result<bool, Unavailable> {
         let leader = self.node.standing.borrow().leader.ok_or(Unavailable)?;
-        match ask_leader(&self.node, leader, Request::Dismiss(id)).await {
-            Some(Reply::Dismissed(allowed)) => Ok(allowed),
+        match ask_leader(&self.node, leader, Request::Remove(id)).await {
+            Some(Reply::Removing(allowed)) => Ok(allowed),
             _ => Err(Unavailable),
         }
     }
 
     /// Resolves if the replica stops for good.
     pub async fn failed(&self) -> Error {
-        self.node.alarm.raised().await
+        self.node.fatal.raised().await
     }
 
     /// Adds this replica's metrics.
     pub fn register(&self, registry: &mut Registry) {
-        self.node.meters.register(registry);
+        self.node.metrics.register(registry);
     }
 }

@@ -7,7 +7,7 @@ use model::Fingerprint;
 use protocol::{Address, AnchorId};
 
 use crate::Error;
-use crate::members::voters_among;
+use crate::membership::policy::voters_among;
 
 /// What a replica is told when it starts.
 #[derive(Clone, Debug)]

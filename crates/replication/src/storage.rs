@@ -19,7 +19,7 @@ use std::sync::Arc;
 use tokio::sync::Mutex;
 
 use self::disk::{Disk, on_disk};
-pub(crate) use self::log::{ClusterId, Holdings, Log, Writer};
+pub(crate) use self::log::{ClusterId, Log, LogSummary, Writer};
 use self::log_file::{Contents, Header, LogFile};
 use self::snapshot_file::SnapshotFile;
 use crate::Error;

@@ -40,14 +40,14 @@ struct Running {
 /// Starts a replica in each folder, on new ports.
 async fn start(folders: &[&Path]) -> Result<Running, Error> {
     let links = Links::new(Arc::new(Tcp), Identity::unchecked());
-    let (mut anchors, mut doors) = (BTreeMap::new(), Vec::new());
+    let (mut anchors, mut listeners) = (BTreeMap::new(), Vec::new());
     for id in 0..folders.len() as u32 {
-        let door = links.listen(&"127.0.0.1:0".into()).await.unwrap();
-        anchors.insert(AnchorId(id), door.address().unwrap());
-        doors.push(door);
+        let listener = links.listen(&"127.0.0.1:0".into()).await.unwrap();
+        anchors.insert(AnchorId(id), listener.address().unwrap());
+        listeners.push(listener);
     }
     let (mut replicas, mut listening) = (Vec::new(), JoinSet::new());
-    for ((id, folder), mut door) in anchors.keys().zip(folders).zip(doors) {
+    for ((id, folder), mut listener) in anchors.keys().zip(folders).zip(listeners) {
         let mut settings = Settings::new(*id, anchors.clone(), Fingerprint([0; 16]));
         (settings.seed, settings.compact_every) = (rand::random(), Duration::from_millis(200));
         let (text, disk) = (Text::default(), Arc::new(Folder::new(folder)));
@@ -55,7 +55,7 @@ async fn start(folders: &[&Path]) -> Result<Running, Error> {
         replicas.push((replica.clone(), text));
         listening.spawn(async move {
             loop {
-                replica.accept(door.next().await.1);
+                replica.accept(listener.next().await.1);
             }
         });
     }

@@ -9,7 +9,7 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use axum::http::request::Parts;
-use link::Lobby;
+use link::PendingConnections;
 use protocol::CallerId;
 use secrets::{Grant, Keyring, Terms};
 use tokio::sync::watch;
@@ -28,7 +28,7 @@ const PATRONS_PER_MINUTE: Option<NonZeroU32> = NonZeroU32::new(1200);
 pub(crate) struct ConnectionLimits {
     max_connections: usize,
     behind_proxy: bool,
-    lobby: Lobby,
+    pending: PendingConnections,
     quotas: Quotas,
     keys: Keyring,
 }
@@ -58,7 +58,7 @@ impl ConnectionLimits {
         Arc::new(Self {
             max_connections,
             behind_proxy,
-            lobby: Lobby::default(),
+            pending: PendingConnections::default(),
             quotas,
             keys: keys.clone(),
         })
@@ -113,7 +113,7 @@ impl ClientConnection {
 
     /// Returns when the connection is evicted, or its key has been revoked.
     pub(crate) async fn until_evicted(&self) {
-        let ConnectionLimits { max_connections, lobby, quotas, keys, .. } = &*self.limits;
+        let ConnectionLimits { max_connections, pending, quotas, keys, .. } = &*self.limits;
         let mut serving = self.serving.subscribe();
         loop {
             let admitted =
@@ -126,8 +126,8 @@ impl ClientConnection {
                 },
                 Some(None) => serving.changed().await.expect("this holds the sender"),
                 None => {
-                    let place = lobby.enter(self.from);
-                    lobby.trim((max_connections - quotas.in_progress()).max(1));
+                    let place = pending.enter(self.from);
+                    pending.trim((max_connections - quotas.in_progress()).max(1));
                     if place.during(serving.changed()).await.is_none() {
                         return;
                     }

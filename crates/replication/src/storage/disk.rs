@@ -24,21 +24,21 @@ pub trait Disk: Send + Sync + 'static {
     fn remove(&self, name: &str) -> io::Result<()>;
 
     /// How the next piece of work on this disk is to be run.
-    fn pace(&self) -> Pace {
-        Pace::Thread
+    fn io_mode(&self) -> IoMode {
+        IoMode::Thread
     }
 }
 
 /// How work on a disk is run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Pace {
+pub enum IoMode {
     /// On a thread of its own, since it blocks.
     Thread,
     /// On the calling task, after this much time on tokio's clock.
     Inline(Duration),
 }
 
-impl Pace {
+impl IoMode {
     /// Runs work that would block the caller's thread.
     pub(crate) async fn run<T: Send + 'static>(
         self,
@@ -58,19 +58,19 @@ impl Pace {
         }
     }
 
-    /// The pace of long work that does not touch the disk.
+    /// The mode for long work that does not touch the disk.
     pub(crate) fn without_delay(self) -> Self {
         if self == Self::Thread { self } else { Self::Inline(Duration::ZERO) }
     }
 }
 
-/// Does some work on a disk, at that disk's pace.
+/// Does some work on a disk, in that disk's mode.
 pub(crate) async fn on_disk<T: Send + 'static>(
     disk: &Arc<dyn Disk>,
     work: impl FnOnce(&dyn Disk) -> T + Send + 'static,
 ) -> T {
     let disk = disk.clone();
-    disk.pace().run(move || work(&*disk)).await
+    disk.io_mode().run(move || work(&*disk)).await
 }
 
 /// A folder on a real disk. It is created when first listed, and then locked until it is dropped.

@@ -24,7 +24,7 @@ use crate::uptime::within_uptime;
 use crate::{Error, Unavailable, lock};
 
 /// A disk that takes longer has failed. Otherwise memory would fill with what it has not written.
-const LONGEST_COMMIT: Duration = Duration::from_secs(60);
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(60);
 /// A message of entries ends with the one that takes it past this size.
 const MESSAGE_BYTES: usize = 256 << 10;
 
@@ -34,7 +34,7 @@ pub(crate) struct ClusterId(pub(crate) u64);
 
 /// A summary of a log, including what is not yet durable.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Holdings {
+pub(crate) struct LogSummary {
     /// None while the log is empty: until then a replica is bound to no cluster.
     pub(crate) cluster: Option<ClusterId>,
     pub(crate) ballot: Option<Ballot>,
@@ -124,11 +124,11 @@ impl Log {
         self.0.changed.notify_one();
     }
 
-    pub(crate) fn holdings(&self) -> Holdings {
+    pub(crate) fn summary(&self) -> LogSummary {
         let memory = lock(&self.0.memory);
         let last = memory.last().max(memory.header.snapshot_end());
         let (cluster, ballot) = (last.and(memory.header.cluster), memory.header.ballot);
-        Holdings { cluster, ballot, last, members: memory.members() }
+        LogSummary { cluster, ballot, last, members: memory.members() }
     }
 
     pub(crate) fn last(&self) -> Option<LogId> {
@@ -214,10 +214,10 @@ impl Writer {
     pub(crate) async fn run(mut self, commit_seconds: Histogram) -> Error {
         loop {
             self.log.0.changed.notified().await;
-            match within_uptime(LONGEST_COMMIT.as_secs(), self.commit(&commit_seconds)).await {
+            match within_uptime(COMMIT_TIMEOUT.as_secs(), self.commit(&commit_seconds)).await {
                 Some(Ok(writer)) => self = writer,
                 Some(Err(error)) => return error.into(),
-                None => return Error::Disk(format!("a write took over {LONGEST_COMMIT:?}")),
+                None => return Error::Disk(format!("a write took over {COMMIT_TIMEOUT:?}")),
             }
         }
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use redb::{BackendError, StorageBackend};
 
-use super::disk::{Disk, Pace};
+use super::disk::{Disk, IoMode};
 use crate::lock;
 
 /// A simulated disk. Its clones are the same disk.
@@ -181,8 +181,8 @@ impl Disk for MemoryDisk {
         Ok(())
     }
 
-    fn pace(&self) -> Pace {
-        Pace::Inline(lock(&self.0).delay)
+    fn io_mode(&self) -> IoMode {
+        IoMode::Inline(lock(&self.0).delay)
     }
 }
 

@@ -4,7 +4,7 @@ use openraft::EntryPayload;
 
 use super::memory_disk::{DiskCopy, MemoryDisk};
 use super::{Unread, read};
-use crate::machine::Opaque;
+use crate::machine::ErasedMachine;
 use crate::{Error, Machine};
 
 impl DiskCopy {
@@ -21,11 +21,11 @@ impl DiskCopy {
         // Spares the database the work of closing cleanly.
         disk.fail_after(0);
         if let Some(image) = &image {
-            Opaque::restore(machine, image)?;
+            ErasedMachine::restore(machine, image)?;
         }
         for entry in &contents.entries {
             if let EntryPayload::Normal(command) = &entry.payload {
-                Opaque::apply(machine, &command.0)?;
+                ErasedMachine::apply(machine, &command.0)?;
             }
         }
         let is_empty = image.is_none() && contents.entries.is_empty();

@@ -1,4 +1,4 @@
-//! A model of the rule in `src/rejoin.rs` while the voters change, checked in every order of events.
+//! A model of the rule in `src/membership/rejoin.rs` while the voters change, checked in every order of events.
 //!
 //! As in `rejoining.rs`, votes and acknowledgements are counted arbitrarily late, a leader can
 //! lose an entry that it had not synced, and one replica at a time can lose what it had. That model

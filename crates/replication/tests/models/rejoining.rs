@@ -1,4 +1,4 @@
-//! A model of Raft with the rule in `src/rejoin.rs`, checked in every order of events.
+//! A model of Raft with the rule in `src/membership/rejoin.rs`, checked in every order of events.
 //!
 //! Each leader writes one entry, named by its ballot, so a log is a set of ballots. A vote or an
 //! acknowledgement is given in one step and counted in any later one: that is how one from a

@@ -18,7 +18,7 @@ use crate::notes::{Agreed, Command, Notes, State};
 use crate::sockets::Sockets;
 
 pub(crate) const COMPACT_EVERY: Duration = Duration::from_secs(4);
-const PATIENCE: Duration = Duration::from_secs(15);
+const TIMEOUT: Duration = Duration::from_secs(15);
 
 pub(crate) const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -50,10 +50,10 @@ struct World {
     acknowledged: Vec<Acknowledged>,
     notes_proposed: u64,
     idle: bool,
-    errands: BTreeMap<usize, Vec<Errand>>,
+    actions: BTreeMap<usize, Vec<Action>>,
 }
 
-pub(crate) enum Errand {
+pub(crate) enum Action {
     Propose(Command),
     Resign,
     Dismiss(usize),
@@ -168,8 +168,8 @@ impl Cluster {
         self.world.borrow_mut().idle = idle;
     }
 
-    pub(crate) fn tell(&self, anchor: usize, errand: Errand) {
-        self.world.borrow_mut().errands.entry(anchor).or_default().push(errand);
+    pub(crate) fn tell(&self, anchor: usize, action: Action) {
+        self.world.borrow_mut().actions.entry(anchor).or_default().push(action);
     }
 
     pub(crate) fn cut_power(&mut self, anchor: usize) {
@@ -247,7 +247,7 @@ impl Cluster {
         let start = self.now();
         while !holds(self) {
             let seen = self.anchors().map(|n| (self.standing(n), self.failure(n)));
-            assert!(self.now() < start + PATIENCE, "stuck at {:?}", Vec::from_iter(seen));
+            assert!(self.now() < start + TIMEOUT, "stuck at {:?}", Vec::from_iter(seen));
             self.sim.step().unwrap();
         }
         self.now() - start
@@ -313,18 +313,18 @@ async fn run_anchor(anchor: usize, world: Rc<RefCell<World>>) -> turmoil::Result
 async fn load(anchor: usize, replica: Replica<Notes>, notes: Notes, world: Rc<RefCell<World>>) {
     for turn in 0u64.. {
         sleep(ms(20)).await;
-        let errands = world.borrow_mut().errands.remove(&anchor);
-        for errand in errands.into_iter().flatten() {
-            match errand {
-                Errand::Propose(command) => {
+        let actions = world.borrow_mut().actions.remove(&anchor);
+        for action in actions.into_iter().flatten() {
+            match action {
+                Action::Propose(command) => {
                     while replica.propose(command.clone()).await.is_err() {}
                 }
-                Errand::Dismiss(other) => {
+                Action::Dismiss(other) => {
                     while replica.dismiss(AnchorId(other as u32)).await.is_err() {
                         sleep(ms(20)).await;
                     }
                 }
-                Errand::Resign => replica.resign().await,
+                Action::Resign => replica.resign().await,
             }
         }
         if !world.borrow().idle {

@@ -2,7 +2,7 @@
 
 use draftmesh_replication::{Disk, DiskCopy, Error, MemoryDisk};
 
-use crate::cluster::{COMPACT_EVERY, Cluster, Errand, ms};
+use crate::cluster::{Action, COMPACT_EVERY, Cluster, ms};
 use crate::notes::Command;
 
 #[test]
@@ -113,7 +113,7 @@ fn a_lone_replica_loses_nothing_wherever_a_write_is_cut_short() {
 #[test]
 fn each_replica_in_turn_comes_back_from_an_empty_disk() {
     let mut cluster = Cluster::serving(3, 9);
-    cluster.tell(0, Errand::Propose(Command::Keep("an image of many chunks ".repeat(100_000))));
+    cluster.tell(0, Action::Propose(Command::Keep("an image of many chunks ".repeat(100_000))));
     for anchor in [0, 1, 2, 2, 1, 0] {
         cluster.run(ms(1_000));
         cluster.restart_after(anchor, MemoryDisk::wipe);

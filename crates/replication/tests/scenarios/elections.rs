@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::cluster::{Cluster, Errand, ms};
+use crate::cluster::{Action, Cluster, ms};
 
 /// Over many seeds, both survivors commit again within `limit` of simulated time.
 #[track_caller]
@@ -51,7 +51,7 @@ fn a_leader_that_cannot_hear_is_replaced_within_half_a_second() {
 fn a_leader_that_resigns_is_replaced_at_once() {
     let mut cluster = Cluster::serving(3, 1);
     let [leader, follower] = cluster.roles();
-    cluster.tell(leader, Errand::Resign);
+    cluster.tell(leader, Action::Resign);
     let replaced = |cluster: &Cluster| {
         cluster.standing(follower).leader.is_some_and(|new| new.0 as usize != leader)
     };
@@ -141,7 +141,7 @@ fn followers_learn_of_a_commit_without_waiting_for_a_heartbeat() {
     cluster.set_idle(true);
     for count in 1..20 {
         cluster.run(ms(47));
-        cluster.tell(leader, Errand::Propose(crate::notes::Command::Keep(String::new())));
+        cluster.tell(leader, Action::Propose(crate::notes::Command::Keep(String::new())));
         cluster.until(|cluster| cluster.state(leader).kept.len() == count);
         assert!(cluster.until(|cluster| cluster.state(follower).kept.len() == count) <= ms(5));
     }

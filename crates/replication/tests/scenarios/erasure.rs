@@ -2,7 +2,7 @@
 
 use draftmesh_replication::MemoryDisk;
 
-use crate::cluster::{COMPACT_EVERY, Cluster, Errand, ms};
+use crate::cluster::{Action, COMPACT_EVERY, Cluster, ms};
 use crate::notes::Command;
 
 const SECRET: &str = "what a patron asked";
@@ -16,7 +16,7 @@ fn keeping_a_secret(seed: u64) -> Cluster {
     let mut cluster = Cluster::serving(3, seed);
     cluster.set_idle(true);
     for wait in [COMPACT_EVERY + ms(500 * seed), ms(100)] {
-        cluster.tell(0, Errand::Propose(Command::Keep(SECRET.into())));
+        cluster.tell(0, Action::Propose(Command::Keep(SECRET.into())));
         cluster.run(wait);
     }
     assert!(cluster.anchors().all(|anchor| holds_secret(&cluster, anchor)));
@@ -24,7 +24,7 @@ fn keeping_a_secret(seed: u64) -> Cluster {
 }
 
 fn erase(cluster: &mut Cluster, through: usize) {
-    cluster.tell(through, Errand::Propose(Command::EraseKept));
+    cluster.tell(through, Action::Propose(Command::EraseKept));
     cluster.until(|cluster| cluster.state(through).kept.is_empty());
 }
 
@@ -72,8 +72,8 @@ fn disks_level_off_while_a_voter_is_down() {
     cluster.cut_power(dead);
     let mut most = [0; 3];
     for second in 0..45 {
-        cluster.tell(leader, Errand::Propose(Command::EraseKept));
-        cluster.tell(leader, Errand::Propose(Command::Keep("x".repeat(500_000))));
+        cluster.tell(leader, Action::Propose(Command::EraseKept));
+        cluster.tell(leader, Action::Propose(Command::Keep("x".repeat(500_000))));
         cluster.run(ms(1_000));
         most[second / 15] = cluster.disk(leader).bytes_used().max(most[second / 15]);
     }

@@ -8,7 +8,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
-use crate::cluster::{Cluster, Errand, ms};
+use crate::cluster::{Action, Cluster, ms};
 
 /// `founders` that serve, and switched-off anchors that know only the founders' addresses.
 fn founded(founders: usize, newcomers: usize, seed: u64) -> Cluster {
@@ -55,7 +55,7 @@ fn a_leader_that_is_removed_hands_over_its_vote_and_cannot_come_back_on_its_old_
     cluster.recovers();
     let [leader] = cluster.roles();
     let rest = Vec::from_iter(cluster.others(leader));
-    cluster.tell(3, Errand::Dismiss(leader));
+    cluster.tell(3, Action::Dismiss(leader));
     cluster.until(|cluster| cluster.failure(leader) == Some(Error::Removed));
     cluster.until(|cluster| cluster.members(3) == [rest.clone(), vec![]]);
     for harm in [|_: &MemoryDisk| {}, MemoryDisk::wipe] {
@@ -84,12 +84,12 @@ fn a_voter_lost_for_good_is_replaced_and_no_restart_waits_for_it() {
 }
 
 #[test]
-fn a_dead_voter_can_be_removed_before_its_heir_has_come() {
+fn a_dead_voter_can_be_removed_before_its_replacement_has_come() {
     let mut cluster = founded(3, 1, 4);
     cluster.cut_power(0);
-    cluster.tell(1, Errand::Dismiss(0));
+    cluster.tell(1, Action::Dismiss(0));
     cluster.until(|cluster| cluster.members(2) == [vec![1, 2], vec![]]);
-    cluster.tell(1, Errand::Dismiss(2));
+    cluster.tell(1, Action::Dismiss(2));
     cluster.always(ms(1_000), |cluster| cluster.members(2)[0] == [1, 2]);
     cluster.start(3);
     cluster.until(|cluster| cluster.members(3)[0] == [1, 2, 3]);
@@ -103,7 +103,7 @@ fn a_promoted_learner_that_loses_its_disk_makes_no_quorum_with_one_that_missed_t
     cluster.start(3);
     cluster.recovers();
     let before_promotion = cluster.disk(3).copy();
-    cluster.tell(1, Errand::Dismiss(0));
+    cluster.tell(1, Action::Dismiss(0));
     cluster.until(|cluster| cluster.failure(0) == Some(Error::Removed));
     cluster.isolate(1);
     cluster.commits_through(&[2, 3]);
@@ -134,7 +134,7 @@ fn a_newcomer_is_told_if_its_id_is_taken_or_the_cluster_is_a_lone_anchor() {
 }
 
 /// Three times over, one anchor joins and another leaves, amid faults and one bad disk.
-fn story(seed: u64) {
+fn scenario(seed: u64) {
     let mut random = SmallRng::seed_from_u64(seed);
     let founders = 3 + seed as usize % 3;
     let mut cluster = founded(founders, 3, seed);
@@ -153,7 +153,7 @@ fn story(seed: u64) {
         cluster.start(newcomer);
         for _ in 0..8 {
             let anchor = *present.choose(&mut random).unwrap();
-            cluster.tell(anchor, Errand::Dismiss(leaver));
+            cluster.tell(anchor, Action::Dismiss(leaver));
             cluster.run(ms(1 << random.random_range(5..10)));
             let anyone = if random.random_bool(0.3) { leaver } else { anchor };
             match random.random_range(0..9) {
@@ -162,13 +162,13 @@ fn story(seed: u64) {
                 2 | 3 => cluster.restart_after(anyone, |_| {}),
                 4 => cluster.mute(anyone),
                 5 => cluster.hold(anyone),
-                6 => cluster.tell(anyone, Errand::Resign),
+                6 => cluster.tell(anyone, Action::Resign),
                 _ => cluster.heal(),
             }
         }
         cluster.heal();
         cluster.recovers_on(&present);
-        cluster.tell(newcomer, Errand::Dismiss(leaver));
+        cluster.tell(newcomer, Action::Dismiss(leaver));
         cluster.until(|cluster| cluster.failure(leaver) == Some(Error::Removed));
         cluster.until(|cluster| {
             let [voters, learners] = cluster.members(newcomer);
@@ -183,6 +183,6 @@ fn nothing_acknowledged_is_lost_while_the_members_change_amid_faults() {
     let seeds = std::env::var("SEEDS").unwrap_or("0..12".into());
     let (from, to) = seeds.split_once("..").expect("SEEDS is from..to");
     let seeds = from.parse().unwrap()..to.parse().unwrap();
-    let failed = Vec::from_iter(seeds.filter(|seed| catch_unwind(|| story(*seed)).is_err()));
+    let failed = Vec::from_iter(seeds.filter(|seed| catch_unwind(|| scenario(*seed)).is_err()));
     assert!(failed.is_empty(), "these seeds failed: {failed:?}");
 }

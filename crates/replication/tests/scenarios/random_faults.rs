@@ -7,10 +7,10 @@ use draftmesh_replication::MemoryDisk;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::cluster::{Acknowledged, Cluster, Errand, ms};
+use crate::cluster::{Acknowledged, Action, Cluster, ms};
 
 /// Each round may harm one disk, and piles other faults on top before all is mended.
-fn story(seed: u64) -> Vec<Acknowledged> {
+fn scenario(seed: u64) -> Vec<Acknowledged> {
     let mut random = SmallRng::seed_from_u64(seed);
     let mut cluster = Cluster::new(if seed % 4 == 3 { 5 } else { 3 }, seed);
     let compact_every = ms(random.random_range(100..4_000));
@@ -34,7 +34,7 @@ fn story(seed: u64) -> Vec<Acknowledged> {
                 7 => cluster.mute(anchor),
                 8 => cluster.deafen(anchor),
                 9 => cluster.hold(anchor),
-                10 => cluster.tell(anchor, Errand::Resign),
+                10 => cluster.tell(anchor, Action::Resign),
                 _ => cluster.heal(),
             }
             cluster.run(ms(1 << random.random_range(2..11)));
@@ -65,13 +65,13 @@ fn nothing_acknowledged_is_lost_and_service_resumes() {
     let seeds = std::env::var("SEEDS").unwrap_or("0..40".into());
     let (from, to) = seeds.split_once("..").expect("SEEDS is from..to");
     let seeds = from.parse().unwrap()..to.parse().unwrap();
-    let failed = Vec::from_iter(seeds.filter(|seed| catch_unwind(|| story(*seed)).is_err()));
+    let failed = Vec::from_iter(seeds.filter(|seed| catch_unwind(|| scenario(*seed)).is_err()));
     assert!(failed.is_empty(), "these seeds failed: {failed:?}");
 }
 
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..4 {
-        assert!(story(seed) == story(seed));
+        assert!(scenario(seed) == scenario(seed));
     }
 }

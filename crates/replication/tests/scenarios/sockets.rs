@@ -41,7 +41,7 @@ impl Sockets {
 #[async_trait]
 impl Network for Sockets {
     async fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>> {
-        Ok(Box::new(Door(self.clone(), Simulated.listen(address).await?)))
+        Ok(Box::new(TrackedListener(self.clone(), Simulated.listen(address).await?)))
     }
 
     async fn connect(&self, address: &Address) -> io::Result<Box<dyn Io>> {
@@ -49,10 +49,10 @@ impl Network for Sockets {
     }
 }
 
-struct Door(Sockets, Box<dyn Listener>);
+struct TrackedListener(Sockets, Box<dyn Listener>);
 
 #[async_trait]
-impl Listener for Door {
+impl Listener for TrackedListener {
     async fn accept(&mut self) -> io::Result<Box<dyn Io>> {
         let io = self.1.accept().await?;
         Ok(self.0.adopt(io))

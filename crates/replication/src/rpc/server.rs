@@ -8,18 +8,18 @@ use link::{Link, Receiver};
 use tokio::sync::mpsc;
 use tokio::task::coop::unconstrained;
 
-use crate::network::messages::{Answer, Call, MOST_CALLS, Reply, Request};
 use crate::node::Node;
-use crate::requests::ask_raft;
+use crate::rpc::dispatch::ask_raft;
+use crate::rpc::messages::{Answer, Call, MAX_CALLS, Reply, Request};
 
-const LARGEST_IMAGE_BYTES: usize = 4 << 30;
+const MAX_SNAPSHOT_BYTES: usize = 4 << 30;
 
 /// Answers until the link fails.
 pub(crate) async fn serve(node: &Node, link: Link) {
     let (mut answers, mut calls) = link.split();
-    let (begun, mut in_hand) = mpsc::channel(MOST_CALLS);
+    let (begun, mut in_hand) = mpsc::channel(MAX_CALLS);
     let mut ready = stream::poll_fn(move |context| in_hand.poll_recv(context))
-        .buffer_unordered(MOST_CALLS)
+        .buffer_unordered(MAX_CALLS)
         .boxed();
     let answering = async {
         while let Some(answer) = ready.next().await
@@ -38,7 +38,7 @@ async fn take_calls<'a>(
     calls: &mut Receiver<Call>,
     begun: mpsc::Sender<BoxFuture<'a, Answer>>,
 ) -> Result<Infallible, link::Error> {
-    let mut image = Pieces::default();
+    let mut image = SnapshotChunks::default();
     loop {
         let call = calls.recv().await?;
         let number = call.number;
@@ -54,19 +54,23 @@ async fn take_calls<'a>(
 
 /// The image that is arriving on one link.
 #[derive(Default)]
-struct Pieces(Option<Vec<u8>>);
+struct SnapshotChunks(Option<Vec<u8>>);
 
-impl Pieces {
+impl SnapshotChunks {
     /// An empty piece begins an image, so the end of one begun on a lost link is never taken whole.
     fn add(&mut self, piece: &[u8]) -> Option<Reply> {
         let mut image = if piece.is_empty() { Vec::new() } else { self.0.take()? };
         image.extend_from_slice(piece);
-        self.0 = Some(image).filter(|image| image.len() <= LARGEST_IMAGE_BYTES);
+        self.0 = Some(image).filter(|image| image.len() <= MAX_SNAPSHOT_BYTES);
         Some(Reply::Received)
     }
 }
 
-fn reply<'a>(node: &'a Node, call: Call, image: &mut Pieces) -> BoxFuture<'a, Option<Reply>> {
+fn reply<'a>(
+    node: &'a Node,
+    call: Call,
+    image: &mut SnapshotChunks,
+) -> BoxFuture<'a, Option<Reply>> {
     let ours = call.model == node.settings.model && call.cluster == node.log.cluster();
     let at_once = match call.request {
         Request::Introduction => Some(Reply::Report(Box::new(node.report()))),

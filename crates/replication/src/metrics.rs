@@ -4,13 +4,13 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
-pub(crate) struct Meters {
+pub(crate) struct Metrics {
     pub(crate) leader: Gauge,
     pub(crate) term: Gauge,
     pub(crate) sync_seconds: Histogram,
 }
 
-impl Meters {
+impl Metrics {
     pub(crate) fn new() -> Self {
         let sync_seconds = Histogram::new(exponential_buckets(0.000_125, 2.0, 16));
         Self { leader: Gauge::default(), term: Gauge::default(), sync_seconds }

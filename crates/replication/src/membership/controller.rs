@@ -11,32 +11,32 @@ use protocol::AnchorId;
 use tokio::time::{Instant, sleep};
 
 use crate::applier::Raft;
-use crate::members::{Candidacy, Change, Health, Place, next_change};
-use crate::network::messages::{Enrolled, Enrolment};
+use crate::membership::policy::{Change, Health, Member, MemberState, next_change};
 use crate::node::Node;
-use crate::raft::{LEASE, LONGEST_LAG, Members, Types};
+use crate::raft::{LEASE, MAX_LAG, Members, Types};
+use crate::rpc::messages::{Registered, Registration};
 
 const BETWEEN_CHANGES: Duration = Duration::from_millis(100);
 /// Bounds every list of anchors. Far more than one leader can feed.
-const MOST_REPLICAS: usize = 512;
+const MAX_REPLICAS: usize = 512;
 
 /// None if this replica does not lead, or the asker must ask again.
-pub(crate) async fn enrol(node: &Node, raft: &Raft, asker: Enrolment) -> Option<Enrolled> {
+pub(crate) async fn register(node: &Node, raft: &Raft, asker: Registration) -> Option<Registered> {
     let read = raft.get_read_linearizer(ReadPolicy::ReadIndex).await.ok()?;
     let floor = *read.read_log_id().log_id();
-    let members = node.log.holdings().members;
+    let members = node.log.summary().members;
     if *members.log_id() > Some(floor) {
         return None;
     }
-    let closed = members.voter_ids().count() == 1 || members.nodes().count() >= MOST_REPLICAS;
+    let closed = members.voter_ids().count() == 1 || members.nodes().count() >= MAX_REPLICAS;
     match (members.get_node(&asker.id), asker.address) {
-        (Some(Place { consulted: true, .. }), _) => None,
-        (Some(Place { leaving: true, .. }), _) | (None, None) => Some(Enrolled::Removed),
-        (Some(_), _) => Some(Enrolled::Learner { ballot: floor.leader_id, floor }),
-        (None, Some(_)) if closed => Some(Enrolled::Closed),
+        (Some(Member { consulted: true, .. }), _) => None,
+        (Some(Member { leaving: true, .. }), _) | (None, None) => Some(Registered::Removed),
+        (Some(_), _) => Some(Registered::Learner { ballot: floor.leader_id, floor }),
+        (None, Some(_)) if closed => Some(Registered::Closed),
         (None, Some(address)) => {
             tracing::info!(address, "{} joins the cluster", asker.id);
-            set_place(raft, &members, asker.id, Place { address, ..Place::default() }).await;
+            set_member(raft, &members, asker.id, Member { address, ..Member::default() }).await;
             None
         }
     }
@@ -44,14 +44,14 @@ pub(crate) async fn enrol(node: &Node, raft: &Raft, asker: Enrolment) -> Option<
 
 /// Marks a replica as leaving, and says whether it may: two must stay, to stand by for each other.
 pub(crate) async fn dismiss(node: &Node, raft: &Raft, id: AnchorId) -> Option<bool> {
-    let members = node.log.holdings().members;
-    let Some(place) = members.get_node(&id).filter(|place| !place.leaving) else {
+    let members = node.log.summary().members;
+    let Some(member) = members.get_node(&id).filter(|member| !member.leaving) else {
         return Some(true);
     };
-    if members.nodes().filter(|(_, place)| !place.leaving).count() <= 2 {
+    if members.nodes().filter(|(_, member)| !member.leaving).count() <= 2 {
         return Some(false);
     }
-    set_place(raft, &members, id, Place { leaving: true, ..place.clone() }).await.then_some(true)
+    set_member(raft, &members, id, Member { leaving: true, ..member.clone() }).await.then_some(true)
 }
 
 /// Makes one change at a time, for as long as this replica leads.
@@ -77,7 +77,7 @@ fn inspect(
     node: &Node,
     raft: &Raft,
     led_for: Duration,
-) -> Option<(Members, BTreeMap<AnchorId, Candidacy>)> {
+) -> Option<(Members, BTreeMap<AnchorId, MemberState>)> {
     let metrics = raft.metrics().borrow_watched().clone();
     let (matched, heard) =
         metrics.replication.zip(metrics.heartbeat).filter(|_| led_for > LEASE)?;
@@ -85,7 +85,7 @@ fn inspect(
     let health = |id: &AnchorId| {
         let silence = heard.get(id).copied().flatten().map_or(led_for, |at| at.elapsed());
         let held = matched.get(id).copied().flatten().next_index();
-        let near = held > 0 && held + LONGEST_LAG > metrics.last_applied.next_index();
+        let near = held > 0 && held + MAX_LAG > metrics.last_applied.next_index();
         match silence {
             _ if *id == node.settings.id => Health::Leading,
             _ if silence > node.settings.replace_after => Health::Lost,
@@ -93,9 +93,9 @@ fn inspect(
             _ => Health::Behind,
         }
     };
-    let replicas = members.nodes().map(|(id, &Place { consulted, leaving, .. })| {
+    let replicas = members.nodes().map(|(id, &Member { consulted, leaving, .. })| {
         let voter = members.voter_ids().any(|voter| voter == *id);
-        (*id, Candidacy { voter, consulted, leaving, health: health(id) })
+        (*id, MemberState { voter, consulted, leaving, health: health(id) })
     });
     let replicas = replicas.collect();
     Some((members, replicas))
@@ -103,7 +103,7 @@ fn inspect(
 
 /// Says whether the change was committed. Raft refuses it until the one before it has been.
 async fn make(node: &Node, raft: &Raft, members: &Members, change: Change) -> bool {
-    let mut places: BTreeMap<_, _> = members.nodes().map(|(id, it)| (*id, it.clone())).collect();
+    let mut nodes: BTreeMap<_, _> = members.nodes().map(|(id, it)| (*id, it.clone())).collect();
     let mut voters: BTreeSet<_> = members.voter_ids().collect();
     match change {
         Change::Resign => {
@@ -111,19 +111,19 @@ async fn make(node: &Node, raft: &Raft, members: &Members, change: Change) -> bo
             return false;
         }
         Change::Consult(id) | Change::StopConsulting(id) => {
-            let place = Place { consulted: change == Change::Consult(id), ..places[&id].clone() };
-            return set_place(raft, members, id, place).await;
+            let member = Member { consulted: change == Change::Consult(id), ..nodes[&id].clone() };
+            return set_member(raft, members, id, member).await;
         }
         Change::Promote(id) => _ = voters.insert(id),
         Change::Demote(id) => _ = voters.remove(&id),
-        Change::Remove(id) => _ = places.remove(&id),
+        Change::Remove(id) => _ = nodes.remove(&id),
     }
-    let next = Membership::new(vec![voters], places).expect("only a learner is ever removed");
+    let next = Membership::new(vec![voters], nodes).expect("only a learner is ever removed");
     raft.append_membership(next, EntryPayload::Blank, unchanged(members)).await.is_ok()
 }
 
-async fn set_place(raft: &Raft, members: &Members, id: AnchorId, place: Place) -> bool {
-    let change = ChangeMembers::SetNodes([(id, place)].into());
+async fn set_member(raft: &Raft, members: &Members, id: AnchorId, member: Member) -> bool {
+    let change = ChangeMembers::SetNodes([(id, member)].into());
     raft.change_membership_if(change, true, unchanged(members)).await.is_ok()
 }
 

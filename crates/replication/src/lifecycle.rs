@@ -14,35 +14,36 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::applier::{Applier, Raft};
-use crate::error::Alarm;
-use crate::floor::Floor;
-use crate::machine::Opaque;
-use crate::meters::Meters;
-use crate::network::others::Others;
+use crate::error::FatalError;
+use crate::machine::ErasedMachine;
+use crate::membership::floor::Floor;
+use crate::membership::{controller, rejoin};
+use crate::metrics::Metrics;
 use crate::node::Node;
 use crate::raft::{self, LEASE, Runtime, TICK};
+use crate::rpc::connections::Connections;
 use crate::storage::{self, Recovered, StoredImage, Writer};
-use crate::{Disk, Error, Listing, Settings, Standing, rejoin, service, steward};
+use crate::{Disk, Error, Listing, Settings, Standing, health};
 
 pub(crate) async fn start(
     settings: Settings,
-    machine: Box<dyn Opaque>,
+    machine: Box<dyn ErasedMachine>,
     links: Links,
     disk: Arc<dyn Disk>,
     stop: CancellationToken,
 ) -> Result<Arc<Node>, Error> {
     settings.check()?;
-    let (settings, alarm, pace) =
-        (Arc::new(settings), Alarm::default(), disk.pace().without_delay());
+    let (settings, fatal, io_mode) =
+        (Arc::new(settings), FatalError::default(), disk.io_mode().without_delay());
     let Recovered { log, writer, snapshots, image } = storage::recover(disk).await?;
-    let applier = Applier::new(machine, snapshots, pace, alarm.clone());
+    let applier = Applier::new(machine, snapshots, io_mode, fatal.clone());
     let listings = watch::Sender::default();
-    let others = Others {
+    let connections = Connections {
         settings: settings.clone(),
         links,
         log: log.clone(),
         applier: applier.clone(),
-        pace,
+        io_mode,
         stop: stop.clone(),
         listings: listings.subscribe(),
         known: Arc::default(),
@@ -50,13 +51,13 @@ pub(crate) async fn start(
     let node = Arc::new(Node {
         settings,
         log,
-        others,
+        connections,
         raft: OnceLock::new(),
         floor: Floor::default(),
         standing: watch::Sender::default(),
         listings,
-        meters: Meters::new(),
-        alarm,
+        metrics: Metrics::new(),
+        fatal,
         stop,
         applier,
     });
@@ -69,14 +70,14 @@ async fn run(node: Arc<Node>, writer: Writer, image: Option<StoredImage>) {
     let error = tokio::select! {
         biased;
         () = node.stop.cancelled() => None,
-        error = writer.run(node.meters.sync_seconds.clone()) => Some(error),
-        error = node.alarm.raised() => Some(error),
+        error = writer.run(node.metrics.sync_seconds.clone()) => Some(error),
+        error = node.fatal.raised() => Some(error),
         Err(error) = take_part(&node, image) => Some(error),
     };
     node.stop.cancel();
     node.change_standing(|old| Standing { term: old.term, ..Standing::default() });
     if let Some(error) = error {
-        node.alarm.raise(error);
+        node.fatal.raise(error);
     }
     if let Some(raft) = node.raft.get() {
         _ = raft.shutdown().await;
@@ -89,8 +90,9 @@ async fn take_part(node: &Node, image: Option<StoredImage>) -> Result<Infallible
     if let Some((meta, image)) = image {
         node.applier.restore(meta, image.into()).await?;
     }
-    let (others, log, applier) = (node.others.clone(), node.log.clone(), node.applier.clone());
-    let raft = Raft::new(node.settings.id, raft::config(), others, log, applier).await;
+    let (connections, log, applier) =
+        (node.connections.clone(), node.log.clone(), node.applier.clone());
+    let raft = Raft::new(node.settings.id, raft::config(), connections, log, applier).await;
     let raft = raft.map_err(|error| Error::Stopped(error.to_string()))?;
     let raft = node.raft.get_or_init(|| raft);
     let mut random = SmallRng::seed_from_u64(node.settings.seed);
@@ -102,12 +104,12 @@ async fn take_part(node: &Node, image: Option<StoredImage>) -> Result<Infallible
     };
     tokio::select! {
         biased;
-        error = service::watch(node, raft) => Err(error),
+        error = health::watch(node, raft) => Err(error),
         refused = campaigning => refused,
         removed = rejoin::await_removal(node) => Err(removed),
         never = follow_membership(node, raft) => Ok(never),
-        never = steward::run(node, raft) => Ok(never),
-        never = service::resume(node) => Ok(never),
+        never = controller::run(node, raft) => Ok(never),
+        never = health::resume(node) => Ok(never),
         never = compact(node, raft, random) => Ok(never),
     }
 }
@@ -121,8 +123,8 @@ async fn replace_silent_leaders(raft: &Raft, mut random: SmallRng) -> Infallible
     let mut tried = None;
     _ = raft.trigger().elect(true).await;
     loop {
-        let patience = LEASE + random.random_range(TICK..6 * TICK);
-        while !contact().is_some_and(|at: Instant| Some(at) != tried && at.elapsed() > patience) {
+        let timeout = LEASE + random.random_range(TICK..6 * TICK);
+        while !contact().is_some_and(|at: Instant| Some(at) != tried && at.elapsed() > timeout) {
             sleep(TICK).await;
         }
         tried = contact();
@@ -145,9 +147,9 @@ async fn follow_membership(node: &Node, raft: &Raft) -> Infallible {
     let mut metrics = raft.server_metrics();
     loop {
         let members = metrics.borrow_watched().membership_config.clone();
-        let listings = members.nodes().map(|(id, place)| {
+        let listings = members.nodes().map(|(id, member)| {
             let voter = members.voter_ids().any(|voter| voter == *id);
-            (*id, Listing { address: place.address.clone(), voter })
+            (*id, Listing { address: member.address.clone(), voter })
         });
         let listings: BTreeMap<_, _> = listings.collect();
         node.listings.send_if_modified(|old| std::mem::replace(old, listings) != *old);

@@ -11,7 +11,7 @@
 //!
 //! "Voter" here takes in those about to be one and those who just were: see `members`. Any other
 //! replica may still have voted long ago, so it takes its ballot and its floor from a leader that
-//! has a quorum and confirms that it is a learner. A new replica is enrolled by the same question.
+//! has a quorum and confirms that it is a learner. A new replica is registered by the same question.
 //!
 //! If no voter has a log at all, the one with the lowest id founds the cluster.
 //! The models in `tests/models` check the rule, and show that it fails with any part left out.
@@ -24,18 +24,18 @@ use openraft::{EntryPayload, Membership};
 use protocol::{Address, AnchorId};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::members::Place;
-use crate::network::messages::{Enrolled, Enrolment, Reply, Report, Request};
+use crate::membership::policy::Member;
 use crate::node::Node;
 use crate::raft::{Ballot, Entry, LogId};
-use crate::storage::{ClusterId, Holdings};
+use crate::rpc::messages::{Registered, Registration, Reply, Report, Request};
+use crate::storage::{ClusterId, LogSummary};
 use crate::{Error, Settings};
 
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(20);
 const BETWEEN_SURVEYS: Duration = Duration::from_millis(200);
 /// A replica with no leader for this long asks whether it still belongs.
 const FORSAKEN_AFTER: Duration = Duration::from_millis(500);
-const LONGEST_ENROLMENT: Duration = Duration::from_millis(500);
+const REGISTRATION_TIMEOUT: Duration = Duration::from_millis(500);
 const BETWEEN_COMPLAINTS: Duration = Duration::from_secs(5);
 /// A refused replica goes on reporting for this long, since the others may be waiting to hear it.
 const LINGER: Duration = Duration::from_secs(2);
@@ -50,7 +50,7 @@ struct Round {
 
 /// What a replica may do after a survey.
 #[derive(Debug, PartialEq)]
-enum Verdict {
+enum Decision {
     Found,
     Join { cluster: ClusterId, ballot: Option<Ballot>, floor: Option<LogId> },
 }
@@ -61,8 +61,8 @@ impl Round {
         self.voters.iter().copied().filter(|id| !heard(id)).collect()
     }
 
-    fn lives(&self) -> Vec<(AnchorId, u64)> {
-        self.reports.iter().map(|(id, report)| (*id, report.life)).collect()
+    fn boot_ids(&self) -> Vec<(AnchorId, u64)> {
+        self.reports.iter().map(|(id, report)| (*id, report.boot_id)).collect()
     }
 
     fn most_voters(&self, are: impl Fn(&Report) -> bool) -> bool {
@@ -74,7 +74,7 @@ impl Round {
     /// It takes a majority to refuse a replica, so that a stranger cannot drive the others out.
     fn refusal(&self) -> Option<Error> {
         let foreign = |report: &Report| {
-            report.holdings.cluster.zip(self.own.holdings.cluster).is_some_and(|(a, b)| a != b)
+            report.summary.cluster.zip(self.own.summary.cluster).is_some_and(|(a, b)| a != b)
         };
         if self.most_voters(|report| report.model != self.own.model) {
             return Some(Error::OtherModel);
@@ -83,22 +83,21 @@ impl Round {
     }
 
     /// For a voter. None if it must ask again.
-    fn verdict(&self, earlier: &[(AnchorId, u64)]) -> Option<Verdict> {
-        if !(self.missing().is_empty() && self.lives() == earlier) {
+    fn decision(&self, earlier: &[(AnchorId, u64)]) -> Option<Decision> {
+        if !(self.missing().is_empty() && self.boot_ids() == earlier) {
             return None;
         }
-        let holdings = || self.reports.values().map(|report| &report.holdings);
-        let mut clusters = holdings().filter_map(|holdings| holdings.cluster);
-        let cluster = match (self.own.holdings.cluster, clusters.next()) {
+        let summary = || self.reports.values().map(|report| &report.summary);
+        let mut clusters = summary().filter_map(|summary| summary.cluster);
+        let cluster = match (self.own.summary.cluster, clusters.next()) {
             (Some(own), _) => own,
             (None, Some(first)) => clusters.all(|other| other == first).then_some(first)?,
-            (None, None) => return self.is_founder().then_some(Verdict::Found),
+            (None, None) => return self.is_founder().then_some(Decision::Found),
         };
-        let ours =
-            || holdings().filter(|holdings| holdings.cluster.is_none_or(|its| its == cluster));
-        let ballot = ours().filter_map(|holdings| holdings.ballot).max();
-        let floor = ours().filter_map(|holdings| holdings.last).max();
-        Some(Verdict::Join { cluster, ballot, floor })
+        let ours = || summary().filter(|summary| summary.cluster.is_none_or(|its| its == cluster));
+        let ballot = ours().filter_map(|summary| summary.ballot).max();
+        let floor = ours().filter_map(|summary| summary.last).max();
+        Some(Decision::Join { cluster, ballot, floor })
     }
 
     fn is_founder(&self) -> bool {
@@ -108,21 +107,21 @@ impl Round {
 }
 
 /// Asks the voters, as the longest log seen so far lists them.
-async fn ask(node: &Node, best: &mut Holdings) -> Round {
+async fn ask(node: &Node, best: &mut LogSummary) -> Round {
     let (id, own) = (node.settings.id, node.report());
     let asked = voters(best, &node.settings);
     let others = asked.iter().filter(|(other, _)| **other != id);
     let calls = others.map(async |(other, address)| {
-        match node.others.get(*other, address).control.call(Request::Report).await {
+        match node.connections.get(*other, address).control.call(Request::Report).await {
             Ok(Reply::Report(report)) => Some((*other, *report)),
             _ => None,
         }
     });
     let mut reports: BTreeMap<_, _> = join_all(calls).await.into_iter().flatten().collect();
-    for Report { holdings, .. } in reports.values() {
-        let ours = own.holdings.cluster.is_none_or(|own| holdings.cluster == Some(own));
-        if ours && holdings.last > best.last {
-            *best = holdings.clone();
+    for Report { summary, .. } in reports.values() {
+        let ours = own.summary.cluster.is_none_or(|own| summary.cluster == Some(own));
+        if ours && summary.last > best.last {
+            *best = summary.clone();
         }
     }
     let voters: BTreeSet<_> = voters(best, &node.settings).into_keys().collect();
@@ -131,81 +130,82 @@ async fn ask(node: &Node, best: &mut Holdings) -> Round {
 }
 
 /// Learns who the voters are from the addresses that the operator gave.
-async fn seek_introduction(node: &Node, best: &mut Holdings) -> Result<(), Error> {
+async fn seek_introduction(node: &Node, best: &mut LogSummary) -> Result<(), Error> {
     let calls = node.settings.join.iter().map(async |address| {
-        let channel = node.others.stranger(address);
+        let channel = node.connections.stranger(address);
         channel.call(Request::Introduction).await
     });
-    let own = node.log.holdings().cluster;
+    let own = node.log.summary().cluster;
     for reply in join_all(calls).await {
         let Ok(Reply::Report(report)) = reply else { continue };
-        if own.zip(report.holdings.cluster).is_some_and(|(own, its)| own != its) {
+        if own.zip(report.summary.cluster).is_some_and(|(own, its)| own != its) {
             return Err(Error::OtherCluster);
         }
-        if report.holdings.last > best.last {
-            *best = report.holdings;
+        if report.summary.last > best.last {
+            *best = report.summary;
         }
     }
     Ok(())
 }
 
-fn voters(holdings: &Holdings, settings: &Settings) -> BTreeMap<AnchorId, Address> {
+fn voters(summary: &LogSummary, settings: &Settings) -> BTreeMap<AnchorId, Address> {
     let founding = founding_members(settings);
-    let members = match holdings.last {
-        Some(_) => holdings.members.membership(),
+    let members = match summary.last {
+        Some(_) => summary.members.membership(),
         None if settings.join.is_empty() => &founding,
         None => return BTreeMap::new(),
     };
-    let consulted = members.nodes().filter(|(_, place)| place.consulted);
-    consulted.map(|(id, place)| (*id, place.address.clone())).collect()
+    let consulted = members.nodes().filter(|(_, member)| member.consulted);
+    consulted.map(|(id, member)| (*id, member.address.clone())).collect()
 }
 
-fn founding_members(settings: &Settings) -> Membership<AnchorId, Place> {
+fn founding_members(settings: &Settings) -> Membership<AnchorId, Member> {
     let founders = settings.founders();
-    let places = settings.anchors.iter().map(|(id, address)| {
-        (*id, Place { address: address.clone(), consulted: founders.contains(id), leaving: false })
+    let nodes = settings.anchors.iter().map(|(id, address)| {
+        (*id, Member { address: address.clone(), consulted: founders.contains(id), leaving: false })
     });
-    let places: BTreeMap<_, _> = places.collect();
-    Membership::new(vec![founders], places).expect("the settings were checked")
+    let nodes: BTreeMap<_, _> = nodes.collect();
+    Membership::new(vec![founders], nodes).expect("the settings were checked")
 }
 
 /// Asks every voter, since any may lead. None if no leader answers.
-async fn enrol(node: &Node, best: &Holdings, new: bool) -> Result<Option<Verdict>, Error> {
+async fn register(node: &Node, best: &LogSummary, new: bool) -> Result<Option<Decision>, Error> {
     let Some(cluster) = best.cluster else { return Ok(None) };
     node.log.join(cluster, None);
     let id = node.settings.id;
-    let asker = Enrolment { id, address: new.then(|| node.settings.anchors[&id].clone()) };
+    let asker = Registration { id, address: new.then(|| node.settings.anchors[&id].clone()) };
     let calls = voters(best, &node.settings).into_iter().map(|(voter, address)| {
-        let call = node.others.get(voter, &address).control.call(Request::Enrol(asker.clone()));
-        timeout(LONGEST_ENROLMENT, call)
+        let call =
+            node.connections.get(voter, &address).control.call(Request::Register(asker.clone()));
+        timeout(REGISTRATION_TIMEOUT, call)
     });
     for reply in join_all(calls).await {
-        let Ok(Ok(Reply::Enrolled(enrolled))) = reply else { continue };
-        return match enrolled {
-            Enrolled::Learner { ballot, floor } => {
-                Ok(Some(Verdict::Join { cluster, ballot: Some(ballot), floor: Some(floor) }))
+        let Ok(Ok(Reply::Registered(registered))) = reply else { continue };
+        return match registered {
+            Registered::Learner { ballot, floor } => {
+                Ok(Some(Decision::Join { cluster, ballot: Some(ballot), floor: Some(floor) }))
             }
-            Enrolled::Removed => Err(Error::Removed),
-            Enrolled::Closed => Err(Error::Closed),
+            Registered::Removed => Err(Error::Removed),
+            Registered::Closed => Err(Error::Closed),
         };
     }
     Ok(None)
 }
 
 /// Two replicas with one id would count as one that contradicts itself.
-fn check_id_is_free(settings: &Settings, best: &Holdings) -> Result<(), Error> {
+fn check_id_is_free(settings: &Settings, best: &LogSummary) -> Result<(), Error> {
     match best.members.get_node(&settings.id) {
-        Some(place) if place.address != settings.anchors[&settings.id] => {
-            Err(Error::Taken(place.address.clone()))
+        Some(member) if member.address != settings.anchors[&settings.id] => {
+            Err(Error::Taken(member.address.clone()))
         }
         _ => Ok(()),
     }
 }
 
-/// Asks until there is a verdict.
-async fn survey(node: &Node) -> Result<Verdict, Error> {
+/// Asks until there is a decision.
+async fn survey(node: &Node) -> Result<Decision, Error> {
     let joining = !node.settings.join.is_empty();
-    let mut best = node.log.holdings();
+    let mut best = node.log.summary();
     let mut earlier = Vec::new();
     let mut complained = Instant::now();
     loop {
@@ -218,14 +218,14 @@ async fn survey(node: &Node) -> Result<Verdict, Error> {
             check_id_is_free(&node.settings, &best)?;
         }
         let votes = round.voters.contains(&round.id);
-        let verdict = match votes {
-            true => round.verdict(&earlier).filter(|it| !(joining && *it == Verdict::Found)),
-            false => enrol(node, &best, joining && round.own.holdings.last.is_none()).await?,
+        let decision = match votes {
+            true => round.decision(&earlier).filter(|it| !(joining && *it == Decision::Found)),
+            false => register(node, &best, joining && round.own.summary.last.is_none()).await?,
         };
-        if let Some(verdict) = verdict {
-            return Ok(verdict);
+        if let Some(decision) = decision {
+            return Ok(decision);
         }
-        if !round.reports.values().any(|report| report.holdings.cluster == best.cluster) {
+        if !round.reports.values().any(|report| report.summary.cluster == best.cluster) {
             seek_introduction(node, &mut best).await?;
         }
         if complained.elapsed() > BETWEEN_COMPLAINTS {
@@ -234,7 +234,7 @@ async fn survey(node: &Node) -> Result<Verdict, Error> {
             tracing::warn!(?missing, "waiting to hear from {awaited} before taking part");
             complained = Instant::now();
         }
-        earlier = round.lives();
+        earlier = round.boot_ids();
         sleep(if votes { BETWEEN_ROUNDS } else { BETWEEN_SURVEYS }).await;
     }
 }
@@ -246,9 +246,9 @@ pub(crate) async fn await_removal(node: &Node) -> Error {
         _ = standing.wait_for(|standing| standing.leader.is_none()).await;
         sleep(FORSAKEN_AFTER).await;
         if standing.borrow().leader.is_none() {
-            let mut best = node.log.holdings();
+            let mut best = node.log.summary();
             ask(node, &mut best).await;
-            if let Err(removed) = enrol(node, &best, false).await {
+            if let Err(removed) = register(node, &best, false).await {
                 return removed;
             }
         }
@@ -258,13 +258,13 @@ pub(crate) async fn await_removal(node: &Node) -> Error {
 /// Returns once Raft may be started on this replica's log.
 pub(crate) async fn prepare(node: &Node) -> Result<(), Error> {
     match survey(node).await? {
-        Verdict::Found => {
+        Decision::Found => {
             tracing::info!("every voter is empty; founding the cluster");
             let log_id = LogId::new(Ballot { term: 0, node_id: node.settings.id }, 0);
             let payload = EntryPayload::Membership(founding_members(&node.settings));
             node.log.join(ClusterId(node.settings.seed), Some(Entry { log_id, payload }));
         }
-        Verdict::Join { cluster, ballot, floor } => {
+        Decision::Join { cluster, ballot, floor } => {
             node.log.join(cluster, None);
             node.log.raise_ballot(ballot);
             node.floor.set(floor);
@@ -294,13 +294,13 @@ async fn lower_floor(node: &Node) -> Error {
     loop {
         sleep(BETWEEN_SURVEYS).await;
         match survey(node).await {
-            Ok(Verdict::Join { cluster, floor, .. }) => {
+            Ok(Decision::Join { cluster, floor, .. }) => {
                 node.log.join(cluster, None);
                 if !node.floor.admits(floor) {
                     node.floor.set(floor);
                 }
             }
-            Ok(Verdict::Found) => {
+            Ok(Decision::Found) => {
                 return Error::Stopped("every voter has lost its disk; start again".into());
             }
             Err(refusal) => return refusal,

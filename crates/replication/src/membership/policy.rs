@@ -10,16 +10,16 @@ use protocol::{Address, AnchorId};
 use serde::{Deserialize, Serialize};
 
 /// More voters than this slow every commit and add little safety.
-const MOST_VOTERS: usize = 5;
+const MAX_VOTERS: usize = 5;
 
 /// How many of `replicas` should vote. A fourth voter would survive no more failures than three.
 pub(crate) fn voters_among(replicas: usize) -> usize {
-    if replicas == 4 { 3 } else { replicas.min(MOST_VOTERS) }
+    if replicas == 4 { 3 } else { replicas.min(MAX_VOTERS) }
 }
 
 /// What the log records of each replica.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Place {
+pub(crate) struct Member {
     pub(crate) address: Address,
     /// A voter that restarts must hear from it.
     pub(crate) consulted: bool,
@@ -49,7 +49,7 @@ pub(crate) enum Health {
 
 /// All that the next change depends on, of one replica.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Candidacy {
+pub(crate) struct MemberState {
     pub(crate) voter: bool,
     pub(crate) consulted: bool,
     pub(crate) leaving: bool,
@@ -70,39 +70,39 @@ pub(crate) enum Change {
 }
 
 /// The next step towards three or five healthy voters and no one leaving.
-pub(crate) fn next_change(replicas: &BTreeMap<AnchorId, Candidacy>) -> Option<Change> {
-    let those = |are: fn(&Candidacy) -> bool| replicas.iter().filter(move |(_, it)| are(it));
+pub(crate) fn next_change(replicas: &BTreeMap<AnchorId, MemberState>) -> Option<Change> {
+    let those = |are: fn(&MemberState) -> bool| replicas.iter().filter(move |(_, it)| are(it));
     let voters = those(|it| it.voter).count();
     let staying = those(|it| it.voter && !it.leaving).count();
     let spares = || those(|it| !it.voter && !it.leaving && it.health >= Health::Following);
     let spare = spares().min_by_key(|(_, it)| !it.consulted);
     let wanted = voters_among(staying + spares().count());
 
-    // A voter that is gone goes before its heir comes, since until then it only raises the quorum.
+    // A voter that is gone goes before its replacement comes, since until then it only raises the quorum.
     let absent = those(|it| it.voter && it.health < Health::Following)
         .find(|(_, it)| it.leaving || (it.health == Health::Lost && spare.is_some()));
     // A lone voter founds a cluster with no one to ask, so it must never have company.
-    let heir = spare.filter(|_| staying < wanted && voters > 1);
+    let replacement = spare.filter(|_| staying < wanted && voters > 1);
     let surplus = those(|it| it.voter)
         .filter(|(_, it)| it.leaving || staying > wanted)
         .min_by_key(|(_, it)| (!it.leaving, it.health));
 
-    let demotion = |(&id, it): (&AnchorId, &Candidacy)| {
+    let demotion = |(&id, it): (&AnchorId, &MemberState)| {
         let healthy = those(|it| it.voter && it.health >= Health::Following);
         let keeps_quorum = 2 * healthy.filter(|(other, _)| **other != id).count() > voters - 1;
         let change = if it.health == Health::Leading { Change::Resign } else { Change::Demote(id) };
         (voters > 2 && keeps_quorum).then_some(change)
     };
-    let promotion = |(&id, it): (&AnchorId, &Candidacy)| match it.consulted {
+    let promotion = |(&id, it): (&AnchorId, &MemberState)| match it.consulted {
         true => Change::Promote(id),
         false => Change::Consult(id),
     };
     let tidying = those(|it| !it.voter && (it.consulted || it.leaving))
         .map(|(&id, it)| if it.consulted { Change::StopConsulting(id) } else { Change::Remove(id) })
-        .find(|change| heir.is_none_or(|(&id, _)| *change != Change::StopConsulting(id)));
+        .find(|change| replacement.is_none_or(|(&id, _)| *change != Change::StopConsulting(id)));
     tidying
         .or_else(|| absent.and_then(demotion))
-        .or_else(|| heir.map(promotion))
+        .or_else(|| replacement.map(promotion))
         .or_else(|| surplus.and_then(demotion))
 }
 
@@ -113,15 +113,15 @@ mod tests {
 
     /// One word a replica: `L`eader, `V`oter or learner `-`; then `x` leaving, `?` behind, `!` lost.
     fn changes(cluster: &str) -> Vec<Change> {
-        let candidacy = |word: &str| {
+        let state = |word: &str| {
             let voter = !word.starts_with('-');
             let healths = [('L', Health::Leading), ('?', Health::Behind), ('!', Health::Lost)];
             let health = healths.into_iter().find(|(sign, _)| word.contains(*sign));
             let health = health.map_or(Health::Following, |(_, health)| health);
-            Candidacy { voter, consulted: voter, leaving: word.contains('x'), health }
+            MemberState { voter, consulted: voter, leaving: word.contains('x'), health }
         };
         let mut replicas: BTreeMap<_, _> =
-            (0..).map(AnchorId).zip(cluster.split(' ').map(candidacy)).collect();
+            (0..).map(AnchorId).zip(cluster.split(' ').map(state)).collect();
         let mut changes = Vec::new();
         while let Some(change) = next_change(&replicas) {
             changes.push(change);
@@ -150,12 +150,12 @@ mod tests {
     }
 
     #[test]
-    fn a_living_voter_leaves_only_after_its_heir_votes() {
+    fn a_living_voter_leaves_only_after_its_replacement_votes() {
         let [a, b, _, d, _] = IDS;
-        let heir = [Consult(d), Promote(d)];
+        let replacement = [Consult(d), Promote(d)];
         let departure = [Demote(b), StopConsulting(b), Remove(b)];
-        assert_eq!(changes("L Vx V -"), [&heir[..], &departure].concat());
-        assert_eq!(changes("Lx V V -"), [&heir[..], &[Resign]].concat());
+        assert_eq!(changes("L Vx V -"), [&replacement[..], &departure].concat());
+        assert_eq!(changes("Lx V V -"), [&replacement[..], &[Resign]].concat());
         assert_eq!(changes("-x L V V"), [Remove(a)]);
     }
 

@@ -10,10 +10,10 @@ use protocol::{Address, AnchorId};
 use serde::{Deserialize, Serialize};
 
 use crate::raft::{Ballot, Command, LogId, SnapshotMeta, Types, Vote};
-use crate::storage::{ClusterId, Holdings};
+use crate::storage::{ClusterId, LogSummary};
 
 /// The most calls that one link has unanswered. It covers seconds of a slow disk under full load.
-pub(crate) const MOST_CALLS: usize = 16_384;
+pub(crate) const MAX_CALLS: usize = 16_384;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Call {
@@ -39,12 +39,12 @@ pub(crate) enum Request {
     Report,
     /// The same, from a caller that knows the address and not who is there.
     Introduction,
-    Enrol(Enrolment),
-    Dismiss(AnchorId),
+    Register(Registration),
+    Remove(AnchorId),
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),
     Append(AppendEntriesRequest<Types>),
-    HandOver(TransferLeaderRequest<Types>),
+    TransferLeader(TransferLeaderRequest<Types>),
     /// The next piece of an image.
     Chunk(Bytes),
     /// The pieces sent on this link are a whole image.
@@ -57,12 +57,12 @@ pub(crate) enum Request {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Reply {
     Report(Box<Report>),
-    Enrolled(Enrolled),
+    Registered(Registered),
     /// Whether the replica may leave.
-    Dismissed(bool),
+    Removing(bool),
     Voted(VoteResponse<Types>),
     Appended(Result<Option<LogId>, Rejection>),
-    HandedOver(TransferLeaderResponse<Types>),
+    LeaderTransferred(TransferLeaderResponse<Types>),
     Received,
     Installed(SnapshotResponse<Types>),
     /// The entry at `index` is committed. A read index has an empty outcome.
@@ -76,22 +76,22 @@ pub(crate) enum Reply {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Report {
     /// Differs at every start.
-    pub(crate) life: u64,
+    pub(crate) boot_id: u64,
     pub(crate) model: Fingerprint,
-    pub(crate) holdings: Holdings,
+    pub(crate) summary: LogSummary,
 }
 
 /// A replica that takes itself for a learner asks the leader whether it is one.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Enrolment {
+pub(crate) struct Registration {
     pub(crate) id: AnchorId,
     /// Given by a replica that is new, and wants to be listed if it is not.
     pub(crate) address: Option<Address>,
 }
 
-/// The leader's word on an [`Enrolment`].
+/// The leader's word on an [`Registration`].
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) enum Enrolled {
+pub(crate) enum Registered {
     /// It has had no vote since the entry `floor` or earlier, and that entry is committed.
     Learner {
         ballot: Ballot,

@@ -7,10 +7,10 @@ use openraft::{Instant as _, LogIdOptionExt, RaftMetrics, TokioInstant as Instan
 use tokio::time::sleep;
 
 use crate::applier::Raft;
-use crate::network::messages::Request;
 use crate::node::Node;
-use crate::raft::{LEASE, LONGEST_LAG, TICK, Types};
-use crate::requests::through_leader;
+use crate::raft::{LEASE, MAX_LAG, TICK, Types};
+use crate::rpc::dispatch::through_leader;
+use crate::rpc::messages::Request;
 use crate::{Error, Standing};
 
 /// When the present leader was last known to lead: from its quorum, or from its own messages.
@@ -38,7 +38,7 @@ pub(crate) async fn watch(node: &Node, raft: &Raft) -> Error {
         let unbroken = recent(heard);
         heard = heard.max(contact(&metrics));
         let applied = metrics.last_applied.next_index();
-        let lagging = metrics.cluster_committed.next_index() > applied + LONGEST_LAG;
+        let lagging = metrics.cluster_committed.next_index() > applied + MAX_LAG;
         let leader = metrics.current_leader.filter(|_| recent(contact(&metrics)));
         let term = metrics.current_term;
         drop(metrics);

@@ -8,15 +8,16 @@ use openraft::async_runtime::WatchReceiver;
 use protocol::AnchorId;
 use tokio::time::{sleep, timeout};
 
-use crate::network::messages::{Reply, Request};
+use crate::membership::controller;
 use crate::node::Node;
 use crate::raft::{Image, Snapshot};
-use crate::{Standing, Unavailable, steward};
+use crate::rpc::messages::{Reply, Request};
+use crate::{Standing, Unavailable};
 
 /// A request made during an election waits this long for its result.
 const WAIT_FOR_LEADER: Duration = Duration::from_millis(250);
 /// Bounds a request whose leader is alive and cannot commit, as when most disks hang.
-const LONGEST_REQUEST: Duration = Duration::from_secs(5);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// A refusal can be instant, and callers retry in a loop.
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(10);
 
@@ -40,7 +41,7 @@ pub(crate) async fn through_leader(node: &Node, request: Request) -> Result<Byte
     };
     tokio::select! {
         biased;
-        done = timeout(LONGEST_REQUEST, done) => done.unwrap_or(Err(Unavailable)),
+        done = timeout(REQUEST_TIMEOUT, done) => done.unwrap_or(Err(Unavailable)),
         _ = deposed => Err(Unavailable),
     }
 }
@@ -51,8 +52,9 @@ pub(crate) async fn ask_leader(node: &Node, leader: AnchorId, request: Request) 
     }
     let members = node.raft.get()?.server_metrics().borrow_watched().membership_config.clone();
     let logged = members.get_node(&leader).map(|node| &node.address);
-    let lines = node.others.get(leader, logged.or(node.settings.anchors.get(&leader))?);
-    let channel = if matches!(request, Request::Propose(_)) { lines.bulk } else { lines.control };
+    let connection = node.connections.get(leader, logged.or(node.settings.anchors.get(&leader))?);
+    let channel =
+        if matches!(request, Request::Propose(_)) { connection.bulk } else { connection.control };
     channel.call(request).await.ok()
 }
 
@@ -65,8 +67,10 @@ pub(crate) async fn ask_raft(
     let raft = node.raft.get()?;
     let reply = match request {
         Request::Report | Request::Introduction | Request::Chunk(_) => return None,
-        Request::Enrol(asker) => Reply::Enrolled(steward::enrol(node, raft, asker).await?),
-        Request::Dismiss(id) => Reply::Dismissed(steward::dismiss(node, raft, id).await?),
+        Request::Register(asker) => {
+            Reply::Registered(controller::register(node, raft, asker).await?)
+        }
+        Request::Remove(id) => Reply::Removing(controller::dismiss(node, raft, id).await?),
         Request::PreVote(_) if node.log.is_saving_ballot() => return None,
         Request::PreVote(request) if node.floor.admits(request.last_log_id) => {
             Reply::Voted(raft.pre_vote(request).await.ok()?)
@@ -74,10 +78,10 @@ pub(crate) async fn ask_raft(
         Request::Vote(request) if node.floor.admits(request.last_log_id) => {
             Reply::Voted(raft.vote(request).await.ok()?)
         }
-        Request::HandOver(request) if node.floor.admits(node.log.last()) => {
-            Reply::HandedOver(raft.handle_transfer_leader(request).await.ok()?)
+        Request::TransferLeader(request) if node.floor.admits(node.log.last()) => {
+            Reply::LeaderTransferred(raft.handle_transfer_leader(request).await.ok()?)
         }
-        Request::PreVote(_) | Request::Vote(_) | Request::HandOver(_) => return None,
+        Request::PreVote(_) | Request::Vote(_) | Request::TransferLeader(_) => return None,
         Request::Append(append) => {
             Reply::Appended(raft.append_entries(append).await.ok()?.map_err(Into::into))
         }

@@ -20,13 +20,13 @@ use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::channel::Channel;
-use super::messages::{MOST_CALLS, Reply, Request};
-use super::others::{Lines, Others};
+use super::connections::{Connection, Connections};
+use super::messages::{MAX_CALLS, Reply, Request};
 use crate::applier::Applier;
 use crate::machine::CHUNK_BYTES;
-use crate::members::Place;
+use crate::membership::policy::Member;
 use crate::raft::{Image, LEASE, Snapshot, Types, Vote};
-use crate::{Listing, Pace, Unavailable};
+use crate::{IoMode, Listing, Unavailable};
 
 /// A leader sends no entries to a follower that has answered nothing for this long. If it can be
 /// heard but cannot hear, its entries would otherwise put off its replacement by a whole lease.
@@ -38,42 +38,42 @@ const CHUNKS_IN_FLIGHT: usize = 8;
 
 type Called<T> = Result<T, RPCError<Types>>;
 
-impl RaftNetworkFactory<Types> for Others {
+impl RaftNetworkFactory<Types> for Connections {
     type Network = Client;
 
-    async fn new_client(&mut self, id: AnchorId, place: &Place) -> Client {
-        Client::new(self, id, place)
+    async fn new_client(&mut self, id: AnchorId, member: &Member) -> Client {
+        Client::new(self, id, member)
     }
 
-    async fn new_heartbeat_client(&mut self, id: AnchorId, place: &Place) -> Client {
-        Client { heartbeats: true, ..Client::new(self, id, place) }
+    async fn new_heartbeat_client(&mut self, id: AnchorId, member: &Member) -> Client {
+        Client { heartbeats: true, ..Client::new(self, id, member) }
     }
 }
 
 /// The way to one replica, for one of Raft's tasks.
 pub(crate) struct Client {
-    lines: Lines,
+    connection: Connection,
     applier: Applier,
-    pace: Pace,
+    io_mode: IoMode,
     heartbeats: bool,
     listings: watch::Receiver<BTreeMap<AnchorId, Listing>>,
 }
 
 impl Client {
-    fn new(others: &Others, id: AnchorId, place: &Place) -> Self {
+    fn new(connections: &Connections, id: AnchorId, member: &Member) -> Self {
         Self {
-            lines: others.get(id, &place.address),
-            applier: others.applier.clone(),
-            pace: others.pace,
+            connection: connections.get(id, &member.address),
+            applier: connections.applier.clone(),
+            io_mode: connections.io_mode,
             heartbeats: false,
-            listings: others.listings.clone(),
+            listings: connections.listings.clone(),
         }
     }
 
     /// The time to leave after a message of entries, if any. Commits wait for voters.
     fn pause(&self) -> Option<Duration> {
         let listings = self.listings.borrow();
-        let learns = listings.get(&self.lines.route.to).is_some_and(|listing| !listing.voter);
+        let learns = listings.get(&self.connection.route.to).is_some_and(|listing| !listing.voter);
         (learns && !self.heartbeats).then(|| PAUSE_PER_REPLICA * listings.len() as u32)
     }
 
@@ -83,13 +83,13 @@ impl Client {
         append: AppendEntriesRequest<Types>,
     ) -> Called<impl Future<Output = Called<AppendResult<Types>>> + use<>> {
         let channel = if self.heartbeats {
-            &self.lines.control
+            &self.connection.control
         } else {
-            let mut heard = self.lines.route.heard.subscribe();
+            let mut heard = self.connection.route.heard.subscribe();
             let lately =
                 |heard: &Option<Instant>| heard.is_some_and(|at| at.elapsed() < DEAF_AFTER);
             timeout(LEASE, heard.wait_for(lately)).await.map_err(|_| unreachable())?.ok();
-            &self.lines.bulk
+            &self.connection.bulk
         };
         let reply = channel.call(Request::Append(append));
         Ok(async {
@@ -98,9 +98,9 @@ impl Client {
         })
     }
 
-    async fn canvass(&self, request: Request) -> Called<VoteResponse<Types>> {
-        self.lines.route.log.ballot_durable().await.map_err(|_| unreachable())?;
-        match self.lines.control.call(request).await {
+    async fn request_vote(&self, request: Request) -> Called<VoteResponse<Types>> {
+        self.connection.route.log.ballot_durable().await.map_err(|_| unreachable())?;
+        match self.connection.control.call(request).await {
             Ok(Reply::Voted(response)) => Ok(response),
             _ => Err(unreachable().into()),
         }
@@ -108,7 +108,7 @@ impl Client {
 
     /// Encodes the machine's image straight onto a link of its own.
     async fn send_image(&self, vote: Vote) -> Result<Reply, Unavailable> {
-        let channel = Channel::open(self.lines.route.clone());
+        let channel = Channel::open(self.connection.route.clone());
         channel.call(Request::Chunk(Bytes::new())).await?;
         let (meta, image) = self.applier.image();
         if meta.last_log_id.is_some_and(|last| last.leader_id > vote.leader_id) {
@@ -116,9 +116,10 @@ impl Client {
             return Err(Unavailable);
         }
         // An encoder with no thread of its own cannot wait for room.
-        let room = if self.pace == Pace::Thread { 1 } else { Semaphore::MAX_PERMITS };
+        let room = if self.io_mode == IoMode::Thread { 1 } else { Semaphore::MAX_PERMITS };
         let (sink, mut chunks) = mpsc::channel(room);
-        let encoding = self.pace.run(move || image(&mut ChunkSink(sink)).map_err(|_| Unavailable));
+        let encoding =
+            self.io_mode.run(move || image(&mut ChunkSink(sink)).map_err(|_| Unavailable));
         let sending = stream::poll_fn(move |context| chunks.poll_recv(context))
             .map(|chunk| channel.call(Request::Chunk(chunk)))
             .buffered(CHUNKS_IN_FLIGHT)
@@ -157,7 +158,7 @@ impl RaftNetworkV2<Types> for Client {
             Some((appends.next().await?, (appends, client.pause())))
         });
         let started = paced.then(move |append| client.start_append(append));
-        Box::pin(std::future::ready(Ok(started.try_buffered(MOST_CALLS / 4).boxed())))
+        Box::pin(std::future::ready(Ok(started.try_buffered(MAX_CALLS / 4).boxed())))
     }
 
     async fn vote(
@@ -165,7 +166,7 @@ impl RaftNetworkV2<Types> for Client {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Called<VoteResponse<Types>> {
-        self.canvass(Request::Vote(request)).await
+        self.request_vote(Request::Vote(request)).await
     }
 
     async fn pre_vote(
@@ -173,10 +174,10 @@ impl RaftNetworkV2<Types> for Client {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Called<VoteResponse<Types>> {
-        if self.lines.route.log.is_saving_ballot() {
+        if self.connection.route.log.is_saving_ballot() {
             return Err(unreachable().into());
         }
-        self.canvass(Request::PreVote(request)).await
+        self.request_vote(Request::PreVote(request)).await
     }
 
     async fn transfer_leader(
@@ -184,8 +185,8 @@ impl RaftNetworkV2<Types> for Client {
         request: TransferLeaderRequest<Types>,
         _: RPCOption,
     ) -> Called<TransferLeaderResponse<Types>> {
-        match self.lines.control.call(Request::HandOver(request)).await {
-            Ok(Reply::HandedOver(response)) => Ok(response),
+        match self.connection.control.call(Request::TransferLeader(request)).await {
+            Ok(Reply::LeaderTransferred(response)) => Ok(response),
             _ => Err(unreachable().into()),
         }
     }

@@ -11,40 +11,42 @@ use tokio_util::sync::CancellationToken;
 use super::channel::{Channel, Route};
 use crate::applier::Applier;
 use crate::storage::Log;
-use crate::{Listing, Pace, Settings, lock};
+use crate::{IoMode, Listing, Settings, lock};
 
 /// Clones share their links.
 #[derive(Clone)]
-pub(crate) struct Others {
+pub(crate) struct Connections {
     pub(crate) settings: Arc<Settings>,
     pub(crate) links: Links,
     pub(crate) log: Log,
     pub(crate) applier: Applier,
-    pub(crate) pace: Pace,
+    pub(crate) io_mode: IoMode,
     pub(crate) stop: CancellationToken,
     pub(crate) listings: watch::Receiver<BTreeMap<AnchorId, Listing>>,
-    pub(crate) known: Arc<Mutex<BTreeMap<AnchorId, Lines>>>,
+    pub(crate) known: Arc<Mutex<BTreeMap<AnchorId, Connection>>>,
 }
 
 /// Two links to one replica, so that no heartbeat or vote waits behind entries.
 #[derive(Clone)]
-pub(crate) struct Lines {
+pub(crate) struct Connection {
     pub(crate) control: Channel,
     pub(crate) bulk: Channel,
     pub(super) route: Route,
 }
 
-impl Others {
+impl Connections {
     /// The operator's address for a replica is preferred to the one in the log, which may be old.
-    pub(crate) fn get(&self, id: AnchorId, logged: &Address) -> Lines {
+    pub(crate) fn get(&self, id: AnchorId, logged: &Address) -> Connection {
         let address = self.settings.anchors.get(&id).unwrap_or(logged);
         let mut known = lock(&self.known);
-        if let Some(lines) = known.get(&id).filter(|lines| lines.route.address == *address) {
-            return lines.clone();
+        if let Some(connection) =
+            known.get(&id).filter(|connection| connection.route.address == *address)
+        {
+            return connection.clone();
         }
         let route = self.route(id, address);
         let (control, bulk) = (Channel::open(route.clone()), Channel::open(route.clone()));
-        known.entry(id).insert_entry(Lines { control, bulk, route }).get().clone()
+        known.entry(id).insert_entry(Connection { control, bulk, route }).get().clone()
     }
 
     /// A channel to whoever is at `address`, which serves only for an introduction.
@@ -60,7 +62,7 @@ impl Others {
             to,
             address: address.clone(),
             heard: watch::Sender::new(None),
-            last_complaint: Arc::default(),
+            last_error: Arc::default(),
             stop: self.stop.clone(),
         }
     }

@@ -11,7 +11,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use super::messages::{Answer, Call, MOST_CALLS, Reply, Request};
+use super::messages::{Answer, Call, MAX_CALLS, Reply, Request};
 use crate::storage::Log;
 use crate::{Unavailable, lock};
 
@@ -29,7 +29,7 @@ pub(super) struct Route {
     /// When the other replica last answered anything.
     pub(super) heard: watch::Sender<Option<Instant>>,
     /// What the log last said of this route. Its channels come and go, and must not each repeat it.
-    pub(super) last_complaint: Arc<Mutex<String>>,
+    pub(super) last_error: Arc<Mutex<String>>,
     pub(super) stop: CancellationToken,
 }
 
@@ -38,7 +38,7 @@ pub(crate) struct Channel(mpsc::Sender<Queued>);
 
 impl Channel {
     pub(super) fn open(route: Route) -> Self {
-        let (queue, queued) = mpsc::channel(MOST_CALLS);
+        let (queue, queued) = mpsc::channel(MAX_CALLS);
         tokio::spawn(route.stop.clone().run_until_cancelled_owned(route.carry(queued)));
         Self(queue)
     }
@@ -59,24 +59,24 @@ impl Route {
         while let Some(first) = queued.recv().await {
             let error = match self.links.dial(&self.address, Purpose::Replication).await {
                 Ok(link) => {
-                    lock(&self.last_complaint).clear();
-                    let Err(error) = self.converse(link, first, &mut queued).await else { return };
+                    lock(&self.last_error).clear();
+                    let Err(error) = self.exchange(link, first, &mut queued).await else { return };
                     error
                 }
                 Err(error) => error,
             };
             // What was queued behind a lost request must not arrive as if nothing were missing.
             while queued.try_recv().is_ok() {}
-            let mut last_complaint = lock(&self.last_complaint);
-            if error.to_string() != *last_complaint {
+            let mut last_error = lock(&self.last_error);
+            if error.to_string() != *last_error {
                 tracing::info!(%error, address = self.address, "cannot reach {}", self.to);
-                *last_complaint = error.to_string();
+                *last_error = error.to_string();
             }
         }
     }
 
     /// Ends when the link fails, or when no one can call any more.
-    async fn converse(
+    async fn exchange(
         &self,
         link: Link,
         first: Queued,
@@ -100,7 +100,7 @@ impl Route {
     ) -> Result<(), link::Error> {
         let (mut next, mut number) = (Some(first), 0);
         while let Some((request, caller)) = next {
-            if lock(unanswered).len() >= MOST_CALLS {
+            if lock(unanswered).len() >= MAX_CALLS {
                 return Err(link::Error::Silent);
             }
             if !caller.is_closed() {

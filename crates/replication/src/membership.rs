@@ -1,0 +1,9 @@
+//! Who belongs to the cluster, who votes, and how a replica takes part again after a restart.
+//!
+//! `policy` says who should vote, and `controller` has the leader bring that about. `rejoin` is what
+//! Raft lacks: the rule by which a replica that cannot trust its disk may vote again.
+
+pub(crate) mod controller;
+pub(crate) mod floor;
+pub(crate) mod policy;
+pub(crate) mod rejoin;

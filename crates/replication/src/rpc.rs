@@ -1,0 +1,12 @@
+//! Calls between replicas.
+//!
+//! A `channel` carries them, `connections` keeps two channels to each replica, and `client` puts
+//! Raft's messages on those. `server` answers the calls of others. `dispatch` takes a request to
+//! Raft, here or on the leader.
+
+mod channel;
+mod client;
+pub(crate) mod connections;
+pub(crate) mod dispatch;
+pub(crate) mod messages;
+pub(crate) mod server;
