@@ -20,7 +20,6 @@ use tokio::time::{sleep, timeout};
 
 pub use self::manifest::{Manifest, Node, Role};
 use self::ports::Ports;
-pub use self::process::raise_file_limit;
 use self::process::{Process, Watchdog};
 pub use self::settings::{SMALL_FLEET, Settings};
 use crate::http::{Http, get_from_anchor};
@@ -56,7 +55,7 @@ impl Cluster {
         settings: &Settings,
         rewire: impl FnOnce(&mut [Node]) -> Result<()>,
     ) -> Result<Self> {
-        raise_file_limit();
+        cli::raise_file_limit();
         let mut layout = layout::lay_out(settings)?;
         rewire(&mut layout.manifest.nodes)?;
         let cluster = Self {
@@ -84,7 +83,7 @@ impl Cluster {
 
     /// A cluster that is already running, here or elsewhere. It can be read, but not stopped.
     pub fn attach(manifest_path: &Path) -> Result<Self> {
-        raise_file_limit();
+        cli::raise_file_limit();
         let manifest = serde_json::from_str(&fs::read_to_string(manifest_path)?)?;
         let (manifest_path, processes, http) =
             (manifest_path.into(), Mutex::default(), Http::new());

@@ -4,6 +4,7 @@ pub mod bench;
 pub mod chaos;
 pub mod client;
 pub mod cluster;
+mod commands;
 pub mod fleet;
 mod http;
 pub mod load;
@@ -15,3 +16,4 @@ pub mod simulation;
 pub mod workload;
 
 pub use cluster::Cluster;
+pub use commands::main;

@@ -8,6 +8,7 @@ mod connection;
 mod dialler;
 mod hours;
 mod manners;
+mod program;
 mod proxy;
 mod work;
 
@@ -15,5 +16,6 @@ pub use connection::{Connection, Lost};
 pub use dialler::{Dialler, Refused};
 pub use hours::Hours;
 pub use manners::{Manners, lower_priority};
+pub use program::{Joining, main};
 pub use proxy::{Proxy, UnusableProxy};
 pub use work::run;

@@ -5,7 +5,6 @@ use std::path::PathBuf;
 use std::process::Stdio;
 
 use anyhow::{Context, Result};
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use tokio::process::{Child, Command};
@@ -14,16 +13,6 @@ use tokio::sync::watch;
 use super::Node;
 
 const LOG_LINES_SHOWN: usize = 12;
-
-/// Lets this process and its children open as many sockets as the system allows. The usual
-/// starting limit, 1,024, is less than a fleet needs.
-pub fn raise_file_limit() {
-    if let Ok((soft, hard)) = getrlimit(Resource::RLIMIT_NOFILE) {
-        // Some systems call the hard limit infinite, and refuse it.
-        let _ = setrlimit(Resource::RLIMIT_NOFILE, hard, hard)
-            .or_else(|_| setrlimit(Resource::RLIMIT_NOFILE, soft.max(10_240), hard));
-    }
-}
 
 /// Leads the nodes' process group, and kills it when its input closes.
 ///

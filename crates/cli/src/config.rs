@@ -42,7 +42,7 @@ impl Config {
         let Ok(typed) = program.clone().ignore_errors(true).try_get_matches() else {
             return Ok(config);
         };
-        let Some(role) = typed.subcommand_name() else { return Ok(config) };
+        let Some(role) = typed.subcommand_name().or(own_table(program)) else { return Ok(config) };
         let (mut command, mut typed) = (program, &typed);
         let mut inherited = Vec::new();
         while let Some((name, inner)) = typed.subcommand()
@@ -130,13 +130,20 @@ impl File {
         })?;
         let file = Self { path: path.into(), text, tables };
         for (role, settings) in &file.tables {
-            let Some(command) = program.find_subcommand(role) else {
+            let own = Some(program).filter(|_| own_table(program) == Some(role));
+            let Some(command) = own.or(program.find_subcommand(role)) else {
+                // Only the main program knows the name of every command.
+                if program.get_name() != "draftmesh" {
+                    continue;
+                }
                 let hint = hint(role, program.get_subcommands().map(Command::get_name), "");
                 bail!("[{role}] in {} is not a command; {hint}", path.display());
             };
             let known = flag_names(command);
-            if let Some((name, value)) =
-                settings.iter().find(|(name, _)| !known.contains(&&***name))
+            // A command with no flags here belongs to another program, which checks its table.
+            if !known.is_empty()
+                && let Some((name, value)) =
+                    settings.iter().find(|(name, _)| !known.contains(&&***name))
             {
                 let hint = hint(name, known.into_iter(), &format!("{role} "));
                 bail!("{} is not a setting; {hint}", file.origin(role, name, value));
@@ -154,6 +161,11 @@ impl File {
         let line = self.text[..value.span().start].matches('\n').count() + 1;
         format!("`{name}` under [{role}] at {}:{line}", self.path.display())
     }
+}
+
+/// The table of a program that has no subcommands: `peer` for `draftmesh-peer`.
+fn own_table(program: &Command) -> Option<&str> {
+    program.get_name().strip_prefix("draftmesh-").filter(|_| !program.has_subcommands())
 }
 
 fn conflict(command: &Command, one: &Arg, other: &Arg) -> bool {

@@ -4,10 +4,10 @@ use std::net::SocketAddr;
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 
+use crate::cluster::{Cluster, Manifest, Role, SMALL_FLEET, Settings};
 use anyhow::{Context, Result, bail};
-use lab::cluster::{Cluster, Manifest, Role, SMALL_FLEET, Settings};
 
-use crate::models::{Choice, threads_each};
+use cli::models::{Choice, threads_each};
 
 #[derive(clap::Args)]
 pub(crate) struct Flags {
@@ -91,7 +91,7 @@ impl Flags {
             corpus,
             model,
             anchor_flags: given.flatten().collect(),
-            ..Settings::new(std::env::current_exe()?, self.data)
+            ..Settings::new(cli::sibling("draftmesh")?, self.data)
         })
     }
 }
@@ -107,7 +107,7 @@ fn usual_threads(model: Option<&Path>, anchors: usize) -> NonZero<u16> {
 
 pub(crate) async fn run(flags: Flags) -> Result<()> {
     let settings = flags.settings()?;
-    let mut stop = std::pin::pin!(crate::stop::signal()?);
+    let mut stop = std::pin::pin!(cli::stop::signal()?);
     eprintln!("Starting the cluster...");
     let cluster = tokio::select! {
         cluster = Cluster::start(&settings) => cluster?,

@@ -6,7 +6,7 @@ use gateway::{ApiError, finish_reason, parse_chat};
 use model::{Model, Unservable};
 use serde_json::{Value, json};
 
-use crate::models::{Choice, Use};
+use cli::models::{Choice, Use};
 
 /// The flags of `draftmesh generate`.
 #[derive(clap::Args)]

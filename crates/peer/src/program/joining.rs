@@ -10,15 +10,16 @@ use prometheus_client::registry::Registry;
 use protocol::Address;
 use stand_in::Weights;
 
-use crate::{models, scraping};
+use cli::{models, scraping};
 
 /// The flags that real and simulated peers share.
 #[derive(clap::Args)]
-pub(crate) struct Joining {
+
+pub struct Joining {
     /// Any anchor's peer address. The others are learned from it
     #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,..")]
     #[arg(value_parser = host_and_port)]
-    pub(crate) join: Vec<Address>,
+    pub join: Vec<Address>,
     /// A join token, from `draftmesh secrets`
     #[arg(long, env = "DRAFTMESH_JOIN_TOKEN", hide_env_values = true, value_name = "TOKEN")]
     join_token: Option<String>,
@@ -35,7 +36,7 @@ pub(crate) struct Joining {
 
 impl Joining {
     /// The join token, from wherever it was given.
-    pub(crate) fn token(&self) -> anyhow::Result<String> {
+    pub fn token(&self) -> anyhow::Result<String> {
         let token = match &self.join_token_file {
             Some(path) => std::fs::read_to_string(path)
                 .with_context(|| format!("cannot read --join-token-file {}", path.display()))?,
@@ -47,7 +48,7 @@ impl Joining {
     }
 
     /// `network`, with TLS to the anchors of the join token's cluster and to no one else.
-    pub(crate) fn secure(&self, network: Arc<dyn Network>) -> anyhow::Result<Arc<dyn Network>> {
+    pub fn secure(&self, network: Arc<dyn Network>) -> anyhow::Result<Arc<dyn Network>> {
         let authority = secrets::authority_in(&self.token()?);
         let secured = authority.and_then(|authority| ToAnchors::new(network, authority).ok());
         let damaged = "the join token is damaged; copy the whole of it, some 500 characters";
@@ -55,12 +56,12 @@ impl Joining {
     }
 
     /// The stand-in model that the anchors run.
-    pub(crate) fn weights(&self) -> anyhow::Result<Arc<Weights>> {
+    pub fn weights(&self) -> anyhow::Result<Arc<Weights>> {
         models::weights(self.corpus.as_deref())
     }
 
     /// Serves `registry` in the background, if that was asked for.
-    pub(crate) async fn serve_metrics(&self, registry: Registry) -> anyhow::Result<()> {
+    pub async fn serve_metrics(&self, registry: Registry) -> anyhow::Result<()> {
         if let Some(address) = self.metrics_listen {
             let listener = scraping::listen(address).await?;
             tokio::spawn(metrics::serve(listener, None, registry));

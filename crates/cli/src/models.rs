@@ -11,41 +11,44 @@ use stand_in::{StandInDraft, Target, Weights};
 
 /// The flags that choose a target. Anchors and `generate` agree only if these do.
 #[derive(clap::Args)]
-pub(crate) struct Choice {
+pub struct Choice {
     /// Build the stand-in model from this text. Every anchor and peer needs the same
     #[arg(long, value_name = "FILE")]
-    pub(crate) corpus: Option<PathBuf>,
+    pub corpus: Option<PathBuf>,
     /// Run this real model instead of the stand-in. See docs/real-models.md
     #[arg(long, value_name = "FILE.gguf", conflicts_with = "corpus")]
-    pub(crate) model: Option<PathBuf>,
+    pub model: Option<PathBuf>,
     /// The most tokens in one chat with --model, reply included
     #[arg(long, value_name = "N", default_value_t = 2048)]
-    pub(crate) context_tokens: usize,
+    pub context_tokens: usize,
     /// How --model's cache is stored. Each way yields its own text
     #[arg(long, default_value = "bf16", value_parser = ["bf16", "q8_0", "f16"])]
-    pub(crate) cache_type: String,
+    pub cache_type: String,
     /// The threads that run --model [default: one for each core, up to 8]
     #[arg(long, value_name = "N")]
-    pub(crate) threads: Option<NonZero<u16>>,
+    pub threads: Option<NonZero<u16>>,
 }
 
 /// What a target is wanted for.
 #[derive(Clone, Copy)]
-#[cfg_attr(not(feature = "llama"), expect(dead_code, reason = "the stand-in has no slots"))]
-pub(crate) enum Use {
+pub enum Use {
     /// One stream at a time, with no drafts.
     Alone,
     /// This many streams at once, which it must first prove that it can do exactly.
-    Serving { slots: u16 },
+    Serving {
+        /// How many.
+        slots: u16,
+    },
 }
 
 impl Choice {
     /// The cost profile, if none is given. A real model pays its own way.
-    pub(crate) fn usual_cost(&self) -> &'static str {
+    pub fn usual_cost(&self) -> &'static str {
         if self.model.is_some() { "free" } else { "reference" }
     }
 
-    pub(crate) fn load(&self, purpose: Use) -> Result<Box<dyn Model>> {
+    /// Loads the model.
+    pub fn load(&self, purpose: Use) -> Result<Box<dyn Model>> {
         match &self.model {
             None => Ok(Box::new(Target::new(weights(self.corpus.as_deref())?))),
             Some(path) => real::target(path, self, purpose).with_context(|| unusable(path)),
@@ -54,7 +57,7 @@ impl Choice {
 }
 
 /// The stand-in model that `--corpus` describes, or else the built-in one.
-pub(crate) fn weights(corpus: Option<&Path>) -> Result<Arc<Weights>> {
+pub fn weights(corpus: Option<&Path>) -> Result<Arc<Weights>> {
     let Some(path) = corpus else { return Ok(Weights::built_in()) };
     let corpus =
         read_to_string(path).with_context(|| format!("cannot read --corpus {}", path.display()))?;
@@ -62,7 +65,7 @@ pub(crate) fn weights(corpus: Option<&Path>) -> Result<Arc<Weights>> {
 }
 
 /// The profile that `--cost` names.
-pub(crate) fn cost(name: &str) -> Result<Cost> {
+pub fn cost(name: &str) -> Result<Cost> {
     if let Some(cost) = Cost::named(name) {
         return Ok(cost);
     }
@@ -73,7 +76,7 @@ pub(crate) fn cost(name: &str) -> Result<Cost> {
 }
 
 /// A stand-in draft model, and the fingerprint of its vocabulary.
-pub(crate) fn stand_in_drafter(
+pub fn stand_in_drafter(
     weights: Arc<Weights>,
     agreement: f32,
 ) -> (Box<dyn DraftModel>, Fingerprint) {
@@ -82,7 +85,7 @@ pub(crate) fn stand_in_drafter(
 }
 
 /// The real draft model in a file, and the fingerprint of its vocabulary.
-pub(crate) fn drafter(
+pub fn drafter(
     path: &Path,
     threads: Option<NonZero<u16>>,
 ) -> Result<(Box<dyn DraftModel>, Fingerprint)> {
@@ -91,7 +94,7 @@ pub(crate) fn drafter(
 
 /// The threads for one of `sharers` models on this machine. They wait for each other many times a
 /// pass, so one too many costs far more than one too few.
-pub(crate) fn threads_each(sharers: usize) -> NonZero<u16> {
+pub fn threads_each(sharers: usize) -> NonZero<u16> {
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
     NonZero::new((cores / sharers).min(8) as u16).unwrap_or(NonZero::<u16>::MIN)
 }

@@ -14,7 +14,7 @@ use prometheus_client::registry::Registry;
 use protocol::Address;
 use secrets::{Folder, Role};
 
-use crate::{scraping, stop};
+use cli::{scraping, stop};
 
 /// The flags of `draftmesh gateway`.
 #[derive(clap::Args)]

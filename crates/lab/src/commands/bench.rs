@@ -3,8 +3,8 @@
 use std::fs;
 use std::path::PathBuf;
 
+use crate::bench::{self, Options, Report, Scenario};
 use anyhow::{Context, Result, bail};
-use lab::bench::{self, Options, Report, Scenario};
 
 #[derive(clap::Args)]
 pub(crate) struct Flags {
@@ -50,10 +50,10 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
         opened.with_context(|| format!("cannot write {}", path.display()))?;
     }
     if let Some(scenario) = flags.scenario {
-        let program = std::env::current_exe()?;
+        let program = cli::sibling("draftmesh")?;
         report = tokio::select! {
             report = bench::run(&program, scenario, &flags.options, |so_far| flags.save(so_far)) => report?,
-            () = crate::stop::signal()? => bail!("interrupted"),
+            () = cli::stop::signal()? => bail!("interrupted"),
         };
     }
     println!("{report}");

@@ -2,12 +2,12 @@
 
 use std::path::PathBuf;
 
+use crate::fleet::Fleet;
+use crate::rehearsal::{Outcome, Rehearsal};
 use anyhow::{Context, Result};
-use lab::fleet::Fleet;
-use lab::rehearsal::{Outcome, Rehearsal};
 use speculation::Policy;
 
-use crate::models;
+use cli::models;
 
 #[derive(clap::Args)]
 pub(crate) struct Flags {

@@ -16,8 +16,8 @@ use protocol::{Address, AnchorId, Privacy};
 use replication::Folder;
 use secrets::Role;
 
-use crate::models::{self, Choice, Use};
-use crate::{scraping, stop};
+use cli::models::{self, Choice, Use};
+use cli::{scraping, stop};
 
 /// The flags of `draftmesh anchor`.
 #[derive(clap::Args)]

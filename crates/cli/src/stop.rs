@@ -4,7 +4,7 @@ use std::io;
 
 /// Resolves at SIGTERM or SIGINT. Neither kills the process once this has been called.
 #[cfg(unix)]
-pub(crate) fn signal() -> io::Result<impl Future<Output = ()>> {
+pub fn signal() -> io::Result<impl Future<Output = ()>> {
     use tokio::signal::unix::{self, SignalKind};
 
     let mut terminate = unix::signal(SignalKind::terminate())?;
@@ -19,7 +19,7 @@ pub(crate) fn signal() -> io::Result<impl Future<Output = ()>> {
 
 /// Resolves at Ctrl-C.
 #[cfg(windows)]
-pub(crate) fn signal() -> io::Result<impl Future<Output = ()>> {
+pub fn signal() -> io::Result<impl Future<Output = ()>> {
     let mut interrupt = tokio::signal::windows::ctrl_c()?;
     Ok(async move {
         interrupt.recv().await;

@@ -4,16 +4,16 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::chaos::crowd::{Crowd, Gateways};
+use crate::chaos::faults::Kind;
+use crate::chaos::history::{Load, Recorder, Terms};
+use crate::{chaos, cluster};
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
-use lab::chaos::crowd::{Crowd, Gateways};
-use lab::chaos::faults::Kind;
-use lab::chaos::history::{Load, Recorder, Terms};
-use lab::{chaos, cluster};
 use link::Connector;
 use tokio_util::sync::CancellationToken;
 
-const FLEET: &str = include_str!("../../../benchmark/fleet-600.json");
+const FLEET: &str = include_str!("../../../../benchmark/fleet-600.json");
 
 /// Break a cluster under load, and check what its clients saw against every promise.
 #[derive(clap::Args)]
@@ -105,7 +105,7 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
         Some(Part::Check { files }) => files,
         None => vec![chaos::run(flags.local.settings()?).await?],
     };
-    let verdict = chaos::judge_files(&std::env::current_exe()?, &files).await?;
+    let verdict = chaos::judge_files(&cli::sibling("draftmesh")?, &files).await?;
     println!("{verdict}");
     ensure!(verdict.violations.is_empty(), "promises were broken; see {}", files[0].display());
     Ok(())
@@ -125,7 +125,7 @@ impl Local {
                 seed,
                 fleet: Some(fleet.context("--fleet")?),
                 anchor_flags: vec!["--pacing".into(), self.pacing],
-                ..cluster::Settings::new(std::env::current_exe()?, data)
+                ..cluster::Settings::new(cli::sibling("draftmesh")?, data)
             },
             load: self.load,
             faults: kinds.repeat(self.rounds),

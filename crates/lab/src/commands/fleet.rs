@@ -3,10 +3,10 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use lab::fleet::{self, Fleet, Settings, Shard};
+use crate::fleet::{self, Fleet, Settings, Shard};
 use prometheus_client::registry::Registry;
 
-use crate::joining::Joining;
+use peer::Joining;
 
 /// The flags of `draftmesh fleet`.
 #[derive(clap::Args)]

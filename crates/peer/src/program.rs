@@ -1,22 +1,26 @@
-//! `draftmesh peer`: lends this machine to the anchors.
+//! `draftmesh-peer`: its flags and wiring.
+
+mod joining;
 
 use std::env;
 use std::num::NonZero;
 use std::path::PathBuf;
+use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::Context;
 use link::{Network, Tcp};
-use peer::{Dialler, Hours, Manners, Proxy};
 use prometheus_client::registry::Registry;
 use protocol::drafting::{Hello, VERSION};
 use tokio::runtime::{self, Runtime};
 
-use crate::joining::Joining;
+pub use self::joining::Joining;
+use crate::{Dialler, Hours, Manners, Proxy};
 
-/// The flags of `draftmesh peer`.
-#[derive(clap::Args)]
-pub(crate) struct Flags {
+/// Draft tokens for a draftmesh cluster while this machine is free.
+#[derive(clap::Parser)]
+#[command(name = "draftmesh-peer", version)]
+struct Flags {
     #[command(flatten)]
     joining: Joining,
     /// How often the stand-in draft model guesses right, from 0 to 1
@@ -46,29 +50,33 @@ pub(crate) struct Flags {
 }
 
 /// Drafts until the process is stopped, or every anchor has refused it.
-pub(crate) async fn run(flags: Flags) -> anyhow::Result<()> {
+pub fn main() -> ExitCode {
+    cli::main(|flags| runtime()?.block_on(run(flags)))
+}
+
+async fn run(flags: Flags) -> anyhow::Result<()> {
     let network = flags.network()?;
     let Flags { joining, agreement, model, threads, name, hours, pause_file, .. } = flags;
     anyhow::ensure!((0.0..=1.0).contains(&agreement), "--agreement must be from 0 to 1");
     let join_token = joining.token()?;
     let (drafter, vocabulary) = match model {
-        Some(path) => crate::models::drafter(&path, threads)?,
-        None => crate::models::stand_in_drafter(joining.weights()?, agreement),
+        Some(path) => cli::models::drafter(&path, threads)?,
+        None => cli::models::stand_in_drafter(joining.weights()?, agreement),
     };
     let name = name.unwrap_or_else(|| gethostname::gethostname().display().to_string());
     let hello = Hello { version: VERSION, join_token, vocabulary, name };
     let dialler =
         Dialler::new(joining.secure(network)?, joining.join.clone(), hello, rand::random());
     let mut registry = Registry::default();
-    let drafting = peer::run(dialler, drafter, Manners { hours, pause_file }, &mut registry);
+    let drafting = crate::run(dialler, drafter, Manners { hours, pause_file }, &mut registry);
     joining.serve_metrics(registry).await?;
     match drafting.await? {}
 }
 
 /// A runtime that leaves the machine to its owner: one thread, at the lowest priority. The draft
 /// model adds its own.
-pub(crate) fn runtime() -> anyhow::Result<Runtime> {
-    peer::lower_priority().context("cannot lower this process's priority")?;
+fn runtime() -> anyhow::Result<Runtime> {
+    crate::lower_priority().context("cannot lower this process's priority")?;
     // One for the model, and one to look up an anchor's name meanwhile.
     Ok(runtime::Builder::new_current_thread().max_blocking_threads(2).enable_all().build()?)
 }

@@ -1,0 +1,80 @@
+//! Settings, logging, signals and the choice of model, for all three programs.
+
+mod config;
+pub mod models;
+pub mod scraping;
+pub mod stop;
+
+use std::io::{self, IsTerminal};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Result, ensure};
+use clap::Parser;
+use tracing_subscriber::filter::{EnvFilter, LevelFilter, Targets};
+use tracing_subscriber::prelude::*;
+
+use crate::config::Config;
+
+/// The exit code for settings that cannot be read, as clap has it. Restarting will not help.
+const MISUSE: u8 = 2;
+
+/// Parses the flags, the environment and the config file, calls `run`, and reports its error.
+pub fn main<Flags: Parser>(run: impl FnOnce(Flags) -> Result<()>) -> ExitCode {
+    let program = Flags::command().arg(config::flag());
+    let config = match Config::gather(&program) {
+        Ok(config) => config,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            return MISUSE.into();
+        }
+    };
+    start_log();
+    raise_file_limit();
+    let matches = program.try_get_matches_from(&config.arguments);
+    let flags = matches.and_then(|matches| Flags::from_arg_matches(&matches));
+    let (complaint, code) = match flags.map(run) {
+        Ok(Ok(())) => return ExitCode::SUCCESS,
+        Ok(Err(error)) => (format!("error: {error:#}\n"), ExitCode::FAILURE),
+        Err(help) if !help.use_stderr() => help.exit(),
+        Err(error) => (error.to_string(), MISUSE.into()),
+    };
+    eprint!("{complaint}{}", config.explain(&complaint));
+    code
+}
+
+/// The path of another of the three programs. They are installed in one folder.
+pub fn sibling(name: &str) -> Result<PathBuf> {
+    let path = std::env::current_exe()?.with_file_name(name);
+    ensure!(
+        path.exists(),
+        "this command needs {}, which is not installed; install the {name} package, or run \
+         `cargo build --release`",
+        path.display()
+    );
+    Ok(path)
+}
+
+/// Lets this process and its children open as many sockets as the system allows. The usual
+/// starting limit, 1,024, is less than an anchor or a fleet needs.
+pub fn raise_file_limit() {
+    #[cfg(unix)]
+    {
+        use nix::sys::resource::{Resource, getrlimit, setrlimit};
+        if let Ok((soft, hard)) = getrlimit(Resource::RLIMIT_NOFILE) {
+            // Some systems call the hard limit infinite, and refuse it.
+            let _ = setrlimit(Resource::RLIMIT_NOFILE, hard, hard)
+                .or_else(|_| setrlimit(Resource::RLIMIT_NOFILE, soft.max(10_240), hard));
+        }
+    }
+}
+
+fn start_log() {
+    let filter = EnvFilter::try_from_env("DRAFTMESH_LOG")
+        .unwrap_or_else(|_| "info,openraft=off,llama-cpp-2=off".into());
+    // At debug level libraries log their payloads, which hold patrons' text and join tokens.
+    let ours =
+        Targets::new().with_target("draftmesh", LevelFilter::TRACE).with_default(LevelFilter::WARN);
+    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+    log.with_ansi(io::stderr().is_terminal()).finish().with(ours).init();
+}

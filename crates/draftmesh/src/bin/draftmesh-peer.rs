@@ -1,0 +1,5 @@
+//! The program for terminals.
+
+fn main() -> std::process::ExitCode {
+    peer::main()
+}

@@ -1,0 +1,5 @@
+//! The program for servers and operators.
+
+fn main() -> std::process::ExitCode {
+    server::main()
+}

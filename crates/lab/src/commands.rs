@@ -1,0 +1,39 @@
+//! The commands of `draftmesh-lab`. `draftmesh` hands each of them over to it.
+
+mod bench;
+mod chaos;
+mod fleet;
+mod rehearse;
+mod up;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use tokio::runtime::Runtime;
+
+/// Local clusters, benchmarks, fault tests and simulated fleets for draftmesh.
+#[derive(Parser)]
+#[command(name = "draftmesh-lab", version)]
+enum Command {
+    /// Start a whole cluster on this machine, until interrupted
+    Up(up::Flags),
+    /// Measure time per token with peers and without, on a cluster on this machine
+    Bench(bench::Flags),
+    /// Inject faults under load, and check what clients saw against every promise
+    Chaos(chaos::Flags),
+    /// Estimate in seconds, in virtual time, what a fleet of peers would gain
+    Rehearse(rehearse::Flags),
+    /// Run many simulated peers, each on its own socket
+    Fleet(fleet::Flags),
+}
+
+/// Runs the command that this process was given.
+pub fn main() -> ExitCode {
+    cli::main(|command| match command {
+        Command::Up(flags) => Runtime::new()?.block_on(up::run(flags)),
+        Command::Bench(flags) => Runtime::new()?.block_on(bench::run(flags)),
+        Command::Chaos(flags) => Runtime::new()?.block_on(chaos::run(flags)),
+        Command::Rehearse(flags) => rehearse::run(flags),
+        Command::Fleet(flags) => Runtime::new()?.block_on(fleet::run(flags)),
+    })
+}

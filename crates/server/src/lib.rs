@@ -1,0 +1,83 @@
+//! The commands of `draftmesh`, the program for servers and operators. They parse, wire and print.
+
+mod anchor;
+mod anchors;
+mod gateway;
+mod generate;
+mod secrets;
+mod status;
+
+use std::ffi::OsString;
+use std::os::unix::process::CommandExt;
+use std::process::{self, ExitCode};
+
+use anyhow::{Context, Result};
+use clap::Parser;
+use tokio::runtime::Runtime;
+
+/// Exact speculative decoding, with drafts from untrusted desktops.
+#[derive(Parser)]
+#[command(name = "draftmesh", version)]
+enum Command {
+    /// Run the model, and a replica of the ledger
+    Anchor(Box<anchor::Flags>),
+    /// Serve the OpenAI API to clients, in front of the anchors
+    Gateway(gateway::Flags),
+    /// Show how a cluster is doing: anchors, streams, peers, and the speed-up
+    Status(status::Flags),
+    /// List, drain or remove the anchors of a running cluster
+    Anchors(anchors::Flags),
+    /// Make a cluster's certificates, and add, list or revoke its keys and join tokens
+    Secrets(secrets::Flags),
+    /// Answer one request a line, with no cluster: the text that every cluster must match
+    Generate(generate::Flags),
+    /// Draft tokens for the anchors on this machine [needs draftmesh-peer]
+    Peer(External),
+    /// Start a whole cluster on this machine, until interrupted [needs draftmesh-lab]
+    Up(External),
+    /// Measure time per token with peers and without [needs draftmesh-lab]
+    Bench(External),
+    /// Inject faults under load, and check every promise [needs draftmesh-lab]
+    Chaos(External),
+    /// Estimate in virtual time what a fleet of peers would gain [needs draftmesh-lab]
+    Rehearse(External),
+    /// Run many simulated peers, each on its own socket [needs draftmesh-lab]
+    Fleet(External),
+}
+
+/// The arguments of a command that another program parses.
+#[derive(clap::Args)]
+#[command(disable_help_flag = true)]
+struct External {
+    #[arg(allow_hyphen_values = true)]
+    arguments: Vec<OsString>,
+}
+
+/// Runs the command that this process was given.
+pub fn main() -> ExitCode {
+    cli::main(|command| match command {
+        Command::Anchor(flags) => Runtime::new()?.block_on(anchor::run(*flags)),
+        Command::Gateway(flags) => Runtime::new()?.block_on(gateway::run(flags)),
+        Command::Status(flags) => Runtime::new()?.block_on(status::run(flags)),
+        Command::Anchors(flags) => Runtime::new()?.block_on(anchors::run(flags)),
+        Command::Secrets(flags) => secrets::run(flags),
+        Command::Generate(flags) => generate::run(flags),
+        Command::Peer(_) => {
+            // That program has no subcommands.
+            let mut arguments: Vec<_> = std::env::args_os().skip(1).collect();
+            arguments.remove(arguments.iter().position(|word| word == "peer").unwrap_or(0));
+            exec("draftmesh-peer", arguments)
+        }
+        Command::Up(_)
+        | Command::Bench(_)
+        | Command::Chaos(_)
+        | Command::Rehearse(_)
+        | Command::Fleet(_) => exec("draftmesh-lab", std::env::args_os().skip(1)),
+    })
+}
+
+/// Replaces this process, so the other program gets its id and its signals.
+fn exec(program: &str, arguments: impl IntoIterator<Item = OsString>) -> Result<()> {
+    let error = process::Command::new(cli::sibling(program)?).args(arguments).exec();
+    Err(error).with_context(|| format!("cannot run {program}"))
+}
