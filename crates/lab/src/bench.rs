@@ -24,9 +24,9 @@ use anyhow::{Result, ensure};
 
 use self::report::Comparison;
 pub use self::report::Report;
+pub use self::rules::ttft_limits_ms;
 pub use self::scenario::{Arm, Options, Scenario};
 use self::trial::Trial;
-use crate::load::Traffic;
 
 /// Runs a scenario with `program`'s nodes. `on_point` sees the report so far after each point.
 pub async fn run(
@@ -47,10 +47,10 @@ pub async fn run(
         for &arm in &options.arm {
             let cluster = options.cluster.as_deref();
             let trial = Trial { program, cluster, point: &point, arm, traffic: point.traffic };
-            let figures = match (report.peerless_figures(&point, arm), point.traffic) {
-                (Some(known), _) => known.clone(),
-                (None, Traffic::Closed { .. }) => trial.run().await?,
-                (None, Traffic::Open { .. }) => goodput::search(trial).await?,
+            let figures = match report.peerless_figures(&point, arm) {
+                Some(known) => known.clone(),
+                None if point.searches_rate => goodput::search(trial).await?,
+                None => trial.run().await?,
             };
             comparison.arms.insert(arm, figures);
         }

@@ -39,6 +39,16 @@ pub enum Traffic {
     },
 }
 
+impl Traffic {
+    /// How many turns each chat has.
+    pub fn turns(self) -> usize {
+        match self {
+            Self::Closed { turns, .. } => turns,
+            Self::Open { .. } => 1,
+        }
+    }
+}
+
 /// Running clients. They hang up when this is dropped.
 pub struct Load {
     crowd: Arc<Crowd>,
@@ -117,13 +127,20 @@ impl Crowd {
             let mut next = Some(opening);
             while let Some(ask) = next.take() {
                 let exchange = self.client.send(ask, &self.hang_up).await;
+                let mut pause = Duration::ZERO;
                 if !exchange.is_finished() {
-                    self.hang_up.run_until_cancelled(sleep(PAUSE_AFTER_FAILURE)).await;
+                    pause = PAUSE_AFTER_FAILURE;
                 } else if exchange.ask.turn + 1 < turns {
+                    pause = self.workload.think_time(&exchange.ask);
                     let (ask, reply) = (exchange.ask.clone(), exchange.text.clone());
                     next = Some(self.write(move |workload| workload.follow_up(&ask, &reply)).await);
                 }
                 let _ = report.send(exchange).await;
+                if !pause.is_zero()
+                    && self.hang_up.run_until_cancelled(sleep(pause)).await.is_none()
+                {
+                    return;
+                }
             }
         }
     }
@@ -131,11 +148,13 @@ impl Crowd {
     async fn keep_arriving(self: Arc<Self>, per_second: f64, report: mpsc::Sender<Exchange>) {
         let mut clients = JoinSet::new();
         for arrival in arrivals(self.workload.seed(), per_second) {
+            // Written before it is due, so that the writing is no part of the wait.
+            let ask = self.begin_chat().await;
             let due = sleep_until(self.client.epoch() + arrival);
             if self.hang_up.run_until_cancelled(due).await.is_none() {
                 break;
             }
-            let (crowd, report, ask) = (self.clone(), report.clone(), self.begin_chat().await);
+            let (crowd, report) = (self.clone(), report.clone());
             clients.spawn(async move {
                 let mut exchange = crowd.client.send(ask, &crowd.hang_up).await;
                 // If this generator runs late, the wait still counts from when the patron came.

@@ -19,7 +19,8 @@ use self::crowd::Crowd;
 use self::patrons::Patrons;
 pub use self::patrons::Timing;
 use crate::fleet::Fleet;
-use crate::workload::Workload;
+use crate::load::Traffic;
+use crate::workload::{Requests, Workload};
 
 const ANCHORS: usize = 3;
 /// Planning and waking threads, between one pass and the next.
@@ -29,12 +30,10 @@ const CHORES: Duration = Duration::from_millis(100);
 /// What to rehearse.
 #[derive(Clone, Debug)]
 pub struct Rehearsal {
-    /// Patrons, each of whom asks again as their reply ends.
-    pub clients: usize,
-    /// The turns of each chat.
-    pub turns: usize,
-    /// The share of chats that are private.
-    pub private_share: f64,
+    /// When requests are sent. None is refused, however many are running.
+    pub traffic: Traffic,
+    /// What they are like.
+    pub requests: Requests,
     /// How many streams to measure, after the warm-up.
     pub streams: usize,
     /// The peers, if any.
@@ -84,8 +83,7 @@ impl Rehearsal {
         let start = Instant::now();
         let mut agenda = Agenda::default();
         agenda.add(start, Event::Chores);
-        let workload =
-            Workload::new(Weights::built_in(), self.seed).with_private_share(self.private_share);
+        let workload = Workload::new(Weights::built_in(), self.seed).with(self.requests);
         let mut stage = Stage {
             cost: self.cost,
             anchors: (0..ANCHORS).map(|_| self.anchor()).collect(),
@@ -124,7 +122,7 @@ impl Stage {
     fn happen(&mut self, event: Event, now: Instant) {
         match event {
             Event::Ask(patron) => {
-                let (anchor, assignment) = self.patrons.ask(patron, now);
+                let (anchor, assignment) = self.patrons.ask(patron, &mut self.agenda, now);
                 self.anchors[anchor].engine.take(assignment, now);
                 self.begin_pass(anchor, now);
             }

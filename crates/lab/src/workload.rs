@@ -1,15 +1,21 @@
 //! What patrons ask. Every request is a function of the workload's seed and its own number, so two
 //! runs can send the same requests whatever order their replies come back in.
 
+mod dataset;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use model::{Chat, Message, Role, Tokenizer};
 use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
-use rand_distr::{Gamma, LogNormal, Zipf};
+use rand_distr::{Exp1, Gamma, Zipf};
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use stand_in::Weights;
+
+pub use self::dataset::Dataset;
+use self::dataset::SHORTEST_PROMPT;
 
 /// How many callers there are, each with an API key of its own.
 pub const CALLERS: usize = 20;
@@ -18,12 +24,11 @@ pub const CALLERS: usize = 20;
 pub const TURNS: usize = 4;
 
 const TEMPERATURE: f32 = 0.7;
-const SHORTEST_PROMPT: usize = 16;
 
 /// The most that a patron writes in one chat, which leaves the context room for four replies.
 const CHAT_PROMPT_TOKENS: usize = 4_400;
 
-const SYSTEM_PROMPTS: [&str; 20] = [
+const SYSTEM_PROMPTS: [&str; CALLERS] = [
     "You help library patrons.",
     "Answer as a librarian.",
     "Help the reader find a book.",
@@ -46,14 +51,22 @@ const SYSTEM_PROMPTS: [&str; 20] = [
     "Help an English learner.",
 ];
 
-/// The length of a prompt in tokens, its system prompt and template included.
-pub fn prompt_tokens(rng: &mut impl Rng) -> usize {
-    log_normal(rng, 200.0, 0.9).clamp(SHORTEST_PROMPT, 3_000)
-}
-
-/// The length of a reply in tokens.
-pub fn reply_tokens(rng: &mut impl Rng) -> usize {
-    log_normal(rng, 320.0, 0.7).clamp(32, 800)
+/// What a workload's requests are like.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, clap::Args)]
+#[serde(default)]
+pub struct Requests {
+    /// The kind of prompts and replies [default: the scenario's, or library]
+    #[arg(long)]
+    pub dataset: Option<Dataset>,
+    /// The share of chats that no peer may see, from 0 to 1
+    #[arg(long = "private", value_name = "SHARE", default_value_t = 0.0)]
+    pub private_share: f64,
+    /// Cut every reply to this many tokens
+    #[arg(long = "max-reply", value_name = "TOKENS", value_parser = clap::value_parser!(u32).range(2..))]
+    pub max_reply_tokens: Option<u32>,
+    /// The mean think time between the turns of a chat, which is exponentially distributed
+    #[arg(long = "think", value_name = "SECONDS", default_value_t = 0)]
+    pub think_s: u32,
 }
 
 /// When requests arrive, at a mean of `per_second`.
@@ -66,11 +79,6 @@ pub fn arrivals(seed: u64, per_second: f64) -> impl Iterator<Item = Duration> {
         *seconds += gap / per_second;
         Some(Duration::from_secs_f64(*seconds))
     })
-}
-
-fn log_normal(rng: &mut impl Rng, median: f64, sigma: f64) -> usize {
-    let law = LogNormal::new(median.ln(), sigma).expect("sigma is finite");
-    rng.sample(law).round() as usize
 }
 
 /// One of `0..choices`, by Zipf's law.
@@ -132,18 +140,37 @@ pub struct Workload {
     weights: Arc<Weights>,
     tokenizer: Arc<dyn Tokenizer>,
     seed: u64,
-    private_share: f64,
+    requests: Requests,
+    system_prompts: Arc<[String]>,
 }
 
 impl Workload {
-    /// Requests in the language of `weights`, none of them private.
+    /// The default requests, in the language of `weights`.
     pub fn new(weights: Arc<Weights>, seed: u64) -> Self {
-        Self { tokenizer: weights.tokenizer(), weights, seed, private_share: 0.0 }
+        let (tokenizer, system_prompts) =
+            (weights.tokenizer(), SYSTEM_PROMPTS.map(Into::into).into());
+        Self { tokenizer, weights, seed, requests: Requests::default(), system_prompts }
+    }
+
+    /// The same seed and language, with other requests.
+    pub fn with(self, requests: Requests) -> Self {
+        let extra = requests.dataset.unwrap_or_default().shared_tokens();
+        let system_prompt = |(index, opening): (usize, &str)| {
+            let mut messages = vec![Message { role: Role::System, content: opening.into() }];
+            if extra > 0 {
+                let length = self.tokenizer.encode_chat(&messages).len() + extra;
+                messages[0].content.push(' ');
+                self.extend_last(&mut messages, length, &mut self.rng(u64::MAX, index));
+            }
+            messages.remove(0).content
+        };
+        let system_prompts = SYSTEM_PROMPTS.into_iter().enumerate().map(system_prompt).collect();
+        Self { requests, system_prompts, ..self }
     }
 
     /// The same requests, with this share of the chats marked private.
     pub fn with_private_share(self, private_share: f64) -> Self {
-        Self { private_share, ..self }
+        Self { requests: Requests { private_share, ..self.requests }, ..self }
     }
 
     /// What fixes these requests.
@@ -154,21 +181,23 @@ impl Workload {
     /// The request that opens chat `number`.
     pub fn ask(&self, number: u64) -> Ask {
         let rng = &mut self.rng(number, 0);
-        let system = SYSTEM_PROMPTS[zipf(rng, SYSTEM_PROMPTS.len())];
+        let (system, caller) = (zipf(rng, CALLERS), zipf(rng, CALLERS));
+        let opening = Message { role: Role::System, content: self.system_prompts[system].clone() };
+        let (messages, caller) = match self.dataset() {
+            Dataset::Library => (vec![opening], caller),
+            Dataset::Shared => (vec![opening], system),
+            Dataset::Trace | Dataset::Tiny => (Vec::new(), caller),
+        };
         let mut ask = Ask {
             number,
             turn: 0,
-            caller: zipf(rng, CALLERS),
-            private: rng.random::<f64>() < self.private_share,
+            caller,
+            private: rng.random::<f64>() < self.requests.private_share,
             prompt_tokens: 0,
-            chat: Chat {
-                temperature: TEMPERATURE,
-                ignore_eos: true,
-                ..Chat::new(vec![Message { role: Role::System, content: system.into() }])
-            },
+            chat: Chat { temperature: TEMPERATURE, ignore_eos: true, ..Chat::new(messages) },
         };
-        let length = prompt_tokens(rng);
-        self.write_turn(&mut ask, length, rng);
+        let (prompt, reply) = self.dataset().lengths(rng);
+        self.write_turn(&mut ask, prompt + self.dataset().shared_tokens(), reply, rng);
         ask
     }
 
@@ -182,9 +211,39 @@ impl Workload {
 
         ask.chat.messages.push(Message { role: Role::Assistant, content: reply.into() });
         let history = self.tokenizer.encode_chat(&ask.chat.messages).len();
-        let length = history + prompt_tokens(rng).min(room).max(SHORTEST_PROMPT);
-        self.write_turn(&mut ask, length, rng);
+        let (prompt, reply) = self.dataset().lengths(rng);
+        self.write_turn(&mut ask, history + prompt.min(room).max(SHORTEST_PROMPT), reply, rng);
         ask
+    }
+
+    /// How long a patron reads the reply to `previous` before sending the next turn.
+    pub fn think_time(&self, previous: &Ask) -> Duration {
+        let multiple: f64 = self.rng(previous.number, TURNS + previous.turn).sample(Exp1);
+        Duration::from_secs(self.requests.think_s.into()).mul_f64(multiple)
+    }
+
+    /// The fewest prompt tokens that anchors could prefill to give these replies: each distinct
+    /// prefix of a caller's texts once, but for the tokens that were decoded.
+    pub fn needed_prefill<'a>(&self, replies: impl Iterator<Item = (&'a Ask, &'a [u32])>) -> usize {
+        let mut decoded = 0;
+        let text = |(ask, reply): (&Ask, &[u32])| {
+            decoded += reply.len();
+            let prompt = self.tokenizer.encode_chat(&ask.chat.messages);
+            let tokens = prompt.iter().map(|token| token.0).chain(reply.iter().copied());
+            (ask.caller, tokens.collect())
+        };
+        let mut texts: Vec<(usize, Vec<u32>)> = replies.map(text).collect();
+        // In sorted order, a text shares the most with its predecessor.
+        texts.sort_unstable();
+        let repeated = texts.windows(2).filter(|pair| pair[0].0 == pair[1].0);
+        let repeated = repeated
+            .map(|pair| pair[0].1.iter().zip(&pair[1].1).take_while(|(a, b)| a == b).count());
+        let all: usize = texts.iter().map(|(_, text)| text.len()).sum();
+        (all - decoded).saturating_sub(repeated.sum())
+    }
+
+    fn dataset(&self) -> Dataset {
+        self.requests.dataset.unwrap_or_default()
     }
 
     fn rng(&self, number: u64, turn: usize) -> StdRng {
@@ -196,22 +255,28 @@ impl Workload {
     }
 
     /// Adds a patron's message that brings the whole prompt to `length` tokens.
-    fn write_turn(&self, ask: &mut Ask, length: usize, rng: &mut StdRng) {
+    fn write_turn(&self, ask: &mut Ask, length: usize, reply: usize, rng: &mut StdRng) {
         ask.chat.seed = Some(rng.random_range(0..1 << 53));
-        ask.chat.max_tokens = Some(reply_tokens(rng) as u32);
+        ask.chat.max_tokens =
+            Some((reply as u32).min(self.requests.max_reply_tokens.unwrap_or(u32::MAX)));
+        ask.chat.messages.push(Message { role: Role::User, content: String::new() });
+        ask.prompt_tokens = self.extend_last(&mut ask.chat.messages, length, rng);
+    }
 
-        let messages = &mut ask.chat.messages;
+    /// Adds fresh text to the last message until the prompt has about `length` tokens, and returns
+    /// how many it has.
+    fn extend_last(&self, messages: &mut [Message], length: usize, rng: &mut StdRng) -> usize {
+        let last = messages.len() - 1;
         let wanted = length.saturating_sub(self.tokenizer.encode_chat(messages).len());
-        let content = self.weights.prose(rng.random(), wanted + wanted / 4 + SHORTEST_PROMPT);
-        messages.push(Message { role: Role::User, content });
+        messages[last].content +=
+            &self.weights.prose(rng.random(), wanted + wanted / 4 + SHORTEST_PROMPT);
         loop {
-            ask.prompt_tokens = self.tokenizer.encode_chat(messages).len();
-            let text = &mut messages.last_mut().expect("one was just added").content;
-            let excess = ask.prompt_tokens.saturating_sub(length);
+            let tokens = self.tokenizer.encode_chat(messages).len();
+            let (text, excess) = (&mut messages[last].content, tokens.saturating_sub(length));
             // Two bytes are less than a token holds, so the cuts close in from above.
             let keep = text.floor_char_boundary(text.len().saturating_sub(2 * excess));
             if excess == 0 || keep == 0 {
-                return;
+                return tokens;
             }
             text.truncate(keep);
         }
@@ -251,6 +316,34 @@ mod tests {
         assert!((304..=336).contains(&median(replies.collect())));
         let busiest = asks.iter().filter(|ask| ask.caller == 0).count();
         assert!((480..=630).contains(&busiest), "Zipf's law gives the first caller 28%");
+    }
+
+    fn asks(dataset: Dataset, count: u64) -> Vec<Ask> {
+        let workload = workload(3).with(Requests { dataset: Some(dataset), ..Requests::default() });
+        (0..count).map(|number| workload.ask(number)).collect()
+    }
+
+    #[test]
+    fn the_trace_has_long_prompts_short_replies_and_no_system_prompt() {
+        let asks = asks(Dataset::Trace, 1_000);
+        assert!(asks.iter().all(|ask| ask.chat.messages.len() == 1));
+        assert!((960..=1_080).contains(&median(asks.iter().map(|it| it.prompt_tokens).collect())));
+        let replies = asks.iter().filter_map(|ask| ask.chat.max_tokens).map(|n| n as usize);
+        assert!((115..=145).contains(&median(replies.collect())));
+    }
+
+    #[test]
+    fn a_shared_system_prompt_belongs_to_one_key_and_needs_prefill_once() {
+        let asks = asks(Dataset::Shared, 300);
+        for pair in asks.windows(2) {
+            let same_prompt = pair[0].chat.messages[0] == pair[1].chat.messages[0];
+            assert_eq!(same_prompt, pair[0].caller == pair[1].caller);
+        }
+        let unique: usize = asks.iter().map(|ask| ask.prompt_tokens - 1_000).sum();
+        let needed = workload(3).needed_prefill(asks.iter().map(|ask| (ask, &[][..])));
+        // The short opening of each prompt is shared too.
+        let most = unique + CALLERS * 1_000;
+        assert!((most - 24 * asks.len()..most).contains(&needed), "{needed} of {most}");
     }
 
     #[test]

@@ -4,13 +4,16 @@
 use std::path::Path;
 
 use draftmesh_lab::fleet::Fleet;
+use draftmesh_lab::load::Traffic;
 use draftmesh_lab::rehearsal::{Outcome, Rehearsal};
+use draftmesh_lab::workload::Requests;
 use model::Cost;
 use speculation::Policy;
 
 fn alone(clients: usize, streams: usize) -> Rehearsal {
     let (cost, policy) = (Cost::named("reference").unwrap(), Policy::default());
-    Rehearsal { clients, turns: 1, private_share: 0.0, streams, fleet: None, cost, policy, seed: 1 }
+    let (traffic, requests) = (Traffic::Closed { clients, turns: 1 }, Requests::default());
+    Rehearsal { traffic, requests, streams, fleet: None, cost, policy, seed: 1 }
 }
 
 fn with_fleet(name: &str, rehearsal: &Rehearsal) -> Rehearsal {
@@ -29,7 +32,8 @@ fn assert_promise_4(fleet: &str, rehearsal: &Rehearsal) -> usize {
     let (plain, mesh) = (rehearsal.run(), with_fleet(fleet, rehearsal).run());
     let speed_ups = speed_ups(&plain, &mesh);
     assert!(speed_ups.iter().all(|&speed_up| speed_up >= 1.0 / 1.2), "{speed_ups:?}");
-    assert!(rehearsal.clients < 400 || !(plain.windows.is_empty() || mesh.windows.is_empty()));
+    let quiet = matches!(rehearsal.traffic, Traffic::Closed { clients: ..400, .. });
+    assert!(quiet || !(plain.windows.is_empty() || mesh.windows.is_empty()));
     for (plain, mesh) in plain.windows.iter().zip(&mesh.windows) {
         assert!(*mesh <= 1.2 * plain, "a window took {mesh} ms a token against {plain}");
     }
@@ -88,7 +92,8 @@ fn a_crew_is_faster_than_one_peer() {
 
 #[test]
 fn private_streams_pay_little_for_the_speed_of_the_others() {
-    let peak = Rehearsal { private_share: 0.1, ..alone(400, 400) };
+    let requests = Requests { private_share: 0.1, ..Requests::default() };
+    let peak = Rehearsal { requests, ..alone(400, 400) };
     let (plain, mesh) = (peak.run(), with_fleet("600", &peak).run());
     let speed_up = |private: bool| {
         let median = |outcome: &Outcome| {
@@ -103,7 +108,8 @@ fn private_streams_pay_little_for_the_speed_of_the_others() {
 #[test]
 fn a_chats_history_is_not_read_again() {
     let read_for_each_token = |turns| {
-        let tally = Rehearsal { turns, ..alone(40, 200) }.run().tally;
+        let traffic = Traffic::Closed { clients: 40, turns };
+        let tally = Rehearsal { traffic, ..alone(40, 200) }.run().tally;
         tally.prompt as f64 / tally.decode as f64
     };
     // Reading it again would take about four times as much.

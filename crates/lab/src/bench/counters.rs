@@ -14,6 +14,7 @@ use super::statistics::ratio;
 use crate::client::Exchange;
 use crate::cluster::{Cluster, Node, Role};
 use crate::scrape::Metrics;
+use crate::workload::Workload;
 
 const MODEL_THREAD: &str = "model";
 const MODEL_THREAD_CPU: &str = "model_thread_cpu_seconds";
@@ -158,29 +159,23 @@ pub(super) struct Audit {
     /// Streams that got a token. The pass that ends a prompt yields the first.
     pub(super) streams: f64,
     pub(super) received_tokens: f64,
-    /// Prompt tokens that no cache could have held: all but a chat's earlier turns and the opening.
+    #[serde(default)]
+    pub(super) sent_prompt_tokens: f64,
+    /// Prompt tokens that not even a perfect prefix cache could have held.
     pub(super) fresh_prompt_tokens: f64,
     pub(super) mean_context: f64,
 }
 
 impl Audit {
-    /// No system prompt and its template is longer.
-    const SHARED_OPENING_TOKENS: usize = 24;
-
-    /// `exchanges` are in order of chat and turn.
-    pub(super) fn new(anchors: Passes, exchanges: &[Exchange]) -> Self {
+    pub(super) fn new(anchors: Passes, workload: &Workload, exchanges: &[Exchange]) -> Self {
         let answered = || exchanges.iter().filter(|each| !each.tokens.is_empty());
         let mix = Mix::of(answered().map(|each| (each.ask.prompt_tokens, each.tokens.len())));
-        let (mut fresh, mut history) = (0, 0);
-        for Exchange { ask, tokens, .. } in answered() {
-            let known = if ask.turn == 0 { Self::SHARED_OPENING_TOKENS } else { history };
-            fresh += ask.prompt_tokens.saturating_sub(known);
-            history = ask.prompt_tokens + tokens.len();
-        }
+        let fresh = workload.needed_prefill(answered().map(|each| (&each.ask, &each.tokens[..])));
         Self {
             anchors,
             streams: mix.streams,
             received_tokens: mix.reply_tokens,
+            sent_prompt_tokens: mix.prompt_tokens,
             fresh_prompt_tokens: fresh as f64,
             mean_context: mix.mean_context(),
         }

@@ -11,6 +11,9 @@ use super::timeline::Timeline;
 use crate::client::Exchange;
 use crate::load::Traffic;
 
+/// Longer than nearly every stream, so that the number running has settled.
+const OPEN_WARM_UP_S: f64 = 30.0;
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Figures {
     /// Of the measured streams.
@@ -96,8 +99,14 @@ impl Latencies {
 
     /// How many times faster than `base` these were, at p50 and p99.
     pub(super) fn speedup_over(&self, base: &Self) -> Speedup {
-        let (these, base) = (&self.per_token_ms, &base.per_token_ms);
-        Speedup { p50: ratio(base.p50, these.p50), p99: ratio(base.p99, these.p99) }
+        let (these, those) = (&self.per_token_ms, &base.per_token_ms);
+        let (from_send, those_from_send) = (&self.per_token_overall_ms, &base.per_token_overall_ms);
+        Speedup {
+            p50: ratio(those.p50, these.p50),
+            p99: ratio(those.p99, these.p99),
+            from_send_p50: ratio(those_from_send.p50, from_send.p50),
+            from_send_p99: ratio(those_from_send.p99, from_send.p99),
+        }
     }
 }
 
@@ -105,6 +114,11 @@ impl Latencies {
 pub(super) struct Speedup {
     pub(super) p50: f64,
     pub(super) p99: f64,
+    /// The same for (last token - request sent) / tokens, which a late first token cannot improve.
+    #[serde(default)]
+    pub(super) from_send_p50: f64,
+    #[serde(default)]
+    pub(super) from_send_p99: f64,
 }
 
 /// The numbers of the chats that are measured: the same in every arm, whichever finish first.
@@ -114,7 +128,9 @@ pub(super) fn measured_chats(traffic: Traffic, streams: usize) -> std::ops::Rang
         Traffic::Closed { clients, turns } => {
             ((4 * clients).min(48).max(2 * clients), streams.div_ceil(turns))
         }
-        Traffic::Open { .. } => (streams * 3 / 5, streams),
+        Traffic::Open { per_second } => {
+            (((OPEN_WARM_UP_S * per_second) as usize).min(streams), streams)
+        }
     };
     warm_up as u64..(warm_up + chats) as u64
 }

@@ -7,7 +7,7 @@ use rand::rngs::StdRng;
 
 use super::standard::GOOD_PER_TOKEN;
 use super::statistics::milliseconds;
-use crate::workload::{prompt_tokens, reply_tokens};
+use crate::workload::Dataset;
 
 /// The cluster for which loads and fleets are stated.
 pub(super) const ANCHORS: usize = 3;
@@ -36,10 +36,15 @@ impl Mix {
         mix
     }
 
-    /// The workload's long-run mix.
-    fn usual() -> Self {
+    /// A dataset's long-run mix.
+    fn of_dataset(dataset: Dataset) -> Self {
         let rng = &mut StdRng::seed_from_u64(0);
-        Self::of((0..20_000).map(|_| (prompt_tokens(rng), reply_tokens(rng))))
+        Self::of((0..20_000).map(|_| dataset.lengths(rng)))
+    }
+
+    /// The same streams, if a prefix cache leaves only this share of their prompts to prefill.
+    pub(super) fn prefilling(self, share: f64) -> Self {
+        Self { prompt_tokens: share * self.prompt_tokens, ..self }
     }
 
     /// The context of a running stream. Long replies run longer, so they count for more.
@@ -61,14 +66,14 @@ impl Mix {
 
 /// About how many streams `clients` finish in `seconds`.
 pub(super) fn streams_in(seconds: f64, cost: &Cost, clients: usize) -> usize {
-    let mix = Mix::usual();
+    let mix = Mix::of_dataset(Dataset::Library);
     let lifetime_s = mix.reply_tokens / mix.streams * mix.per_token_ms(cost, clients) / 1e3;
     (clients as f64 * seconds / lifetime_s) as usize
 }
 
 /// Nine tenths of the arrival rate at which the *mean* stream would just be served well.
-pub(super) fn likely_goodput(cost: &Cost) -> Result<f64> {
-    let (mix, limit_ms) = (Mix::usual(), milliseconds(GOOD_PER_TOKEN));
+pub(super) fn likely_goodput(cost: &Cost, dataset: Dataset) -> Result<f64> {
+    let (mix, limit_ms) = (Mix::of_dataset(dataset), milliseconds(GOOD_PER_TOKEN));
     let running = ANCHORS as f64 * (limit_ms - cost.pass_ms) / mix.per_stream_ms(cost);
     let lifetime_s = mix.reply_tokens / mix.streams * limit_ms / 1e3;
     ensure!(
@@ -84,8 +89,10 @@ mod tests {
 
     #[test]
     fn the_reference_cost_gives_45_ms_at_peak_and_22_when_quiet() {
-        let predict =
-            |clients| Mix::usual().per_token_ms(&Cost::named("reference").unwrap(), clients);
+        let predict = |clients| {
+            Mix::of_dataset(Dataset::Library)
+                .per_token_ms(&Cost::named("reference").unwrap(), clients)
+        };
         assert_eq!((predict(400).round(), predict(12).round()), (45.0, 22.0));
     }
 }

@@ -3,7 +3,7 @@
 use super::chart::{Line, LineChart, bars, escape};
 use super::figures::Figures;
 use super::report::{Comparison, Report};
-use super::scenario::{Arm, Scenario};
+use super::scenario::Arm;
 use super::statistics::ratio;
 use super::timeline::SLICE_S;
 
@@ -34,15 +34,16 @@ impl Report {
 
 fn summary(points: &[Comparison]) -> String {
     let mut table = String::from(
-        "<tr><th>point<th>arm<th>ms a token<br>p50<th>p99<th>speed-up<br>p50<th>p99\
+        "<tr><th>point<th>arm<th>ms a token<br>p50<th>p99<th>speed-up<br>p50<th>p99<th>from the send<br>p50<th>p99\
          <th>first token, ms<br>p50<th>p99<th>longest<br>gap, ms<th>mismatches<th>counts",
     );
     for comparison in points {
         for (place, (arm, figures)) in comparison.arms.iter().enumerate() {
             let Figures { all, mismatches, .. } = figures;
             let (time, first) = (all.per_token_ms, all.first_token_ms);
-            let speedup = comparison.speedups.get(arm).map_or("<td><td>".into(), |speedup| {
-                format!("<td><b>{:.2}</b><td><b>{:.2}</b>", speedup.p50, speedup.p99)
+            let speedup = comparison.speedups.get(arm).map_or("<td>".repeat(4), |it| {
+                let from_send = format!("<td>{:.2}<td>{:.2}", it.from_send_p50, it.from_send_p99);
+                format!("<td><b>{:.2}</b><td><b>{:.2}</b>{from_send}", it.p50, it.p99)
             });
             let (name, counts) = match (place, comparison.counts) {
                 (0, true) => (escape(&comparison.point.name), "yes"),
@@ -87,7 +88,7 @@ fn sweep(axis: &str, cost: &str, members: &[&Comparison]) -> String {
         other => (other, other),
     };
     let mut lines = Vec::new();
-    for arm in [Arm::Mesh, Arm::SelfDraft] {
+    for arm in [Arm::Mesh, Arm::SelfDraft, Arm::Both] {
         let runs = members.iter();
         let runs = runs.filter_map(|it| Some((it.point.swept.as_ref()?.1, it.speedups.get(&arm)?)));
         let mut runs: Vec<_> = runs.collect();
@@ -116,7 +117,7 @@ fn sweep(axis: &str, cost: &str, members: &[&Comparison]) -> String {
 fn section(comparison: &Comparison) -> String {
     let (name, about) = (escape(&comparison.point.name), escape(&comparison.point.to_string()));
     let mut html = format!(r#"<h2>{name}</h2><p class="about">{about}</p>"#);
-    if comparison.point.scenario == Scenario::Goodput {
+    if comparison.point.searches_rate {
         let rates = comparison.arms.iter().filter_map(|(arm, it)| Some((arm, it.goodput()?)));
         let rates: Vec<_> = rates.map(|(arm, rate)| format!("{arm} {rate:.1}")).collect();
         html += &format!("<p>Requests a second, each arm's best: <b>{}</b>.</p>", rates.join(", "));
@@ -224,6 +225,7 @@ fn windows(comparison: &Comparison) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::bench::Scenario;
     use crate::bench::rules::tests::sound;
 
     #[test]

@@ -19,7 +19,7 @@ pub struct Report {
 pub(super) struct Comparison {
     #[serde(flatten)]
     pub(super) point: Point,
-    /// Whether every rule holds.
+    /// Whether every rule holds for the no-peer arm and the arm that speaks for this point.
     pub(super) counts: bool,
     /// Over the no-peer arm.
     pub(super) speedups: BTreeMap<Arm, Speedup>,
@@ -44,7 +44,8 @@ impl Comparison {
 
     fn judge(&mut self) {
         self.rules = rules::check(&self.point, &self.arms);
-        self.counts = self.rules.iter().all(|rule| rule.holds);
+        let judged = [Some(Arm::NoPeers), self.subject().map(|(&arm, _)| arm)];
+        self.counts = self.rules.iter().all(|rule| rule.holds || !judged.contains(&Some(rule.arm)));
         let base = self.arms.get(&Arm::NoPeers);
         let others = self.arms.iter().filter(|(arm, _)| **arm != Arm::NoPeers);
         self.speedups =
@@ -67,7 +68,12 @@ impl Report {
     /// The line that tools read. Of several points, it gives the one with the least p99 speed-up.
     /// A speed-up that would need an arm which did not run is `NaN`.
     pub fn last_line(&self) -> String {
-        let unknown = Speedup { p50: f64::NAN, p99: f64::NAN };
+        let unknown = Speedup {
+            p50: f64::NAN,
+            p99: f64::NAN,
+            from_send_p50: f64::NAN,
+            from_send_p99: f64::NAN,
+        };
         let lines = self.points.iter().filter_map(|comparison| {
             Some((
                 comparison.subject()?.1.all.per_token_ms,
@@ -103,7 +109,7 @@ impl Report {
         let same = |known: &&Comparison| {
             (known.point.traffic, known.point.cost) == (point.traffic, point.cost)
         };
-        self.points.iter().find(same)?.arms.get(&arm).filter(|_| arm != Arm::Mesh)
+        self.points.iter().find(same)?.arms.get(&arm).filter(|_| !arm.has_peers())
     }
 }
 

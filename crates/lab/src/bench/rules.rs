@@ -7,11 +7,14 @@ use serde::{Deserialize, Serialize};
 
 use super::counters::Audit;
 use super::figures::Figures;
-use super::scenario::{Arm, PEAK, Point, QUIET, Scenario, fewest_streams};
+use super::scenario::{Arm, PEAK, Point, QUIET, Scenario};
 use super::statistics::ratio;
+use crate::workload::Dataset;
 
 /// The most that useless peers may slow a stream.
 const WORST_SLOWDOWN: f64 = 1.2;
+/// In `shared`, the most that anchors may prefill for each token that they must.
+const WORST_PREFILL_EXCESS: f64 = 1.1;
 
 /// One condition, and how the run stood to it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,7 +36,7 @@ pub(super) fn check(point: &Point, arms: &BTreeMap<Arm, Figures>) -> Vec<Rule> {
         match (arm, arms.get(&Arm::NoPeers)) {
             (Arm::NoPeers, _) => findings.extend(fair_baseline(point, figures)),
             // The arms of a search end at different rates, so their waits do not compare.
-            (_, Some(base)) if point.scenario != Scenario::Goodput => {
+            (_, Some(base)) if !point.searches_rate => {
                 findings.extend(first_tokens(figures, base));
                 if point.scenario == Scenario::AllBad {
                     findings.extend(bounded_harm(point, figures, base));
@@ -55,23 +58,30 @@ fn service(point: &Point, figures: &Figures) -> Vec<Finding> {
     };
     let mut findings =
         vec![none("no output differs", mismatches), none("no stream breaks", broken)];
-    if point.scenario == Scenario::Goodput {
+    if point.searches_rate {
         let rate = figures.goodput().unwrap_or(0.0);
         findings.push(("some rate is served well", rate > 0.0, format!("{rate:.1} a second")));
     } else {
         findings.push(("nothing is refused", *refusals == 0, format!("{refusals} of {requests}")));
     }
-    let (streams, needed) = (point.streams, fewest_streams(point.traffic));
+    let (streams, needed) = (point.streams, point.scenario.fewest_streams(point.traffic));
     findings.push(("enough streams", streams >= needed, format!("{streams}, at least {needed}")));
     findings
 }
 
+/// The longest TTFT that an arm may have at p50, p90 and p99, given the no-peer arm's. Without this
+/// rule, delaying the first token would improve the time per token.
+pub fn ttft_limits_ms([p50, p90, p99]: [f64; 3]) -> [f64; 3] {
+    [(p50 + 75.0).max(1.5 * p50), (p90 + 300.0).max(1.5 * p90), (1.2 * p99).max(1_500.0)]
+}
+
 fn first_tokens(figures: &Figures, base: &Figures) -> [Finding; 3] {
     let (waits, base) = (figures.all.first_token_ms, base.all.first_token_ms);
+    let [p50, p90, p99] = ttft_limits_ms([base.p50, base.p90, base.p99]);
     [
-        at_most_ms("first token at p50", waits.p50, base.p50 + 75.0),
-        at_most_ms("first token at p90", waits.p90, base.p90 + 300.0),
-        at_most_ms("first token at p99", waits.p99, (1.2 * base.p99).max(1_500.0)),
+        at_most_ms("first token at p50", waits.p50, p50),
+        at_most_ms("first token at p90", waits.p90, p90),
+        at_most_ms("first token at p99", waits.p99, p99),
     ]
 }
 
@@ -83,7 +93,8 @@ fn fair_baseline(point: &Point, figures: &Figures) -> Vec<Finding> {
         Some(QUIET) => Some(25.0),
         _ => None,
     };
-    let limit = limit.filter(|_| Some(point.cost) == Cost::named("reference"));
+    let usual = point.requests.dataset.unwrap_or_default() == Dataset::Library;
+    let limit = limit.filter(|_| usual && Some(point.cost) == Cost::named("reference"));
     let prediction = figures.predicted_ms.filter(|&ms| ms > 0.0).map(|predicted| {
         let found = format!("{:.1} ms, within a tenth of {predicted:.1}", times.p50);
         ("as fast as predicted at p50", (times.p50 / predicted - 1.0).abs() <= 0.1, found)
@@ -118,6 +129,14 @@ fn accounts(point: &Point, arm: Arm, audit: &Audit) -> Vec<Finding> {
         // Drafts carry some streams through in fewer passes than others, which shifts the mean.
         covers("context is charged", context, audit.mean_context, 0.85),
     ];
+    if point.scenario == Scenario::Shared {
+        let (computed, needed) = (anchors.prompt_tokens, audit.fresh_prompt_tokens);
+        let found = format!(
+            "{computed:.0} computed for {needed:.0} needed: {:.2} times",
+            ratio(computed, needed)
+        );
+        findings.push(("prefixes are shared", computed <= WORST_PREFILL_EXCESS * needed, found));
+    }
     if arm == Arm::NoPeers {
         let drafted = anchors.drafted_tokens();
         findings.push(("nothing is guessed", drafted == 0.0, format!("{drafted} drafts")));
@@ -172,6 +191,7 @@ pub(super) mod tests {
                 },
                 streams: 10.0,
                 received_tokens: 1_000.0,
+                sent_prompt_tokens: 3_000.0,
                 fresh_prompt_tokens: 2_800.0,
                 mean_context: 500.0,
             };
@@ -203,6 +223,17 @@ pub(super) mod tests {
         mesh("reply tokens are charged", |it| it.audit.anchors.accepted_tokens = 450.0);
         mesh("prompt tokens are charged", |it| it.audit.anchors.prompt_tokens = 2_000.0);
         mesh("context is charged", |it| it.audit.anchors.context_tokens /= 2.0);
+    }
+
+    #[test]
+    fn long_prompts_widen_the_limits_on_first_tokens() {
+        assert_eq!(ttft_limits_ms([400.0, 1_000.0, 2_000.0]), [600.0, 1_500.0, 2_400.0]);
+    }
+
+    #[test]
+    fn prefilling_a_shared_prefix_again_breaks_a_rule() {
+        let spoil = |it: &mut Figures| it.audit.anchors.prompt_tokens = 3_100.0;
+        breaks(Scenario::Shared, Arm::Mesh, "prefixes are shared", spoil);
     }
 
     #[test]

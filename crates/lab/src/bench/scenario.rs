@@ -12,14 +12,18 @@ use serde_json::{Value, json};
 
 use super::formula::{self, ANCHORS};
 use crate::load::Traffic;
-use crate::workload::TURNS;
+use crate::workload::{Dataset, Requests, TURNS};
 
 pub(super) const PEAK: usize = 400;
 pub(super) const QUIET: usize = 12;
 const STREAMS: usize = 1_000;
+/// A queue can take this many requests to show that a rate is too high.
+const GOODPUT_STREAMS: usize = 4_000;
 
 const FLEET_600: &str = include_str!("../../../../benchmark/fleet-600.json");
 const FLEET_2400: &str = include_str!("../../../../benchmark/fleet-2400.json");
+const FLEET_FAR: &str = include_str!("../../../../benchmark/fleet-far.json");
+const FLEET_SLOW: &str = include_str!("../../../../benchmark/fleet-slow.json");
 const FLEET_ALL_BAD: &str = include_str!("../../../../benchmark/fleet-all-bad.json");
 
 /// A named load, fleet and cost, or a series of them.
@@ -40,6 +44,16 @@ pub enum Scenario {
     Failover,
     /// The highest rate of bursty arrivals at which 99% of requests are served well.
     Goodput,
+    /// Bursty arrivals at 5 and at 14 a second, with a production service's lengths.
+    Trace,
+    /// As peak, with a production service's lengths.
+    TracePeak,
+    /// As peak, but each key has a system prompt of over 1,000 tokens.
+    Shared,
+    /// As peak, with 600 good peers that are 75 ms away.
+    FarPeers,
+    /// As peak, with 2,400 peers that are a quarter as fast as a recent desktop.
+    SlowPeers,
     /// From 1 to 600 clients.
     LoadSweep,
     /// From 150 to 2,400 peers.
@@ -58,6 +72,20 @@ pub enum Arm {
     Mesh,
     /// Each anchor, for itself.
     SelfDraft,
+    /// The fleet, and each anchor for the streams that no peer is ready for.
+    Both,
+}
+
+impl Arm {
+    /// Whether the fleet runs.
+    pub fn has_peers(self) -> bool {
+        matches!(self, Self::Mesh | Self::Both)
+    }
+
+    /// Whether anchors run a draft model.
+    pub fn self_drafts(self) -> bool {
+        matches!(self, Self::SelfDraft | Self::Both)
+    }
 }
 
 impl fmt::Display for Scenario {
@@ -103,15 +131,18 @@ pub struct Options {
     /// Another number of clients.
     #[arg(long, value_name = "N")]
     pub clients: Option<NonZero<usize>>,
+    /// Open-loop arrivals at this many requests a second, in place of the scenario's load.
+    #[arg(long, value_name = "PER_SECOND", conflicts_with = "clients")]
+    pub rate: Option<f64>,
     /// Another number of measured streams.
     #[arg(long, value_name = "N")]
     pub streams: Option<NonZero<usize>>,
     /// Changes to the anchors' speculation policy, in every arm.
     #[arg(long, value_name = "JSON", default_value = "{}")]
     pub policy: String,
-    /// The share of chats that no peer may see, from 0 to 1.
-    #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
-    pub private: f64,
+    /// Changes to the requests.
+    #[command(flatten)]
+    pub requests: Requests,
     /// Whether anchors spin or sleep through the cost of a pass.
     #[arg(long, value_parser = ["spin", "sleep"], default_value = "spin")]
     pub pacing: String,
@@ -129,11 +160,14 @@ pub(super) struct Point {
     pub(super) anchors: usize,
     #[serde(default = "usual::<1>")]
     pub(super) gateways: usize,
-    /// For open traffic, where the search starts.
     pub(super) traffic: Traffic,
+    /// The rate of `traffic` is only where a search for goodput starts.
+    #[serde(default)]
+    pub(super) searches_rate: bool,
     /// How many are measured.
     pub(super) streams: usize,
-    pub(super) private_share: f64,
+    #[serde(flatten)]
+    pub(super) requests: Requests,
     pub(super) cost_name: String,
     pub(super) cost: Cost,
     pub(super) pacing: String,
@@ -151,32 +185,23 @@ impl Options {
     fn in_proportion(&self, usual: usize) -> usize {
         (usual * self.anchors.get()).div_ceil(ANCHORS)
     }
+
+    fn scale(&self) -> f64 {
+        self.anchors.get() as f64 / ANCHORS as f64
+    }
 }
 
 impl Scenario {
     pub(super) fn points(self, options: &Options, seed: u64) -> Result<Vec<Point>> {
-        let clients = |usual: &[usize]| match options.clients {
-            Some(clients) => vec![clients.get()],
-            None => usual.iter().map(|&clients| options.in_proportion(clients)).collect(),
-        };
-        let costs = |usual: &[&str]| match &options.cost {
-            Some(cost) => vec![cost.clone()],
-            None => usual.iter().map(|&cost| cost.into()).collect(),
-        };
-        let (loads, costs) = match self {
-            Self::Quiet => (clients(&[QUIET]), costs(&["reference"])),
-            Self::AllBad => {
-                (clients(&[PEAK, QUIET]), costs(&["reference", "fast", "compute-bound"]))
-            }
-            Self::LoadSweep => {
-                (clients(&[1, 3, 12, 48, 120, 240, 400, 600]), costs(&["reference"]))
-            }
-            _ => (clients(&[PEAK]), costs(&["reference"])),
+        let costs = match (&options.cost, self) {
+            (Some(cost), _) => vec![cost.as_str()],
+            (None, Self::AllBad) => vec!["reference", "fast", "compute-bound"],
+            (None, _) => vec!["reference"],
         };
         let mut points = Vec::new();
-        for clients in loads {
+        for traffic in self.loads(options) {
             for cost in &costs {
-                points.extend(self.vary(self.point(options, seed, clients, cost)?, clients));
+                points.extend(self.vary(self.point(options, seed, traffic, cost)?));
             }
         }
         if let Some(wanted) = &options.point {
@@ -187,25 +212,64 @@ impl Scenario {
         Ok(points)
     }
 
-    fn point(self, options: &Options, seed: u64, clients: usize, cost_name: &str) -> Result<Point> {
-        ensure!((0.0..=1.0).contains(&options.private), "--private must be from 0 to 1");
+    fn loads(self, options: &Options) -> Vec<Traffic> {
+        let turns = if self == Self::Chat { TURNS } else { 1 };
+        let closed = |clients| Traffic::Closed { clients: options.in_proportion(clients), turns };
+        let open = |rate| Traffic::Open { per_second: options.scale() * rate };
+        match (options.clients, options.rate, self) {
+            (Some(clients), ..) => vec![Traffic::Closed { clients: clients.get(), turns }],
+            (_, Some(per_second), _) => vec![Traffic::Open { per_second }],
+            (.., Self::Quiet) => vec![closed(QUIET)],
+            (.., Self::AllBad) => [PEAK, QUIET].map(closed).into(),
+            (.., Self::Trace) => [5.0, 14.0].map(open).into(),
+            (.., Self::LoadSweep) => [1, 3, 12, 48, 120, 240, 400, 600].map(closed).into(),
+            _ => vec![closed(PEAK)],
+        }
+    }
+
+    fn dataset(self) -> Dataset {
+        match self {
+            Self::Trace | Self::TracePeak => Dataset::Trace,
+            Self::Shared => Dataset::Shared,
+            _ => Dataset::Library,
+        }
+    }
+
+    fn point(
+        self,
+        options: &Options,
+        seed: u64,
+        traffic: Traffic,
+        cost_name: &str,
+    ) -> Result<Point> {
+        let dataset = options.requests.dataset.unwrap_or(self.dataset());
+        let requests = Requests { dataset: Some(dataset), ..options.requests };
+        ensure!((0.0..=1.0).contains(&requests.private_share), "--private must be from 0 to 1");
+        ensure!(options.rate.is_none_or(|rate| rate > 0.0), "--rate must be above 0");
         let cost = Cost::named(cost_name).map_or_else(|| read("--cost", cost_name), Ok)?;
         let fleet = match (&options.fleet, self) {
             (Some(path), _) => read("--fleet", path)?,
             (None, Self::FullPool | Self::Chat) => FLEET_2400.parse()?,
             (None, Self::AllBad) => FLEET_ALL_BAD.parse()?,
+            (None, Self::FarPeers) => FLEET_FAR.parse()?,
+            (None, Self::SlowPeers) => FLEET_SLOW.parse()?,
             (None, _) => FLEET_600.parse()?,
         };
-        let scale = options.anchors.get() as f64 / ANCHORS as f64;
-        let fleet = if options.fleet.is_some() { fleet } else { resized(&fleet, scale) };
-        let traffic = match self {
-            Self::Goodput => Traffic::Open { per_second: scale * formula::likely_goodput(&cost)? },
-            Self::Chat => Traffic::Closed { clients, turns: TURNS },
-            _ => Traffic::Closed { clients, turns: 1 },
+        let fleet = if options.fleet.is_some() { fleet } else { resized(&fleet, options.scale()) };
+        let searches_rate = self == Self::Goodput && options.rate.is_none();
+        let traffic = match searches_rate {
+            true => Traffic::Open {
+                per_second: options.scale() * formula::likely_goodput(&cost, dataset)?,
+            },
+            false => traffic,
         };
-        // Cheap passes get more streams, or the run would end before any turncoat had turned.
-        let streams =
-            fewest_streams(traffic).max(formula::streams_in(40.0, &cost, clients).min(STREAMS));
+        let streams = self.fewest_streams(traffic).max(match traffic {
+            // Cheap passes get more streams, or the run would end before any turncoat had turned.
+            Traffic::Closed { clients, .. } => {
+                formula::streams_in(40.0, &cost, clients).min(STREAMS)
+            }
+            Traffic::Open { .. } => 0,
+        });
         Ok(Point {
             scenario: self,
             name: self.to_string(),
@@ -214,8 +278,9 @@ impl Scenario {
             anchors: options.anchors.get(),
             gateways: options.gateways.get(),
             traffic,
+            searches_rate,
             streams: options.streams.map_or(options.in_proportion(streams), NonZero::get),
-            private_share: options.private,
+            requests,
             cost_name: cost_name.into(),
             cost,
             pacing: options.pacing.clone(),
@@ -224,7 +289,21 @@ impl Scenario {
         })
     }
 
-    fn vary(self, base: Point, clients: usize) -> Vec<Point> {
+    /// A thousand streams would take a lone client hours, so few clients get about as long as
+    /// `quiet` does with its 200.
+    pub(super) fn fewest_streams(self, traffic: Traffic) -> usize {
+        match traffic {
+            Traffic::Closed { clients, .. } => (16 * clients + 8).min(STREAMS),
+            Traffic::Open { .. } if self == Self::Goodput => GOODPUT_STREAMS,
+            Traffic::Open { .. } => STREAMS,
+        }
+    }
+
+    fn vary(self, base: Point) -> Vec<Point> {
+        let (axis, load) = match base.traffic {
+            Traffic::Closed { clients, .. } => ("clients", clients as f64),
+            Traffic::Open { per_second } => ("rate", per_second),
+        };
         let swept = |axis: &str, value: f64, fleet: Value| Point {
             name: format!("{axis}={value}"),
             swept: Some((axis.into(), value)),
@@ -233,9 +312,10 @@ impl Scenario {
         };
         match self {
             Self::AllBad => {
-                vec![Point { name: format!("clients={clients},cost={}", base.cost_name), ..base }]
+                vec![Point { name: format!("{axis}={load},cost={}", base.cost_name), ..base }]
             }
-            Self::LoadSweep => vec![swept("clients", clients as f64, base.fleet.clone())],
+            Self::Trace => vec![Point { name: format!("{axis}={load}"), ..base }],
+            Self::LoadSweep => vec![swept(axis, load, base.fleet.clone())],
             Self::PoolSweep => [150.0, 300.0, 600.0, 1_200.0, 2_400.0]
                 .map(|peers| {
                     swept("peers", peers, resized(&base.fleet, peers / base.peers() as f64))
@@ -268,15 +348,6 @@ impl Point {
             }
             _ => None,
         }
-    }
-}
-
-/// A thousand streams would take a lone client hours, so few clients get about as long as `quiet`
-/// does with its 200.
-pub(super) fn fewest_streams(traffic: Traffic) -> usize {
-    match traffic {
-        Traffic::Closed { clients, .. } => (16 * clients + 8).min(STREAMS),
-        Traffic::Open { .. } => STREAMS,
     }
 }
 
@@ -332,6 +403,10 @@ pub(super) mod tests {
             (Scenario::Quiet, 12, 1, 600, 200),
             (Scenario::Chat, 400, 4, 2_400, 1_000),
             (Scenario::Failover, 400, 1, 600, 1_000),
+            (Scenario::TracePeak, 400, 1, 600, 1_000),
+            (Scenario::Shared, 400, 1, 600, 1_000),
+            (Scenario::FarPeers, 400, 1, 600, 1_000),
+            (Scenario::SlowPeers, 400, 1, 2_400, 1_000),
         ] {
             let [point] = &points(scenario, &[])[..] else { panic!("{scenario} is one point") };
             assert_eq!(point.traffic, Traffic::Closed { clients, turns });
@@ -339,6 +414,12 @@ pub(super) mod tests {
             assert_eq!(Some(point.cost), Cost::named("reference"));
         }
         assert_eq!(points(Scenario::AllBad, &[]).len(), 6);
+        assert_eq!(points(Scenario::Goodput, &[])[0].streams, 4_000);
+        let trace =
+            points(Scenario::Trace, &[]).into_iter().map(|it| (it.traffic, it.requests.dataset));
+        assert!(trace.eq(
+            [5.0, 14.0].map(|per_second| (Traffic::Open { per_second }, Some(Dataset::Trace)))
+        ));
     }
 
     #[test]

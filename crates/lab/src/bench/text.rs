@@ -7,6 +7,7 @@ use super::report::{Comparison, Report};
 use super::scenario::{Arm, Point};
 use super::statistics::{Spread, ratio};
 use crate::load::Traffic;
+use crate::workload::Requests;
 
 impl Display for Report {
     fn fmt(&self, out: &mut Formatter) -> fmt::Result {
@@ -20,7 +21,16 @@ impl Display for Point {
         match self.traffic {
             Traffic::Closed { clients, turns: 1 } => write!(out, "{clients} clients")?,
             Traffic::Closed { clients, turns } => write!(out, "{clients} chats of {turns} turns")?,
-            Traffic::Open { .. } => write!(out, "bursty arrivals")?,
+            Traffic::Open { .. } if self.searches_rate => write!(out, "bursty arrivals")?,
+            Traffic::Open { per_second } => write!(out, "{per_second} bursty arrivals a second")?,
+        }
+        let Requests { dataset, max_reply_tokens, think_s, .. } = self.requests;
+        write!(out, ", the {:?} dataset", dataset.unwrap_or_default())?;
+        max_reply_tokens
+            .iter()
+            .try_for_each(|most| write!(out, ", replies cut to {most} tokens"))?;
+        if think_s > 0 {
+            write!(out, ", {think_s} s of think time")?;
         }
         let Self { cost_name, seed, .. } = self;
         write!(out, ", {} peers, {} anchors at the {cost_name} cost", self.peers(), self.anchors)?;
@@ -72,6 +82,9 @@ impl Comparison {
                 "No rule is broken, but no arms were compared.".into()
             }
             [] => "Every rule holds: this run counts.".into(),
+            _ if self.counts => {
+                format!("This run counts, but not for every arm. Broken: {}.", broken.join("; "))
+            }
             _ => format!("This run does not count. Broken: {}.", broken.join("; ")),
         }
     }
@@ -177,8 +190,8 @@ fn gains(out: &mut Formatter, arm: Arm, figures: &Figures, base: &Figures) -> fm
         if let Some(speedup) = pair.map(|(these, base)| these.speedup_over(base)) {
             writeln!(
                 out,
-                "{arm}, {group} streams: speed-up {:.3} at p50, {:.3} at p99",
-                speedup.p50, speedup.p99
+                "{arm}, {group} streams: speed-up {:.3} at p50, {:.3} at p99; from the send, {:.3} and {:.3}",
+                speedup.p50, speedup.p99, speedup.from_send_p50, speedup.from_send_p99
             )?;
         }
     }

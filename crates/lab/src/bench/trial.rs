@@ -16,7 +16,7 @@ use super::formula::Mix;
 use super::progress::Progress;
 use super::scenario::{Arm, Point, Scenario};
 use super::standard::{allowed_misses, was_served_well};
-use super::statistics::{Sample, Spread};
+use super::statistics::{Sample, Spread, ratio};
 use super::timeline::Timeline;
 use crate::client::{Client, Exchange, Outcome};
 use crate::cluster::{Cluster, Role, Settings};
@@ -69,9 +69,9 @@ impl Trial<'_> {
         progress.show("checking outputs", 0, exchanges.len() as u64);
         let mismatches = oracle::mismatches(self.program, &exchanges).await?;
         let Spread { p50, p99, .. } = figures.all.per_token_ms;
-        progress.finish(&match self.traffic {
-            Traffic::Open { .. } if self.is_lost(figures.misses) => "too many misses".into(),
-            _ => format!("{p50:.1} ms a token at p50, {p99:.1} at p99"),
+        progress.finish(&match self.is_lost(figures.misses) {
+            true => "too many misses".into(),
+            false => format!("{p50:.1} ms a token at p50, {p99:.1} at p99"),
         });
         Ok(Figures { mismatches, ..figures })
     }
@@ -81,13 +81,13 @@ impl Trial<'_> {
         cluster: &Cluster,
         progress: &mut Progress,
     ) -> Result<(Figures, Vec<Exchange>)> {
-        let Point { seed, private_share, cost, scenario, .. } = self.point;
-        let workload = Workload::new(Weights::built_in(), *seed).with_private_share(*private_share);
+        let Point { seed, requests, cost, scenario, .. } = self.point;
+        let workload = Workload::new(Weights::built_in(), *seed).with(*requests);
         let at_rest = Reading::take(cluster).await?;
         let manifest = cluster.manifest();
         let client = Client::new(&manifest.urls, &manifest.api_keys);
         let epoch = client.epoch();
-        let load = Load::start(client, workload, self.traffic);
+        let load = Load::start(client, workload.clone(), self.traffic);
         let mut run = Run { trial: self, cluster, progress, load, exchanges: Vec::new() };
 
         run.warm_up().await?;
@@ -110,25 +110,26 @@ impl Trial<'_> {
         exchanges.sort_by_key(|each| (each.ask.number, each.ask.turn));
         let mut end = Reading::take(cluster).await?;
         outage.iter().for_each(|outage| end.carry(&outage.victim, &outage.last_words));
+        let audit = Audit::new(end.passes_since(&at_rest, cost), &workload, &exchanges);
         let figures = Figures {
             misses,
             nodes: end.usage_since(&warm, cost),
-            audit: Audit::new(end.passes_since(&at_rest, cost), &exchanges),
             generator_lag_ms: lag.await?,
             failover: outage.map(|outage| outage.effect_on(&exchanges)),
-            ..self.clients_view(&exchanges, end_s)
+            ..self.clients_view(&exchanges, audit, end_s)
         };
         Ok((figures, exchanges))
     }
 
-    fn clients_view(&self, exchanges: &[Exchange], end_s: f64) -> Figures {
+    fn clients_view(&self, exchanges: &[Exchange], audit: Audit, end_s: f64) -> Figures {
         let chats = self.measured();
         let measured = || exchanges.iter().filter(|each| chats.contains(&each.ask.number));
         let apart = |private: bool| {
             let group = measured().filter(|each| each.ask.private == private);
-            (self.point.private_share > 0.0).then(|| Latencies::of(group))
+            (self.point.requests.private_share > 0.0).then(|| Latencies::of(group))
         };
         let mix = Mix::of(measured().map(|each| (each.ask.prompt_tokens, each.tokens.len())));
+        let mix = mix.prefilling(ratio(audit.fresh_prompt_tokens, audit.sent_prompt_tokens));
         let outcomes = || exchanges.iter().map(|each| &each.outcome);
         let broken = exchanges.iter().filter_map(|each| match &each.outcome {
             Outcome::Broken(why) => Some(format!("chat {}: {why}", each.ask.number)),
@@ -148,20 +149,21 @@ impl Trial<'_> {
             broken: broken.collect(),
             measured_s: (first_sent.as_secs_f64(), end_s),
             timeline: Timeline::of(exchanges, end_s),
+            audit,
             ..Figures::default()
         }
     }
 
     fn settings(&self, folder: &Path) -> Settings {
         let mut policy = self.point.policy.clone();
-        if self.arm == Arm::SelfDraft {
+        if self.arm.self_drafts() {
             policy.insert("self_draft".into(), true.into());
         }
         let policy = serde_json::Value::Object(policy).to_string();
         Settings {
             anchors: self.point.anchors,
             gateways: self.point.gateways,
-            fleet: (self.arm == Arm::Mesh).then(|| self.point.fleet.to_string()),
+            fleet: self.arm.has_peers().then(|| self.point.fleet.to_string()),
             seed: self.point.seed,
             cost: self.point.cost_name.clone(),
             anchor_flags: ["--pacing", &self.point.pacing, "--policy", &policy]
@@ -177,7 +179,7 @@ impl Trial<'_> {
 
     /// A rate that has already failed needs no more time.
     fn is_lost(&self, misses: usize) -> bool {
-        matches!(self.traffic, Traffic::Open { .. }) && misses > allowed_misses(self.point.streams)
+        self.point.searches_rate && misses > allowed_misses(self.point.streams)
     }
 
     fn title(&self) -> String {
@@ -214,10 +216,7 @@ impl Run<'_> {
     /// Keeps the load on until the last measured chat ends. Returns how many requests missed.
     async fn finish_measured(&mut self) -> Result<usize> {
         let chats = self.trial.measured();
-        let turns = match self.trial.traffic {
-            Traffic::Closed { turns, .. } => turns,
-            Traffic::Open { .. } => 1,
-        };
+        let turns = self.trial.traffic.turns();
         let (mut seen, mut ended, mut misses) = (0, 0, 0);
         while ended < chats.end - chats.start && !self.trial.is_lost(misses) {
             // A measured request can end, by a refusal, before the warm-up is seen to be over.

@@ -2,12 +2,15 @@
 
 use std::path::PathBuf;
 
-use crate::fleet::Fleet;
-use crate::rehearsal::{Outcome, Rehearsal};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use cli::models;
 use speculation::Policy;
 
-use cli::models;
+use crate::bench::{Arm, ttft_limits_ms};
+use crate::fleet::Fleet;
+use crate::load::Traffic;
+use crate::rehearsal::{Outcome, Rehearsal, Timing};
+use crate::workload::Requests;
 
 #[derive(clap::Args)]
 pub(crate) struct Flags {
@@ -20,16 +23,21 @@ pub(crate) struct Flags {
     /// The turns of each chat
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=4))]
     turns: u8,
+    /// Open-loop arrivals at this many requests a second, in place of clients
+    #[arg(long, value_name = "PER_SECOND", conflicts_with_all = ["clients", "turns"])]
+    rate: Option<f64>,
+    /// The arms to compare with the no-peer arm
+    #[arg(long, value_delimiter = ',', default_value = "mesh")]
+    arm: Vec<Arm>,
     /// How many streams to measure
     #[arg(long, default_value_t = 1200)]
     streams: usize,
-    /// The share of chats that no peer may see
-    #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
-    private: f64,
+    #[command(flatten)]
+    requests: Requests,
     /// What a pass costs: reference, fast, compute-bound, or a file
     #[arg(long, value_name = "NAME|FILE", default_value = "reference")]
     cost: String,
-    /// Changes to the speculation policy, in the arm with peers
+    /// Changes to the speculation policy, in all but the no-peer arm
     #[arg(long, value_name = "JSON", default_value = "{}")]
     policy: String,
     /// Fixes the requests and the peers
@@ -38,27 +46,60 @@ pub(crate) struct Flags {
 }
 
 pub(crate) fn run(flags: Flags) -> Result<()> {
-    let mesh = Rehearsal {
-        clients: flags.clients.into(),
-        turns: flags.turns.into(),
-        private_share: flags.private,
+    ensure!(flags.rate.is_none_or(|rate| rate > 0.0), "--rate must be above 0");
+    let clients = Traffic::Closed { clients: flags.clients.into(), turns: flags.turns.into() };
+    let fleet = Fleet::read(&flags.fleet)?;
+    let policy: Policy = serde_json::from_str(&flags.policy).context("cannot use --policy")?;
+    let plain = Rehearsal {
+        traffic: flags.rate.map_or(clients, |per_second| Traffic::Open { per_second }),
+        requests: flags.requests,
         streams: flags.streams,
-        fleet: Some(Fleet::read(&flags.fleet)?),
+        fleet: None,
         cost: models::cost(&flags.cost)?,
-        policy: serde_json::from_str(&flags.policy).context("cannot use --policy")?,
+        policy: Policy::default(),
         seed: flags.seed,
     };
-    let plain = Rehearsal { fleet: None, policy: Policy::default(), ..mesh.clone() };
-    let (plain, mesh) = (plain.run(), mesh.run());
-    describe("no peers", &plain);
-    describe("mesh", &mesh);
-    let speed_up = |share| plain.per_token_ms(share) / mesh.per_token_ms(share);
-    println!("speed-up: {:.2} at p50, {:.2} at p99", speed_up(0.5), speed_up(0.99));
+    let rehearsal = |arm: &Arm| Rehearsal {
+        fleet: arm.has_peers().then(|| fleet.clone()),
+        policy: Policy { self_draft: policy.self_draft || arm.self_drafts(), ..policy.clone() },
+        ..plain.clone()
+    };
+    let arms = flags.arm.iter().map(rehearsal);
+    let running: Vec<_> = arms.map(|arm| std::thread::spawn(move || arm.run())).collect();
+    let plain = plain.run();
+    describe(Arm::NoPeers, &plain);
+    for (&arm, running) in flags.arm.iter().zip(running) {
+        let outcome = running.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+        describe(arm, &outcome);
+        compare(&outcome, &plain);
+    }
     Ok(())
 }
 
-fn describe(arm: &str, outcome: &Outcome) {
-    let first_token = |share| outcome.quantile(share, |timing| Some(timing.first_token_ms));
+fn ttft_ms(outcome: &Outcome) -> [f64; 3] {
+    [0.5, 0.9, 0.99].map(|share| outcome.quantile(share, |timing| Some(timing.first_token_ms)))
+}
+
+fn compare(outcome: &Outcome, plain: &Outcome) {
+    let speed_ups = |time: fn(&Timing) -> Option<f64>| {
+        [0.5, 0.99].map(|share| plain.quantile(share, time) / outcome.quantile(share, time))
+    };
+    let [p50, p99] = speed_ups(|timing| Some(timing.per_token_ms));
+    let [send_p50, send_p99] = speed_ups(|timing| Some(timing.from_send_ms()));
+    let limits = ttft_limits_ms(ttft_ms(plain));
+    let in_time = ttft_ms(outcome).into_iter().zip(limits).all(|(wait, limit)| wait <= limit);
+    println!(
+        "speed-up: {p50:.2} at p50, {p99:.2} at p99; from the send, {send_p50:.2} and {send_p99:.2}; {}",
+        if in_time {
+            "TTFT within its limits".into()
+        } else {
+            format!("TTFT BREAKS its limits of {limits:.0?} ms")
+        }
+    );
+}
+
+fn describe(arm: Arm, outcome: &Outcome) {
+    let [p50, p90, p99] = ttft_ms(outcome);
     let each_pass = |tokens: usize| tokens as f64 / outcome.tally.decode as f64;
     println!("{arm}:");
     println!(
@@ -66,7 +107,7 @@ fn describe(arm: &str, outcome: &Outcome) {
         outcome.per_token_ms(0.5),
         outcome.per_token_ms(0.99)
     );
-    println!("  first token: {:.0} ms at p50, {:.0} at p99", first_token(0.5), first_token(0.99));
+    println!("  first token: {p50:.0} ms at p50, {p90:.0} at p90, {p99:.0} at p99");
     println!(
         "  a stream's guesses in a pass: {:.2} right, {:.2} wrong",
         each_pass(outcome.tally.draft_accepted),

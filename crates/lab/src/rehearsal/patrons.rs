@@ -10,13 +10,16 @@ use stand_in::{Target, Weights};
 
 use super::agenda::{Agenda, Event};
 use super::{ANCHORS, Rehearsal};
-use crate::workload::{Ask, Workload};
+use crate::load::Traffic;
+use crate::workload::{Ask, Workload, arrivals};
 
 /// Patrons begin once the first peers have probed, and sit down one by one.
 const OPENING: Duration = Duration::from_secs(3);
 const SEATING: Duration = Duration::from_secs(7);
 /// From the end of a reply until its patron's next request reaches an anchor.
 const TURNAROUND: Duration = Duration::from_millis(5);
+/// Open-loop arrivals in this time are not measured.
+const OPEN_WARM_UP_S: f64 = 30.0;
 const WINDOW: Duration = Duration::from_secs(10);
 
 /// How one stream went.
@@ -34,6 +37,14 @@ pub struct Timing {
     pub per_token_ms: f64,
 }
 
+impl Timing {
+    /// (last token - request sent) / tokens, which a late first token cannot improve.
+    pub fn from_send_ms(&self) -> f64 {
+        let tokens = self.reply_tokens as f64;
+        (self.first_token_ms + self.per_token_ms * (tokens - 1.0)) / tokens
+    }
+}
+
 struct Patron {
     ask: Ask,
     anchor: usize,
@@ -48,6 +59,8 @@ pub(super) struct Patrons {
     workload: Workload,
     model: Target,
     turns: usize,
+    /// When the next open-loop requests come. Each takes a new seat.
+    arrivals: Option<Box<dyn Iterator<Item = Instant>>>,
     seats: Vec<Option<Patron>>,
     chats_begun: u64,
     measured_chats: std::ops::Range<u64>,
@@ -64,15 +77,23 @@ impl Patrons {
         start: Instant,
         agenda: &mut Agenda,
     ) -> Self {
-        let Rehearsal { clients, turns, streams, .. } = *rehearsal;
+        let (turns, streams) = (rehearsal.traffic.turns(), rehearsal.streams);
+        let (clients, warm_up, arrivals) = match rehearsal.traffic {
+            Traffic::Closed { clients, .. } => (clients, (clients + clients / turns) as u64, None),
+            Traffic::Open { per_second } => {
+                let times =
+                    arrivals(workload.seed(), per_second).map(move |at| start + OPENING + at);
+                (1, (OPEN_WARM_UP_S * per_second) as u64, Some(Box::new(times) as Box<_>))
+            }
+        };
         for seat in 0..clients {
             agenda.add(start + OPENING + SEATING * seat as u32 / clients as u32, Event::Ask(seat));
         }
-        let warm_up = (clients + clients / turns) as u64;
         Self {
             workload,
             model: Target::new(Weights::built_in()),
             turns,
+            arrivals,
             seats: (0..clients).map(|_| None).collect(),
             chats_begun: 0,
             measured_chats: warm_up..warm_up + streams.div_ceil(turns) as u64,
@@ -83,7 +104,16 @@ impl Patrons {
     }
 
     /// A patron's next request, and the anchor that it goes to.
-    pub(super) fn ask(&mut self, seat: usize, now: Instant) -> (usize, Assignment) {
+    pub(super) fn ask(
+        &mut self,
+        seat: usize,
+        agenda: &mut Agenda,
+        now: Instant,
+    ) -> (usize, Assignment) {
+        if let Some(next) = self.arrivals.as_mut().and_then(Iterator::next) {
+            agenda.add(next, Event::Ask(self.seats.len()));
+            self.seats.push(None);
+        }
         let tokenizer = self.model.tokenizer();
         let (ask, anchor) = match self.seats[seat].take() {
             Some(Patron { ask, anchor, reply, .. }) if ask.turn + 1 < self.turns => {
@@ -134,7 +164,11 @@ impl Patrons {
             return;
         }
         patron.running = false;
-        agenda.add(now + TURNAROUND, Event::Ask(seat));
+        if patron.ask.turn + 1 < self.turns {
+            agenda.add(now + TURNAROUND + self.workload.think_time(&patron.ask), Event::Ask(seat));
+        } else if self.arrivals.is_none() {
+            agenda.add(now + TURNAROUND, Event::Ask(seat));
+        }
         if self.measured_chats.contains(&patron.ask.number) {
             self.timings.push(Timing {
                 prompt_tokens: patron.ask.prompt_tokens,

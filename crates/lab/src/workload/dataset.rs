@@ -1,0 +1,76 @@
+//! The distributions of prompt and reply lengths.
+
+use std::sync::LazyLock;
+
+use rand::distr::weighted::WeightedIndex;
+use rand::{Rng, RngExt};
+use rand_distr::LogNormal;
+use serde::{Deserialize, Serialize};
+
+pub(super) const SHORTEST_PROMPT: usize = 16;
+
+/// What kind of prompts and replies a workload has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Dataset {
+    /// Prompts of median 200 tokens that open with a short system prompt, and replies of 320.
+    #[default]
+    Library,
+    /// A production service's lengths, with medians of 1,020 and 129, and no system prompt.
+    Trace,
+    /// As `library`, but each system prompt is 1,000 tokens longer, and belongs to one key.
+    Shared,
+    /// Prompts of 16 to 60 tokens and replies of 1 to 100, uniformly, for simulations.
+    #[value(skip)]
+    Tiny,
+}
+
+impl Dataset {
+    /// The tokens that this dataset adds to every system prompt.
+    pub(super) fn shared_tokens(self) -> usize {
+        if self == Self::Shared { 1_000 } else { 0 }
+    }
+
+    /// The length of a prompt, with its template but without [`Self::shared_tokens`], and of its
+    /// reply.
+    pub fn lengths(self, rng: &mut impl Rng) -> (usize, usize) {
+        match self {
+            Self::Trace => TRACE.lengths(rng),
+            Self::Tiny => (rng.random_range(SHORTEST_PROMPT..=60), rng.random_range(1..=100)),
+            Self::Library | Self::Shared => (
+                log_normal(rng, 200.0, 0.9).clamp(SHORTEST_PROMPT, 3_000),
+                log_normal(rng, 320.0, 0.7).clamp(32, 800),
+            ),
+        }
+    }
+}
+
+fn log_normal(rng: &mut impl Rng, median: f64, sigma: f64) -> usize {
+    let law = LogNormal::new(median.ln(), sigma).expect("sigma is finite");
+    rng.sample(law).round() as usize
+}
+
+static TRACE: LazyLock<Histogram> = LazyLock::new(|| {
+    serde_json::from_str(include_str!("../../../../benchmark/trace-lengths.json"))
+        .expect("the built-in histogram is well formed")
+});
+
+/// Counts of requests, by prompt length (rows) and reply length (columns).
+#[derive(Deserialize)]
+struct Histogram {
+    prompt_edges: Vec<f64>,
+    reply_edges: Vec<f64>,
+    weights: Vec<Vec<u32>>,
+}
+
+impl Histogram {
+    /// Draws a cell by its weight, then each length log-uniformly between the cell's edges.
+    fn lengths(&self, rng: &mut impl Rng) -> (usize, usize) {
+        let cells = WeightedIndex::new(self.weights.iter().flatten()).expect("a cell has weight");
+        let (cell, columns) = (rng.sample(cells), self.reply_edges.len() - 1);
+        let mut within = |edges: &[f64], bin: usize| {
+            rng.random_range(edges[bin].ln()..edges[bin + 1].ln()).exp().round() as usize
+        };
+        (within(&self.prompt_edges, cell / columns), within(&self.reply_edges, cell % columns))
+    }
+}
