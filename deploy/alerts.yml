@@ -9,7 +9,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: No anchor is serving, so no one gets a reply.
-          action: Start the missing anchors, or mend the network between them. Replies then go on.
+          action: Start the missing anchors, or repair the network between them. Replies then go on.
           runbook: docs/runbooks.md#draftmeshdown
 
       - alert: DraftmeshNoGateway
@@ -106,5 +106,5 @@ groups:
         labels: { severity: info }
         annotations:
           summary: Most peers are quarantined.
-          action: The dashboard gives each one's reason. Many wrong guesses suggest the wrong draft model.
+          action: The dashboard gives each one's reason. Many rejected drafts suggest the wrong draft model.
           runbook: docs/runbooks.md#draftmeshmanypeersquarantined

@@ -70,3 +70,6 @@ Entries written for 0.1 keep its vocabulary. The code and the other documents us
 | a replica's life | boot, boot id |
 | enrol, dismiss, hand over | register, remove, transfer leadership |
 | `Lobby` | `PendingConnections` |
+| `Manners`, standing aside | `Availability`, paused |
+| `Lost` (of a peer's connection), `Dialler` | `Disconnect`, `Dialer` |
+| `Terms` (of a key) | `KeyLimits` |

@@ -19,7 +19,7 @@ use stand_in::{Target, Weights};
 use model::{Chat, Model, Unservable};
 use protocol::Position;
 use protocol::serving::{End, Errand, FromGateway, Opened, Refusal, ToGateway};
-use secrets::{Grant, Kind, Terms};
+use secrets::{Grant, Kind, KeyLimits};
 use tokio::io::{AsyncWriteExt, copy, sink, split};
 use tokio::time::timeout;
 
@@ -56,9 +56,9 @@ fn to_every_api(body: &[u8]) -> Vec<u8> {
 async fn converse(request: &[u8]) {
     let mut rig = Rig::with(|settings| {
         let one = NonZeroU32::new(1);
-        let scant = Terms { at_once: one, per_minute: one, ..Terms::default() };
-        let keys = [("key", Terms::default()), ("scant", scant)];
-        settings.keys.replace(keys.map(|(key, terms)| Grant::new(key, Kind::ApiKey, terms, key)));
+        let scant = KeyLimits { at_once: one, per_minute: one, ..KeyLimits::default() };
+        let keys = [("key", KeyLimits::default()), ("scant", scant)];
+        settings.keys.replace(keys.map(|(key, limits)| Grant::new(key, Kind::ApiKey, limits, key)));
         settings.patrons = true;
     })
     .await;

@@ -192,7 +192,7 @@ impl PeerServer {
     async fn host(&self, peer: PeerId, admitted: Admitted) {
         let Admitted { socket, unexplained, name, grant, seat } = admitted;
         let (outbox, outgoing) = mpsc::channel(OUTBOX_MESSAGES);
-        let clearance = if grant.terms.trusted { Privacy::Trusted } else { Privacy::Open };
+        let clearance = if grant.limits.trusted { Privacy::Trusted } else { Privacy::Open };
         if self.events.send(PeerEvent::Joined { peer, name, clearance, outbox }).await.is_err() {
             return;
         }

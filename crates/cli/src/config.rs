@@ -103,10 +103,10 @@ impl Config {
         Ok(())
     }
 
-    /// Says where the flags that `complaint` names were set, unless they were typed.
-    pub(crate) fn explain(&self, complaint: &str) -> String {
+    /// Says where the flags that `message` names were set, unless they were typed.
+    pub(crate) fn explain(&self, message: &str) -> String {
         // A usage line lists flags that are not at fault.
-        let fault = complaint.split("Usage:").next().unwrap_or_default();
+        let fault = message.split("Usage:").next().unwrap_or_default();
         let words: Vec<_> = fault.split(|c: char| !c.is_alphanumeric() && c != '-').collect();
         let named = self.origins.iter().filter(|(flag, _)| words.contains(&flag.as_str()));
         named.map(|(flag, origin)| format!("note: {flag} is set by {origin}\n")).collect()
@@ -120,7 +120,7 @@ struct File {
 }
 
 impl File {
-    /// Checks the names in every table, so that a slip shows on the first machine to read it.
+    /// Checks the names in every table, so that a typo shows on the first machine to read it.
     fn read(path: &Path, program: &Command) -> Result<Self> {
         let text = fs::read_to_string(path).with_context(|| {
             format!("cannot read {}; check --config or DRAFTMESH_CONFIG", path.display())

@@ -33,13 +33,13 @@ pub fn main<Flags: Parser>(run: impl FnOnce(Flags) -> Result<()>) -> ExitCode {
     raise_file_limit();
     let matches = program.try_get_matches_from(&config.arguments);
     let flags = matches.and_then(|matches| Flags::from_arg_matches(&matches));
-    let (complaint, code) = match flags.map(run) {
+    let (message, code) = match flags.map(run) {
         Ok(Ok(())) => return ExitCode::SUCCESS,
         Ok(Err(error)) => (format!("error: {error:#}\n"), ExitCode::FAILURE),
         Err(help) if !help.use_stderr() => help.exit(),
         Err(error) => (error.to_string(), MISUSE.into()),
     };
-    eprint!("{complaint}{}", config.explain(&complaint));
+    eprint!("{message}{}", config.explain(&message));
     code
 }
 

@@ -16,7 +16,7 @@ use lab::oracle;
 use lab::workload::{Ask, Workload};
 use link::{Tcp, ToAnchors};
 use model::{DraftModel, DraftToken, Message, Sampling, Token};
-use peer::{Dialler, Manners};
+use peer::{Availability, Dialer};
 use protocol::drafting::{Hello, VERSION};
 use tokio::process::Command;
 use tokio::task::AbortHandle;
@@ -84,8 +84,9 @@ fn start_liar(cluster: &Cluster, anchor: usize, file: &Path) -> (AbortHandle, Ar
     let network = ToAnchors::new(Arc::new(Tcp), secrets::authority_in(&join_token).unwrap());
     let vocabulary = weights.tokenizer().fingerprint();
     let hello = Hello { version: VERSION, join_token, vocabulary, name: "liar".into() };
-    let dialler = Dialler::new(Arc::new(network.unwrap()), vec![door(cluster, anchor)], hello, 0);
-    let task = tokio::spawn(peer::run(dialler, liar, Manners::default(), &mut Default::default()));
+    let dialer = Dialer::new(Arc::new(network.unwrap()), vec![door(cluster, anchor)], hello, 0);
+    let task =
+        tokio::spawn(peer::run(dialer, liar, Availability::default(), &mut Default::default()));
     (task.abort_handle(), lies)
 }
 

@@ -23,16 +23,16 @@ const PROGRAM: &str = env!("CARGO_BIN_EXE_draftmesh");
 const ACCEPTED: &str = "vllm:spec_decode_num_accepted_tokens_total";
 
 /// Only a hang takes this long.
-const PATIENCE: Duration = Duration::from_secs(300);
+const TIMEOUT: Duration = Duration::from_secs(300);
 
 /// A cluster with no peers but those that a test starts.
 struct Library {
     cluster: Cluster,
     folder: TempDir,
     /// One anchor's peer address.
-    door: String,
+    anchor: String,
     /// An empty folder in which peers run.
-    desk: TempDir,
+    home: TempDir,
 }
 
 impl Library {
@@ -45,21 +45,21 @@ impl Library {
             ..Settings::new(PROGRAM, folder.path())
         };
         let cluster = Cluster::start(&settings).await.unwrap();
-        let door = cluster.manifest().nodes[0].flag("--peer-listen").unwrap().into();
-        Self { cluster, folder, door, desk: tempfile::tempdir().unwrap() }
+        let anchor = cluster.manifest().nodes[0].flag("--peer-listen").unwrap().into();
+        Self { cluster, folder, anchor, home: tempfile::tempdir().unwrap() }
     }
 
     fn command(&self, program: impl AsRef<Path>) -> Command {
         let mut command = Command::new(program.as_ref());
         command.env_clear().env("DRAFTMESH_JOIN_TOKEN", self.cluster.manifest().join_token);
-        command.current_dir(&self.desk).envs(["HOME", "TMPDIR"].map(|it| (it, self.desk.path())));
+        command.current_dir(&self.home).envs(["HOME", "TMPDIR"].map(|it| (it, self.home.path())));
         command.kill_on_drop(true);
         command
     }
 
     fn peer(&self) -> Command {
         let mut command = self.command(PROGRAM);
-        command.arg("peer").env("DRAFTMESH_PEER_JOIN", &self.door);
+        command.arg("peer").env("DRAFTMESH_PEER_JOIN", &self.anchor);
         command
     }
 
@@ -77,28 +77,28 @@ impl Library {
             if holds(&metrics) {
                 return metrics;
             }
-            assert!(began.elapsed() < PATIENCE, "never saw {what}");
+            assert!(began.elapsed() < TIMEOUT, "never saw {what}");
             sleep(Duration::from_millis(20)).await;
         }
     }
 }
 
 async fn assert_exact(mut load: Load) {
-    let mut exchanges = vec![timeout(PATIENCE, load.next()).await.unwrap()];
+    let mut exchanges = vec![timeout(TIMEOUT, load.next()).await.unwrap()];
     assert!(exchanges[0].is_finished());
     exchanges.extend(load.stop().await);
     assert_eq!(oracle::mismatches(PROGRAM.as_ref(), &exchanges).await.unwrap(), [""; 0]);
 }
 
 /// The first line that a peer logs.
-async fn first_words(peer: &mut Command) -> String {
+async fn first_log_line(peer: &mut Command) -> String {
     let mut peer = peer.stderr(Stdio::piped()).spawn().unwrap();
     let mut log = BufReader::new(peer.stderr.take().unwrap()).lines();
-    timeout(PATIENCE, log.next_line()).await.unwrap().unwrap().unwrap()
+    timeout(TIMEOUT, log.next_line()).await.unwrap().unwrap().unwrap()
 }
 
 #[cfg(target_os = "linux")]
-fn assert_unobtrusive(peer: &Child) {
+fn assert_low_priority(peer: &Child) {
     let threads = fs::read_dir(format!("/proc/{}/task", peer.id().unwrap())).unwrap();
     let niceness = |status: String| status.rsplit(") ").next()?.split(' ').nth(16)?.parse().ok();
     let threads: Vec<Option<i32>> = threads
@@ -110,7 +110,7 @@ fn assert_unobtrusive(peer: &Child) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn cloned_terminals_draft_humbly_stand_aside_in_mid_reply_and_leave_nothing_behind() {
+async fn cloned_terminals_draft_at_low_priority_pause_in_mid_reply_and_leave_nothing_behind() {
     let library = Library::open(3).await;
     let pause_file = library.folder.path().join("pause");
     let clone = |_| library.peer().arg("--pause-file").arg(&pause_file).spawn().unwrap();
@@ -119,7 +119,7 @@ async fn cloned_terminals_draft_humbly_stand_aside_in_mid_reply_and_leave_nothin
     library.until("six clones", |seen| seen.sum("draftmesh_peers") == 6.0).await;
     library.until("their help", |seen| seen.sum(ACCEPTED) >= 50.0).await;
     #[cfg(target_os = "linux")]
-    clones.iter().for_each(assert_unobtrusive);
+    clones.iter().for_each(assert_low_priority);
 
     fs::write(&pause_file, "").unwrap();
     let paused = library.until("them leave", |seen| seen.sum("draftmesh_peers") == 0.0).await;
@@ -130,7 +130,7 @@ async fn cloned_terminals_draft_humbly_stand_aside_in_mid_reply_and_leave_nothin
 
     assert_exact(load).await;
     drop(clones);
-    assert_eq!(fs::read_dir(&library.desk).unwrap().count(), 0);
+    assert_eq!(fs::read_dir(&library.home).unwrap().count(), 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -138,9 +138,9 @@ async fn a_peer_keeps_its_hours_by_the_local_clock() {
     let library = Library::open(1).await;
     let hour = jiff::Timestamp::now().as_second() / 3600 % 24;
     let hours = format!("--hours={hour}:00-{}:00", (hour + 2) % 24);
-    let here = first_words(library.peer().arg(&hours).env("TZ", "UTC0")).await;
+    let here = first_log_line(library.peer().arg(&hours).env("TZ", "UTC0")).await;
     assert!(here.contains("joined"), "{here}");
-    let far_away = first_words(library.peer().arg(&hours).env("TZ", "FAR-12")).await;
+    let far_away = first_log_line(library.peer().arg(&hours).env("TZ", "FAR-12")).await;
     assert!(far_away.contains("FAR is outside this peer's hours"), "{far_away}");
 }
 
@@ -150,7 +150,7 @@ async fn a_peer_that_cannot_join_says_why() {
     let manifest = library.cluster.manifest();
     let mute = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let mute = mute.local_addr().unwrap().to_string();
-    let not_a_door = manifest.nodes[0].metrics.split('/').nth(2).unwrap();
+    let wrong_port = manifest.nodes[0].metrics.split('/').nth(2).unwrap();
     let wrong_token = manifest.join_token.replacen("join-", "join-0", 1);
     let foreign_token = Library::open(1).await.cluster.manifest().join_token;
     let corpus = concat!(env!("CARGO_MANIFEST_DIR"), "/../../LICENSE");
@@ -158,7 +158,7 @@ async fn a_peer_that_cannot_join_says_why() {
         ("DRAFTMESH_PEER_JOIN", "127.0.0.1:1", "check that the anchor is running"),
         ("DRAFTMESH_PEER_JOIN", "https://mesh0:7401", "HOST:PORT"),
         ("DRAFTMESH_PEER_JOIN", &mute, "firewall"),
-        ("DRAFTMESH_PEER_JOIN", not_a_door, "--peer-listen port"),
+        ("DRAFTMESH_PEER_JOIN", wrong_port, "--peer-listen port"),
         ("DRAFTMESH_JOIN_TOKEN", &wrong_token, "the join token is wrong"),
         ("DRAFTMESH_JOIN_TOKEN", &foreign_token, "no anchor of the join token's cluster"),
         ("DRAFTMESH_JOIN_TOKEN", &manifest.join_token[..80], "copy the whole of it"),
@@ -166,13 +166,13 @@ async fn a_peer_that_cannot_join_says_why() {
         ("HTTPS_PROXY", "http://127.0.0.1:1", "the proxy at 127.0.0.1:1"),
         ("https_proxy", "http://127.0.0.1:1", "the proxy at 127.0.0.1:1"),
     ] {
-        let said = first_words(library.peer().env(variable, value)).await;
+        let said = first_log_line(library.peer().env(variable, value)).await;
         assert!(said.contains(reason), "{variable}={value}: {said}");
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn the_python_peer_passes_its_probe_and_has_its_guesses_accepted() {
+async fn the_python_peer_passes_its_probe_and_has_its_drafts_accepted() {
     let library = Library::open(1).await;
     let question = |seed| json!({"messages": [{"role": "user", "content": "Hello"}], "seed": seed});
     let questions: Vec<_> = (0..2000).map(question).collect();
@@ -184,16 +184,16 @@ async fn the_python_peer_passes_its_probe_and_has_its_guesses_accepted() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let python = |vocabulary: &str| {
         let mut python = library.command(root.join(".venv/bin/python"));
-        python.arg(root.join("examples/peer.py")).args([&library.door, vocabulary]).arg(&samples);
+        python.arg(root.join("examples/peer.py")).args([&library.anchor, vocabulary]).arg(&samples);
         python
     };
-    let refused = timeout(PATIENCE, python(&"0".repeat(32)).output()).await.unwrap();
+    let refused = timeout(TIMEOUT, python(&"0".repeat(32)).output()).await.unwrap();
     let refusal = refused.expect("run scripts/test, which makes .venv").stderr;
     let refusal = String::from_utf8(refusal).unwrap();
     let vocabulary = refusal.split([' ', ';']).find(|word| word.len() == 32).expect(&refusal);
 
     let _peer = python(vocabulary).spawn().unwrap();
     let load = library.load();
-    library.until("its guesses accepted", |seen| seen.sum(ACCEPTED) >= 50.0).await;
+    library.until("its drafts accepted", |seen| seen.sum(ACCEPTED) >= 50.0).await;
     assert_exact(load).await;
 }

@@ -9,7 +9,7 @@ use axum::extract::FromRequestParts;
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use protocol::{CallerId, Privacy};
-use secrets::{Grant, Kind, Terms};
+use secrets::{Grant, KeyLimits, Kind};
 
 use crate::ApiError;
 use crate::limits::connections::ClientConnection;
@@ -44,7 +44,7 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
             let message = "send a valid API key, as `Authorization: Bearer KEY`";
             ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", message)
         })?;
-        let Terms { privacy, at_once, .. } = grant.terms;
+        let KeyLimits { privacy, at_once, .. } = grant.limits;
         Ok(Self { id: grant.caller(), privacy, at_once, permit: client.admit(grant, kind)? })
     }
 }

@@ -18,7 +18,7 @@ use nix::sys::time::TimeValLike;
 use prometheus_client::registry::Registry;
 use protocol::drafting::{Job, Orders, Shape, ToPeer};
 use protocol::{JobId, Position};
-use secrets::{Folder, Kind, Role, Terms};
+use secrets::{Folder, KeyLimits, Kind, Role};
 use stand_in::Weights;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, interval};
@@ -52,7 +52,7 @@ async fn main() -> anyhow::Result<()> {
     let scratch = tempfile::tempdir()?;
     let secrets = Folder::at(scratch.path());
     secrets.create(&[])?;
-    println!("{}", secrets.add("example", Kind::JoinToken, Terms::default())?);
+    println!("{}", secrets.add("example", Kind::JoinToken, KeyLimits::default())?);
     let (tls, keyring) = (secrets.identity(Role::Anchor)?.acceptor(), secrets.keyring()?);
     let rules = JoinRules { tls, keyring, vocabulary, max_peers: 10_000 };
     let (sender, mut events) = mpsc::channel(4096);

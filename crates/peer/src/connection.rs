@@ -14,7 +14,7 @@ use tokio_tungstenite::tungstenite::{self, Message};
 use tokio_tungstenite::{WebSocketStream, client_async_with_config};
 
 /// An anchor pings every second, so one that is quiet for this long is dead, paused or cut off.
-const SILENCE: Duration = Duration::from_secs(3);
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Leaves time for an anchor to let in all the peers of one that has just died.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(4);
 const BUFFER_BYTES: usize = 2 * 1024;
@@ -23,7 +23,7 @@ const MAX_MESSAGE_BYTES: usize = 1024 * 1024;
 
 /// Why a connection could not be made, or is over.
 #[derive(Debug, thiserror::Error)]
-pub enum Lost {
+pub enum Disconnect {
     /// The anchor could not be reached.
     #[error(transparent)]
     Io(#[from] io::Error),
@@ -40,8 +40,8 @@ pub enum Lost {
     #[error("no answer; check that the anchor is up, and whether a firewall calls for --proxy")]
     Unanswered,
     /// The anchor sent something that is not in the protocol, or not at that point of it.
-    #[error("the anchor's message made no sense; check that both run the same release")]
-    Nonsense,
+    #[error("the anchor's message is not in the protocol; check that both run the same release")]
+    ProtocolViolation,
     /// The anchor would not have this peer.
     #[error("{reason}")]
     Refused {
@@ -55,13 +55,13 @@ pub enum Lost {
     Behind,
     /// The machine is wanted for something else.
     #[error("this machine is not free")]
-    Unwelcome,
+    MachineBusy,
     /// The anchor sent this peer to another.
     #[error("asked to move to {0}")]
     Moved(Address),
 }
 
-impl Lost {
+impl Disconnect {
     /// What to check, where the words of the system or of a library do not say.
     pub(crate) fn advice(&self) -> &'static str {
         const WRONG_PORT: &str = "; check that this is an anchor's --peer-listen port";
@@ -77,7 +77,7 @@ impl Lost {
     }
 }
 
-/// A peer's place at an anchor.
+/// A peer's connection to an anchor.
 pub struct Connection {
     socket: WebSocketStream<Box<dyn Io>>,
     silence: Pin<Box<Sleep>>,
@@ -93,7 +93,7 @@ impl Connection {
         network: &dyn Network,
         anchor: &Address,
         hello: &Hello,
-    ) -> Result<Self, Lost> {
+    ) -> Result<Self, Disconnect> {
         let limits = WebSocketConfig::default()
             .read_buffer_size(BUFFER_BYTES)
             .write_buffer_size(BUFFER_BYTES)
@@ -103,20 +103,20 @@ impl Connection {
             let io = network.connect(anchor).await?;
             let url = format!("ws://{anchor}/");
             let (socket, _) = client_async_with_config(url, io, Some(limits)).await?;
-            let silence = Box::pin(sleep(SILENCE));
+            let silence = Box::pin(sleep(SILENCE_TIMEOUT));
             let mut connection = Self { socket, silence, anchor: anchor.clone(), anchors: vec![] };
             connection.write(&FromPeer::Hello(hello.clone())).await?;
             match connection.read().await? {
                 None => Ok(connection),
-                Some(_) => Err(Lost::Nonsense),
+                Some(_) => Err(Disconnect::ProtocolViolation),
             }
         };
-        timeout(JOIN_TIMEOUT, joining).await.map_err(|_| Lost::Unanswered)?
+        timeout(JOIN_TIMEOUT, joining).await.map_err(|_| Disconnect::Unanswered)?
     }
 
     /// The next change of work. Pings are answered only while this is being awaited.
     /// Cancelling it loses nothing.
-    pub async fn next_job(&mut self) -> Result<Job, Lost> {
+    pub async fn next_job(&mut self) -> Result<Job, Disconnect> {
         loop {
             if let Some(job) = self.read().await? {
                 return Ok(job);
@@ -125,7 +125,7 @@ impl Connection {
     }
 
     /// Sends a draft.
-    pub async fn send(&mut self, draft: Draft) -> Result<(), Lost> {
+    pub async fn send(&mut self, draft: Draft) -> Result<(), Disconnect> {
         self.write(&FromPeer::Draft(draft)).await
     }
 
@@ -135,34 +135,34 @@ impl Connection {
     }
 
     /// The next message: a job, or `None` for a Welcome.
-    async fn read(&mut self) -> Result<Option<Job>, Lost> {
+    async fn read(&mut self) -> Result<Option<Job>, Disconnect> {
         let bytes = loop {
             let message = tokio::select! {
                 biased;
-                message = self.socket.next() => message.ok_or(Lost::Closed)??,
-                () = &mut self.silence => return Err(Lost::Silent),
+                message = self.socket.next() => message.ok_or(Disconnect::Closed)??,
+                () = &mut self.silence => return Err(Disconnect::Silent),
             };
-            self.silence.as_mut().reset(Instant::now() + SILENCE);
+            self.silence.as_mut().reset(Instant::now() + SILENCE_TIMEOUT);
             match message {
                 Message::Binary(bytes) => break bytes,
                 Message::Ping(_) | Message::Pong(_) => {}
-                Message::Close(_) => return Err(Lost::Closed),
-                Message::Text(_) | Message::Frame(_) => return Err(Lost::Nonsense),
+                Message::Close(_) => return Err(Disconnect::Closed),
+                Message::Text(_) | Message::Frame(_) => return Err(Disconnect::ProtocolViolation),
             }
         };
-        match protocol::decode(&bytes).map_err(|_| Lost::Nonsense)? {
+        match protocol::decode(&bytes).map_err(|_| Disconnect::ProtocolViolation)? {
             ToPeer::Job(job) => Ok(Some(job)),
             ToPeer::Welcome { anchors } => {
                 self.anchors = anchors;
                 Ok(None)
             }
-            ToPeer::Refused { reason, lasting } => Err(Lost::Refused { reason, lasting }),
-            ToPeer::Move { anchor } => Err(Lost::Moved(anchor)),
+            ToPeer::Refused { reason, lasting } => Err(Disconnect::Refused { reason, lasting }),
+            ToPeer::Move { anchor } => Err(Disconnect::Moved(anchor)),
         }
     }
 
-    async fn write(&mut self, message: &FromPeer) -> Result<(), Lost> {
+    async fn write(&mut self, message: &FromPeer) -> Result<(), Disconnect> {
         let sending = self.socket.send(Message::binary(protocol::encode(message)));
-        Ok(timeout(SILENCE, sending).await.map_err(|_| Lost::Silent)??)
+        Ok(timeout(SILENCE_TIMEOUT, sending).await.map_err(|_| Disconnect::Silent)??)
     }
 }

@@ -1,6 +1,6 @@
 //! `draftmesh-peer`: its flags and wiring.
 
-mod joining;
+mod join_flags;
 
 use std::env;
 use std::num::NonZero;
@@ -14,16 +14,16 @@ use prometheus_client::registry::Registry;
 use protocol::drafting::{Hello, VERSION};
 use tokio::runtime::{self, Runtime};
 
-pub use self::joining::Joining;
-use crate::{Dialler, Hours, Manners, Proxy};
+pub use self::join_flags::JoinFlags;
+use crate::{Availability, Dialer, Hours, Proxy};
 
 /// Draft tokens for a draftmesh cluster while this machine is free.
 #[derive(clap::Parser)]
 #[command(name = "draftmesh-peer", version)]
 struct Flags {
     #[command(flatten)]
-    joining: Joining,
-    /// How often the stand-in draft model guesses right, from 0 to 1
+    joining: JoinFlags,
+    /// How often the stand-in draft model agrees with the anchors, from 0 to 1
     #[arg(long, default_value_t = 0.8)]
     agreement: f32,
     /// Draft with this real model. It must have the vocabulary of the anchors' --model
@@ -65,10 +65,9 @@ async fn run(flags: Flags) -> anyhow::Result<()> {
     };
     let name = name.unwrap_or_else(|| gethostname::gethostname().display().to_string());
     let hello = Hello { version: VERSION, join_token, vocabulary, name };
-    let dialler =
-        Dialler::new(joining.secure(network)?, joining.join.clone(), hello, rand::random());
+    let dialer = Dialer::new(joining.secure(network)?, joining.join.clone(), hello, rand::random());
     let mut registry = Registry::default();
-    let drafting = crate::run(dialler, drafter, Manners { hours, pause_file }, &mut registry);
+    let drafting = crate::run(dialer, drafter, Availability { hours, pause_file }, &mut registry);
     joining.serve_metrics(registry).await?;
     match drafting.await? {}
 }

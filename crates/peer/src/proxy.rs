@@ -1,14 +1,14 @@
-//! The way out of a branch whose desktops reach nothing but an HTTP proxy.
+//! Reaching anchors through an HTTP proxy.
 
 use std::io;
 
 use async_trait::async_trait;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::client::legacy::connect::proxy::Tunnel;
 use hyper_util::client::proxy::matcher::{Intercept, Matcher};
 use link::{Io, Listener, Network, Tcp};
 use protocol::Address;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-
-const MAX_ANSWER_BYTES: usize = 16 * 1024;
+use tower_service::Service;
 
 /// The real network, as reached by asking a proxy to CONNECT. TLS goes inside the tunnel, so the
 /// proxy sees neither the join token nor any text.
@@ -42,47 +42,19 @@ impl Network for Proxy {
 
     async fn connect(&self, address: &Address) -> io::Result<Box<dyn Io>> {
         let Some(proxy) = self.route(address) else { return Tcp.connect(address).await };
-        let (host, port) = (proxy.uri().host(), proxy.uri().port_u16());
-        let door = format!("{}:{}", host.unwrap_or_default(), port.unwrap_or(80));
-        let credentials = proxy.basic_auth().and_then(|header| header.to_str().ok());
-        tunnel(&door, credentials, address)
-            .await
-            .map_err(|error| io::Error::other(format!("the proxy at {door}: {error}")))
-    }
-}
-
-async fn tunnel(
-    proxy: &Address,
-    credentials: Option<&str>,
-    anchor: &Address,
-) -> io::Result<Box<dyn Io>> {
-    let mut io = Tcp.connect(proxy).await?;
-    let credentials = credentials.map(|basic| format!("Proxy-Authorization: {basic}\r\n"));
-    let headers = format!("Host: {anchor}\r\n{}", credentials.unwrap_or_default());
-    io.write_all(format!("CONNECT {anchor} HTTP/1.1\r\n{headers}\r\n").as_bytes()).await?;
-
-    let status = read_status(&mut io).await?;
-    let fix = match status.split(' ').next().and_then(|code| code.parse().ok()) {
-        Some(200..300) => return Ok(io),
-        Some(401 | 407) => "put a user and password that it accepts in --proxy",
-        Some(403 | 405) => "have it allow CONNECT to this port, or let anchors take peers on 443",
-        _ => "check that it can reach the anchor",
-    };
-    Err(io::Error::other(format!("it answered {status:?}; {fix}")))
-}
-
-/// Reads the head of an answer, a byte at a time so as to take none of the tunnel's.
-async fn read_status(io: &mut Box<dyn Io>) -> io::Result<String> {
-    let not_http = || io::Error::other("its answer is not HTTP; check --proxy");
-    let mut head = Vec::new();
-    while !head.ends_with(b"\r\n\r\n") {
-        if head.len() == MAX_ANSWER_BYTES {
-            return Err(not_http());
+        let mut tcp = HttpConnector::new();
+        tcp.set_nodelay(true);
+        let mut tunnel = Tunnel::new(proxy.uri().clone(), tcp);
+        if let Some(credentials) = proxy.basic_auth() {
+            tunnel = tunnel.with_auth(credentials.clone());
         }
-        head.push(io.read_u8().await?);
+        match tunnel.call(format!("https://{address}").parse().map_err(io::Error::other)?).await {
+            Ok(io) => Ok(Box::new(io.into_inner())),
+            Err(error) => Err(io::Error::other(format!(
+                "the proxy at {}: {error}; check its address and password, and that it allows \
+                 CONNECT to this port",
+                proxy.uri().authority().map_or("", |authority| authority.as_str())
+            ))),
+        }
     }
-    let head = String::from_utf8_lossy(&head);
-    let first_line = head.lines().next().filter(|line| line.starts_with("HTTP/1."));
-    let (_, status) = first_line.and_then(|line| line.split_once(' ')).ok_or_else(not_http)?;
-    Ok(status.to_owned())
 }

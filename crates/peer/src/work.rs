@@ -1,4 +1,4 @@
-//! A draft model on a thread of its own, behind whichever connection the dialler has found.
+//! A draft model on a thread of its own, behind whichever connection the dialer has found.
 
 use std::convert::Infallible;
 use std::sync::mpsc::{self as blocking, RecvTimeoutError};
@@ -13,13 +13,13 @@ use protocol::drafting::{Draft, Job};
 use speculation::Drafting;
 use tokio::sync::mpsc;
 
-use crate::{Connection, Dialler, Lost, Manners, Refused};
+use crate::{Availability, Connection, Dialer, Disconnect, Refused};
 
 /// A slow model may take half a minute over a long text, while every pass renews the job.
 const QUEUED_JOBS: usize = 4096;
 const QUEUED_DRAFTS: usize = 16;
 
-struct Meters {
+struct Metrics {
     joined: Gauge,
     paused: Gauge,
     joins: Counter,
@@ -27,17 +27,17 @@ struct Meters {
     drafts: Counter,
 }
 
-/// Drafts for any anchor that will have this peer, whenever `manners` allow. Ends only if none will.
+/// Drafts for any anchor that will have this peer, whenever `availability` allow. Ends only if none will.
 pub fn run(
-    mut dialler: Dialler,
+    mut dialer: Dialer,
     drafter: Box<dyn DraftModel>,
-    manners: Manners,
+    availability: Availability,
     registry: &mut Registry,
 ) -> impl Future<Output = Result<Infallible, Refused>> + use<> {
     let registry = registry.sub_registry_with_prefix("draftmesh_peer");
-    let meters = Meters {
+    let metrics = Metrics {
         joined: add(registry, "joined", "1 while joined to an anchor"),
-        paused: add(registry, "paused", "1 while standing aside"),
+        paused: add(registry, "paused", "1 while paused"),
         joins: add(registry, "joins", "Times that an anchor welcomed this peer"),
         jobs: add(registry, "jobs", "Jobs started"),
         drafts: add(registry, "drafts", "Drafts sent"),
@@ -45,53 +45,53 @@ pub fn run(
     async move {
         let mut drafting = Drafting::new(drafter);
         loop {
-            if let Some(objection) = manners.objection() {
-                tracing::info!("standing aside: {objection}");
-                meters.paused.set(1);
-                manners.until_welcome().await;
-                meters.paused.set(0);
-                dialler.stagger();
+            if let Some(reason) = availability.reason_to_pause() {
+                tracing::info!("paused: {reason}");
+                metrics.paused.set(1);
+                availability.until_free().await;
+                metrics.paused.set(0);
+                dialer.stagger();
             }
             let mut connection = tokio::select! {
-                connection = dialler.join() => connection?,
-                () = manners.until_unwelcome() => continue,
+                connection = dialer.join() => connection?,
+                () = availability.until_busy() => continue,
             };
             tracing::info!(anchor = %connection.anchor, "joined");
-            meters.joins.inc();
-            meters.joined.set(1);
+            metrics.joins.inc();
+            metrics.joined.set(1);
             // New queues each time, so that no draft reaches an anchor that did not ask for it.
             let (jobs, queued_jobs) = blocking::sync_channel(QUEUED_JOBS);
             let (drafts, queued_drafts) = mpsc::channel(QUEUED_DRAFTS);
             let model = tokio::task::spawn_blocking(move || draft(drafting, &queued_jobs, &drafts));
-            let lost = tokio::select! {
-                Err(lost) = carry(&mut connection, jobs, queued_drafts, &meters) => lost,
-                () = manners.until_unwelcome() => Lost::Unwelcome,
+            let cause = tokio::select! {
+                Err(cause) = relay(&mut connection, jobs, queued_drafts, &metrics) => cause,
+                () = availability.until_busy() => Disconnect::MachineBusy,
             };
-            tracing::info!(anchor = %connection.anchor, "left: {lost}");
-            meters.joined.set(0);
-            dialler.part(connection, &lost);
+            tracing::info!(anchor = %connection.anchor, "left: {cause}");
+            metrics.joined.set(0);
+            dialer.close(connection, &cause);
             drafting = model.await.expect("the draft model does not panic");
         }
     }
 }
 
 /// The socket's side, which stays free to answer pings however long a step takes.
-async fn carry(
+async fn relay(
     connection: &mut Connection,
     jobs: blocking::SyncSender<Job>,
     mut drafts: mpsc::Receiver<Draft>,
-    meters: &Meters,
-) -> Result<Infallible, Lost> {
+    metrics: &Metrics,
+) -> Result<Infallible, Disconnect> {
     loop {
         tokio::select! {
             job = connection.next_job() => {
                 let job = job?;
-                meters.jobs.inc_by(matches!(job, Job::Start { .. }).into());
-                jobs.try_send(job).map_err(|_| Lost::Behind)?;
+                metrics.jobs.inc_by(matches!(job, Job::Start { .. }).into());
+                jobs.try_send(job).map_err(|_| Disconnect::Behind)?;
             }
             draft = drafts.recv() => {
-                connection.send(draft.ok_or(Lost::Behind)?).await?;
-                meters.drafts.inc();
+                connection.send(draft.ok_or(Disconnect::Behind)?).await?;
+                metrics.drafts.inc();
             }
         }
     }

@@ -53,7 +53,7 @@ impl Certificates {
     }
 }
 
-/// Every browser knows this curve, and the default one makes a handshake many times dearer.
+/// Every browser knows this curve, and the default one makes a handshake many times slower.
 fn new_key() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use link::Identity;
 
-use crate::{Certificates, Error, Grant, Keyring, Kind, Role, Terms, join_token};
+use crate::{Certificates, Error, Grant, KeyLimits, Keyring, Kind, Role, join_token};
 
 const AUTHORITY: &str = "authority.pem";
 const GRANTS: &str = "grants.json";
@@ -60,7 +60,7 @@ impl Folder {
     }
 
     /// Makes a key or token. It cannot be had again, for only its digest is kept.
-    pub fn add(&self, name: &str, kind: Kind, terms: Terms) -> Result<String, Error> {
+    pub fn add(&self, name: &str, kind: Kind, limits: KeyLimits) -> Result<String, Error> {
         let random = |prefix| format!("{prefix}-{:032x}", rand::random::<u128>());
         let secret = match kind {
             Kind::ApiKey => random("sk"),
@@ -76,7 +76,7 @@ impl Folder {
         if grants.iter().any(|grant| grant.name == name) {
             return Err(Error::NameTaken(name.into()));
         }
-        grants.push(Grant::new(name, kind, terms, &secret));
+        grants.push(Grant::new(name, kind, limits, &secret));
         self.write_grants(&grants).map(|()| secret)
     }
 

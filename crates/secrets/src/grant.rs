@@ -6,7 +6,7 @@ use std::num::NonZeroU32;
 use protocol::{CallerId, Privacy};
 use serde::{Deserialize, Serialize};
 
-/// Which door a secret opens. None opens two.
+/// What a secret is for. None serves two purposes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Kind {
@@ -28,10 +28,10 @@ impl fmt::Display for Kind {
     }
 }
 
-/// The conditions on a secret. The default is none.
+/// The limits on a secret. The default is none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct Terms {
+pub struct KeyLimits {
     /// For an API key: the least privacy that its streams have.
     pub privacy: Privacy,
     /// For an API key: the most streams that it may have running, and requests at one gateway.
@@ -48,17 +48,18 @@ pub struct Terms {
 pub struct Grant {
     /// What the operator calls it.
     pub name: String,
-    /// What it opens.
+    /// What it is for.
     pub kind: Kind,
-    /// On what conditions.
-    pub terms: Terms,
+    /// Its limits.
+    #[serde(alias = "terms")]
+    pub limits: KeyLimits,
     pub(crate) digest: String,
 }
 
 impl Grant {
     /// The grant that `secret` will be known by.
-    pub fn new(name: &str, kind: Kind, terms: Terms, secret: &str) -> Self {
-        Self { name: name.into(), kind, terms, digest: digest(secret) }
+    pub fn new(name: &str, kind: Kind, limits: KeyLimits, secret: &str) -> Self {
+        Self { name: name.into(), kind, limits, digest: digest(secret) }
     }
 
     /// Its holder, who has the same id on every gateway.

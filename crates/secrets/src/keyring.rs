@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 
 use crate::grant::digest;
-use crate::{Grant, Kind, Terms};
+use crate::{Grant, KeyLimits, Kind};
 
 /// Thousands of connections wait to be revoked, and a timer costs them less than a shared signal.
 const CHECK_EVERY: Duration = Duration::from_secs(1);
@@ -21,7 +21,7 @@ pub struct Keyring(Arc<RwLock<BTreeMap<String, Arc<Grant>>>>);
 impl Keyring {
     /// Also accepts `secret`, on no conditions.
     pub fn with(self, kind: Kind, secret: &str) -> Self {
-        let grant = Grant::new("unnamed", kind, Terms::default(), secret);
+        let grant = Grant::new("unnamed", kind, KeyLimits::default(), secret);
         self.0.write().expect("no holder panics").insert(grant.digest.clone(), grant.into());
         self
     }
@@ -37,7 +37,7 @@ impl Keyring {
         self.get(&digest(secret)).filter(|grant| grant.kind == kind)
     }
 
-    /// Returns within a second of the grant's being revoked, or given other terms.
+    /// Returns within a second of the grant's being revoked, or given other limits.
     pub async fn until_revoked(&self, grant: &Grant) {
         while self.get(&grant.digest).as_deref() == Some(grant) {
             sleep(CHECK_EVERY).await;

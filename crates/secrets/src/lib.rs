@@ -13,7 +13,7 @@ use std::path::PathBuf;
 
 pub use certificates::{Certificates, Role};
 pub use folder::Folder;
-pub use grant::{Grant, Kind, Terms};
+pub use grant::{Grant, KeyLimits, Kind};
 pub use join_token::authority_in;
 pub use keyring::Keyring;
 

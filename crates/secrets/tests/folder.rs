@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use draftmesh_secrets::{Error, Folder, Kind, Terms};
+use draftmesh_secrets::{Error, Folder, KeyLimits, Kind};
 use tempfile::TempDir;
 
 const KINDS: [Kind; 3] = [Kind::ApiKey, Kind::JoinToken, Kind::OperatorKey];
@@ -11,7 +11,8 @@ fn folder() -> (TempDir, Folder, [String; 3]) {
     let root = tempfile::tempdir().unwrap();
     let folder = Folder::at(root.path());
     folder.create(&[]).unwrap();
-    let secrets = KINDS.map(|kind| folder.add(&kind.to_string(), kind, Terms::default()).unwrap());
+    let secrets =
+        KINDS.map(|kind| folder.add(&kind.to_string(), kind, KeyLimits::default()).unwrap());
     (root, folder, secrets)
 }
 
@@ -46,7 +47,7 @@ async fn a_keyring_follows_its_folder() {
     let (_root, folder, [key, token, _]) = folder();
     let keyring = folder.keyring().unwrap();
     let grant = keyring.find(Kind::ApiKey, &key).unwrap();
-    let new_key = folder.add("new", Kind::ApiKey, Terms::default()).unwrap();
+    let new_key = folder.add("new", Kind::ApiKey, KeyLimits::default()).unwrap();
     folder.revoke("api-key").unwrap();
     keyring.until_revoked(&grant).await;
     assert!(keyring.find(Kind::ApiKey, &key).is_none());
@@ -59,7 +60,7 @@ fn a_slip_changes_nothing() {
     let (_root, folder, _) = folder();
     let before = folder.grants().unwrap();
     assert!(matches!(folder.create(&[]), Err(Error::Exists(_))));
-    let again = folder.add("api-key", Kind::ApiKey, Terms::default());
+    let again = folder.add("api-key", Kind::ApiKey, KeyLimits::default());
     assert!(matches!(again, Err(Error::NameTaken(_))));
     assert!(matches!(folder.revoke("api-kye"), Err(Error::NoSuchName(_))));
     assert_eq!(folder.grants().unwrap(), before);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use draftmesh_secrets::{Certificates, Folder, Kind, Role, Terms, authority_in};
+use draftmesh_secrets::{Certificates, Folder, KeyLimits, Kind, Role, authority_in};
 use link::{Error, Identity, Links, Network, Purpose, Tcp, ToAnchors};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -58,7 +58,7 @@ async fn a_peer_speaks_only_to_an_anchor_of_its_join_tokens_cluster() {
     let root = tempfile::tempdir().unwrap();
     let [ours, theirs] = ["ours", "theirs"].map(|name| Folder::at(root.path().join(name)));
     ours.create(&[]).and(theirs.create(&[])).unwrap();
-    let token = ours.add("terminals", Kind::JoinToken, Terms::default()).unwrap();
+    let token = ours.add("terminals", Kind::JoinToken, KeyLimits::default()).unwrap();
     let network = ToAnchors::new(Arc::new(Tcp), authority_in(&token).unwrap()).unwrap();
 
     for (folder, role, believed) in

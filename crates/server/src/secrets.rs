@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::Subcommand;
 use protocol::Privacy;
-use secrets::{Folder, Grant, Kind, Terms};
+use secrets::{Folder, Grant, KeyLimits, Kind};
 
 /// Enough for one busy application, and an eighth of a gateway's connections.
 const AT_ONCE: u32 = 1024;
@@ -36,7 +36,7 @@ enum Action {
         #[command(subcommand)]
         new: New,
     },
-    /// Show the name and terms of every key and join token
+    /// Show the name and limits of every key and join token
     List {
         /// The secrets folder
         dir: PathBuf,
@@ -86,8 +86,8 @@ pub(crate) fn run(Flags { action }: Flags) -> Result<()> {
     match action {
         Action::Init { dir, host } => init(&Folder::at(dir), &host)?,
         Action::Add { dir, new } => {
-            let (name, kind, terms) = new.parts();
-            println!("{}", Folder::at(dir).add(&name, kind, terms)?);
+            let (name, kind, limits) = new.parts();
+            println!("{}", Folder::at(dir).add(&name, kind, limits)?);
             remind();
         }
         Action::List { dir } => Folder::at(dir).grants()?.iter().for_each(describe),
@@ -107,33 +107,35 @@ fn init(folder: &Folder, hosts: &[String]) -> Result<()> {
         New::ApiKey { name: "first".into(), privacy, at_once: AT_ONCE, per_minute: PER_MINUTE },
         New::JoinToken { name: "terminals".into(), trusted: false },
     ] {
-        let (name, kind, terms) = new.parts();
-        println!("{kind} {}", folder.add(&name, kind, terms)?);
+        let (name, kind, limits) = new.parts();
+        println!("{kind} {}", folder.add(&name, kind, limits)?);
     }
     eprintln!("Keep these now: the folder holds only their digests.");
     Ok(())
 }
 
 impl New {
-    fn parts(self) -> (String, Kind, Terms) {
-        let none = Terms::default();
+    fn parts(self) -> (String, Kind, KeyLimits) {
+        let none = KeyLimits::default();
         match self {
             Self::ApiKey { name, privacy, at_once, per_minute } => {
                 let [at_once, per_minute] = [at_once, per_minute].map(NonZeroU32::new);
-                (name, Kind::ApiKey, Terms { privacy, at_once, per_minute, ..none })
+                (name, Kind::ApiKey, KeyLimits { privacy, at_once, per_minute, ..none })
             }
-            Self::JoinToken { name, trusted } => (name, Kind::JoinToken, Terms { trusted, ..none }),
+            Self::JoinToken { name, trusted } => {
+                (name, Kind::JoinToken, KeyLimits { trusted, ..none })
+            }
             Self::OperatorKey { name } => (name, Kind::OperatorKey, none),
         }
     }
 }
 
-fn describe(Grant { name, kind, terms, .. }: &Grant) {
+fn describe(Grant { name, kind, limits, .. }: &Grant) {
     let conditions = [
-        terms.trusted.then(|| "trusted".into()),
-        (terms.privacy != Privacy::Open).then(|| format!("privacy {}", terms.privacy)),
-        terms.at_once.map(|most| format!("{most} at once")),
-        terms.per_minute.map(|most| format!("{most} a minute")),
+        limits.trusted.then(|| "trusted".into()),
+        (limits.privacy != Privacy::Open).then(|| format!("privacy {}", limits.privacy)),
+        limits.at_once.map(|most| format!("{most} at once")),
+        limits.per_minute.map(|most| format!("{most} a minute")),
     ];
     let conditions: Vec<String> = conditions.into_iter().flatten().collect();
     println!("{}", format!("{kind:13} {name:20} {}", conditions.join(", ")).trim_end());

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use async_trait::async_trait;
 use link::{Io, Listener, Network, Tcp, ToAnchors};
 use model::Token;
-use peer::{Dialler, Manners, Refused};
+use peer::{Availability, Dialer, Refused};
 use protocol::Address;
 use protocol::drafting::{Hello, Job, ToPeer, VERSION};
 use stand_in::{StandInDraft, Weights};
@@ -56,9 +56,9 @@ impl Spies {
         for door in doors {
             let (join_token, vocabulary) = (join_token.into(), weights.tokenizer().fingerprint());
             let hello = Hello { version: VERSION, join_token, vocabulary, name: "spy".into() };
-            let dialler = Dialler::new(self.wiretap.clone(), vec![door.clone()], hello, 0);
+            let dialer = Dialer::new(self.wiretap.clone(), vec![door.clone()], hello, 0);
             let guesser = Box::new(StandInDraft::new(weights.clone(), agreement));
-            let peer = peer::run(dialler, guesser, Manners::default(), &mut Default::default());
+            let peer = peer::run(dialer, guesser, Availability::default(), &mut Default::default());
             self.peers.spawn(peer);
         }
     }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use axum::http::request::Parts;
 use link::PendingConnections;
 use protocol::CallerId;
-use secrets::{Grant, Keyring, Terms};
+use secrets::{Grant, KeyLimits, Keyring};
 use tokio::sync::watch;
 
 use crate::limits::quotas::{Permit, QuotaOwner, Quotas};
@@ -85,7 +85,7 @@ impl ClientConnection {
         kind: RequestKind,
     ) -> Result<Arc<Permit>, ApiError> {
         let permit =
-            self.limits.quotas.admit(QuotaOwner::Caller(grant.caller()), &grant.terms, kind)?;
+            self.limits.quotas.admit(QuotaOwner::Caller(grant.caller()), &grant.limits, kind)?;
         Ok(self.serve(Some(grant), permit))
     }
 
@@ -96,13 +96,14 @@ impl ClientConnection {
         patron: CallerId,
         kind: RequestKind,
     ) -> Result<Arc<Permit>, ApiError> {
-        let (at_once, per_minute, none) = (PATRONS_AT_ONCE, PATRONS_PER_MINUTE, Terms::default());
-        let (owner, terms) = if self.limits.behind_proxy {
+        let (at_once, per_minute, none) =
+            (PATRONS_AT_ONCE, PATRONS_PER_MINUTE, KeyLimits::default());
+        let (owner, limits) = if self.limits.behind_proxy {
             (QuotaOwner::Caller(patron.account()), none)
         } else {
-            (QuotaOwner::Origin(link::origin(self.from)), Terms { at_once, per_minute, ..none })
+            (QuotaOwner::Origin(link::origin(self.from)), KeyLimits { at_once, per_minute, ..none })
         };
-        Ok(self.serve(None, self.limits.quotas.admit(owner, &terms, kind)?))
+        Ok(self.serve(None, self.limits.quotas.admit(owner, &limits, kind)?))
     }
 
     fn serve(&self, grant: Option<Arc<Grant>>, permit: Permit) -> Arc<Permit> {

@@ -9,14 +9,14 @@ use std::time::Duration;
 use axum::http::StatusCode;
 use protocol::CallerId;
 use protocol::serving::Refusal;
-use secrets::Terms;
+use secrets::KeyLimits;
 use tokio::time::Instant;
 
 use super::rate_limiter::RateLimiter;
 use crate::ApiError;
 use crate::limits::request_kind::RequestKind;
 
-/// Whatever its terms, a caller holds at most this many times what is left for the others.
+/// Whatever its limits, a caller holds at most this many times what is left for the others.
 const SHARE_OF_FREE_ROOM: usize = 8;
 /// A connection that its client has lost may look open for a minute, beside the one that resumes it.
 const READERS_PER_STREAM: NonZeroU32 = NonZeroU32::new(2).unwrap();
@@ -60,7 +60,7 @@ struct Account([RateLimiter; 3]);
 pub(crate) struct Permit {
     quotas: Quotas,
     owner: QuotaOwner,
-    terms: Terms,
+    limits: KeyLimits,
     charged_as: Mutex<RequestKind>,
     over_quota: Option<ApiError>,
 }
@@ -86,7 +86,7 @@ impl Quotas {
     pub(crate) fn admit(
         &self,
         owner: QuotaOwner,
-        terms: &Terms,
+        limits: &KeyLimits,
         kind: RequestKind,
     ) -> Result<Permit, ApiError> {
         let (mut table, now) = (self.table(), Instant::now());
@@ -98,7 +98,7 @@ impl Quotas {
             });
         }
         let account = table.accounts.entry(owner).or_insert(Account([RateLimiter::new(now); 3]));
-        let mut charge = |kind| account.limiter(kind).charge(&allowance(terms, kind), now);
+        let mut charge = |kind| account.limiter(kind).charge(&allowance(limits, kind), now);
         let too_many = |_| busy("this key has sent this gateway too many repeats and resumes");
         let (charged_as, over_quota) = match kind {
             RequestKind::New => charge(kind).map(|()| (kind, None))?,
@@ -111,7 +111,7 @@ impl Quotas {
         table.in_progress += 1;
         table.keyless += usize::from(owner.is_keyless());
         let charged_as = Mutex::new(charged_as);
-        Ok(Permit { quotas: self.clone(), owner, terms: *terms, charged_as, over_quota })
+        Ok(Permit { quotas: self.clone(), owner, limits: *limits, charged_as, over_quota })
     }
 
     fn table(&self) -> MutexGuard<'_, QuotaTable> {
@@ -164,11 +164,11 @@ impl Permit {
     /// Moves the charge for a request whose stream turns out to have been started before.
     pub(crate) fn recount_as_repeat(&self) {
         let (mut table, mut charged_as) = (self.quotas.table(), self.charged_as());
-        let (account, terms) = (table.account(self), allowance(&self.terms, RequestKind::Repeat));
+        let (account, limits) = (table.account(self), allowance(&self.limits, RequestKind::Repeat));
         if *charged_as == RequestKind::New
-            && account.limiter(RequestKind::Repeat).charge(&terms, Instant::now()).is_ok()
+            && account.limiter(RequestKind::Repeat).charge(&limits, Instant::now()).is_ok()
         {
-            account.limiter(RequestKind::New).refund(&self.terms);
+            account.limiter(RequestKind::New).refund(&self.limits);
             *charged_as = RequestKind::Repeat;
         }
     }
@@ -187,16 +187,16 @@ impl Drop for Permit {
     }
 }
 
-/// What a caller with these `terms` may ask for one kind of request.
-fn allowance(terms: &Terms, kind: RequestKind) -> Terms {
+/// What a caller with these `limits` may ask for one kind of request.
+fn allowance(limits: &KeyLimits, kind: RequestKind) -> KeyLimits {
     if kind == RequestKind::New {
-        return *terms;
+        return *limits;
     }
     let readers = |streams: NonZeroU32| streams.saturating_mul(READERS_PER_STREAM);
-    Terms {
-        at_once: terms.at_once.map(|most| readers(most).max(MIN_READERS)),
-        per_minute: terms.per_minute.map(|most| most.max(MIN_READS_PER_MINUTE)),
-        ..*terms
+    KeyLimits {
+        at_once: limits.at_once.map(|most| readers(most).max(MIN_READERS)),
+        per_minute: limits.per_minute.map(|most| most.max(MIN_READS_PER_MINUTE)),
+        ..*limits
     }
 }
 
@@ -211,16 +211,16 @@ mod tests {
 
     #[test]
     fn patrons_at_many_addresses_still_leave_room_for_a_key() {
-        let (quotas, terms) = (Quotas::new(90), Terms::default());
+        let (quotas, limits) = (Quotas::new(90), KeyLimits::default());
         let flood = || -> Vec<Permit> {
             let patrons = (0..200).map(|host| QuotaOwner::Origin([10, 0, 0, host].into()));
             patrons
-                .filter_map(|patron| quotas.admit(patron, &terms, RequestKind::New).ok())
+                .filter_map(|patron| quotas.admit(patron, &limits, RequestKind::New).ok())
                 .collect()
         };
         drop(flood());
         let held = flood();
         assert_eq!(held.len(), 80);
-        assert!(quotas.admit(QuotaOwner::Caller(CallerId(1)), &terms, RequestKind::New).is_ok());
+        assert!(quotas.admit(QuotaOwner::Caller(CallerId(1)), &limits, RequestKind::New).is_ok());
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use secrets::Terms;
+use secrets::KeyLimits;
 use tokio::time::Instant;
 
 use super::quotas::RETRY_AFTER;
@@ -30,13 +30,13 @@ impl RateLimiter {
         self.in_progress == 0 && self.arrival_time <= now
     }
 
-    pub(super) fn charge(&mut self, terms: &Terms, now: Instant) -> Result<(), ApiError> {
-        if let Some(most) = terms.at_once
+    pub(super) fn charge(&mut self, limits: &KeyLimits, now: Instant) -> Result<(), ApiError> {
+        if let Some(most) = limits.at_once
             && self.in_progress >= most.get() as usize
         {
             return Err(over_quota(format!("{most} requests at once"), RETRY_AFTER));
         }
-        if let Some(most) = terms.per_minute {
+        if let Some(most) = limits.per_minute {
             let arrival_time = self.arrival_time.max(now) + MINUTE / most.get();
             if arrival_time > now + MINUTE {
                 let wait = arrival_time - (now + MINUTE);
@@ -52,10 +52,10 @@ impl RateLimiter {
         self.in_progress -= 1;
     }
 
-    /// Undoes a charge that was made under these `terms`.
-    pub(super) fn refund(&mut self, terms: &Terms) {
+    /// Undoes a charge that was made under these `limits`.
+    pub(super) fn refund(&mut self, limits: &KeyLimits) {
         self.finish();
-        self.arrival_time -= terms.per_minute.map_or(Duration::ZERO, |most| MINUTE / most.get());
+        self.arrival_time -= limits.per_minute.map_or(Duration::ZERO, |most| MINUTE / most.get());
     }
 }
 

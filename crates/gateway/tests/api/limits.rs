@@ -4,7 +4,7 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use protocol::Privacy;
-use secrets::{Grant, Keyring, Kind, Terms};
+use secrets::{Grant, KeyLimits, Keyring, Kind};
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, sleep, timeout};
@@ -14,14 +14,14 @@ use crate::rig::{Event, FINISHED, OWNER, Rig, settle, tokens};
 const OTHER_KEY: (&str, &str) = ("authorization", "Bearer other-key");
 const SECOND: Duration = Duration::from_secs(1);
 
-fn grant(secret: &str, terms: Terms) -> Grant {
-    Grant::new(secret, Kind::ApiKey, terms, secret)
+fn grant(secret: &str, limits: KeyLimits) -> Grant {
+    Grant::new(secret, Kind::ApiKey, limits, secret)
 }
 
-/// A gateway at which `key` has these terms, and `other-key` has none.
-pub(crate) async fn with_terms(terms: Terms) -> (Rig, Keyring) {
+/// A gateway at which `key` has these limits, and `other-key` has none.
+pub(crate) async fn with_limits(limits: KeyLimits) -> (Rig, Keyring) {
     let keys = Keyring::default();
-    keys.replace([grant("key", terms), grant("other-key", Terms::default())]);
+    keys.replace([grant("key", limits), grant("other-key", KeyLimits::default())]);
     (Rig::with(|settings| settings.keys = keys.clone()).await, keys)
 }
 
@@ -40,7 +40,7 @@ async fn a_stream_is_as_private_as_its_key_or_its_request_asks() {
         (Trusted, json!({"privacy": "private", "private": false}), Private),
         (Private, json!({"privacy": "trusted", "private": false}), Private),
     ] {
-        let (mut rig, _) = with_terms(Terms { privacy, ..Terms::default() }).await;
+        let (mut rig, _) = with_limits(KeyLimits { privacy, ..KeyLimits::default() }).await;
         let _response = rig.ask(&[], fields);
         assert_eq!(rig.hear_open().await.opening.privacy, expected);
     }
@@ -48,10 +48,10 @@ async fn a_stream_is_as_private_as_its_key_or_its_request_asks() {
 
 #[tokio::test(start_paused = true)]
 async fn revoking_a_key_cuts_its_replies_and_no_others() {
-    let (mut rig, keys) = with_terms(Terms::default()).await;
+    let (mut rig, keys) = with_limits(KeyLimits::default()).await;
     let (_, mut revoked) = rig.stream(&[]).await;
     let (stream, mut kept) = rig.stream(&[OTHER_KEY]).await;
-    keys.replace([grant("other-key", Terms::default())]);
+    keys.replace([grant("other-key", KeyLimits::default())]);
     assert_eq!(timeout(2 * SECOND, revoked.events()).await.unwrap(), [Event::Aborted]);
     assert_eq!(status(&rig, &[]).await, 401);
     sleep(2 * SECOND).await;
@@ -61,7 +61,8 @@ async fn revoking_a_key_cuts_its_replies_and_no_others() {
 
 #[tokio::test(start_paused = true)]
 async fn a_key_has_only_so_many_requests_at_once() {
-    let (mut rig, _) = with_terms(Terms { at_once: NonZeroU32::new(2), ..Terms::default() }).await;
+    let (mut rig, _) =
+        with_limits(KeyLimits { at_once: NonZeroU32::new(2), ..KeyLimits::default() }).await;
     let ((stream, mut first), _second) = (rig.stream(&[]).await, rig.stream(&[]).await);
     assert_eq!((status(&rig, &[]).await, status(&rig, &[OTHER_KEY]).await), (429, 200));
     rig.deliver(OWNER, stream, 0, &["a"], FINISHED);
@@ -71,7 +72,8 @@ async fn a_key_has_only_so_many_requests_at_once() {
 
 #[tokio::test(start_paused = true)]
 async fn a_key_that_asks_too_often_is_told_when_to_come_back() {
-    let (rig, _) = with_terms(Terms { per_minute: NonZeroU32::new(6), ..Terms::default() }).await;
+    let (rig, _) =
+        with_limits(KeyLimits { per_minute: NonZeroU32::new(6), ..KeyLimits::default() }).await;
     for _ in 0..6 {
         assert_eq!(status(&rig, &[]).await, 200);
     }

@@ -2,11 +2,11 @@
 
 use std::num::NonZeroU32;
 
-use secrets::Terms;
+use secrets::KeyLimits;
 use serde_json::{Value, json};
 use tokio::io::AsyncWriteExt;
 
-use crate::limits::with_terms;
+use crate::limits::with_limits;
 use crate::rig::{Ledger, Response, Rig, body, settle};
 
 const CHAT: &str = "POST /v1/chat/completions";
@@ -23,7 +23,7 @@ struct Service {
 impl Service {
     async fn with_quota(at_once: u32, per_minute: u32) -> Self {
         let [at_once, per_minute] = [at_once, per_minute].map(NonZeroU32::new);
-        Self::new(with_terms(Terms { at_once, per_minute, ..Terms::default() }).await.0)
+        Self::new(with_limits(KeyLimits { at_once, per_minute, ..KeyLimits::default() }).await.0)
     }
 
     fn new(rig: Rig) -> Self {

@@ -10,7 +10,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use secrets::{Folder, Kind, Terms};
+use secrets::{Folder, KeyLimits, Kind};
 
 use crate::workload::CALLERS;
 
@@ -34,7 +34,7 @@ pub(super) fn ensure(data: &Path, host: IpAddr) -> Result<Issued> {
         let path = issued.join(file);
         if !path.exists() {
             let lines =
-                names.iter().map(|name| Ok(folder.add(name, kind, Terms::default())? + "\n"));
+                names.iter().map(|name| Ok(folder.add(name, kind, KeyLimits::default())? + "\n"));
             write_private(&path, &lines.collect::<Result<String>>()?)?;
         }
         let secrets: Vec<_> = fs::read_to_string(&path)?.lines().map(String::from).collect();

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use crate::fleet::{self, Fleet, Settings, Shard};
 use prometheus_client::registry::Registry;
 
-use peer::Joining;
+use peer::JoinFlags;
 
 /// The flags of `draftmesh fleet`.
 #[derive(clap::Args)]
@@ -15,7 +15,7 @@ pub(crate) struct Flags {
     #[arg(long, value_name = "FILE")]
     fleet: PathBuf,
     #[command(flatten)]
-    joining: Joining,
+    joining: JoinFlags,
     /// Run only every Nth peer, starting with peer I
     #[arg(long, default_value = "0/1", value_name = "I/N")]
     shard: Shard,

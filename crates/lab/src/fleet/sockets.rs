@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use link::{Io, Network};
 use metrics::add;
-use peer::{Connection, Dialler, Lost, Refused};
+use peer::{Connection, Dialer, Disconnect, Refused};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
@@ -143,11 +143,11 @@ impl Seat {
         let class = self.class.joining_after(shared.started.elapsed());
         let (seed, now) = (self.random.random(), Instant::now());
         let mut peer = SimulatedPeer::new(&class, &shared.settings.weights, seed, now.into_std());
-        let mut dialler = self.dialler();
+        let mut dialer = self.dialer();
         let mut churned = pin!(sleep(self.lifetime()));
         loop {
             sleep(class.one_way() * ONE_WAYS_TO_JOIN).await;
-            let mut connection = dialler.join().await?;
+            let mut connection = dialer.join().await?;
             peer.reconnect(Instant::now().into_std());
             self.count_as_joined();
             shared.meters.connected.inc();
@@ -158,7 +158,7 @@ impl Seat {
             };
             shared.meters.connected.dec();
             match ended {
-                Some(Err(lost)) => dialler.part(connection, &lost),
+                Some(Err(lost)) => dialer.close(connection, &lost),
                 None if self.random.random() => break self.vanish(connection),
                 Some(Ok(())) | None => break,
             }
@@ -166,7 +166,7 @@ impl Seat {
         Ok(())
     }
 
-    fn dialler(&mut self) -> Dialler {
+    fn dialer(&mut self) -> Dialer {
         let Shared { settings, network, .. } = &*self.shared;
         let hello = Hello {
             version: VERSION,
@@ -174,7 +174,7 @@ impl Seat {
             vocabulary: settings.weights.tokenizer().fingerprint(),
             name: format!("terminal-{:08x}", self.random.random::<u32>()),
         };
-        Dialler::new(network.clone(), settings.anchors.clone(), hello, self.random.random())
+        Dialer::new(network.clone(), settings.anchors.clone(), hello, self.random.random())
     }
 
     /// Exponential, so that the same share of the fleet leaves in every minute.
@@ -217,7 +217,7 @@ async fn converse(
     peer: &mut SimulatedPeer,
     class: &Class,
     meters: &Meters,
-) -> Result<(), Lost> {
+) -> Result<(), Disconnect> {
     match class.behaviour {
         Behaviour::Deaf => {
             let alive = [wire::frame(wire::PING, &[]), wire::frame(wire::PONG, &[0; 8])].concat();
@@ -259,7 +259,7 @@ async fn pester(
     opening: &[u8],
     refrain: &[u8],
     every: Duration,
-) -> Result<(), Lost> {
+) -> Result<(), Disconnect> {
     io.write_all(opening).await?;
     loop {
         io.write_all(refrain).await?;

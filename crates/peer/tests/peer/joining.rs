@@ -8,16 +8,16 @@ use protocol::drafting::ToPeer;
 use tokio::time::timeout;
 use tokio_tungstenite::tungstenite::Message;
 
-use crate::rig::{Anchor, PATIENCE, start};
+use crate::rig::{Anchor, TIMEOUT, start};
 
 #[tokio::test]
 async fn a_peer_drafts_for_each_job_with_or_without_a_deadline() {
     let anchor = Anchor::new().await;
     start(&[&anchor], None);
-    let mut guest = anchor.welcome(&[]).await;
+    let mut socket = anchor.welcome(&[]).await;
     for (id, due_in) in [(1, None), (2, Some(Duration::from_millis(20)))] {
-        guest.start_job(id, 100, due_in).await;
-        guest.expect_draft(id, 100).await;
+        socket.start_job(id, 100, due_in).await;
+        socket.expect_draft(id, 100).await;
     }
 }
 
@@ -26,28 +26,28 @@ async fn a_peer_answers_pings_while_its_model_is_busy() {
     let anchor = Anchor::new().await;
     let (open, gate) = mpsc::sync_channel(0);
     start(&[&anchor], Some(gate));
-    let mut guest = anchor.welcome(&[]).await;
-    guest.start_job(1, 5, None).await;
+    let mut socket = anchor.welcome(&[]).await;
+    socket.start_job(1, 5, None).await;
     for _ in 0..10 {
-        guest.0.send(Message::Ping("there?".into())).await.unwrap();
-        assert_eq!(guest.frame().await, Message::Pong("there?".into()));
+        socket.0.send(Message::Ping("there?".into())).await.unwrap();
+        assert_eq!(socket.frame().await, Message::Pong("there?".into()));
     }
     open.send(()).unwrap();
-    guest.expect_draft(1, 5).await;
+    socket.expect_draft(1, 5).await;
 }
 
 #[tokio::test]
 async fn when_its_anchor_dies_a_peer_drafts_for_one_that_it_only_heard_of() {
     let (first, second) = (Anchor::new().await, Anchor::new().await);
     start(&[&first], None);
-    let mut guest = first.welcome(&[&first, &second]).await;
-    guest.start_job(1, 5, None).await;
-    guest.expect_draft(1, 5).await;
-    drop((guest, first));
+    let mut socket = first.welcome(&[&first, &second]).await;
+    socket.start_job(1, 5, None).await;
+    socket.expect_draft(1, 5).await;
+    drop((socket, first));
 
-    let mut guest = second.welcome(&[]).await;
-    guest.start_job(1, 9, None).await;
-    guest.expect_draft(1, 9).await;
+    let mut socket = second.welcome(&[]).await;
+    socket.start_job(1, 9, None).await;
+    socket.expect_draft(1, 9).await;
 }
 
 #[tokio::test]
@@ -62,11 +62,11 @@ async fn a_peer_gives_up_on_an_anchor_that_has_gone_silent() {
 async fn a_peer_moves_where_it_is_told_and_comes_back_if_no_one_is_there() {
     let (first, second) = (Anchor::new().await, Anchor::new().await);
     start(&[&first], None);
-    let mut guest = first.welcome(&[]).await;
-    guest.say(ToPeer::Move { anchor: second.address() }).await;
+    let mut socket = first.welcome(&[]).await;
+    socket.say(ToPeer::Move { anchor: second.address() }).await;
 
-    let mut guest = second.welcome(&[]).await;
-    guest.say(ToPeer::Move { anchor: Anchor::new().await.address() }).await;
+    let mut socket = second.welcome(&[]).await;
+    socket.say(ToPeer::Move { anchor: Anchor::new().await.address() }).await;
     first.welcome(&[]).await;
 }
 
@@ -77,7 +77,7 @@ async fn a_peer_keeps_asking_a_full_anchor_but_stops_with_the_reason_for_a_lasti
     anchor.answer(ToPeer::Refused { reason: "full".into(), lasting: false }).await;
     anchor.answer(ToPeer::Refused { reason: "wrong token".into(), lasting: true }).await;
 
-    let Err(refused) = timeout(PATIENCE, peer).await.unwrap().unwrap();
+    let Err(refused) = timeout(TIMEOUT, peer).await.unwrap().unwrap();
     assert_eq!(refused.to_string(), format!("{} refused this peer: wrong token", anchor.address()));
 }
 

@@ -1,6 +1,6 @@
 //! A real peer, against anchors and proxies that the tests play by hand.
 
+mod availability;
 mod joining;
-mod manners;
 mod proxy;
 mod rig;

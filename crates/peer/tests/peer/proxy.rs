@@ -6,7 +6,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 use tokio::task::JoinHandle;
 
-/// The address of a proxy that gives one answer, and the request that it got.
+/// The address of a proxy that gives one answer and then echoes, and the request that it got.
 async fn proxy_that_says(answer: impl Into<String>) -> (String, JoinHandle<String>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (address, answer) = (listener.local_addr().unwrap().to_string(), answer.into());
@@ -17,6 +17,8 @@ async fn proxy_that_says(answer: impl Into<String>) -> (String, JoinHandle<Strin
             request.push(io.read_u8().await.unwrap().into());
         }
         io.write_all(answer.as_bytes()).await.unwrap();
+        let (mut from, mut to) = io.split();
+        tokio::io::copy(&mut from, &mut to).await.ok();
         request
     });
     (address, request)
@@ -24,9 +26,11 @@ async fn proxy_that_says(answer: impl Into<String>) -> (String, JoinHandle<Strin
 
 #[tokio::test]
 async fn the_proxy_is_given_the_anchors_name_and_the_password_and_then_carries_its_bytes() {
-    let (address, request) = proxy_that_says("HTTP/1.0 200 OK\r\nVia: x\r\n\r\nwelcome").await;
+    let (address, request) = proxy_that_says("HTTP/1.0 200 OK\r\nVia: x\r\n\r\n").await;
     let proxy = Proxy::new(&format!("http://desk:p%40ss@{address}"), "").unwrap();
     let mut tunnel = proxy.connect(&"anchor.invalid:7401".into()).await.unwrap();
+    tunnel.write_all(b"welcome").await.unwrap();
+    tunnel.shutdown().await.unwrap();
     let mut heard = String::new();
     tunnel.read_to_string(&mut heard).await.unwrap();
     assert_eq!(heard, "welcome");
@@ -38,12 +42,12 @@ async fn the_proxy_is_given_the_anchors_name_and_the_password_and_then_carries_i
 }
 
 #[tokio::test]
-async fn a_proxys_refusal_is_quoted_with_the_fix_and_without_the_password() {
+async fn a_proxys_refusal_is_reported_with_the_fix_and_without_the_password() {
     for (answer, expected) in [
-        ("HTTP/1.1 407 Who\r\n\r\n".into(), "\"407 Who\"; put a user and password"),
-        ("HTTP/1.1 403 No\r\n\r\n".into(), "allow CONNECT"),
-        ("SSH-2.0 200\r\n\r\n".into(), "not HTTP"),
-        ("endless ".repeat(4096), "not HTTP"),
+        ("HTTP/1.1 407 Who\r\n\r\n".into(), "authorization required"),
+        ("HTTP/1.1 403 No\r\n\r\n".into(), "allows CONNECT"),
+        ("SSH-2.0 200\r\n\r\n".into(), "check its address"),
+        ("endless ".repeat(4096), "check its address"),
     ] {
         let (address, _) = proxy_that_says(answer).await;
         let proxy = Proxy::new(&format!("desk:hush@{address}"), "").unwrap();

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use draftmesh_peer::{Dialler, Manners, Refused};
+use draftmesh_peer::{Availability, Dialer, Refused};
 use futures::{SinkExt, StreamExt};
 use model::{DraftModel, DraftToken, Fingerprint, Sampling, Token};
 use prometheus_client::registry::Registry;
@@ -17,7 +17,7 @@ use tokio::time::timeout;
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::{WebSocketStream, accept_async};
 
-pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Guesses the length of the text, once its gate lets it.
 #[derive(Default)]
@@ -47,17 +47,22 @@ pub(crate) fn start(
     anchors: &[&Anchor],
     gate: Option<mpsc::Receiver<()>>,
 ) -> JoinHandle<Result<Infallible, Refused>> {
-    start_with(anchors, Counter { gate, ..Counter::default() }, Manners::default())
+    start_with(anchors, Counter { gate, ..Counter::default() }, Availability::default())
 }
 
 pub(crate) fn start_with(
     anchors: &[&Anchor],
     drafter: Counter,
-    manners: Manners,
+    availability: Availability,
 ) -> JoinHandle<Result<Infallible, Refused>> {
     let anchors = anchors.iter().map(|anchor| anchor.address()).collect();
-    let dialler = Dialler::new(Arc::new(link::Tcp), anchors, hello(), 1);
-    tokio::spawn(draftmesh_peer::run(dialler, Box::new(drafter), manners, &mut Registry::default()))
+    let dialer = Dialer::new(Arc::new(link::Tcp), anchors, hello(), 1);
+    tokio::spawn(draftmesh_peer::run(
+        dialer,
+        Box::new(drafter),
+        availability,
+        &mut Registry::default(),
+    ))
 }
 
 pub(crate) struct Anchor(TcpListener);
@@ -71,29 +76,29 @@ impl Anchor {
         self.0.local_addr().unwrap().to_string()
     }
 
-    pub(crate) async fn answer(&self, answer: ToPeer) -> Guest {
-        let (io, _) = timeout(PATIENCE, self.0.accept()).await.unwrap().unwrap();
-        let mut guest = Guest(accept_async(io).await.unwrap());
-        assert!(matches!(guest.hear().await, FromPeer::Hello(hello) if hello.name == "desk"));
-        guest.say(answer).await;
-        guest
+    pub(crate) async fn answer(&self, answer: ToPeer) -> PeerSocket {
+        let (io, _) = timeout(TIMEOUT, self.0.accept()).await.unwrap().unwrap();
+        let mut socket = PeerSocket(accept_async(io).await.unwrap());
+        assert!(matches!(socket.hear().await, FromPeer::Hello(hello) if hello.name == "desk"));
+        socket.say(answer).await;
+        socket
     }
 
-    pub(crate) async fn welcome(&self, others: &[&Anchor]) -> Guest {
+    pub(crate) async fn welcome(&self, others: &[&Anchor]) -> PeerSocket {
         let anchors = others.iter().map(|anchor| anchor.address()).collect();
         self.answer(ToPeer::Welcome { anchors }).await
     }
 }
 
-pub(crate) struct Guest(pub(crate) WebSocketStream<TcpStream>);
+pub(crate) struct PeerSocket(pub(crate) WebSocketStream<TcpStream>);
 
-impl Guest {
+impl PeerSocket {
     pub(crate) async fn say(&mut self, message: ToPeer) {
         self.0.send(Message::binary(protocol::encode(&message))).await.unwrap();
     }
 
     pub(crate) async fn frame(&mut self) -> Message {
-        timeout(PATIENCE, self.0.next()).await.unwrap().unwrap().unwrap()
+        timeout(TIMEOUT, self.0.next()).await.unwrap().unwrap().unwrap()
     }
 
     pub(crate) async fn hear(&mut self) -> FromPeer {

@@ -17,7 +17,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
 use tokio::time::timeout;
 
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) async fn overview(
     url: &str,
@@ -36,7 +36,7 @@ pub(super) async fn overview(
             Client::builder(TokioExecutor::new()).build(connector).request(request).await?;
         anyhow::Ok((answer.status(), answer.collect().await?.to_bytes()))
     };
-    let answer = timeout(PATIENCE, exchange).await.context("it took too long").flatten();
+    let answer = timeout(TIMEOUT, exchange).await.context("it took too long").flatten();
     let (status, body) = answer.with_context(|| {
         format!(
             "no answer from {url}; give --url a running gateway, and --authority the cluster's \

@@ -1,11 +1,11 @@
-//! Standing aside for a patron, and not coming back all at once.
+//! Pausing for a patron, and not coming back all at once.
 
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use std::{fs, io};
 
 use async_trait::async_trait;
-use draftmesh_peer::{Dialler, Manners};
+use draftmesh_peer::{Availability, Dialer};
 use futures::SinkExt;
 use link::{Io, Listener, Network};
 use prometheus_client::registry::Registry;
@@ -15,7 +15,7 @@ use tokio::sync::mpsc::{Receiver, Sender, channel};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_tungstenite::tungstenite::Message;
 
-use crate::rig::{Anchor, Counter, PATIENCE, hello, start_with};
+use crate::rig::{Anchor, Counter, TIMEOUT, hello, start_with};
 
 #[tokio::test]
 async fn a_paused_peer_hangs_up_in_mid_step_forgets_the_text_and_comes_back_when_it_may() {
@@ -28,27 +28,27 @@ async fn a_paused_peer_hangs_up_in_mid_step_forgets_the_text_and_comes_back_when
     start_with(
         &[&anchor],
         drafter,
-        Manners { pause_file: Some(pause_file.clone()), hours: vec![] },
+        Availability { pause_file: Some(pause_file.clone()), hours: vec![] },
     );
-    let mut guest = anchor.welcome(&[]).await;
-    guest.start_job(1, 5, None).await;
-    timeout(PATIENCE, held.wait_for(|&tokens| tokens == 5)).await.unwrap().unwrap();
+    let mut socket = anchor.welcome(&[]).await;
+    socket.start_job(1, 5, None).await;
+    timeout(TIMEOUT, held.wait_for(|&tokens| tokens == 5)).await.unwrap().unwrap();
 
     fs::write(&pause_file, "").unwrap();
     // The pings leave the peer no other reason to go.
     let until_hung_up = async {
-        while guest.0.send(Message::Ping("there?".into())).await.is_ok() {
+        while socket.0.send(Message::Ping("there?".into())).await.is_ok() {
             sleep(Duration::from_millis(20)).await;
         }
     };
-    timeout(PATIENCE, until_hung_up).await.unwrap();
+    timeout(TIMEOUT, until_hung_up).await.unwrap();
     open.send(()).unwrap();
-    timeout(PATIENCE, held.wait_for(|&tokens| tokens == 0)).await.unwrap().unwrap();
+    timeout(TIMEOUT, held.wait_for(|&tokens| tokens == 0)).await.unwrap().unwrap();
 
     fs::remove_file(&pause_file).unwrap();
-    let mut guest = anchor.welcome(&[]).await;
-    guest.start_job(2, 5, None).await;
-    guest.expect_draft(2, 5).await;
+    let mut socket = anchor.welcome(&[]).await;
+    socket.start_job(2, 5, None).await;
+    socket.expect_draft(2, 5).await;
 }
 
 /// Hands the test the far end of each connection, so that the clock can be a simulated one.
@@ -67,11 +67,11 @@ impl Network for Pipes {
     }
 }
 
-fn calls_of_a_peer(manners: Manners, seed: u64) -> Receiver<DuplexStream> {
+fn calls_of_a_peer(availability: Availability, seed: u64) -> Receiver<DuplexStream> {
     let (pipes, calls) = channel(1);
-    let dialler = Dialler::new(Arc::new(Pipes(pipes)), vec!["anchor:1".into()], hello(), seed);
+    let dialer = Dialer::new(Arc::new(Pipes(pipes)), vec!["anchor:1".into()], hello(), seed);
     let drafter = Box::new(Counter::default());
-    tokio::spawn(draftmesh_peer::run(dialler, drafter, manners, &mut Registry::default()));
+    tokio::spawn(draftmesh_peer::run(dialer, drafter, availability, &mut Registry::default()));
     calls
 }
 
@@ -79,8 +79,8 @@ fn calls_of_a_peer(manners: Manners, seed: u64) -> Receiver<DuplexStream> {
 async fn a_peer_is_gone_within_a_second_of_a_patron_and_stays_away() {
     let folder = tempfile::tempdir().unwrap();
     let pause_file = folder.path().join("pause");
-    let manners = Manners { pause_file: Some(pause_file.clone()), hours: vec![] };
-    let mut calls = calls_of_a_peer(manners, 1);
+    let availability = Availability { pause_file: Some(pause_file.clone()), hours: vec![] };
+    let mut calls = calls_of_a_peer(availability, 1);
     let mut call = calls.recv().await.unwrap();
 
     fs::write(&pause_file, "").unwrap();
@@ -91,7 +91,7 @@ async fn a_peer_is_gone_within_a_second_of_a_patron_and_stays_away() {
 #[tokio::test(start_paused = true)]
 async fn peers_that_fail_together_try_again_apart_and_ever_more_slowly() {
     let waits_of_a_peer = async |seed| {
-        let mut calls = calls_of_a_peer(Manners::default(), seed);
+        let mut calls = calls_of_a_peer(Availability::default(), seed);
         let mut waits = Vec::new();
         for _ in 0..7 {
             let since = Instant::now();

@@ -13,15 +13,15 @@ use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use tokio::time::{sleep, timeout};
 
-use crate::{Connection, Lost};
+use crate::{Connection, Disconnect};
 
 /// A dead anchor's peers spread their return over this long. Each further failure doubles it.
 const FIRST_JITTER: Duration = Duration::from_millis(500);
 const MAX_JITTER: Duration = Duration::from_secs(4);
 /// With more anchors than this to choose from, a peer tries this many at once and takes the
 /// quickest to answer. Drawing them at random keeps it from always picking the same one.
-const RIVALS: usize = 3;
-const LONGEST_RACE: Duration = Duration::from_secs(1);
+const CANDIDATES: usize = 3;
+const RACE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Every known anchor has refused this peer, for a reason that only the operator can remove.
 #[derive(Debug, thiserror::Error)]
@@ -34,7 +34,7 @@ pub struct Refused {
 }
 
 /// Finds a peer an anchor, again and again.
-pub struct Dialler {
+pub struct Dialer {
     network: Arc<dyn Network>,
     hello: Hello,
     /// The operator's addresses are never forgotten, whatever anchors say.
@@ -43,15 +43,15 @@ pub struct Dialler {
     /// `learned` is fresh, and may be just those anchors that need peers.
     advised: bool,
     /// Where a Move pointed.
-    summons: Option<Address>,
+    redirect: Option<Address>,
     /// Passed over in the next choice, if there is any other.
     failed: Option<Address>,
     jitter: Duration,
     random: SmallRng,
 }
 
-impl Dialler {
-    /// A dialler that starts with one of `anchors`, of which there must be at least one.
+impl Dialer {
+    /// A dialer that starts with one of `anchors`, of which there must be at least one.
     pub fn new(network: Arc<dyn Network>, anchors: Vec<Address>, hello: Hello, seed: u64) -> Self {
         assert!(!anchors.is_empty(), "a peer needs an anchor to dial");
         Self {
@@ -60,7 +60,7 @@ impl Dialler {
             given: anchors,
             learned: Vec::new(),
             advised: false,
-            summons: None,
+            redirect: None,
             failed: None,
             jitter: Duration::ZERO,
             random: SmallRng::seed_from_u64(seed),
@@ -73,21 +73,21 @@ impl Dialler {
         let mut reasons = BTreeMap::new();
         loop {
             sleep(self.jitter.mul_f64(self.random.random())).await;
-            let anchor = match self.summons.take() {
+            let anchor = match self.redirect.take() {
                 Some(anchor) => anchor,
                 None => self.choose().await,
             };
-            let lost = match Connection::open(&*self.network, &anchor, &self.hello).await {
+            let cause = match Connection::open(&*self.network, &anchor, &self.hello).await {
                 Ok(connection) => return Ok(connection),
-                Err(lost) => lost,
+                Err(cause) => cause,
             };
             // A night without anchors should not fill the machine's log.
-            let reason = format!("{lost}{}", lost.advice());
+            let reason = format!("{cause}{}", cause.advice());
             if reasons.insert(anchor.clone(), reason.clone()).as_ref() != Some(&reason) {
                 tracing::warn!(%anchor, "cannot join: {reason}");
             }
-            self.recover(anchor.clone(), &lost);
-            if let Lost::Refused { reason, lasting: true } = lost {
+            self.recover(anchor.clone(), &cause);
+            if let Disconnect::Refused { reason, lasting: true } = cause {
                 refusers.insert(anchor.clone());
                 if self.known().all(|known| refusers.contains(known)) {
                     return Err(Refused { anchor, reason });
@@ -97,11 +97,11 @@ impl Dialler {
     }
 
     /// Closes a connection that is over, and learns from it where to go next.
-    pub fn part(&mut self, connection: Connection, lost: &Lost) {
+    pub fn close(&mut self, connection: Connection, cause: &Disconnect) {
         self.learned = connection.anchors;
         self.advised = self.learned.iter().any(|anchor| *anchor != connection.anchor);
         self.jitter = Duration::ZERO;
-        self.recover(connection.anchor, lost);
+        self.recover(connection.anchor, cause);
     }
 
     /// Puts off the next try by a random while, since a whole branch opens at the same minute.
@@ -109,10 +109,10 @@ impl Dialler {
         self.jitter = MAX_JITTER;
     }
 
-    fn recover(&mut self, anchor: Address, lost: &Lost) {
+    fn recover(&mut self, anchor: Address, cause: &Disconnect) {
         self.failed = Some(anchor);
-        match lost {
-            Lost::Moved(anchor) => self.summons = Some(anchor.clone()),
+        match cause {
+            Disconnect::Moved(anchor) => self.redirect = Some(anchor.clone()),
             _ => self.jitter = (self.jitter * 2).clamp(FIRST_JITTER, MAX_JITTER),
         }
     }
@@ -125,10 +125,10 @@ impl Dialler {
         let given = if std::mem::take(&mut self.advised) { &[] } else { &self.given[..] };
         let mut known: BTreeSet<_> = given.iter().chain(&self.learned).collect();
         known.retain(|&anchor| Some(anchor) != self.failed.as_ref());
-        let mut drawn = known.iter().copied().sample(&mut self.random, RIVALS);
+        let mut drawn = known.iter().copied().sample(&mut self.random, CANDIDATES);
         drawn.shuffle(&mut self.random);
         let nearest =
-            if known.len() > RIVALS { nearest(&*self.network, &drawn).await } else { None };
+            if known.len() > CANDIDATES { nearest(&*self.network, &drawn).await } else { None };
         nearest.or(drawn.first().copied()).unwrap_or(&self.given[0]).clone()
     }
 }
@@ -136,5 +136,5 @@ impl Dialler {
 async fn nearest<'a>(network: &dyn Network, anchors: &[&'a Address]) -> Option<&'a Address> {
     let reach = |anchor| Box::pin(async move { network.connect(anchor).await.map(|_| anchor) });
     let race = select_ok(anchors.iter().copied().map(reach));
-    Some(timeout(LONGEST_RACE, race).await.ok()?.ok()?.0)
+    Some(timeout(RACE_TIMEOUT, race).await.ok()?.ok()?.0)
 }

@@ -1,4 +1,4 @@
-//! A peer is a guest on a machine that is there for patrons.
+//! When a peer may work, and at what priority. The machine is there for patrons.
 
 use std::io;
 use std::path::PathBuf;
@@ -10,39 +10,39 @@ use tokio::time::sleep;
 use crate::Hours;
 
 /// Polling works alike on every system, and follows a clock that is reset or a machine that slept.
-const GLANCE: Duration = Duration::from_millis(100);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// When a peer must stand aside. By default it never does.
+/// When a peer must pause. By default it never does.
 #[derive(Clone, Debug, Default)]
-pub struct Manners {
+pub struct Availability {
     /// In local time. With none, any time will do.
     pub hours: Vec<Hours>,
     /// While this file exists, a patron has the machine.
     pub pause_file: Option<PathBuf>,
 }
 
-impl Manners {
-    /// Resolves once the peer must stand aside.
-    pub(crate) async fn until_unwelcome(&self) {
-        while self.objection().is_none() {
-            sleep(GLANCE).await;
+impl Availability {
+    /// Resolves once the peer must pause.
+    pub(crate) async fn until_busy(&self) {
+        while self.reason_to_pause().is_none() {
+            sleep(POLL_INTERVAL).await;
         }
     }
 
     /// Resolves once the peer may work.
-    pub(crate) async fn until_welcome(&self) {
-        while self.objection().is_some() {
-            sleep(GLANCE).await;
+    pub(crate) async fn until_free(&self) {
+        while self.reason_to_pause().is_some() {
+            sleep(POLL_INTERVAL).await;
         }
     }
 
     /// Why the peer may not work now, if it may not.
-    pub(crate) fn objection(&self) -> Option<String> {
+    pub(crate) fn reason_to_pause(&self) -> Option<String> {
         if let Some(file) = &self.pause_file {
             match file.try_exists() {
                 Ok(false) => {}
                 Ok(true) => return Some(format!("{} exists", file.display())),
-                // The patron has the benefit of the doubt.
+                // If in doubt, assume that a patron is there.
                 Err(error) => return Some(format!("cannot look for {}: {error}", file.display())),
             }
         }

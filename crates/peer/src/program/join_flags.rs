@@ -15,7 +15,7 @@ use cli::{models, scraping};
 /// The flags that real and simulated peers share.
 #[derive(clap::Args)]
 
-pub struct Joining {
+pub struct JoinFlags {
     /// Any anchor's peer address. The others are learned from it
     #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,..")]
     #[arg(value_parser = host_and_port)]
@@ -34,7 +34,7 @@ pub struct Joining {
     metrics_listen: Option<SocketAddr>,
 }
 
-impl Joining {
+impl JoinFlags {
     /// The join token, from wherever it was given.
     pub fn token(&self) -> anyhow::Result<String> {
         let token = match &self.join_token_file {
