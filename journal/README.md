@@ -73,3 +73,4 @@ Entries written for 0.1 keep its vocabulary. The code and the other documents us
 | `Manners`, standing aside | `Availability`, paused |
 | `Lost` (of a peer's connection), `Dialler` | `Disconnect`, `Dialer` |
 | `Terms` (of a key) | `KeyLimits` |
+| `Slot` | a block table (`TableId`) of `BlockId`s |

@@ -13,8 +13,8 @@ use arbitrary::Arbitrary;
 use stand_in::{StandInDraft, Target, Weights};
 use model::{Chat, Cost, Message, Model, Request, Role, Token};
 use protocol::drafting::{Draft, FromPeer, Job};
-use protocol::{ChatId, Epoch, JobId, Pause, Position, Privacy, StreamId};
-use speculation::{Assignment, Drafting, Engine, PeerId, Plan, Policy, ProbeTexts};
+use protocol::{CacheScope, ChatId, Epoch, JobId, Pause, Position, Privacy, StreamId};
+use speculation::{Assignment, Drafting, Engine, KvCache, PeerId, Plan, Policy, ProbeTexts};
 
 const STREAMS: usize = 3;
 const PEERS: usize = 3;
@@ -83,7 +83,7 @@ impl Anchor {
     fn with_a_trusted_peer() -> Self {
         let model = target();
         let mut anchor = Self {
-            engine: Engine::new(Policy::default(), model.tokenizer(), 10_000, SCRIPTS.clone()),
+            engine: Engine::new(Policy::default(), model.tokenizer(), KvCache::new(model.weights_fingerprint(), model.block_tokens(), 10_000), SCRIPTS.clone()),
             model,
             running: None,
             replies: Default::default(),
@@ -159,6 +159,7 @@ impl Anchor {
             stream: StreamId(stream as u128),
             epoch: Epoch(0),
             chat: ChatId(0),
+            cache_scope: CacheScope::default(),
             privacy: Privacy::Open,
             request: TRUTHS[stream].0.clone(),
             reply: self.replies[stream].clone(),

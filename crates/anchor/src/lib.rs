@@ -128,7 +128,7 @@ impl Anchor {
         let desk = Desk { anchor: id, model_name, ledger: ledger.clone(), intake, status_client };
         let door =
             JoinRules { tls, keyring, vocabulary: model.tokenizer().fingerprint(), max_peers };
-        let pass_settings = PassSettings { id, cost, pacing, policy, scripts };
+        let pass_settings = PassSettings { id, fingerprint, cost, pacing, policy, scripts };
         let (events, peer_events) = mpsc::channel(PEER_EVENTS);
 
         let mut parts = JoinSet::new();

@@ -11,12 +11,12 @@ use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use ledger::{Append, Duties, Duty, Ledger};
-use model::{Cost, Model};
+use model::{Cost, Fingerprint, Model};
 use prometheus_client::registry::Registry;
-use protocol::AnchorId;
 use protocol::drafting::ToPeer;
 use protocol::report::TimeUse;
-use speculation::{Assignment, Engine, PeerId, Policy, ProbeTexts, SelfDrafter, Verified};
+use protocol::{AnchorId, CacheScope};
+use speculation::{Assignment, Engine, KvCache, PeerId, Policy, ProbeTexts, SelfDrafter, Verified};
 use tokio::sync::mpsc;
 use tokio::time::{Interval, MissedTickBehavior, interval};
 
@@ -41,6 +41,8 @@ const MOVES_AT_ONCE: usize = 4;
 pub struct PassSettings {
     /// Which anchor this is.
     pub id: AnchorId,
+    /// The model's, which goes into the name of every KV block.
+    pub fingerprint: Fingerprint,
     /// What a pass is charged.
     pub cost: Cost,
     /// How it is charged.
@@ -61,10 +63,10 @@ pub fn start(
     status: StatusRecorder,
     registry: &mut Registry,
 ) -> impl Future<Output = Error> + use<> {
-    let PassSettings { id, cost, pacing, policy, scripts } = settings;
+    let PassSettings { id, fingerprint, cost, pacing, policy, scripts } = settings;
     let own = policy.self_draft.then(|| SelfDrafter::new(cost));
-    let engine =
-        Engine::new(policy, model.tokenizer(), cost.cache_tokens, scripts).within(model.limits());
+    let cache = KvCache::new(fingerprint, model.block_tokens(), cost.cache_tokens);
+    let engine = Engine::new(policy, model.tokenizer(), cache, scripts).within(model.limits());
     let runner = Runner::new(Models { target: model, own, cost }, pacing);
     let mut chores = interval(CHORES);
     chores.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -92,7 +94,7 @@ impl Anchor {
         loop {
             self.catch_up();
             let Some(plan) = self.engine.plan(now()) else {
-                runner.free(self.engine.take_released());
+                runner.free(self.engine.kv_cache().take_work());
                 self.attend().await;
                 continue;
             };
@@ -150,10 +152,12 @@ impl Anchor {
     fn on_duty(&mut self, duty: Duty) {
         match duty {
             Duty::Take { stream, epoch, chat, privacy, request, reply, pause } => {
-                let assignment = Assignment { stream, epoch, chat, privacy, request, reply, pause };
+                let cache_scope = CacheScope::new(chat.0.into());
+                let assignment =
+                    Assignment { stream, epoch, chat, cache_scope, privacy, request, reply, pause };
                 self.engine.take(assignment, now());
             }
-            Duty::Release(stream) => self.engine.release(stream),
+            Duty::Release(stream) => self.engine.release(stream, now()),
         }
     }
 
@@ -174,7 +178,7 @@ impl Anchor {
 
     fn do_chores(&mut self) {
         self.engine.tidy(now());
-        self.engine.forget(|stream| !self.ledger.holds(stream));
+        self.engine.kv_cache().erase(|stream| !self.ledger.holds(stream), now());
         self.metrics.read(&mut self.engine);
         self.status.close_round(&self.engine, now());
         self.share_peers();

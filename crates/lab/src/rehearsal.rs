@@ -11,7 +11,7 @@ mod patrons;
 use std::time::{Duration, Instant};
 
 use model::{Cost, Model};
-use speculation::{Engine, PassOutput, Policy, ProbeTexts, SelfDrafter, TokenCounts};
+use speculation::{Engine, KvCache, PassOutput, Policy, ProbeTexts, SelfDrafter, TokenCounts};
 use stand_in::{Target, Weights};
 
 use self::agenda::{Agenda, Event};
@@ -107,8 +107,9 @@ impl Rehearsal {
     fn anchor(&self) -> Anchor {
         let mut model = Target::new(Weights::built_in());
         let scripts = ProbeTexts::write(&mut model, self.seed);
-        let engine =
-            Engine::new(self.policy.clone(), model.tokenizer(), self.cost.cache_tokens, scripts);
+        let cache =
+            KvCache::new(model.weights_fingerprint(), model.block_tokens(), self.cost.cache_tokens);
+        let engine = Engine::new(self.policy.clone(), model.tokenizer(), cache, scripts);
         Anchor {
             engine,
             model,

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use draftmesh_lab::fleet::{Behaviour, Class, Cover, Fleet, Output, SimulatedPeer};
-use model::{Message, Model, Role, Sampling, Segment, Slot, Token};
+use model::{Message, Model, Role, Sampling, Segment, Token};
 use protocol::drafting::{Draft, Job, MAX_DEPTH, MAX_STEPS, Orders, Shape, ToPeer};
 use protocol::{JobId, Position};
 use speculation::Work;
@@ -38,8 +38,9 @@ fn true_text() -> Vec<Token> {
     text.truncate(PROMPT_TOKENS);
     let (mut target, mut cached) = (Target::new(weights), 0);
     while text.len() < PROMPT_TOKENS + 200 {
-        let tokens = text[cached..].to_vec();
-        target.forward(&[Segment { slot: Slot(0), cached, tokens, drafts: vec![], samples: true }]);
+        let (blocks, tokens) =
+            (model::block_table(&target, 0, text.len()), text[cached..].to_vec());
+        target.forward(&[Segment { blocks, cached, tokens, drafts: vec![], samples: true }]);
         cached = text.len();
         text.push(SAMPLING.sample(target.logits(0, None), cached));
     }

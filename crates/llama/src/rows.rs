@@ -1,21 +1,21 @@
-//! Which of llama.cpp's sequences holds which slot.
+//! Which of llama.cpp's sequences holds which block. A block is a whole context here.
 //!
 //! Each sequence has a row of the cache to itself, which is what keeps its sums in one order. But
 //! llama.cpp goes through all the weights once for every run of consecutive rows in a batch, so the
-//! slots of a pass are first gathered into the lowest rows. That takes a copy when a stream ends, and
+//! blocks of a pass are first gathered into the lowest rows. That takes a copy when a stream ends, and
 //! none while the same streams go on.
 
 use std::collections::BTreeMap;
 
 use llama_cpp_2::context::session::SeqState;
-use model::Slot;
+use model::BlockId;
 
 use crate::session::Session;
 
 pub(crate) struct Rows {
-    holders: Vec<Option<Slot>>,
+    holders: Vec<Option<BlockId>>,
     /// Caches that were moved out to make way.
-    parked: BTreeMap<Slot, SeqState>,
+    parked: BTreeMap<BlockId, SeqState>,
 }
 
 impl Rows {
@@ -23,37 +23,37 @@ impl Rows {
         Self { holders: vec![None; count], parked: BTreeMap::new() }
     }
 
-    /// Brings `slots` into as many lowest rows, and says which each is in.
-    pub(crate) fn gather(&mut self, slots: &[Slot], session: &mut Session) -> Vec<usize> {
-        assert!(slots.len() <= self.holders.len(), "a pass has more streams than there are slots");
+    /// Brings `blocks` into as many lowest rows, and says which each is in.
+    pub(crate) fn gather(&mut self, blocks: &[BlockId], session: &mut Session) -> Vec<usize> {
+        assert!(blocks.len() <= self.holders.len(), "a pass has more streams than there are rows");
         for row in 0..self.holders.len() {
-            let is_misplaced = |slot: &mut Slot| slots.contains(slot) != (row < slots.len());
-            if let Some(slot) = self.holders[row].take_if(is_misplaced) {
-                self.parked.insert(slot, session.take(row));
+            let is_misplaced = |block: &mut BlockId| blocks.contains(block) != (row < blocks.len());
+            if let Some(block) = self.holders[row].take_if(is_misplaced) {
+                self.parked.insert(block, session.take(row));
             }
         }
-        slots
+        blocks
             .iter()
-            .map(|&slot| self.row(slot).unwrap_or_else(|| self.place(slot, session)))
+            .map(|&block| self.row(block).unwrap_or_else(|| self.place(block, session)))
             .collect()
     }
 
-    pub(crate) fn release(&mut self, slot: Slot, session: &mut Session) {
-        self.parked.remove(&slot);
-        if let Some(row) = self.row(slot) {
+    pub(crate) fn release(&mut self, block: BlockId, session: &mut Session) {
+        self.parked.remove(&block);
+        if let Some(row) = self.row(block) {
             self.holders[row] = None;
             session.truncate(row, 0);
         }
     }
 
-    fn row(&self, slot: Slot) -> Option<usize> {
-        self.holders.iter().position(|&holder| holder == Some(slot))
+    fn row(&self, block: BlockId) -> Option<usize> {
+        self.holders.iter().position(|&holder| holder == Some(block))
     }
 
-    fn place(&mut self, slot: Slot, session: &mut Session) -> usize {
+    fn place(&mut self, block: BlockId, session: &mut Session) -> usize {
         let row = self.holders.iter().position(Option::is_none).expect("way was made");
-        self.holders[row] = Some(slot);
-        if let Some(state) = self.parked.remove(&slot) {
+        self.holders[row] = Some(block);
+        if let Some(state) = self.parked.remove(&block) {
             session.put(row, &state);
         }
         row

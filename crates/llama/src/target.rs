@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use llama_cpp_2::context::params::{KvCacheType, LlamaContextParams};
 use model::{
-    DraftModel, Fingerprint, INVARIANCE_TEST_TOKENS, Limits, Logits, Model, Segment, Slot,
+    BlockId, DraftModel, Fingerprint, INVARIANCE_TEST_TOKENS, Limits, Logits, Model, Segment,
     Tokenizer,
 };
 
@@ -103,8 +103,12 @@ impl Model for Target {
         self.settings.context_tokens
     }
 
+    fn block_tokens(&self) -> usize {
+        self.settings.context_tokens
+    }
+
     fn limits(&self) -> Limits {
-        Limits { slot_tokens: self.settings.context_tokens, even_chains: true }
+        Limits { even_chains: true }
     }
 
     fn weights_fingerprint(&self) -> Fingerprint {
@@ -124,8 +128,8 @@ impl Model for Target {
     }
 
     fn forward(&mut self, batch: &[Segment]) {
-        let slots: Vec<Slot> = batch.iter().map(|segment| segment.slot).collect();
-        let rows = self.rows.gather(&slots, &mut self.session);
+        let blocks: Vec<BlockId> = batch.iter().map(|segment| segment.blocks[0]).collect();
+        let rows = self.rows.gather(&blocks, &mut self.session);
         let mut by_row: Vec<_> = rows.iter().copied().zip(batch).collect();
         by_row.sort_unstable_by_key(|&(row, _)| row);
         by_row.iter().for_each(|&(row, segment)| self.session.truncate(row, segment.cached));
@@ -155,8 +159,8 @@ impl Model for Target {
         self.session.truncate(row, known + path.len());
     }
 
-    fn release(&mut self, slot: Slot) {
-        self.rows.release(slot, &mut self.session);
+    fn free(&mut self, block: BlockId) {
+        self.rows.release(block, &mut self.session);
     }
 }
 

@@ -6,17 +6,21 @@
 use std::ops::Range;
 
 use crate::oracle::digest_logits;
-use crate::{DraftNode, Fingerprint, Logits, Message, Model, Role, Segment, Slot, Token};
+use crate::{
+    BlockId, DraftNode, Fingerprint, Logits, Message, Model, NotABlock, Role, Segment, Token,
+    block_table,
+};
 
 /// The tokens prefilled before any logits are compared. Some kernels are used only beyond 256.
 const PREFILLED: usize = 280;
 /// The positions at which they are compared.
 const COMPARED: usize = 8;
 /// The context that the test needs.
-pub const INVARIANCE_TEST_TOKENS: usize = PREFILLED + COMPARED;
+pub const INVARIANCE_TEST_TOKENS: usize = PREFILLED + COMPARED + 1;
 
-const TESTED: Slot = Slot(0);
-const NEIGHBOUR: Slot = Slot(1);
+/// The two block tables.
+const TESTED: usize = 0;
+const NEIGHBOUR: usize = 1;
 const SENTENCE: &str = "The reading room closes at nine, and books may be renewed at the desk. ";
 
 /// How a model failed the test.
@@ -30,15 +34,15 @@ pub enum Variance {
     Changed(&'static str),
 }
 
-/// Runs one text alone, batched, with drafts and prefilled again, and returns a digest of the logits on
-/// which all four agreed. Uses slots 0 and 1, and leaves them empty.
+/// Runs one text alone, batched, with drafts, prefilled again and imported, and returns a digest of the logits on
+/// which all agreed. Uses the first blocks, and frees them.
 pub fn test_invariance(model: &mut dyn Model) -> Result<Fingerprint, Variance> {
     let content = SENTENCE.repeat(INVARIANCE_TEST_TOKENS / 8);
     let text = model.tokenizer().encode_chat(&[Message { role: Role::User, content }]);
     let mut trial = Trial { model, text };
     let outcome = trial.run();
-    trial.model.release(TESTED);
-    trial.model.release(NEIGHBOUR);
+    trial.free(TESTED);
+    trial.free(NEIGHBOUR);
     outcome
 }
 
@@ -62,7 +66,10 @@ impl Trial<'_> {
         compare(self.step_by_step(true), "batched with another")?;
         compare(self.with_drafts(), "run with drafts")?;
         self.prefill_again();
-        compare(self.step_by_step(false), "prefilled again")
+        compare(self.step_by_step(false), "prefilled again")?;
+        let moved = "exported and imported";
+        self.move_blocks().map_err(|_| Variance::Changed(moved))?;
+        compare(self.step_by_step(false), moved)
     }
 
     fn step_by_step(&mut self, batched: bool) -> Vec<Logits> {
@@ -95,16 +102,35 @@ impl Trial<'_> {
 
     /// In uneven pieces, and with a pass between them that the text has no part in.
     fn prefill_again(&mut self) {
-        self.model.release(TESTED);
+        self.free(TESTED);
         for piece in [0..1, 1..38, 38..41, 41..PREFILLED] {
             self.model.forward(&[self.segment(NEIGHBOUR, 0..2), self.segment(TESTED, piece)]);
             self.model.forward(&[self.segment(NEIGHBOUR, 2..3)]);
         }
     }
 
-    fn segment(&self, slot: Slot, range: Range<usize>) -> Segment {
+    /// Each full block is exported, and imported in place of itself once another text was there.
+    fn move_blocks(&mut self) -> Result<(), NotABlock> {
+        let full = &self.table(TESTED)[..(PREFILLED - 1) / self.model.block_tokens()];
+        let copies: Vec<_> = full.iter().map(|&block| self.model.export(block)).collect();
+        self.model.forward(&[Segment { cached: 0, ..self.segment(TESTED, 3..PREFILLED) }]);
+        full.iter().zip(copies).try_for_each(|(&block, copy)| self.model.import(block, &copy))?;
+        let imported = full.len() * self.model.block_tokens();
+        self.model.forward(&[self.segment(TESTED, imported..PREFILLED)]);
+        Ok(())
+    }
+
+    fn table(&self, table: usize) -> Vec<BlockId> {
+        block_table(self.model, table, INVARIANCE_TEST_TOKENS)
+    }
+
+    fn free(&mut self, table: usize) {
+        self.table(table).into_iter().for_each(|block| self.model.free(block));
+    }
+
+    fn segment(&self, table: usize, range: Range<usize>) -> Segment {
         let (cached, tokens) = (range.start, self.text[range].to_vec());
-        Segment { slot, cached, tokens, drafts: Vec::new(), samples: true }
+        Segment { blocks: self.table(table), cached, tokens, drafts: Vec::new(), samples: true }
     }
 }
 

@@ -20,7 +20,7 @@ pub use draft::{DraftModel, DraftToken};
 pub use invariance::{INVARIANCE_TEST_TOKENS, Variance, test_invariance};
 pub use limits::Limits;
 pub use oracle::{Reply, fingerprint, generate};
-pub use pass::{DraftNode, Logits, Model, Segment, Slot};
+pub use pass::{BlockId, DraftNode, Logits, Model, NotABlock, Segment, block_table};
 pub use reply::{Ending, ReplyText};
 pub use sampler::{Sampling, best_first, keep_best};
 pub use tokenizer::{Fingerprint, Token, Tokenizer};

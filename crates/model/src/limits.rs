@@ -3,9 +3,6 @@
 /// Whoever plans a model's passes must keep within these. The default sets no limit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Limits {
-    /// Its cache is cut into slots of this many tokens, and a stream takes a whole one however
-    /// short it is. Zero if a stream takes only what it needs.
-    pub slot_tokens: usize,
     /// A segment's drafts must form one chain, and a pass is dearer unless all its chains are
     /// equally long.
     pub even_chains: bool,

@@ -2,10 +2,8 @@
 
 use crate::{
     Chat, Ending, Fingerprint, Finish, Logits, Message, Model, ReplyText, Request, Role, Segment,
-    Slot, Token,
+    Token, block_table,
 };
-
-const SLOT: Slot = Slot(0);
 
 /// A complete reply.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -18,7 +16,7 @@ pub struct Reply {
     pub finish: Finish,
 }
 
-/// Answers one token at a time, with no batch and no drafts. Uses slot 0, and leaves it empty.
+/// Answers one token at a time, with no batch and no drafts. Uses the first blocks, and frees them.
 pub fn generate(model: &mut dyn Model, request: &Request) -> Reply {
     generate_watching(model, request, |_| {})
 }
@@ -26,7 +24,7 @@ pub fn generate(model: &mut dyn Model, request: &Request) -> Reply {
 /// A digest of the model's weights, and of its logits and tokens on fixed inputs.
 ///
 /// It covers what is computed rather than how, so two releases that compute alike may serve
-/// together. Uses slot 0, and leaves it empty.
+/// together. Uses the first blocks, and frees them.
 pub fn fingerprint(model: &mut dyn Model) -> Fingerprint {
     let tokenizer = model.tokenizer();
     let mut digest = blake3::Hasher::new();
@@ -79,17 +77,12 @@ fn generate_watching(
     let tokenizer = model.tokenizer();
     let mut ending = Ending::new(request, tokenizer.clone());
     let mut tokens = Vec::new();
+    let table = block_table(model, 0, request.prompt.len() + request.max_tokens as usize);
     let mut input = request.prompt.clone();
     let finish = loop {
         let index = request.prompt.len() + tokens.len();
-        let cached = index - input.len();
-        model.forward(&[Segment {
-            slot: SLOT,
-            cached,
-            tokens: input,
-            drafts: vec![],
-            samples: true,
-        }]);
+        let (blocks, cached) = (table.clone(), index - input.len());
+        model.forward(&[Segment { blocks, cached, tokens: input, drafts: vec![], samples: true }]);
         let logits = model.logits(0, None);
         watch(logits);
         let token = request.sampling.sample(logits, index);
@@ -99,7 +92,7 @@ fn generate_watching(
         }
         input = vec![token];
     };
-    model.release(SLOT);
+    table.into_iter().for_each(|block| model.free(block));
 
     let bytes: Vec<u8> = tokens.iter().flat_map(|&token| tokenizer.bytes(token)).copied().collect();
     let mut text = ReplyText::new(&request.stop);

@@ -1,19 +1,27 @@
 //! What an anchor asks of a model: one pass over many streams, each with a tree of drafts.
+//!
+//! The KV cache is paged, as in vLLM. The scheduler owns a pool of blocks and decides what each
+//! holds. The model only stores them.
 
 use std::sync::Arc;
 
 use crate::{Token, Tokenizer};
 
-/// Names one stream's cache inside a model. A slot that was never used is empty.
+/// One block of the KV cache. Ids are dense from zero. A block that was never written is empty, and
+/// takes no memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Slot(pub u32);
+pub struct BlockId(pub u32);
 
 /// One stream's share of a pass.
 #[derive(Clone, Debug)]
 pub struct Segment {
-    /// The cache to read and extend.
-    pub slot: Slot,
-    /// How many cached tokens precede `tokens`. Any beyond these are forgotten first.
+    /// The block table: with blocks of B tokens, the ith holds positions `i * B..(i + 1) * B`. It
+    /// covers at least `cached`, `tokens` and the deepest path of `drafts`.
+    ///
+    /// Several segments may read one full block. A pass writes only from `cached` on, and only in
+    /// blocks that no other segment of the pass reads or writes.
+    pub blocks: Vec<BlockId>,
+    /// How many cached tokens precede `tokens`. Whatever the blocks hold beyond these is overwritten.
     pub cached: usize,
     /// Known text, which joins the cache: part of a prompt, or the newest verified token.
     pub tokens: Vec<Token>,
@@ -35,16 +43,24 @@ pub struct DraftNode {
 /// The scores of the tokens that may come next. A token that is not listed is impossible.
 pub type Logits = Vec<(Token, f32)>;
 
+/// Bytes that a model cannot take as a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the bytes are not a KV block of this model")]
+pub struct NotABlock;
+
 /// The target model, which verifies every token.
 ///
 /// Its logits must be a function of the text before them and of nothing else: bit for bit the same
-/// in any batch, in any tree, and however that text was cut into segments.
+/// in any batch, in any tree, in any blocks, and however that text was cut into segments.
 pub trait Model: Send {
     /// The vocabulary that it speaks.
     fn tokenizer(&self) -> Arc<dyn Tokenizer>;
 
     /// The most tokens that one stream may hold, prompt and reply together.
     fn context_tokens(&self) -> usize;
+
+    /// The tokens in one block. A model whose cache is not paged has one block for a whole context.
+    fn block_tokens(&self) -> usize;
 
     /// What its passes must keep within.
     fn limits(&self) -> crate::Limits {
@@ -57,16 +73,35 @@ pub trait Model: Send {
     /// A draft model with an empty cache, for an anchor that drafts for itself.
     fn draft_model(&self) -> Box<dyn crate::DraftModel>;
 
-    /// Runs one pass. No two segments share a slot, and each has at least one token.
+    /// Runs one pass. Each segment has at least one token.
     fn forward(&mut self, batch: &[Segment]);
 
     /// The last pass's logits after a draft node of its `segment`th segment, or after its `tokens`.
     fn logits(&mut self, segment: usize, after: Option<usize>) -> &Logits;
 
-    /// Adds a path of the last pass's draft nodes to that segment's cache, and forgets the others.
-    /// Called once for each segment that had drafts, after its logits have been read.
+    /// Copies a path of the last pass's draft nodes into that segment's blocks, and forgets the
+    /// others. Called once for each segment that had drafts, after its logits have been read.
     fn keep(&mut self, segment: usize, path: &[usize]);
 
-    /// Frees a cache.
-    fn release(&mut self, slot: Slot);
+    /// Erases a block, which may be empty already.
+    fn free(&mut self, block: BlockId);
+
+    /// A copy of a full block. A block as long as the context is never full, since a stream's last
+    /// token is never cached, so a model whose cache is not paged needs neither this nor `import`.
+    fn export(&mut self, _block: BlockId) -> Vec<u8> {
+        Vec::new()
+    }
+
+    /// Fills a block with what a model of the same fingerprint exported from the same position. The
+    /// caller vouches for the bytes: a model can check only their length. An error changes nothing.
+    fn import(&mut self, _block: BlockId, _bytes: &[u8]) -> Result<(), NotABlock> {
+        Err(NotABlock)
+    }
+}
+
+/// The `index`th of a row of block tables that each hold `tokens`, for running a model with no
+/// scheduler.
+pub fn block_table(model: &dyn Model, index: usize, tokens: usize) -> Vec<BlockId> {
+    let length = tokens.div_ceil(model.block_tokens());
+    (index * length..(index + 1) * length).map(|block| BlockId(block as u32)).collect()
 }

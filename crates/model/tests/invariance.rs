@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use draftmesh_model::{
-    DraftModel, Fingerprint, Logits, Model, Segment, Slot, Tokenizer, Variance, test_invariance,
+    BlockId, DraftModel, Fingerprint, Logits, Model, NotABlock, Segment, Tokenizer, Variance,
+    test_invariance,
 };
 use stand_in::{Target, Weights};
 
@@ -35,6 +36,10 @@ impl Model for Touchy {
         self.inner.context_tokens()
     }
 
+    fn block_tokens(&self) -> usize {
+        self.inner.block_tokens()
+    }
+
     fn weights_fingerprint(&self) -> Fingerprint {
         self.inner.weights_fingerprint()
     }
@@ -47,8 +52,16 @@ impl Model for Touchy {
         self.inner.keep(segment, path);
     }
 
-    fn release(&mut self, slot: Slot) {
-        self.inner.release(slot);
+    fn free(&mut self, block: BlockId) {
+        self.inner.free(block);
+    }
+
+    fn export(&mut self, block: BlockId) -> Vec<u8> {
+        self.inner.export(block)
+    }
+
+    fn import(&mut self, block: BlockId, bytes: &[u8]) -> Result<(), NotABlock> {
+        self.inner.import(block, bytes)
     }
 }
 
@@ -65,6 +78,8 @@ fn one_flipped_bit_fails_the_test_and_its_cause_is_named() {
     assert_eq!(drafted, Err(Variance::Changed("run with drafts")));
     let cut = verdict(|batch| batch.iter().any(|it| it.cached > 0 && it.tokens.len() > 32));
     assert_eq!(cut, Err(Variance::Changed("prefilled again")));
+    let moved = verdict(|batch| batch[0].cached == 272);
+    assert_eq!(moved, Err(Variance::Changed("exported and imported")));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! The ids and messages that pass between nodes.
 
+mod cache_scope;
 pub mod drafting;
 mod ids;
 pub mod operating;
@@ -8,6 +9,7 @@ mod privacy;
 pub mod report;
 pub mod serving;
 
+pub use cache_scope::{BlockDigest, CacheScope};
 pub use ids::{Address, AnchorId, CallerId, ChatId, Epoch, JobId, Position, StreamId};
 pub use pause::Pause;
 pub use privacy::Privacy;

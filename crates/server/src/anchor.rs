@@ -110,8 +110,8 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
 impl Flags {
     fn settings(&self, model: &dyn Model) -> Result<Settings> {
         let mut cost = models::cost(self.cost.as_deref().unwrap_or(self.choice.usual_cost()))?;
-        let slot_tokens = model.limits().slot_tokens;
-        if slot_tokens > 0 {
+        let slot_tokens = model.block_tokens();
+        if slot_tokens == model.context_tokens() {
             cost.cache_tokens = usize::from(self.slots) * slot_tokens;
         }
         ensure!(

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use model::{Limits, Segment, Slot, Token, Tokenizer};
+use model::{Limits, Segment, Token, Tokenizer};
 use protocol::StreamId;
 use protocol::report::{PeerStats, TimeUse};
 
@@ -17,7 +17,7 @@ use crate::kv_cache::KvCache;
 use crate::peers::{PeerCounts, PeerId, Pool, ProbeTexts};
 use crate::scheduler::{Scheduler, spending};
 use crate::stream::{Assignment, Stream, Verified};
-use crate::verify::{PassOutput, Plan, TokenCounts};
+use crate::verify::{Part, PassOutput, Plan, TokenCounts};
 
 /// What one pass achieved.
 #[derive(Debug, Default)]
@@ -46,18 +46,18 @@ pub struct Engine {
 }
 
 impl Engine {
-    /// An anchor with no streams and no peers, whose model can cache `cache_tokens`.
+    /// An anchor with no streams and no peers.
     pub fn new(
         policy: Policy,
         tokenizer: Arc<dyn Tokenizer>,
-        cache_tokens: usize,
+        cache: KvCache,
         scripts: ProbeTexts,
     ) -> Self {
         Self {
             policy,
             tokenizer,
             streams: BTreeMap::new(),
-            cache: KvCache::new(cache_tokens, 0),
+            cache,
             planner: Scheduler::new(Limits::default()),
             pool: Pool::new(scripts),
             pass_ends: None,
@@ -67,14 +67,13 @@ impl Engine {
 
     /// The same anchor, for a model that has `limits`. Call it before the first stream.
     pub fn within(self, limits: Limits) -> Self {
-        let cache = KvCache::new(self.cache.capacity(), limits.slot_tokens);
-        Self { cache, planner: Scheduler::new(limits), ..self }
+        Self { planner: Scheduler::new(limits), ..self }
     }
 
     /// Starts a stream, or goes on with one that began elsewhere.
     pub fn take(&mut self, mut assignment: Assignment, now: Instant) {
         assignment.privacy = assignment.privacy.max(self.policy.privacy);
-        self.release(assignment.stream);
+        self.release(assignment.stream, now);
         let stream = Stream::new(assignment, Arc::clone(&self.tokenizer), now);
         let id = stream.id;
         self.streams.insert(id, stream);
@@ -84,56 +83,54 @@ impl Engine {
     }
 
     /// Drops a stream, if it is here.
-    pub fn release(&mut self, stream: StreamId) {
-        if let Some(stream) = self.remove(stream) {
-            self.cache.vacate(&stream);
+    pub fn release(&mut self, stream: StreamId, now: Instant) {
+        let Some(stream) = self.streams.remove(&stream) else { return };
+        stream.crew.iter().for_each(|seat| self.pool.unseat(seat.peer, &stream));
+        if let Some(table) = stream.table {
+            self.cache.release(table, &stream.text, now);
         }
     }
 
-    fn remove(&mut self, stream: StreamId) -> Option<Stream> {
-        let stream = self.streams.remove(&stream)?;
-        stream.crew.iter().for_each(|seat| self.pool.unseat(seat.peer, &stream));
-        Some(stream)
-    }
-
-    /// Gives waiting streams their slots. In order of arrival, or small streams could keep a large
+    /// Gives waiting streams their block tables. In order of arrival, or small streams could keep a large
     /// one out for ever. One that could never fit is passed over, until the ledger moves it.
     fn admit(&mut self) {
         let mut waiting: Vec<_> =
-            self.streams.values_mut().filter(|stream| stream.slot.is_none()).collect();
+            self.streams.values_mut().filter(|stream| stream.table.is_none()).collect();
         waiting.sort_by_key(|stream| stream.arrived);
-        waiting
-            .into_iter()
-            .all(|stream| self.cache.admit(stream) || self.cache.is_too_small(stream));
+        waiting.into_iter().all(|stream| {
+            stream.table = self.cache.admit(stream.admission());
+            stream.table.is_some() || self.cache.is_too_small(stream.reservation())
+        });
     }
 
     /// The next pass, with whatever drafts have arrived. `None` if there is nothing to do.
     pub fn plan(&mut self, now: Instant) -> Option<Plan> {
         self.admit();
+        for stream in self.streams.values_mut().filter(|stream| !stream.is_decoding()) {
+            let cached = stream.table.and_then(|table| self.cache.resume(table));
+            (stream.cached, stream.blocked) = (cached.unwrap_or(stream.cached), cached.is_none());
+        }
         let mut plan = self.planner.plan(self.streams.values(), &self.policy, now);
         if plan.batch.is_empty() {
             return None;
         }
-        plan.released = self.cache.take_released();
+        for (segment, part) in plan.batch.iter_mut().zip(&plan.parts) {
+            segment.blocks = self.cache.blocks(part.table).to_vec();
+        }
+        plan.cache_work = self.cache.take_work();
         self.pass_ends = Some(now + plan.expected);
         Some(plan)
     }
 
-    /// Looks after probes and the cache. Call it a few times a second.
+    /// Looks after probes. Call it a few times a second.
     pub fn tidy(&mut self, now: Instant) {
         self.pool.shortest_pass = self.planner.shortest_pass();
         self.pool.hold_probes(now);
-        self.cache.expire(now);
     }
 
-    /// Gives up the cache of each finished stream that has since been erased.
-    pub fn forget(&mut self, is_erased: impl Fn(StreamId) -> bool) {
-        self.cache.forget(is_erased);
-    }
-
-    /// The slots that the next plan would free, for when there is no next plan.
-    pub fn take_released(&mut self) -> Vec<Slot> {
-        self.cache.take_released()
+    /// The KV cache, for erasure and for its work when there is no next plan.
+    pub fn kv_cache(&mut self) -> &mut KvCache {
+        &mut self.cache
     }
 
     /// Moves every stream on by what a pass, which took `elapsed`, has verified.
@@ -141,7 +138,7 @@ impl Engine {
         let PassOutput { plan, tokens } = output;
         let mut progress = Progress::default();
         for ((segment, part), tokens) in plan.batch.iter().zip(&plan.parts).zip(tokens) {
-            let verified = self.advance_stream(part.stream, segment, tokens, now);
+            let verified = self.advance_stream(part, segment, tokens, now);
             progress
                 .tally
                 .add(segment, verified.as_ref().map_or(0, |verified| verified.tokens.len()));
@@ -163,31 +160,31 @@ impl Engine {
 
     fn advance_stream(
         &mut self,
-        id: StreamId,
+        part: &Part,
         segment: &Segment,
         tokens: Vec<Token>,
         now: Instant,
     ) -> Option<Verified> {
         // The stream may have left during the pass, and may even have come back.
         let stream =
-            self.streams.get_mut(&id).filter(|stream| stream.slot == Some(segment.slot))?;
+            self.streams.get_mut(&part.stream).filter(|stream| stream.table == Some(part.table))?;
         if !segment.samples {
             stream.cached += segment.tokens.len();
+            self.cache.grew(part.table, &stream.text, stream.cached);
             return None;
         }
-        let sampled = tokens.len();
         let verified = stream.extend(tokens, segment.drafts.len());
+        self.cache.grew(part.table, &stream.text, stream.cached);
         judge_crew(stream, &verified.tokens, &mut self.pool, now);
         if verified.finish.is_some() {
-            let stream = self.remove(id)?;
-            self.cache.shelve(stream, sampled - verified.tokens.len(), now);
+            self.release(part.stream, now);
         }
         Some(verified)
     }
 
     /// How many streams are in the cache, and how many wait for room.
     pub fn stream_counts(&self) -> (usize, usize) {
-        let running = self.streams.values().filter(|stream| stream.slot.is_some()).count();
+        let running = self.streams.values().filter(|stream| stream.table.is_some()).count();
         (running, self.streams.len() - running)
     }
 

@@ -1,141 +1,274 @@
-//! Room in the model's cache, and the chats that are left in it for their next turn.
+//! The KV cache: a pool of blocks that streams share, with prefix caching.
+//!
+//! A stream is admitted with a block table for all that it may come to need, so none is ever
+//! preempted. Full blocks are named by a [`BlockDigest`], and a table takes every named block that
+//! its text begins with, even one that is still being computed. The table of a stream that has left
+//! is retained until its blocks are needed, it expires, or the stream is erased. A block lives as
+//! long as some table holds it, so erasing a stream erases exactly the blocks that only it used.
 
-use std::collections::VecDeque;
+mod pool;
+#[cfg(test)]
+mod tests;
+mod work;
+
+use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use model::{Slot, Token};
-use protocol::{ChatId, StreamId};
+use model::{BlockId, Fingerprint, Token};
+use protocol::{BlockDigest, CacheScope, StreamId};
 
-use crate::stream::Stream;
+use self::pool::{BlockPool, State};
+pub use self::work::CacheWork;
 
-/// How long a chat's cache waits for its next turn, if nothing needs the room and it is not erased.
-const SHELF_LIFE: Duration = Duration::from_secs(300);
+/// How long a table is retained, if nothing needs its blocks and its stream is not erased.
+const RETENTION: Duration = Duration::from_secs(300);
 
-/// Hands out slots. A stream reserves all that it may need before it starts, so none is ever
-/// thrown out half-way. Room that no stream has reserved holds the shelf.
-pub(crate) struct KvCache {
-    capacity: usize,
-    /// The least room that a stream takes, on the shelf too. See [`model::Limits`].
-    slot_tokens: usize,
-    reserved: usize,
-    /// Oldest first.
-    shelf: VecDeque<Shelved>,
-    shelved_tokens: usize,
-    next_slot: u32,
-    released: Vec<Slot>,
+/// Names one admission of one stream. Later ones are greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct TableId(u64);
+
+/// A stream that asks for a table.
+#[derive(Clone, Copy)]
+pub(crate) struct Admission<'a> {
+    pub(crate) stream: StreamId,
+    pub(crate) scope: CacheScope,
+    /// Its prompt, and any reply so far.
+    pub(crate) text: &'a [Token],
+    /// The most tokens that it can come to hold.
+    pub(crate) reservation: usize,
 }
 
-/// The cache of a finished turn. Only the same chat may reuse it, so that no caller can learn from
-/// timing what another has asked.
-struct Shelved {
+/// Decides what each of the model's blocks holds.
+pub struct KvCache {
+    block_tokens: usize,
+    root: BlockDigest,
+    pool: BlockPool,
+    running: BTreeMap<TableId, Table>,
+    /// Least recently used first.
+    retained: VecDeque<Retained>,
+    admissions: u64,
+    ended: Vec<TableId>,
+}
+
+struct Table {
     stream: StreamId,
-    chat: ChatId,
-    slot: Slot,
-    text: Vec<Token>,
-    /// The room that it takes, which counts any drafts that were kept past the reply's end.
-    tokens: usize,
+    scope: CacheScope,
+    blocks: Vec<BlockId>,
+    /// One for each block whose tokens are all known, apart from the text's last.
+    digests: Vec<BlockDigest>,
+    /// This many leading blocks go by their digests in the pool. The rest are this table's alone.
+    named: usize,
+    /// The tokens that the model holds.
+    cached: usize,
+    /// The length of its text when it was admitted.
+    prompt_tokens: usize,
+}
+
+/// The computed blocks of a stream that has left.
+struct Retained {
+    stream: StreamId,
+    blocks: Vec<BlockId>,
+    /// Set while the last block is one that is not full.
+    tail: Option<Tail>,
     since: Instant,
 }
 
+/// A partly filled block cannot be shared, but the chat's next turn can take it over. That is all
+/// the reuse there is for a model whose one block is a whole context.
+struct Tail {
+    /// The digest of no tokens, in its place and scope.
+    key: BlockDigest,
+    tokens: Vec<Token>,
+    /// A text that shares fewer of them is another chat, which would destroy more than it gains.
+    least_shared: usize,
+}
+
 impl KvCache {
-    pub(crate) fn new(capacity: usize, slot_tokens: usize) -> Self {
-        let (shelf, released) = Default::default();
+    /// An empty cache of `cache_tokens`, for the model that has this fingerprint and size of block.
+    pub fn new(model: Fingerprint, block_tokens: usize, cache_tokens: usize) -> Self {
         Self {
-            capacity,
-            slot_tokens,
-            reserved: 0,
-            shelf,
-            shelved_tokens: 0,
-            next_slot: 0,
-            released,
+            block_tokens,
+            root: BlockDigest::root(model),
+            pool: BlockPool::new(cache_tokens / block_tokens),
+            running: BTreeMap::new(),
+            retained: VecDeque::new(),
+            admissions: 0,
+            ended: Vec::new(),
         }
     }
 
-    fn room(&self, stream: &Stream) -> usize {
-        stream.reservation().max(self.slot_tokens)
+    /// Whether a stream with this reservation would not fit even alone.
+    pub(crate) fn is_too_small(&self, reservation: usize) -> bool {
+        reservation.div_ceil(self.block_tokens) > self.pool.capacity()
     }
 
-    pub(crate) fn capacity(&self) -> usize {
-        self.capacity
-    }
-
-    /// Whether the stream would not fit even alone.
-    pub(crate) fn is_too_small(&self, stream: &Stream) -> bool {
-        self.room(stream) > self.capacity
-    }
-
-    /// Gives the stream a slot, with as much of its text as is still cached, if there is room.
-    pub(crate) fn admit(&mut self, stream: &mut Stream) -> bool {
-        if self.reserved + self.room(stream) > self.capacity {
-            return false;
+    /// Gives a stream its table, if there is room.
+    pub(crate) fn admit(&mut self, admission: Admission) -> Option<TableId> {
+        let Admission { stream, scope, text, reservation } = admission;
+        let (blocks, digests, prompt_tokens) = (Vec::new(), Vec::new(), text.len());
+        let mut table =
+            Table { stream, scope, blocks, digests, named: 0, cached: 0, prompt_tokens };
+        table.digest(text, self.root, self.block_tokens);
+        table.blocks = table.digests.iter().map_while(|digest| self.pool.find(digest)).collect();
+        let length = reservation.div_ceil(self.block_tokens);
+        if !self.pool.has_room(&table.blocks, length - table.blocks.len()) {
+            return None;
         }
-        self.reserved += self.room(stream);
-        let earlier = self.shelf.iter().rposition(|turn| turn.chat == stream.chat);
-        if let Some(turn) = earlier.and_then(|index| self.unshelve(index)) {
-            let shared = turn.text.iter().zip(&stream.text).take_while(|(old, new)| old == new);
-            stream.cached = shared.count().min(stream.text.len() - 1);
-            stream.slot = Some(turn.slot);
-        } else {
-            self.next_slot = self.next_slot.wrapping_add(1);
-            stream.slot = Some(Slot(self.next_slot));
+        table.blocks.iter().for_each(|&block| self.pool.acquire(block));
+        table.named = table.blocks.len();
+        self.admissions += 1;
+        let id = TableId(self.admissions);
+        self.take_over_tail(id, &mut table, text);
+        while table.blocks.len() < length {
+            table.blocks.push(self.allocate());
         }
-        while self.reserved + self.shelved_tokens > self.capacity {
-            self.drop_oldest();
+        for index in table.named..table.digests.len() {
+            self.pool.name(table.blocks[index], table.digests[index]);
         }
-        true
+        table.named = table.digests.len();
+        self.running.insert(id, table);
+        Some(id)
     }
 
-    /// Takes back the room of a stream that will not be continued here.
-    pub(crate) fn vacate(&mut self, stream: &Stream) {
-        if let Some(slot) = stream.slot {
-            self.reserved -= self.room(stream);
-            self.released.push(slot);
-        }
-    }
-
-    /// Takes back a finished stream's room, but keeps its cache until that room is needed.
-    pub(crate) fn shelve(&mut self, stream: Stream, kept_past_end: usize, now: Instant) {
-        let slot = stream.slot.expect("a stream that finished had a slot");
-        self.reserved -= self.room(&stream);
-        let tokens = (stream.cached + kept_past_end).max(self.slot_tokens);
-        let text = stream.text[..stream.cached].to_vec();
-        self.shelved_tokens += tokens;
-        let Stream { id, chat, .. } = stream;
-        self.shelf.push_back(Shelved { stream: id, chat, slot, text, tokens, since: now });
-    }
-
-    pub(crate) fn expire(&mut self, now: Instant) {
-        while self.shelf.front().is_some_and(|turn| now > turn.since + SHELF_LIFE) {
-            self.drop_oldest();
+    fn take_over_tail(&mut self, id: TableId, table: &mut Table, text: &[Token]) {
+        let start = table.named * self.block_tokens;
+        let key = table.tail_key(table.named, self.root);
+        let rest = &text[start..text.len() - 1];
+        let shared = |retained: &Retained| {
+            let tail = retained.tail.as_ref().filter(|tail| tail.key == key)?;
+            let shared = tail.tokens.iter().zip(rest).take_while(|(old, new)| old == new).count();
+            (shared >= tail.least_shared).then_some(shared)
+        };
+        let tails = self.retained.iter_mut().filter_map(|it| Some((shared(it)?, it)));
+        if let Some((shared, retained)) = tails.max_by_key(|&(shared, _)| shared) {
+            let block = retained.pop().expect("a tail is a block");
+            self.pool.acquire(block);
+            self.pool.drop_retained(block);
+            self.pool.set_state(block, State::Claimed(id));
+            table.blocks.push(block);
+            table.cached = start + shared;
         }
     }
 
-    pub(crate) fn forget(&mut self, is_erased: impl Fn(StreamId) -> bool) {
-        self.shelf.retain(|turn| {
-            let erased = is_erased(turn.stream);
-            if erased {
-                self.shelved_tokens -= turn.tokens;
-                self.released.push(turn.slot);
+    /// Evicts from the end of the least recently used table, so that a prefix outlasts what follows it.
+    fn allocate(&mut self) -> BlockId {
+        loop {
+            if let Some(block) = self.pool.allocate() {
+                return block;
             }
-            !erased
+            match self.retained.front_mut().expect("there is room").pop() {
+                Some(block) => self.pool.drop_retained(block),
+                None => _ = self.retained.pop_front(),
+            }
+        }
+    }
+
+    /// The position from which a stream's prefill goes on, past whatever other streams have computed
+    /// for it. `None` while one of them is computing its next block. Ask before planning each pass.
+    pub(crate) fn resume(&mut self, id: TableId) -> Option<usize> {
+        let table = self.running.get_mut(&id).expect("the stream is admitted");
+        for index in table.cached / self.block_tokens..table.named {
+            match self.pool.state(table.blocks[index]) {
+                State::Computed => table.cached = (index + 1) * self.block_tokens,
+                State::Claimed(writer) if writer != id => return None,
+                _ => self.pool.set_state(table.blocks[index], State::Claimed(id)),
+            }
+        }
+        Some(table.cached)
+    }
+
+    pub(crate) fn blocks(&self, id: TableId) -> &[BlockId] {
+        &self.running[&id].blocks
+    }
+
+    /// A pass has ended, and the model holds the first `cached` tokens of the stream's `text`.
+    pub(crate) fn grew(&mut self, id: TableId, text: &[Token], cached: usize) {
+        let table = self.running.get_mut(&id).expect("the stream is admitted");
+        let filled = table.cached / self.block_tokens..cached / self.block_tokens;
+        table.cached = cached;
+        table.digest(text, self.root, self.block_tokens);
+        for &block in &table.blocks[filled.clone()] {
+            self.pool.set_state(block, State::Computed);
+        }
+        while table.named < filled.end {
+            let (block, digest) = (&mut table.blocks[table.named], table.digests[table.named]);
+            match self.pool.find(&digest) {
+                None => self.pool.name(*block, digest),
+                // Another stream has the same text. One copy will do, once that one is computed.
+                Some(twin) if self.pool.state(twin) == State::Computed => {
+                    self.pool.acquire(twin);
+                    self.pool.release(std::mem::replace(block, twin));
+                }
+                Some(_) => break,
+            }
+            table.named += 1;
+        }
+    }
+
+    /// A stream has finished or left. What was computed for it is retained.
+    pub(crate) fn release(&mut self, id: TableId, text: &[Token], now: Instant) {
+        let table = self.running.remove(&id).expect("the stream is admitted");
+        let full = table.named.min(table.cached / self.block_tokens);
+        let start = full * self.block_tokens;
+        let has_tail =
+            full == table.named && (1..self.block_tokens).contains(&(table.cached - start));
+        let tail = has_tail.then(|| Tail {
+            key: table.tail_key(full, self.root),
+            tokens: text[start..table.cached].to_vec(),
+            least_shared: table.prompt_tokens.saturating_sub(start) / 2 + 1,
+        });
+        let blocks = table.blocks[..full + usize::from(has_tail)].to_vec();
+        blocks.iter().for_each(|&block| self.pool.retain(block));
+        for &block in table.blocks.iter().rev() {
+            if self.pool.state(block) == State::Claimed(id) {
+                self.pool.set_state(block, State::Unclaimed);
+            }
+            self.pool.release(block);
+        }
+        self.retained.push_back(Retained { stream: table.stream, blocks, tail, since: now });
+        self.ended.push(id);
+    }
+
+    /// Drops the retained tables that have expired, or whose streams have been erased.
+    pub fn erase(&mut self, is_erased: impl Fn(StreamId) -> bool, now: Instant) {
+        self.retained.retain(|retained| {
+            let is_gone = now > retained.since + RETENTION || is_erased(retained.stream);
+            if is_gone {
+                retained.blocks.iter().for_each(|&block| self.pool.drop_retained(block));
+            }
+            !is_gone
         });
     }
 
-    fn drop_oldest(&mut self) {
-        let turn = self.unshelve(0).expect("the shelf is not empty");
-        self.released.push(turn.slot);
+    /// What the model's thread must do before its next pass.
+    pub fn take_work(&mut self) -> CacheWork {
+        CacheWork { free: self.pool.take_freed(), ended: std::mem::take(&mut self.ended) }
     }
 
-    fn unshelve(&mut self, index: usize) -> Option<Shelved> {
-        self.shelf.remove(index).inspect(|turn| self.shelved_tokens -= turn.tokens)
+    /// The share of the blocks that running streams hold.
+    pub fn usage(&self) -> f64 {
+        self.pool.in_use() as f64 / self.pool.capacity() as f64
+    }
+}
+
+impl Table {
+    /// Extends the digests over `text`. Its last token is left out: a pass must compute that one, for
+    /// its logits, and so the block that it goes in cannot be a shared one.
+    fn digest(&mut self, text: &[Token], root: BlockDigest, block_tokens: usize) {
+        for tokens in text[..text.len() - 1].chunks_exact(block_tokens).skip(self.digests.len()) {
+            let scope = self.scope.of_block((self.digests.len() + 1) * block_tokens);
+            self.digests.push(self.digests.last().unwrap_or(&root).then(scope, tokens));
+        }
     }
 
-    /// The slots for the model to free before its next pass.
-    pub(crate) fn take_released(&mut self) -> Vec<Slot> {
-        std::mem::take(&mut self.released)
+    fn tail_key(&self, full_blocks: usize, root: BlockDigest) -> BlockDigest {
+        self.digests[..full_blocks].last().unwrap_or(&root).then(self.scope.id, &[])
     }
+}
 
-    pub(crate) fn usage(&self) -> f64 {
-        self.reserved as f64 / self.capacity as f64
+impl Retained {
+    fn pop(&mut self) -> Option<BlockId> {
+        self.tail = None;
+        self.blocks.pop()
     }
 }

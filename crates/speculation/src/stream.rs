@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use model::{Ending, Finish, Request, Slot, Token, Tokenizer};
+use model::{Ending, Finish, Request, Token, Tokenizer};
 use protocol::serving::DraftCounts;
-use protocol::{ChatId, Epoch, Pause, Position, Privacy, StreamId};
+use protocol::{CacheScope, ChatId, Epoch, Pause, Position, Privacy, StreamId};
 
 use crate::draft_tree::DraftTree;
+use crate::kv_cache::{Admission, TableId};
 use crate::peers::DraftJob;
 use crate::scheduler::slack::Slack;
 
@@ -20,6 +21,8 @@ pub struct Assignment {
     pub epoch: Epoch,
     /// The conversation that it is a turn of.
     pub chat: ChatId,
+    /// Whose KV blocks it may share.
+    pub cache_scope: CacheScope,
     /// Which peers may see it.
     pub privacy: Privacy,
     /// What fixes its text.
@@ -49,6 +52,7 @@ pub(crate) struct Stream {
     pub(crate) id: StreamId,
     epoch: Epoch,
     pub(crate) chat: ChatId,
+    cache_scope: CacheScope,
     pub(crate) privacy: Privacy,
     pub(crate) request: Arc<Request>,
     /// The prompt, then the reply so far.
@@ -59,7 +63,9 @@ pub(crate) struct Stream {
     /// See [`Pause::in_outage`].
     pub(crate) in_outage: bool,
     /// `None` while it waits for room in the cache.
-    pub(crate) slot: Option<Slot>,
+    pub(crate) table: Option<TableId>,
+    /// Its next block is being computed for another stream, or imported, so no pass may take it yet.
+    pub(crate) blocked: bool,
     /// How much of the text the model has read. Never all: the last token starts the next pass.
     pub(crate) cached: usize,
     pub(crate) drafts: DraftTree,
@@ -71,7 +77,8 @@ pub(crate) struct Stream {
 
 impl Stream {
     pub(crate) fn new(assignment: Assignment, tokenizer: Arc<dyn Tokenizer>, now: Instant) -> Self {
-        let Assignment { stream, epoch, chat, privacy, request, reply, pause } = assignment;
+        let Assignment { stream, epoch, chat, cache_scope, privacy, request, reply, pause } =
+            assignment;
         let mut ending = Ending::new(&request, tokenizer);
         for &token in &reply {
             assert!(ending.push(token).is_none(), "stream {stream} was handed over after its end");
@@ -80,13 +87,15 @@ impl Stream {
             id: stream,
             epoch,
             chat,
+            cache_scope,
             privacy,
             text: [request.prompt.as_slice(), &reply].concat(),
             request,
             ending,
             arrived: now.checked_sub(pause.length).unwrap_or(now),
             in_outage: pause.in_outage,
-            slot: None,
+            table: None,
+            blocked: false,
             cached: 0,
             drafts: DraftTree::default(),
             crew: Vec::new(),
@@ -103,6 +112,12 @@ impl Stream {
     /// The most cache that it can come to need.
     pub(crate) fn reservation(&self) -> usize {
         self.request.prompt.len() + self.request.max_tokens as usize
+    }
+
+    /// What the KV cache needs to know to admit it.
+    pub(crate) fn admission(&self) -> Admission<'_> {
+        let (scope, reservation) = (self.cache_scope, self.reservation());
+        Admission { stream: self.id, scope, text: &self.text, reservation }
     }
 
     /// How deep its drafts may go and stay within its reservation.

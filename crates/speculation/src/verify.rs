@@ -3,14 +3,16 @@
 use std::ops::AddAssign;
 use std::time::Duration;
 
-use model::{Model, Sampling, Segment, Slot, Token};
+use model::{Model, Sampling, Segment, Token};
 use protocol::StreamId;
+
+use crate::kv_cache::{CacheWork, TableId};
 
 /// The work of one pass.
 #[derive(Debug, Default)]
 pub struct Plan {
-    /// Caches to free first.
-    pub(crate) released: Vec<Slot>,
+    /// What the KV cache needs done first.
+    pub(crate) cache_work: CacheWork,
     pub(crate) batch: Vec<Segment>,
     /// One for each segment.
     pub(crate) parts: Vec<Part>,
@@ -22,6 +24,9 @@ pub struct Plan {
 #[derive(Debug)]
 pub(crate) struct Part {
     pub(crate) stream: StreamId,
+    pub(crate) table: TableId,
+    /// During prefill, the text before the segment, which may have been cached for another stream.
+    pub(crate) prefix: Vec<Token>,
     pub(crate) sampling: Sampling,
     /// How deep its drafts may go and stay within the cache that it reserved.
     pub(crate) room: usize,
@@ -90,7 +95,7 @@ impl Plan {
 
     /// Runs the pass, and verifies its drafts.
     pub fn run(self, model: &mut dyn Model) -> PassOutput {
-        self.released.iter().for_each(|&slot| model.release(slot));
+        self.cache_work.run(model);
         model.forward(&self.batch);
         let segments = self.batch.iter().zip(&self.parts).enumerate();
         let tokens =

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use draftmesh_speculation::{Assignment, Engine, Policy, ProbeTexts};
+use draftmesh_speculation::{Assignment, Engine, KvCache, Policy, ProbeTexts};
 use model::{Model, Request, Sampling, Token};
-use protocol::{ChatId, Epoch, Pause, Privacy, StreamId};
+use protocol::{CacheScope, ChatId, Epoch, Pause, Privacy, StreamId};
 use stand_in::{Target, Weights};
 
 const LONG_AGO: Duration = Duration::from_secs(10);
@@ -17,6 +17,7 @@ fn new(number: u64, prompt_tokens: usize) -> Assignment {
         stream: StreamId(number.into()),
         epoch: Epoch(0),
         chat: ChatId(number),
+        cache_scope: CacheScope::new(number.into()),
         privacy: Privacy::Open,
         request: Arc::new(Request { prompt, seed: 0, sampling, max_tokens: 8, stop: Vec::new() }),
         reply: Vec::new(),
@@ -32,7 +33,8 @@ fn moved(number: u64, prompt_tokens: usize, pause: Pause) -> Assignment {
 fn overtakes(late: Assignment, after: Duration, crowd: impl Fn(u64) -> Assignment) -> bool {
     let mut model = Target::new(Weights::built_in());
     let scripts = ProbeTexts::write(&mut model, 0);
-    let mut engine = Engine::new(Policy::default(), model.tokenizer(), 400_000, scripts);
+    let cache = KvCache::new(model.weights_fingerprint(), model.block_tokens(), 400_000);
+    let mut engine = Engine::new(Policy::default(), model.tokenizer(), cache, scripts);
     let (stream, earlier) = (late.stream, Instant::now() + LONG_AGO);
     let now = earlier + after;
     (1..200).for_each(|number| engine.take(crowd(number), earlier));
@@ -67,7 +69,8 @@ fn a_stream_that_is_moved_twice_keeps_its_place() {
 fn a_stream_that_is_larger_than_the_whole_cache_holds_up_no_other() {
     let mut model = Target::new(Weights::built_in());
     let scripts = ProbeTexts::write(&mut model, 0);
-    let mut engine = Engine::new(Policy::default(), model.tokenizer(), 400, scripts);
+    let cache = KvCache::new(model.weights_fingerprint(), model.block_tokens(), 400);
+    let mut engine = Engine::new(Policy::default(), model.tokenizer(), cache, scripts);
     let now = Instant::now();
     engine.take(moved(0, 500, Pause::default()), now);
     engine.take(moved(1, 200, Pause::default()), now + Duration::from_secs(1));

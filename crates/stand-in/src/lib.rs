@@ -4,6 +4,7 @@
 //! [`StandInDraft`] runs a blurred copy of them for a peer. Neither charges for its time: see
 //! [`Cost`](model::Cost).
 
+mod blocks;
 mod calibration;
 mod draft;
 mod merges;

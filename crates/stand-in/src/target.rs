@@ -1,11 +1,13 @@
 //! The stand-in that anchors run.
 
-use std::collections::BTreeMap;
+use std::iter;
 use std::sync::Arc;
 
+use model::{BlockId, DraftModel, Fingerprint, Logits, Model, NotABlock, Segment, Tokenizer};
+
 use crate::StandInDraft;
+use crate::blocks::{BLOCK_TOKENS, Blocks};
 use crate::weights::{Entry, Weights};
-use model::{DraftModel, Fingerprint, Logits, Model, Segment, Slot, Tokenizer};
 
 const CONTEXT_TOKENS: usize = 8192;
 
@@ -16,7 +18,7 @@ const OWN_AGREEMENT: f32 = 0.8;
 /// shows here rather than as wrong text from a real model.
 pub struct Target {
     weights: Arc<Weights>,
-    caches: BTreeMap<Slot, Vec<Entry>>,
+    blocks: Blocks,
     /// One for each segment of the last pass.
     trees: Vec<Tree>,
     logits: Logits,
@@ -24,7 +26,9 @@ pub struct Target {
 
 /// What a pass computed for one segment.
 struct Tree {
-    slot: Slot,
+    table: Vec<BlockId>,
+    /// The tokens in the table, without the drafts.
+    length: usize,
     /// The entry for the segment's last token, unless the segment needs no logits.
     root: Option<Entry>,
     /// Each draft node's parent and entry.
@@ -32,50 +36,61 @@ struct Tree {
 }
 
 impl Target {
-    /// A model with empty caches.
+    /// A model with an empty cache.
     pub fn new(weights: Arc<Weights>) -> Self {
-        Self { weights, caches: BTreeMap::new(), trees: Vec::new(), logits: Logits::new() }
+        Self { weights, blocks: Blocks::default(), trees: Vec::new(), logits: Logits::new() }
     }
 
     fn run(&mut self, segment: &Segment) -> Tree {
-        let cache = self.caches.entry(segment.slot).or_default();
-        assert!(!segment.tokens.is_empty(), "a segment has at least one token");
-        assert!(
-            segment.cached <= cache.len(),
-            "{:?} has {} tokens cached, not {}",
-            segment.slot,
-            cache.len(),
-            segment.cached
-        );
-        assert!(segment.cached + segment.tokens.len() <= CONTEXT_TOKENS, "the context overflows");
-        cache.truncate(segment.cached);
-        self.weights.extend(cache, &segment.tokens);
-
-        let root = cache[cache.len() - 1];
+        let mut root = self.blocks.attend(&segment.blocks, segment.cached, self.weights.start());
+        for (position, &token) in (segment.cached..).zip(&segment.tokens) {
+            let entry = self.weights.advance(root, token);
+            self.blocks.write(&segment.blocks, position, root, entry);
+            root = entry;
+        }
         let mut drafts: Vec<(_, Entry)> = Vec::with_capacity(segment.drafts.len());
         for node in &segment.drafts {
-            let before = node.parent.map_or(root, |parent| {
-                drafts.get(parent).expect("parents come before their children").1
-            });
+            let before = node.parent.map_or(root, |parent| drafts[parent].1);
             drafts.push((node.parent, self.weights.advance(before, node.token)));
         }
-        Tree { slot: segment.slot, root: segment.samples.then_some(root), drafts }
+        let (table, length) = (segment.blocks.clone(), segment.cached + segment.tokens.len());
+        Tree { table, length, root: segment.samples.then_some(root), drafts }
     }
 
     fn check(&self, batch: &[Segment]) {
-        let mut slots: Vec<Slot> = batch.iter().map(|segment| segment.slot).collect();
-        slots.sort_unstable();
-        assert!(slots.array_windows().all(|[a, b]| a != b), "two segments share a slot");
-
         let vocabulary_size = self.tokenizer().vocabulary_size();
+        let mut written = Vec::new();
         for segment in batch {
             let drafts = segment.drafts.iter().map(|node| &node.token);
+            assert!(!segment.tokens.is_empty(), "a segment has at least one token");
             assert!(
                 segment.tokens.iter().chain(drafts).all(|token| token.0 < vocabulary_size),
                 "a token is outside the vocabulary"
             );
+            let end = segment.cached + segment.tokens.len() + depth(segment);
+            assert!(end <= CONTEXT_TOKENS, "the context overflows");
+            let blocks =
+                segment.blocks.get(segment.cached / BLOCK_TOKENS..end.div_ceil(BLOCK_TOKENS));
+            written.extend(blocks.expect("the block table covers the segment"));
         }
+        written.sort_unstable();
+        let mut read = batch.iter().flat_map(|it| &it.blocks[..it.cached / BLOCK_TOKENS]);
+        assert!(
+            written.array_windows().all(|[a, b]: &[BlockId; 2]| a != b)
+                && read.all(|block| written.binary_search(block).is_err()),
+            "a segment writes a block that is shared"
+        );
     }
+}
+
+/// The length of a segment's longest path of drafts.
+fn depth(segment: &Segment) -> usize {
+    let mut depths: Vec<usize> = Vec::with_capacity(segment.drafts.len());
+    for node in &segment.drafts {
+        let above = node.parent.map_or(Some(&0), |parent| depths.get(parent));
+        depths.push(1 + above.expect("parents come before their children"));
+    }
+    depths.into_iter().max().unwrap_or(0)
 }
 
 impl Model for Target {
@@ -85,6 +100,10 @@ impl Model for Target {
 
     fn context_tokens(&self) -> usize {
         CONTEXT_TOKENS
+    }
+
+    fn block_tokens(&self) -> usize {
+        BLOCK_TOKENS
     }
 
     fn draft_model(&self) -> Box<dyn DraftModel> {
@@ -111,18 +130,26 @@ impl Model for Target {
 
     fn keep(&mut self, segment: usize, path: &[usize]) {
         let tree = &mut self.trees[segment];
-        let mut previous = None;
-        for &node in path {
+        let mut before = tree.root.take().expect("keep is called once, for a segment that samples");
+        let parents = iter::once(None).chain(path.iter().copied().map(Some));
+        for ((position, &node), previous) in (tree.length..).zip(path).zip(parents) {
             let (parent, entry) = tree.drafts[node];
             assert_eq!(parent, previous, "a path leads from the root, parent to child");
-            self.caches.get_mut(&tree.slot).expect("the slot was not released").push(entry);
-            previous = Some(node);
+            self.blocks.write(&tree.table, position, before, entry);
+            before = entry;
         }
-        tree.root = None;
         tree.drafts.clear();
     }
 
-    fn release(&mut self, slot: Slot) {
-        self.caches.remove(&slot);
+    fn free(&mut self, block: BlockId) {
+        self.blocks.free(block);
+    }
+
+    fn export(&mut self, block: BlockId) -> Vec<u8> {
+        self.blocks.export(block)
+    }
+
+    fn import(&mut self, block: BlockId, bytes: &[u8]) -> Result<(), NotABlock> {
+        self.blocks.import(block, bytes)
     }
 }

@@ -50,6 +50,23 @@ pub(crate) struct Entry {
     reply_tokens: u32,
 }
 
+impl Entry {
+    pub(crate) const BYTES: usize = 20;
+
+    pub(crate) fn encode(&self, bytes: &mut Vec<u8>) {
+        let Self { digest, recent: [first, second], reply_tokens } = *self;
+        let words = [digest as u32, (digest >> 32) as u32, first.0, second.0, reply_tokens];
+        bytes.extend(words.map(u32::to_le_bytes).as_flattened());
+    }
+
+    pub(crate) fn decode(bytes: &[u8; Self::BYTES]) -> Self {
+        let [low, high, first, second, reply_tokens] =
+            std::array::from_fn(|word| u32::from_le_bytes(bytes.as_chunks().0[word]));
+        let digest = u64::from(low) | u64::from(high) << 32;
+        Self { digest, recent: [Token(first), Token(second)], reply_tokens }
+    }
+}
+
 impl Weights {
     /// Learnt, once in a process, from the library-help corpus.
     pub fn built_in() -> Arc<Self> {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use draftmesh_stand_in::{Target, Weights};
 use model::{
-    Chat, DraftNode, Finish, Logits, Message, Model, Reply, Request, Role, Segment, Slot, Token,
+    BlockId, Chat, DraftNode, Finish, Logits, Message, Model, Reply, Request, Role, Segment, Token,
     fingerprint, generate,
 };
 use proptest::prelude::*;
@@ -14,8 +14,9 @@ fn target() -> Target {
     Target::new(Weights::built_in())
 }
 
-fn segment(slot: u32, cached: usize, tokens: &[Token]) -> Segment {
-    Segment { slot: Slot(slot), cached, tokens: tokens.to_vec(), drafts: vec![], samples: true }
+fn segment(table: u32, cached: usize, tokens: &[Token]) -> Segment {
+    let blocks = model::block_table(&target(), table as usize, 512);
+    Segment { blocks, cached, tokens: tokens.to_vec(), drafts: vec![], samples: true }
 }
 
 /// From a fresh model that reads the text in one piece.
@@ -85,26 +86,26 @@ proptest! {
         let mut texts = vec![Vec::new(); 4];
         for pass in passes {
             let mut batch = Vec::new();
-            for (&slot, next) in &pass {
-                let text = &mut texts[slot as usize];
+            for (&table, next) in &pass {
+                let text = &mut texts[table as usize];
                 text.truncate(text.len().saturating_sub(next.rewind));
                 let drafts = next.drafts.clone();
-                batch.push(Segment { drafts, ..segment(slot, text.len(), &next.tokens) });
+                batch.push(Segment { drafts, ..segment(table, text.len(), &next.tokens) });
                 text.extend(&next.tokens);
             }
             target.forward(&batch);
 
-            for (segment, (&slot, Move { drafts, kept, .. })) in pass.iter().enumerate() {
+            for (segment, (&table, Move { drafts, kept, .. })) in pass.iter().enumerate() {
                 let text_to = |last| -> Vec<Token> {
                     let drafted = path_to(drafts, last).into_iter().map(|at| drafts[at].token);
-                    texts[slot as usize].iter().copied().chain(drafted).collect()
+                    texts[table as usize].iter().copied().chain(drafted).collect()
                 };
                 for after in (0..drafts.len()).map(Some).chain([None]) {
                     prop_assert_eq!(target.logits(segment, after), &logits_after(&text_to(after)));
                 }
                 let last_kept = kept.index(drafts.len() + 1).checked_sub(1);
                 target.keep(segment, &path_to(drafts, last_kept));
-                texts[slot as usize] = text_to(last_kept);
+                texts[table as usize] = text_to(last_kept);
             }
         }
     }
@@ -132,18 +133,47 @@ proptest! {
 }
 
 #[test]
-#[should_panic(expected = "has 0 tokens cached, not 1")]
-fn a_released_cache_cannot_be_read() {
+#[should_panic(expected = "lacks the 1 tokens cached")]
+fn a_freed_block_cannot_be_read() {
     let mut target = target();
     target.forward(&[segment(0, 0, &[Token(1)])]);
-    target.release(Slot(0));
+    target.free(BlockId(0));
     target.forward(&[segment(0, 1, &[Token(1)])]);
 }
 
 #[test]
-#[should_panic(expected = "share a slot")]
-fn two_segments_cannot_share_a_cache() {
-    target().forward(&[3, 1, 3].map(|slot| segment(slot, 0, &[Token(1)])));
+#[should_panic(expected = "writes a block that is shared")]
+fn two_segments_cannot_write_one_block() {
+    target().forward(&[3, 1, 3].map(|table| segment(table, 0, &[Token(1)])));
+}
+
+/// Imports the first two blocks of one table into another, once `tamper` has had them, and goes on.
+fn after_import(tamper: fn(&mut [Vec<u8>; 2])) -> Logits {
+    let mut target = target();
+    target.forward(&[segment(0, 0, &[Token(1); 32])]);
+    let mut copies = [0, 1].map(|block| target.export(BlockId(block)));
+    tamper(&mut copies);
+    let next = segment(1, 32, &[Token(1)]);
+    next.blocks.iter().zip(copies).for_each(|(&block, copy)| target.import(block, &copy).unwrap());
+    target.forward(&[next]);
+    target.logits(0, None).clone()
+}
+
+#[test]
+fn imported_blocks_give_the_logits_of_computed_ones() {
+    assert_eq!(after_import(|_| {}), logits_after(&[Token(1); 33]));
+}
+
+#[test]
+#[should_panic(expected = "damaged bytes")]
+fn a_pass_cannot_attend_to_a_damaged_block() {
+    after_import(|copies| copies[0][50] ^= 1);
+}
+
+#[test]
+#[should_panic(expected = "after another prefix")]
+fn a_pass_cannot_attend_to_a_misplaced_block() {
+    after_import(|copies| copies.swap(0, 1));
 }
 
 #[test]

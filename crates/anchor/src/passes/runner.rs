@@ -5,8 +5,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use futures::future::Either;
-use model::{Cost, Model, Slot};
-use speculation::{PassOutput, Plan, SelfDrafter};
+use model::{Cost, Model};
+use speculation::{CacheWork, PassOutput, Plan, SelfDrafter};
 use tokio::sync::oneshot;
 
 const STAY_AWAKE: Duration = Duration::from_millis(5);
@@ -47,11 +47,9 @@ impl Models {
         (output, Time { pass, self_draft })
     }
 
-    fn free(&mut self, slots: Vec<Slot>) {
-        for slot in slots {
-            self.target.release(slot);
-            self.own.iter_mut().for_each(|own| own.release(slot));
-        }
+    fn free(&mut self, work: CacheWork) {
+        work.run(&mut *self.target);
+        self.own.iter_mut().for_each(|own| own.release(&work));
     }
 
     /// Does a pass's work, takes at least as long as it should, and says how long that was.
@@ -71,7 +69,7 @@ impl Models {
 /// What the model's thread is asked to do.
 pub(super) enum Work {
     Pass(Plan, oneshot::Sender<(PassOutput, Time)>),
-    Free(Vec<Slot>),
+    Free(CacheWork),
 }
 
 /// The next plan is usually a moment away, and a thread that sleeps may be slow to get its core back.
@@ -102,7 +100,7 @@ impl Runner {
                 match work {
                     // No one waits for the last pass of an anchor that is stopping.
                     Work::Pass(plan, reply) => _ = reply.send(models.run_and_pay(plan, pacing)),
-                    Work::Free(slots) => models.free(slots),
+                    Work::Free(work) => models.free(work),
                 }
             }
         };
@@ -111,11 +109,11 @@ impl Runner {
     }
 
     /// Frees caches with no pass, so that an idle anchor keeps no text that it has let go.
-    pub(super) fn free(&mut self, slots: Vec<Slot>) {
+    pub(super) fn free(&mut self, work: CacheWork) {
         match self {
-            _ if slots.is_empty() => {}
-            Self::Thread(orders) => orders.send(Work::Free(slots)).expect("the model has failed"),
-            Self::Inline(models) => models.free(slots),
+            _ if work.is_empty() => {}
+            Self::Thread(orders) => orders.send(Work::Free(work)).expect("the model has failed"),
+            Self::Inline(models) => models.free(work),
         }
     }
 

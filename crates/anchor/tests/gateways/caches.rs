@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use model::{DraftModel, Fingerprint, Logits, Model, Segment, Slot, Tokenizer};
+use model::{BlockId, DraftModel, Fingerprint, Logits, Model, Segment, Tokenizer};
 use protocol::StreamId;
 use protocol::serving::{Errand, FromGateway};
 use stand_in::{Target, Weights};
@@ -15,9 +15,9 @@ use crate::cluster::{Cluster, RETENTION, opening};
 /// In simulated time.
 const PROMPTLY: Duration = Duration::from_millis(500);
 
-/// The slots that hold text, and on which anchor.
+/// The blocks that hold text, and on which anchor.
 #[derive(Clone, Default)]
-pub(crate) struct Caches(Arc<Mutex<BTreeSet<(u32, Slot)>>>);
+pub(crate) struct Caches(Arc<Mutex<BTreeSet<(u32, BlockId)>>>);
 
 impl Caches {
     pub(crate) fn model(&self, anchor: u32) -> Box<dyn Model> {
@@ -37,14 +37,14 @@ struct Watched {
 
 impl Model for Watched {
     fn forward(&mut self, batch: &[Segment]) {
-        let slots = batch.iter().map(|segment| (self.anchor, segment.slot));
-        self.caches.0.lock().unwrap().extend(slots);
+        let blocks = batch.iter().flat_map(|it| &it.blocks).map(|&block| (self.anchor, block));
+        self.caches.0.lock().unwrap().extend(blocks);
         self.model.forward(batch);
     }
 
-    fn release(&mut self, slot: Slot) {
-        self.caches.0.lock().unwrap().remove(&(self.anchor, slot));
-        self.model.release(slot);
+    fn free(&mut self, block: BlockId) {
+        self.caches.0.lock().unwrap().remove(&(self.anchor, block));
+        self.model.free(block);
     }
 
     fn tokenizer(&self) -> Arc<dyn Tokenizer> {
@@ -53,6 +53,10 @@ impl Model for Watched {
 
     fn context_tokens(&self) -> usize {
         self.model.context_tokens()
+    }
+
+    fn block_tokens(&self) -> usize {
+        self.model.block_tokens()
     }
 
     fn weights_fingerprint(&self) -> Fingerprint {
@@ -81,7 +85,7 @@ fn an_erased_stream_leaves_the_cache_promptly_whether_or_not_it_had_finished() {
             gateway.open(opening(stream)).await.unwrap();
             gateway.follow(stream).await;
             gateway.until(|gateway| gateway.replies[&stream].tokens.len() >= tokens).await;
-            assert_eq!(caches.held(), 1);
+            assert!(caches.held() > 0);
             let (stream, errand) = (StreamId(stream), Errand::Erase);
             gateway.send(FromGateway::Unfollow(stream)).await;
             gateway.send(FromGateway::Errand { ticket: 0, stream, errand }).await;
@@ -101,7 +105,7 @@ fn a_finished_stream_waits_in_the_cache_for_its_next_turn_but_not_beyond_the_ret
         gateway.follow(1).await;
         gateway.until_all_end().await;
         sleep(RETENTION - PROMPTLY).await;
-        assert_eq!(caches.held(), 1);
+        assert!(caches.held() > 0);
         sleep(2 * PROMPTLY).await;
         assert_eq!(caches.held(), 0);
     });

@@ -73,7 +73,7 @@ impl Engine {
     }
 
     pub(super) fn dispatch_to(&mut self, chosen: impl Fn(&Stream) -> bool, now: Instant) {
-        let is_open = |stream: &&mut Stream| !stream.is_private() && stream.slot.is_some();
+        let is_open = |stream: &&mut Stream| !stream.is_private() && stream.table.is_some();
         let open = self.streams.values_mut().filter(is_open).collect();
         let crew_size = Matching::new(&mut self.pool, self.planner.usual_pass(), now)
             .assign(open, &self.policy);

@@ -52,7 +52,7 @@ impl Scheduler {
     /// Whether drafts would lose time, however good the streams' peers. Drafting would then only
     /// warm their desks.
     pub(crate) fn is_saturated<'a>(&self, streams: impl Iterator<Item = &'a Stream>) -> bool {
-        let mut running = streams.filter(|stream| stream.slot.is_some());
+        let mut running = streams.filter(|stream| stream.table.is_some());
         self.cost.token_seconds().is_some() && self.layout.is_saturated(&mut running, &self.cost)
     }
 
@@ -77,7 +77,7 @@ impl Scheduler {
         policy: &Policy,
         now: Instant,
     ) -> Plan {
-        let admitted = streams.filter(|stream| stream.slot.is_some());
+        let admitted = streams.filter(|stream| stream.table.is_some() && !stream.blocked);
         let (decoders, readers): (Vec<_>, Vec<_>) =
             admitted.partition(|stream| stream.is_decoding());
         let mut plan = Plan::default();
@@ -157,11 +157,17 @@ fn weight(stream: &Stream, policy: &Policy) -> f32 {
 fn add_segment(plan: &mut Plan, stream: &Stream, tokens: usize) {
     plan.parts.push(Part {
         stream: stream.id,
+        table: stream.table.expect("only admitted streams are planned"),
+        prefix: if stream.is_decoding() {
+            Vec::new()
+        } else {
+            stream.text[..stream.cached].to_vec()
+        },
         sampling: stream.request.sampling,
         room: stream.room_for_drafts(),
     });
     plan.batch.push(Segment {
-        slot: stream.slot.expect("only admitted streams are planned"),
+        blocks: Vec::new(), // The engine fills these in.
         cached: stream.cached,
         tokens: stream.unread()[..tokens].to_vec(),
         drafts: Vec::new(),

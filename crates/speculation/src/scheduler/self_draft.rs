@@ -5,9 +5,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use model::{Cost, DraftModel, DraftNode, DraftToken, Model, Sampling, Segment, Slot, Token};
+use model::{Cost, DraftModel, DraftNode, DraftToken, Model, Segment, Token};
 
-use super::{PassOutput, Plan};
+use super::{Part, PassOutput, Plan};
+use crate::kv_cache::{CacheWork, TableId};
 
 /// What a pass of the draft model costs, as a share of the same pass of the target.
 const SHARE_OF_COST: f64 = 0.15;
@@ -15,10 +16,10 @@ const SHARE_OF_COST: f64 = 0.15;
 const AGREEMENT: f64 = 0.8;
 const MAX_DEPTH: usize = 12;
 
-/// A draft model beside the target, with a cache for each of the target's slots.
+/// A draft model beside the target, with a cache for each of the target's block tables.
 pub struct SelfDrafter {
     cost: Cost,
-    drafters: BTreeMap<Slot, Box<dyn DraftModel>>,
+    drafters: BTreeMap<TableId, Box<dyn DraftModel>>,
     /// Tokens a millisecond, as the last plan expected. Time spent on a guess must beat this.
     rate: f64,
 }
@@ -37,20 +38,21 @@ impl SelfDrafter {
         Self { cost, drafters: BTreeMap::new(), rate: 0.0 }
     }
 
-    /// Frees the draft model's cache for a slot.
-    pub fn release(&mut self, slot: Slot) {
-        self.drafters.remove(&slot);
+    /// Frees the draft model's caches for the streams that have left.
+    pub fn release(&mut self, work: &CacheWork) {
+        work.ended.iter().for_each(|table| _ = self.drafters.remove(table));
     }
 
     /// Adds guesses to the streams that no peer has drafted for, as deep as they pay, and returns
     /// what the draft model's passes cost.
     pub fn draft(&mut self, plan: &mut Plan, model: &dyn Model) -> Duration {
-        plan.released.iter().for_each(|&slot| self.release(slot));
-        for Segment { slot, cached, tokens, .. } in &plan.batch {
-            self.drafters
-                .entry(*slot)
-                .or_insert_with(|| model.draft_model())
-                .prefill(*cached, tokens);
+        self.release(&plan.cache_work);
+        for (segment, part) in plan.batch.iter().zip(&plan.parts) {
+            let drafter = self.drafters.entry(part.table).or_insert_with(|| model.draft_model());
+            if !part.prefix.is_empty() {
+                drafter.prefill(0, &part.prefix);
+            }
+            drafter.prefill(segment.cached, &segment.tokens);
         }
         let decoders = plan.batch.iter().filter(|segment| segment.samples).count();
         let context = plan.context_tokens();
@@ -68,8 +70,7 @@ impl SelfDrafter {
         for _ in 0..MAX_DEPTH {
             tips.retain_mut(|tip| {
                 let (segment, part) = (&mut plan.batch[tip.segment], &plan.parts[tip.segment]);
-                tip.path.len() < part.room
-                    && self.extend(tip, segment, &part.sampling, &mut expected)
+                tip.path.len() < part.room && self.extend(tip, segment, part, &mut expected)
             });
             let next_pass = self
                 .cost
@@ -95,11 +96,11 @@ impl SelfDrafter {
         &mut self,
         tip: &mut Tip,
         segment: &mut Segment,
-        sampling: &Sampling,
+        part: &Part,
         expected: &mut f64,
     ) -> bool {
-        let drafter = self.drafters.get_mut(&segment.slot).expect("every segment was prefilled");
-        let guesses = drafter.draft(std::slice::from_ref(&tip.path), sampling).swap_remove(0);
+        let drafter = self.drafters.get_mut(&part.table).expect("every segment was prefilled");
+        let guesses = drafter.draft(std::slice::from_ref(&tip.path), &part.sampling).swap_remove(0);
         let (parent, above, first) = (tip.branch, tip.chance, segment.drafts.len());
         let bar = self.rate * self.cost.token_ms;
         let chance = |guess: &DraftToken| above * f64::from(guess.confidence);
@@ -117,9 +118,10 @@ impl SelfDrafter {
 
     /// Brings the draft model's caches up to the target's.
     pub fn follow(&mut self, output: &PassOutput) {
-        for (segment, tokens) in output.plan.batch.iter().zip(&output.tokens) {
+        let segments = output.plan.batch.iter().zip(&output.plan.parts);
+        for ((segment, part), tokens) in segments.zip(&output.tokens) {
             if let (Some(drafter), Some((_, accepted))) =
-                (self.drafters.get_mut(&segment.slot), tokens.split_last())
+                (self.drafters.get_mut(&part.table), tokens.split_last())
             {
                 drafter.prefill(segment.cached + segment.tokens.len(), accepted);
             }

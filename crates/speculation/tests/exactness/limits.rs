@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Mutex;
 
-use model::{DraftModel, Fingerprint, Limits, Logits, Segment, Slot, Tokenizer};
+use model::{BlockId, DraftModel, Fingerprint, Limits, Logits, Segment, Tokenizer};
 
 use super::*;
 
@@ -13,17 +13,24 @@ const SLOT_TOKENS: usize = 1024;
 struct Strict {
     inner: Target,
     slots: usize,
-    held: BTreeSet<Slot>,
+    held: BTreeSet<BlockId>,
     depths: Arc<Mutex<Vec<usize>>>,
+}
+
+impl Strict {
+    /// The stand-in's blocks for one of ours.
+    fn pages(&self, block: BlockId) -> Vec<BlockId> {
+        model::block_table(&self.inner, block.0 as usize, SLOT_TOKENS)
+    }
 }
 
 impl Model for Strict {
     fn limits(&self) -> Limits {
-        Limits { slot_tokens: SLOT_TOKENS, even_chains: true }
+        Limits { even_chains: true }
     }
 
     fn forward(&mut self, batch: &[Segment]) {
-        self.held.extend(batch.iter().map(|segment| segment.slot));
+        self.held.extend(batch.iter().map(|segment| segment.blocks[0]));
         assert!(self.held.len() <= self.slots, "too many slots are in use");
         let depth = batch.iter().map(|segment| segment.drafts.len()).max().unwrap();
         for Segment { drafts, .. } in batch.iter().filter(|it| !it.drafts.is_empty()) {
@@ -31,12 +38,13 @@ impl Model for Strict {
             assert!(drafts.iter().enumerate().all(|(at, it)| it.parent == at.checked_sub(1)));
         }
         self.depths.lock().unwrap().push(depth);
-        self.inner.forward(batch);
+        let paged = |it: &Segment| Segment { blocks: self.pages(it.blocks[0]), ..it.clone() };
+        self.inner.forward(&batch.iter().map(paged).collect::<Vec<_>>());
     }
 
-    fn release(&mut self, slot: Slot) {
-        self.held.remove(&slot);
-        self.inner.release(slot);
+    fn free(&mut self, block: BlockId) {
+        self.held.remove(&block);
+        self.pages(block).into_iter().for_each(|page| self.inner.free(page));
     }
 
     fn tokenizer(&self) -> Arc<dyn Tokenizer> {
@@ -44,6 +52,10 @@ impl Model for Strict {
     }
 
     fn context_tokens(&self) -> usize {
+        SLOT_TOKENS
+    }
+
+    fn block_tokens(&self) -> usize {
         SLOT_TOKENS
     }
 
@@ -108,7 +120,7 @@ fn share(depths: &[usize], wanted: impl Fn(usize) -> bool) -> f64 {
 }
 
 #[test]
-fn streams_and_shelved_chats_keep_within_the_slots() {
+fn streams_and_retained_chats_keep_within_the_slots() {
     let depths = depths(12, 3, 0.2, |tokens| 200 + 4 * tokens);
     assert!(share(&depths, |depth| depth > 0) > 0.2, "{depths:?}");
 }

@@ -8,13 +8,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use draftmesh_speculation::{Assignment, Engine, PeerId, Plan, Policy, ProbeTexts, TokenCounts};
+use draftmesh_speculation::{
+    Assignment, Engine, KvCache, PeerId, Plan, Policy, ProbeTexts, TokenCounts,
+};
 use model::{Chat, Cost, DraftToken, Message, Model, Request, Role, Sampling, Token};
 use proptest::prelude::*;
 use proptest::strategy::ValueTree;
 use proptest::test_runner::{RngAlgorithm, TestRng};
 use protocol::drafting::{Draft, Job, Step};
-use protocol::{ChatId, Epoch, JobId, Pause, Position, Privacy, StreamId};
+use protocol::{CacheScope, ChatId, Epoch, JobId, Pause, Position, Privacy, StreamId};
 use stand_in::{Target, Weights};
 
 /// A peer that knows every answer, so that it is trusted and its lies reach the passes.
@@ -76,8 +78,9 @@ impl Anchor {
 
     fn of(mut model: Box<dyn Model>, policy: Policy, cache_tokens: usize, peers: u64) -> Self {
         let scripts = ProbeTexts::write(&mut *model, 0);
+        let cache = KvCache::new(model.weights_fingerprint(), model.block_tokens(), cache_tokens);
         let mut engine =
-            Engine::new(policy, model.tokenizer(), cache_tokens, scripts).within(model.limits());
+            Engine::new(policy, model.tokenizer(), cache, scripts).within(model.limits());
         let cost = Cost::named("reference").unwrap();
         let price = Box::new(move |plan: &Plan| cost.pass(plan.tokens(), plan.context_tokens()));
         let now = Instant::now();
@@ -136,6 +139,7 @@ fn serve(
                     stream: StreamId(index as u128),
                     epoch: Epoch(0),
                     chat: ChatId(index as u64 % 2),
+                    cache_scope: CacheScope::new(index as u128 % 2),
                     privacy: anchor.privacies[index % anchor.privacies.len()],
                     request: Arc::new(requests[index].clone()),
                     reply: replies[index].clone(),

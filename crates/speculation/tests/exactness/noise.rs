@@ -57,6 +57,7 @@ impl Rehearsal {
             stream: StreamId(self.streams_begun.into()),
             epoch: Epoch(0),
             chat: ChatId(self.streams_begun.into()),
+            cache_scope: CacheScope::default(),
             privacy: Privacy::Open,
             request: Arc::new(request(self.streams_begun.into(), self.reply_tokens)),
             reply: Vec::new(),

@@ -1,0 +1,125 @@
+//! The blocks themselves: how many tables hold each, and which go by a digest.
+
+use std::collections::HashMap;
+
+use model::BlockId;
+use protocol::BlockDigest;
+
+use super::TableId;
+
+/// How far a block is from being of use to other streams.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum State {
+    #[default]
+    Unclaimed,
+    /// This table's stream will compute it, and any other that shares it waits.
+    Claimed(TableId),
+    /// It is full, and will not be written again.
+    Computed,
+}
+
+#[derive(Default)]
+struct Block {
+    running_holders: u32,
+    retained_holders: u32,
+    digest: Option<BlockDigest>,
+    state: State,
+}
+
+pub(super) struct BlockPool {
+    capacity: usize,
+    blocks: Vec<Block>,
+    by_digest: HashMap<BlockDigest, BlockId>,
+    free: Vec<BlockId>,
+    /// Those that the model has yet to erase.
+    freed: Vec<BlockId>,
+    /// How many a running stream holds. All others are free or can be evicted.
+    in_use: usize,
+}
+
+impl BlockPool {
+    pub(super) fn new(capacity: usize) -> Self {
+        let (blocks, by_digest, free, freed) = Default::default();
+        Self { capacity, blocks, by_digest, free, freed, in_use: 0 }
+    }
+
+    pub(super) fn capacity(&self) -> usize {
+        self.capacity
+    }
+
+    pub(super) fn in_use(&self) -> usize {
+        self.in_use
+    }
+
+    /// Whether a stream can have these blocks and `fresh` more, if everything retained is evicted.
+    pub(super) fn has_room(&self, shared: &[BlockId], fresh: usize) -> bool {
+        let idle = shared.iter().filter(|id| self.blocks[id.0 as usize].running_holders == 0);
+        self.in_use + idle.count() + fresh <= self.capacity
+    }
+
+    /// An empty block for a running stream, unless all are held.
+    pub(super) fn allocate(&mut self) -> Option<BlockId> {
+        if self.free.is_empty() && self.blocks.len() < self.capacity {
+            self.free.push(BlockId(self.blocks.len() as u32));
+            self.blocks.push(Block::default());
+        }
+        self.free.pop().inspect(|&id| self.acquire(id))
+    }
+
+    pub(super) fn find(&self, digest: &BlockDigest) -> Option<BlockId> {
+        self.by_digest.get(digest).copied()
+    }
+
+    pub(super) fn name(&mut self, id: BlockId, digest: BlockDigest) {
+        self.block(id).digest = Some(digest);
+        let earlier = self.by_digest.insert(digest, id);
+        assert!(earlier.is_none(), "a block outlived the one before it");
+    }
+
+    pub(super) fn state(&self, id: BlockId) -> State {
+        self.blocks[id.0 as usize].state
+    }
+
+    pub(super) fn set_state(&mut self, id: BlockId, state: State) {
+        self.block(id).state = state;
+    }
+
+    pub(super) fn acquire(&mut self, id: BlockId) {
+        self.in_use += usize::from(self.block(id).running_holders == 0);
+        self.block(id).running_holders += 1;
+    }
+
+    pub(super) fn release(&mut self, id: BlockId) {
+        self.block(id).running_holders -= 1;
+        self.in_use -= usize::from(self.block(id).running_holders == 0);
+        self.free_if_unheld(id);
+    }
+
+    pub(super) fn retain(&mut self, id: BlockId) {
+        self.block(id).retained_holders += 1;
+    }
+
+    pub(super) fn drop_retained(&mut self, id: BlockId) {
+        self.block(id).retained_holders -= 1;
+        self.free_if_unheld(id);
+    }
+
+    fn free_if_unheld(&mut self, id: BlockId) {
+        let block = self.block(id);
+        if block.running_holders == 0 && block.retained_holders == 0 {
+            if let Some(digest) = std::mem::take(block).digest {
+                self.by_digest.remove(&digest);
+            }
+            self.free.push(id);
+            self.freed.push(id);
+        }
+    }
+
+    pub(super) fn take_freed(&mut self) -> Vec<BlockId> {
+        std::mem::take(&mut self.freed)
+    }
+
+    fn block(&mut self, id: BlockId) -> &mut Block {
+        &mut self.blocks[id.0 as usize]
+    }
+}

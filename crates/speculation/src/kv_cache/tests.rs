@@ -1,0 +1,186 @@
+//! The cache in front of the stand-in, which panics at a block that is stale, misplaced or shared
+//! while it is written.
+
+use model::{Model, Segment};
+use proptest::prelude::*;
+use stand_in::{Target, Weights};
+
+use super::*;
+
+const BLOCK: usize = 16;
+const REPLY: usize = 40;
+
+pub(super) struct Rig {
+    pub(super) cache: KvCache,
+    pub(super) model: Target,
+    pub(super) streams: BTreeMap<u128, (TableId, Vec<Token>)>,
+    pub(super) computed: usize,
+    pub(super) now: Instant,
+}
+
+/// Each part is a token and how many times it stands.
+pub(super) fn text(parts: &[(u32, usize)]) -> Vec<Token> {
+    parts.iter().flat_map(|&(token, count)| vec![Token(token); count]).collect()
+}
+
+impl Rig {
+    pub(super) fn new(blocks: usize) -> Self {
+        let (model, now) = (Target::new(Weights::built_in()), Instant::now());
+        let cache = KvCache::new(model.weights_fingerprint(), BLOCK, blocks * BLOCK);
+        Self { cache, model, streams: BTreeMap::new(), computed: 0, now }
+    }
+
+    pub(super) fn admit(&mut self, stream: u128, scope: CacheScope, text: Vec<Token>) -> bool {
+        let reservation = text.len() + REPLY;
+        let admission = Admission { stream: StreamId(stream), scope, text: &text, reservation };
+        let table = self.cache.admit(admission);
+        table.map(|table| self.streams.insert(stream, (table, text))).is_some()
+    }
+
+    /// One pass, in which each stream that can computes up to `chunk` tokens. Replies are all zeros.
+    pub(super) fn pass(&mut self, chunk: usize) {
+        let mut batch = Vec::new();
+        let mut members = Vec::new();
+        for (table, text) in self.streams.values_mut() {
+            let blocks = self.cache.blocks(*table).to_vec();
+            let has_room = text.len() < blocks.len() * BLOCK;
+            if let Some(cached) = self.cache.resume(*table).filter(|_| has_room) {
+                let tokens = text[cached..].iter().copied().take(chunk).collect();
+                batch.push(Segment { blocks, cached, tokens, drafts: Vec::new(), samples: true });
+                members.push((*table, text));
+            }
+        }
+        self.cache.take_work().run(&mut self.model);
+        self.model.forward(&batch);
+        let mut oracle = Target::new(Weights::built_in());
+        for (index, (segment, (table, text))) in batch.iter().zip(members).enumerate() {
+            let end = segment.cached + segment.tokens.len();
+            let (blocks, tokens) = (model::block_table(&oracle, 0, end), text[..end].to_vec());
+            oracle.forward(&[Segment { blocks, cached: 0, tokens, ..segment.clone() }]);
+            assert_eq!(self.model.logits(index, None), oracle.logits(0, None));
+            self.computed += segment.tokens.len();
+            text.resize(text.len().max(end + 1), Token(0));
+            self.cache.grew(table, text, end);
+        }
+    }
+
+    pub(super) fn release(&mut self, stream: u128) {
+        if let Some((table, text)) = self.streams.remove(&stream) {
+            self.cache.release(table, &text, self.now);
+        }
+    }
+
+    /// Runs a stream to its first token, and says how many tokens that took.
+    fn prefill(&mut self, stream: u128, scope: CacheScope, text: Vec<Token>) -> usize {
+        let before = self.computed;
+        assert!(self.admit(stream, scope, text));
+        self.pass(usize::MAX);
+        self.release(stream);
+        self.computed - before
+    }
+
+    pub(super) fn erase(&mut self, erased: u128) {
+        self.cache.erase(|stream| stream == StreamId(erased), self.now);
+    }
+}
+
+const KEY: CacheScope = CacheScope { id: 1, common_tokens: 0 };
+
+#[test]
+fn streams_that_arrive_together_compute_their_prefix_once_and_hold_it_once() {
+    let mut rig = Rig::new(100);
+    for stream in 0..5 {
+        assert!(rig.admit(stream, KEY, text(&[(1, 320), (2 + stream as u32, 8)])));
+    }
+    assert_eq!(rig.cache.pool.in_use(), 20 + 5 * 3);
+    (0..4).for_each(|_| rig.pass(100));
+    assert_eq!(rig.computed, 328);
+    rig.pass(100);
+    assert_eq!(rig.computed, 328 + 1 + 4 * 8);
+}
+
+#[test]
+fn when_the_stream_that_computes_a_prefix_leaves_another_goes_on_from_its_last_full_block() {
+    let mut rig = Rig::new(100);
+    (0..2).for_each(|stream| assert!(rig.admit(stream, KEY, text(&[(1, 100)]))));
+    rig.pass(40);
+    rig.release(0);
+    rig.erase(0);
+    rig.pass(usize::MAX);
+    assert_eq!(rig.computed, 40 + 100 - 32);
+}
+
+#[test]
+fn nothing_is_shared_between_scopes_but_the_operators_system_prompt() {
+    let mut rig = Rig::new(100);
+    let prompt = || text(&[(1, 100)]);
+    let patron = |id| CacheScope { id, common_tokens: 40 };
+    let scopes = [KEY, KEY, CacheScope::new(2), patron(3), patron(4), patron(3)];
+    let computed: Vec<_> =
+        (0..).zip(scopes).map(|(id, it)| rig.prefill(id, it, prompt())).collect();
+    assert_eq!(computed, [100, 1, 100, 100, 100 - 32, 1]);
+}
+
+#[test]
+fn erasing_a_stream_frees_the_blocks_that_only_it_used() {
+    let mut rig = Rig::new(100);
+    rig.prefill(0, KEY, text(&[(1, 64), (2, 40)]));
+    rig.prefill(1, KEY, text(&[(1, 64), (3, 20)]));
+    rig.cache.take_work().run(&mut rig.model);
+    for (stream, blocks) in [(0, 3), (1, 4 + 2)] {
+        rig.erase(stream);
+        assert_eq!(rig.cache.take_work().free.len(), blocks);
+    }
+}
+
+#[test]
+fn eviction_takes_the_end_of_the_least_recently_used_text() {
+    let mut rig = Rig::new(21);
+    let mut prefill = |stream, token| rig.prefill(stream, KEY, text(&[(token, 97)]));
+    assert_eq!([prefill(0, 1), prefill(1, 2), prefill(2, 1), prefill(3, 3)], [97, 97, 1, 97]);
+    assert_eq!([prefill(4, 1), prefill(5, 2)], [1, 97 - 4 * BLOCK]);
+}
+
+#[test]
+fn a_model_with_one_block_for_a_context_reuses_it_for_the_next_turn_only() {
+    let mut cache = KvCache::new(Fingerprint([0; 16]), 1024, 4 * 1024);
+    let mut turn = |text: Vec<Token>| {
+        let admission =
+            Admission { stream: StreamId(0), scope: KEY, text: &text, reservation: 500 };
+        let table = cache.admit(admission).unwrap();
+        let cached = cache.resume(table).unwrap();
+        cache.grew(table, &text, text.len() - 1);
+        cache.release(table, &text, Instant::now());
+        cached
+    };
+    assert_eq!(turn(text(&[(1, 10), (2, 90)])), 0);
+    assert_eq!(turn(text(&[(1, 10), (3, 90)])), 0);
+    assert_eq!(turn(text(&[(1, 10), (2, 90), (4, 50)])), 99);
+}
+
+proptest! {
+    #[test]
+    fn every_pass_reads_its_own_text_and_every_block_is_freed_in_the_end(
+        blocks in 8_usize..40,
+        steps in prop::collection::vec(
+            (0..5, 0..6_u128, prop::collection::vec((0..2_u32, 1..40_usize), 1..4), 1..50_usize),
+            1..80,
+        ),
+    ) {
+        let mut rig = Rig::new(blocks);
+        for (action, stream, parts, chunk) in steps {
+            match action {
+                0 | 1 => {
+                    rig.release(stream);
+                    rig.admit(stream, CacheScope::new(stream / 5), text(&parts));
+                }
+                2 => rig.release(stream),
+                3 => rig.erase(stream),
+                _ => (0..chunk / 4).for_each(|_| rig.pass(chunk)),
+            }
+        }
+        (0..6).for_each(|stream| rig.release(stream));
+        rig.cache.erase(|_| true, rig.now);
+        prop_assert_eq!(std::iter::from_fn(|| rig.cache.pool.allocate()).count(), blocks);
+    }
+}
