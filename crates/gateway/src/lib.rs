@@ -34,7 +34,7 @@ use secrets::Keyring;
 
 pub use admin::overview;
 pub use auth::Operator;
-pub use openai::error::ApiError;
+pub use openai::error::{ApiError, ErrorBody};
 pub use openai::request::{FieldNames, parse_chat};
 pub use upstream::finish_reason;
 

@@ -3,5 +3,5 @@
 pub(crate) mod body;
 pub(crate) mod connections;
 pub(crate) mod quotas;
-mod rate_limiter;
 pub(crate) mod request_kind;
+mod usage;

@@ -3,9 +3,11 @@
 pub(crate) mod chat;
 mod draft_metrics;
 pub(crate) mod error;
-mod fields;
 pub(crate) mod headers;
+mod json;
+mod message;
 pub(crate) mod models;
 pub(crate) mod request;
 pub(crate) mod responses;
+pub(crate) mod spec;
 mod sse;

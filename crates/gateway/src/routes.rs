@@ -3,32 +3,32 @@
 use std::sync::Arc;
 
 use axum::extract::State;
-use axum::http::{StatusCode, header};
+use axum::http::StatusCode;
 use axum::middleware::{from_fn, map_response_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get, post};
 use axum::{Json, Router};
 use protocol::serving::Refusal;
 use serde_json::{Value, json};
+use utoipa::OpenApi;
 
 use crate::limits::body;
 use crate::metrics::Metrics;
+use crate::openai::spec::Document;
 use crate::openai::{chat, models, responses};
 use crate::state::Gateway;
 use crate::upstream::Upstream;
 use crate::{ApiError, Settings, admin, pages};
 
-const OPENAPI: &str = include_str!("../openapi.json");
-
-/// The paths of the API. Tests hold [`OPENAPI`] to them, and to their answers.
+/// The paths of the API. Tests hold the OpenAPI document to them, and to their answers.
 fn documented() -> Vec<(&'static str, MethodRouter<Arc<Gateway>>)> {
     vec![
         ("/health", get(health)),
         ("/openapi.json", get(openapi)),
         ("/v1/models", get(models::list)),
-        ("/v1/models/{*name}", get(models::retrieve)),
+        ("/v1/models/{*name}", get(models::retrieve_model)),
         ("/v1/chat/completions", post(chat::complete).delete(chat::erase)),
-        ("/v1/completions", post(chat::complete_text).delete(chat::erase)),
+        ("/v1/completions", post(chat::complete_text).delete(chat::erase_text)),
         ("/v1/responses", post(responses::create)),
         ("/v1/responses/{id}", get(responses::retrieve).delete(responses::delete)),
         ("/v1/responses/{id}/cancel", post(responses::cancel)),
@@ -72,6 +72,8 @@ async fn count(State(metrics): State<Arc<Metrics>>, response: Response) -> Respo
     response
 }
 
+/// Say whether any anchor serves.
+#[utoipa::path(get, path = "/health", security(()), responses((status = OK, body = Value)))]
 async fn health(State(gateway): State<Arc<Gateway>>) -> Result<Json<Value>, ApiError> {
     match gateway.upstream.anchors_serving() {
         0 => Err(Refusal::Unavailable.into()),
@@ -79,8 +81,10 @@ async fn health(State(gateway): State<Arc<Gateway>>) -> Result<Json<Value>, ApiE
     }
 }
 
+/// This document.
+#[utoipa::path(get, path = "/openapi.json", security(()), responses((status = OK, body = Value)))]
 async fn openapi() -> impl IntoResponse {
-    ([(header::CONTENT_TYPE, "application/json")], OPENAPI)
+    Json(Document::openapi())
 }
 
 #[cfg(test)]
@@ -91,8 +95,7 @@ mod tests {
 
     #[test]
     fn the_openapi_document_lists_exactly_the_paths_of_the_api() {
-        let document: Value = serde_json::from_str(OPENAPI).unwrap();
-        let listed: BTreeSet<_> = document["paths"].as_object().unwrap().keys().cloned().collect();
+        let listed: BTreeSet<_> = Document::openapi().paths.paths.into_keys().collect();
         assert_eq!(listed, documented().iter().map(|(path, _)| path.replace('*', "")).collect());
     }
 }

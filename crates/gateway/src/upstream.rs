@@ -22,7 +22,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 pub use reply::finish_reason;
-pub(crate) use reply::{Completion, Progress, Reply, Step};
+pub(crate) use reply::{Finished, Progress, Reply, Step};
 pub(crate) use transcript::StreamError;
 
 use self::router::AnchorRouter;

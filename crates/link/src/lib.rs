@@ -10,6 +10,7 @@ mod links;
 mod network;
 mod pending;
 mod purpose;
+mod rate_limiter;
 #[cfg(feature = "simulation")]
 mod simulation;
 mod tls;
@@ -19,6 +20,7 @@ pub use links::{Incoming, Links};
 pub use network::{Io, Listener, Network, Tcp};
 pub use pending::{PendingConnection, PendingConnections, origin};
 pub use purpose::Purpose;
+pub use rate_limiter::RateLimiter;
 #[cfg(feature = "simulation")]
 pub use simulation::Simulated;
 pub use tls::{

@@ -20,7 +20,7 @@ pub(crate) fn run(flags: Flags) -> anyhow::Result<()> {
     let mut model = flags.choice.load(Use::Alone)?;
     let mut output = io::stdout().lock();
     for body in io::stdin().lock().split(b'\n') {
-        let line = answer(&mut *model, &body?).unwrap_or_else(|error| error.to_json());
+        let line = answer(&mut *model, &body?).unwrap_or_else(|error| json!(error.body()));
         writeln!(output, "{line}")?;
         output.flush()?;
     }

@@ -5,11 +5,12 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use link::RateLimiter;
 use protocol::drafting::MAX_MESSAGE_BYTES;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep_until};
@@ -27,45 +28,24 @@ const MAX_UNEXPLAINED_BYTES: usize = MAX_MESSAGE_BYTES + 24 * 1024;
 /// The most that a WebSocket frame, in three TLS records, adds to a message of a legal size.
 const WRAPPING_BYTES: usize = 8 + 3 * 29;
 
-/// A rate limit kept in time: everything has a price, and a second is paid off in each second.
-struct Debt {
-    opened: Instant,
-    /// Since `opened`. Not behind a lock, whose holder could be descheduled with every peer waiting.
-    paid_off_at_ns: AtomicU64,
-}
-
-impl Debt {
-    fn new() -> Self {
-        Self { opened: Instant::now(), paid_off_at_ns: AtomicU64::new(0) }
-    }
-
-    /// If more than a burst is now owed, says until when.
-    fn add(&self, price: Duration, now: Instant) -> Option<Instant> {
-        self.paid_off_at_ns.fetch_max((now - self.opened).as_nanos() as u64, Relaxed);
-        let before = self.paid_off_at_ns.fetch_add(price.as_nanos() as u64, Relaxed);
-        let paid_off_at = self.opened + Duration::from_nanos(before) + price;
-        (paid_off_at > now + BURST).then(|| paid_off_at - BURST)
-    }
-}
-
 /// The limit that all peers share. When it binds they are read in turn, so a flood delays an
 /// honest draft by about one message from each flooder.
 #[derive(Clone)]
-pub(super) struct Commons(Arc<Debt>);
+pub(super) struct Commons(Arc<RateLimiter>);
 
 impl Commons {
     pub(super) fn new() -> Self {
-        Self(Arc::new(Debt::new()))
+        Self(Arc::new(RateLimiter::new(BURST)))
     }
 
     pub(super) fn allowance(&self) -> Allowance {
-        Allowance { own: Debt::new(), commons: self.clone(), pause: None }
+        Allowance { own: RateLimiter::new(BURST), commons: self.clone(), pause: None }
     }
 }
 
 /// One spender's limit, within the commons.
 pub(super) struct Allowance {
-    own: Debt,
+    own: RateLimiter,
     commons: Commons,
     pause: Option<Pin<Box<Sleep>>>,
 }
@@ -79,8 +59,9 @@ impl Allowance {
 
     fn spend(&mut self, price: Duration) {
         let now = Instant::now();
-        let turn = self.commons.0.add(price / SHARES, now);
-        self.pause = self.own.add(price, now).max(turn).map(|until| Box::pin(sleep_until(until)));
+        let turn = self.commons.0.charge(price / SHARES, now);
+        self.pause =
+            self.own.charge(price, now).max(turn).map(|until| Box::pin(sleep_until(until)));
     }
 
     fn poll_pause(&mut self, context: &mut Context<'_>) -> Poll<()> {

@@ -12,7 +12,7 @@ use protocol::serving::Refusal;
 use secrets::KeyLimits;
 use tokio::time::Instant;
 
-use super::rate_limiter::RateLimiter;
+use super::usage::Usage;
 use crate::ApiError;
 use crate::limits::request_kind::RequestKind;
 
@@ -53,8 +53,8 @@ struct QuotaTable {
     sweep_at: usize,
 }
 
-/// A rate limiter for each [`RequestKind`].
-struct Account([RateLimiter; 3]);
+/// Its usage for each [`RequestKind`].
+struct Account([Usage; 3]);
 
 /// A request in progress, until this is dropped.
 pub(crate) struct Permit {
@@ -97,8 +97,9 @@ impl Quotas {
                 RequestKind::Repeat | RequestKind::Resume => busy("this gateway has no room"),
             });
         }
-        let account = table.accounts.entry(owner).or_insert(Account([RateLimiter::new(now); 3]));
-        let mut charge = |kind| account.limiter(kind).charge(&allowance(limits, kind), now);
+        let account =
+            table.accounts.entry(owner).or_insert_with(|| Account([(); 3].map(|()| Usage::new())));
+        let mut charge = |kind| account.usage(kind).charge(&allowance(limits, kind), now);
         let too_many = |_| busy("this key has sent this gateway too many repeats and resumes");
         let (charged_as, over_quota) = match kind {
             RequestKind::New => charge(kind).map(|()| (kind, None))?,
@@ -132,21 +133,20 @@ impl QuotaTable {
 
     fn sweep(&mut self, now: Instant) {
         if self.accounts.len() >= self.sweep_at {
-            self.accounts.retain(|_, Account(limiters)| {
-                !limiters.iter().all(|limiter| limiter.is_idle(now))
-            });
+            self.accounts
+                .retain(|_, Account(usages)| !usages.iter().all(|usage| usage.is_idle(now)));
             self.sweep_at = 2 * self.accounts.len();
         }
     }
 }
 
 impl Account {
-    fn limiter(&mut self, kind: RequestKind) -> &mut RateLimiter {
+    fn usage(&mut self, kind: RequestKind) -> &mut Usage {
         &mut self.0[kind as usize]
     }
 
     fn in_progress(&self) -> usize {
-        self.0.iter().map(RateLimiter::in_progress).sum()
+        self.0.iter().map(|usage| usage.in_progress).sum()
     }
 }
 
@@ -166,9 +166,9 @@ impl Permit {
         let (mut table, mut charged_as) = (self.quotas.table(), self.charged_as());
         let (account, limits) = (table.account(self), allowance(&self.limits, RequestKind::Repeat));
         if *charged_as == RequestKind::New
-            && account.limiter(RequestKind::Repeat).charge(&limits, Instant::now()).is_ok()
+            && account.usage(RequestKind::Repeat).charge(&limits, Instant::now()).is_ok()
         {
-            account.limiter(RequestKind::New).refund(&self.limits);
+            account.usage(RequestKind::New).refund(&self.limits);
             *charged_as = RequestKind::Repeat;
         }
     }
@@ -183,7 +183,7 @@ impl Drop for Permit {
         let mut table = self.quotas.table();
         table.in_progress -= 1;
         table.keyless -= usize::from(self.owner.is_keyless());
-        table.account(self).limiter(*self.charged_as()).finish();
+        table.account(self).usage(*self.charged_as()).in_progress -= 1;
     }
 }
 

@@ -1,5 +1,6 @@
 //! The Chat Completions API, and the older Completions API, whose replies differ only in a few names.
 
+pub(crate) mod request;
 mod response;
 
 use std::sync::Arc;
@@ -10,20 +11,29 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use protocol::Position;
 
-use self::response::{CompletionEncoder, OutputOptions};
+use self::response::{Completion, CompletionEncoder, CompletionEvent};
 use crate::ApiError;
 use crate::auth::Caller;
 use crate::limits::body;
-use crate::openai::fields::{self, Field};
 use crate::openai::headers::{
-    self, IDEMPOTENCY_KEY, LAST_EVENT_ID, idempotency_key, last_event_id,
+    self, IDEMPOTENCY_KEY, LAST_EVENT_ID, ResumeHeaders, idempotency_key, last_event_id,
 };
-use crate::openai::request::{ChatRequest, Endpoint};
+use crate::openai::json;
+use crate::openai::spec::{ChatCompletionRequest, CompletionRequest};
 use crate::openai::sse;
 use crate::state::Gateway;
 use crate::upstream::{StreamOptions, keyed_stream};
 
-/// `POST /v1/chat/completions`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Endpoint {
+    ChatCompletions,
+    Completions,
+}
+
+/// Reply to a conversation.
+#[utoipa::path(post, path = "/v1/chat/completions", params(ResumeHeaders),
+    request_body = ChatCompletionRequest,
+    responses((status = OK, content((Completion = "application/json"), (CompletionEvent = "text/event-stream")))))]
 pub(crate) async fn complete(
     State(gateway): State<Arc<Gateway>>,
     caller: Caller,
@@ -33,7 +43,10 @@ pub(crate) async fn complete(
     answer(&gateway, caller, &headers, body, Endpoint::ChatCompletions).await
 }
 
-/// `POST /v1/completions`.
+/// Continue a text, with no chat template.
+#[utoipa::path(post, path = "/v1/completions", params(ResumeHeaders),
+    request_body = CompletionRequest,
+    responses((status = OK, content((Completion = "application/json"), (CompletionEvent = "text/event-stream")))))]
 pub(crate) async fn complete_text(
     State(gateway): State<Arc<Gateway>>,
     caller: Caller,
@@ -50,9 +63,12 @@ async fn answer(
     body: Body,
     endpoint: Endpoint,
 ) -> Result<Response, ApiError> {
-    let body = fields::parse(&body::read(body).await?)?;
-    let request = ChatRequest::read(&Field::top(&body), endpoint)?;
-    let output = OutputOptions::read(&Field::top(&body))?;
+    let body = json::parse(&body::read(body).await?)?;
+    let request = match endpoint {
+        Endpoint::ChatCompletions => request::read_chat(&body)?,
+        Endpoint::Completions => request::read_completion(&body)?,
+    };
+    let output = json::read(&body)?;
     // It takes many times the room of its text, and a reply may take minutes.
     drop(body);
     let streamed = request.streamed;
@@ -79,7 +95,9 @@ async fn answer(
     Ok((stream_headers, json, encoder.whole(&steps, end?)).into_response())
 }
 
-/// `DELETE` on either path: ends the stream of an `Idempotency-Key`, and erases it.
+/// End the stream of an `Idempotency-Key`, and erase it.
+#[utoipa::path(delete, path = "/v1/chat/completions", params(ResumeHeaders),
+    responses((status = NO_CONTENT)))]
 pub(crate) async fn erase(
     State(gateway): State<Arc<Gateway>>,
     Caller { id: caller, .. }: Caller,
@@ -90,4 +108,15 @@ pub(crate) async fn erase(
     })?;
     gateway.upstream.erase(keyed_stream(caller, key)).await?;
     Ok(StatusCode::NO_CONTENT)
+}
+
+/// End the stream of an `Idempotency-Key`, and erase it.
+#[utoipa::path(delete, path = "/v1/completions", params(ResumeHeaders),
+    responses((status = NO_CONTENT)))]
+pub(crate) async fn erase_text(
+    gateway: State<Arc<Gateway>>,
+    caller: Caller,
+    headers: HeaderMap,
+) -> Result<StatusCode, ApiError> {
+    erase(gateway, caller, headers).await
 }

@@ -1,20 +1,39 @@
 //! What drafts did for a reply, under vLLM's names, which load tools read.
 
 use protocol::serving::DraftCounts;
-use serde_json::{Value, json};
+use serde::Serialize;
+use utoipa::ToSchema;
 
-/// The value of a reply's `metrics`.
-pub(crate) fn to_json(counts: &DraftCounts) -> Value {
-    let DraftCounts { passes, drafted, accepted, ref passes_by_accepted } = *counts;
-    let accepted_per = |count: u32| f64::from(accepted) / f64::from(count.max(1));
-    let most_accepted = passes_by_accepted.iter().rposition(|&passes| passes > 0).unwrap_or(0);
-    json!({"speculative_decoding": {
-        "mean_acceptance_length": 1.0 + accepted_per(passes),
-        "draft_acceptance_rate": accepted_per(drafted),
-        "acceptance_histogram": passes_by_accepted[..=most_accepted],
-        "num_spec_steps": passes,
-        "num_draft_tokens": drafted,
-        "num_verified_tokens": drafted,
-        "num_accepted_draft_tokens": accepted,
-    }})
+#[derive(Serialize, ToSchema)]
+pub(crate) struct ReplyMetrics {
+    speculative_decoding: SpeculativeDecoding,
+}
+
+#[derive(Serialize, ToSchema)]
+struct SpeculativeDecoding {
+    mean_acceptance_length: f64,
+    draft_acceptance_rate: f64,
+    /// How many passes accepted 0, 1, 2, ... draft tokens.
+    acceptance_histogram: Vec<u32>,
+    num_spec_steps: u32,
+    num_draft_tokens: u32,
+    num_verified_tokens: u32,
+    num_accepted_draft_tokens: u32,
+}
+
+impl From<DraftCounts> for ReplyMetrics {
+    fn from(DraftCounts { passes, drafted, accepted, passes_by_accepted }: DraftCounts) -> Self {
+        let accepted_per = |count: u32| f64::from(accepted) / f64::from(count.max(1));
+        let most_accepted = passes_by_accepted.iter().rposition(|&passes| passes > 0).unwrap_or(0);
+        let speculative_decoding = SpeculativeDecoding {
+            mean_acceptance_length: 1.0 + accepted_per(passes),
+            draft_acceptance_rate: accepted_per(drafted),
+            acceptance_histogram: passes_by_accepted[..=most_accepted].to_vec(),
+            num_spec_steps: passes,
+            num_draft_tokens: drafted,
+            num_verified_tokens: drafted,
+            num_accepted_draft_tokens: accepted,
+        };
+        Self { speculative_decoding }
+    }
 }

@@ -6,7 +6,8 @@ use axum::Json;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use protocol::serving::Refusal;
-use serde_json::{Value, json};
+use serde::Serialize;
+use utoipa::ToSchema;
 
 use crate::upstream::StreamError;
 
@@ -19,6 +20,20 @@ pub struct ApiError {
     field: Option<String>,
     message: String,
     retry_after: Option<Duration>,
+}
+
+/// An error on the wire.
+#[derive(Serialize, ToSchema)]
+pub struct ErrorBody {
+    pub(crate) error: ErrorDetails,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(crate) struct ErrorDetails {
+    message: String,
+    r#type: &'static str,
+    param: Option<String>,
+    code: &'static str,
 }
 
 impl ApiError {
@@ -49,13 +64,14 @@ impl ApiError {
     }
 
     /// The body that tells a client of it.
-    pub fn to_json(&self) -> Value {
+    pub fn body(&self) -> ErrorBody {
         let kind = match self.status {
             StatusCode::TOO_MANY_REQUESTS => "rate_limit_error",
             status if status.is_server_error() => "server_error",
             _ => "invalid_request_error",
         };
-        json!({"error": {"message": self.message, "type": kind, "param": self.field, "code": self.code}})
+        let (message, param) = (self.message.clone(), self.field.clone());
+        ErrorBody { error: ErrorDetails { message, r#type: kind, param, code: self.code } }
     }
 }
 
@@ -95,6 +111,6 @@ impl IntoResponse for ApiError {
         let retry_after = seconds.map(|seconds| [(header::RETRY_AFTER, seconds.to_string())]);
         let challenge = (self.status == StatusCode::UNAUTHORIZED)
             .then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
-        (self.status, retry_after, challenge, Json(self.to_json())).into_response()
+        (self.status, retry_after, challenge, Json(self.body())).into_response()
     }
 }

@@ -5,11 +5,26 @@ use axum::http::{HeaderMap, HeaderValue, header};
 use protocol::Position;
 use protocol::serving::Opened;
 
+use utoipa::IntoParams;
+
 use crate::ApiError;
 
 pub(crate) const IDEMPOTENCY_KEY: &str = "Idempotency-Key";
 pub(crate) const LAST_EVENT_ID: &str = "Last-Event-ID";
 const MAX_KEY_BYTES: usize = 255;
+
+/// Describes the headers that name a stream.
+#[derive(IntoParams)]
+#[into_params(parameter_in = Header)]
+#[expect(dead_code, reason = "it only documents them")]
+pub(crate) struct ResumeHeaders {
+    /// Names the stream, in 1 to 255 bytes. Any number of repeats make one stream.
+    #[param(rename = "Idempotency-Key")]
+    key: Option<String>,
+    /// To resume a completion: the `id` of the last event that arrived whole.
+    #[param(rename = "Last-Event-ID")]
+    seen: Option<u32>,
+}
 
 pub(crate) fn bearer_token(request: &Parts) -> Option<&str> {
     let credentials = request.headers.get(header::AUTHORIZATION)?.to_str().ok()?;

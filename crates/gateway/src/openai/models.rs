@@ -5,30 +5,48 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
-use serde_json::{Value, json};
+use serde::Serialize;
+use utoipa::ToSchema;
 
 use crate::ApiError;
 use crate::auth::Caller;
 use crate::state::Gateway;
 
-/// `GET /v1/models`.
+#[derive(Serialize, ToSchema)]
+pub(crate) struct ModelList {
+    object: &'static str,
+    data: Vec<Model>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(crate) struct Model {
+    id: String,
+    object: &'static str,
+    created: u64,
+    owned_by: &'static str,
+}
+
+/// List the one model that is served.
+#[utoipa::path(get, path = "/v1/models", responses((status = OK, body = ModelList)))]
 pub(crate) async fn list(
     State(gateway): State<Arc<Gateway>>,
     _: Caller,
-) -> Result<Json<Value>, ApiError> {
-    Ok(Json(json!({"object": "list", "data": [describe(gateway.model(None).await?)]})))
+) -> Result<Json<ModelList>, ApiError> {
+    Ok(Json(ModelList { object: "list", data: vec![describe(gateway.model(None).await?)] }))
 }
 
-/// `GET /v1/models/{name}`.
-pub(crate) async fn retrieve(
+/// Describe a model.
+#[utoipa::path(get, path = "/v1/models/{name}", params(("name" = String, Path)),
+    responses((status = OK, body = Model)))]
+pub(crate) async fn retrieve_model(
     State(gateway): State<Arc<Gateway>>,
     _: Caller,
     name: Result<Path<String>, PathRejection>,
-) -> Result<Json<Value>, ApiError> {
+) -> Result<Json<Model>, ApiError> {
     let name = name.map(|Path(name)| name).unwrap_or_default();
     Ok(Json(describe(gateway.model(Some(&name)).await?)))
 }
 
-fn describe(model: String) -> Value {
-    json!({"id": model, "object": "model", "created": 0, "owned_by": "draftmesh"})
+fn describe(id: String) -> Model {
+    Model { id, object: "model", created: 0, owned_by: "draftmesh" }
 }

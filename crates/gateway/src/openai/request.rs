@@ -1,14 +1,17 @@
 //! What a request for a reply asks, whichever of the three APIs it came through.
 
-use model::{Chat, Message, Role};
+use std::num::NonZeroU32;
+
+use model::{Chat, Message};
 use protocol::Privacy;
+use serde::Deserialize;
 use serde_json::Value;
+use utoipa::ToSchema;
 
+use super::json::{self, TextOr, must_be, within};
+use super::{chat, responses};
 use crate::ApiError;
-use crate::openai::fields::{self, Field};
 
-/// As at OpenAI and in vLLM.
-const DEFAULT_COMPLETION_TOKENS: u32 = 16;
 const MAX_STOP_STRINGS: usize = 16;
 const MAX_STOP_BYTES: usize = 256;
 
@@ -56,23 +59,42 @@ const UNSUPPORTED: &[(&str, &[&str])] = &[
     ("truncation", &[r#""disabled""#]),
 ];
 
-/// As [`UNSUPPORTED`], within a message.
-const UNSUPPORTED_IN_MESSAGE: &[(&str, &[&str])] =
-    &[("type", &[r#""message""#]), ("tool_calls", &["[]"]), ("function_call", &[]), ("audio", &[])];
-
-/// Which API a request came through.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Endpoint {
-    ChatCompletions,
-    Completions,
-    Responses,
+/// What all three APIs take. Other fields are refused if they would change the reply, and
+/// otherwise ignored.
+#[derive(Deserialize, ToSchema)]
+pub(crate) struct CommonParams {
+    /// The model that is served, or `default`, which stands for it.
+    #[schema(required, value_type = String)]
+    model: Option<String>,
+    /// Answer with server-sent events.
+    #[serde(default)]
+    stream: bool,
+    #[schema(minimum = 0, maximum = 2, default = 1)]
+    temperature: Option<f64>,
+    #[schema(minimum = 0, maximum = 1, default = 1)]
+    top_p: Option<f64>,
+    /// 0 and -1 mean no limit.
+    top_k: Option<i64>,
+    /// Fixes the text. If absent, one is chosen.
+    seed: Option<i64>,
+    /// The text ends before the first of these: at most 16, each of 1 to 256 bytes.
+    stop: Option<TextOr<String>>,
+    /// Go on where the model would have ended.
+    #[serde(default)]
+    ignore_eos: bool,
+    /// Show this chat to no peer. Otherwise other computers read it.
+    #[serde(default)]
+    private: bool,
+    /// Which peers may read this chat: any (`open`), those that the operator trusts (`trusted`), or
+    /// none (`private`). The strictest of the request, its key, the cluster and earlier turns wins.
+    privacy: Option<String>,
 }
 
 /// What the client calls the parts of a [`Chat`] that can prove too long.
 #[derive(Clone, Copy)]
 pub struct FieldNames {
-    messages: &'static str,
-    max_tokens: &'static str,
+    pub(crate) messages: &'static str,
+    pub(crate) max_tokens: &'static str,
 }
 
 pub(crate) struct ChatRequest {
@@ -86,47 +108,50 @@ pub(crate) struct ChatRequest {
 
 /// The chat in the body of a request to any of the three APIs, read exactly as a gateway reads it.
 pub fn parse_chat(body: &[u8]) -> Result<(Chat, FieldNames), ApiError> {
-    let body = fields::parse(body)?;
-    let body = Field::top(&body);
-    let endpoint = match ["messages", "input", "prompt"].map(|name| body.get(name).is_some()) {
-        [false, true, _] => Endpoint::Responses,
-        [false, false, true] => Endpoint::Completions,
-        _ => Endpoint::ChatCompletions,
+    let body = json::parse(body)?;
+    let request = match ["messages", "input", "prompt"].map(|name| body.get(name).is_some()) {
+        [false, true, _] => responses::request::read(&body)?.0,
+        [false, false, true] => chat::request::read_completion(&body)?,
+        _ => chat::request::read_chat(&body)?,
     };
-    ChatRequest::read(&body, endpoint).map(|request| (request.chat, request.names))
+    Ok((request.chat, request.names))
 }
 
 impl ChatRequest {
-    pub(crate) fn read(body: &Field, endpoint: Endpoint) -> Result<Self, ApiError> {
-        body.refuse(UNSUPPORTED)?;
-        if endpoint == Endpoint::Responses {
-            body.refuse(&[("prompt", &[])])?;
-            body.required("text").refuse(&[("format", &[r#"{"type":"text"}"#])])?;
-            body.required("reasoning").refuse(&[("effort", &[r#""none""#])])?;
+    /// Adds the fields of `body` that all APIs share to those that one API has read.
+    pub(crate) fn new(
+        body: &Value,
+        messages: Vec<Message>,
+        max_tokens: Option<NonZeroU32>,
+        names: FieldNames,
+    ) -> Result<Self, ApiError> {
+        for (name, harmless) in UNSUPPORTED {
+            refuse(body, name, harmless)?;
         }
-        let names = FieldNames::of(body, endpoint);
-        Ok(Self {
-            model: body.optional("model", Field::string)?.map(str::to_owned),
-            chat: chat(body, endpoint, names)?,
-            names,
-            privacy: privacy(body)?,
-            streamed: body.flag("stream")?,
-        })
+        if messages.is_empty() {
+            return Err(must_be(names.messages, "an array of at least one message"));
+        }
+        let params: CommonParams = json::read(body)?;
+        let level = params.privacy.map_or(Ok(Privacy::Open), |level| level.parse());
+        let level = level.map_err(|_| must_be("privacy", "open, trusted or private"))?;
+        let top_k = within("top_k", params.top_k, -1..=u32::MAX.into())?;
+        let chat = Chat {
+            temperature: within("temperature", params.temperature, 0.0..=2.0)?.unwrap_or(1.0)
+                as f32,
+            top_k: top_k.unwrap_or(0).max(0) as u32,
+            top_p: within("top_p", params.top_p, 0.0..=1.0)?.unwrap_or(1.0) as f32,
+            seed: params.seed,
+            max_tokens: max_tokens.map(NonZeroU32::get),
+            stop: params.stop.map_or(Ok(Vec::new()), stop_strings)?,
+            ignore_eos: params.ignore_eos,
+            ..Chat::new(messages)
+        };
+        let privacy = if params.private { Privacy::Private } else { level };
+        Ok(Self { model: params.model, chat, names, privacy, streamed: params.stream })
     }
 }
 
 impl FieldNames {
-    fn of(body: &Field, endpoint: Endpoint) -> Self {
-        let newer = body.get("max_completion_tokens").is_some();
-        let length = if newer { "max_completion_tokens" } else { "max_tokens" };
-        let (messages, max_tokens) = match endpoint {
-            Endpoint::ChatCompletions => ("messages", length),
-            Endpoint::Completions => ("prompt", length),
-            Endpoint::Responses => ("input", "max_output_tokens"),
-        };
-        Self { messages, max_tokens }
-    }
-
     /// An error about a field of the [`Chat`], under the name that the client used.
     pub fn error_for(self, field: &str, message: &str) -> ApiError {
         let field = match field {
@@ -138,108 +163,22 @@ impl FieldNames {
     }
 }
 
-/// `"private": true` is short for `"privacy": "private"`. Given both, the stricter wins.
-fn privacy(body: &Field) -> Result<Privacy, ApiError> {
-    let read = |level: &Field| {
-        level.string()?.parse().map_err(|_| level.must_be("open, trusted or private"))
-    };
-    let level = body.optional("privacy", read)?.unwrap_or_default();
-    Ok(if body.flag("private")? { Privacy::Private } else { level })
+/// Refuses the field at a dotted `path`, unless its JSON is among the `harmless`.
+pub(crate) fn refuse(body: &Value, path: &str, harmless: &[&str]) -> Result<(), ApiError> {
+    let value = path.split('.').fold(body, |value, name| &value[name]);
+    let accepted = value.is_null() || harmless.contains(&value.to_string().as_str());
+    if accepted { Ok(()) } else { Err(ApiError::unsupported(path)) }
 }
 
-fn chat(body: &Field, endpoint: Endpoint, names: FieldNames) -> Result<Chat, ApiError> {
-    let text = body.required(names.messages);
-    let raw = endpoint == Endpoint::Completions;
-    let length = |field: &Field| Ok(field.integer(1..=u32::MAX.into())? as u32);
-    // To vLLM, both -1 and 0 mean no limit.
-    let top_k = |field: &Field| Ok(field.integer(-1..=u32::MAX.into())?.max(0) as u32);
-    Ok(Chat {
-        messages: match endpoint {
-            Endpoint::ChatCompletions => messages(&text)?,
-            Endpoint::Completions => vec![prompt(&text)?],
-            Endpoint::Responses => input(&text, body.optional("instructions", Field::string)?)?,
-        },
-        raw,
-        temperature: body.optional("temperature", |field| field.number(0.0..=2.0))?.unwrap_or(1.0),
-        top_k: body.optional("top_k", top_k)?.unwrap_or(0),
-        top_p: body.optional("top_p", |field| field.number(0.0..=1.0))?.unwrap_or(1.0),
-        seed: body.optional("seed", |field| field.integer(i64::MIN..=i64::MAX))?,
-        max_tokens: body
-            .optional(names.max_tokens, length)?
-            .or(raw.then_some(DEFAULT_COMPLETION_TOKENS)),
-        stop: body.optional("stop", stop_strings)?.unwrap_or_default(),
-        ignore_eos: body.flag("ignore_eos")?,
-    })
-}
-
-fn prompt(field: &Field) -> Result<Message, ApiError> {
-    let text = match field.value.as_array().map(Vec::as_slice) {
-        Some([only]) => only.as_str(),
-        _ => field.value.as_str(),
-    };
-    let text = text.ok_or_else(|| field.must_be("one string"))?;
-    Ok(Message { role: Role::User, content: text.to_owned() })
-}
-
-fn input(field: &Field, instructions: Option<&str>) -> Result<Vec<Message>, ApiError> {
-    let input = match field.value {
-        Value::String(text) => vec![Message { role: Role::User, content: text.clone() }],
-        Value::Array(_) => messages(field)?,
-        _ => return Err(field.must_be("a string or an array of messages")),
-    };
-    let instructions =
-        instructions.map(|text| Message { role: Role::System, content: text.to_owned() });
-    Ok(instructions.into_iter().chain(input).collect())
-}
-
-fn messages(field: &Field) -> Result<Vec<Message>, ApiError> {
-    let messages = field.each(message)?;
-    if messages.is_empty() {
-        return Err(field.must_be("an array of at least one message"));
+fn stop_strings(stop: TextOr<String>) -> Result<Vec<String>, ApiError> {
+    let is_list = matches!(stop, TextOr::List(_));
+    let stop = stop.into_list(String::from);
+    if stop.len() > MAX_STOP_STRINGS {
+        return Err(must_be("stop", format!("a string or an array of up to {MAX_STOP_STRINGS}")));
     }
-    Ok(messages)
-}
-
-fn message(message: &Field) -> Result<Message, ApiError> {
-    message.object()?.refuse(UNSUPPORTED_IN_MESSAGE)?;
-    let role = message.required("role");
-    let role = match role.string()? {
-        "system" | "developer" => Role::System,
-        "user" => Role::User,
-        "assistant" => Role::Assistant,
-        _ => return Err(role.must_be("`system`, `developer`, `user` or `assistant`")),
-    };
-    let content = message.required("content");
-    let content = match content.value {
-        Value::String(text) => text.clone(),
-        Value::Array(_) => content.each(text_part)?.join("\n"),
-        _ => return Err(content.must_be("a string or an array of text parts")),
-    };
-    Ok(Message { role, content })
-}
-
-fn text_part<'a>(part: &Field<'a>) -> Result<&'a str, ApiError> {
-    let kind = part.object()?.required("type");
-    if !["text", "input_text", "output_text"].contains(&kind.string()?) {
-        return Err(
-            kind.must_be("`text`, `input_text` or `output_text`: this model reads nothing else")
-        );
+    if let Some(index) = stop.iter().position(|text| !(1..=MAX_STOP_BYTES).contains(&text.len())) {
+        let field = if is_list { format!("stop[{index}]") } else { "stop".to_owned() };
+        return Err(must_be(&field, format!("1 to {MAX_STOP_BYTES} bytes long")));
     }
-    part.required("text").string()
-}
-
-fn stop_strings(field: &Field) -> Result<Vec<String>, ApiError> {
-    match field.value {
-        Value::String(_) => Ok(vec![stop_string(field)?]),
-        Value::Array(strings) if strings.len() <= MAX_STOP_STRINGS => field.each(stop_string),
-        _ => Err(field.must_be(format!("a string or an array of up to {MAX_STOP_STRINGS}"))),
-    }
-}
-
-fn stop_string(field: &Field) -> Result<String, ApiError> {
-    let stop = field.string()?;
-    if !(1..=MAX_STOP_BYTES).contains(&stop.len()) {
-        return Err(field.must_be(format!("1 to {MAX_STOP_BYTES} bytes long")));
-    }
-    Ok(stop.to_owned())
+    Ok(stop)
 }

@@ -3,6 +3,7 @@
 mod events;
 mod id;
 mod object;
+pub(crate) mod request;
 mod stored;
 
 use std::sync::Arc;
@@ -16,31 +17,34 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use protocol::StreamId;
 use protocol::serving::{Errand, Refusal};
-use serde::Deserialize;
-use serde_json::{Value, json};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
 
-use self::events::ResponseEvents;
+use self::events::{ResponseEvent, ResponseEvents};
 use self::id::ResponseId;
-use self::object::{Ending, ResponseHead};
+use self::object::{Ending, ResponseHead, ResponseObject};
 use self::stored::StoredSettings;
 use crate::ApiError;
 use crate::auth::Caller;
 use crate::limits::body;
-use crate::openai::fields::{self, Field};
-use crate::openai::headers::{idempotency_key, stream_headers};
-use crate::openai::request::{ChatRequest, Endpoint};
+use crate::openai::headers::{ResumeHeaders, idempotency_key, stream_headers};
+use crate::openai::json;
+use crate::openai::spec::ResponseRequest;
 use crate::openai::sse;
 use crate::state::Gateway;
 use crate::upstream::{Reply, StreamError, StreamOptions};
 
-/// `POST /v1/responses`.
+/// Start a response.
+#[utoipa::path(post, path = "/v1/responses", params(ResumeHeaders),
+    request_body = ResponseRequest,
+    responses((status = OK, content((ResponseObject = "application/json"), (ResponseEvent = "text/event-stream")))))]
 pub(crate) async fn create(
     State(gateway): State<Arc<Gateway>>,
     caller: Caller,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, ApiError> {
-    let (request, label) = read_request(&body::read(body).await?)?;
+    let (request, label) = request::read(&json::parse(&body::read(body).await?)?)?;
     let (streamed, background) = (request.streamed, label.background);
     let key = idempotency_key(&headers)?;
     let model = gateway.model_for(&request).await?;
@@ -67,22 +71,19 @@ pub(crate) async fn create(
     Ok((stream_headers, response).into_response())
 }
 
-fn read_request(body: &[u8]) -> Result<(ChatRequest, StoredSettings), ApiError> {
-    let body = fields::parse(body)?;
-    let request = ChatRequest::read(&Field::top(&body), Endpoint::Responses)?;
-    let label = StoredSettings::read(&Field::top(&body), &request.chat)?;
-    Ok((request, label))
-}
-
 /// The query of a retrieval.
-#[derive(Deserialize)]
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
 pub(crate) struct Retrieval {
     #[serde(default)]
     stream: bool,
+    /// Send only the events after this `sequence_number`.
     starting_after: Option<u32>,
 }
 
-/// `GET /v1/responses/{id}`.
+/// Read a response as it stands, or its events.
+#[utoipa::path(get, path = "/v1/responses/{id}", params(("id" = String, Path), Retrieval),
+    responses((status = OK, content((ResponseObject = "application/json"), (ResponseEvent = "text/event-stream")))))]
 pub(crate) async fn retrieve(
     stored: StoredResponse,
     query: Result<Query<Retrieval>, QueryRejection>,
@@ -106,7 +107,9 @@ pub(crate) async fn retrieve(
     Ok((stream_headers, sse::respond(reply, ResponseEvents::new(head, seen))).into_response())
 }
 
-/// `POST /v1/responses/{id}/cancel`.
+/// End a response, and keep its text so far.
+#[utoipa::path(post, path = "/v1/responses/{id}/cancel", params(("id" = String, Path)),
+    responses((status = OK, body = ResponseObject)))]
 pub(crate) async fn cancel(stored: StoredResponse) -> Result<Response, ApiError> {
     let mut head = stored.errand(Errand::Find).await?;
     if !head.opened.ended {
@@ -115,11 +118,20 @@ pub(crate) async fn cancel(stored: StoredResponse) -> Result<Response, ApiError>
     stored.describe(head).await
 }
 
-/// `DELETE /v1/responses/{id}`.
-pub(crate) async fn delete(stored: StoredResponse) -> Result<Json<Value>, ApiError> {
+#[derive(Serialize, ToSchema)]
+pub(crate) struct Deleted {
+    id: String,
+    object: &'static str,
+    deleted: bool,
+}
+
+/// End a response, and erase it.
+#[utoipa::path(delete, path = "/v1/responses/{id}", params(("id" = String, Path)),
+    responses((status = OK, body = Deleted)))]
+pub(crate) async fn delete(stored: StoredResponse) -> Result<Json<Deleted>, ApiError> {
     stored.errand(Errand::Find).await?;
     stored.gateway.upstream.erase(stored.stream).await?;
-    Ok(Json(json!({"id": stored.name.to_string(), "object": "response", "deleted": true})))
+    Ok(Json(Deleted { id: stored.name.to_string(), object: "response", deleted: true }))
 }
 
 /// The response that a path names for a caller. The ledger has yet to say whether it exists.
@@ -173,7 +185,10 @@ impl StoredResponse {
     }
 }
 
-async fn read_to_end(mut reply: Reply, head: &ResponseHead) -> Result<Json<Value>, StreamError> {
+async fn read_to_end(
+    mut reply: Reply,
+    head: &ResponseHead,
+) -> Result<Json<ResponseObject>, StreamError> {
     let (steps, end) = reply.whole().await;
     let text: String = steps.into_iter().map(|step| step.text).collect();
     Ok(Json(head.ended(&text, Ending::of(end)?)))

@@ -44,7 +44,7 @@ pub(crate) struct Step {
 
 /// How a whole reply ended.
 #[derive(Clone, Copy)]
-pub(crate) struct Completion {
+pub(crate) struct Finished {
     pub(crate) tokens: Position,
     pub(crate) finish: Finish,
     pub(crate) drafts: DraftCounts,
@@ -62,7 +62,7 @@ pub fn finish_reason(finish: Finish) -> &'static str {
 pub(crate) struct Progress {
     pub(crate) steps: Vec<Step>,
     /// Set if nothing follows. A completion comes with the last step, unless that was seen before.
-    pub(crate) end: Option<Result<Completion, StreamError>>,
+    pub(crate) end: Option<Result<Finished, StreamError>>,
 }
 
 impl Reply {
@@ -105,7 +105,7 @@ impl Reply {
     }
 
     /// Waits for the end, and returns all that had not been read.
-    pub(crate) async fn whole(&mut self) -> (Vec<Step>, Result<Completion, StreamError>) {
+    pub(crate) async fn whole(&mut self) -> (Vec<Step>, Result<Finished, StreamError>) {
         let mut all_steps = Vec::new();
         loop {
             let Progress { steps, end } = self.next().await;
@@ -130,7 +130,7 @@ impl Reply {
         if let (Some(Ok(_)), Some(last)) = (end, steps.last_mut()) {
             last.text += &self.text.finish();
         }
-        let completion = |(finish, drafts)| Completion { tokens: self.read, finish, drafts };
+        let completion = |(finish, drafts)| Finished { tokens: self.read, finish, drafts };
         Progress { steps, end: end.map(|end| end.map(completion)) }
     }
 
@@ -138,7 +138,7 @@ impl Reply {
         let metrics = &self.upstream.metrics;
         metrics.tokens.inc_by(progress.steps.len() as u64);
         match progress.end {
-            Some(Ok(Completion { finish, .. })) => {
+            Some(Ok(Finished { finish, .. })) => {
                 metrics.finished.get_or_create(&[("finished_reason", finish_reason(finish))]).inc();
             }
             Some(Err(_)) => _ = metrics.broken.inc(),
@@ -151,7 +151,7 @@ impl Reply {
             None => metrics.ttft.observe((now - asked).as_secs_f64()),
             Some(_) => metrics.inter_token_latency.observe((now - latest).as_secs_f64()),
         }
-        if let Some(Ok(Completion { tokens, .. })) = progress.end {
+        if let Some(Ok(Finished { tokens, .. })) = progress.end {
             metrics.e2e_latency.observe((now - asked).as_secs_f64());
             if let Some(mean) = (now - first).checked_div(tokens.0 - 1) {
                 metrics.tpot.observe(mean.as_secs_f64());

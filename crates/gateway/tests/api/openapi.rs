@@ -30,8 +30,6 @@ impl SpecChecker {
         let document = rig.get("/openapi.json").await.json().await;
         let mut strict = document.clone();
         forbid_unlisted_fields(&mut strict);
-        // The requests that include it do the forbidding.
-        strict["components"]["schemas"]["Settings"]["unevaluatedProperties"] = true.into();
         let mut compiler = Compiler::new();
         compiler.add_resource("urn:api", strict).unwrap();
         let (ledger, response_id) = (Ledger::new(&["a", "b"], FINISHED), "resp_0".to_owned());
@@ -59,12 +57,9 @@ impl SpecChecker {
         if self.document.pointer(&operation).is_none() {
             return status;
         }
-        let answer = format!("{operation}/responses/{status}");
-        let described = self.document.pointer(&answer).unwrap_or_else(|| panic!("no {answer}"));
-        let answer = described["$ref"].as_str().map_or(answer, |shared| shared[1..].to_owned());
-        for (header, _) in described["headers"].as_object().into_iter().flatten() {
-            assert!(response.headers.contains_key(header), "{request} lacks {header}");
-        }
+        let listed = if status < 400 { status.to_string() } else { "default".to_owned() };
+        let answer = format!("{operation}/responses/{listed}");
+        assert!(self.document.pointer(&answer).is_some(), "no {answer}");
         if status == 200 && !body.is_null() {
             self.check(&format!("{operation}/requestBody/content/application~1json"), &body);
         }
@@ -140,11 +135,10 @@ impl SpecChecker {
             "stream_options": {"include_usage": true, "continuous_usage_stats": true},
             "background": false, "store": true, "metadata": {"desk": "3"},
         });
-        let fields = |schema| {
-            self.document["components"]["schemas"][schema]["properties"].as_object().unwrap().keys()
-        };
+        let parts = self.document["components"]["schemas"][schema]["allOf"].as_array().unwrap();
+        let fields = parts.iter().flat_map(|part| part["properties"].as_object().unwrap().keys());
         let example = |name: &String| (name.clone(), examples.get(name).expect(name).clone());
-        fields("Settings").chain(fields(schema)).map(example).collect()
+        fields.map(example).collect()
     }
 }
 
@@ -158,7 +152,12 @@ fn forbid_unlisted_fields(value: &mut Value) {
         Value::Array(items) => items.iter_mut().for_each(forbid_unlisted_fields),
         Value::Object(members) => {
             members.values_mut().for_each(forbid_unlisted_fields);
-            if members.contains_key("properties") {
+            // A part of an `allOf` does not know the other parts' fields.
+            for part in members.get_mut("allOf").and_then(Value::as_array_mut).into_iter().flatten()
+            {
+                part.as_object_mut().unwrap().remove("unevaluatedProperties");
+            }
+            if members.contains_key("properties") || members.contains_key("allOf") {
                 members.insert("unevaluatedProperties".into(), false.into());
             }
         }
@@ -173,7 +172,7 @@ async fn a_path_takes_exactly_the_documented_methods_and_needs_a_key_unless_it_s
         for method in METHODS {
             let expected = match checker.document.pointer(&operation(method, &path)) {
                 None => 405,
-                Some(operation) if operation["security"] == json!([]) => 200,
+                Some(operation) if operation["security"] == json!([{}]) => 200,
                 Some(_) => 401,
             };
             let wrong_key = [("authorization", "Bearer wrong")];

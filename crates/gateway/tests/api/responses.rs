@@ -194,7 +194,7 @@ async fn what_cannot_be_honoured_is_refused_by_name() {
         (json!({"input": image}), "input[0].content[0].type"),
         (json!({"input": [{"type": "function_call_output"}]}), "input[0].type"),
         (json!({"background": true, "store": false}), "store"),
-        (json!({"metadata": {"a": 1}}), "metadata"),
+        (json!({"metadata": {"a": 1}}), "metadata.a"),
         (json!({"metadata": {"a": "b".repeat(2000)}}), "metadata"),
     ] {
         assert_eq!(

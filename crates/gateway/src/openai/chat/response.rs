@@ -4,36 +4,18 @@ use model::Token;
 use protocol::serving::Opened;
 use protocol::{Position, StreamId};
 use serde::Serialize;
-use serde_json::Value;
+use serde_with::skip_serializing_none;
+use utoipa::ToSchema;
 
+use super::Endpoint;
+use super::request::OutputParams;
 use crate::ApiError;
-use crate::openai::draft_metrics;
-use crate::openai::fields::Field;
-use crate::openai::request::Endpoint;
+use crate::openai::draft_metrics::ReplyMetrics;
+use crate::openai::error::ErrorBody;
 use crate::openai::sse::{EventEncoder, data};
-use crate::upstream::{Completion, Progress, Step, finish_reason};
+use crate::upstream::{Finished, Progress, Step, finish_reason};
 
 const CHUNK: &str = "chat.completion.chunk";
-
-/// What a response should hold besides the text.
-#[derive(Clone, Copy)]
-pub(super) struct OutputOptions {
-    token_ids: bool,
-    final_usage: bool,
-    running_usage: bool,
-}
-
-impl OutputOptions {
-    pub(super) fn read(body: &Field) -> Result<Self, ApiError> {
-        let options = body.required("stream_options");
-        body.optional("stream_options", |options| options.object().map(drop))?;
-        Ok(Self {
-            token_ids: body.flag("return_token_ids")?,
-            final_usage: options.flag("include_usage")?,
-            running_usage: options.flag("continuous_usage_stats")?,
-        })
-    }
-}
 
 /// Writes one reply. Everything in it comes from the ledger, so every gateway writes the same bytes.
 pub(super) struct CompletionEncoder {
@@ -42,11 +24,20 @@ pub(super) struct CompletionEncoder {
     bare: bool,
     opened: Opened,
     model: String,
-    options: OutputOptions,
+    options: OutputParams,
 }
 
-#[derive(Serialize)]
-struct Envelope<'a> {
+/// The data of an event, other than `[DONE]`.
+#[derive(Serialize, ToSchema)]
+#[serde(untagged)]
+pub(super) enum CompletionEvent<'a> {
+    Chunk(Completion<'a>),
+    Error(ErrorBody),
+}
+
+/// A whole completion, or one chunk of it.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Completion<'a> {
     id: &'a str,
     object: &'static str,
     created: u64,
@@ -56,38 +47,41 @@ struct Envelope<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     usage: Option<Usage>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    metrics: Option<Value>,
+    metrics: Option<ReplyMetrics>,
 }
 
-#[derive(Serialize)]
+/// It has one of `text`, `message` and `delta`.
+#[skip_serializing_none]
+#[derive(Default, Serialize, ToSchema)]
 struct Choice<'a> {
     index: u32,
-    #[serde(flatten)]
-    content: Content<'a>,
-    logprobs: (),
+    text: Option<&'a str>,
+    message: Option<ChatMessage<'a>>,
+    delta: Option<Delta<'a>>,
+    #[serialize_always]
+    logprobs: Option<bool>,
+    #[serialize_always]
     finish_reason: Option<&'static str>,
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<u32>>)]
     token_ids: Option<&'a [Token]>,
 }
 
-#[derive(Serialize)]
-#[serde(rename_all = "lowercase")]
-enum Content<'a> {
-    Text(&'a str),
-    Message {
-        role: &'static str,
-        content: &'a str,
-        refusal: (),
-        annotations: [(); 0],
-    },
-    Delta {
-        #[serde(skip_serializing_if = "Option::is_none")]
-        role: Option<&'static str>,
-        content: &'a str,
-    },
+#[derive(Serialize, ToSchema)]
+struct ChatMessage<'a> {
+    role: &'static str,
+    content: &'a str,
+    refusal: Option<String>,
+    annotations: &'static [String],
 }
 
-#[derive(Serialize)]
+#[skip_serializing_none]
+#[derive(Serialize, ToSchema)]
+struct Delta<'a> {
+    role: Option<&'static str>,
+    content: &'a str,
+}
+
+#[derive(Serialize, ToSchema)]
 struct Usage {
     prompt_tokens: u32,
     completion_tokens: u32,
@@ -100,7 +94,7 @@ impl CompletionEncoder {
         stream: StreamId,
         opened: &Opened,
         model: String,
-        options: OutputOptions,
+        options: OutputParams,
     ) -> Self {
         let bare = endpoint == Endpoint::Completions;
         let id = format!("{}-{stream}", if bare { "cmpl" } else { "chatcmpl" });
@@ -108,13 +102,13 @@ impl CompletionEncoder {
     }
 
     /// The body of a reply that was not streamed.
-    pub(super) fn whole(&self, steps: &[Step], completion: Completion) -> Vec<u8> {
+    pub(super) fn whole(&self, steps: &[Step], completion: Finished) -> Vec<u8> {
         let text: String = steps.iter().map(|step| step.text.as_str()).collect();
         let tokens: Vec<Token> = steps.iter().map(|step| step.token).collect();
         let message =
-            Content::Message { role: "assistant", content: &text, refusal: (), annotations: [] };
-        let content = if self.bare { Content::Text(&text) } else { message };
-        let choices = [self.choice(content, &tokens, Some(completion))];
+            ChatMessage { role: "assistant", content: &text, refusal: None, annotations: &[] };
+        let message = Some(message).filter(|_| !self.bare);
+        let choices = [Choice { message, ..self.choice(&text, &tokens, Some(completion)) }];
         let usage = Some(completion.tokens);
         let envelope = self.envelope("chat.completion", &choices, usage, Some(completion));
         serde_json::to_vec(&envelope).expect("every reply is valid JSON")
@@ -122,31 +116,35 @@ impl CompletionEncoder {
 
     /// The role rides on the first token and the finish on the last. In events of their own they
     /// would have no position, and a client that resumed could miss them or get them twice.
-    fn token_event(&self, events: &mut Vec<u8>, step: &Step, last: Option<Completion>) {
+    fn token_event(&self, events: &mut Vec<u8>, step: &Step, last: Option<Finished>) {
         let role = (step.position == Position(1)).then_some("assistant");
         let tokens = [step.token];
-        let delta = Content::Delta { role, content: &step.text };
-        let content = if self.bare { Content::Text(&step.text) } else { delta };
-        let choices = [self.choice(content, &tokens, last)];
-        let usage = self.options.running_usage.then_some(step.position);
+        let delta = Delta { role, content: &step.text };
+        let delta = Some(delta).filter(|_| !self.bare);
+        let choices = [Choice { delta, ..self.choice(&step.text, &tokens, last) }];
+        let usage = (self.options.stream_options.continuous_usage_stats == Some(true))
+            .then_some(step.position);
         events.extend_from_slice(format!("id: {}\n", step.position).as_bytes());
         // The usage chunk has them otherwise. aiperf drops statistics that come twice.
-        let statistics = last.filter(|_| !self.options.final_usage);
-        data(events, &self.envelope(CHUNK, &choices, usage, statistics));
+        let statistics = last.filter(|_| !self.sends_final_usage());
+        data(events, &CompletionEvent::Chunk(self.envelope(CHUNK, &choices, usage, statistics)));
+    }
+
+    fn sends_final_usage(&self) -> bool {
+        self.options.stream_options.include_usage == Some(true)
     }
 
     fn choice<'a>(
         &self,
-        content: Content<'a>,
+        text: &'a str,
         tokens: &'a [Token],
-        completion: Option<Completion>,
+        completion: Option<Finished>,
     ) -> Choice<'a> {
         Choice {
-            index: 0,
-            content,
-            logprobs: (),
+            text: self.bare.then_some(text),
             finish_reason: completion.map(|completion| finish_reason(completion.finish)),
-            token_ids: self.options.token_ids.then_some(tokens),
+            token_ids: self.options.return_token_ids.then_some(tokens),
+            ..Choice::default()
         }
     }
 
@@ -155,16 +153,16 @@ impl CompletionEncoder {
         object: &'static str,
         choices: &'a [Choice<'a>],
         usage_up_to: Option<Position>,
-        completion: Option<Completion>,
-    ) -> Envelope<'a> {
+        completion: Option<Finished>,
+    ) -> Completion<'a> {
         let Opened { created, seed, prompt_tokens, .. } = self.opened;
         let usage = usage_up_to.map(|Position(completion_tokens)| Usage {
             prompt_tokens,
             completion_tokens,
             total_tokens: u64::from(prompt_tokens) + u64::from(completion_tokens),
         });
-        let metrics = completion.map(|completion| draft_metrics::to_json(&completion.drafts));
-        Envelope {
+        let metrics = completion.map(|completion| completion.drafts.into());
+        Completion {
             id: &self.id,
             object: if self.bare { "text_completion" } else { object },
             created,
@@ -187,9 +185,11 @@ impl EventEncoder for CompletionEncoder {
         }
         match progress.end {
             None => {}
-            Some(Err(broken)) => data(&mut events, &ApiError::from(broken).to_json()),
-            Some(Ok(Completion { tokens, .. })) => {
-                if self.options.final_usage {
+            Some(Err(broken)) => {
+                data(&mut events, &CompletionEvent::Error(ApiError::from(broken).body()))
+            }
+            Some(Ok(Finished { tokens, .. })) => {
+                if self.sends_final_usage() {
                     data(&mut events, &self.envelope(CHUNK, &[], Some(tokens), completion));
                 }
                 events.extend_from_slice(b"data: [DONE]\n\n");

@@ -5,10 +5,13 @@
 
 use protocol::serving::Opened;
 use serde::Serialize;
-use serde_json::{Value, json};
+use serde_json::Value;
+use serde_with::skip_serializing_none;
+use utoipa::ToSchema;
 
-use super::object::{Ending, ResponseHead, part};
+use super::object::{Ending, OutputItem, OutputPart, ResponseHead, ResponseObject, part};
 use crate::ApiError;
+use crate::openai::error::ErrorDetails;
 use crate::openai::sse::{EventEncoder, data};
 use crate::upstream::Progress;
 
@@ -36,28 +39,29 @@ struct EventWriter {
     events: Vec<u8>,
 }
 
-#[derive(Serialize)]
-struct Event<'a, T> {
+/// An event. Its `type` says which of the other fields it has.
+#[skip_serializing_none]
+#[derive(Default, Serialize, ToSchema)]
+pub(super) struct ResponseEvent<'a> {
     r#type: &'a str,
     sequence_number: u64,
-    #[serde(flatten)]
-    details: T,
+    response: Option<ResponseObject>,
+    output_index: Option<usize>,
+    item: Option<OutputItem>,
+    item_id: Option<&'a str>,
+    content_index: Option<usize>,
+    part: Option<OutputPart>,
+    delta: Option<&'a str>,
+    text: Option<&'a str>,
+    logprobs: Option<&'a [Value]>,
+    error: Option<ErrorDetails>,
 }
 
-/// An event about the one part of the one message.
-#[derive(Serialize)]
-struct InPart<'a, T> {
-    item_id: &'a str,
-    output_index: u32,
-    content_index: u32,
-    #[serde(flatten)]
-    details: T,
-}
-
-#[derive(Serialize)]
-struct Delta<'a> {
-    delta: &'a str,
-    logprobs: [(); 0],
+/// An event that has just these fields.
+macro_rules! event {
+    ($($field:ident: $value:expr),+) => {
+        ResponseEvent { $($field: Some($value),)+ ..ResponseEvent::default() }
+    };
 }
 
 impl ResponseEvents {
@@ -74,42 +78,35 @@ impl ResponseEvents {
 
     fn close(&mut self, ending: Ending) {
         let text = std::mem::take(&mut self.text);
-        self.about_part("response.output_text.done", json!({"text": text, "logprobs": []}));
-        self.about_part("response.content_part.done", json!({"part": part(&text)}));
-        let message = self.head.message(ending.status(), &[part(&text)]);
-        self.about_message("response.output_item.done", message);
+        self.about_part("response.output_text.done", event!(text: &text, logprobs: &[]));
+        self.about_part("response.content_part.done", event!(part: part(&text)));
+        let item = self.head.message(ending.status(), vec![part(&text)]);
+        self.writer.add("response.output_item.done", event!(output_index: 0, item: item));
         let response = self.head.ended(&text, ending);
-        self.writer.add(&format!("response.{}", ending.status()), json!({"response": response}));
+        self.writer.add(&format!("response.{}", ending.status()), event!(response: response));
         self.closed = true;
     }
 
-    fn about_message(&mut self, kind: &str, message: Value) {
-        self.writer.add(kind, json!({"output_index": 0, "item": message}));
-    }
-
-    fn about_part(&mut self, kind: &str, details: impl Serialize) {
-        let item_id = &self.message_id;
-        self.writer.add(kind, InPart { item_id, output_index: 0, content_index: 0, details });
+    fn about_part(&mut self, kind: &str, event: ResponseEvent) {
+        let (item_id, output_index, content_index) = (Some(&*self.message_id), Some(0), Some(0));
+        self.writer.add(kind, ResponseEvent { item_id, output_index, content_index, ..event });
     }
 }
 
 impl EventEncoder for ResponseEvents {
     fn begin(&mut self) -> Vec<u8> {
-        let response = json!({"response": self.head.in_progress()});
-        self.writer.add("response.created", &response);
-        self.writer.add("response.in_progress", &response);
-        self.about_message("response.output_item.added", self.head.message("in_progress", &[]));
-        self.about_part("response.content_part.added", json!({"part": part("")}));
+        self.writer.add("response.created", event!(response: self.head.in_progress()));
+        self.writer.add("response.in_progress", event!(response: self.head.in_progress()));
+        let item = self.head.message("in_progress", Vec::new());
+        self.writer.add("response.output_item.added", event!(output_index: 0, item: item));
+        self.about_part("response.content_part.added", event!(part: part("")));
         std::mem::take(&mut self.writer.events)
     }
 
     fn encode(&mut self, progress: &Progress) -> Vec<u8> {
         for step in &progress.steps {
             self.text += &step.text;
-            self.about_part(
-                "response.output_text.delta",
-                Delta { delta: &step.text, logprobs: [] },
-            );
+            self.about_part("response.output_text.delta", event!(delta: &step.text, logprobs: &[]));
         }
         match progress.end.map(Ending::of) {
             None => {}
@@ -117,7 +114,7 @@ impl EventEncoder for ResponseEvents {
             Some(Err(broken)) => {
                 // It may break before the place at which the client resumed.
                 self.writer.next_number = self.writer.next_number.max(self.writer.seen);
-                self.writer.add("error", ApiError::from(broken).to_json());
+                self.writer.add("error", event!(error: ApiError::from(broken).body().error));
             }
         }
         std::mem::take(&mut self.writer.events)
@@ -129,13 +126,11 @@ impl EventEncoder for ResponseEvents {
 }
 
 impl EventWriter {
-    fn add(&mut self, kind: &str, details: impl Serialize) {
-        if self.next_number >= self.seen {
+    fn add(&mut self, kind: &str, event: ResponseEvent) {
+        let sequence_number = self.next_number;
+        if sequence_number >= self.seen {
             self.events.extend_from_slice(format!("event: {kind}\n").as_bytes());
-            data(
-                &mut self.events,
-                &Event { r#type: kind, sequence_number: self.next_number, details },
-            );
+            data(&mut self.events, &ResponseEvent { r#type: kind, sequence_number, ..event });
         }
         self.next_number += 1;
     }

@@ -2,11 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use model::Chat;
 use serde::{Deserialize, Serialize};
 
 use crate::ApiError;
-use crate::openai::fields::Field;
 
 /// Every anchor holds every label for as long as its response is kept.
 const MAX_BYTES: usize = 1024;
@@ -14,7 +12,7 @@ const MAX_BYTES: usize = 1024;
 /// The settings that a response repeats. The input and instructions are not among them: the ledger
 /// forgets a prompt when its reply ends.
 #[derive(Serialize, Deserialize)]
-pub(super) struct StoredSettings {
+pub(crate) struct StoredSettings {
     pub(super) temperature: f32,
     pub(super) top_p: f32,
     pub(super) max_output_tokens: Option<u32>,
@@ -26,26 +24,6 @@ pub(super) struct StoredSettings {
 }
 
 impl StoredSettings {
-    pub(super) fn read(body: &Field, chat: &Chat) -> Result<Self, ApiError> {
-        let background = body.flag("background")?;
-        let store = body.get("store").is_none() || body.flag("store")?;
-        if background && !store {
-            return Err(body.required("store").must_be("true for a background response"));
-        }
-        let metadata = |field: &Field| {
-            BTreeMap::deserialize(field.value).map_err(|_| field.must_be("an object of strings"))
-        };
-        Ok(Self {
-            temperature: chat.temperature,
-            top_p: chat.top_p,
-            max_output_tokens: chat.max_tokens,
-            background,
-            store,
-            metadata: body.optional("metadata", metadata)?.unwrap_or_default(),
-            stop: chat.stop.clone(),
-        })
-    }
-
     pub(super) fn encode(&self) -> Result<Vec<u8>, ApiError> {
         Some(protocol::encode(self)).filter(|bytes| bytes.len() <= MAX_BYTES).ok_or_else(|| {
             let message =

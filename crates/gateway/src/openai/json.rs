@@ -1,0 +1,110 @@
+//! Reading a JSON body with serde, so that every error names the field at fault.
+
+use std::fmt::{self, Display};
+use std::marker::PhantomData;
+use std::ops::RangeInclusive;
+
+use axum::http::StatusCode;
+use serde::de::value::SeqAccessDeserializer;
+use serde::de::{DeserializeOwned, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer};
+use serde_json::Value;
+use utoipa::ToSchema;
+
+use crate::ApiError;
+
+/// The JSON object that a body holds. A member that is null counts as absent.
+pub(crate) fn parse(body: &[u8]) -> Result<Value, ApiError> {
+    let mut members: serde_json::Map<_, _> = serde_json::from_slice(body).map_err(|error| {
+        let message = format!("the body must be a JSON object: {error}");
+        ApiError::new(StatusCode::BAD_REQUEST, "invalid_json", message)
+    })?;
+    members.retain(|_, value| !value.is_null());
+    Ok(Value::Object(members))
+}
+
+/// The members of `body` that `T` names. One body is read as several types, because serde's
+/// `flatten` loses the path to an error.
+pub(crate) fn read<T: DeserializeOwned>(body: &Value) -> Result<T, ApiError> {
+    serde_path_to_error::deserialize(body).map_err(|error| {
+        let (path, reason) = (error.path().to_string(), error.inner().to_string());
+        let path = match reason.strip_prefix("missing field ") {
+            Some(name) => format!("{path}.{}", name.trim_matches('`')),
+            None => path,
+        };
+        let path = path.trim_start_matches('.');
+        ApiError::invalid(path, format!("`{path}`: {reason}"))
+    })
+}
+
+pub(crate) fn must_be(field: &str, what: impl Display) -> ApiError {
+    ApiError::invalid(field, format!("`{field}` must be {what}"))
+}
+
+pub(crate) fn within<T: PartialOrd + Display>(
+    field: &str,
+    value: Option<T>,
+    range: RangeInclusive<T>,
+) -> Result<Option<T>, ApiError> {
+    match value {
+        Some(value) if !range.contains(&value) => {
+            Err(must_be(field, format!("from {} to {}", range.start(), range.end())))
+        }
+        value => Ok(value),
+    }
+}
+
+/// A string, or an array.
+#[derive(ToSchema)]
+#[serde(untagged)]
+pub(crate) enum TextOr<T> {
+    Text(String),
+    List(Vec<T>),
+}
+
+impl<T> TextOr<T> {
+    /// The array, or else the one item that the string stands for.
+    pub(crate) fn into_list(self, item: impl FnOnce(String) -> T) -> Vec<T> {
+        match self {
+            Self::Text(text) => vec![item(text)],
+            Self::List(items) => items,
+        }
+    }
+}
+
+/// Not derived, because serde's `untagged` loses the path to an error too.
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for TextOr<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(TextOrVisitor(PhantomData))
+    }
+}
+
+struct TextOrVisitor<T>(PhantomData<T>);
+
+impl<'de, T: Deserialize<'de>> Visitor<'de> for TextOrVisitor<T> {
+    type Value = TextOr<T>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("a string or an array")
+    }
+
+    fn visit_str<E>(self, text: &str) -> Result<TextOr<T>, E> {
+        Ok(TextOr::Text(text.to_owned()))
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, items: A) -> Result<TextOr<T>, A::Error> {
+        Vec::deserialize(SeqAccessDeserializer::new(items)).map(TextOr::List)
+    }
+}
+
+/// A field that is refused if it has a value.
+pub(crate) struct Unsupported;
+
+impl<'de> Deserialize<'de> for Unsupported {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        match Value::deserialize(deserializer)? {
+            Value::Array(items) if items.is_empty() => Ok(Self),
+            _ => Err(serde::de::Error::custom("this is not supported; leave it out")),
+        }
+    }
+}
