@@ -163,7 +163,7 @@ impl Anchor {
 
     fn on_peer(&mut self, event: PeerEvent) {
         match event {
-            PeerEvent::Joined { peer, clearance, name, outbox } => {
+            PeerEvent::Joined { peer, clearance, name, outbox, .. } => {
                 let welcome = ToPeer::Welcome { anchors: self.balancer.welcome() };
                 if outbox.try_send(welcome).is_ok() && !self.balancer.is_crowded() {
                     self.status.peer_joined(peer, name);

@@ -7,6 +7,7 @@ mod connection;
 mod handshake;
 mod throttle;
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,8 +16,8 @@ use metrics::{Labelled, add};
 use model::Fingerprint;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
-use protocol::Privacy;
 use protocol::drafting::{Draft, ToPeer};
+use protocol::{JoinTokenId, Privacy};
 use secrets::Keyring;
 use speculation::PeerId;
 use tokio::sync::{Semaphore, mpsc};
@@ -62,6 +63,10 @@ pub enum PeerEvent {
         peer: PeerId,
         /// What it calls itself: short and printable, but no more to be trusted than the rest.
         name: String,
+        /// The join token that it showed.
+        token: JoinTokenId,
+        /// Where its connection comes from. A whole branch may share one address.
+        address: IpAddr,
         /// The most private stream that its join token lets it see.
         clearance: Privacy,
         /// Dropping this hangs up, once what it holds has been sent.
@@ -155,7 +160,7 @@ pub fn serve(
             allowance.pay(ACCEPT_PRICE).await;
             match listener.accept_from().await {
                 Ok((io, from)) => {
-                    connections.spawn(server.clone().attend(peer, io, pending.enter(from)));
+                    connections.spawn(server.clone().attend(peer, io, from, pending.enter(from)));
                     pending.trim(MAX_HANDSHAKES);
                 }
                 Err(error) => {
@@ -178,22 +183,30 @@ impl PeerServer {
     }
 
     /// Sees one connection through from start to end.
-    async fn attend(self: Arc<Self>, peer: PeerId, io: Box<dyn Io>, place: PendingConnection) {
+    async fn attend(
+        self: Arc<Self>,
+        peer: PeerId,
+        io: Box<dyn Io>,
+        from: IpAddr,
+        place: PendingConnection,
+    ) {
         // Beneath TLS, so that padding and records with nothing in them are paid for too.
         let io = Throttled::new(io, self.commons.allowance());
         let handshake = timeout(HANDSHAKE_TIMEOUT, handshake::admit(io, &self.rules, &self.seats));
         let admitted = place.during(handshake).await.and_then(Result::ok);
         match admitted.unwrap_or(Err(CloseReason::SlowHandshake)) {
-            Ok(admitted) => self.host(peer, admitted).await,
+            Ok(admitted) => self.host(peer, from, admitted).await,
             Err(reason) => self.count(peer, reason),
         }
     }
 
-    async fn host(&self, peer: PeerId, admitted: Admitted) {
+    async fn host(&self, peer: PeerId, address: IpAddr, admitted: Admitted) {
         let Admitted { socket, unexplained, name, grant, seat } = admitted;
         let (outbox, outgoing) = mpsc::channel(OUTBOX_MESSAGES);
         let clearance = if grant.limits.trusted { Privacy::Trusted } else { Privacy::Open };
-        if self.events.send(PeerEvent::Joined { peer, name, clearance, outbox }).await.is_err() {
+        let token = grant.token_id();
+        let joined = PeerEvent::Joined { peer, name, token, address, clearance, outbox };
+        if self.events.send(joined).await.is_err() {
             return;
         }
         let reason = tokio::select! {

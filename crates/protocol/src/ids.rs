@@ -36,6 +36,11 @@ id! {
 }
 
 id! {
+    /// One join token, which is usually one branch's terminals. The same on every anchor.
+    JoinTokenId(u64), "{:016x}"
+}
+
+id! {
     /// A digest of a caller and a conversation's opening, the same for all its turns.
     ChatId(u64), "{:016x}"
 }

@@ -10,7 +10,7 @@ pub mod report;
 pub mod serving;
 
 pub use cache_scope::{BlockDigest, CacheScope};
-pub use ids::{Address, AnchorId, CallerId, ChatId, Epoch, JobId, Position, StreamId};
+pub use ids::{Address, AnchorId, CallerId, ChatId, Epoch, JobId, JoinTokenId, Position, StreamId};
 pub use pause::Pause;
 pub use privacy::Privacy;
 

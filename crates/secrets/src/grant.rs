@@ -3,7 +3,7 @@
 use std::fmt;
 use std::num::NonZeroU32;
 
-use protocol::{CallerId, Privacy};
+use protocol::{CallerId, JoinTokenId, Privacy};
 use serde::{Deserialize, Serialize};
 
 /// What a secret is for. None serves two purposes.
@@ -66,6 +66,11 @@ impl Grant {
     pub fn caller(&self) -> CallerId {
         let id = blake3::derive_key("draftmesh caller", self.digest.as_bytes());
         CallerId::of_key(u64::from_le_bytes(*id.first_chunk().expect("a digest has 32 bytes")))
+    }
+
+    /// The same id, for a join token.
+    pub fn token_id(&self) -> JoinTokenId {
+        JoinTokenId(self.caller().0)
     }
 }
 
