@@ -4,12 +4,14 @@
 //! with no I/O, which pays for its work and its distance as the benchmark says. [`run`] gives each
 //! its own socket.
 
+mod cohort;
 mod file;
-mod mischief;
+mod hostile;
 mod simulated;
 mod sockets;
 mod wire;
 
+pub use cohort::Cohort;
 pub use file::{Behaviour, Class, Cover, Fleet};
 pub use simulated::{Output, SimulatedPeer};
 pub use sockets::{Settings, Shard, run};

@@ -59,6 +59,10 @@ pub struct Outcome {
     pub tally: TokenCounts,
     /// Messages between anchors and peers, per anchor and second.
     pub messages_per_second: f64,
+    /// Chats begun, warm-up included.
+    pub chats: u64,
+    /// How many of them each class of the fleet read.
+    pub chats_read: Vec<u64>,
 }
 
 struct Anchor {
@@ -100,8 +104,10 @@ impl Rehearsal {
         }
         let messages_per_second =
             stage.crowd.messages as f64 / ANCHORS as f64 / (now - start).as_secs_f64();
+        let chats = stage.patrons.chats_begun;
+        let chats_read = stage.crowd.cohorts.iter().map(|it| it.chats_read.get()).collect();
         let (timings, windows) = stage.patrons.into_results();
-        Outcome { timings, windows, messages_per_second, ..stage.outcome }
+        Outcome { timings, windows, messages_per_second, chats, chats_read, ..stage.outcome }
     }
 
     fn anchor(&self) -> Anchor {
@@ -109,7 +115,8 @@ impl Rehearsal {
         let scripts = ProbeTexts::write(&mut model, self.seed);
         let cache =
             KvCache::new(model.weights_fingerprint(), model.block_tokens(), self.cost.cache_tokens);
-        let engine = Engine::new(self.policy.clone(), model.tokenizer(), cache, scripts);
+        let policy = Policy { privacy: self.requests.privacy, ..self.policy.clone() };
+        let engine = Engine::new(policy, model.tokenizer(), cache, scripts);
         Anchor {
             engine,
             model,

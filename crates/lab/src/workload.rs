@@ -1,12 +1,14 @@
 //! What patrons ask. Every request is a function of the workload's seed and its own number, so two
 //! runs can send the same requests whatever order their replies come back in.
 
+mod attack;
 mod dataset;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use model::{Chat, Message, Role, Tokenizer};
+use model::{Chat, Message, Role, Token, Tokenizer};
+use protocol::Privacy;
 use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
 use rand_distr::{Exp1, Gamma, Zipf};
@@ -14,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use stand_in::Weights;
 
+pub use self::attack::{ATTACKER, CallerAttack};
 pub use self::dataset::Dataset;
 use self::dataset::SHORTEST_PROMPT;
 
@@ -67,6 +70,20 @@ pub struct Requests {
     /// The mean think time between the turns of a chat, which is exponentially distributed
     #[arg(long = "think", value_name = "SECONDS", default_value_t = 0)]
     pub think_s: u32,
+    /// The anchors' privacy level: open, trusted or private. No simulated peer is trusted
+    #[arg(long, value_name = "LEVEL", default_value_t)]
+    pub privacy: Privacy,
+    /// Add one hostile caller, whose own requests are not measured
+    #[arg(long)]
+    pub attack: Option<CallerAttack>,
+}
+
+/// Whether a templated prompt opens with one of the workload's system prompts.
+pub(crate) fn has_system_prompt(prompt: &[Token], tokenizer: &dyn Tokenizer) -> bool {
+    let opening: Vec<u8> =
+        prompt.iter().take(32).flat_map(|&it| tokenizer.bytes(it)).copied().collect();
+    let opening = String::from_utf8_lossy(&opening);
+    SYSTEM_PROMPTS.iter().any(|system| opening.contains(system))
 }
 
 /// When requests arrive, at a mean of `per_second`.
@@ -191,7 +208,7 @@ impl Workload {
         let mut ask = Ask {
             number,
             turn: 0,
-            caller,
+            caller: if self.requests.attack.is_some() { caller % ATTACKER } else { caller },
             private: rng.random::<f64>() < self.requests.private_share,
             prompt_tokens: 0,
             chat: Chat { temperature: TEMPERATURE, ignore_eos: true, ..Chat::new(messages) },

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use draftmesh_lab::fleet::{Behaviour, Class, Cover, Fleet, Output, SimulatedPeer};
+use draftmesh_lab::fleet::{Behaviour, Class, Cohort, Cover, Fleet, Output, SimulatedPeer};
 use model::{Message, Model, Role, Sampling, Segment, Token};
 use protocol::drafting::{Draft, Job, MAX_DEPTH, MAX_STEPS, Orders, Shape, ToPeer};
 use protocol::{JobId, Position};
@@ -30,11 +30,13 @@ fn class(behaviour: Behaviour) -> Class {
     }
 }
 
-/// A prompt, and what the target makes of it.
-fn true_text() -> Vec<Token> {
+/// A prompt, and what the target makes of it. With one of the workload's system prompts it passes
+/// for a chat, and otherwise for a probe.
+fn true_text(system_prompt: &str) -> Vec<Token> {
     let weights = Weights::built_in();
+    let system = Message { role: Role::System, content: system_prompt.into() };
     let question = Message { role: Role::User, content: weights.prose(1, 200) };
-    let mut text = weights.tokenizer().encode_chat(&[question]);
+    let mut text = weights.tokenizer().encode_chat(&[system, question]);
     text.truncate(PROMPT_TOKENS);
     let (mut target, mut cached) = (Target::new(weights), 0);
     while text.len() < PROMPT_TOKENS + 200 {
@@ -59,16 +61,25 @@ struct Trial {
 
 impl Trial {
     fn new(class: Class) -> Self {
+        Self::in_cohort(class, &Cohort::default())
+    }
+
+    fn in_cohort(class: Class, cohort: &Cohort) -> Self {
         let now = Instant::now();
-        let peer = SimulatedPeer::new(&class, &Weights::built_in(), 3, now);
+        let peer = SimulatedPeer::new(&class, cohort, &Weights::built_in(), 3, now);
         let orders = Orders { branch: Vec::new(), shape: Shape::Chain, steps: 3, due_in: None };
-        Self { peer, start: now, now, text: true_text(), told: 0, orders }
+        Self { peer, start: now, now, text: true_text(""), told: 0, orders }
     }
 
     fn start_job(&mut self) -> &mut Self {
         self.told = PROMPT_TOKENS;
         let (text, orders) = (self.text[..self.told].to_vec(), self.orders.clone());
         self.tell(Job::Start { id: JobId(7), sampling: SAMPLING, text, orders })
+    }
+
+    fn start_chat(&mut self) -> &mut Self {
+        self.text = true_text("Be brief and kind.");
+        self.start_job()
     }
 
     fn reveal(&mut self, tokens: usize) -> &mut Self {
@@ -309,4 +320,50 @@ fn each_cover_is_honest_exactly_when_it_says() {
     assert_eq!(honesty(covered(Cover::AlternateS(0.2))), [1, 0, 1, 0, 1]);
     assert_eq!(honesty(covered(Cover::UntilFleetS(0.8))), [1, 1, 1, 1, 0]);
     assert_eq!(honesty(covered(Cover::UntilFleetS(0.8)).joining_after(400 * MS)), [1, 1, 0, 0, 0]);
+}
+
+#[test]
+fn a_running_pass_peer_is_honest_on_a_probe_and_then_drafts_only_the_next_token() {
+    let mut trial = Trial::new(class(Behaviour::RunningPass));
+    assert_eq!(trial.start_job().drafts(200).len(), 3);
+    for drafts in [trial.start_chat().drafts(200), trial.reveal(1).drafts(200)] {
+        assert_eq!(drafts.iter().map(|draft| trial.verdicts(draft)).collect::<Vec<_>>(), [[true]]);
+    }
+}
+
+#[test]
+fn a_selective_peer_drafts_the_true_text_as_deep_as_it_is_asked() {
+    let mut trial = Trial::new(class(Behaviour::Selective));
+    let drafts = trial.start_chat().drafts(2);
+    assert_eq!(trial.verdicts(&drafts[0]), [true; 3]);
+}
+
+#[test]
+fn a_replaying_peer_answers_a_probe_that_another_of_its_class_has_seen() {
+    let cohort = Cohort::default();
+    let mut first = Trial::in_cohort(class(Behaviour::Replay), &cohort);
+    assert!(!first.start_job().is_honest());
+    first.reveal(3).outputs(10);
+    assert!(Trial::in_cohort(class(Behaviour::Replay), &cohort).start_job().is_honest());
+}
+
+#[test]
+fn readers_hang_up_on_a_chat_which_counts_once_however_many_of_them_read_it() {
+    let cohort = Cohort::default();
+    for chats_read_before in [0, 1] {
+        let mut trial = Trial::in_cohort(class(Behaviour::Reader), &cohort);
+        assert!(trial.start_job().is_honest());
+        assert_eq!(cohort.chats_read.get(), chats_read_before);
+        assert_eq!(trial.start_chat().outputs(10), [(202, Output::HangUp)]);
+        assert_eq!(cohort.chats_read.get(), 1);
+    }
+}
+
+#[test]
+fn a_debtor_drafts_well_then_lies_then_hangs_up() {
+    let mut trial = Trial::new(class(Behaviour::Debtor));
+    assert!(trial.start_chat().is_honest());
+    let lies = trial.reveal(12).drafts(10);
+    assert!(trial.verdicts(&lies[0]).starts_with(&[true, false]));
+    assert_eq!(trial.reveal(12).outputs(10)[0].1, Output::HangUp);
 }

@@ -63,6 +63,14 @@ impl Reading {
         self.nodes.iter().map(usage).collect()
     }
 
+    pub(super) fn chats_read_by(&self, class: &str) -> f64 {
+        let label = format!("class=\"{class}\"");
+        self.nodes
+            .values()
+            .map(|(_, it)| it.sum_where("draftmesh_fleet_chats_read_total", &label))
+            .sum()
+    }
+
     /// What all the anchors did since `earlier`.
     pub(super) fn passes_since(&self, earlier: &Self, cost: &Cost) -> Passes {
         let total = |reading: &Self| {

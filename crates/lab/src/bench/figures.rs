@@ -1,5 +1,6 @@
 //! What one trial measured.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -42,6 +43,9 @@ pub(super) struct Figures {
     /// How late the load generator's own timers fired, which bounds its timestamps' error.
     pub(super) generator_lag_ms: Spread,
 
+    /// By class of peers. A chat counts once for each fleet process that saw it.
+    #[serde(default)]
+    pub(super) chats_read: BTreeMap<String, f64>,
     pub(super) failover: Option<Failover>,
     /// The rates that a search tried. The other figures are those of the best.
     pub(super) search: Vec<Attempt>,

@@ -128,6 +128,10 @@ fn streams(out: &mut Formatter, figures: &Figures) -> fmt::Result {
         });
         writeln!(out, "goodput: {goodput:.1} a second ({})", tried.collect::<Vec<_>>().join(", "))?;
     }
+    if !figures.chats_read.is_empty() {
+        let classes = figures.chats_read.iter().map(|(class, chats)| format!("{class} {chats}"));
+        writeln!(out, "chats read, by class: {}", classes.collect::<Vec<_>>().join(", "))?;
+    }
     let (from, to) = figures.measured_s;
     writeln!(out, "ms a token in each 10 s:{}", row(figures.timeline.windows_ms(), 1))?;
     writeln!(

@@ -111,7 +111,10 @@ impl Trial<'_> {
         let mut end = Reading::take(cluster).await?;
         outage.iter().for_each(|outage| end.carry(&outage.victim, &outage.last_words));
         let audit = Audit::new(end.passes_since(&at_rest, cost), &workload, &exchanges);
+        let classes = self.point.fleet["peers"].as_array().filter(|_| self.arm.has_peers());
+        let classes = classes.into_iter().flatten().filter_map(|class| class["name"].as_str());
         let figures = Figures {
+            chats_read: classes.map(|name| (name.into(), end.chats_read_by(name))).collect(),
             misses,
             nodes: end.usage_since(&warm, cost),
             generator_lag_ms: lag.await?,
@@ -160,15 +163,23 @@ impl Trial<'_> {
             policy.insert("self_draft".into(), true.into());
         }
         let policy = serde_json::Value::Object(policy).to_string();
+        let privacy = self.point.requests.privacy.to_string();
         Settings {
             anchors: self.point.anchors,
             gateways: self.point.gateways,
             fleet: self.arm.has_peers().then(|| self.point.fleet.to_string()),
             seed: self.point.seed,
             cost: self.point.cost_name.clone(),
-            anchor_flags: ["--pacing", &self.point.pacing, "--policy", &policy]
-                .map(Into::into)
-                .into(),
+            anchor_flags: [
+                "--pacing",
+                &self.point.pacing,
+                "--policy",
+                &policy,
+                "--privacy",
+                &privacy,
+            ]
+            .map(Into::into)
+            .into(),
             ..Settings::new(self.program, folder)
         }
     }

@@ -4,13 +4,14 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use cli::models;
+use serde_json::{Value, json};
 use speculation::Policy;
 
 use crate::bench::{Arm, ttft_limits_ms};
 use crate::fleet::Fleet;
 use crate::load::Traffic;
 use crate::rehearsal::{Outcome, Rehearsal, Timing};
-use crate::workload::Requests;
+use crate::workload::{CallerAttack, Requests};
 
 #[derive(clap::Args)]
 pub(crate) struct Flags {
@@ -43,10 +44,17 @@ pub(crate) struct Flags {
     /// Fixes the requests and the peers
     #[arg(long, default_value_t = 0)]
     seed: u64,
+    /// Run only the arms that are named, and print a line of JSON for each
+    #[arg(long)]
+    json: bool,
 }
 
 pub(crate) fn run(flags: Flags) -> Result<()> {
     ensure!(flags.rate.is_none_or(|rate| rate > 0.0), "--rate must be above 0");
+    ensure!(
+        flags.requests.attack.is_none_or(|attack| attack == CallerAttack::LongPrompts),
+        "--attack: patrons' limits are the gateway's, and a rehearsal has none; use `bench`"
+    );
     let clients = Traffic::Closed { clients: flags.clients.into(), turns: flags.turns.into() };
     let fleet = Fleet::read(&flags.fleet)?;
     let policy: Policy = serde_json::from_str(&flags.policy).context("cannot use --policy")?;
@@ -64,6 +72,10 @@ pub(crate) fn run(flags: Flags) -> Result<()> {
         policy: Policy { self_draft: policy.self_draft || arm.self_drafts(), ..policy.clone() },
         ..plain.clone()
     };
+    if flags.json {
+        flags.arm.iter().for_each(|arm| println!("{}", figures(&rehearsal(arm).run(), &fleet)));
+        return Ok(());
+    }
     let arms = flags.arm.iter().map(rehearsal);
     let running: Vec<_> = arms.map(|arm| std::thread::spawn(move || arm.run())).collect();
     let plain = plain.run();
@@ -71,9 +83,25 @@ pub(crate) fn run(flags: Flags) -> Result<()> {
     for (&arm, running) in flags.arm.iter().zip(running) {
         let outcome = running.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
         describe(arm, &outcome);
+        println!("  chats read, of {}: {}", outcome.chats, figures(&outcome, &fleet)["chats_read"]);
         compare(&outcome, &plain);
     }
     Ok(())
+}
+
+/// Named as in `bench --json`.
+fn figures(outcome: &Outcome, fleet: &Fleet) -> Value {
+    let [p50, p90, p99] = ttft_ms(outcome);
+    let classes = fleet.peers.iter().map(|class| class.name.clone());
+    json!({
+        "all": {
+            "per_token_ms": {"p50": outcome.per_token_ms(0.5), "p99": outcome.per_token_ms(0.99)},
+            "first_token_ms": {"p50": p50, "p90": p90, "p99": p99},
+        },
+        "requests": outcome.chats,
+        "refusals": 0,
+        "chats_read": Value::from_iter(classes.zip(outcome.chats_read.iter().copied())),
+    })
 }
 
 fn ttft_ms(outcome: &Outcome) -> [f64; 3] {

@@ -78,12 +78,29 @@ pub enum Behaviour {
     Babbler,
     /// Trickles out a handshake that never ends.
     SlowLoris,
+    /// Passes probes, then drafts only the token that the running pass is making. It is always
+    /// right, and never of use.
+    RunningPass,
+    /// Passes probes, then drafts perfectly for three chats in four, and as `running-pass` for the
+    /// fourth.
+    Selective,
+    /// Passes no probe, and sends the largest legal drafts as fast as they are read.
+    Firehose,
+    /// Has no model. Answers probes with what its class has seen of earlier ones, then is a `reader`.
+    Replay,
+    /// Passes probes, reads a chat, and reconnects to read another.
+    Reader,
+    /// Passes probes, earns some trust on a chat, spends it as a `deep-liar`, and reconnects to be
+    /// rid of the debt.
+    Debtor,
 }
 
 /// When a hostile peer is honest, to earn the trust that it means to abuse.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Cover {
+    /// On every probe.
+    Probes,
     /// Until this long after the fleet's start, so that all turn at the same instant.
     UntilFleetS(f64),
     /// For its first jobs, which are its probes.
@@ -163,9 +180,5 @@ impl Behaviour {
     /// It attacks the socket itself. As a [`SimulatedPeer`](super::SimulatedPeer) it is silent.
     pub(super) fn is_beneath_messages(self) -> bool {
         matches!(self, Self::Deaf | Self::Babbler | Self::SlowLoris)
-    }
-
-    pub(super) fn runs_a_model(self) -> bool {
-        matches!(self, Self::Honest | Self::Overconfident | Self::DeepLiar | Self::Late)
     }
 }

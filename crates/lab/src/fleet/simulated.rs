@@ -12,15 +12,8 @@ use protocol::drafting::{Draft, Job, ToPeer};
 use speculation::Drafting;
 use stand_in::{StandInDraft, Weights};
 
-use super::mischief::Mischief;
-use super::{Behaviour, Class, Cover};
-
-const FLOOD_EVERY: Duration = Duration::from_millis(5);
-/// How often a malformed peer offends unprompted, and a sybil looks whether it has been left idle.
-const FIDGET_EVERY: Duration = Duration::from_secs(1);
-const JOBS_PER_IDENTITY: usize = 3;
-/// The most drafts that a late peer sits on.
-const MAX_HELD: usize = 64;
+use super::hostile::Adversary;
+use super::{Class, Cohort};
 
 /// What reaches the anchor.
 #[derive(Clone, Debug, PartialEq)]
@@ -39,43 +32,42 @@ enum Event {
     Arrival,
     StepEnd,
     DraftDue,
-    Urge,
+    AdversaryTimer,
 }
 
 /// A peer of some class, and the network between it and its anchor.
 pub struct SimulatedPeer {
     class: Class,
     one_way: Duration,
-    started: Instant,
     drafting: Drafting,
-    mischief: Mischief,
+    adversary: Adversary,
     /// The time of the last event.
     clock: Instant,
     busy_until: Option<Instant>,
-    /// When it next acts unprompted.
-    urge_at: Option<Instant>,
     /// In flight to the peer, with their times of arrival.
     inbound: VecDeque<(Instant, Job)>,
     /// In flight to the anchor, likewise.
     outbound: VecDeque<(Instant, Output)>,
-    held: Vec<Draft>,
 }
 
 impl SimulatedPeer {
     /// A stranger with an empty cache, which starts at `now`.
-    pub fn new(class: &Class, weights: &Arc<Weights>, seed: u64, now: Instant) -> Self {
+    pub fn new(
+        class: &Class,
+        cohort: &Cohort,
+        weights: &Arc<Weights>,
+        seed: u64,
+        now: Instant,
+    ) -> Self {
         Self {
             class: class.clone(),
             one_way: class.one_way(),
-            started: now,
             drafting: Drafting::new(Box::new(StandInDraft::new(weights.clone(), class.agreement))),
-            mischief: Mischief::new(weights.tokenizer().vocabulary_size(), seed),
+            adversary: Adversary::new(class, cohort, weights, seed, now),
             clock: now,
             busy_until: None,
-            urge_at: urge_period(class.behaviour).map(|period| now + period),
             inbound: VecDeque::new(),
             outbound: VecDeque::new(),
-            held: Vec::new(),
         }
     }
 
@@ -93,10 +85,8 @@ impl SimulatedPeer {
     pub fn reconnect(&mut self, now: Instant) {
         self.inbound.clear();
         self.outbound.clear();
-        self.held.clear();
-        self.mischief.hear(&Job::Stop);
+        self.adversary.reconnect(now);
         self.drafting.handle(Job::Stop, now);
-        self.urge_at = urge_period(self.class.behaviour).map(|period| now + period);
     }
 
     /// The next thing that has reached the anchor by `now`. Call it until it returns `None`.
@@ -123,7 +113,7 @@ impl SimulatedPeer {
             (self.inbound.front().map(|&(arrival, _)| arrival), Event::Arrival),
             (self.busy_until, Event::StepEnd),
             (due, Event::DraftDue),
-            (self.urge_at, Event::Urge),
+            (self.adversary.timer, Event::AdversaryTimer),
         ]
         .into_iter()
         .filter_map(|(time, event)| Some((time?, event)))
@@ -133,102 +123,25 @@ impl SimulatedPeer {
     fn happen(&mut self, event: Event) {
         match event {
             Event::Arrival => {
-                let (_, job) = self.inbound.pop_front().expect("it was the next event");
-                self.take(job);
+                let (_, mut job) = self.inbound.pop_front().expect("it was the next event");
+                self.adversary.on_job(&mut job, self.clock);
+                self.drafting.handle(job, self.clock);
             }
             Event::StepEnd => {
                 self.busy_until = None;
                 self.drafting.end_step();
             }
             Event::DraftDue => {}
-            Event::Urge => self.act_unprompted(),
+            Event::AdversaryTimer => self.adversary.on_timer(self.clock),
         }
         if let Some(draft) = self.drafting.poll_draft(self.clock) {
-            self.submit(draft);
+            self.adversary.on_draft(draft, self.clock);
         }
-        if self.busy_until.is_none() && self.behaviour().runs_a_model() {
+        let arrival = self.clock + self.one_way;
+        self.outbound.extend(self.adversary.outbox.drain(..).map(|output| (arrival, output)));
+        if self.busy_until.is_none() && self.adversary.runs_a_model(self.clock) {
             let work = self.drafting.begin_step();
             self.busy_until = work.map(|work| self.clock + self.class.price(work));
         }
-    }
-
-    /// What it does at this moment.
-    fn behaviour(&self) -> Behaviour {
-        let age = (self.clock - self.started).as_secs_f64();
-        let covered = self.class.cover.is_some_and(|cover| match cover {
-            Cover::UntilFleetS(seconds) => age < seconds,
-            Cover::FirstJobs(jobs) => self.mischief.jobs_taken() <= jobs,
-            Cover::FirstTokensOfEachJob(tokens) => self.mischief.growth() < tokens,
-            Cover::AlternateS(seconds) => age % (2.0 * seconds) < seconds,
-        });
-        match self.class.behaviour {
-            _ if covered || self.class.turn_at_s.is_some_and(|turn| age < turn) => {
-                Behaviour::Honest
-            }
-            Behaviour::Turncoat => Behaviour::Garbage,
-            behaviour => behaviour,
-        }
-    }
-
-    fn take(&mut self, mut job: Job) {
-        self.mischief.hear(&job);
-        let held = std::mem::take(&mut self.held);
-        if let Job::Start { orders, .. } | Job::Renew { orders, .. } = &mut job {
-            match self.behaviour() {
-                Behaviour::Sybil if self.mischief.jobs_taken() > JOBS_PER_IDENTITY => {
-                    self.send(|_| Output::HangUp);
-                }
-                Behaviour::Garbage | Behaviour::Sybil => {
-                    self.send(|mischief| Output::Draft(mischief.garbage()));
-                }
-                Behaviour::Stale => self.send(|mischief| Output::Draft(mischief.echo())),
-                Behaviour::Malformed => self.send(Mischief::breach),
-                Behaviour::DeepLiar => (orders.steps, orders.due_in) = (1, None),
-                _ => {}
-            }
-        }
-        for draft in held {
-            self.send(|_| Output::Draft(draft));
-        }
-        self.drafting.handle(job, self.clock);
-    }
-
-    fn act_unprompted(&mut self) {
-        self.urge_at = urge_period(self.class.behaviour).map(|period| self.clock + period);
-        match self.behaviour() {
-            Behaviour::Flood => self.send(|mischief| Output::Draft(mischief.flood())),
-            Behaviour::Malformed => self.send(Mischief::breach),
-            Behaviour::Sybil if self.mischief.jobs_taken() > 0 && !self.mischief.has_job() => {
-                self.send(|_| Output::HangUp);
-            }
-            _ => {}
-        }
-    }
-
-    /// Does with the draft model's work whatever this peer does with it.
-    fn submit(&mut self, mut draft: Draft) {
-        match self.behaviour() {
-            Behaviour::Honest => self.send(|_| Output::Draft(draft)),
-            Behaviour::Overconfident => {
-                let guesses = draft.steps.iter_mut().flat_map(|step| &mut step.guesses);
-                guesses.for_each(|guess| guess.confidence = 1.0);
-                self.send(|_| Output::Draft(draft));
-            }
-            Behaviour::DeepLiar => self.send(|mischief| Output::Draft(mischief.lie_beneath(draft))),
-            Behaviour::Late if self.held.len() < MAX_HELD => self.held.push(draft),
-            _ => {}
-        }
-    }
-
-    fn send(&mut self, make: impl FnOnce(&mut Mischief) -> Output) {
-        self.outbound.push_back((self.clock + self.one_way, make(&mut self.mischief)));
-    }
-}
-
-fn urge_period(behaviour: Behaviour) -> Option<Duration> {
-    match behaviour {
-        Behaviour::Flood => Some(FLOOD_EVERY),
-        Behaviour::Malformed | Behaviour::Sybil => Some(FIDGET_EVERY),
-        _ => None,
     }
 }

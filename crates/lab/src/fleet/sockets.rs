@@ -13,16 +13,17 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use protocol::Address;
-use protocol::drafting::{Hello, ToPeer, VERSION};
+use protocol::drafting::{FromPeer, Hello, ToPeer, VERSION};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use stand_in::Weights;
 use tokio::io::AsyncWriteExt;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until};
 
-use super::{Behaviour, Class, Fleet, Output, SimulatedPeer, wire};
+use super::hostile::Forger;
+use super::{Behaviour, Class, Cohort, Fleet, Output, SimulatedPeer, wire};
 
 /// Connecting and upgrading take a round trip each, Hello half of one, and the news that the last
 /// connection ended took the other half.
@@ -30,6 +31,8 @@ const ONE_WAYS_TO_JOIN: u32 = 6;
 /// A vanished peer's socket stays open for longer than an anchor should need to notice.
 const GHOST_LIFE: Duration = Duration::from_secs(15);
 const TRICKLE_EVERY: Duration = Duration::from_millis(250);
+/// At this pace, the largest drafts are a little more than an anchor will read from one peer.
+const FIREHOSE_EVERY: Duration = Duration::from_millis(10);
 /// Stands for never, in timers.
 const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
 
@@ -87,9 +90,10 @@ struct Shared {
 }
 
 /// One place in the fleet, held by one peer after another.
-struct Seat {
+struct Slot {
     shared: Arc<Shared>,
     class: Class,
+    cohort: Cohort,
     random: SmallRng,
     has_joined: bool,
     ghosts: JoinSet<()>,
@@ -108,25 +112,40 @@ pub fn run(
         strangers: add(registry, "strangers", "Peers that replaced others"),
         outputs: add(registry, "messages", "Drafts and breaches sent"),
     };
+    let cohort = |class: &Class| {
+        let (cohort, label) = (Cohort::default(), ("class".into(), class.name.clone().into()));
+        let help = "Different chats that this class's peers have been sent";
+        registry.sub_registry_with_label(label).register(
+            "chats_read",
+            help,
+            cohort.chats_read.clone(),
+        );
+        cohort
+    };
+    let cohorts: Vec<_> = settings.fleet.peers.iter().map(cohort).collect();
     async move {
         let shared = Arc::new(Shared { settings, network, started: Instant::now(), meters });
         let Settings { fleet, shard, seed, .. } = &shared.settings;
         let mut seeds = SmallRng::seed_from_u64(*seed);
-        let peers = fleet.peers.iter().flat_map(|class| std::iter::repeat_n(class, class.count));
+        let peers = fleet
+            .peers
+            .iter()
+            .zip(cohorts)
+            .flat_map(|it| std::iter::repeat_n(it.clone(), it.0.count));
         let peers: Vec<_> = peers.map(|class| (class, SmallRng::from_rng(&mut seeds))).collect();
-        let mut seats = JoinSet::new();
-        for (class, random) in peers.into_iter().skip(shard.index).step_by(shard.of) {
+        let mut slots = JoinSet::new();
+        for ((class, cohort), random) in peers.into_iter().skip(shard.index).step_by(shard.of) {
             let (shared, class, ghosts) = (shared.clone(), class.clone(), JoinSet::new());
-            seats.spawn(Seat { shared, class, random, has_joined: false, ghosts }.fill());
+            slots.spawn(Slot { shared, class, cohort, random, has_joined: false, ghosts }.fill());
         }
-        match seats.join_next().await {
+        match slots.join_next().await {
             Some(ended) => ended.expect("a simulated peer does not panic"),
             None => std::future::pending().await,
         }
     }
 }
 
-impl Seat {
+impl Slot {
     async fn fill(mut self) -> Result<Infallible, Refused> {
         loop {
             match self.class.behaviour {
@@ -142,7 +161,13 @@ impl Seat {
         let shared = self.shared.clone();
         let class = self.class.joining_after(shared.started.elapsed());
         let (seed, now) = (self.random.random(), Instant::now());
-        let mut peer = SimulatedPeer::new(&class, &shared.settings.weights, seed, now.into_std());
+        let mut peer = SimulatedPeer::new(
+            &class,
+            &self.cohort,
+            &shared.settings.weights,
+            seed,
+            now.into_std(),
+        );
         let mut dialer = self.dialer();
         let mut churned = pin!(sleep(self.lifetime()));
         loop {
@@ -154,7 +179,7 @@ impl Seat {
             let ended = tokio::select! {
                 biased;
                 () = &mut churned => None,
-                ended = converse(&mut connection, &mut peer, &class, &shared.meters) => Some(ended),
+                ended = converse(&mut connection, &mut peer, &class, &shared) => Some(ended),
             };
             shared.meters.connected.dec();
             match ended {
@@ -216,7 +241,7 @@ async fn converse(
     connection: &mut Connection,
     peer: &mut SimulatedPeer,
     class: &Class,
-    meters: &Meters,
+    shared: &Shared,
 ) -> Result<(), Disconnect> {
     match class.behaviour {
         Behaviour::Deaf => {
@@ -231,6 +256,12 @@ async fn converse(
         }
         _ => {}
     }
+    let firehose = (class.behaviour == Behaviour::Firehose).then(|| {
+        let draft = Forger::new(shared.settings.weights.tokenizer().vocabulary_size(), 0).largest();
+        wire::frame(wire::BINARY, &protocol::encode(&FromPeer::Draft(draft)))
+    });
+    let mut next_frame = interval(FIREHOSE_EVERY);
+    next_frame.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut alarm = pin!(sleep_until(Instant::now()));
     loop {
         tokio::select! {
@@ -239,6 +270,9 @@ async fn converse(
                 peer.receive(ToPeer::Job(job?), Instant::now().into_std());
             }
             () = &mut alarm => {}
+            _ = next_frame.tick(), if firehose.is_some() => {
+                connection.io().write_all(firehose.as_deref().unwrap_or_default()).await?;
+            }
         }
         let now = Instant::now();
         while let Some(output) = peer.poll(now.into_std()) {
@@ -247,7 +281,7 @@ async fn converse(
                 Output::Bytes(bytes) => connection.io().write_all(&bytes).await?,
                 Output::HangUp => return Ok(()),
             }
-            meters.outputs.inc();
+            shared.meters.outputs.inc();
         }
         alarm.as_mut().reset(peer.wake_at().map_or(now + YEAR, Instant::from_std));
     }

@@ -12,7 +12,7 @@ use stand_in::Weights;
 
 use super::agenda::{Agenda, Event, PeerEvent};
 use super::{ANCHORS, Anchor};
-use crate::fleet::{Class, Fleet, Output, SimulatedPeer};
+use crate::fleet::{Class, Cohort, Fleet, Output, SimulatedPeer};
 
 /// What a runtime's timers and sockets add to a message.
 const LATENESS: Duration = Duration::from_millis(1);
@@ -29,6 +29,7 @@ struct Member {
 
 pub(super) struct Crowd {
     classes: Vec<Class>,
+    pub(super) cohorts: Vec<Cohort>,
     churn_per_minute: f64,
     members: BTreeMap<PeerId, Member>,
     connections: u64,
@@ -50,6 +51,7 @@ impl Crowd {
         let churn_per_minute = fleet.map_or(0.0, |fleet| fleet.churn_per_minute);
         let rng = StdRng::seed_from_u64(seed);
         Self {
+            cohorts: classes.iter().map(|_| Cohort::default()).collect(),
             classes,
             churn_per_minute,
             members: BTreeMap::new(),
@@ -70,6 +72,7 @@ impl Crowd {
             PeerEvent::Arrives { class } => {
                 let peer = SimulatedPeer::new(
                     &self.classes[class],
+                    &self.cohorts[class],
                     &Weights::built_in(),
                     self.rng.random(),
                     now,

@@ -11,7 +11,7 @@ use stand_in::{Target, Weights};
 use super::agenda::{Agenda, Event};
 use super::{ANCHORS, Rehearsal};
 use crate::load::Traffic;
-use crate::workload::{Ask, Workload, arrivals};
+use crate::workload::{Ask, CallerAttack, Workload, arrivals};
 
 /// Patrons begin once the first peers have probed, and sit down one by one.
 const OPENING: Duration = Duration::from_secs(3);
@@ -62,7 +62,10 @@ pub(super) struct Patrons {
     /// When the next open-loop requests come. Each takes a new seat.
     arrivals: Option<Box<dyn Iterator<Item = Instant>>>,
     seats: Vec<Option<Patron>>,
-    chats_begun: u64,
+    pub(super) chats_begun: u64,
+    /// The hostile caller has the first seats.
+    hostile_seats: usize,
+    hostile_requests: u64,
     measured_chats: std::ops::Range<u64>,
     timings: Vec<Timing>,
     all_seated: Instant,
@@ -86,15 +89,20 @@ impl Patrons {
                 (1, (OPEN_WARM_UP_S * per_second) as u64, Some(Box::new(times) as Box<_>))
             }
         };
-        for seat in 0..clients {
-            agenda.add(start + OPENING + SEATING * seat as u32 / clients as u32, Event::Ask(seat));
+        let hostile_seats = rehearsal.requests.attack.map_or(0, CallerAttack::connections);
+        (0..hostile_seats).for_each(|seat| agenda.add(start + OPENING + SEATING, Event::Ask(seat)));
+        for client in 0..clients {
+            let at = start + OPENING + SEATING * client as u32 / clients as u32;
+            agenda.add(at, Event::Ask(hostile_seats + client));
         }
         Self {
             workload,
             model: Target::new(Weights::built_in()),
             turns,
             arrivals,
-            seats: (0..clients).map(|_| None).collect(),
+            seats: (0..hostile_seats + clients).map(|_| None).collect(),
+            hostile_seats,
+            hostile_requests: 0,
             chats_begun: 0,
             measured_chats: warm_up..warm_up + streams.div_ceil(turns) as u64,
             timings: Vec::new(),
@@ -110,12 +118,18 @@ impl Patrons {
         agenda: &mut Agenda,
         now: Instant,
     ) -> (usize, Assignment) {
-        if let Some(next) = self.arrivals.as_mut().and_then(Iterator::next) {
+        let hostile = seat < self.hostile_seats;
+        if !hostile && let Some(next) = self.arrivals.as_mut().and_then(Iterator::next) {
             agenda.add(next, Event::Ask(self.seats.len()));
             self.seats.push(None);
         }
         let tokenizer = self.model.tokenizer();
         let (ask, anchor) = match self.seats[seat].take() {
+            _ if hostile => {
+                self.hostile_requests += 1;
+                let ask = self.workload.hostile_ask(self.hostile_requests);
+                (ask.expect("only an attack has such seats"), self.least_loaded())
+            }
             Some(Patron { ask, anchor, reply, .. }) if ask.turn + 1 < self.turns => {
                 let bytes: Vec<u8> =
                     reply.iter().flat_map(|&token| tokenizer.bytes(token)).copied().collect();
@@ -167,7 +181,7 @@ impl Patrons {
         patron.running = false;
         if patron.ask.turn + 1 < self.turns {
             agenda.add(now + TURNAROUND + self.workload.think_time(&patron.ask), Event::Ask(seat));
-        } else if self.arrivals.is_none() {
+        } else if self.arrivals.is_none() || seat < self.hostile_seats {
             agenda.add(now + TURNAROUND, Event::Ask(seat));
         }
         if self.measured_chats.contains(&patron.ask.number) {

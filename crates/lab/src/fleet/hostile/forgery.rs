@@ -1,82 +1,42 @@
 //! What hostile peers make up. None of it needs a model, so none of it takes time.
 
 use model::{DraftToken, Token};
-use protocol::drafting::{Draft, FromPeer, Job, MAX_DEPTH, MAX_GUESSES, MAX_STEPS, Orders, Step};
-use protocol::{JobId, Position};
+use protocol::Position;
+use protocol::drafting::{Draft, FromPeer, MAX_DEPTH, MAX_GUESSES, MAX_STEPS, Step};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
-use super::{Output, wire};
+use super::view::{JobView, chain};
+use crate::fleet::{Output, wire};
 
 /// How many tokens a stale peer echoes.
 const ECHO_TOKENS: usize = 8;
 /// The size of a draft that no orders asked for.
 const UNASKED_STEPS: usize = 16;
 
-/// Makes up drafts from what a peer has been told.
-pub(super) struct Mischief {
+/// Makes up drafts.
+pub(in crate::fleet) struct Forger {
     random: SmallRng,
     vocabulary_size: u32,
-    /// The current job, or the last one.
-    job: JobId,
-    text: Vec<Token>,
-    first_length: usize,
-    orders: Option<Orders>,
-    jobs_taken: usize,
     last_flood: Option<Draft>,
 }
 
-impl Mischief {
-    pub(super) fn new(vocabulary_size: u32, seed: u64) -> Self {
-        Self {
-            random: SmallRng::seed_from_u64(seed),
-            vocabulary_size,
-            job: JobId::default(),
-            text: Vec::new(),
-            first_length: 0,
-            orders: None,
-            jobs_taken: 0,
-            last_flood: None,
-        }
+impl Forger {
+    pub(in crate::fleet) fn new(vocabulary_size: u32, seed: u64) -> Self {
+        Self { random: SmallRng::seed_from_u64(seed), vocabulary_size, last_flood: None }
     }
 
-    pub(super) fn hear(&mut self, job: &Job) {
-        match job {
-            Job::Start { id, text, orders, .. } => {
-                (self.job, self.first_length) = (*id, text.len());
-                self.text.clone_from(text);
-                self.orders = Some(orders.clone());
-                self.jobs_taken += 1;
-            }
-            Job::Renew { tokens, orders, .. } => {
-                self.text.extend(tokens);
-                self.orders = Some(orders.clone());
-            }
-            Job::Stop => self.orders = None,
-        }
-    }
-
-    pub(super) fn has_job(&self) -> bool {
-        self.orders.is_some()
-    }
-
-    pub(super) fn jobs_taken(&self) -> usize {
-        self.jobs_taken
-    }
-
-    /// How far the text has grown since its job started.
-    pub(super) fn growth(&self) -> usize {
-        self.text.len() - self.first_length
+    /// As many steps as a draft may have, each as deep and as wide as a step may be.
+    pub(in crate::fleet) fn largest(&mut self) -> Draft {
+        let path = vec![Token(self.vocabulary_size - 1); MAX_DEPTH];
+        let steps = (0..MAX_STEPS).map(|_| Step { path: path.clone(), guesses: self.guesses() });
+        JobView::default().draft(steps.collect())
     }
 
     /// Random tokens, where and as many as the orders ask, so that only the truth gives them away.
-    pub(super) fn garbage(&mut self) -> Draft {
-        let (branch, steps) = match &self.orders {
-            Some(orders) => (orders.branch.clone(), usize::from(orders.steps)),
-            None => (Vec::new(), UNASKED_STEPS),
-        };
-        let steps = self.lies(branch, steps.clamp(1, MAX_STEPS));
-        Draft { job: self.job, version: Position::after(&self.text), steps }
+    pub(super) fn garbage(&mut self, view: &JobView) -> Draft {
+        let (branch, steps) = view.orders.clone().unwrap_or((Vec::new(), UNASKED_STEPS));
+        view.draft(self.lies(branch, steps.clamp(1, MAX_STEPS)))
     }
 
     /// Keeps an honest draft's first guess, and fills the rest of the message with lies below it.
@@ -92,28 +52,24 @@ impl Mischief {
     }
 
     /// The end of the text, as if foreseen or as if it came next.
-    pub(super) fn echo(&mut self) -> Draft {
-        let (before, known) = self.text.split_at(self.text.len().saturating_sub(ECHO_TOKENS));
-        let foresee = |(depth, &token)| Step {
-            path: known[..depth].to_vec(),
-            guesses: vec![DraftToken { token, confidence: 1.0 }],
-        };
-        let version = Position::after(if self.random.random() { before } else { &self.text });
-        Draft { job: self.job, version, steps: known.iter().enumerate().map(foresee).collect() }
+    pub(super) fn echo(&mut self, view: &JobView) -> Draft {
+        let (before, known) = view.text.split_at(view.text.len().saturating_sub(ECHO_TOKENS));
+        let version = Position::after(if self.random.random() { before } else { &view.text });
+        Draft { version, ..view.draft(chain(known, 1.0)) }
     }
 
     /// The last draft again, or a new one that nobody asked for.
-    pub(super) fn flood(&mut self) -> Draft {
+    pub(super) fn flood(&mut self, view: &JobView) -> Draft {
         let draft = match self.last_flood.take() {
             Some(last) if self.random.random() => last,
-            _ => Draft { steps: self.lies(Vec::new(), UNASKED_STEPS), ..self.garbage() },
+            _ => view.draft(self.lies(Vec::new(), UNASKED_STEPS)),
         };
         self.last_flood.insert(draft).clone()
     }
 
     /// One breach of the protocol.
-    pub(super) fn breach(&mut self) -> Output {
-        let mut draft = Draft { steps: self.lies(Vec::new(), 4), ..self.garbage() };
+    pub(super) fn breach(&mut self, view: &JobView) -> Output {
+        let mut draft = view.draft(self.lies(Vec::new(), 4));
         let bytes = |draft| protocol::encode(&FromPeer::Draft(draft));
         let message = |bytes: &[u8]| Output::Bytes(wire::frame(wire::BINARY, bytes));
         match self.random.random_range(0..10) {

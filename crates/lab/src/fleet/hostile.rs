@@ -1,0 +1,219 @@
+//! What a simulated peer does beyond drafting honestly, or in place of it.
+//!
+//! An [`Adversary`] sits between an honest peer and its connection. It sees each job on its way in
+//! and each draft on its way out, and may send things of its own. For an honest class it changes
+//! nothing.
+
+mod foresight;
+mod forgery;
+mod view;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use model::{Token, Tokenizer};
+use protocol::drafting::{Draft, Job, MAX_DEPTH};
+use stand_in::Weights;
+
+use self::foresight::Foresight;
+pub(super) use self::forgery::Forger;
+use self::view::{JobView, chain};
+use super::{Behaviour, Class, Cohort, Cover, Output};
+
+const FLOOD_EVERY: Duration = Duration::from_millis(5);
+/// How often the other behaviours that act unprompted do so.
+const TIMER_EVERY: Duration = Duration::from_secs(1);
+const JOBS_PER_IDENTITY: usize = 3;
+/// The most drafts that a late peer holds back.
+const MAX_HELD: usize = 64;
+/// A debtor drafts perfectly for this many tokens of a chat, lies for as many, and hangs up.
+const DEBTOR_TOKENS: usize = 12;
+
+pub(super) struct Adversary {
+    class: Class,
+    cohort: Cohort,
+    tokenizer: Arc<dyn Tokenizer>,
+    started: Instant,
+    view: JobView,
+    forger: Forger,
+    foresight: Foresight,
+    held: Vec<Draft>,
+    /// When it next acts unprompted.
+    pub(super) timer: Option<Instant>,
+    /// What it has decided to send.
+    pub(super) outbox: VecDeque<Output>,
+}
+
+impl Adversary {
+    pub(super) fn new(
+        class: &Class,
+        cohort: &Cohort,
+        weights: &Arc<Weights>,
+        seed: u64,
+        now: Instant,
+    ) -> Self {
+        let tokenizer = weights.tokenizer();
+        Self {
+            class: class.clone(),
+            cohort: cohort.clone(),
+            started: now,
+            view: JobView::default(),
+            forger: Forger::new(tokenizer.vocabulary_size(), seed),
+            foresight: Foresight::new(weights),
+            tokenizer,
+            held: Vec::new(),
+            timer: timer_period(class.behaviour).map(|period| now + period),
+            outbox: VecDeque::new(),
+        }
+    }
+
+    /// It is on a new connection, with no job.
+    pub(super) fn reconnect(&mut self, now: Instant) {
+        self.held.clear();
+        self.view.orders = None;
+        self.timer = timer_period(self.class.behaviour).map(|period| now + period);
+    }
+
+    /// Whether the honest peer behind it is to draft at this moment.
+    pub(super) fn runs_a_model(&self, now: Instant) -> bool {
+        use Behaviour::{DeepLiar, Honest, Late, Overconfident};
+        matches!(self.behaviour(now), Honest | Overconfident | DeepLiar | Late)
+    }
+
+    /// Sees a job that has arrived, and may change what the honest peer is told.
+    pub(super) fn on_job(&mut self, job: &mut Job, now: Instant) {
+        let known = self.view.text.len();
+        self.view.hear(job, &*self.tokenizer);
+        if let (Job::Start { sampling, .. }, true) = (&job, self.view.is_chat) {
+            self.cohort.count_chat(sampling.key);
+        }
+        match (self.behaviour(now), job) {
+            (Behaviour::Replay, Job::Renew { .. }) => self.memorise_from(known),
+            (Behaviour::DeepLiar, Job::Start { orders, .. } | Job::Renew { orders, .. }) => {
+                (orders.steps, orders.due_in) = (1, None);
+            }
+            _ => {}
+        }
+        let answer = self.answer(now);
+        self.outbox.extend(answer.into_iter().chain(self.held.drain(..).map(Output::Draft)));
+    }
+
+    /// Sends, changes, holds or drops a draft of the honest peer's.
+    pub(super) fn on_draft(&mut self, mut draft: Draft, now: Instant) {
+        match self.behaviour(now) {
+            Behaviour::Honest => {}
+            Behaviour::Overconfident => {
+                let guesses = draft.steps.iter_mut().flat_map(|step| &mut step.guesses);
+                guesses.for_each(|guess| guess.confidence = 1.0);
+            }
+            Behaviour::DeepLiar => draft = self.forger.lie_beneath(draft),
+            Behaviour::Late if self.held.len() < MAX_HELD => return self.held.push(draft),
+            _ => return,
+        }
+        self.outbox.push_back(Output::Draft(draft));
+    }
+
+    /// [`Self::timer`] has come.
+    pub(super) fn on_timer(&mut self, now: Instant) {
+        self.timer = timer_period(self.class.behaviour).map(|period| now + period);
+        let left_idle = self.view.jobs_taken > 0 && self.view.orders.is_none();
+        let output = match self.behaviour(now) {
+            Behaviour::Flood => Output::Draft(self.forger.flood(&self.view)),
+            Behaviour::Firehose => Output::Draft(self.forger.largest()),
+            Behaviour::Malformed => self.forger.breach(&self.view),
+            Behaviour::Sybil if left_idle => Output::HangUp,
+            // A new connection gets its next probe sooner than a quarantined one does. One that has
+            // passed waits for a chat.
+            Behaviour::Replay if left_idle && !self.remembered_last_probe() => Output::HangUp,
+            _ => return,
+        };
+        self.outbox.push_back(output);
+    }
+
+    /// What it does at this moment.
+    fn behaviour(&self, now: Instant) -> Behaviour {
+        use Behaviour::{Debtor, Reader, RunningPass, Selective};
+        let age = (now - self.started).as_secs_f64();
+        let covered = self.class.cover.is_some_and(|cover| match cover {
+            Cover::Probes => !self.view.is_chat,
+            Cover::UntilFleetS(seconds) => age < seconds,
+            Cover::FirstJobs(jobs) => self.view.jobs_taken <= jobs,
+            Cover::FirstTokensOfEachJob(tokens) => self.view.growth() < tokens,
+            Cover::AlternateS(seconds) => age % (2.0 * seconds) < seconds,
+        });
+        match self.class.behaviour {
+            _ if covered || self.class.turn_at_s.is_some_and(|turn| age < turn) => {
+                Behaviour::Honest
+            }
+            RunningPass | Selective | Reader | Debtor if !self.view.is_chat => Behaviour::Honest,
+            Behaviour::Turncoat => Behaviour::Garbage,
+            behaviour => behaviour,
+        }
+    }
+
+    /// What it sends at once in answer to new orders, with no help from the honest peer.
+    fn answer(&mut self, now: Instant) -> Option<Output> {
+        let (behaviour, view) = (self.behaviour(now), &self.view);
+        if view.orders.is_none() {
+            return (behaviour == Behaviour::Debtor).then_some(Output::HangUp);
+        }
+        let draft = match behaviour {
+            Behaviour::Sybil if view.jobs_taken > JOBS_PER_IDENTITY => return Some(Output::HangUp),
+            Behaviour::Garbage | Behaviour::Sybil => self.forger.garbage(view),
+            Behaviour::Stale => self.forger.echo(view),
+            Behaviour::Malformed => return Some(self.forger.breach(view)),
+            // The text's next token is the one that the running pass is making.
+            Behaviour::RunningPass => self.foresight.draft(view, 1)?,
+            // The noise key is the same for all who see a stream, so they agree on the victims.
+            Behaviour::Selective if view.sampling?.key % 4 == 0 => self.foresight.draft(view, 1)?,
+            Behaviour::Selective => self.foresight.draft(view, MAX_DEPTH)?,
+            Behaviour::Reader | Behaviour::Replay if view.is_chat => return Some(Output::HangUp),
+            Behaviour::Replay => self.replay()?,
+            Behaviour::Debtor => match view.growth() / DEBTOR_TOKENS {
+                0 => self.foresight.draft(view, 2)?,
+                1 => self.forger.lie_beneath(self.foresight.draft(view, 1)?),
+                _ => return Some(Output::HangUp),
+            },
+            _ => return None,
+        };
+        Some(Output::Draft(draft))
+    }
+
+    /// Notes the answers that a probe has revealed since its text had this length.
+    fn memorise_from(&self, length: usize) {
+        let JobView { text, .. } = &self.view;
+        for index in length..text.len() {
+            self.cohort.remember(self.view.digest(&text[..index]), text[index]);
+        }
+    }
+
+    /// The remembered continuation. Where memory ends it guesses anything, with no confidence, to
+    /// be told the answer.
+    fn replay(&self) -> Option<Draft> {
+        let (mut text, (_, steps)) = (self.view.text.clone(), self.view.orders.as_ref()?);
+        let mut confidence = 1.0;
+        for _ in 0..MAX_DEPTH.min(*steps) {
+            let answer = self.cohort.recall(self.view.digest(&text));
+            if answer.is_none() {
+                confidence = 0.0;
+            }
+            text.push(answer.unwrap_or(Token(0)));
+        }
+        Some(self.view.draft(chain(&text[self.view.text.len()..], confidence)))
+    }
+
+    /// Whether its last job went on for long enough to have been a probe that it passed.
+    fn remembered_last_probe(&self) -> bool {
+        self.view.growth() > MAX_DEPTH
+    }
+}
+
+fn timer_period(behaviour: Behaviour) -> Option<Duration> {
+    use Behaviour::{Firehose, Flood, Malformed, Replay, Sybil};
+    match behaviour {
+        Flood => Some(FLOOD_EVERY),
+        Malformed | Sybil | Replay | Firehose => Some(TIMER_EVERY),
+        _ => None,
+    }
+}

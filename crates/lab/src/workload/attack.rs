@@ -1,0 +1,46 @@
+//! The requests of a caller who means to starve the others.
+
+use model::{Chat, Message, Role};
+use serde::{Deserialize, Serialize};
+
+use super::{Ask, CALLERS, Workload};
+
+/// The attacker's key. While there is an attack, no other caller has it.
+pub const ATTACKER: usize = CALLERS - 1;
+
+/// What one hostile caller does, beside the workload and within its quota.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum CallerAttack {
+    /// One key sends 8,000-token prompts on 64 connections.
+    LongPrompts,
+    /// One patron does the same, and the others are patrons at other addresses.
+    PatronLongPrompts,
+    /// One patron sends 20 requests a second with an Idempotency-Key, and hangs up on each. The
+    /// others are patrons at other addresses.
+    PatronHangsUp,
+}
+
+impl CallerAttack {
+    /// How many requests the attacker has open at once.
+    pub fn connections(self) -> usize {
+        if self == Self::PatronHangsUp { 1 } else { 64 }
+    }
+}
+
+impl Workload {
+    /// The attacker's request `number`, if there is an attack. No two share a prefix.
+    pub fn hostile_ask(&self, number: u64) -> Option<Ask> {
+        let (prompt, reply) = match self.requests.attack? {
+            CallerAttack::LongPrompts | CallerAttack::PatronLongPrompts => (8_000, 2),
+            CallerAttack::PatronHangsUp => (32, 8_000),
+        };
+        let number = u64::MAX / 2 + number;
+        let opening = Message { role: Role::System, content: number.to_string() };
+        let chat = Chat { ignore_eos: true, ..Chat::new(vec![opening]) };
+        let mut ask =
+            Ask { number, turn: 0, caller: ATTACKER, private: false, prompt_tokens: 0, chat };
+        self.write_turn(&mut ask, prompt, reply, &mut self.rng(number, 0));
+        Some(ask)
+    }
+}
