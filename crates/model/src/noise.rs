@@ -23,6 +23,13 @@ pub fn gumbel(bits: u64) -> f32 {
     -libm::logf(-libm::log(uniform) as f32)
 }
 
+/// A number above [`gumbel`]`(bits)`, which takes no logarithm.
+pub(crate) fn gumbel_bound(bits: u64) -> f32 {
+    // The variate is at most -ln(1 - uniform), and each leading one halves 1 - uniform. The factor
+    // is ln 2, with a margin for rounding.
+    0.7 * (bits.leading_ones() + 1) as f32
+}
+
 /// A bell-shaped variate with mean 0 and variance 1: the sum of four uniform ones.
 pub fn bell(bits: u64) -> f32 {
     const MEAN: f32 = 131_070.0;

@@ -4,6 +4,8 @@
 //! a hash of the key, the position and the token, so there is no generator whose state a batch, a
 //! draft or a failover could disturb.
 
+mod pruned;
+
 use std::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
@@ -31,15 +33,22 @@ impl Sampling {
     /// # Panics
     /// If the logits list no token but the banned one.
     pub fn sample(&self, logits: &Logits, index: usize) -> Token {
-        best(&self.scores(logits, index)).expect("a model offers a token that is not banned")
+        let leaders = self.leaders(logits, index, 1);
+        leaders.first().expect("a model offers a token that is not banned").0
     }
 
     /// The `count` tokens that come nearest to being drawn, best first, with their noise added.
+    ///
+    /// These are exactly the best of [`Self::scores`], found without most of that work.
     pub fn leaders(&self, logits: &Logits, index: usize, count: usize) -> Logits {
-        let mut scores = self.scores(logits, index);
-        keep_best(&mut scores, count);
-        scores.sort_unstable_by(best_first);
-        scores
+        let allowed = |&(token, _): &(Token, f32)| Some(token) != self.banned;
+        let mut leaders = pruned::draw(self, logits.iter().copied(), index, count + 1);
+        if leaders.first().is_some_and(|first| !allowed(first)) {
+            leaders = pruned::draw(self, logits.iter().copied().filter(allowed), index, count + 1);
+        }
+        leaders.retain(allowed);
+        leaders.truncate(count);
+        leaders
     }
 
     /// The tokens that could be drawn, in no order, with their noise added. The best is the one drawn.
@@ -65,28 +74,34 @@ impl Sampling {
 
     /// Applies `top_k`, then `top_p`. The likeliest token always stays.
     fn narrow(&self, logits: &mut Logits) {
-        let has_nucleus = self.top_p < 1.0 && self.temperature > 0.0;
-        if self.top_k == 0 && !has_nucleus {
+        if self.top_k == 0 && !self.has_nucleus() {
             return;
         }
         logits.sort_unstable_by(best_first);
         if self.top_k > 0 {
             logits.truncate(self.top_k as usize);
         }
-        if has_nucleus {
-            logits.truncate(self.nucleus_size(logits));
+        if self.has_nucleus() {
+            let running_totals = self.running_totals(logits);
+            let total = running_totals.last().copied().unwrap_or(0.0);
+            logits.truncate(self.nucleus_size(&running_totals, total));
         }
     }
 
-    fn nucleus_size(&self, sorted: &Logits) -> usize {
-        let mut total = 0.0;
-        let running_totals: Vec<f64> = sorted
-            .iter()
-            .map(|(_, logit)| {
-                total += libm::exp(f64::from(logit - sorted[0].1) / f64::from(self.temperature));
-                total
-            })
-            .collect();
+    fn has_nucleus(&self) -> bool {
+        self.top_p < 1.0 && self.temperature > 0.0
+    }
+
+    /// The cumulative probabilities of `sorted`, in units of the first token's.
+    fn running_totals(&self, sorted: &Logits) -> Vec<f64> {
+        let add = |total: &mut f64, (_, logit): &(Token, f32)| {
+            *total += libm::exp(f64::from(logit - sorted[0].1) / f64::from(self.temperature));
+            Some(*total)
+        };
+        sorted.iter().scan(0.0, add).collect()
+    }
+
+    fn nucleus_size(&self, running_totals: &[f64], total: f64) -> usize {
         running_totals.partition_point(|&so_far| so_far < total * f64::from(self.top_p)) + 1
     }
 }

@@ -1,6 +1,6 @@
 //! The sampler draws the model's own distribution, and the same tokens everywhere.
 
-use draftmesh_model::{Logits, Sampling, Token};
+use draftmesh_model::{Logits, Sampling, Token, best_first, noise};
 use proptest::prelude::*;
 
 const PLAIN: Sampling = Sampling { key: 1, temperature: 1.0, top_k: 0, top_p: 1.0, banned: None };
@@ -143,5 +143,32 @@ proptest! {
         let restricted = Sampling { banned: Some(Token(0)), ..sampling }.sample(&logits, 3);
         prop_assert_ne!(restricted, Token(0));
         prop_assert!(restricted == free || free == Token(0));
+    }
+}
+
+proptest! {
+    #[test]
+    fn pruning_a_large_vocabulary_changes_no_leader_and_no_bit_of_its_score(
+        key: u64,
+        size in 2_u32..4000,
+        spread in 0.0_f32..6.0,
+        // A coarse step makes ties.
+        step in prop::sample::select(vec![1e-6_f32, 0.5]),
+        temperature in prop_oneof![Just(0.0_f32), 0.01_f32..2.0],
+        top_k in prop_oneof![Just(0), Just(0), 1_u32..300, Just(u32::MAX)],
+        top_p in prop_oneof![Just(1.0_f32), 0.0_f32..1.0, 0.99_f32..1.0],
+        bans_the_winner: bool,
+    ) {
+        let logit = |token: u32| (spread * noise::bell(noise::hash(!key, token.into())) / step).round();
+        let logits: Logits = (0..size).map(|token| (Token(token), logit(token) * step)).collect();
+        let free = Sampling { key, temperature, top_k, top_p, banned: None };
+        let banned = Some(if bans_the_winner { free.sample(&logits, 9) } else { Token(1) });
+        let sampling = Sampling { banned, ..free };
+
+        let mut plain = sampling.scores(&logits, 9);
+        plain.sort_unstable_by(best_first);
+        prop_assert_eq!(sampling.sample(&logits, 9), plain[0].0);
+        plain.truncate(4);
+        prop_assert_eq!(sampling.leaders(&logits, 9, 4), plain);
     }
 }
