@@ -9,7 +9,6 @@ mod error;
 mod rows;
 mod session;
 mod target;
-mod template;
 mod vocabulary;
 mod weights;
 

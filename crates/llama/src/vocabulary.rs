@@ -2,16 +2,14 @@
 
 use std::thread;
 
-use aho_corasick::AhoCorasick;
+use chat_template::{ChatTemplate, ControlTokens};
 use llama_cpp_2::model::LlamaModel;
 use llama_cpp_2::token::LlamaToken;
 use llama_cpp_2::vocab::LlamaVocab;
 use model::{Fingerprint, Message, Token, Tokenizer};
 
 use crate::Error;
-use crate::template::Template;
 
-const ZERO_WIDTH_SPACE: char = '\u{200b}';
 /// Enough to tokenize a text of short words.
 const STACK_BYTES: usize = 2 << 20;
 /// Several times what `std::regex` was seen to need. Only the part that is used takes memory.
@@ -23,10 +21,8 @@ pub(crate) struct Vocabulary {
     /// Every token with which the model may end a reply.
     endings: Vec<Token>,
     end_of_reply: Token,
-    /// Finds the spellings of control tokens.
-    controls: AhoCorasick,
     /// Only an anchor needs one, so a draft model may do without.
-    template: Result<Template, String>,
+    template: Result<ChatTemplate, String>,
 }
 
 impl Vocabulary {
@@ -37,17 +33,19 @@ impl Vocabulary {
             _ => String::new(),
         };
         let controls = inner.tokens().filter(|&token| inner.is_control(token)).map(spell);
-        let controls = AhoCorasick::new(controls.filter(|it| it.chars().count() > 1));
+        let controls = ControlTokens {
+            bos: spell(inner.bos()),
+            eos: spell(inner.eos()),
+            all: controls.collect(),
+        };
         let template = match model.chat_template(None).map(|source| source.to_string()) {
-            Ok(Ok(source)) => Template::new(source, spell(inner.bos()), spell(inner.eos()))
-                .map_err(|error| error.to_string()),
+            Ok(Ok(source)) => ChatTemplate::new(source, controls).map_err(|it| it.to_string()),
             _ => Err("the file has none".into()),
         };
         Self {
             bytes: inner.tokens().map(|token| inner.token_to_piece(token, false, None)).collect(),
             endings: inner.tokens().filter(|&token| inner.is_eog(token)).map(ours).collect(),
             end_of_reply: ours(inner.eos()),
-            controls: controls.expect("a vocabulary has few control tokens"),
             template,
             inner,
         }
@@ -81,26 +79,12 @@ impl Vocabulary {
         }
         tokens.into_iter().map(ours).collect()
     }
-
-    /// Breaks up whatever spells a control token, so that no message can forge another's turn.
-    fn defuse(&self, text: &str) -> String {
-        let mut defused = String::new();
-        self.controls.replace_all_with(text, &mut defused, |_, spelling, defused| {
-            let mut characters = spelling.chars();
-            defused
-                .extend(characters.next().into_iter().chain([ZERO_WIDTH_SPACE]).chain(characters));
-            true
-        });
-        defused
-    }
 }
 
 impl Tokenizer for Vocabulary {
     fn encode_chat(&self, messages: &[Message]) -> Vec<Token> {
-        let defuse = |it: &Message| Message { role: it.role, content: self.defuse(&it.content) };
-        let messages: Vec<Message> = messages.iter().map(defuse).collect();
         let template = self.template.as_ref().expect("a target has a chat template");
-        self.tokenize(&template.render(&messages), true)
+        self.tokenize(&template.render(messages), true)
     }
 
     fn encode_text(&self, text: &str) -> Vec<Token> {
