@@ -37,7 +37,7 @@ impl Cluster {
     }
 
     /// The same, once `adjust` has seen each anchor's settings.
-    pub(crate) fn start_with(adjust: fn(&mut Settings)) -> Self {
+    pub(crate) fn start_with(adjust: impl Fn(&mut Settings) + Clone + 'static) -> Self {
         let mut sim = turmoil::Builder::new()
             .rng_seed(1)
             .simulation_duration(Duration::from_secs(120))
@@ -48,11 +48,11 @@ impl Cluster {
         let disks: [MemoryDisk; 3] = Default::default();
         let caches = Caches::default();
         for (id, stop) in (0..).zip(stops.clone()) {
-            let caches = caches.clone();
+            let (caches, adjust) = (caches.clone(), adjust.clone());
             let (disk, starts) = (Arc::new(disks[id as usize].clone()), RefCell::new(0..));
             sim.host(host(id), move || {
                 let seed = starts.borrow_mut().next().unwrap() * 3 + u64::from(id);
-                let (disk, stop) = (disk.clone(), stop.clone());
+                let (disk, stop, adjust) = (disk.clone(), stop.clone(), adjust.clone());
                 let model = caches.model(id);
                 async move {
                     let (network, registry) = (Arc::new(Simulated), &mut Registry::default());
@@ -218,6 +218,13 @@ impl Gateway {
     pub(crate) async fn follow(&mut self, stream: u128) {
         let from = Position::after(&self.replies.entry(stream).or_default().tokens);
         self.send(FromGateway::Follow { stream: StreamId(stream), from }).await;
+    }
+
+    pub(crate) async fn follow_unfinished(&mut self) {
+        let unfinished = self.replies.iter().filter(|(_, reply)| reply.end.is_none());
+        for stream in unfinished.map(|(&stream, _)| stream).collect::<Vec<_>>() {
+            self.follow(stream).await;
+        }
     }
 
     pub(crate) async fn until_all_end(&mut self) {

@@ -3,6 +3,7 @@
 mod caches;
 mod cluster;
 mod stuck;
+mod upgrade;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
