@@ -6,7 +6,7 @@ mod lane;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledger::{Committed, Follower, Ledger, News};
+use ledger::{Committed, Follower, Ledger, Updates};
 use link::{Link, Sender};
 use model::Tokenizer;
 use protocol::AnchorId;
@@ -104,7 +104,7 @@ impl Conversation {
                     }
                 }
                 message = receiver.recv() => self.on_message(message?).await?,
-                news = self.follower.next() => self.deliver(news).await?,
+                updates = self.follower.next() => self.deliver(updates).await?,
             }
         }
     }
@@ -138,13 +138,13 @@ impl Conversation {
         Ok(())
     }
 
-    async fn deliver(&mut self, news: News) -> Result<(), Parting> {
-        if !news.committed.is_empty() {
+    async fn deliver(&mut self, updates: Updates) -> Result<(), Parting> {
+        if !updates.committed.is_empty() {
             let tokenizer = self.desk.intake.tokenizer();
-            let deliveries = news.committed.iter().map(|committed| spell(committed, tokenizer));
+            let deliveries = updates.committed.iter().map(|committed| spell(committed, tokenizer));
             self.send(ToGateway::Deliveries(deliveries.collect())).await?;
         }
-        for stream in news.gone {
+        for stream in updates.gone {
             self.send(ToGateway::Gone(stream)).await?;
         }
         Ok(())
@@ -163,7 +163,7 @@ impl Conversation {
 
 async fn answer(desk: Arc<Desk>, ticket: u64, opening: Opening) -> ToGateway {
     let outcome = match desk.intake.prepare(opening).await {
-        Ok(application) => desk.ledger.open(application).await,
+        Ok(request) => desk.ledger.open(request).await,
         Err(refusal) => Err(refusal),
     };
     ToGateway::Answer { ticket, outcome }

@@ -116,7 +116,7 @@ impl Anchor {
         let tls = settings.identity.acceptor();
         let links = Links::new(network, settings.identity);
         let incoming = links.incoming(link_listener);
-        let (ledger, duties) =
+        let (ledger, ownership) =
             Ledger::start(settings.ledger, fingerprint, links, disk, registry).await?;
 
         let tokenizing = match pacing {
@@ -138,7 +138,7 @@ impl Anchor {
             pass_settings,
             model,
             ledger.clone(),
-            duties,
+            ownership,
             peer_events,
             books,
             registry,

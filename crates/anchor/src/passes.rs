@@ -10,12 +10,12 @@ use std::collections::BTreeMap;
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
-use ledger::{Append, Duties, Duty, Ledger};
+use ledger::{Append, Ledger, OwnershipChange, OwnershipChanges};
 use model::{Cost, Fingerprint, Model};
 use prometheus_client::registry::Registry;
+use protocol::AnchorId;
 use protocol::drafting::ToPeer;
 use protocol::report::TimeUse;
-use protocol::{AnchorId, CacheScope};
 use speculation::{Assignment, Engine, KvCache, PeerId, Policy, ProbeTexts, SelfDrafter, Verified};
 use tokio::sync::mpsc;
 use tokio::time::{Interval, MissedTickBehavior, interval};
@@ -58,7 +58,7 @@ pub fn start(
     settings: PassSettings,
     model: Box<dyn Model>,
     ledger: Ledger,
-    duties: Duties,
+    ownership: OwnershipChanges,
     peer_events: mpsc::Receiver<PeerEvent>,
     status: StatusRecorder,
     registry: &mut Registry,
@@ -72,7 +72,7 @@ pub fn start(
     chores.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (outboxes, metrics) = (BTreeMap::new(), PassMetrics::register(registry));
     let balancer = PeerBalancer::new(id, now());
-    Anchor { balancer, engine, ledger, duties, peer_events, outboxes, chores, metrics, status }
+    Anchor { balancer, engine, ledger, ownership, peer_events, outboxes, chores, metrics, status }
         .run(runner)
 }
 
@@ -80,7 +80,7 @@ struct Anchor {
     balancer: PeerBalancer,
     engine: Engine,
     ledger: Ledger,
-    duties: Duties,
+    ownership: OwnershipChanges,
     peer_events: mpsc::Receiver<PeerEvent>,
     outboxes: BTreeMap<PeerId, mpsc::Sender<ToPeer>>,
     chores: Interval,
@@ -115,8 +115,8 @@ impl Anchor {
 
     /// Takes in what has already arrived, and waits for nothing.
     fn catch_up(&mut self) {
-        while let Some(duty) = self.duties.try_recv() {
-            self.on_duty(duty);
+        while let Some(change) = self.ownership.try_recv() {
+            self.on_ownership_change(change);
         }
         for _ in 0..EVENTS_BETWEEN_PASSES {
             let Ok(event) = self.peer_events.try_recv() else { break };
@@ -143,21 +143,31 @@ impl Anchor {
         }
         tokio::select! {
             biased;
-            duty = self.duties.recv() => self.on_duty(duty),
+            change = self.ownership.recv() => self.on_ownership_change(change),
             _ = self.chores.tick() => self.do_chores(),
             Some(event) = self.peer_events.recv() => self.on_peer(event),
         }
     }
 
-    fn on_duty(&mut self, duty: Duty) {
-        match duty {
-            Duty::Take { stream, epoch, chat, privacy, request, reply, pause } => {
-                let cache_scope = CacheScope::new(chat.0.into());
+    fn on_ownership_change(&mut self, change: OwnershipChange) {
+        match change {
+            OwnershipChange::Take {
+                stream,
+                epoch,
+                chat,
+                cache_scope,
+                privacy,
+                request,
+                reply,
+                pause,
+                ..
+            } => {
                 let assignment =
                     Assignment { stream, epoch, chat, cache_scope, privacy, request, reply, pause };
                 self.engine.take(assignment, now());
             }
-            Duty::Release(stream) => self.engine.release(stream, now()),
+            OwnershipChange::Standby { .. } => {}
+            OwnershipChange::Release { stream, .. } => self.engine.release(stream, now()),
         }
     }
 

@@ -1,73 +1,86 @@
-//! What is written in the replicated log.
+//! What is written in the replicated log. A change here needs `scripts/record-ledger`.
 //!
-//! Every setting that a decision depends on travels in the command, so that replicas with different
-//! settings still decide alike. A command whose proposer heard no answer may yet be applied, late
-//! or beside its retry; each is harmless then.
-
-use std::time::Duration;
+//! A command whose proposer heard no answer may yet be applied, late or beside its retry. Each is
+//! harmless then.
 
 use model::{Finish, Token};
 use protocol::operating::Objection;
 use protocol::serving::{DraftCounts, Errand, Opened, Refusal};
-use protocol::{Address, AnchorId, Epoch, Position, StreamId};
+use protocol::{Address, AnchorId, Epoch, LoadReport, Position, StreamId};
 use serde::{Deserialize, Serialize};
 
-use crate::Application;
+use crate::StreamRequest;
+use crate::decision::Decisions;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
     Join(Join),
-    Beat(Beat),
-    Open(Open),
-    Errand(StreamId, Errand),
-    Reseat(AnchorId, Reseat),
+    Heartbeat(Heartbeat),
+    /// Finds a stream, or queues it for the leader to admit or refuse.
+    Submit(Submission),
+    Decide(Decisions),
+    Act(StreamId, Errand),
+    ChangeAnchor(AnchorId, AnchorChange),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Outcome {
-    /// The proposer is alive, under this tenure.
-    Seated(Tenure),
-    /// The proposer's tenure is over. It owns nothing until it joins again.
-    Unseated,
+    Recorded,
+    /// The proposer is alive, in this session.
+    Alive(Session),
+    /// The proposer's session is over. It owns nothing until it joins again.
+    SessionEnded,
+    /// The submission awaits the leader's decision.
+    Pending,
     Answer(Result<Opened, Refusal>),
-    Reseated(Result<(), Objection>),
+    AnchorChanged(Result<(), Objection>),
 }
 
-/// An operator's change to an anchor's seat.
+/// An operator's change to an anchor.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum Reseat {
+pub(crate) enum AnchorChange {
     Drain,
     Resume,
     /// The anchor is no longer in the cluster.
     Forget,
 }
 
-/// Counts the times that an anchor has joined, to tell this run's seat from an earlier one's.
+/// Counts the times that an anchor has joined. A stream is owned by one session.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Tenure(pub u64);
+pub(crate) struct Session(pub u64);
 
 /// An anchor has caught up and wants streams.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Join {
     pub anchor: AnchorId,
     pub peer_address: Address,
     pub cache_tokens: u64,
+    /// It was evicted, although it had been running all along.
+    pub after_eviction: bool,
 }
 
-/// All that an anchor has to say since its last beat. Even an empty one shows that it is alive.
+/// All that an anchor has to say since its last heartbeat. Even an empty one shows that it is alive.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Beat {
+pub(crate) struct Heartbeat {
     pub anchor: AnchorId,
-    pub tenure: Tenure,
+    pub session: Session,
+    pub intent: Intent,
+    pub load: Load,
     pub drafting_power: u32,
     pub peers: u32,
     pub appends: Vec<Append>,
+    /// Streams whose KV cache has been copied to this standby.
+    pub mirrored: Vec<(StreamId, AnchorId)>,
     /// Streams that a gateway has followed through this anchor since it last said so.
     pub followed: Vec<StreamId>,
     pub cancelled: Vec<StreamId>,
-    /// Only in the leader's beats.
-    pub tick: Option<Tick>,
-    pub intent: Intent,
+}
+
+/// A scheduler's report, which covers the streams that it had been given by `revision`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Load {
+    pub report: LoadReport,
+    pub revision: u64,
 }
 
 /// What an anchor means to do next.
@@ -77,23 +90,13 @@ pub(crate) enum Intent {
     Stay,
     /// It has been asked to stop, and runs its streams only until others can take them.
     HandOver,
-    /// This is its last beat.
+    /// This is its last heartbeat.
     Leave,
 }
 
-/// The leader moves the ledger's clock.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Tick {
-    pub term: u64,
-    pub elapsed: Duration,
-    pub retention: Duration,
-    pub grace: Duration,
-}
-
-/// Start a stream, or find it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Open {
-    pub application: Application,
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Submission {
+    pub request: StreamRequest,
     /// Seconds since 1970.
     pub created: u64,
 }

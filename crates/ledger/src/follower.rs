@@ -12,10 +12,10 @@ use protocol::{Position, StreamId};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use crate::command::Tenure;
+use crate::command::Session;
 use crate::local::{Local, Replica};
 
-/// Keeps one batch of news, and the time that the state is locked for it, small.
+/// Keeps one batch of updates, and the time that the state is locked for it, small.
 const TOKENS_AT_ONCE: usize = 16_384;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(50);
 
@@ -52,7 +52,7 @@ impl Committed {
 
 /// What has happened to the followed streams. One that has ended or gone is followed no longer.
 #[derive(Debug, Default, PartialEq)]
-pub struct News {
+pub struct Updates {
     /// New tokens and ends.
     pub committed: Vec<Committed>,
     /// Streams that the ledger does not hold.
@@ -65,7 +65,7 @@ pub struct News {
 pub struct Follower {
     local: Arc<Local>,
     replica: Replica,
-    changes: watch::Receiver<Option<Tenure>>,
+    changes: watch::Receiver<Option<Session>>,
     cursors: BTreeMap<StreamId, Cursor>,
     catching_up: Option<BoxFuture<'static, ()>>,
     catch_ups_done: u64,
@@ -104,13 +104,13 @@ impl Follower {
         }
     }
 
-    /// Waits for news. Cancelling this loses none.
-    pub async fn next(&mut self) -> News {
+    /// Waits for updates. Cancelling this loses none.
+    pub async fn next(&mut self) -> Updates {
         loop {
             let joined = self.changes.borrow_and_update().is_some();
-            let news = if joined { self.read() } else { News::default() };
-            if news != News::default() {
-                return news;
+            let updates = if joined { self.read() } else { Updates::default() };
+            if updates != Updates::default() {
+                return updates;
             }
             tokio::select! {
                 biased;
@@ -123,12 +123,12 @@ impl Follower {
         }
     }
 
-    fn read(&mut self) -> News {
-        let (mut news, mut tokens_read, mut in_doubt) = (News::default(), 0, false);
+    fn read(&mut self) -> Updates {
+        let (mut updates, mut tokens_read, mut in_doubt) = (Updates::default(), 0, false);
         let state = self.local.state();
         for (&stream, cursor) in &mut self.cursors {
             match state.reply(stream) {
-                None if cursor.certain_after <= self.catch_ups_done => news.gone.push(stream),
+                None if cursor.certain_after <= self.catch_ups_done => updates.gone.push(stream),
                 None => in_doubt = true,
                 Some((reply, None)) if reply.len() <= cursor.next.index() => {}
                 Some(_) if tokens_read >= TOKENS_AT_ONCE => break,
@@ -137,20 +137,20 @@ impl Follower {
                     let tokens = reply[from.index()..].to_vec();
                     cursor.next = Position::after(reply);
                     tokens_read += tokens.len();
-                    news.committed.push(Committed { stream, from, tokens, end });
+                    updates.committed.push(Committed { stream, from, tokens, end });
                 }
             }
         }
         drop(state);
-        let ended = news.committed.iter().filter(|committed| committed.end.is_some());
-        for stream in ended.map(Committed::stream).chain(news.gone.iter().copied()) {
+        let ended = updates.committed.iter().filter(|committed| committed.end.is_some());
+        for stream in ended.map(Committed::stream).chain(updates.gone.iter().copied()) {
             self.cursors.remove(&stream);
             self.local.outbox.unfollow(stream, false);
         }
         if in_doubt && self.catching_up.is_none() {
             self.catching_up = Some(catch_up(self.replica.clone()).boxed());
         }
-        news
+        updates
     }
 }
 

@@ -1,7 +1,7 @@
-//! The one task that speaks for this anchor: it joins, then proposes beat after beat.
+//! The one task that speaks for this anchor: it joins, then proposes heartbeat after heartbeat.
 //!
-//! Only one beat is in flight at a time. That keeps each stream's appends in order, and when
-//! commits are slow the beats grow larger instead of more numerous.
+//! Only one heartbeat is in flight at a time. That keeps each stream's appends in order, and when
+//! commits are slow the heartbeats grow larger instead of more numerous.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,11 +11,11 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Settings;
-use crate::command::{Beat, Command, Intent, Join, Outcome, Tenure, Tick};
+use crate::command::{Command, Heartbeat, Intent, Join, Outcome, Session};
 use crate::local::{Local, Replica};
 
-/// The time between beats when there are no tokens to commit: about a fifth of a lease.
-const IDLE_BEAT: Duration = Duration::from_millis(75);
+/// The time between heartbeats when there are no tokens to commit: about a fifth of a lease.
+const IDLE_INTERVAL: Duration = Duration::from_millis(75);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(10);
 
 /// How far this anchor has got with leaving.
@@ -27,17 +27,17 @@ pub(crate) enum Departure {
     Left,
 }
 
-pub(crate) struct Heartbeat {
+pub(crate) struct Heartbeater {
     settings: Settings,
     local: Arc<Local>,
     replica: Replica,
     standing: watch::Receiver<Standing>,
     departure: watch::Sender<Departure>,
-    last_beat: Instant,
+    last_heartbeat: Instant,
     last_report_of_followed: Instant,
 }
 
-impl Heartbeat {
+impl Heartbeater {
     pub(crate) fn new(
         settings: Settings,
         local: Arc<Local>,
@@ -45,29 +45,37 @@ impl Heartbeat {
         departure: watch::Sender<Departure>,
     ) -> Self {
         let (standing, now) = (replica.standing(), Instant::now());
-        let (last_beat, last_report_of_followed) = (now, now);
-        Self { settings, local, replica, standing, departure, last_beat, last_report_of_followed }
+        let (last_heartbeat, last_report_of_followed) = (now, now);
+        Self {
+            settings,
+            local,
+            replica,
+            standing,
+            departure,
+            last_heartbeat,
+            last_report_of_followed,
+        }
     }
 
     pub(crate) async fn run(mut self) {
-        let mut tenure = None;
-        while tenure.is_some() || self.intent() == Intent::Stay {
-            // An anchor that can speak but not hear would keep its seat and never learn its duties.
+        let mut session = None;
+        while session.is_some() || self.intent() == Intent::Stay {
+            // An anchor that can speak but not hear would stay alive and never learn of its streams.
             if self.standing.wait_for(|standing| standing.serving).await.is_err() {
                 return;
             }
-            let outcome = match tenure {
+            let outcome = match session {
                 None => self.join().await,
-                Some(tenure) => self.beat(tenure).await,
+                Some(session) => self.heartbeat(session).await,
             };
             match outcome {
-                Ok(Outcome::Seated(seated)) => {
-                    if tenure.replace(seated).is_none() {
-                        self.local.begin_tenure(seated);
+                Ok(Outcome::Alive(current)) => {
+                    if session.replace(current).is_none() {
+                        self.local.begin_session(current);
                     }
                     self.rest().await;
                 }
-                Ok(_) => tenure = None,
+                Ok(_) => session = None,
                 Err(Unavailable) => sleep(PAUSE_AFTER_FAILURE).await,
             }
         }
@@ -77,27 +85,27 @@ impl Heartbeat {
     async fn join(&mut self) -> Result<Outcome, Unavailable> {
         self.replica.catch_up().await?;
         let Settings { id: anchor, ref peer_address, cache_tokens, .. } = self.settings;
-        let join = Join { anchor, peer_address: peer_address.clone(), cache_tokens };
+        let after_eviction = self.local.session().is_some();
+        let join =
+            Join { anchor, peer_address: peer_address.clone(), cache_tokens, after_eviction };
         self.replica.propose(Command::Join(join)).await
     }
 
-    async fn beat(&mut self, tenure: Tenure) -> Result<Outcome, Unavailable> {
-        let beat = self.next_beat(tenure);
-        let outcome = self.replica.propose(Command::Beat(beat.clone())).await;
+    async fn heartbeat(&mut self, session: Session) -> Result<Outcome, Unavailable> {
+        let heartbeat = self.next_heartbeat(session);
+        let outcome = self.replica.propose(Command::Heartbeat(heartbeat.clone())).await;
         if outcome.is_err() {
-            self.local.outbox.put_back(beat);
-        } else if !beat.appends.is_empty() {
-            self.local.meters.committed(self.last_beat.elapsed());
+            self.local.outbox.put_back(heartbeat);
+        } else if !heartbeat.appends.is_empty() {
+            self.local.metrics.committed(self.last_heartbeat.elapsed());
         }
         outcome
     }
 
-    fn next_beat(&mut self, tenure: Tenure) -> Beat {
-        let Settings { id: anchor, retention, grace, .. } = self.settings;
+    fn next_heartbeat(&mut self, session: Session) -> Heartbeat {
+        let Settings { id: anchor, grace, .. } = self.settings;
         let now = Instant::now();
-        let elapsed = now - std::mem::replace(&mut self.last_beat, now);
-        let Standing { leader, term, .. } = *self.standing.borrow();
-        let tick = (leader == Some(anchor)).then_some(Tick { term, elapsed, retention, grace });
+        self.last_heartbeat = now;
         // Often enough for the leader's grace, should that be shorter than this anchor's.
         let report_every = (grace / 4).min(Duration::from_secs(1));
         let with_followed = now - self.last_report_of_followed >= report_every;
@@ -105,7 +113,7 @@ impl Heartbeat {
             self.last_report_of_followed = now;
         }
         let intent = self.intent();
-        Beat { anchor, tenure, tick, intent, ..self.local.outbox.take(with_followed) }
+        Heartbeat { anchor, session, intent, ..self.local.outbox.take(with_followed) }
     }
 
     async fn rest(&mut self) {
@@ -113,8 +121,8 @@ impl Heartbeat {
         tokio::select! {
             biased;
             () = self.local.outbox.urgent() => {}
-            () = sleep_until(self.last_beat + IDLE_BEAT) => {}
-            // After an election, the new leader's clock starts and the old one's lease is short.
+            () = sleep_until(self.last_heartbeat + IDLE_INTERVAL) => {}
+            // After an election, the old leader's lease is short.
             _ = self.standing.changed() => {}
             _ = departure.wait_for(|&departure| departure == Departure::Leaving) => {}
         }

@@ -3,7 +3,9 @@
 use model::Token;
 use protocol::StreamId;
 
+use crate::Settings;
 use crate::command::{Command, Outcome};
+use crate::placement::Planner;
 use crate::state::State;
 
 /// A copy of the state: a running replica's, or one that a disk was replayed into.
@@ -18,7 +20,8 @@ impl Inspection {
 
     /// The room that running streams have reserved, in tokens.
     pub fn reserved(&self) -> u64 {
-        self.0.room().reserved()
+        let settings = Settings::new(Default::default(), Default::default(), 0);
+        Planner::new(&settings).usage(&self.0).reserved_tokens
     }
 
     /// The number of the cluster whose log is on `disk`, and the state at the end of that log.

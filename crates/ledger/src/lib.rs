@@ -1,35 +1,45 @@
 //! The replicated record of streams.
 //!
-//! Every anchor holds a replica. The lower half of this crate is a deterministic machine with no
-//! I/O and no clock: `state` applies each `command` to the `stream`s, the `seats` of the anchors
-//! and the `room` that is left. The upper half is one anchor's view of that machine: a [`Ledger`]
-//! to write through, [`Duties`] that say which streams to run, and a [`Follower`] for each gateway,
-//! which is the only source of [`Committed`] tokens.
+//! Every anchor holds a replica. The crate has three layers:
+//!
+//! - `state` is the deterministic state machine. Applying a `command` only checks and records it.
+//! - `placement` holds every policy: admission, owners, standbys, migration, eviction and expiry.
+//!   It runs on the leader, whose `controller` logs each `decision`. Releases with different
+//!   policies can therefore share a ledger. Neither layer does I/O or reads a clock.
+//! - The rest is one anchor's view: a [`Ledger`] to write through, [`OwnershipChanges`] that say
+//!   which streams to run, and a [`Follower`] for each gateway, which is the only source of
+//!   [`Committed`] tokens.
 
-mod application;
 mod command;
-mod duties;
-mod expiring;
+mod controller;
+mod decision;
 mod follower;
 mod handle;
 mod heartbeat;
 #[cfg(feature = "simulation")]
 mod inspection;
 mod local;
-mod meters;
+mod metrics;
 mod outbox;
-mod room;
-mod seats;
+mod ownership;
+mod placement;
+mod request;
 mod settings;
 mod state;
-mod stream;
+#[cfg(test)]
+mod tests;
 
-pub use application::{Application, fallback_seed};
 pub use command::Append;
-pub use duties::{Duties, Duty};
-pub use follower::{Committed, Follower, News};
+pub use follower::{Committed, Follower, Updates};
 pub use handle::Ledger;
 #[cfg(feature = "simulation")]
 pub use inspection::Inspection;
-pub use seats::Member;
+pub use ownership::{OwnershipChange, OwnershipChanges};
+pub use placement::{Policy, StandbyChoice};
+pub use request::{StreamRequest, fallback_seed};
 pub use settings::Settings;
+pub use state::{Member, Placement};
+
+/// The version of the commands, of the state, and of what each command does to the state. Replicas
+/// of different versions cannot share a ledger. `scripts/record-ledger` raises it.
+pub const VERSION: u32 = 1;

@@ -3,11 +3,13 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use protocol::AnchorId;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
-use crate::command::{Command, Outcome, Tenure};
-use crate::meters::Meters;
+use crate::Settings;
+use crate::command::{Command, Outcome, Session};
+use crate::metrics::Metrics;
 use crate::outbox::Outbox;
+use crate::placement::Planner;
 use crate::state::{Event, State};
 
 pub(crate) type Replica = replication::Replica<Applier>;
@@ -15,60 +17,79 @@ pub(crate) type Replica = replication::Replica<Applier>;
 pub(crate) struct Local {
     pub anchor: AnchorId,
     pub outbox: Outbox,
-    pub meters: Meters,
+    pub metrics: Metrics,
     pub draining: watch::Sender<bool>,
     /// Changes when the streams that this anchor is to run may have.
-    pub revision: watch::Sender<(Option<Tenure>, u64)>,
+    pub revision: watch::Sender<(Option<Session>, u64)>,
+    /// Notified when a client is waiting for the leader to decide something.
+    pub decision_needed: Notify,
+    /// Locked before `state`.
+    planner: Mutex<Planner>,
     state: Mutex<State>,
-    /// The tenure that this run of the anchor was last given. Until there is one, the state may be
-    /// history that is being replayed, and nothing is done on its word. Also wakes the readers.
-    tenure: watch::Sender<Option<Tenure>>,
+    /// The session that this process was last given. Until there is one, the state may be history
+    /// that is being replayed, and nothing is done on its word. Also wakes the readers.
+    session: watch::Sender<Option<Session>>,
 }
 
 impl Local {
-    pub(crate) fn new(anchor: AnchorId, meters: Meters) -> Self {
-        let (outbox, draining, revision, state, tenure) = Default::default();
-        Self { anchor, outbox, meters, draining, revision, state, tenure }
+    pub(crate) fn new(settings: &Settings, metrics: Metrics) -> Self {
+        let (anchor, planner) = (settings.id, Mutex::new(Planner::new(settings)));
+        let (outbox, draining, revision, decision_needed, state, session) = Default::default();
+        Self {
+            anchor,
+            outbox,
+            metrics,
+            draining,
+            revision,
+            decision_needed,
+            planner,
+            state,
+            session,
+        }
+    }
+
+    pub(crate) fn planner(&self) -> MutexGuard<'_, Planner> {
+        self.planner.lock().expect("a round was left half planned")
     }
 
     pub(crate) fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("a command was left half applied")
     }
 
-    pub(crate) fn tenure(&self) -> Option<Tenure> {
-        *self.tenure.borrow()
+    pub(crate) fn session(&self) -> Option<Session> {
+        *self.session.borrow()
     }
 
-    pub(crate) fn begin_tenure(&self, tenure: Tenure) {
-        self.tenure.send_replace(Some(tenure));
+    pub(crate) fn begin_session(&self, session: Session) {
+        self.session.send_replace(Some(session));
         self.revision.send_modify(|_| {});
     }
 
-    /// Signals every change of the state or of the tenure.
-    pub(crate) fn changes(&self) -> watch::Receiver<Option<Tenure>> {
-        self.tenure.subscribe()
+    /// Signals every change of the state or of the session.
+    pub(crate) fn changes(&self) -> watch::Receiver<Option<Session>> {
+        self.session.subscribe()
     }
 
     fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state();
         let result = change(&mut state);
-        self.meters.observe(&state);
-        let (seats, anchor) = (state.seats(), self.anchor);
-        announce(&self.draining, seats.is_draining(anchor));
-        announce(&self.revision, (seats.tenure(anchor), seats.revision(anchor)));
+        let (anchors, anchor) = (state.anchors(), self.anchor);
+        announce(&self.draining, anchors.is_draining(anchor));
+        announce(&self.revision, (anchors.session(anchor), anchors.revision(anchor)));
         drop(state);
-        self.tenure.send_modify(|_| {});
+        self.session.send_modify(|_| {});
         result
     }
 
     fn report(&self, event: Event) {
-        self.meters.count(event);
+        self.metrics.count(event);
         match event {
             Event::Joined(anchor) => tracing::info!(%anchor, "joined"),
-            Event::Left(anchor) => tracing::info!(%anchor, "left and handed its streams over"),
-            Event::Evicted(anchor) => tracing::warn!(%anchor, "evicted for its silence"),
-            Event::Moved(stream) => tracing::debug!(%stream, "moved to another anchor"),
+            Event::Left(anchor) => tracing::info!(%anchor, "left"),
+            Event::Evicted(anchor) => tracing::warn!(%anchor, "evicted, as dead or silent"),
+            Event::Moved(stream) => tracing::debug!(%stream, "migrated"),
             Event::Abandoned(stream) => tracing::debug!(%stream, "abandoned"),
+            Event::Aborted(stream) => tracing::warn!(%stream, "ended, since no anchor has room"),
             Event::Alarm(anchor, stream, alarm) => {
                 tracing::error!(%anchor, %stream, ?alarm, "refused an append that cannot be right");
             }
@@ -91,7 +112,12 @@ impl replication::Machine for Applier {
     fn apply(&mut self, command: Command) -> Outcome {
         let mut events = Vec::new();
         let outcome = self.0.change(|state| state.apply(command, &mut events));
-        if self.0.tenure().is_some() {
+        let orphans =
+            |event: &Event| matches!(event, Event::Joined(_) | Event::Left(_) | Event::Evicted(_));
+        if outcome == Outcome::Pending || events.iter().any(orphans) {
+            self.0.decision_needed.notify_one();
+        }
+        if self.0.session().is_some() {
             events.into_iter().for_each(|event| self.0.report(event));
         }
         outcome

@@ -5,11 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::sync::{Mutex, MutexGuard};
 
-use protocol::StreamId;
+use protocol::{AnchorId, LoadReport, StreamId};
 use tokio::sync::Notify;
 
 use crate::Append;
-use crate::command::Beat;
+use crate::command::{Heartbeat, Load};
 
 /// Past this, a cancelled stream is left to be abandoned and a follower's last moments go unreported.
 const MOST_NOTES: usize = 65_536;
@@ -30,6 +30,10 @@ struct Contents {
     lately_followed: BTreeSet<StreamId>,
     drafting_power: u32,
     peers: u32,
+    load: Load,
+    /// The revision up to which the scheduler has been handed its streams.
+    handed_out: u64,
+    mirrored: BTreeMap<StreamId, AnchorId>,
 }
 
 impl Outbox {
@@ -47,6 +51,19 @@ impl Outbox {
     pub(crate) fn advertise(&self, drafting_power: u32, peers: u32) {
         let mut contents = self.contents();
         (contents.drafting_power, contents.peers) = (drafting_power, peers);
+    }
+
+    pub(crate) fn handed_out(&self, revision: u64) {
+        self.contents().handed_out = revision;
+    }
+
+    pub(crate) fn report_load(&self, report: LoadReport) {
+        let mut contents = self.contents();
+        contents.load = Load { report, revision: contents.handed_out };
+    }
+
+    pub(crate) fn report_mirrored(&self, stream: StreamId, standby: AnchorId) {
+        self.contents().mirrored.insert(stream, standby);
     }
 
     pub(crate) fn follow(&self, stream: StreamId) {
@@ -72,31 +89,39 @@ impl Outbox {
         self.urgent.notified().await;
     }
 
-    /// Empties the outbox into a beat, whose other fields are the caller's to fill in.
-    pub(crate) fn take(&self, with_followed: bool) -> Beat {
+    /// Empties the outbox into a heartbeat, whose other fields are the caller's to fill in.
+    pub(crate) fn take(&self, with_followed: bool) -> Heartbeat {
         let mut contents = self.contents();
         let mut followed = BTreeSet::new();
         if with_followed {
             followed = take(&mut contents.lately_followed);
             followed.extend(contents.followers.keys());
         }
-        Beat {
+        Heartbeat {
             drafting_power: contents.drafting_power,
             peers: contents.peers,
+            load: contents.load,
+            mirrored: take(&mut contents.mirrored).into_iter().collect(),
             appends: take(&mut contents.appends).into_values().collect(),
             cancelled: take(&mut contents.cancelled).into_iter().collect(),
             followed: followed.into_iter().collect(),
-            ..Beat::default()
+            ..Heartbeat::default()
         }
     }
 
-    /// Takes back a beat that may not have been applied, ahead of what has come since.
-    pub(crate) fn put_back(&self, beat: Beat) {
+    /// Takes back a heartbeat that may not have been applied, ahead of what has come since.
+    pub(crate) fn put_back(&self, heartbeat: Heartbeat) {
         let mut contents = self.contents();
         let since = take(&mut contents.appends);
-        contents.add(beat.appends.into_iter().chain(since.into_values()));
-        beat.cancelled.into_iter().for_each(|stream| note(&mut contents.cancelled, stream));
-        beat.followed.into_iter().for_each(|stream| note(&mut contents.lately_followed, stream));
+        contents.add(heartbeat.appends.into_iter().chain(since.into_values()));
+        for (stream, standby) in heartbeat.mirrored {
+            contents.mirrored.entry(stream).or_insert(standby);
+        }
+        heartbeat.cancelled.into_iter().for_each(|stream| note(&mut contents.cancelled, stream));
+        heartbeat
+            .followed
+            .into_iter()
+            .for_each(|stream| note(&mut contents.lately_followed, stream));
     }
 
     fn contents(&self) -> MutexGuard<'_, Contents> {
@@ -140,7 +165,7 @@ mod tests {
     }
 
     #[test]
-    fn a_failed_beat_is_sent_again_ahead_of_newer_tokens() {
+    fn a_failed_heartbeat_is_sent_again_ahead_of_newer_tokens() {
         let outbox = Outbox::default();
         outbox.append(append(0, 0..2));
         let failed = outbox.take(false);

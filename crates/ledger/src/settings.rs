@@ -6,6 +6,8 @@ use std::time::{Duration, SystemTime};
 use model::Fingerprint;
 use protocol::{Address, AnchorId};
 
+use crate::Policy;
+
 /// Erased text leaves the disks within this time, or within the retention if that is shorter.
 const LONGEST_STAY_ON_DISK: Duration = Duration::from_secs(15 * 60);
 
@@ -22,12 +24,14 @@ pub struct Settings {
     pub peer_address: Address,
     /// The most tokens that this anchor can cache.
     pub cache_tokens: u64,
-    /// The least of them that a stream takes. See [`model::Limits`].
-    pub slot_tokens: u64,
+    /// The size of its KV blocks. A stream reserves whole ones.
+    pub block_tokens: u64,
     /// How long a stream is kept after it ends. The leader's setting is the one that counts.
     pub retention: Duration,
     /// How long a stream runs on with no one following it. Again the leader's counts.
     pub grace: Duration,
+    /// How streams are placed while this anchor leads.
+    pub placement: Policy,
     /// The date now, by which streams are stamped. The ledger reads no calendar of its own.
     pub started: SystemTime,
     /// The source of all randomness. Outside a simulation it must differ at every start.
@@ -43,9 +47,10 @@ impl Settings {
             join: Vec::new(),
             peer_address: Address::new(),
             cache_tokens,
-            slot_tokens: 0,
+            block_tokens: 0,
             retention: Duration::from_secs(15 * 60),
             grace: Duration::from_secs(30),
+            placement: Policy::default(),
             started: SystemTime::UNIX_EPOCH,
             seed: 0,
         }

@@ -41,6 +41,11 @@ id! {
 }
 
 id! {
+    /// Whose fair share a stream uses: one API key, or the patrons at one address.
+    AccountId(u64), "{:016x}"
+}
+
+id! {
     /// A digest of a caller and a conversation's opening, the same for all its turns.
     ChatId(u64), "{:016x}"
 }
@@ -77,6 +82,26 @@ impl CallerId {
     /// all patrons have one share between them.
     pub fn account(self) -> Self {
         if self.0 & Self::PATRON == 0 { self } else { Self(Self::PATRON) }
+    }
+}
+
+impl AccountId {
+    /// All the patrons whose addresses are not known.
+    pub const PATRONS: Self = Self(CallerId::PATRON);
+
+    /// The patrons at the address that has this digest.
+    pub fn of_address(digest: u64) -> Self {
+        Self(digest | Self::PATRONS.0 | 1)
+    }
+
+    /// Whether it is not an API key's.
+    pub fn is_patrons(self) -> bool {
+        self.0 & Self::PATRONS.0 != 0
+    }
+
+    /// Whether it is one address's.
+    pub fn is_address(self) -> bool {
+        self.is_patrons() && self != Self::PATRONS
     }
 }
 

@@ -3,6 +3,7 @@
 mod cache_scope;
 pub mod drafting;
 mod ids;
+mod load;
 pub mod operating;
 mod pause;
 mod privacy;
@@ -10,7 +11,10 @@ pub mod report;
 pub mod serving;
 
 pub use cache_scope::{BlockDigest, CacheScope};
-pub use ids::{Address, AnchorId, CallerId, ChatId, Epoch, JobId, JoinTokenId, Position, StreamId};
+pub use ids::{
+    AccountId, Address, AnchorId, CallerId, ChatId, Epoch, JobId, JoinTokenId, Position, StreamId,
+};
+pub use load::LoadReport;
 pub use pause::Pause;
 pub use privacy::Privacy;
 

@@ -207,6 +207,8 @@ pub enum End {
     Finished(Finish, DraftCounts),
     /// It was cancelled or abandoned, and the reply is not complete.
     Cancelled,
+    /// Its anchor was lost, and no other has a KV cache large enough for it.
+    NoRoom,
 }
 
 /// What peers did for a stream, on the anchor that finished it.

@@ -110,9 +110,9 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
 impl Flags {
     fn settings(&self, model: &dyn Model) -> Result<Settings> {
         let mut cost = models::cost(self.cost.as_deref().unwrap_or(self.choice.usual_cost()))?;
-        let slot_tokens = model.block_tokens();
-        if slot_tokens == model.context_tokens() {
-            cost.cache_tokens = usize::from(self.slots) * slot_tokens;
+        let block_tokens = model.block_tokens();
+        if block_tokens == model.context_tokens() {
+            cost.cache_tokens = usize::from(self.slots) * block_tokens;
         }
         ensure!(
             cost.cache_tokens >= model.context_tokens(),
@@ -128,7 +128,7 @@ impl Flags {
         );
         let secrets = secrets::Folder::at(&self.secrets);
         Ok(Settings {
-            ledger: self.ledger(cost.cache_tokens as u64, slot_tokens as u64)?,
+            ledger: self.ledger(cost.cache_tokens as u64, block_tokens as u64)?,
             listen: self.listen.to_string(),
             peer_listen: self.peer_listen.to_string(),
             identity: secrets.identity(Role::Anchor).context("cannot use --secrets")?,
@@ -141,7 +141,7 @@ impl Flags {
         })
     }
 
-    fn ledger(&self, cache_tokens: u64, slot_tokens: u64) -> Result<ledger::Settings> {
+    fn ledger(&self, cache_tokens: u64, block_tokens: u64) -> Result<ledger::Settings> {
         let id = AnchorId(self.id);
         let mut anchors: BTreeMap<_, _> = self.anchors.iter().cloned().collect();
         ensure!(anchors.len() == self.anchors.len(), "--anchors gives two anchors the same number");
@@ -165,7 +165,8 @@ impl Flags {
             join: self.join.clone(),
             peer_address: self.peer_address.clone().unwrap_or(usual_peer_address),
             cache_tokens,
-            slot_tokens,
+            block_tokens,
+            placement: ledger::Policy::default(),
             retention: self.retention,
             grace: self.grace,
             started: SystemTime::now(),

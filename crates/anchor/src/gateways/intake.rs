@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ledger::Application;
+use ledger::StreamRequest;
 use model::{Tokenizer, Unservable};
 use protocol::serving::{Opening, Refusal};
 use tokio::task::spawn_blocking;
@@ -46,7 +46,7 @@ impl Intake {
         &*self.tokenizer
     }
 
-    pub(super) async fn prepare(&self, opening: Opening) -> Result<Application, Refusal> {
+    pub(super) async fn prepare(&self, opening: Opening) -> Result<StreamRequest, Refusal> {
         let messages = opening.chat.messages.iter();
         let bytes: usize =
             messages.map(|message| size_of_val(message) + message.content.len()).sum();
@@ -54,13 +54,13 @@ impl Intake {
         lane.run(opening.caller, self.tokenize(opening)).await.unwrap_or(Err(BUSY))
     }
 
-    async fn tokenize(&self, opening: Opening) -> Result<Application, Refusal> {
+    async fn tokenize(&self, opening: Opening) -> Result<StreamRequest, Refusal> {
         let (tokenizer, context_tokens) = (self.tokenizer.clone(), self.context_tokens);
         let work = move || {
             let seed = ledger::fallback_seed(opening.stream);
             let request =
                 opening.chat.prepare(&*tokenizer, context_tokens, seed).map_err(invalid)?;
-            Ok(Application::new(&opening, request))
+            Ok(StreamRequest::new(&opening, request))
         };
         match self.tokenizing {
             Tokenizing::Inline => work(),

@@ -24,7 +24,7 @@ async fn a_gateway_that_stops_reading_is_hung_up_on_rather_than_queued_for() {
     let settings = Settings::new(anchor, [(anchor, address.clone())].into(), 10_000);
     let (disk, registry) = (Arc::new(MemoryDisk::new()), &mut Registry::default());
     let started = Ledger::start(settings, Fingerprint([0; 16]), links.clone(), disk, registry);
-    let (ledger, mut duties) = started.await.unwrap();
+    let (ledger, mut ownership) = started.await.unwrap();
     ledger.serving().wait_for(|&serving| serving).await.unwrap();
 
     let intake = Intake::new(Weights::built_in().tokenizer(), 8192, Tokenizing::OnThreads);
@@ -38,7 +38,7 @@ async fn a_gateway_that_stops_reading_is_hung_up_on_rather_than_queued_for() {
     let mut opening = opening(stream.0);
     opening.chat.max_tokens = Some(8000);
     sender.send(&FromGateway::Open { ticket: 0, opening }).await.unwrap();
-    duties.recv().await;
+    ownership.recv().await;
 
     let (from, tokens) = (Position(0), vec![Token(1000); 7000]);
     ledger.append(vec![Append { stream, epoch: Epoch(0), from, tokens, finish: None }]);

@@ -98,6 +98,7 @@ impl From<StreamError> for ApiError {
     fn from(broken: StreamError) -> Self {
         let (status, code) = match broken {
             StreamError::Cancelled => (StatusCode::GONE, "stream_cancelled"),
+            StreamError::NoRoom => (StatusCode::GONE, "stream_cancelled"),
             StreamError::Erased => (StatusCode::GONE, "stream_erased"),
             StreamError::Contradicted => (StatusCode::BAD_GATEWAY, "stream_contradicted"),
         };

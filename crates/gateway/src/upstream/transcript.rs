@@ -9,6 +9,8 @@ use protocol::serving::{Delivery, DraftCounts, End, Piece};
 pub(crate) enum StreamError {
     #[error("this stream was cancelled or abandoned before it finished")]
     Cancelled,
+    #[error("this stream's server was lost, and no other has room for so long a text")]
+    NoRoom,
     #[error("this stream has been erased")]
     Erased,
     #[error("the anchors gave conflicting accounts of this stream")]
@@ -59,7 +61,7 @@ impl Transcript {
             None => true,
             // The last token's event carries the finish, so that token must not have left yet.
             Some(End::Finished(..)) => grows,
-            Some(End::Cancelled) => pieces.len() >= known.len(),
+            Some(End::Cancelled | End::NoRoom) => pieces.len() >= known.len(),
         };
         if !(agrees && ends_in_time) {
             return Merge::Contradiction;
@@ -69,6 +71,7 @@ impl Transcript {
         self.end = end.map(|end| match end {
             End::Finished(finish, drafts) => Ok((finish, drafts)),
             End::Cancelled => Err(StreamError::Cancelled),
+            End::NoRoom => Err(StreamError::NoRoom),
         });
         match (self.end, grows) {
             (Some(_), _) => Merge::Ended,

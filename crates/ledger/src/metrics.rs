@@ -9,23 +9,26 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use protocol::serving::Refusal;
 
+use crate::placement::Usage;
 use crate::state::{Event, State};
 
-pub(crate) struct Meters {
+pub(crate) struct Metrics {
     pub serving: Gauge,
     commit_seconds: Histogram,
     running_streams: Gauge,
     ended_streams: Gauge,
     reserved_tokens: Gauge,
+    mirrored_streams: Gauge,
     live_anchors: Gauge,
     evictions: Counter,
     moved_streams: Counter,
     abandoned_streams: Counter,
+    aborted_streams: Counter,
     alarms: Counter,
     refusals: Labelled<Counter>,
 }
 
-impl Meters {
+impl Metrics {
     pub(crate) fn new(registry: &mut Registry) -> Self {
         let registry = registry.sub_registry_with_prefix("draftmesh");
         let serving = add(registry, "serving", "1 while this anchor can serve gateways");
@@ -39,20 +42,25 @@ impl Meters {
             running_streams: add(registry, "running_streams", "Streams running on any anchor"),
             ended_streams: add(registry, "ended_streams", "Ended streams kept for a resume"),
             reserved_tokens: add(registry, "reserved_tokens", "Cache reserved by running streams"),
+            mirrored_streams: add(registry, "mirrored_streams", "Streams with a copy on a standby"),
             live_anchors: add(registry, "live_anchors", "Anchors that may be given streams"),
-            evictions: add(registry, "evictions", "Anchors evicted for their silence"),
+            evictions: add(registry, "evictions", "Anchors evicted as dead"),
             moved_streams: add(registry, "moved_streams", "Streams given to another anchor"),
             abandoned_streams: add(registry, "abandoned_streams", "Streams that no one followed"),
+            aborted_streams: add(registry, "aborted_streams", "Streams that fitted on no anchor"),
             alarms: add(registry, "alarms", "Appends that only a faulty anchor could have made"),
             refusals: add(registry, "refusals", "Requests that this anchor refused"),
         }
     }
 
-    pub(crate) fn observe(&self, state: &State) {
+    pub(crate) fn observe(&self, state: &State, usage: Usage) {
         self.running_streams.set(state.running().len() as i64);
         self.ended_streams.set(state.ended_streams() as i64);
-        self.reserved_tokens.set(state.room().reserved() as i64);
-        self.live_anchors.set(state.seats().members().filter(|member| member.alive).count() as i64);
+        self.reserved_tokens.set(usage.reserved_tokens as i64);
+        let mirrored = state.running().values().filter(|stream| stream.mirrored);
+        self.mirrored_streams.set(mirrored.count() as i64);
+        self.live_anchors
+            .set(state.anchors().members().filter(|member| member.alive).count() as i64);
     }
 
     pub(crate) fn count(&self, event: Event) {
@@ -61,6 +69,7 @@ impl Meters {
             Event::Evicted(_) => &self.evictions,
             Event::Moved(_) => &self.moved_streams,
             Event::Abandoned(_) => &self.abandoned_streams,
+            Event::Aborted(_) => &self.aborted_streams,
             Event::Alarm(..) => &self.alarms,
         };
         counter.inc();

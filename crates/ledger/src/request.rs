@@ -1,11 +1,11 @@
-//! A caller's request, as the ledger is asked to record it.
+//! A caller's request, as the ledger records it.
 
 use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use model::{Request, Role};
 use protocol::serving::Opening;
-use protocol::{CallerId, ChatId, Privacy, StreamId};
+use protocol::{AccountId, CacheScope, ChatId, Privacy, StreamId};
 use serde::{Deserialize, Serialize};
 
 /// Tells a repeat of a request from another request under the same key.
@@ -14,50 +14,51 @@ pub(crate) struct BodyDigest([u8; 16]);
 
 /// A request for a stream, tokenized and digested.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Application {
+pub struct StreamRequest {
     pub(crate) stream: StreamId,
-    pub(crate) caller: CallerId,
+    pub(crate) account: AccountId,
     pub(crate) at_once: Option<NonZeroU32>,
     pub(crate) body: BodyDigest,
     pub(crate) chat: ChatId,
-    /// The conversation holds an earlier reply, which some anchor may still have in its cache.
-    pub(crate) later_turn: bool,
+    pub(crate) cache_scope: CacheScope,
     pub(crate) privacy: Privacy,
     pub(crate) resuming: bool,
     pub(crate) background: bool,
     pub(crate) label: Vec<u8>,
-    pub(crate) request: Arc<Request>,
-    /// The cache that it takes however short it is. Set by the ledger that opens it.
-    pub(crate) slot_tokens: u64,
+    pub(crate) generation: Arc<Request>,
 }
 
-impl Application {
-    /// `request` is the opening's chat, prepared with the stream's [`fallback_seed`].
-    pub fn new(opening: &Opening, request: Request) -> Self {
+impl StreamRequest {
+    /// `generation` is the opening's chat, prepared with the stream's [`fallback_seed`].
+    pub fn new(opening: &Opening, generation: Request) -> Self {
         let Opening { stream, caller, ref chat, privacy, resuming, background, ref label, .. } =
             *opening;
         let first_question = chat.messages.iter().position(|message| message.role == Role::User);
-        let (first_turn, rest) = chat.messages.split_at(first_question.map_or(0, |at| at + 1));
+        let first_turn = &chat.messages[..first_question.map_or(0, |at| at + 1)];
+        let scope = u128::from_le_bytes(digest("draftmesh cache scope", &caller));
         Self {
             stream,
-            caller,
+            account: AccountId(caller.account().0),
             at_once: opening.at_once,
             body: BodyDigest(digest("draftmesh request body", &(caller, chat, privacy, label))),
             chat: ChatId(u64::from_le_bytes(digest("draftmesh chat", &(caller, first_turn)))),
-            later_turn: rest.iter().any(|message| message.role == Role::Assistant),
+            cache_scope: CacheScope { id: scope, common_tokens: 0 },
             privacy,
             resuming,
             background,
             label: label.clone(),
-            request: Arc::new(request),
-            slot_tokens: 0,
+            generation: Arc::new(generation),
         }
     }
 
-    /// The most cache that the stream can come to need, in tokens.
-    pub(crate) fn reservation(&self) -> u64 {
-        let text = self.request.prompt.len() as u64 + u64::from(self.request.max_tokens);
-        text.max(self.slot_tokens)
+    pub(crate) fn prompt_tokens(&self) -> u64 {
+        self.generation.prompt.len() as u64
+    }
+
+    /// The most KV cache that the stream can come to need, in whole blocks of `block_tokens`.
+    pub(crate) fn reservation(&self, block_tokens: u64) -> u64 {
+        let longest = self.prompt_tokens() + u64::from(self.generation.max_tokens);
+        longest.next_multiple_of(block_tokens.max(1))
     }
 }
 
@@ -71,7 +72,7 @@ pub fn fallback_seed(stream: StreamId) -> i64 {
     i64::from_le_bytes(digest("draftmesh fallback seed", &stream)) & EXACT_IN_JSON
 }
 
-fn digest<const BYTES: usize>(purpose: &str, value: &impl Serialize) -> [u8; BYTES] {
+pub(crate) fn digest<const BYTES: usize>(purpose: &str, value: &impl Serialize) -> [u8; BYTES] {
     let mut bytes = [0; BYTES];
     let mut hasher = blake3::Hasher::new_derive_key(purpose);
     hasher.update(&protocol::encode(value)).finalize_xof().fill(&mut bytes);

@@ -6,7 +6,7 @@ use replication::Unavailable;
 use tokio::time::timeout;
 
 use super::{Ledger, OPEN_TIMEOUT};
-use crate::command::{Command, Outcome, Reseat};
+use crate::command::{AnchorChange, Command, Outcome};
 
 impl Ledger {
     /// Every anchor of the cluster, by id.
@@ -32,12 +32,12 @@ impl Ledger {
     pub async fn obey(&self, order: Order) -> Result<Vec<Enrolled>, Objection> {
         let obeying = async {
             self.replica.catch_up().await.map_err(unavailable)?;
-            // Read first, so that an anchor is off the roll only once its seat has gone too.
+            // Read first, so that an anchor is off the roll only once the state has forgotten it too.
             let roll = self.roll();
             match order {
                 Order::List => {}
-                Order::Drain(anchor) => self.reseat(anchor, Reseat::Drain).await?,
-                Order::Resume(anchor) => self.reseat(anchor, Reseat::Resume).await?,
+                Order::Drain(anchor) => self.change_anchor(anchor, AnchorChange::Drain).await?,
+                Order::Resume(anchor) => self.change_anchor(anchor, AnchorChange::Resume).await?,
                 Order::Remove(anchor) => return self.remove(anchor, &roll).await.map(|()| roll),
             }
             Ok(self.roll())
@@ -45,14 +45,14 @@ impl Ledger {
         timeout(OPEN_TIMEOUT, obeying).await.unwrap_or(Err(Objection::Unavailable))
     }
 
-    /// Its streams go first, then its vote and its replica, and last its seat.
+    /// Its streams go first, then its vote and its replica, and last its entry in the state.
     async fn remove(&self, anchor: AnchorId, roll: &[Enrolled]) -> Result<(), Objection> {
-        let seated = self.roster().iter().any(|member| member.id == anchor);
+        let joined = self.roster().iter().any(|member| member.id == anchor);
         match roll.iter().find(|line| line.id == anchor) {
-            None => self.reseat(anchor, Reseat::Forget).await,
+            None => self.change_anchor(anchor, AnchorChange::Forget).await,
             Some(_) if roll.len() <= 2 => Err(Objection::TooFew),
-            Some(line) if seated && (!line.draining || line.streams > 0) => {
-                self.reseat(anchor, Reseat::Drain).await
+            Some(line) if joined && (!line.draining || line.streams > 0) => {
+                self.change_anchor(anchor, AnchorChange::Drain).await
             }
             Some(_) => match self.replica.dismiss(anchor).await.map_err(unavailable)? {
                 true => Ok(()),
@@ -61,9 +61,14 @@ impl Ledger {
         }
     }
 
-    async fn reseat(&self, anchor: AnchorId, reseat: Reseat) -> Result<(), Objection> {
-        match self.replica.propose(Command::Reseat(anchor, reseat)).await.map_err(unavailable)? {
-            Outcome::Reseated(outcome) => outcome,
+    async fn change_anchor(&self, anchor: AnchorId, change: AnchorChange) -> Result<(), Objection> {
+        match self
+            .replica
+            .propose(Command::ChangeAnchor(anchor, change))
+            .await
+            .map_err(unavailable)?
+        {
+            Outcome::AnchorChanged(outcome) => outcome,
             _ => unreachable!("each command has its own kind of outcome"),
         }
     }

@@ -53,14 +53,20 @@ fn a_finished_stream_never_changes() {
     let mut cluster = with_five_tokens();
     cluster.append(ending(Finish::Length, append(1, 0, 5..MAX_TOKENS)));
     cluster.append(append(1, 0, MAX_TOKENS..MAX_TOKENS + 1));
-    cluster.apply(Command::Beat(Beat { cancelled: vec![StreamId(1)], ..cluster.beat(0) }));
+    cluster.apply(Command::Heartbeat(Heartbeat {
+        cancelled: vec![StreamId(1)],
+        ..cluster.heartbeat(0)
+    }));
     assert_eq!(cluster.progress(1), Some((MAX_TOKENS as usize, finished(Finish::Length))));
 }
 
 #[test]
 fn a_cancelled_or_unknown_stream_takes_no_tokens() {
     let mut cluster = with_five_tokens();
-    cluster.apply(Command::Beat(Beat { cancelled: vec![StreamId(1)], ..cluster.beat(2) }));
+    cluster.apply(Command::Heartbeat(Heartbeat {
+        cancelled: vec![StreamId(1)],
+        ..cluster.heartbeat(2)
+    }));
     cluster.append(append(1, 0, 5..6));
     cluster.append(append(2, 0, 0..1));
     assert_eq!(cluster.progress(1), Some((5, Some(End::Cancelled))));

@@ -1,4 +1,6 @@
 use super::*;
+use crate::decision::Records;
+use crate::placement::expiry::TOMBSTONE_LIFE;
 
 #[test]
 fn a_finished_stream_is_erased_after_the_retention_and_is_not_started_again() {
@@ -20,15 +22,14 @@ fn an_unknown_stream_cannot_be_resumed() {
 
 #[test]
 fn nothing_of_a_stream_remains_once_its_tombstone_has_gone() {
-    let (mut used, mut unused) = (Cluster::new(), Cluster::new());
-    used.open(&opening(1)).unwrap();
-    used.finish(1);
-    for cluster in [&mut used, &mut unused] {
-        cluster.run(RETENTION + TOMBSTONE_LIFE, &[0, 1, 2]);
-    }
-    // But for a count of changes: one as it came, and one as it went.
-    (0..2).for_each(|_| unused.state.seats.revise(AnchorId(0)));
-    assert_eq!(used.state, unused.state);
+    let mut cluster = Cluster::new();
+    cluster.open(&opening(1)).unwrap();
+    cluster.finish(1);
+    let mentions = |cluster: &Cluster| format!("{:?}", cluster.state).contains("StreamId(1)");
+    cluster.run(RETENTION + TOMBSTONE_LIFE - TICK, &[0, 1, 2]);
+    assert!(mentions(&cluster) && cluster.state.ages(Records::Tombstones).0 == 1);
+    cluster.run(TICK, &[0, 1, 2]);
+    assert!(!mentions(&cluster));
 }
 
 #[test]
@@ -36,7 +37,10 @@ fn a_stream_that_no_one_follows_is_cancelled_after_the_grace() {
     let mut cluster = Cluster::new();
     cluster.open_many(0, 1..4);
     cluster.run(GRACE, &[0, 1, 2]);
-    cluster.apply(Command::Beat(Beat { followed: vec![StreamId(1)], ..cluster.beat(2) }));
+    cluster.apply(Command::Heartbeat(Heartbeat {
+        followed: vec![StreamId(1)],
+        ..cluster.heartbeat(2)
+    }));
     cluster.open(&opening(2)).unwrap();
     cluster.run(GRACE, &[0, 1, 2]);
     let ends = [1, 2, 3].map(|stream| cluster.progress(stream).unwrap().1);
@@ -57,13 +61,13 @@ fn an_erased_stream_is_gone_at_once_whether_running_finished_or_still_on_its_way
     cluster.open_many(0, 1..3);
     cluster.finish(2);
     for stream in 1..4 {
-        assert_eq!(cluster.errand(stream, Errand::Erase), Err(Refusal::Erased));
+        assert_eq!(cluster.act(stream, Errand::Erase), Err(Refusal::Erased));
         cluster.append(append(stream, 0, 0..1));
         assert_eq!(cluster.progress(stream), None);
         assert_eq!(cluster.open(&opening(stream)), Err(Refusal::Erased));
     }
     assert_eq!(cluster.loads(), [0, 0, 0]);
-    assert_eq!(cluster.state.room, Cluster::new().state.room);
+    assert_eq!(cluster.usage().reserved_tokens, 0);
 }
 
 #[test]
@@ -71,13 +75,13 @@ fn cancelling_keeps_what_was_committed_and_leaves_a_finished_stream_finished() {
     let mut cluster = Cluster::new();
     cluster.open(&Opening { label: vec![7], ..opening(1) }).unwrap();
     cluster.append(append(1, 0, 0..5));
-    assert!(!cluster.errand(1, Errand::Find).unwrap().ended);
-    let opened = cluster.errand(1, Errand::Cancel).unwrap();
+    assert!(!cluster.act(1, Errand::Find).unwrap().ended);
+    let opened = cluster.act(1, Errand::Cancel).unwrap();
     assert_eq!((opened.committed, opened.ended, opened.label), (Position(5), true, vec![7]));
     assert_eq!(cluster.progress(1), Some((5, Some(End::Cancelled))));
 
     cluster.open(&opening(2)).unwrap();
     cluster.finish(2);
-    cluster.errand(2, Errand::Cancel).unwrap();
+    cluster.act(2, Errand::Cancel).unwrap();
     assert_eq!(cluster.progress(2), Some((1, finished(Finish::Stop))));
 }

@@ -1,14 +1,11 @@
-//! A map that forgets.
+//! A map whose entries expire.
 
 use std::time::Duration;
 
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
-/// More than thirty anchors finish in a quarter of an hour. Past this the oldest go early.
-const MOST_ENTRIES: usize = 500_000;
-
-/// A bounded map whose entries are dropped in the order in which they were last written.
+/// A map whose entries are dropped in the order in which they were last written.
 ///
 /// Its clones share their memory, so that an image of the ledger costs the same however many
 /// finished streams it holds.
@@ -50,11 +47,16 @@ impl<K: Ord + Copy, V: Clone> Expiring<K, V> {
         }
     }
 
-    /// Drops the entries that have been kept for `keep`, and returns their keys.
-    pub(crate) fn expire(&mut self, keep: Duration, now: Duration) -> Vec<K> {
+    /// How many entries there are, and when each was written, oldest first.
+    pub(crate) fn ages(&self) -> (usize, Box<dyn Iterator<Item = Duration> + '_>) {
+        (self.len(), Box::new(self.by_age.iter().map(|&(written, _)| written)))
+    }
+
+    /// Drops the entries that were written up to a time, and returns their keys.
+    pub(crate) fn expire(&mut self, up_to: Duration) -> Vec<K> {
         let mut expired = Vec::new();
         while let Some(&(written, key)) = self.by_age.get_min()
-            && (now - written >= keep || self.len() > MOST_ENTRIES)
+            && written <= up_to
         {
             self.by_age.remove_min();
             self.entries.remove(&key);

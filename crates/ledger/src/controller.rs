@@ -1,0 +1,44 @@
+//! The task that logs the planner's decisions while this anchor leads.
+//!
+//! Only one round is in flight at a time, so each is planned from a state that includes the last.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use replication::Standing;
+use tokio::time::{Instant, sleep_until};
+
+use crate::command::Command;
+use crate::local::{Local, Replica};
+use crate::placement::Round;
+
+/// The time between rounds when no one is waiting for a decision.
+const IDLE_INTERVAL: Duration = Duration::from_millis(50);
+
+pub(crate) async fn run(local: Arc<Local>, replica: Replica) {
+    let mut standing = replica.standing();
+    let mut last_round = Instant::now();
+    loop {
+        let Standing { leader, term, serving, .. } = *standing.borrow_and_update();
+        let leads = serving && leader == Some(local.anchor);
+        let elapsed = std::mem::replace(&mut last_round, Instant::now()).elapsed();
+        let decisions = {
+            let (mut planner, state) = (local.planner(), local.state());
+            // This also keeps a follower's planner ready to take over.
+            local.metrics.observe(&state, planner.usage(&state));
+            let round = Round { term, elapsed, crashed: &BTreeSet::new() };
+            leads.then(|| planner.plan(&state, round))
+        };
+        if let Some(decisions) = decisions {
+            // Whatever is lost is decided again in the next round.
+            _ = replica.propose(Command::Decide(decisions)).await;
+        }
+        tokio::select! {
+            biased;
+            Ok(()) = standing.changed() => {}
+            () = local.decision_needed.notified(), if leads => {}
+            () = sleep_until(last_round + IDLE_INTERVAL) => {}
+        }
+    }
+}

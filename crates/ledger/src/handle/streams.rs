@@ -1,0 +1,123 @@
+//! Opening streams, committing their tokens, and reading them.
+
+use std::sync::Arc;
+use std::time::UNIX_EPOCH;
+
+use model::{Request, Token};
+use protocol::serving::{Errand, Opened, Refusal};
+use protocol::{AnchorId, CacheScope, Position, StreamId};
+use tokio::time::timeout;
+
+use super::{Ledger, OPEN_TIMEOUT};
+use crate::command::{Command, Outcome, Submission};
+use crate::{Append, Follower, Placement, StreamRequest};
+
+impl Ledger {
+    /// Starts a stream, or finds it if it has been started.
+    pub async fn open(&self, request: StreamRequest) -> Result<Opened, Refusal> {
+        let answer = self.while_serving(self.submit(request)).await;
+        answer.inspect_err(|refusal| self.local.metrics.refused(refusal))
+    }
+
+    async fn submit(&self, request: StreamRequest) -> Result<Opened, Refusal> {
+        // A refusal changes nothing, so a flood of them need not pass through every anchor's disk.
+        if self.check(&request).is_err() {
+            self.replica.catch_up().await.or(Err(Refusal::Unavailable))?;
+            self.check(&request)?;
+        }
+        let date = self.settings.started + self.started.elapsed();
+        let created = date.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+        let submission = Submission { request: request.clone(), created };
+        match self.replica.propose(Command::Submit(submission)).await {
+            Ok(Outcome::Answer(answer)) => answer,
+            Ok(_) => self.await_decision(&request).await,
+            Err(_) => Err(Refusal::Unavailable),
+        }
+    }
+
+    /// Whether this anchor would refuse the request if it led.
+    fn check(&self, request: &StreamRequest) -> Result<(), Refusal> {
+        let (mut planner, state) = (self.local.planner(), self.local.state());
+        match state.find(request)? {
+            None if !state.is_pending(request.stream) => planner.check(&state, request),
+            _ => Ok(()),
+        }
+    }
+
+    async fn await_decision(&self, request: &StreamRequest) -> Result<Opened, Refusal> {
+        let mut changes = self.local.changes();
+        while self.local.state().is_pending(request.stream) {
+            changes.changed().await.expect("the sender is in `local`");
+        }
+        let state = self.local.state();
+        match state.find(request)? {
+            // As it was when it started, by which a gateway tells a new stream from a repeat.
+            Some(opened) => Ok(Opened { committed: Position(0), ended: false, ..opened }),
+            None => Err(state.refusal(request.stream).cloned().unwrap_or(Refusal::Unavailable)),
+        }
+    }
+
+    /// Acts on a stream, and says what the ledger then holds of it.
+    pub async fn errand(&self, stream: StreamId, action: Errand) -> Result<Opened, Refusal> {
+        self.while_serving(async {
+            if action == Errand::Find {
+                self.replica.catch_up().await.or(Err(Refusal::Unavailable))?;
+                return self.local.state().describe(stream);
+            }
+            match self.replica.propose(Command::Act(stream, action)).await {
+                Ok(Outcome::Answer(answer)) => answer,
+                _ => Err(Refusal::Unavailable),
+            }
+        })
+        .await
+    }
+
+    async fn while_serving(
+        &self,
+        answer: impl Future<Output = Result<Opened, Refusal>>,
+    ) -> Result<Opened, Refusal> {
+        if !*self.serving.borrow() {
+            return Err(Refusal::Unavailable);
+        }
+        timeout(OPEN_TIMEOUT, answer).await.unwrap_or(Err(Refusal::Unavailable))
+    }
+
+    /// Commits verified tokens, in the order given. Never waits: what cannot be sent now is merged
+    /// with what follows, and sent again through any change of leader.
+    pub fn append(&self, appends: Vec<Append>) {
+        self.local.outbox.append(appends);
+    }
+
+    /// Ends a running stream, with the next heartbeat.
+    pub fn cancel(&self, stream: StreamId) {
+        self.local.outbox.cancel(stream);
+    }
+
+    /// Says that `standby` has caught up with the KV cache of one of this anchor's streams, which
+    /// makes the stream cheap to migrate there.
+    pub fn report_mirrored(&self, stream: StreamId, standby: AnchorId) {
+        self.local.outbox.report_mirrored(stream, standby);
+    }
+
+    /// Whether this replica has the stream, running or ended.
+    pub fn holds(&self, stream: StreamId) -> bool {
+        self.local.state().reply(stream).is_some()
+    }
+
+    /// The owner and the standby of a running stream, as this replica has them.
+    pub fn placement(&self, stream: StreamId) -> Option<Placement> {
+        self.local.state().running().get(&stream).map(|stream| stream.placement)
+    }
+
+    /// The request, the committed reply and the cache scope of a running stream.
+    pub fn text(&self, stream: StreamId) -> Option<(Arc<Request>, Vec<Token>, CacheScope)> {
+        let state = self.local.state();
+        let stream = state.running().get(&stream)?;
+        Some((stream.request.generation.clone(), stream.reply.clone(), stream.request.cache_scope))
+    }
+
+    /// A new reader of committed tokens.
+    pub fn follower(&self) -> Follower {
+        Follower::new(self.local.clone(), self.replica.clone())
+    }
+}

@@ -1,0 +1,141 @@
+//! Which streams this anchor is to run.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use model::{Request, Token};
+use protocol::{AccountId, AnchorId, CacheScope, ChatId, Epoch, Pause, Privacy, StreamId};
+use tokio::sync::watch;
+
+use crate::command::Session;
+use crate::local::Local;
+use crate::state::Running;
+
+/// A change to what this anchor runs.
+#[derive(Clone, Debug, PartialEq)]
+pub enum OwnershipChange {
+    /// Run this stream, in place of any earlier run of it.
+    Take {
+        /// The stream.
+        stream: StreamId,
+        /// Goes on every append for it.
+        epoch: Epoch,
+        /// The conversation that it is a turn of.
+        chat: ChatId,
+        /// Whose fair share it uses.
+        account: AccountId,
+        /// Which streams it may share KV blocks with.
+        cache_scope: CacheScope,
+        /// Which peers may see it.
+        privacy: Privacy,
+        /// What fixes its text.
+        request: Arc<Request>,
+        /// What is committed so far. The next token is this anchor's to find.
+        reply: Vec<Token>,
+        /// How its client has waited since.
+        pause: Pause,
+        /// Where to mirror its KV cache.
+        standby: Option<AnchorId>,
+        /// Another anchor that has KV blocks for it: its last owner, or one that ran its prefix.
+        cached_at: Option<AnchorId>,
+    },
+    /// Mirror this stream's KV cache to another anchor from now on.
+    Standby {
+        /// The stream.
+        stream: StreamId,
+        /// Its new standby.
+        standby: Option<AnchorId>,
+    },
+    /// Stop running this stream.
+    Release {
+        /// The stream.
+        stream: StreamId,
+        /// Where it has migrated to. `None` if it has ended, or awaits an owner.
+        new_owner: Option<AnchorId>,
+    },
+}
+
+/// The changes to this anchor's streams, in order.
+///
+/// They are the difference between the ledger and what was handed out before, rather than a queue of
+/// what happened. So none is missed when the replica leaps ahead to a snapshot, and they cannot pile up.
+pub struct OwnershipChanges {
+    local: Arc<Local>,
+    changes: watch::Receiver<(Option<Session>, u64)>,
+    /// The epoch and the standby of each stream that has been handed out.
+    held: BTreeMap<StreamId, (Epoch, Option<AnchorId>)>,
+    ready: VecDeque<OwnershipChange>,
+    /// The revision that `ready` leads up to.
+    revision: u64,
+}
+
+impl OwnershipChanges {
+    pub(crate) fn new(local: Arc<Local>) -> Self {
+        let changes = local.revision.subscribe();
+        Self { changes, local, held: BTreeMap::new(), ready: VecDeque::new(), revision: 0 }
+    }
+
+    /// Waits for the next change. Cancelling this loses none.
+    pub async fn recv(&mut self) -> OwnershipChange {
+        loop {
+            if let Some(change) = self.try_recv() {
+                return change;
+            }
+            self.changes.changed().await.expect("the sender is in `local`");
+            self.compare();
+        }
+    }
+
+    /// The next change, if there is one.
+    pub fn try_recv(&mut self) -> Option<OwnershipChange> {
+        if self.ready.is_empty() && self.changes.has_changed().unwrap_or(false) {
+            self.compare();
+        }
+        let change = self.ready.pop_front()?;
+        if self.ready.is_empty() {
+            self.local.outbox.handed_out(self.revision);
+        }
+        Some(change)
+    }
+
+    fn compare(&mut self) {
+        self.changes.mark_unchanged();
+        let session = self.local.session();
+        let (anchor, state) = (self.local.anchor, self.local.state());
+        self.revision = state.anchors().revision(anchor);
+        let alive = session.is_some() && session == state.anchors().session(anchor);
+        let ours = |stream: &Running| alive && stream.placement.owner == anchor && !stream.orphaned;
+        self.held.retain(|&id, _| {
+            let stream = state.running().get(&id);
+            let kept = stream.is_some_and(ours);
+            if !kept {
+                let new_owner = stream.map(|it| it.placement.owner).filter(|&it| it != anchor);
+                self.ready.push_back(OwnershipChange::Release { stream: id, new_owner });
+            }
+            kept
+        });
+        for (id, stream) in state.streams_of(anchor).filter(|(_, stream)| ours(stream)) {
+            let (epoch, standby, request) =
+                (stream.epoch, stream.placement.standby, &stream.request);
+            self.ready.push_back(match self.held.insert(id, (epoch, standby)) {
+                Some(held) if held == (epoch, standby) => continue,
+                Some((held, _)) if held == epoch => {
+                    OwnershipChange::Standby { stream: id, standby }
+                }
+                _ => OwnershipChange::Take {
+                    stream: id,
+                    epoch,
+                    chat: request.chat,
+                    account: request.account,
+                    cache_scope: request.cache_scope,
+                    privacy: request.privacy,
+                    request: request.generation.clone(),
+                    reply: stream.reply.clone(),
+                    pause: Pause { length: stream.waited(state.now()), in_outage: false },
+                    standby,
+                    cached_at: stream.cached_at,
+                },
+            });
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! The leader's policies: who is admitted, where each stream runs, who is evicted, what expires.
+//!
+//! A [`Planner`] reads the state and returns decisions for the log. Nothing here is replicated, so
+//! any of it can change between releases without a new [`VERSION`](crate::VERSION).
+
+mod admission;
+pub(crate) mod expiry;
+pub(crate) mod failure_detector;
+mod loads;
+mod migration;
+mod prefix_index;
+mod standbys;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use protocol::AnchorId;
+use protocol::serving::Refusal;
+
+use self::failure_detector::FailureDetector;
+use self::loads::Loads;
+use self::migration::Drains;
+pub(crate) use self::migration::is_handing_over;
+use self::prefix_index::PrefixIndex;
+use crate::decision::{Decision, Decisions};
+use crate::state::State;
+use crate::{Settings, StreamRequest};
+
+/// The most that one round moves the ledger's clock. A pause, an election or a lost quorum therefore
+/// takes almost none of the ledger's time, and evicts and abandons nothing.
+pub(crate) const LONGEST_TICK: Duration = Duration::from_millis(100);
+
+/// The trade-offs of placement. The leader's are the ones that count.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Policy {
+    /// A request that could not start within this time is refused.
+    pub longest_queue: Duration,
+    /// The share of the cluster's KV cache and prefill rate that the patrons of one address may
+    /// use while anyone else is being served.
+    pub address_share: f64,
+    /// Prefill counts as if it were spread over this many passes: those of a short reply, which
+    /// suffers most from it. Fewer favour cached prefixes, and more favour even batches.
+    pub prefill_passes: f64,
+    /// Streams migrate when two anchors' loads differ by more than this fraction of their mean.
+    pub imbalance: f64,
+    /// How a stream's standby is picked.
+    pub standby: StandbyChoice,
+}
+
+/// How a stream's standby is picked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StandbyChoice {
+    /// The anchor that would hold least if the owner died.
+    ByLoad,
+    /// The anchor with the next id.
+    Next,
+}
+
+impl Default for Policy {
+    fn default() -> Self {
+        Self {
+            longest_queue: Duration::from_secs(5),
+            address_share: 0.125,
+            prefill_passes: 32.0,
+            imbalance: 0.25,
+            standby: StandbyChoice::ByLoad,
+        }
+    }
+}
+
+impl Policy {
+    /// One that places and migrates streams quite differently, for tests of mixed releases.
+    pub fn rival() -> Self {
+        Self {
+            prefill_passes: 0.1,
+            imbalance: 0.0,
+            standby: StandbyChoice::Next,
+            ..Self::default()
+        }
+    }
+}
+
+/// What the leader knows of a round that the state does not.
+#[derive(Clone, Copy)]
+pub(crate) struct Round<'a> {
+    pub term: u64,
+    /// Since the last round.
+    pub elapsed: Duration,
+    /// Anchors whose machines answer that nothing listens at their address.
+    pub crashed: &'a BTreeSet<AnchorId>,
+}
+
+/// How full the cluster is.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Usage {
+    pub reserved_tokens: u64,
+    pub capacity_tokens: u64,
+}
+
+/// All that it remembers is worked out from the state, and is only a hint.
+pub(crate) struct Planner {
+    settings: Settings,
+    prefixes: PrefixIndex,
+    detector: FailureDetector,
+    drains: Drains,
+}
+
+/// A round in the making. Each decision also changes `loads`, so that later ones allow for it.
+struct Plan<'a> {
+    policy: Policy,
+    state: &'a State,
+    prefixes: &'a mut PrefixIndex,
+    loads: Loads,
+    decisions: Vec<Decision>,
+}
+
+impl Planner {
+    pub(crate) fn new(settings: &Settings) -> Self {
+        Self {
+            settings: settings.clone(),
+            prefixes: PrefixIndex::new(settings.block_tokens),
+            detector: FailureDetector::default(),
+            drains: Drains::default(),
+        }
+    }
+
+    /// The decisions that this anchor, as the leader, should log now.
+    pub(crate) fn plan(&mut self, state: &State, round: Round<'_>) -> Decisions {
+        let (leader, elapsed) = (self.settings.id, round.elapsed.min(LONGEST_TICK));
+        let now = state.now() + elapsed;
+        let mut decisions = self.detector.evictions(state, leader, now, round.crashed);
+        // An eviction may be overtaken by a heartbeat, so nothing is built on it until it is logged.
+        if decisions.is_empty() {
+            let overdue = self.drains.overdue(state);
+            let mut plan = self.begin(state);
+            plan.place_orphans();
+            plan.admit_pending();
+            plan.drain(&overdue);
+            plan.balance();
+            plan.assign_standbys();
+            decisions = plan.decisions;
+        }
+        decisions.extend(expiry::due(state, now, &self.settings));
+        Decisions { leader, term: round.term, elapsed, decisions }
+    }
+
+    /// Whether a request for a new stream would be admitted now.
+    pub(crate) fn check(&mut self, state: &State, request: &StreamRequest) -> Result<(), Refusal> {
+        self.begin(state).consider(request).map(drop)
+    }
+
+    pub(crate) fn usage(&mut self, state: &State) -> Usage {
+        let loads = self.begin(state).loads;
+        Usage { reserved_tokens: loads.reserved(), capacity_tokens: loads.capacity }
+    }
+
+    fn begin<'a>(&'a mut self, state: &'a State) -> Plan<'a> {
+        self.detector.observe(state);
+        self.prefixes.sync(state);
+        let policy = self.settings.placement;
+        let loads = Loads::of(state, &self.prefixes, self.settings.block_tokens);
+        Plan { policy, state, prefixes: &mut self.prefixes, loads, decisions: Vec::new() }
+    }
+}
+
+impl Plan<'_> {
+    fn admit_pending(&mut self) {
+        for request in self.state.pending() {
+            let stream = request.stream;
+            let decision = match self.consider(request) {
+                Ok((owner, prefill_tokens)) => {
+                    let mut to = self.destination(owner, prefill_tokens);
+                    to.cached_at = self.better_cache(request, owner);
+                    self.prefixes.admit(request, owner, prefill_tokens, self.state.now());
+                    self.loads.admit(request, &to, self.prefixes.shared_tokens(owner));
+                    Decision::Admit { stream, to }
+                }
+                Err(refusal) => Decision::Refuse { stream, refusal },
+            };
+            self.decisions.push(decision);
+        }
+    }
+}

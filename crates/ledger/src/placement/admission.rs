@@ -1,0 +1,142 @@
+//! Whether a new stream is admitted, and which anchor runs it.
+//!
+//! It needs room in a KV cache, and a place in a prefill queue. Both are shared between accounts,
+//! in tokens. Neither test of fairness looks at the request's own length, so long prompts are
+//! refused no more often than short ones.
+
+use std::time::Duration;
+
+use protocol::serving::Refusal;
+use protocol::{AccountId, AnchorId};
+
+use super::Plan;
+use super::loads::{AnchorLoad, discount};
+use super::prefix_index::ARRIVAL_WINDOW;
+use crate::StreamRequest;
+
+/// A full service finishes dozens of streams in this time.
+const FULL: Refusal = Refusal::Full { retry_after: Duration::from_secs(1) };
+/// An account may hold this many times the room that is still free: the dynamic threshold by which
+/// a switch shares its buffer. Alone it can fill eight ninths, and no quota needs setting.
+const SHARE_OF_FREE_ROOM: u64 = 8;
+/// The same for an account that holds under a third of all the room. It is starving no one, and is
+/// refused only when the room is all but gone.
+const MODEST_SHARE_OF_FREE_ROOM: u64 = 64;
+/// Stands in for the request's own prefill, in seconds, when its wait is estimated.
+const NOMINAL_PREFILL_S: f64 = 1.0;
+
+impl Plan<'_> {
+    /// The owner for a new stream, and how much of the prompt it must prefill.
+    pub(super) fn consider(&self, request: &StreamRequest) -> Result<(AnchorId, u64), Refusal> {
+        self.check_quota(request)?;
+        let reservation = request.reservation(self.loads.block_tokens);
+        self.check_size(reservation)?;
+        if !self.is_within_address_share(request.account) {
+            return Err(FULL);
+        }
+        let prompt = self.prefixes.digests(request);
+        let free = self.loads.capacity.saturating_sub(self.loads.reserved());
+        let held = self.held_room(request.account);
+        let offers = self.loads.at_work().filter_map(|(id, anchor)| {
+            let room = reservation - discount(self.prefixes.held_tokens(id, &prompt));
+            let fits = anchor.has_room(room) && self.is_fair(held, free.checked_sub(room)?);
+            let prefill = request.prompt_tokens() - self.prefixes.cached_tokens(id, &prompt);
+            (fits && self.starts_in_time(anchor, request.account))
+                .then(|| (self.pass_cost(anchor, prefill), id, prefill))
+        });
+        let cheapest = offers.min_by(|one, other| one.0.total_cmp(&other.0));
+        cheapest.map(|(_, owner, prefill)| (owner, prefill)).ok_or(FULL)
+    }
+
+    /// What an anchor's next passes would cost beyond their fixed part, in units of one new token.
+    fn pass_cost(&self, anchor: &AnchorLoad, more_prefill: u64) -> f64 {
+        let prefill = anchor.fresh.max(anchor.backlog() as f64) + more_prefill as f64;
+        self.loads.decode_cost(anchor.holding) + prefill / self.policy.prefill_passes
+    }
+
+    /// An anchor that has more of the prompt cached than its owner, who can fetch it from there.
+    pub(super) fn better_cache(
+        &self,
+        request: &StreamRequest,
+        owner: AnchorId,
+    ) -> Option<AnchorId> {
+        let prompt = self.prefixes.digests(request);
+        let cached = |anchor| self.prefixes.cached_tokens(anchor, &prompt);
+        let best = self.loads.anchors.keys().copied().max_by_key(|&anchor| cached(anchor));
+        best.filter(|&best| cached(best) > cached(owner))
+    }
+
+    /// A gateway can count only requests, and a stream may run on with none: in the background, or
+    /// while it waits to be resumed.
+    fn check_quota(&self, request: &StreamRequest) -> Result<(), Refusal> {
+        let running = self.loads.accounts.get(&request.account).map_or(0, |it| it.streams);
+        let reached = request.at_once.filter(|most| running >= most.get());
+        reached.map_or(Ok(()), |at_once| Err(Refusal::OverQuota { at_once }))
+    }
+
+    /// Asking again would never help a request that no anchor could hold even alone.
+    fn check_size(&self, reservation: u64) -> Result<(), Refusal> {
+        let largest = self.loads.anchors.values().map(|anchor| anchor.cache_tokens).max();
+        match largest.filter(|&largest| largest < reservation) {
+            None => Ok(()),
+            Some(largest) => Err(Refusal::Invalid {
+                field: "max_tokens".into(),
+                message: format!(
+                    "The prompt and max_tokens come to {reservation} tokens, and no server here \
+                     can hold more than {largest}. Shorten the prompt, or set a lower max_tokens."
+                ),
+            }),
+        }
+    }
+
+    /// Anyone can use many addresses, so all patrons have one key's share of the room between them.
+    fn held_room(&self, account: AccountId) -> u64 {
+        let accounts = self.loads.accounts.iter();
+        let same =
+            accounts.filter(|&(&it, _)| it == account || (it.is_patrons() && account.is_patrons()));
+        same.map(|(_, holding)| holding.reserved).sum()
+    }
+
+    fn is_fair(&self, held: u64, left_free: u64) -> bool {
+        let modest = held < self.loads.capacity / 3;
+        let share = if modest { MODEST_SHARE_OF_FREE_ROOM } else { SHARE_OF_FREE_ROOM };
+        held <= left_free.saturating_mul(share)
+    }
+
+    /// Context and prefill lengthen everyone's passes, so one address is held to a share of each.
+    fn is_within_address_share(&self, account: AccountId) -> bool {
+        let demands = || self.loads.anchors.values().flat_map(|anchor| &anchor.demands);
+        let mut active = self.loads.accounts.keys().chain(demands().map(|(account, _)| account));
+        if !account.is_address() || active.all(|&other| other == account) {
+            return true;
+        }
+        let context = self.loads.accounts.get(&account).map_or(0, |holding| holding.context);
+        let own = demands().filter(|&(&it, _)| it == account);
+        let prefill: u64 = own.map(|(_, demand)| demand.arrived.max(demand.waiting)).sum();
+        let rate = self.loads.at_work().count() as f64 * self.loads.speeds.prefill_per_s;
+        let share = self.policy.address_share;
+        context as f64 <= share * self.loads.capacity as f64
+            && prefill as f64 <= share * rate * ARRIVAL_WINDOW.as_secs_f64()
+    }
+
+    /// An anchor shares its prefill time equally between accounts. So a request waits for its own
+    /// account's backlog, and for no more than as much of each other's.
+    fn starts_in_time(&self, anchor: &AnchorLoad, account: AccountId) -> bool {
+        let rate = f64::from(anchor.report.prefill_tokens_per_s);
+        let waiting: u64 = anchor.demands.values().map(|demand| demand.waiting).sum();
+        if rate <= 0.0 || waiting == 0 {
+            return true;
+        }
+        // The ledger knows whose prompts are waiting, and only the anchor how far it has got.
+        let left = anchor.backlog() as f64 / waiting as f64;
+        let own = anchor.demands.get(&account).map_or(0.0, |it| it.waiting as f64 * left);
+        let others = anchor.demands.iter().filter(|&(&other, _)| other != account);
+        let ahead = others.map(|(_, other)| {
+            let backlog = other.waiting as f64 * left;
+            // Taking it to go on arriving as it has been.
+            let with_arrivals = backlog.max(other.arrived as f64);
+            backlog.min(own + NOMINAL_PREFILL_S * rate).max(with_arrivals.min(own))
+        });
+        own + ahead.sum::<f64>() <= rate * self.policy.longest_queue.as_secs_f64()
+    }
+}

@@ -1,0 +1,253 @@
+//! What each anchor and each account holds, added up afresh for every round.
+
+use std::collections::BTreeMap;
+
+use protocol::{AccountId, AnchorId, LoadReport};
+
+use super::prefix_index::PrefixIndex;
+use crate::StreamRequest;
+use crate::decision::Destination;
+use crate::state::{Anchor, Running, State};
+
+/// Stands in for measures that no anchor has reported yet: an 8B model on a modest GPU.
+const UNMEASURED: Speeds =
+    Speeds { prefill_per_s: 10_000.0, import_per_s: 200_000.0, context_cost: 0.002 };
+/// Prefill that an anchor was given this many seconds ago counts 1/e as much towards its load.
+const PREFILL_MEMORY_S: f64 = 1.0;
+
+pub(super) struct Loads {
+    pub anchors: BTreeMap<AnchorId, AnchorLoad>,
+    pub accounts: BTreeMap<AccountId, Holding>,
+    /// The most that all running streams may reserve.
+    pub capacity: u64,
+    /// The anchors' median.
+    pub speeds: Speeds,
+    pub block_tokens: u64,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Speeds {
+    pub prefill_per_s: f64,
+    pub import_per_s: f64,
+    /// As in [`LoadReport::context_token_cost`].
+    pub context_cost: f64,
+}
+
+/// Amounts are in tokens. Orphans count only towards their accounts.
+#[derive(Default)]
+pub(super) struct AnchorLoad {
+    pub at_work: bool,
+    pub cache_tokens: u64,
+    pub report: LoadReport,
+    pub holding: Holding,
+    /// What its streams save by sharing prefixes.
+    pub shared: u64,
+    /// Prefill that it has been given since its report.
+    pub unreported: u64,
+    /// The prefill of streams that have migrated to it and are waiting to go on.
+    pub resuming: u64,
+    /// Its recent arrivals, weighted by how recent they are.
+    pub fresh: f64,
+    pub demands: BTreeMap<AccountId, Demand>,
+    /// The text of its streams, by their standby.
+    pub copies: BTreeMap<AnchorId, u64>,
+    /// The text of its streams that are not mirrored yet.
+    pub unmirrored: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Holding {
+    pub streams: u32,
+    pub context: u64,
+    /// As if no prefix were shared.
+    pub reserved: u64,
+}
+
+/// One account's prefill on one anchor.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Demand {
+    /// Of its streams that have no token yet.
+    pub waiting: u64,
+    /// Of its streams that arrived within the window.
+    pub arrived: u64,
+}
+
+impl Loads {
+    pub(super) fn of(state: &State, prefixes: &PrefixIndex, block_tokens: u64) -> Self {
+        let empty = |anchor: &Anchor| AnchorLoad {
+            at_work: anchor.member.is_at_work(),
+            cache_tokens: anchor.cache_tokens,
+            report: anchor.load.report,
+            shared: prefixes.shared_tokens(anchor.member.id),
+            ..AnchorLoad::default()
+        };
+        let anchors = state.anchors().iter().map(|it| (it.member.id, empty(it))).collect();
+        let (accounts, capacity, speeds) = (BTreeMap::new(), capacity(state), Speeds::of(state));
+        let mut loads = Self { anchors, accounts, capacity, speeds, block_tokens };
+        for stream in state.running().values() {
+            let holding = loads.holding(stream);
+            loads.accounts.entry(stream.request.account).or_default().add(holding);
+            if !stream.orphaned {
+                let reported =
+                    state.anchors().get(stream.placement.owner).map(|it| it.load.revision);
+                loads.anchor(stream.placement.owner).count(stream, holding, reported);
+            }
+        }
+        for arrival in prefixes.arrivals() {
+            let age = state.now().saturating_sub(arrival.at).as_secs_f64();
+            if let Some(anchor) = loads.anchors.get_mut(&arrival.anchor) {
+                anchor.fresh += arrival.tokens as f64 * (-age / PREFILL_MEMORY_S).exp();
+                anchor.demands.entry(arrival.account).or_default().arrived += arrival.tokens;
+            }
+        }
+        loads
+    }
+
+    pub(super) fn anchor(&mut self, id: AnchorId) -> &mut AnchorLoad {
+        self.anchors.get_mut(&id).expect("streams are placed only on listed anchors")
+    }
+
+    pub(super) fn at_work(&self) -> impl Iterator<Item = (AnchorId, &AnchorLoad)> + Clone {
+        self.anchors.iter().filter(|(_, anchor)| anchor.at_work).map(|(&id, anchor)| (id, anchor))
+    }
+
+    pub(super) fn holding(&self, stream: &Running) -> Holding {
+        let reserved = stream.request.reservation(self.block_tokens);
+        Holding { streams: 1, context: stream.text_tokens(), reserved }
+    }
+
+    /// What all running streams reserve.
+    pub(super) fn reserved(&self) -> u64 {
+        let unshared: u64 = self.accounts.values().map(|holding| holding.reserved).sum();
+        unshared.saturating_sub(self.anchors.values().map(|anchor| discount(anchor.shared)).sum())
+    }
+
+    /// What decoding adds to each of an anchor's passes, in units of one new token.
+    pub(super) fn decode_cost(&self, holding: Holding) -> f64 {
+        f64::from(holding.streams) + holding.context as f64 * self.speeds.context_cost
+    }
+
+    /// Allows for a new stream, after which its owner's streams save `shared` tokens.
+    pub(super) fn admit(&mut self, request: &StreamRequest, to: &Destination, shared: u64) {
+        let reserved = request.reservation(self.block_tokens);
+        let holding = Holding { streams: 1, context: request.prompt_tokens(), reserved };
+        self.accounts.entry(request.account).or_default().add(holding);
+        let owner = self.anchor(to.placement.owner);
+        owner.receive(request.account, holding, to);
+        owner.demands.entry(request.account).or_default().arrived += to.prefill_tokens;
+        owner.fresh += to.prefill_tokens as f64;
+        owner.shared = shared;
+    }
+
+    pub(super) fn migrate(&mut self, stream: &Running, to: &Destination) {
+        let holding = self.holding(stream);
+        if !stream.orphaned {
+            let from = self.anchor(stream.placement.owner);
+            from.holding.remove(holding);
+            from.resuming = from.resuming.saturating_sub(resuming_tokens(stream));
+        }
+        let owner = self.anchor(to.placement.owner);
+        owner.receive(stream.request.account, holding, to);
+        owner.resuming += to.prefill_tokens;
+    }
+}
+
+impl AnchorLoad {
+    fn count(&mut self, stream: &Running, holding: Holding, reported: Option<u64>) {
+        self.holding.add(holding);
+        if let Some(standby) = stream.placement.standby {
+            *self.copies.entry(standby).or_default() += holding.context;
+        }
+        self.unmirrored += if stream.mirrored { 0 } else { holding.context };
+        self.resuming += resuming_tokens(stream);
+        if let Some(wait) = stream.wait {
+            self.demands.entry(stream.request.account).or_default().waiting += wait.prefill_tokens;
+            self.unreported += if Some(wait.revision) > reported { wait.prefill_tokens } else { 0 };
+        }
+    }
+
+    fn receive(&mut self, account: AccountId, holding: Holding, to: &Destination) {
+        self.holding.add(holding);
+        if let Some(standby) = to.placement.standby {
+            *self.copies.entry(standby).or_default() += holding.context;
+        }
+        self.unmirrored += holding.context;
+        self.demands.entry(account).or_default().waiting += to.prefill_tokens;
+        self.unreported += to.prefill_tokens;
+    }
+
+    pub(super) fn backlog(&self) -> u64 {
+        u64::from(self.report.prefill_backlog_tokens) + self.unreported
+    }
+
+    /// Negative if it has more streams than room.
+    pub(super) fn free_tokens(&self) -> i128 {
+        i128::from(self.cache_tokens) + i128::from(discount(self.shared))
+            - i128::from(self.holding.reserved)
+    }
+
+    pub(super) fn has_room(&self, tokens: u64) -> bool {
+        self.at_work && self.free_tokens() >= tokens.into()
+    }
+}
+
+impl Holding {
+    pub(super) fn add(&mut self, other: Self) {
+        self.streams += other.streams;
+        self.context += other.context;
+        self.reserved += other.reserved;
+    }
+
+    fn remove(&mut self, other: Self) {
+        self.streams -= other.streams;
+        self.context -= other.context;
+        self.reserved -= other.reserved;
+    }
+}
+
+impl Speeds {
+    fn of(state: &State) -> Self {
+        let median = |measure: fn(&LoadReport) -> f32, unmeasured| {
+            let reports = state.anchors().iter().map(|anchor| measure(&anchor.load.report));
+            let mut known: Vec<f32> = reports.filter(|it| it.is_normal() && *it > 0.0).collect();
+            known.sort_by(f32::total_cmp);
+            known.get(known.len() / 2).map_or(unmeasured, |&median| f64::from(median))
+        };
+        Self {
+            prefill_per_s: median(|it| it.prefill_tokens_per_s, UNMEASURED.prefill_per_s),
+            import_per_s: median(|it| it.import_tokens_per_s, UNMEASURED.import_per_s),
+            context_cost: median(|it| it.context_token_cost, UNMEASURED.context_cost),
+        }
+    }
+}
+
+/// How much less is reserved for `shared` tokens. They take no more memory, but every stream that
+/// reads them lengthens every pass. Counting half bounds the context at twice the cache.
+pub(super) fn discount(shared: u64) -> u64 {
+    shared / 2
+}
+
+/// What is left to do before a stream that has migrated goes on.
+pub(super) fn resuming_tokens(stream: &Running) -> u64 {
+    stream.wait.filter(|_| stream.epoch.0 > 0).map_or(0, |wait| wait.prefill_tokens)
+}
+
+/// What would be left if the largest anchors failed, as many as the cluster is meant to survive.
+/// The dead count among those.
+fn capacity(state: &State) -> u64 {
+    let anchors = || state.anchors().iter().filter(|anchor| !anchor.member.draining);
+    let mut caches: Vec<u64> = anchors().map(|anchor| anchor.cache_tokens).collect();
+    caches.sort_unstable();
+    caches.truncate(caches.len() - failures_to_survive(caches.len()));
+    let working = anchors().filter(|it| it.member.is_at_work()).map(|it| it.cache_tokens);
+    caches.into_iter().fold(0, u64::saturating_add).min(working.fold(0, u64::saturating_add))
+}
+
+/// As many as the voters can lose, and in a large cluster a tenth of it.
+pub(super) fn failures_to_survive(anchors: usize) -> usize {
+    match anchors {
+        0 | 1 => 0,
+        2..=4 => 1,
+        _ => (anchors / 10).max(2),
+    }
+}

@@ -1,0 +1,198 @@
+//! When a running stream changes its owner, and to whom.
+//!
+//! A migration has one price: the time for which its new owner works before the stream goes on. That
+//! is an import if the stream is mirrored there, and otherwise a prefill. Orphans move at once. All
+//! other moves wait until their destination has no more than [`LONGEST_PAUSE_S`] of such work.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use protocol::AnchorId;
+
+use super::Plan;
+use super::loads::resuming_tokens;
+use crate::decision::Decision;
+use crate::state::{Running, State};
+
+/// The work that an anchor is given at a time by migrations that could wait.
+const LONGEST_PAUSE_S: f64 = 0.05;
+/// Two anchors' backlogs may differ by this much, since the ledger hears of a prefill only as it ends.
+const UNEVEN_BACKLOG_S: f64 = 1.0;
+/// A difference between two anchors' passes that is not worth a migration, in units of a new token.
+const NEGLIGIBLE_COST: f64 = 16.0;
+/// How long a draining anchor's streams wait to be mirrored, before they move without a copy.
+const MIRRORING_TIME: Duration = Duration::from_millis(2500);
+/// How long orphans wait for a second anchor. Anchors that were down together return moments apart.
+const RETURN_TIME: Duration = Duration::from_secs(2);
+/// How long a stream that is too large for every working anchor waits for another.
+const LONGEST_WAIT_FOR_ROOM: Duration = Duration::from_secs(30);
+
+/// When each anchor that is to give up its streams was first seen so.
+#[derive(Default)]
+pub(super) struct Drains(BTreeMap<AnchorId, Duration>);
+
+impl Drains {
+    /// Those whose streams should wait no longer to be mirrored.
+    pub(super) fn overdue(&mut self, state: &State) -> BTreeSet<AnchorId> {
+        let draining = state.anchors().members().filter(|it| it.alive && !it.is_at_work());
+        let since = |id| self.0.get(&id).copied().unwrap_or(state.now());
+        self.0 = draining.map(|member| (member.id, since(member.id))).collect();
+        let overdue = self.0.iter().filter(|&(_, &since)| since + MIRRORING_TIME <= state.now());
+        overdue.map(|(&id, _)| id).collect()
+    }
+}
+
+/// Whether a stopping anchor has streams that the leader is going to move.
+pub(crate) fn is_handing_over(state: &State, anchor: AnchorId) -> bool {
+    state.streams_of(anchor).next().is_some()
+        && !state.anchors().is_alone(anchor)
+        && !is_closing_down(state)
+}
+
+/// With one anchor left, the quorum is about to go or has only just come back. Moving streams would
+/// gain no time, and would leave that anchor with everything.
+fn is_closing_down(state: &State) -> bool {
+    state.anchors().members().filter(|member| member.alive && !member.leaving).count() < 2
+}
+
+impl Plan<'_> {
+    /// Gives owners to the streams of anchors that have died, left or restarted.
+    pub(super) fn place_orphans(&mut self) {
+        let (state, closing_down) = (self.state, is_closing_down(self.state));
+        let may_return = |stream: &Running| {
+            let owner = state.anchors().get(stream.placement.owner);
+            closing_down
+                && owner.is_some_and(|it| !it.member.alive && state.now() < it.heard + RETURN_TIME)
+        };
+        let mut orphans: Vec<&Running> =
+            state.running().values().filter(|it| it.orphaned && !may_return(it)).collect();
+        // The longest first, so that the short ones can even out what each anchor has to do.
+        orphans.sort_by_key(|stream| (!stream.mirrored, Reverse(stream.text_tokens())));
+        for stream in orphans {
+            match self.new_owner(stream) {
+                Some(owner) => self.migrate(stream, owner),
+                None => self.wait_for_room(stream),
+            }
+        }
+    }
+
+    /// Keeps new streams from taking the room that an orphan is waiting for.
+    fn wait_for_room(&mut self, stream: &Running) {
+        let room = self.loads.holding(stream).reserved;
+        let large_enough = self.loads.at_work().filter(|(_, anchor)| anchor.cache_tokens >= room);
+        match large_enough.max_by_key(|(_, anchor)| anchor.free_tokens()) {
+            Some((emptiest, _)) => self.loads.anchor(emptiest).holding.reserved += room,
+            None if stream.waited(self.state.now()) >= LONGEST_WAIT_FOR_ROOM => {
+                let (stream, epoch) = (stream.request.stream, stream.epoch);
+                self.decisions.push(Decision::Abort { stream, epoch });
+            }
+            None => {}
+        }
+    }
+
+    /// Moves the streams of anchors that are being drained or stopped.
+    pub(super) fn drain(&mut self, overdue: &BTreeSet<AnchorId>) {
+        let state = self.state;
+        for anchor in state.anchors().iter().filter(|it| it.member.alive && !it.member.is_at_work())
+        {
+            if anchor.member.leaving && is_closing_down(state) {
+                continue;
+            }
+            let id = anchor.member.id;
+            let awaits_copies =
+                anchor.load.report.import_tokens_per_s > 0.0 && !overdue.contains(&id);
+            let streams = state.streams_of(id).map(|(_, stream)| stream);
+            for stream in streams.filter(|it| !it.orphaned && (it.mirrored || !awaits_copies)) {
+                if let Some(owner) = self.new_owner(stream).filter(|&it| self.has_time(it, stream))
+                {
+                    self.migrate(stream, owner);
+                }
+            }
+        }
+    }
+
+    /// Evens out the anchors that are at work: first what they must prefill again, then their passes.
+    pub(super) fn balance(&mut self) {
+        let state = self.state;
+        let streams_of = |anchor| state.streams_of(anchor).map(|it| it.1).filter(|it| !it.orphaned);
+        if let Some((busiest, _)) = self.loads.at_work().max_by_key(|(_, anchor)| anchor.resuming) {
+            let mut waiting: Vec<_> =
+                streams_of(busiest).filter(|it| resuming_tokens(it) > 0).collect();
+            waiting.sort_by_key(|stream| Reverse(stream.text_tokens()));
+            for stream in waiting {
+                let ahead =
+                    self.loads.anchors[&busiest].resuming as f64 - self.tokens(UNEVEN_BACKLOG_S);
+                let is_sooner =
+                    |&owner: &AnchorId| (self.resumes_after(owner, stream) as f64) < ahead;
+                if let Some(owner) = self.new_owner(stream).filter(is_sooner) {
+                    self.migrate(stream, owner);
+                }
+            }
+        }
+        let cost = |plan: &Self, id| plan.loads.decode_cost(plan.loads.anchors[&id].holding);
+        let anchors = self.loads.at_work().map(|(id, _)| id);
+        let Some(fullest) = anchors.max_by(|&a, &b| cost(self, a).total_cmp(&cost(self, b))) else {
+            return;
+        };
+        for stream in streams_of(fullest).filter(|it| it.mirrored && it.wait.is_none()) {
+            let Some(standby) = stream.placement.standby else { continue };
+            let (most, less, holding) =
+                (cost(self, fullest), cost(self, standby), self.loads.holding(stream));
+            let tolerated = self.policy.imbalance * (most + less) / 2.0 + NEGLIGIBLE_COST;
+            if most - less > tolerated + self.loads.decode_cost(holding)
+                && self.loads.anchors[&standby].has_room(holding.reserved)
+                && self.has_time(standby, stream)
+            {
+                self.migrate(stream, standby);
+            }
+        }
+    }
+
+    /// The standby if the stream is mirrored there. Otherwise it is the anchor that would resume the
+    /// stream soonest, with a head start for the standby, which may have part of a copy.
+    fn new_owner(&self, stream: &Running) -> Option<AnchorId> {
+        let room = self.loads.holding(stream).reserved;
+        let able = self.loads.at_work().filter(|(_, anchor)| anchor.has_room(room));
+        let best = able.min_by_key(|&(id, anchor)| {
+            let is_standby = stream.placement.standby == Some(id);
+            let head_start = if is_standby { stream.text_tokens() } else { 0 };
+            let wait = self.resumes_after(id, stream) - head_start.min(self.price(stream, id));
+            (!(is_standby && stream.mirrored), wait, anchor.holding.streams)
+        });
+        best.map(|(id, _)| id)
+    }
+
+    fn has_time(&self, owner: AnchorId, stream: &Running) -> bool {
+        self.loads.anchors[&owner].resuming == 0
+            || self.resumes_after(owner, stream) as f64 <= self.tokens(LONGEST_PAUSE_S)
+    }
+
+    fn resumes_after(&self, owner: AnchorId, stream: &Running) -> u64 {
+        self.loads.anchors[&owner].resuming + self.price(stream, owner)
+    }
+
+    /// The work of taking a stream over, in tokens of prefill.
+    fn price(&self, stream: &Running, owner: AnchorId) -> u64 {
+        if stream.mirrored && stream.placement.standby == Some(owner) {
+            self.tokens(stream.text_tokens() as f64 / self.loads.speeds.import_per_s).ceil() as u64
+        } else {
+            stream.text_tokens()
+        }
+    }
+
+    fn tokens(&self, seconds: f64) -> f64 {
+        seconds * self.loads.speeds.prefill_per_s
+    }
+
+    fn migrate(&mut self, stream: &Running, owner: AnchorId) {
+        let mut to = self.destination(owner, self.price(stream, owner));
+        to.cached_at = match stream.orphaned {
+            true => stream.placement.standby.filter(|&standby| standby != owner),
+            false => Some(stream.placement.owner),
+        };
+        self.loads.migrate(stream, &to);
+        let (stream, epoch) = (stream.request.stream, stream.epoch);
+        self.decisions.push(Decision::Migrate { stream, epoch, to });
+    }
+}

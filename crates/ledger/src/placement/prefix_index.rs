@@ -1,0 +1,210 @@
+//! Which prompt prefixes each anchor probably has in its KV cache, and what it was lately given.
+//!
+//! It is inferred from where streams have run, as a cache-aware router's is. An error costs only
+//! time: the anchor prefills more than was expected, or a stream waits for room.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use model::{Request, Token};
+use protocol::{AccountId, AnchorId, CacheScope, Epoch, StreamId};
+
+use crate::StreamRequest;
+use crate::command::Session;
+use crate::state::State;
+
+/// Prefixes are matched in chunks of about this many tokens.
+const CHUNK_TOKENS: u64 = 64;
+/// How long a prefix that no stream uses is taken to stay cached, if nothing needs the room.
+const IDLE_LIFE: Duration = Duration::from_secs(300);
+/// How far back [`PrefixIndex::arrivals`] goes.
+pub(super) const ARRIVAL_WINDOW: Duration = Duration::from_secs(5);
+
+/// Names a prefix that ends with a whole chunk, within its cache scope.
+pub(super) type Digest = u64;
+
+pub(super) struct PrefixIndex {
+    chunk_tokens: usize,
+    caches: BTreeMap<AnchorId, Cache>,
+    arrivals: VecDeque<Arrival>,
+}
+
+/// A new stream's prefill.
+pub(super) struct Arrival {
+    pub at: Duration,
+    pub anchor: AnchorId,
+    pub account: AccountId,
+    pub tokens: u64,
+}
+
+/// One session of one anchor.
+#[derive(Default)]
+struct Cache {
+    session: Session,
+    /// The anchor's revision that `streams` matches, if any.
+    revision: Option<u64>,
+    streams: BTreeMap<StreamId, Text>,
+    chunks: BTreeMap<Digest, Chunk>,
+    /// The chunks that no running stream uses, least recently used first.
+    idle: BTreeSet<(Duration, Digest)>,
+    /// Uses of a chunk beyond its first.
+    shared: u64,
+}
+
+struct Text {
+    generation: Arc<Request>,
+    scope: CacheScope,
+    prompt: Vec<Digest>,
+}
+
+#[derive(Default)]
+struct Chunk {
+    streams: u32,
+    released: Duration,
+}
+
+impl PrefixIndex {
+    /// Only whole blocks of `block_tokens` can be shared.
+    pub(super) fn new(block_tokens: u64) -> Self {
+        let chunk_tokens = CHUNK_TOKENS.next_multiple_of(block_tokens.max(1)) as usize;
+        Self { chunk_tokens, caches: BTreeMap::new(), arrivals: VecDeque::new() }
+    }
+
+    pub(super) fn digests(&self, request: &StreamRequest) -> Vec<Digest> {
+        digests(&request.generation.prompt, request.cache_scope, self.chunk_tokens)
+    }
+
+    /// How much of a prompt an anchor has cached.
+    pub(super) fn cached_tokens(&self, anchor: AnchorId, prompt: &[Digest]) -> u64 {
+        self.matching_tokens(anchor, prompt, |_| true)
+    }
+
+    /// How much of a prompt running streams hold there.
+    pub(super) fn held_tokens(&self, anchor: AnchorId, prompt: &[Digest]) -> u64 {
+        self.matching_tokens(anchor, prompt, |chunk| chunk.streams > 0)
+    }
+
+    fn matching_tokens(
+        &self,
+        anchor: AnchorId,
+        prompt: &[Digest],
+        test: fn(&Chunk) -> bool,
+    ) -> u64 {
+        let Some(cache) = self.caches.get(&anchor) else { return 0 };
+        let matching = prompt.iter().take_while(|it| cache.chunks.get(it).is_some_and(test));
+        (matching.count() * self.chunk_tokens) as u64
+    }
+
+    /// The room that an anchor's running streams save by sharing prefixes.
+    pub(super) fn shared_tokens(&self, anchor: AnchorId) -> u64 {
+        self.caches.get(&anchor).map_or(0, |cache| cache.shared * self.chunk_tokens as u64)
+    }
+
+    pub(super) fn arrivals(&self) -> impl Iterator<Item = &Arrival> {
+        self.arrivals.iter()
+    }
+
+    /// Notes a new stream, unless it is known already.
+    pub(super) fn admit(
+        &mut self,
+        request: &StreamRequest,
+        anchor: AnchorId,
+        prefill_tokens: u64,
+        at: Duration,
+    ) {
+        if self.hold(request, anchor) {
+            let account = request.account;
+            self.arrivals.push_back(Arrival { at, anchor, account, tokens: prefill_tokens });
+        }
+    }
+
+    /// Says whether the stream is new to the anchor.
+    fn hold(&mut self, request: &StreamRequest, anchor: AnchorId) -> bool {
+        let Some(cache) = self.caches.get_mut(&anchor) else { return false };
+        if cache.streams.contains_key(&request.stream) {
+            return false;
+        }
+        let (generation, scope) = (request.generation.clone(), request.cache_scope);
+        let prompt = digests(&generation.prompt, scope, self.chunk_tokens);
+        prompt.iter().for_each(|&digest| cache.hold(digest));
+        cache.streams.insert(request.stream, Text { generation, scope, prompt });
+        cache.revision = None;
+        true
+    }
+
+    /// Catches up with the state. It looks only at anchors whose streams have changed.
+    pub(super) fn sync(&mut self, state: &State) {
+        let now = state.now();
+        self.caches.retain(|&id, cache| state.anchors().session(id) == Some(cache.session));
+        for anchor in state.anchors().iter().filter(|anchor| anchor.member.alive) {
+            let (id, session) = (anchor.member.id, anchor.session);
+            let cache = self.caches.entry(id).or_insert(Cache { session, ..Cache::default() });
+            cache.evict(anchor.cache_tokens as usize / self.chunk_tokens, now);
+            if cache.revision == Some(anchor.revision) {
+                continue;
+            }
+            // A pending stream has been placed by a round that is still in flight.
+            let is_gone =
+                |stream: &StreamId| !anchor.streams.contains(stream) && !state.is_pending(*stream);
+            let gone: Vec<_> = cache.streams.extract_if(.., |stream, _| is_gone(stream)).collect();
+            for (stream, text) in gone {
+                let reply = state.reply(stream).map_or(&[][..], |(reply, _)| reply);
+                cache.release(&text, reply, self.chunk_tokens, now);
+            }
+            for (_, stream) in state.streams_of(id).filter(|(_, stream)| !stream.orphaned) {
+                match stream.wait.filter(|_| stream.epoch == Epoch::default()) {
+                    Some(wait) => self.admit(&stream.request, id, wait.prefill_tokens, wait.since),
+                    None => _ = self.hold(&stream.request, id),
+                }
+            }
+            self.caches.entry(id).and_modify(|cache| cache.revision = Some(anchor.revision));
+        }
+        while self.arrivals.pop_front_if(|arrival| arrival.at + ARRIVAL_WINDOW < now).is_some() {}
+    }
+}
+
+impl Cache {
+    fn hold(&mut self, digest: Digest) {
+        let chunk = self.chunks.entry(digest).or_default();
+        match chunk.streams {
+            0 => _ = self.idle.remove(&(chunk.released, digest)),
+            _ => self.shared += 1,
+        }
+        chunk.streams += 1;
+    }
+
+    /// The reply stays cached too, and a chat's next turn begins with it.
+    fn release(&mut self, text: &Text, reply: &[Token], chunk_tokens: usize, now: Duration) {
+        let whole = digests(&[&text.generation.prompt, reply].concat(), text.scope, chunk_tokens);
+        whole[text.prompt.len()..].iter().for_each(|&digest| self.hold(digest));
+        for digest in whole {
+            let chunk = self.chunks.get_mut(&digest).expect("it is held");
+            (chunk.streams, chunk.released) = (chunk.streams - 1, now);
+            match chunk.streams {
+                0 => _ = self.idle.insert((now, digest)),
+                _ => self.shared -= 1,
+            }
+        }
+    }
+
+    fn evict(&mut self, most_chunks: usize, now: Duration) {
+        while let Some(&(released, digest)) = self.idle.first()
+            && (self.chunks.len() > most_chunks || released + IDLE_LIFE < now)
+        {
+            self.idle.pop_first();
+            self.chunks.remove(&digest);
+        }
+    }
+}
+
+fn digests(text: &[Token], scope: CacheScope, chunk_tokens: usize) -> Vec<Digest> {
+    let chunks = text.chunks_exact(chunk_tokens).zip(1..);
+    let chain = chunks.scan(0, |digest: &mut Digest, (chunk, count)| {
+        let link = (*digest, scope.of_block(count * chunk_tokens), chunk);
+        let hash = blake3::hash(&protocol::encode(&link));
+        *digest = Digest::from_le_bytes(*hash.as_bytes().first_chunk()?);
+        Some(*digest)
+    });
+    chain.collect()
+}

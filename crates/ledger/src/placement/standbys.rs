@@ -1,0 +1,71 @@
+//! Which anchor each stream's KV cache is mirrored to.
+
+use protocol::AnchorId;
+
+use super::{Plan, StandbyChoice};
+use crate::Placement;
+use crate::decision::{Decision, Destination};
+use crate::state::Running;
+
+/// A new standby starts with no copy. So an owner's standbys are evened out only while less than
+/// this much of its text is unmirrored, and only if they differ by twice as much.
+const UNMIRRORED_TOKENS: u64 = 8_000;
+
+impl Plan<'_> {
+    pub(super) fn destination(&self, owner: AnchorId, prefill_tokens: u64) -> Destination {
+        let placement = Placement { owner, standby: self.standby_for(owner) };
+        Destination { placement, prefill_tokens, cached_at: None }
+    }
+
+    /// Replaces standbys that have stopped working, and gives an anchor that has returned its share.
+    pub(super) fn assign_standbys(&mut self) {
+        for id in self.state.anchors().members().map(|member| member.id) {
+            let mut best = self.standby_for(id);
+            for (_, stream) in self.state.streams_of(id).filter(|(_, stream)| !stream.orphaned) {
+                if best != stream.placement.standby && self.should_change(stream, best) {
+                    self.set_standby(stream, best);
+                    best = self.standby_for(id);
+                }
+            }
+        }
+    }
+
+    fn should_change(&self, stream: &Running, best: Option<AnchorId>) -> bool {
+        let Placement { owner, standby } = stream.placement;
+        let working = standby.filter(|it| self.loads.anchors.get(it).is_some_and(|it| it.at_work));
+        let (Some(standby), Some(best)) = (working, best) else { return working != best };
+        let load = &self.loads.anchors[&owner];
+        let gain = self.burden(owner, standby).saturating_sub(self.burden(owner, best));
+        let is_uneven = gain > (load.holding.context / 4).max(2 * UNMIRRORED_TOKENS);
+        (is_uneven || self.policy.standby == StandbyChoice::Next)
+            && load.at_work
+            && load.unmirrored < UNMIRRORED_TOKENS
+    }
+
+    fn standby_for(&self, owner: AnchorId) -> Option<AnchorId> {
+        let others = self.loads.at_work().map(|(id, _)| id).filter(|&id| id != owner);
+        match self.policy.standby {
+            StandbyChoice::ByLoad => others.min_by_key(|&standby| self.burden(owner, standby)),
+            StandbyChoice::Next => others.min_by_key(|standby| standby.0.wrapping_sub(owner.0)),
+        }
+    }
+
+    /// The text that `standby` would hold if `owner` died. What it must import counts twice.
+    fn burden(&self, owner: AnchorId, standby: AnchorId) -> u64 {
+        let copies = self.loads.anchors[&owner].copies.get(&standby).copied().unwrap_or(0);
+        self.loads.anchors[&standby].holding.context / 2 + copies
+    }
+
+    fn set_standby(&mut self, stream: &Running, standby: Option<AnchorId>) {
+        let (owner, tokens) = (self.loads.anchor(stream.placement.owner), stream.text_tokens());
+        if let Some(old) = stream.placement.standby {
+            *owner.copies.entry(old).or_default() -= tokens;
+        }
+        if let Some(new) = standby {
+            *owner.copies.entry(new).or_default() += tokens;
+        }
+        owner.unmirrored += tokens;
+        let (stream, epoch) = (stream.request.stream, stream.epoch);
+        self.decisions.push(Decision::SetStandby { stream, epoch, standby });
+    }
+}

@@ -1,0 +1,161 @@
+//! Which anchors are alive, what each has reported, and which streams each owns.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use protocol::operating::Objection;
+use protocol::{Address, AnchorId, StreamId};
+use serde::{Deserialize, Serialize};
+
+use crate::command::{AnchorChange, Heartbeat, Intent, Join, Load, Session};
+
+/// An anchor, as the other anchors see it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// Which anchor.
+    pub id: AnchorId,
+    /// Where peers reach it.
+    pub peer_address: Address,
+    /// It has joined, and has neither left nor been evicted since.
+    pub alive: bool,
+    /// The operator wants it to have no streams and no peers.
+    pub draining: bool,
+    /// It has been asked to stop, and is handing its streams over.
+    pub leaving: bool,
+    /// How many running streams it owns.
+    pub streams: u32,
+    /// What it last said that its peers are worth.
+    pub drafting_power: u32,
+    /// How many it said that it has, whatever they are worth.
+    pub peers: u32,
+}
+
+impl Member {
+    /// Whether it should be given streams and peers.
+    pub fn is_at_work(&self) -> bool {
+        self.alive && !self.draining && !self.leaving
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Anchor {
+    pub member: Member,
+    pub session: Session,
+    /// Whether this session follows the eviction of the same process.
+    pub after_eviction: bool,
+    pub cache_tokens: u64,
+    /// Counts its joins and heartbeats.
+    pub heartbeats: u64,
+    /// When the latest of them was applied.
+    pub heard: Duration,
+    pub load: Load,
+    pub streams: BTreeSet<StreamId>,
+    /// Counts the changes to its streams, their epochs and their standbys, so that a reader need
+    /// look only after one.
+    pub revision: u64,
+}
+
+/// Every anchor that has joined and has not been removed.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct AnchorTable(BTreeMap<AnchorId, Anchor>);
+
+impl AnchorTable {
+    pub(crate) fn get(&self, anchor: AnchorId) -> Option<&Anchor> {
+        self.0.get(&anchor)
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &Anchor> {
+        self.0.values()
+    }
+
+    pub(crate) fn members(&self) -> impl Iterator<Item = &Member> {
+        self.iter().map(|anchor| &anchor.member)
+    }
+
+    /// The session of an anchor that is alive.
+    pub(crate) fn session(&self, anchor: AnchorId) -> Option<Session> {
+        self.get(anchor).filter(|anchor| anchor.member.alive).map(|anchor| anchor.session)
+    }
+
+    pub(crate) fn revision(&self, anchor: AnchorId) -> u64 {
+        self.get(anchor).map_or(0, |anchor| anchor.revision)
+    }
+
+    pub(crate) fn is_draining(&self, anchor: AnchorId) -> bool {
+        self.get(anchor).is_some_and(|anchor| anchor.member.draining)
+    }
+
+    /// Whether no other anchor could take this one's streams.
+    pub(crate) fn is_alone(&self, anchor: AnchorId) -> bool {
+        !self.members().any(|other| other.id != anchor && other.is_at_work())
+    }
+
+    /// Begins a session. The anchor stays drained if it was.
+    pub(super) fn join(&mut self, join: Join, now: Duration) -> Session {
+        let Join { anchor: id, peer_address, cache_tokens, after_eviction } = join;
+        let anchor = self.0.entry(id).or_default();
+        let Member { draining, streams, .. } = anchor.member;
+        anchor.member =
+            Member { id, peer_address, alive: true, draining, streams, ..Member::default() };
+        (anchor.cache_tokens, anchor.after_eviction) = (cache_tokens, after_eviction);
+        (anchor.heard, anchor.load) = (now, Load::default());
+        anchor.heartbeats += 1;
+        anchor.session.0 += 1;
+        anchor.session
+    }
+
+    pub(super) fn hear(&mut self, heartbeat: &Heartbeat, now: Duration) {
+        let anchor = self.get_mut(heartbeat.anchor);
+        anchor.heartbeats += 1;
+        (anchor.heard, anchor.load) = (now, heartbeat.load);
+        anchor.member.drafting_power = heartbeat.drafting_power;
+        anchor.member.peers = heartbeat.peers;
+        anchor.member.leaving |= heartbeat.intent != Intent::Stay;
+    }
+
+    pub(super) fn end_session(&mut self, anchor: AnchorId) {
+        if let Some(anchor) = self.0.get_mut(&anchor) {
+            anchor.member.alive = false;
+            anchor.revision += 1;
+        }
+    }
+
+    pub(super) fn change(&mut self, id: AnchorId, change: AnchorChange) -> Result<(), Objection> {
+        let alone = self.is_alone(id);
+        match (self.0.get_mut(&id), change) {
+            (None, AnchorChange::Forget) => {}
+            (None, _) => return Err(Objection::Unknown(id)),
+            (Some(_), AnchorChange::Drain) if alone => return Err(Objection::LastAtWork),
+            (Some(anchor), AnchorChange::Drain) => anchor.member.draining = true,
+            (Some(anchor), AnchorChange::Resume) => anchor.member.draining = false,
+            (Some(anchor), AnchorChange::Forget) if anchor.streams.is_empty() => {
+                self.0.remove(&id);
+            }
+            // It was resumed while it was being removed, and its streams have yet to move.
+            (Some(_), AnchorChange::Forget) => return Err(Objection::Unavailable),
+        }
+        Ok(())
+    }
+
+    /// Has an anchor look at its streams again, and returns its new revision.
+    pub(super) fn revise(&mut self, anchor: AnchorId) -> u64 {
+        let anchor = self.get_mut(anchor);
+        anchor.member.streams = anchor.streams.len() as u32;
+        anchor.revision += 1;
+        anchor.revision
+    }
+
+    pub(super) fn assign(&mut self, anchor: AnchorId, stream: StreamId) -> u64 {
+        self.get_mut(anchor).streams.insert(stream);
+        self.revise(anchor)
+    }
+
+    pub(super) fn unassign(&mut self, anchor: AnchorId, stream: StreamId) {
+        self.get_mut(anchor).streams.remove(&stream);
+        self.revise(anchor);
+    }
+
+    fn get_mut(&mut self, anchor: AnchorId) -> &mut Anchor {
+        self.0.get_mut(&anchor).expect("an anchor is listed while it lives or owns a stream")
+    }
+}

@@ -1,0 +1,185 @@
+//! One stream's record, and the rule by which it grows.
+
+use std::time::Duration;
+
+use model::{Finish, Token};
+use protocol::serving::{End, Opened};
+use protocol::{AnchorId, Epoch, Position};
+use serde::{Deserialize, Serialize};
+
+use crate::command::Submission;
+use crate::decision::Destination;
+use crate::request::BodyDigest;
+use crate::{Append, StreamRequest};
+
+/// Where a stream runs, and where it would go on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement {
+    /// The anchor that runs it.
+    pub owner: AnchorId,
+    /// The anchor that its KV cache is mirrored to.
+    pub standby: Option<AnchorId>,
+}
+
+/// A stream that some anchor is to run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Running {
+    pub request: StreamRequest,
+    pub created: u64,
+    pub placement: Placement,
+    /// As in its latest [`Destination`].
+    pub cached_at: Option<AnchorId>,
+    /// The standby has caught up with its KV cache.
+    pub mirrored: bool,
+    /// Its owner's session has ended, and it needs a new owner.
+    pub orphaned: bool,
+    pub epoch: Epoch,
+    pub reply: Vec<Token>,
+    /// Set until the first token of its epoch.
+    pub wait: Option<Wait>,
+    /// When someone was last known to want it.
+    pub followed: Duration,
+}
+
+/// A stream's wait for its first token, or for the first after a migration.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Wait {
+    /// Further migrations do not change this.
+    pub since: Duration,
+    /// As in the [`Destination`].
+    pub prefill_tokens: u64,
+    /// The owner's revision when it was given the stream.
+    pub revision: u64,
+}
+
+/// What a resume needs of a stream that is over. That does not include its prompt.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Ended {
+    pub body: BodyDigest,
+    pub opened: Opened,
+    pub reply: Box<[Token]>,
+    pub end: End,
+}
+
+/// Why an append was refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Rejection {
+    /// It comes from an earlier owner, as is usual around a failover.
+    Stale,
+    /// It comes from the owner and cannot be right.
+    Alarm(Alarm),
+}
+
+/// What only a fault in an anchor can cause.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Alarm {
+    /// Tokens are missing before the append.
+    Gap,
+    /// Another token is committed at one of its positions.
+    DifferentToken,
+    /// It runs past `max_tokens`, or ends the reply where it cannot end.
+    WrongEnd,
+}
+
+impl Running {
+    pub(super) fn new(
+        submission: Submission,
+        to: Destination,
+        revision: u64,
+        now: Duration,
+    ) -> Self {
+        Self {
+            request: submission.request,
+            created: submission.created,
+            placement: to.placement,
+            cached_at: to.cached_at,
+            mirrored: false,
+            orphaned: false,
+            epoch: Epoch::default(),
+            reply: Vec::new(),
+            wait: Some(Wait { since: now, prefill_tokens: to.prefill_tokens, revision }),
+            followed: now,
+        }
+    }
+
+    pub(super) fn opened(&self) -> Opened {
+        let generation = &self.request.generation;
+        Opened {
+            owner: self.placement.owner,
+            seed: generation.seed,
+            prompt_tokens: Position::after(&generation.prompt).0,
+            created: self.created,
+            committed: Position::after(&self.reply),
+            ended: false,
+            label: self.request.label.clone(),
+        }
+    }
+
+    /// The length of its prompt and its reply so far.
+    pub(crate) fn text_tokens(&self) -> u64 {
+        self.request.prompt_tokens() + self.reply.len() as u64
+    }
+
+    /// How long its client has been waiting for a token.
+    pub(crate) fn waited(&self, now: Duration) -> Duration {
+        self.wait.map_or(Duration::ZERO, |wait| now - wait.since)
+    }
+
+    pub(super) fn orphan(&mut self, now: Duration) {
+        self.orphaned = true;
+        self.wait.get_or_insert(Wait { since: now, ..Wait::default() });
+    }
+
+    pub(super) fn set_standby(&mut self, standby: Option<AnchorId>) {
+        self.mirrored &= self.placement.standby == standby;
+        self.placement.standby = standby;
+    }
+
+    pub(super) fn migrate(&mut self, to: Destination, revision: u64, now: Duration) {
+        (self.placement, self.mirrored, self.orphaned) = (to.placement, false, false);
+        self.cached_at = to.cached_at;
+        self.begin_epoch(to.prefill_tokens, revision, now);
+    }
+
+    /// Fences off every append that is on its way.
+    pub(super) fn begin_epoch(&mut self, prefill_tokens: u64, revision: u64, now: Duration) {
+        self.epoch = Epoch(self.epoch.0 + 1);
+        let since = self.wait.map_or(now, |wait| wait.since);
+        self.wait = Some(Wait { since, prefill_tokens, revision });
+    }
+
+    /// Takes all of an append or none of it.
+    pub(super) fn append(&mut self, append: &Append) -> Result<(), Rejection> {
+        if append.epoch != self.epoch {
+            return Err(Rejection::Stale);
+        }
+        let fresh = self.fresh_tokens(append).map_err(Rejection::Alarm)?;
+        self.reply.extend_from_slice(fresh);
+        self.wait.take_if(|_| !self.orphaned);
+        Ok(())
+    }
+
+    fn fresh_tokens<'a>(&self, append: &'a Append) -> Result<&'a [Token], Alarm> {
+        let filled = self.reply.get(append.from.index()..).ok_or(Alarm::Gap)?;
+        let (repeated, fresh) = append.tokens.split_at(filled.len().min(append.tokens.len()));
+        if !filled.starts_with(repeated) {
+            return Err(Alarm::DifferentToken);
+        }
+        let length = self.reply.len() + fresh.len();
+        let longest = self.request.generation.max_tokens as usize;
+        let ends_rightly = match append.finish {
+            None => length < longest,
+            Some((Finish::Length, _)) => length == longest,
+            // A client is promised the end together with the last token.
+            Some((Finish::Stop, _)) => length <= longest && !fresh.is_empty(),
+        };
+        if ends_rightly { Ok(fresh) } else { Err(Alarm::WrongEnd) }
+    }
+
+    pub(super) fn into_ended(self, end: End) -> Ended {
+        // Copied, since a vector that is shrunk in place leaves a hole behind it in the heap.
+        let reply = self.reply.as_slice().into();
+        let opened = Opened { ended: true, ..self.opened() };
+        Ended { body: self.request.body, opened, reply, end }
+    }
+}

@@ -1,0 +1,296 @@
+//! The state and the planner together, as short scenarios on three anchors.
+
+mod admission;
+mod appends;
+mod decisions;
+mod draining;
+mod expiry;
+mod failover;
+mod failure_detection;
+mod histories;
+mod recorded_log;
+mod routing;
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use model::{Chat, Finish, Message, Request, Role, Token};
+use protocol::serving::{DraftCounts, End, Errand, Opened, Opening, Refusal};
+use protocol::{AccountId, AnchorId, CallerId, Epoch, LoadReport, Position, Privacy, StreamId};
+
+use crate::command::{AnchorChange, Command, Heartbeat, Intent, Join, Load, Outcome, Submission};
+use crate::placement::failure_detector::LEASE;
+use crate::placement::{Planner, Round, Usage};
+use crate::state::{Alarm, Event, Running, State};
+use crate::{Append, Policy, Settings, StreamRequest};
+
+const CACHE_TOKENS: u64 = 400_000;
+const RETENTION: Duration = Duration::from_secs(60);
+const GRACE: Duration = Duration::from_secs(30);
+const TICK: Duration = Duration::from_millis(50);
+const SECOND: Duration = Duration::from_secs(1);
+/// With [`MAX_TOKENS`], about the benchmark's mean.
+const PROMPT_TOKENS: usize = 320;
+const MAX_TOKENS: u32 = 380;
+/// About what an anchor measures at the reference cost.
+const MEASURED: LoadReport = LoadReport {
+    prefill_backlog_tokens: 0,
+    prefill_tokens_per_s: 10_000.0,
+    context_token_cost: 0.002,
+    import_tokens_per_s: 200_000.0,
+};
+
+struct Cluster {
+    state: State,
+    events: Vec<Event>,
+    /// Every command so far, if they are being kept.
+    log: Option<Vec<Command>>,
+    /// The leader's.
+    settings: Settings,
+    planner: Planner,
+    term: u64,
+    crashed: BTreeSet<AnchorId>,
+    /// What every anchor reports. It covers none of their streams.
+    report: LoadReport,
+}
+
+impl Cluster {
+    fn new() -> Self {
+        Self::with(|_| {})
+    }
+
+    fn with(adjust: impl FnOnce(&mut Self)) -> Self {
+        let usual = Settings::new(AnchorId(0), Default::default(), CACHE_TOKENS);
+        let settings = Settings { retention: RETENTION, grace: GRACE, ..usual };
+        let (state, events, log, crashed, report) = Default::default();
+        let planner = Planner::new(&settings);
+        let mut cluster = Self { state, events, log, settings, planner, term: 1, crashed, report };
+        adjust(&mut cluster);
+        cluster.planner = Planner::new(&cluster.settings);
+        (0..3).for_each(|anchor| cluster.join(anchor));
+        cluster.run(TICK, &[0, 1, 2]);
+        cluster
+    }
+
+    /// One whose anchors have measured their speeds.
+    fn measured() -> Self {
+        Self::with(|cluster| cluster.report = MEASURED)
+    }
+
+    fn apply(&mut self, command: Command) -> Outcome {
+        if let Some(log) = &mut self.log {
+            log.push(command.clone());
+        }
+        self.state.apply(command, &mut self.events)
+    }
+
+    fn join(&mut self, anchor: u32) {
+        self.apply(Command::Join(join(anchor)));
+    }
+
+    fn heartbeat(&self, anchor: u32) -> Heartbeat {
+        let anchor = AnchorId(anchor);
+        let session = self.state.anchors().session(anchor).unwrap_or_default();
+        let load = Load { report: self.report, revision: 0 };
+        Heartbeat { anchor, session, load, ..Heartbeat::default() }
+    }
+
+    fn send(&mut self, anchor: u32, fill: impl FnOnce(&mut Heartbeat)) -> Outcome {
+        let mut heartbeat = self.heartbeat(anchor);
+        fill(&mut heartbeat);
+        self.apply(Command::Heartbeat(heartbeat))
+    }
+
+    /// The leader's next round, not yet applied.
+    fn plan(&mut self, elapsed: Duration) -> Command {
+        let round = Round { term: self.term, elapsed, crashed: &self.crashed };
+        Command::Decide(self.planner.plan(&self.state, round))
+    }
+
+    fn decide(&mut self, elapsed: Duration) {
+        let round = self.plan(elapsed);
+        self.apply(round);
+    }
+
+    /// Lets time pass, with only these anchors sending heartbeats. The first leads.
+    fn run(&mut self, time: Duration, anchors: &[u32]) {
+        if self.settings.id != AnchorId(anchors[0]) {
+            (self.settings.id, self.term) = (AnchorId(anchors[0]), self.term + 1);
+            self.planner = Planner::new(&self.settings);
+        }
+        for _ in 0..time.as_millis() / TICK.as_millis() {
+            anchors.iter().for_each(|&anchor| drop(self.send(anchor, |_| {})));
+            let alive = self.alive();
+            self.decide(TICK);
+            if self.alive() != alive {
+                self.decide(Duration::ZERO);
+            }
+        }
+    }
+
+    /// Crashes an anchor other than the leader, and has its streams placed.
+    fn crash(&mut self, anchor: u32) {
+        self.crashed.insert(AnchorId(anchor));
+        (0..2).for_each(|_| self.decide(Duration::ZERO));
+        self.crashed.clear();
+    }
+
+    fn submit(&mut self, request: StreamRequest) -> Result<Opened, Refusal> {
+        let stream = request.stream;
+        if let Outcome::Answer(answer) = self.apply(submit(request)) {
+            return answer;
+        }
+        self.decide(Duration::ZERO);
+        self.state.refusal(stream).cloned().map_or_else(|| self.state.describe(stream), Err)
+    }
+
+    fn open(&mut self, opening: &Opening) -> Result<Opened, Refusal> {
+        self.submit(request(opening))
+    }
+
+    /// Opens streams for one caller, and counts those that were admitted.
+    fn open_many(&mut self, caller: u64, streams: Range<u128>) -> usize {
+        let opening = |stream| Opening { caller: CallerId(caller), ..opening(stream) };
+        self.submit_all(streams.map(|stream| request(&opening(stream))))
+    }
+
+    /// Has one round decide them all, and counts those that were admitted.
+    fn submit_all(&mut self, requests: impl Iterator<Item = StreamRequest>) -> usize {
+        let before = self.state.running().len();
+        requests.for_each(|request| drop(self.apply(submit(request))));
+        self.decide(Duration::ZERO);
+        self.state.running().len() - before
+    }
+
+    fn act(&mut self, stream: u128, action: Errand) -> Result<Opened, Refusal> {
+        match self.apply(Command::Act(StreamId(stream), action)) {
+            Outcome::Answer(answer) => answer,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn change(&mut self, anchor: u32, change: AnchorChange) -> Outcome {
+        self.apply(Command::ChangeAnchor(AnchorId(anchor), change))
+    }
+
+    fn append(&mut self, append: Append) {
+        self.send(0, |heartbeat| heartbeat.appends = vec![append]);
+    }
+
+    /// Has every owner commit a token of each of its streams, and perhaps mirror them.
+    fn advance(&mut self, mirror: bool) {
+        for anchor in self.alive() {
+            let mut heartbeat = self.heartbeat(anchor);
+            for (id, stream) in self.state.streams_of(AnchorId(anchor)) {
+                let next = stream.reply.len() as u32;
+                heartbeat.appends.push(append(id.0, stream.epoch.0, next..next + 1));
+                heartbeat
+                    .mirrored
+                    .extend(stream.placement.standby.filter(|_| mirror).map(|it| (id, it)));
+            }
+            self.apply(Command::Heartbeat(heartbeat));
+        }
+    }
+
+    fn finish(&mut self, stream: u128) {
+        let (epoch, next) = (self.running(stream).epoch.0, self.running(stream).reply.len() as u32);
+        self.append(ending(Finish::Stop, append(stream, epoch, next..next + 1)));
+    }
+
+    fn running(&self, stream: u128) -> &Running {
+        &self.state.running()[&StreamId(stream)]
+    }
+
+    fn owner(&self, stream: u128) -> u32 {
+        self.running(stream).placement.owner.0
+    }
+
+    /// How many tokens are committed, and the end.
+    fn progress(&self, stream: u128) -> Option<(usize, Option<End>)> {
+        self.state.reply(StreamId(stream)).map(|(reply, end)| (reply.len(), end))
+    }
+
+    fn loads(&self) -> Vec<u32> {
+        self.state.anchors().members().map(|member| member.streams).collect()
+    }
+
+    fn usage(&mut self) -> Usage {
+        self.planner.usage(&self.state)
+    }
+
+    fn alive(&self) -> Vec<u32> {
+        let living = self.state.anchors().members().filter(|member| member.alive);
+        living.map(|member| member.id.0).collect()
+    }
+
+    fn alarms(&self) -> Vec<Alarm> {
+        let alarm = |event: &Event| match *event {
+            Event::Alarm(_, _, alarm) => Some(alarm),
+            _ => None,
+        };
+        self.events.iter().filter_map(alarm).collect()
+    }
+}
+
+fn join(anchor: u32) -> Join {
+    Join { anchor: AnchorId(anchor), cache_tokens: CACHE_TOKENS, ..Join::default() }
+}
+
+fn submit(request: StreamRequest) -> Command {
+    Command::Submit(Submission { request, created: 0 })
+}
+
+/// Its prompt is like no other stream's.
+fn request(opening: &Opening) -> StreamRequest {
+    request_with(opening, vec![Token(opening.stream.0 as u32); PROMPT_TOKENS])
+}
+
+fn request_with(opening: &Opening, prompt: Vec<Token>) -> StreamRequest {
+    static TEMPLATE: std::sync::LazyLock<Request> = std::sync::LazyLock::new(|| {
+        let tokenizer = stand_in::Weights::built_in().tokenizer();
+        self::opening(0).chat.prepare(&*tokenizer, 1024, 0).unwrap()
+    });
+    let seed = crate::fallback_seed(opening.stream);
+    let max_tokens = opening.chat.max_tokens.unwrap_or(MAX_TOKENS);
+    StreamRequest::new(opening, Request { prompt, seed, max_tokens, ..TEMPLATE.clone() })
+}
+
+fn opening(stream: u128) -> Opening {
+    let chat = Chat {
+        temperature: 0.7,
+        ..Chat::new(vec![Message { role: Role::User, content: format!("question {stream}") }])
+    };
+    Opening {
+        stream: StreamId(stream),
+        caller: CallerId(0),
+        at_once: None,
+        chat,
+        privacy: Privacy::Open,
+        resuming: false,
+        background: false,
+        label: Vec::new(),
+    }
+}
+
+/// The next turn of the chat that `first` began.
+fn next_turn(first: u128, stream: u128) -> Opening {
+    let mut next = Opening { stream: StreamId(stream), ..opening(first) };
+    let message = |role| Message { role, content: "more".into() };
+    next.chat.messages.extend([message(Role::Assistant), message(Role::User)]);
+    next
+}
+
+/// The true token at each position is that position.
+fn append(stream: u128, epoch: u32, positions: Range<u32>) -> Append {
+    let (stream, epoch, from) = (StreamId(stream), Epoch(epoch), Position(positions.start));
+    Append { stream, epoch, from, tokens: positions.map(Token).collect(), finish: None }
+}
+
+fn ending(finish: Finish, append: Append) -> Append {
+    Append { finish: Some((finish, DraftCounts::default())), ..append }
+}
+
+fn finished(finish: Finish) -> Option<End> {
+    Some(End::Finished(finish, DraftCounts::default()))
+}

@@ -1,0 +1,184 @@
+use super::*;
+
+const RESERVATION: u64 = PROMPT_TOKENS as u64 + MAX_TOKENS as u64;
+
+#[test]
+fn a_repeat_finds_its_stream_and_another_body_conflicts() {
+    let mut cluster = Cluster::new();
+    let first = cluster.open(&opening(1)).unwrap();
+    assert_eq!(cluster.open(&opening(1)), Ok(first.clone()));
+    assert_eq!(cluster.loads(), [1, 0, 0]);
+    assert_eq!(
+        cluster.open(&Opening { privacy: Privacy::Private, ..opening(1) }),
+        Err(Refusal::Conflict)
+    );
+    cluster.finish(1);
+    let resumed = cluster.open(&Opening { resuming: true, ..opening(1) });
+    assert_eq!(resumed, Ok(Opened { committed: Position(1), ended: true, ..first }));
+    assert_eq!(cluster.open(&next_turn(1, 1)), Err(Refusal::Conflict));
+}
+
+#[test]
+fn one_caller_gets_six_hundred_streams_and_still_leaves_room_for_others() {
+    let mut cluster = Cluster::new();
+    assert!(cluster.open_many(1, 0..2000) >= 600);
+    assert!(matches!(
+        cluster.open(&Opening { caller: CallerId(1), ..opening(2000) }),
+        Err(Refusal::Full { .. })
+    ));
+    assert_eq!(cluster.open_many(2, 3000..3100), 100);
+}
+
+#[test]
+fn a_caller_at_its_quota_can_find_its_streams_and_start_another_once_one_has_ended() {
+    let (mut cluster, at_once) = (Cluster::new(), 2.try_into().unwrap());
+    let limited = |stream| Opening { at_once: Some(at_once), ..opening(stream) };
+    assert_eq!(cluster.open_many(9, 10..20), 10);
+    cluster.open(&limited(1)).unwrap();
+    cluster.open(&Opening { background: true, ..limited(2) }).unwrap();
+    assert_eq!(cluster.open(&limited(3)), Err(Refusal::OverQuota { at_once }));
+    cluster.open(&limited(1)).unwrap();
+    cluster.finish(2);
+    cluster.open(&limited(3)).unwrap();
+}
+
+#[test]
+fn patrons_have_one_share_between_them_however_many_sessions_they_make_up() {
+    let mut cluster = Cluster::new();
+    let as_patron = |n: u64| Opening { caller: CallerId::of_patron(n), ..opening(n.into()) };
+    let admitted = cluster.submit_all((0..2000).map(|n| request(&as_patron(n))));
+    assert_eq!(admitted, Cluster::new().open_many(1, 0..2000));
+    assert_eq!(cluster.open_many(2, 3000..3100), 100);
+}
+
+#[test]
+fn two_anchors_can_hold_all_that_three_admit() {
+    let mut cluster = Cluster::new();
+    let own_key = |n: u64| request(&Opening { caller: CallerId(n), ..opening(n.into()) });
+    let admitted = cluster.submit_all((0..2000).map(own_key));
+    assert_eq!(admitted as u64, 2 * CACHE_TOKENS / RESERVATION);
+    cluster.run(Duration::from_secs(1), &[0, 1]);
+    assert_eq!(cluster.loads(), [571, 571, 0]);
+    assert!(cluster.open(&opening(0)).is_ok(), "a full ledger still finds a stream that it holds");
+    cluster.finish(0);
+    assert_eq!(cluster.open_many(5000, 5000..5002), 1);
+}
+
+#[test]
+fn a_stream_that_fits_on_no_survivor_waits_until_one_has_room() {
+    let mut cluster = Cluster::new();
+    for stream in 0..3 {
+        let mut huge = Opening { caller: CallerId(stream as u64), ..opening(stream) };
+        huge.chat.max_tokens = Some(250_000);
+        cluster.open(&huge).unwrap();
+    }
+    cluster.run(Duration::from_secs(1), &[0, 1]);
+    assert_eq!(cluster.loads(), [1, 1, 1]);
+    cluster.finish(1);
+    cluster.run(TICK, &[0, 1]);
+    assert_eq!(cluster.owner(2), 1);
+}
+
+#[test]
+fn a_private_chat_stays_private_after_its_streams_are_erased() {
+    let mut cluster = Cluster::new();
+    cluster.open(&Opening { privacy: Privacy::Private, ..opening(1) }).unwrap();
+    cluster.finish(1);
+    cluster.run(2 * RETENTION, &[0, 1, 2]);
+    cluster.open(&next_turn(1, 2)).unwrap();
+    cluster.open(&Opening { caller: CallerId(9), ..next_turn(1, 3) }).unwrap();
+    assert_eq!(cluster.running(2).request.privacy, Privacy::Private);
+    assert_eq!(cluster.running(3).request.privacy, Privacy::Open);
+}
+
+#[test]
+fn a_chat_is_as_private_as_its_strictest_turn_so_far() {
+    use Privacy::{Open, Private, Trusted};
+    let mut cluster = Cluster::new();
+    let turns =
+        [(Open, Open), (Trusted, Trusted), (Open, Trusted), (Private, Private), (Trusted, Private)];
+    for (stream, (privacy, expected)) in (2..).zip(turns) {
+        cluster.open(&Opening { privacy, ..next_turn(1, stream) }).unwrap();
+        assert_eq!(cluster.running(stream).request.privacy, expected);
+        cluster.finish(stream);
+    }
+}
+
+#[test]
+fn a_model_with_large_blocks_admits_only_the_streams_that_two_anchors_have_blocks_for() {
+    let mut cluster = Cluster::with(|cluster| cluster.settings.block_tokens = CACHE_TOKENS / 4);
+    assert_eq!((0..20).map(|n| cluster.open_many(n, n.into()..(n + 1).into())).sum::<usize>(), 8);
+}
+
+#[test]
+fn a_request_that_no_anchor_could_ever_hold_is_told_so() {
+    let mut huge = opening(1);
+    huge.chat.max_tokens = Some(CACHE_TOKENS as u32);
+    assert!(matches!(Cluster::new().open(&huge), Err(Refusal::Invalid { .. })));
+}
+
+fn of_length(stream: u128, account: AccountId, prompt_tokens: usize) -> StreamRequest {
+    let prompt = vec![Token(stream as u32); prompt_tokens];
+    StreamRequest { account, ..request_with(&opening(stream), prompt) }
+}
+
+/// Asks for prompts of 8,000 tokens on 64 connections, and counts those that were admitted.
+fn flood(cluster: &mut Cluster, account: AccountId, first: u128) -> usize {
+    cluster.submit_all((first..first + 64).map(|stream| of_length(stream, account, 8000)))
+}
+
+#[test]
+fn what_could_not_start_within_five_seconds_is_refused_until_the_queue_has_moved() {
+    let mut cluster = Cluster::measured();
+    assert_eq!(flood(&mut cluster, AccountId(1), 0), 3 * 7, "the seventh waits for 48,000 tokens");
+    cluster.advance(false);
+    assert_eq!(flood(&mut cluster, AccountId(1), 100), 3 * 7);
+}
+
+#[test]
+fn one_accounts_queue_of_long_prompts_refuses_no_one_else_whatever_their_length() {
+    let mut cluster = Cluster::measured();
+    flood(&mut cluster, AccountId(1), 0);
+    let others = (100..130).map(|n| of_length(n, AccountId(n as u64 % 10 + 2), 300));
+    assert_eq!(cluster.submit_all(others), 30);
+    assert!(cluster.submit(of_length(200, AccountId(2), 8000)).is_ok());
+    assert!(cluster.submit(of_length(201, AccountId(1), 10)).is_err());
+}
+
+#[test]
+fn a_flash_crowd_is_cut_off_at_five_seconds_and_its_long_prompts_fare_no_worse() {
+    let mut cluster = Cluster::measured();
+    let length = |n| if n % 10 == 0 { 4000 } else { 200 };
+    let admitted =
+        cluster.submit_all((0..1000).map(|n| of_length(n, AccountId(n as u64), length(n))));
+    let lengths = || cluster.state.running().values().map(|stream| stream.request.prompt_tokens());
+    assert!((150_000..165_000).contains(&lengths().sum::<u64>()));
+    assert_eq!(lengths().filter(|&tokens| tokens == 4000).count(), admitted.div_ceil(10));
+}
+
+#[test]
+fn admission_believes_an_anchor_about_how_much_it_has_left_to_prefill() {
+    let mut cluster = Cluster::measured();
+    flood(&mut cluster, AccountId(1), 0);
+    let load =
+        Load { report: LoadReport { prefill_backlog_tokens: 100, ..MEASURED }, revision: 99 };
+    cluster.send(2, |heartbeat| heartbeat.load = load);
+    assert_eq!(cluster.submit(of_length(100, AccountId(1), 100)).unwrap().owner, AnchorId(2));
+}
+
+#[test]
+fn one_address_is_held_to_an_eighth_of_the_prefill_and_the_cache_while_others_are_served() {
+    let address = AccountId::of_address(7);
+    assert_eq!(flood(&mut Cluster::measured(), address, 0), 3 * 7, "alone it may use everything");
+
+    let mut cluster = Cluster::measured();
+    cluster.open(&Opening { background: true, ..opening(9999) }).unwrap();
+    let mut admitted = Vec::new();
+    for round in 0..6 {
+        admitted.push(flood(&mut cluster, address, round * 100));
+        assert!(cluster.submit(of_length(round * 100 + 99, AccountId::of_address(8), 50)).is_ok());
+        cluster.advance(false);
+        cluster.run(5 * SECOND + TICK, &[0, 1, 2]);
+    }
+    assert_eq!(admitted, [3, 3, 3, 3, 1, 0]);
+}

@@ -1,0 +1,69 @@
+//! A decision that is overtaken before it is applied.
+
+use super::*;
+
+#[test]
+fn a_heartbeat_voids_the_eviction_that_it_overtakes() {
+    let mut cluster = Cluster::new();
+    cluster.run(LEASE - 2 * TICK, &[0, 1]);
+    let eviction = cluster.plan(TICK);
+    cluster.send(2, |_| {});
+    cluster.apply(eviction);
+    assert_eq!(cluster.alive(), [0, 1, 2]);
+}
+
+#[test]
+fn a_round_from_an_earlier_term_has_no_effect() {
+    let mut cluster = Cluster::new();
+    cluster.apply(submit(request(&opening(1))));
+    let stale = cluster.plan(TICK);
+    cluster.run(TICK, &[1, 0, 2]);
+    cluster.act(1, Errand::Cancel).unwrap();
+    let before = cluster.state.clone();
+    cluster.apply(stale);
+    assert_eq!(cluster.state, before);
+}
+
+#[test]
+fn a_migration_that_is_applied_twice_happens_once() {
+    let mut cluster = Cluster::new();
+    cluster.open_many(0, 0..3);
+    cluster.send(2, |heartbeat| heartbeat.intent = Intent::Leave);
+    let round = cluster.plan(TICK);
+    (0..2).for_each(|_| drop(cluster.apply(round.clone())));
+    assert_eq!(cluster.running(2).epoch, Epoch(1));
+}
+
+#[test]
+fn a_stream_whose_chosen_owner_has_left_is_placed_by_the_next_round() {
+    let mut cluster = Cluster::new();
+    cluster.open_many(0, 0..2);
+    cluster.apply(submit(request(&opening(2))));
+    let round = cluster.plan(TICK);
+    cluster.send(2, |heartbeat| heartbeat.intent = Intent::Leave);
+    cluster.apply(round);
+    assert!(cluster.state.is_pending(StreamId(2)));
+    cluster.decide(TICK);
+    assert_eq!(cluster.loads(), [2, 1, 0]);
+}
+
+#[test]
+fn a_stream_that_is_erased_while_it_is_pending_never_starts() {
+    let mut cluster = Cluster::new();
+    cluster.apply(submit(request(&opening(1))));
+    let round = cluster.plan(TICK);
+    cluster.act(1, Errand::Erase).unwrap_err();
+    cluster.apply(round);
+    assert_eq!(cluster.progress(1), None);
+}
+
+#[test]
+fn a_follower_voids_the_abandonment_that_it_overtakes() {
+    let mut cluster = Cluster::new();
+    cluster.open(&opening(1)).unwrap();
+    cluster.run(GRACE, &[0, 1, 2]);
+    let abandonment = cluster.plan(TICK);
+    cluster.open(&opening(1)).unwrap();
+    cluster.apply(abandonment);
+    assert_eq!(cluster.progress(1), Some((0, None)));
+}

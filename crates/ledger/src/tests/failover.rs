@@ -1,0 +1,147 @@
+use super::*;
+
+fn busy(streams: u128, mirror: bool) -> Cluster {
+    let mut cluster = Cluster::measured();
+    cluster.open_many(0, 0..streams);
+    cluster.advance(mirror);
+    cluster
+}
+
+#[test]
+fn a_dead_anchors_streams_go_to_their_standbys_which_share_them_evenly() {
+    let mut cluster = busy(30, true);
+    let orphans = cluster.state.streams_of(AnchorId(2));
+    let standbys: Vec<_> = orphans.map(|(id, it)| (id.0, it.placement.standby.unwrap())).collect();
+    cluster.crash(2);
+    assert_eq!(cluster.loads(), [15, 15, 0]);
+    for (stream, standby) in standbys {
+        assert_eq!((cluster.owner(stream), cluster.running(stream).epoch), (standby.0, Epoch(1)));
+    }
+    let protected = |it: &Running| it.placement.standby == Some(AnchorId(1 - it.placement.owner.0));
+    assert!(cluster.state.running().values().all(protected));
+}
+
+#[test]
+fn streams_that_were_never_mirrored_are_shared_evenly_too() {
+    let mut cluster = busy(30, false);
+    cluster.crash(2);
+    assert_eq!(cluster.loads(), [15, 15, 0]);
+}
+
+#[test]
+fn an_evicted_anchor_must_join_again_and_then_gets_the_new_streams() {
+    let mut cluster = busy(30, true);
+    let old_heartbeat = Command::Heartbeat(cluster.heartbeat(2));
+    cluster.crash(2);
+    assert_eq!(cluster.apply(old_heartbeat.clone()), Outcome::SessionEnded);
+    cluster.advance(false);
+    cluster.run(5 * SECOND, &[0, 1]);
+    cluster.join(2);
+    assert_eq!(cluster.apply(old_heartbeat), Outcome::SessionEnded);
+    cluster.open_many(0, 100..102);
+    assert_eq!(cluster.loads(), [15, 15, 2]);
+}
+
+#[test]
+fn an_anchor_that_restarts_unnoticed_has_lost_its_caches_and_its_copies() {
+    let mut cluster = busy(30, true);
+    cluster.join(2);
+    let on_it = |it: &&Running| it.mirrored && it.placement.standby == Some(AnchorId(2));
+    assert_eq!(cluster.state.running().values().filter(on_it).count(), 0);
+    cluster.decide(TICK);
+    assert_eq!(cluster.loads(), [15, 15, 0]);
+}
+
+#[test]
+fn a_leaving_anchor_commits_its_last_tokens_and_its_streams_move_at_once() {
+    let mut cluster = busy(30, false);
+    let (appends, intent) = (vec![append(2, 0, 1..3)], Intent::Leave);
+    cluster.apply(Command::Heartbeat(Heartbeat { appends, intent, ..cluster.heartbeat(2) }));
+    cluster.decide(Duration::ZERO);
+    assert_eq!((cluster.loads(), cluster.progress(2)), (vec![15, 15, 0], Some((3, None))));
+}
+
+#[test]
+fn a_pause_runs_on_through_a_second_move() {
+    let mut cluster = busy(30, false);
+    cluster.crash(2);
+    cluster.join(2);
+    let owner = cluster.owner(2);
+    cluster.run(LEASE, &[1 - owner, 2]);
+    let stream = cluster.running(2);
+    assert_eq!((stream.epoch, stream.waited(cluster.state.now())), (Epoch(2), LEASE));
+}
+
+#[test]
+fn an_anchor_that_returns_is_mirrored_to_and_then_relieves_the_others_without_a_prefill() {
+    let mut cluster = busy(400, true);
+    cluster.crash(2);
+    cluster.advance(true);
+    cluster.join(2);
+    for _ in 0..40 {
+        cluster.run(TICK, &[0, 1, 2]);
+        let waits = cluster.state.running().values().filter_map(|stream| stream.wait);
+        assert!(waits.map(|wait| wait.prefill_tokens).sum::<u64>() <= 500, "50 ms of work");
+        cluster.advance(true);
+    }
+    let loads = cluster.loads();
+    assert!(loads[2] > 100 && loads[0].max(loads[1]) < 150, "{loads:?}");
+    let moves = cluster.events.len();
+    cluster.run(SECOND, &[0, 1, 2]);
+    assert_eq!(cluster.events.len(), moves, "it has settled");
+}
+
+#[test]
+fn an_anchor_that_returns_late_from_an_outage_takes_its_share_of_the_prefill() {
+    let mut cluster = busy(400, true);
+    (0..2).for_each(|anchor| cluster.join(anchor));
+    cluster.crash(2);
+    assert_eq!(cluster.loads(), [200, 200, 0]);
+    cluster.join(2);
+    cluster.run(SECOND, &[0, 1, 2]);
+    assert_eq!(cluster.loads(), [154, 123, 123], "within a second's prefill of each other");
+}
+
+#[test]
+fn anchors_that_stop_together_are_waited_for_and_the_last_is_not_given_everything() {
+    let mut cluster = busy(30, false);
+    for intent in [Intent::HandOver, Intent::Leave] {
+        (1..3).for_each(|anchor| drop(cluster.send(anchor, |heartbeat| heartbeat.intent = intent)));
+        assert!(!crate::placement::is_handing_over(&cluster.state, AnchorId(1)));
+        cluster.decide(TICK);
+    }
+    cluster.run(SECOND, &[0]);
+    assert_eq!(cluster.loads(), [10, 10, 10]);
+    cluster.run(SECOND, &[0]);
+    assert_eq!(cluster.loads(), [30, 0, 0]);
+}
+
+fn huge(stream: u128, max_tokens: u32) -> Opening {
+    let mut huge = Opening { caller: CallerId(stream as u64), background: true, ..opening(stream) };
+    huge.chat.max_tokens = Some(max_tokens);
+    huge
+}
+
+#[test]
+fn new_streams_do_not_take_the_room_that_an_orphan_waits_for() {
+    let mut cluster = Cluster::new();
+    (0..3).for_each(|stream| drop(cluster.open(&huge(stream, 210_000)).unwrap()));
+    cluster.crash(2);
+    assert_eq!(cluster.open_many(9, 10..30), 20);
+    assert_eq!(cluster.loads(), [21, 1, 1]);
+}
+
+#[test]
+fn a_stream_that_is_too_large_for_every_anchor_that_is_left_ends_with_an_error() {
+    let mut cluster = Cluster::new();
+    cluster.open(&huge(0, 300_000)).unwrap();
+    cluster.open(&huge(1, 1_000)).unwrap();
+    for anchor in 0..3 {
+        cluster.apply(Command::Join(Join { cache_tokens: 100_000, ..join(anchor) }));
+    }
+    cluster.run(30 * SECOND, &[0, 1, 2]);
+    assert_eq!(cluster.progress(0), Some((0, None)));
+    cluster.run(TICK, &[0, 1, 2]);
+    assert_eq!(cluster.progress(0), Some((0, Some(End::NoRoom))));
+    assert!(!cluster.running(1).orphaned);
+}

@@ -1,0 +1,71 @@
+use super::*;
+use crate::placement::failure_detector::{ELECTION, LONGEST_LEASE, STALL_MEMORY};
+
+/// How long anchor 2 is silent before it is evicted.
+fn time_to_evict(cluster: &mut Cluster, heard: &[u32]) -> Duration {
+    let since = cluster.state.anchors().get(AnchorId(2)).unwrap().heard;
+    while cluster.alive().contains(&2) {
+        cluster.run(TICK, heard);
+    }
+    cluster.state.now() - since
+}
+
+/// Anchor 2 is silent for a while, and joins again if it must. Says whether it had to.
+fn stall(cluster: &mut Cluster, length: Duration, restarts: bool) -> bool {
+    cluster.run(length, &[0, 1]);
+    let evicted = !cluster.alive().contains(&2);
+    if evicted {
+        cluster.apply(Command::Join(Join { after_eviction: !restarts, ..join(2) }));
+    }
+    cluster.run(SECOND, &[0, 1, 2]);
+    evicted
+}
+
+#[test]
+fn a_silent_anchor_is_evicted_when_its_lease_ends_and_a_crashed_one_at_once() {
+    assert_eq!(time_to_evict(&mut Cluster::new(), &[0, 1]), LEASE);
+    let mut cluster = Cluster::new();
+    cluster.crash(2);
+    assert_eq!(cluster.alive(), [0, 1]);
+}
+
+#[test]
+fn a_new_leader_soon_evicts_the_old_one_unless_it_is_heard_from() {
+    for (heard, alive) in [(&[1, 2][..], &[1, 2][..]), (&[1, 2, 0], &[0, 1, 2])] {
+        let mut cluster = Cluster::new();
+        cluster.run(LEASE - ELECTION, heard);
+        assert_eq!(cluster.alive(), alive);
+    }
+}
+
+#[test]
+fn a_leader_that_wakes_from_a_long_pause_evicts_and_abandons_nothing() {
+    let mut cluster = Cluster::new();
+    cluster.open_many(0, 0..3);
+    cluster.decide(Duration::from_secs(3600));
+    assert_eq!((cluster.alive(), cluster.loads()), (vec![0, 1, 2], vec![1, 1, 1]));
+}
+
+#[test]
+fn a_leader_that_hears_no_one_waits_for_longer() {
+    assert_eq!(time_to_evict(&mut Cluster::new(), &[0]), LONGEST_LEASE);
+}
+
+#[test]
+fn a_network_that_keeps_stalling_earns_a_longer_lease_for_a_while() {
+    let mut cluster = Cluster::new();
+    let evictions =
+        [800, 900, 1000, 700, 1200].map(|ms| stall(&mut cluster, Duration::from_millis(ms), false));
+    assert_eq!(evictions, [true, true, false, false, false]);
+    cluster.run(STALL_MEMORY, &[0, 1, 2]);
+    assert_eq!(time_to_evict(&mut cluster, &[0, 1]), LEASE);
+}
+
+#[test]
+fn restarts_and_long_outages_do_not_lengthen_the_lease() {
+    for (length, restarts) in [(SECOND, true), (3 * SECOND, false)] {
+        let mut cluster = Cluster::new();
+        assert!((0..3).all(|_| stall(&mut cluster, length, restarts)));
+        assert_eq!(time_to_evict(&mut cluster, &[0, 1]), LEASE);
+    }
+}

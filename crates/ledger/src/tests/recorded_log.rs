@@ -1,0 +1,137 @@
+//! Replays a log that was recorded when [`VERSION`] was last raised.
+//!
+//! Replicas of one version must all make the same state of the same log. So this fails if a command,
+//! an outcome or the state has changed its encoding or its meaning, or if there is a new kind of
+//! command. It does not run the planner, whose policies are free to change.
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::*;
+use crate::VERSION;
+use crate::decision::Decision;
+use crate::request::digest;
+
+const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/src/tests/recorded_log.bin");
+const ADVICE: &str = "releases with and without this change cannot share a ledger; \
+                      if it is intended, run scripts/record-ledger";
+
+#[derive(Serialize, Deserialize)]
+struct Recording {
+    version: u32,
+    kinds: Vec<String>,
+    entries: Vec<Entry>,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct Entry {
+    command: Vec<u8>,
+    outcome: Vec<u8>,
+    state: [u8; 8],
+}
+
+impl Entry {
+    fn apply(command: Command, state: &mut State) -> Self {
+        let encoded = protocol::encode(&command);
+        let outcome = protocol::encode(&state.apply(command, &mut Vec::new()));
+        Self { command: encoded, outcome, state: digest("draftmesh recorded state", state) }
+    }
+}
+
+#[test]
+fn the_recorded_log_still_means_what_it_did() {
+    let recording: Recording = protocol::decode(&std::fs::read(PATH).unwrap()).unwrap();
+    assert_eq!((recording.version, recording.kinds), (VERSION, kinds()), "{ADVICE}");
+    let mut state = State::default();
+    for (index, recorded) in recording.entries.into_iter().enumerate() {
+        let command = protocol::decode(&recorded.command).expect(ADVICE);
+        assert!(Entry::apply(command, &mut state) == recorded, "entry {index} differs: {ADVICE}");
+    }
+}
+
+#[test]
+#[ignore = "run by scripts/record-ledger"]
+fn record() {
+    assert!(!std::fs::exists(PATH).unwrap(), "scripts/record-ledger raises the version first");
+    let log = history();
+    let shown = format!("{log:?}");
+    for kind in kinds() {
+        let is_used = shown.contains(&format!("{kind}(")) || shown.contains(&format!("{kind} {{"));
+        assert!(is_used, "add a use of `{kind}` to `history`, in {}", file!());
+    }
+    let mut state = State::default();
+    let entries = log.into_iter().map(|command| Entry::apply(command, &mut state)).collect();
+    let recording = Recording { version: VERSION, kinds: kinds(), entries };
+    std::fs::write(PATH, protocol::encode(&recording)).unwrap();
+}
+
+/// The names of the commands and decisions, as serde lists them when it meets an unknown one.
+fn kinds() -> Vec<String> {
+    fn variants<T: DeserializeOwned + std::fmt::Debug>() -> Vec<String> {
+        let unknown = serde::de::value::StrDeserializer::<serde::de::value::Error>::new("");
+        let complaint = T::deserialize(unknown).unwrap_err().to_string();
+        complaint.split('`').skip(3).step_by(2).map(String::from).collect()
+    }
+    [variants::<Command>(), variants::<Decision>()].concat()
+}
+
+/// Every kind of command and decision, both taking effect and being turned down.
+fn history() -> Vec<Command> {
+    let mut cluster = Cluster::with(|cluster| {
+        (cluster.log, cluster.report) = (Some(Vec::new()), MEASURED);
+        (cluster.settings.retention, cluster.settings.grace) = (SECOND, 2 * SECOND);
+    });
+    let short = |opening: &Opening| request_with(opening, vec![Token(7); 4]);
+    cluster.submit_all((0..12).map(|stream| short(&opening(stream))));
+    for odd in [
+        opening(1),
+        next_turn(1, 1),
+        Opening { resuming: true, ..opening(20) },
+        Opening { at_once: Some(1.try_into().unwrap()), ..opening(21) },
+        Opening { privacy: Privacy::Private, background: true, label: vec![1], ..opening(22) },
+        next_turn(22, 23),
+    ] {
+        _ = cluster.submit(short(&odd));
+    }
+    cluster.advance(true);
+    for (epoch, positions) in [(0, 0..3), (0, 5..6), (0, 3..4), (1, 3..MAX_TOKENS)] {
+        cluster.append(append(0, epoch, positions));
+    }
+    cluster.append(Append { from: Position(0), ..append(1, 0, 5..6) });
+    cluster.append(ending(Finish::Length, append(3, 0, 1..MAX_TOKENS)));
+    cluster.finish(4);
+    for (stream, action) in [(4, Errand::Find), (6, Errand::Cancel), (7, Errand::Erase)] {
+        _ = cluster.act(stream, action);
+    }
+    cluster.send(1, |it| (it.followed, it.cancelled) = (vec![StreamId(8)], vec![StreamId(9)]));
+
+    cluster.run(LEASE, &[0, 1]);
+    cluster.send(2, |_| {});
+    cluster.apply(Command::Join(Join { after_eviction: true, ..join(2) }));
+    cluster.change(1, AnchorChange::Drain);
+    cluster.advance(true);
+    cluster.run(2 * TICK, &[2, 0, 1]);
+    cluster.change(1, AnchorChange::Resume);
+    cluster.change(0, AnchorChange::Forget);
+    cluster.send(0, |heartbeat| heartbeat.intent = Intent::HandOver);
+    cluster.send(0, |heartbeat| heartbeat.intent = Intent::Leave);
+    cluster.run(2 * SECOND, &[2, 1]);
+    cluster.change(0, AnchorChange::Forget);
+
+    let (stream, epoch) = (StreamId(22), cluster.running(22).epoch);
+    let Command::Decide(mut round) = cluster.plan(TICK) else { unreachable!() };
+    round.decisions.push(Decision::Abort { stream, epoch });
+    cluster.apply(Command::Decide(round));
+
+    // The same again, so that every entry also arrives late.
+    let log = cluster.log.unwrap();
+    let late = log.iter().cloned().flat_map(|command| match command {
+        Command::Decide(round) if round.decisions.is_empty() => vec![],
+        Command::Decide(round) => {
+            let current = crate::decision::Decisions { term: cluster.term, ..round.clone() };
+            vec![Command::Decide(round), Command::Decide(current)]
+        }
+        other => vec![other],
+    });
+    log.iter().cloned().chain(late).collect()
+}

@@ -1,0 +1,88 @@
+//! Which anchor a new stream goes to.
+
+use super::*;
+
+/// A system prompt of 1,024 tokens, and then text of the stream's own.
+fn with_prefix(stream: u128, caller: u64, prefix: u32) -> StreamRequest {
+    let prompt = [vec![Token(1_000_000 + prefix); 1024], vec![Token(stream as u32); 300]].concat();
+    request_with(&Opening { caller: CallerId(caller), ..opening(stream) }, prompt)
+}
+
+/// Thirty streams, whose prefill is long past.
+fn steady() -> Cluster {
+    let mut cluster = Cluster::measured();
+    cluster.open_many(0, 0..30);
+    settle(&mut cluster);
+    cluster
+}
+
+fn settle(cluster: &mut Cluster) {
+    cluster.advance(false);
+    cluster.run(6 * SECOND, &[0, 1, 2]);
+}
+
+fn expected_prefill(cluster: &Cluster, stream: u128) -> u64 {
+    cluster.running(stream).wait.unwrap().prefill_tokens
+}
+
+#[test]
+fn an_anchor_with_long_contexts_gets_fewer_streams() {
+    let mut cluster = Cluster::measured();
+    cluster.submit(request_with(&opening(999), vec![Token(0); 8000])).unwrap();
+    settle(&mut cluster);
+    for stream in 0..18 {
+        cluster.submit(request_with(&opening(stream), vec![Token(1)])).unwrap();
+    }
+    assert_eq!(cluster.loads(), [1, 9, 9]);
+}
+
+#[test]
+fn a_request_goes_where_its_prefix_is_cached_until_that_anchor_is_clearly_busier() {
+    let mut cluster = steady();
+    let home = cluster.submit(with_prefix(100, 1, 0)).unwrap().owner;
+    settle(&mut cluster);
+    cluster.finish(100);
+    let mut at_home = 0;
+    while cluster.submit(with_prefix(101 + at_home, 1, 0)).unwrap().owner == home {
+        assert_eq!(expected_prefill(&cluster, 101 + at_home), 300);
+        cluster.advance(false);
+        cluster.run(SECOND, &[0, 1, 2]);
+        at_home += 1;
+    }
+    assert!((5..12).contains(&at_home), "{at_home}");
+    assert_eq!(cluster.running(101 + at_home).cached_at, Some(home));
+}
+
+#[test]
+fn a_prefix_draws_no_request_from_another_scope() {
+    let mut cluster = steady();
+    let home = cluster.submit(with_prefix(100, 1, 0)).unwrap().owner;
+    settle(&mut cluster);
+    assert_ne!(cluster.submit(with_prefix(101, 2, 0)).unwrap().owner, home);
+    assert_eq!((expected_prefill(&cluster, 101), cluster.running(101).cached_at), (1324, None));
+}
+
+#[test]
+fn a_later_turn_finds_the_last_reply_cached_as_well() {
+    let mut cluster = steady();
+    let home = cluster.open(&opening(100)).unwrap().owner;
+    cluster.append(ending(Finish::Stop, append(100, 0, 0..320)));
+    settle(&mut cluster);
+    cluster.open_many(0, 200..201);
+    settle(&mut cluster);
+    let history = [vec![Token(100); PROMPT_TOKENS], (0..330).map(Token).collect()].concat();
+    assert_eq!(cluster.submit(request_with(&opening(101), history)).unwrap().owner, home);
+    assert_eq!(expected_prefill(&cluster, 101), 10);
+}
+
+#[test]
+fn streams_that_share_a_prefix_reserve_less_and_one_anchors_loss_still_fits() {
+    let mut cluster = Cluster::new();
+    let shared = (0..500).map(|n| with_prefix(n, n as u64 % 20, n as u32 % 20));
+    assert_eq!(cluster.submit_all(shared), 500, "apart, they would need 852,000 tokens");
+    cluster.crash(2);
+    cluster.decide(TICK);
+    assert_eq!(cluster.loads()[2], 0);
+    (0..500).for_each(|stream| cluster.finish(stream));
+    assert_eq!(cluster.usage().reserved_tokens, 0);
+}
