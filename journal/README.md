@@ -74,3 +74,9 @@ Entries written for 0.1 keep its vocabulary. The code and the other documents us
 | `Lost` (of a peer's connection), `Dialler` | `Disconnect`, `Dialer` |
 | `Terms` (of a key) | `KeyLimits` |
 | `Slot` | a block table (`TableId`) of `BlockId`s |
+| `Duties`, `Duty` | `OwnershipChanges`, `OwnershipChange` |
+| heir, `bequeath` | new owner, migrate |
+| `Application`, `Opening`, `Errand`, ticket | `StreamRequest`, `OpenStream`, `StreamAction`, request id |
+| `Seats` (ledger), tenure, beat, `Room` | `AnchorTable`, session, heartbeat, KV reservations |
+| `Order`, `Objection`, the roll | `AdminRequest`, `AdminError`, the list of anchors |
+| `Desk`, `Intake`, `Lane` | `GatewayService`, `RequestTokenizer`, `FairQueue` |

@@ -18,7 +18,7 @@ use std::time::Duration;
 use stand_in::{Target, Weights};
 use model::{Chat, Model, Unservable};
 use protocol::Position;
-use protocol::serving::{End, Errand, FromGateway, Opened, Refusal, ToGateway};
+use protocol::serving::{End, StreamAction, FromGateway, Opened, Refusal, ToGateway};
 use secrets::{Grant, Kind, KeyLimits};
 use tokio::io::{AsyncWriteExt, copy, sink, split};
 use tokio::time::timeout;
@@ -77,7 +77,7 @@ async fn play_anchors(rig: &mut Rig) {
     let (mut reply, mut end, mut latest) = (Vec::new(), FINISHED, Err(Refusal::Erased));
     loop {
         match rig.hear().await {
-            (anchor, FromGateway::Open { ticket, opening }) => {
+            (anchor, FromGateway::Open { request_id, opening }) => {
                 if !opening.resuming {
                     latest = answer(&opening.chat).map(|pieces| {
                         (reply, end) = (pieces, FINISHED);
@@ -88,17 +88,17 @@ async fn play_anchors(rig: &mut Rig) {
                         }
                     });
                 }
-                rig.say(anchor, ToGateway::Answer { ticket, outcome: latest.clone() });
+                rig.say(anchor, ToGateway::Answer { request_id, outcome: latest.clone() });
             }
-            (anchor, FromGateway::Errand { ticket, errand, .. }) => {
-                match (errand, &mut latest) {
-                    (Errand::Erase, _) => latest = Err(Refusal::Erased),
-                    (Errand::Cancel, Ok(opened)) => {
+            (anchor, FromGateway::Act { request_id, action, .. }) => {
+                match (action, &mut latest) {
+                    (StreamAction::Erase, _) => latest = Err(Refusal::Erased),
+                    (StreamAction::Cancel, Ok(opened)) => {
                         (opened.ended, end) = (true, Some(End::Cancelled))
                     }
                     _ => {}
                 }
-                rig.say(anchor, ToGateway::Answer { ticket, outcome: latest.clone() });
+                rig.say(anchor, ToGateway::Answer { request_id, outcome: latest.clone() });
             }
             (anchor, FromGateway::Follow { stream, .. }) => {
                 latest.iter_mut().for_each(|opened| opened.ended = true);

@@ -1,7 +1,7 @@
-//! The anchor's door for gateways: it opens streams and delivers what has been committed.
+//! Serves gateways: opens their streams, and delivers what has been committed.
 
-mod intake;
-mod lane;
+mod fair_queue;
+mod request_tokenizer;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,25 +11,25 @@ use link::{Link, Sender};
 use model::Tokenizer;
 use protocol::AnchorId;
 use protocol::report::Report;
-use protocol::serving::{Delivery, FromGateway, Opening, Piece, Refusal, Status, ToGateway};
+use protocol::serving::{Delivery, FromGateway, OpenStream, Piece, Refusal, Status, ToGateway};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-pub use self::intake::{Intake, Tokenizing};
+pub use self::request_tokenizer::{RequestTokenizer, Tokenizing};
 use crate::passes::StatusClient;
 
-/// A gateway that reads nothing for this long is hung up on, and can follow its streams afresh.
+/// A gateway that reads nothing for this long is disconnected, and can follow its streams afresh.
 const SEND_TIMEOUT: Duration = Duration::from_secs(2);
 /// The most requests of one gateway that may await their answers.
-const MAX_OPENINGS: usize = 2048;
+const MAX_UNANSWERED: usize = 2048;
 /// Far more than can run at once.
 const MAX_FOLLOWS: usize = 65_536;
-/// A full queue of questions says nothing of room, and may hold the resume of an accepted stream.
+/// A full queue of requests says nothing of room, and may hold the resume of an accepted stream.
 /// So it is not answered with `Full`, which would be final: the gateway asks another anchor.
 const BUSY: Refusal = Refusal::Unavailable;
 
 /// What all of an anchor's gateways share.
-pub struct Desk {
+pub struct GatewayService {
     /// This anchor.
     pub anchor: AnchorId,
     /// The name of the model that it serves.
@@ -37,49 +37,49 @@ pub struct Desk {
     /// Its replica of the ledger.
     pub ledger: Ledger,
     /// Turns chats into tokens.
-    pub intake: Intake,
+    pub tokenizer: RequestTokenizer,
     /// Asks the pass loop what it is doing.
     pub status_client: StatusClient,
 }
 
 /// Why a gateway's link ended.
 #[derive(Debug, thiserror::Error)]
-enum Parting {
+enum CloseReason {
     #[error(transparent)]
     Link(#[from] link::Error),
     #[error("it stopped reading")]
-    Stuck,
+    NotReading,
     #[error("it follows too many streams")]
     TooManyFollows,
 }
 
 /// Serves one gateway until its link ends.
-pub async fn serve(desk: Arc<Desk>, link: Link) {
+pub async fn serve(service: Arc<GatewayService>, link: Link) {
     let (sender, receiver) = link.split();
-    let follower = desk.ledger.follower();
-    let conversation =
-        Conversation { desk, sender, follower, answers: JoinSet::new(), reports: JoinSet::new() };
-    let Err(reason) = conversation.run(receiver).await;
+    let follower = service.ledger.follower();
+    let connection =
+        Connection { service, sender, follower, answers: JoinSet::new(), reports: JoinSet::new() };
+    let Err(reason) = connection.run(receiver).await;
     tracing::info!(%reason, "a gateway's link ended");
 }
 
 /// Nothing is queued for a gateway. While it is slow its cursors stand still, and no one else waits.
-struct Conversation {
-    desk: Arc<Desk>,
+struct Connection {
+    service: Arc<GatewayService>,
     sender: Sender<ToGateway>,
     follower: Follower,
     answers: JoinSet<ToGateway>,
     reports: JoinSet<Option<ToGateway>>,
 }
 
-impl Conversation {
+impl Connection {
     async fn run(
         mut self,
         mut receiver: link::Receiver<FromGateway>,
-    ) -> Result<std::convert::Infallible, Parting> {
-        let mut serving = self.desk.ledger.serving();
+    ) -> Result<std::convert::Infallible, CloseReason> {
+        let mut serving = self.service.ledger.serving();
         serving.mark_changed();
-        let mut listings = self.desk.ledger.listings();
+        let mut listings = self.service.ledger.listings();
         listings.mark_changed();
         let mut is_serving = false;
         loop {
@@ -109,39 +109,40 @@ impl Conversation {
         }
     }
 
-    async fn on_message(&mut self, message: FromGateway) -> Result<(), Parting> {
+    async fn on_message(&mut self, message: FromGateway) -> Result<(), CloseReason> {
         match message {
-            FromGateway::Open { ticket, .. } | FromGateway::Errand { ticket, .. }
-                if self.answers.len() >= MAX_OPENINGS =>
+            FromGateway::Open { request_id, .. } | FromGateway::Act { request_id, .. }
+                if self.answers.len() >= MAX_UNANSWERED =>
             {
-                self.send(ToGateway::Answer { ticket, outcome: Err(BUSY) }).await?;
+                self.send(ToGateway::Answer { request_id, outcome: Err(BUSY) }).await?;
             }
-            FromGateway::Open { ticket, opening } => {
-                self.answers.spawn(answer(self.desk.clone(), ticket, opening));
+            FromGateway::Open { request_id, opening } => {
+                self.answers.spawn(answer(self.service.clone(), request_id, opening));
             }
-            FromGateway::Errand { ticket, stream, errand } => {
-                let ledger = self.desk.ledger.clone();
+            FromGateway::Act { request_id, stream, action } => {
+                let ledger = self.service.ledger.clone();
                 self.answers.spawn(async move {
-                    ToGateway::Answer { ticket, outcome: ledger.errand(stream, errand).await }
+                    ToGateway::Answer { request_id, outcome: ledger.act(stream, action).await }
                 });
             }
             FromGateway::Follow { .. } if self.follower.following() >= MAX_FOLLOWS => {
-                return Err(Parting::TooManyFollows);
+                return Err(CloseReason::TooManyFollows);
             }
             FromGateway::Follow { stream, from } => self.follower.follow(stream, from),
-            FromGateway::Survey { ticket, named } => {
-                self.reports.spawn(report(self.desk.clone(), ticket, named));
+            FromGateway::GetReport { request_id, named } => {
+                self.reports.spawn(report(self.service.clone(), request_id, named));
             }
             FromGateway::Unfollow(stream) => self.follower.unfollow(stream),
-            FromGateway::Cancel(stream) => self.desk.ledger.cancel(stream),
+            FromGateway::Cancel(stream) => self.service.ledger.cancel(stream),
         }
         Ok(())
     }
 
-    async fn deliver(&mut self, updates: Updates) -> Result<(), Parting> {
+    async fn deliver(&mut self, updates: Updates) -> Result<(), CloseReason> {
         if !updates.committed.is_empty() {
-            let tokenizer = self.desk.intake.tokenizer();
-            let deliveries = updates.committed.iter().map(|committed| spell(committed, tokenizer));
+            let tokenizer = self.service.tokenizer.vocabulary();
+            let deliveries =
+                updates.committed.iter().map(|committed| to_delivery(committed, tokenizer));
             self.send(ToGateway::Deliveries(deliveries.collect())).await?;
         }
         for stream in updates.gone {
@@ -150,34 +151,34 @@ impl Conversation {
         Ok(())
     }
 
-    async fn send_status(&mut self, serving: bool) -> Result<(), Parting> {
-        let (anchor, model) = (self.desk.anchor, self.desk.model_name.clone());
+    async fn send_status(&mut self, serving: bool) -> Result<(), CloseReason> {
+        let (anchor, model) = (self.service.anchor, self.service.model_name.clone());
         self.send(ToGateway::Status(Status { anchor, model, serving })).await
     }
 
-    async fn send(&mut self, message: ToGateway) -> Result<(), Parting> {
+    async fn send(&mut self, message: ToGateway) -> Result<(), CloseReason> {
         let sent = timeout(SEND_TIMEOUT, self.sender.send(&message)).await;
-        Ok(sent.map_err(|_| Parting::Stuck)??)
+        Ok(sent.map_err(|_| CloseReason::NotReading)??)
     }
 }
 
-async fn answer(desk: Arc<Desk>, ticket: u64, opening: Opening) -> ToGateway {
-    let outcome = match desk.intake.prepare(opening).await {
-        Ok(request) => desk.ledger.open(request).await,
+async fn answer(service: Arc<GatewayService>, request_id: u64, opening: OpenStream) -> ToGateway {
+    let outcome = match service.tokenizer.prepare(opening).await {
+        Ok(request) => service.ledger.open(request).await,
         Err(refusal) => Err(refusal),
     };
-    ToGateway::Answer { ticket, outcome }
+    ToGateway::Answer { request_id, outcome }
 }
 
-async fn report(desk: Arc<Desk>, ticket: u64, named: String) -> Option<ToGateway> {
-    let work = desk.status_client.survey(named).await?;
-    let serving = *desk.ledger.serving().borrow();
-    let report = Report { anchor: desk.anchor, serving, ledger: desk.ledger.report(), work };
-    Some(ToGateway::Report { ticket, report: Box::new(report) })
+async fn report(service: Arc<GatewayService>, request_id: u64, named: String) -> Option<ToGateway> {
+    let work = service.status_client.survey(named).await?;
+    let serving = *service.ledger.serving().borrow();
+    let report = Report { anchor: service.anchor, serving, ledger: service.ledger.report(), work };
+    Some(ToGateway::Report { request_id, report: Box::new(report) })
 }
 
 /// The only place where a [`Delivery`] is made.
-fn spell(committed: &Committed, tokenizer: &dyn Tokenizer) -> Delivery {
+fn to_delivery(committed: &Committed, tokenizer: &dyn Tokenizer) -> Delivery {
     let piece = |&token| Piece { token, bytes: tokenizer.bytes(token).to_vec() };
     Delivery {
         stream: committed.stream(),

@@ -25,7 +25,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use self::gateways::{Desk, Intake, Tokenizing};
+use self::gateways::{GatewayService, RequestTokenizer, Tokenizing};
 pub use self::passes::Pacing;
 use self::passes::{PassSettings, StatusClient};
 use self::peers::JoinRules;
@@ -33,7 +33,7 @@ use self::peers::JoinRules;
 /// Room for every peer's drafts during a long pass.
 const PEER_EVENTS: usize = 4096;
 /// Lets gateways hear that this anchor has stopped serving, and get its last answers.
-const FAREWELL: Duration = Duration::from_millis(100);
+const SHUTDOWN_DELAY: Duration = Duration::from_millis(100);
 
 /// What an anchor is told when it starts.
 #[derive(Clone)]
@@ -123,16 +123,23 @@ impl Anchor {
             Pacing::Simulated => Tokenizing::Inline,
             Pacing::Spin | Pacing::Sleep => Tokenizing::OnThreads,
         };
-        let intake = Intake::new(model.tokenizer(), model.context_tokens(), tokenizing);
+        let tokenizer =
+            RequestTokenizer::new(model.tokenizer(), model.context_tokens(), tokenizing);
         let (status_client, books) = StatusClient::new();
-        let desk = Desk { anchor: id, model_name, ledger: ledger.clone(), intake, status_client };
+        let service = GatewayService {
+            anchor: id,
+            model_name,
+            ledger: ledger.clone(),
+            tokenizer,
+            status_client,
+        };
         let door =
             JoinRules { tls, keyring, vocabulary: model.tokenizer().fingerprint(), max_peers };
         let pass_settings = PassSettings { id, fingerprint, cost, pacing, policy, scripts };
         let (events, peer_events) = mpsc::channel(PEER_EVENTS);
 
         let mut parts = JoinSet::new();
-        parts.spawn(take_links(incoming, Arc::new(desk)));
+        parts.spawn(take_links(incoming, Arc::new(service)));
         parts.spawn(peers::serve(peer_listener, door, events, registry).map(|()| Error::Broken));
         parts.spawn(passes::start(
             pass_settings,
@@ -168,7 +175,7 @@ impl Anchor {
             _ = stop => {}
         }
         self.ledger.leave().await;
-        sleep(FAREWELL).await;
+        sleep(SHUTDOWN_DELAY).await;
         Ok(())
     }
 }
@@ -194,16 +201,18 @@ async fn listen(
     network.listen(&address).await.map_err(|reason| Error::Listen { flag, address, reason })
 }
 
-async fn take_links(mut incoming: Incoming, desk: Arc<Desk>) -> Error {
-    let mut visitors = JoinSet::new();
+async fn take_links(mut incoming: Incoming, service: Arc<GatewayService>) -> Error {
+    let mut connections = JoinSet::new();
     loop {
         match incoming.next().await {
-            (Purpose::Replication, link) => desk.ledger.accept(link),
+            (Purpose::Replication, link) => service.ledger.accept(link),
             (Purpose::Operator, link) => {
-                drop(visitors.spawn(operators::serve(desk.ledger.clone(), link)))
+                drop(connections.spawn(operators::serve(service.ledger.clone(), link)))
             }
-            (Purpose::Gateway, link) => drop(visitors.spawn(gateways::serve(desk.clone(), link))),
+            (Purpose::Gateway, link) => {
+                drop(connections.spawn(gateways::serve(service.clone(), link)))
+            }
         }
-        while visitors.try_join_next().is_some() {}
+        while connections.try_join_next().is_some() {}
     }
 }

@@ -197,7 +197,7 @@ impl Anchor {
     /// Says what this anchor's peers are worth, and sends a few to any anchor that is much poorer.
     fn share_peers(&mut self) {
         let (own, serving) = (self.engine.supply(), *self.ledger.serving().borrow());
-        if self.balancer.review(self.ledger.roster(), own, serving, now()) {
+        if self.balancer.review(self.ledger.members(), own, serving, now()) {
             let peers: Vec<PeerId> = self.outboxes.keys().copied().collect();
             peers.into_iter().for_each(|peer| self.hang_up(peer));
         }

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use link::Links;
 use model::Chat;
-use protocol::serving::{Errand, FromGateway, Opened, Opening, Refusal};
+use protocol::serving::{FromGateway, OpenStream, Opened, Refusal, StreamAction};
 use protocol::{Address, CallerId, Position, Privacy, StreamId};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -31,7 +31,7 @@ use crate::metrics::Metrics;
 
 /// How long a new request waits for a quorum: several elections' worth.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(4);
-/// How often gaps are repaired and unawaited tickets forgotten.
+/// How often gaps are repaired and unawaited requests forgotten.
 const SWEEP_EVERY: Duration = Duration::from_millis(100);
 
 /// A caller's request for a stream, whichever API it came through.
@@ -151,8 +151,8 @@ impl Upstream {
         let StreamOptions { stream, repeatable, background, unstored, label, seen } = options;
         let resuming = seen > Position(0) || !may_start;
         let opening =
-            Opening { stream, caller, at_once, chat, privacy, resuming, background, label };
-        let request = |ticket| FromGateway::Open { ticket, opening: opening.clone() };
+            OpenStream { stream, caller, at_once, chat, privacy, resuming, background, label };
+        let request = |request_id| FromGateway::Open { request_id, opening: opening.clone() };
         let opened = retry::ask(&self, request, self.round_robin()).await;
         if !repeatable && opened == Err(Refusal::Unavailable) {
             // It may have been opened all the same.
@@ -171,7 +171,7 @@ impl Upstream {
         Ok(reply)
     }
 
-    /// Reads from its start a stream that an errand has found. Leaving does not cancel it.
+    /// Reads from its start a stream that an action has found. Leaving does not cancel it.
     pub(crate) fn reread(
         self: &Arc<Self>,
         stream: StreamId,
@@ -184,15 +184,19 @@ impl Upstream {
 
     /// Ends a stream and has the ledger forget it, whether or not it was ever opened.
     pub(crate) async fn erase(&self, stream: StreamId) -> Result<(), Refusal> {
-        match self.errand(stream, Errand::Erase).await {
+        match self.act(stream, StreamAction::Erase).await {
             Ok(_) | Err(Refusal::Erased) => Ok(()),
             Err(refusal) => Err(refusal),
         }
     }
 
-    /// Runs an errand, and says what the ledger then holds of the stream.
-    pub(crate) async fn errand(&self, stream: StreamId, errand: Errand) -> Result<Opened, Refusal> {
-        let request = |ticket| FromGateway::Errand { ticket, stream, errand };
+    /// Acts on a stream, and says what the ledger then holds of the stream.
+    pub(crate) async fn act(
+        &self,
+        stream: StreamId,
+        action: StreamAction,
+    ) -> Result<Opened, Refusal> {
+        let request = |request_id| FromGateway::Act { request_id, stream, action };
         retry::ask(self, request, self.round_robin()).await
     }
 

@@ -4,8 +4,8 @@
 //! harmless then.
 
 use model::{Finish, Token};
-use protocol::operating::Objection;
-use protocol::serving::{DraftCounts, Errand, Opened, Refusal};
+use protocol::operating::AdminError;
+use protocol::serving::{DraftCounts, Opened, Refusal, StreamAction};
 use protocol::{Address, AnchorId, Epoch, LoadReport, Position, StreamId};
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +19,7 @@ pub(crate) enum Command {
     /// Finds a stream, or queues it for the leader to admit or refuse.
     Submit(Submission),
     Decide(Decisions),
-    Act(StreamId, Errand),
+    Act(StreamId, StreamAction),
     ChangeAnchor(AnchorId, AnchorChange),
 }
 
@@ -33,7 +33,7 @@ pub(crate) enum Outcome {
     /// The submission awaits the leader's decision.
     Pending,
     Answer(Result<Opened, Refusal>),
-    AnchorChanged(Result<(), Objection>),
+    AnchorChanged(Result<(), AdminError>),
 }
 
 /// An operator's change to an anchor.

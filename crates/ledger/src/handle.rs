@@ -108,7 +108,7 @@ impl Ledger {
     }
 
     /// Every anchor that has joined and has not been removed, by id.
-    pub fn roster(&self) -> Vec<Member> {
+    pub fn members(&self) -> Vec<Member> {
         self.local.state().anchors().members().cloned().collect()
     }
 

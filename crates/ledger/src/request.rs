@@ -4,7 +4,7 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use model::{Request, Role};
-use protocol::serving::Opening;
+use protocol::serving::OpenStream;
 use protocol::{AccountId, CacheScope, ChatId, Privacy, StreamId};
 use serde::{Deserialize, Serialize};
 
@@ -29,10 +29,11 @@ pub struct StreamRequest {
 }
 
 impl StreamRequest {
-    /// `generation` is the opening's chat, prepared with the stream's [`fallback_seed`].
-    pub fn new(opening: &Opening, generation: Request) -> Self {
-        let Opening { stream, caller, ref chat, privacy, resuming, background, ref label, .. } =
-            *opening;
+    /// `generation` is the request's chat, prepared with the stream's [`fallback_seed`].
+    pub fn new(opening: &OpenStream, generation: Request) -> Self {
+        let OpenStream {
+            stream, caller, ref chat, privacy, resuming, background, ref label, ..
+        } = *opening;
         let first_question = chat.messages.iter().position(|message| message.role == Role::User);
         let first_turn = &chat.messages[..first_question.map_or(0, |at| at + 1)];
         let scope = u128::from_le_bytes(digest("draftmesh cache scope", &caller));

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use model::Token;
-use protocol::serving::{End, Errand, Opened, Refusal};
+use protocol::serving::{End, Opened, Refusal, StreamAction};
 use protocol::{AnchorId, ChatId, Privacy, StreamId};
 use serde::{Deserialize, Serialize};
 
@@ -197,11 +197,11 @@ impl State {
         Some(self.pending.remove(index))
     }
 
-    fn act(&mut self, stream: StreamId, action: Errand) -> Result<Opened, Refusal> {
+    fn act(&mut self, stream: StreamId, action: StreamAction) -> Result<Opened, Refusal> {
         match action {
-            Errand::Find => {}
-            Errand::Cancel => self.end(stream, End::Cancelled),
-            Errand::Erase => {
+            StreamAction::Find => {}
+            StreamAction::Cancel => self.end(stream, End::Cancelled),
+            StreamAction::Erase => {
                 self.end(stream, End::Cancelled);
                 self.ended.remove(stream);
                 self.tombstones.insert(stream, (), self.now);

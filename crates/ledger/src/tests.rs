@@ -16,7 +16,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use model::{Chat, Finish, Message, Request, Role, Token};
-use protocol::serving::{DraftCounts, End, Errand, Opened, Opening, Refusal};
+use protocol::serving::{DraftCounts, End, OpenStream, Opened, Refusal, StreamAction};
 use protocol::{AccountId, AnchorId, CallerId, Epoch, LoadReport, Position, Privacy, StreamId};
 
 use crate::command::{AnchorChange, Command, Heartbeat, Intent, Join, Load, Outcome, Submission};
@@ -145,13 +145,13 @@ impl Cluster {
         self.state.refusal(stream).cloned().map_or_else(|| self.state.describe(stream), Err)
     }
 
-    fn open(&mut self, opening: &Opening) -> Result<Opened, Refusal> {
+    fn open(&mut self, opening: &OpenStream) -> Result<Opened, Refusal> {
         self.submit(request(opening))
     }
 
     /// Opens streams for one caller, and counts those that were admitted.
     fn open_many(&mut self, caller: u64, streams: Range<u128>) -> usize {
-        let opening = |stream| Opening { caller: CallerId(caller), ..opening(stream) };
+        let opening = |stream| OpenStream { caller: CallerId(caller), ..opening(stream) };
         self.submit_all(streams.map(|stream| request(&opening(stream))))
     }
 
@@ -163,7 +163,7 @@ impl Cluster {
         self.state.running().len() - before
     }
 
-    fn act(&mut self, stream: u128, action: Errand) -> Result<Opened, Refusal> {
+    fn act(&mut self, stream: u128, action: StreamAction) -> Result<Opened, Refusal> {
         match self.apply(Command::Act(StreamId(stream), action)) {
             Outcome::Answer(answer) => answer,
             other => panic!("{other:?}"),
@@ -242,11 +242,11 @@ fn submit(request: StreamRequest) -> Command {
 }
 
 /// Its prompt is like no other stream's.
-fn request(opening: &Opening) -> StreamRequest {
+fn request(opening: &OpenStream) -> StreamRequest {
     request_with(opening, vec![Token(opening.stream.0 as u32); PROMPT_TOKENS])
 }
 
-fn request_with(opening: &Opening, prompt: Vec<Token>) -> StreamRequest {
+fn request_with(opening: &OpenStream, prompt: Vec<Token>) -> StreamRequest {
     static TEMPLATE: std::sync::LazyLock<Request> = std::sync::LazyLock::new(|| {
         let tokenizer = stand_in::Weights::built_in().tokenizer();
         self::opening(0).chat.prepare(&*tokenizer, 1024, 0).unwrap()
@@ -256,12 +256,12 @@ fn request_with(opening: &Opening, prompt: Vec<Token>) -> StreamRequest {
     StreamRequest::new(opening, Request { prompt, seed, max_tokens, ..TEMPLATE.clone() })
 }
 
-fn opening(stream: u128) -> Opening {
+fn opening(stream: u128) -> OpenStream {
     let chat = Chat {
         temperature: 0.7,
         ..Chat::new(vec![Message { role: Role::User, content: format!("question {stream}") }])
     };
-    Opening {
+    OpenStream {
         stream: StreamId(stream),
         caller: CallerId(0),
         at_once: None,
@@ -274,8 +274,8 @@ fn opening(stream: u128) -> Opening {
 }
 
 /// The next turn of the chat that `first` began.
-fn next_turn(first: u128, stream: u128) -> Opening {
-    let mut next = Opening { stream: StreamId(stream), ..opening(first) };
+fn next_turn(first: u128, stream: u128) -> OpenStream {
+    let mut next = OpenStream { stream: StreamId(stream), ..opening(first) };
     let message = |role| Message { role, content: "more".into() };
     next.chat.messages.extend([message(Role::Assistant), message(Role::User)]);
     next

@@ -4,22 +4,22 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Address, AnchorId};
 
-/// Each can be repeated without harm, and is answered with the roll as it then stands.
+/// Each can be repeated without harm, and is answered with the list of anchors as it then stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Order {
+pub enum AdminRequest {
     /// Change nothing.
     List,
     /// Give this anchor no more streams or peers, and move those it has.
     Drain(AnchorId),
     /// Undo a `Drain`.
     Resume(AnchorId),
-    /// Take the next step towards a cluster without this anchor. Repeat until it is off the roll.
+    /// Take the next step towards a cluster without this anchor. Repeat until it is not listed.
     Remove(AnchorId),
 }
 
-/// One line of the roll.
+/// One anchor in that list.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Enrolled {
+pub struct AnchorInfo {
     /// Which anchor.
     pub id: AnchorId,
     /// Where gateways and other anchors reach it.
@@ -36,19 +36,19 @@ pub struct Enrolled {
     pub streams: u32,
 }
 
-/// Why an order was not carried out.
+/// Why a request was not carried out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum Objection {
+pub enum AdminError {
     /// There is no such anchor.
     #[error("{0} is not in the cluster; `draftmesh anchors list` shows those that are")]
     Unknown(AnchorId),
     /// No other anchor could run the streams.
     #[error("no other anchor is taking streams; start or resume one first")]
-    LastAtWork,
+    LastAvailable,
     /// One anchor would be left, with no standby.
     #[error("a cluster needs at least two anchors; join another first")]
     TooFew,
-    /// The order may or may not have been carried out.
+    /// The request may or may not have been carried out.
     #[error("the ledger has no quorum")]
     Unavailable,
 }

@@ -19,9 +19,9 @@ pub enum FromGateway {
     /// Start a stream, or find it if it has been started. Answered by [`ToGateway::Answer`].
     Open {
         /// Comes back with the answer.
-        ticket: u64,
+        request_id: u64,
         /// What to start.
-        opening: Opening,
+        opening: OpenStream,
     },
     /// Send a stream's committed tokens, now and as they come. Replaces an earlier `Follow`.
     Follow {
@@ -38,18 +38,18 @@ pub enum FromGateway {
     /// ledger holds once that is committed: [`Refusal::Erased`] if it holds nothing.
     ///
     /// No caller is named, since a gateway derives the stream's id from the caller who asks.
-    Errand {
+    Act {
         /// Comes back with the answer.
-        ticket: u64,
+        request_id: u64,
         /// The stream.
         stream: StreamId,
         /// What to do.
-        errand: Errand,
+        action: StreamAction,
     },
-    /// Say how you are doing. Answered by [`ToGateway::Report`], unless too many are asking.
-    Survey {
+    /// Asks for a status report. Answered by [`ToGateway::Report`], unless too many are asking.
+    GetReport {
         /// Comes back with the report.
-        ticket: u64,
+        request_id: u64,
         /// List only the peers whose names hold this.
         named: String,
     },
@@ -57,7 +57,7 @@ pub enum FromGateway {
 
 /// What a caller can have done about a stream that it opened earlier.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Errand {
+pub enum StreamAction {
     /// Change nothing.
     Find,
     /// End it if it is running, and keep its tokens.
@@ -68,7 +68,7 @@ pub enum Errand {
 
 /// A caller's request for a stream.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Opening {
+pub struct OpenStream {
     /// Derived from the caller and its idempotency key if it gave one; otherwise random.
     pub stream: StreamId,
     /// Who asks.
@@ -92,21 +92,21 @@ pub struct Opening {
 pub enum ToGateway {
     /// The first message, and again whenever it changes.
     Status(Status),
-    /// The answer to an `Open` or an `Errand`.
+    /// The answer to an `Open` or an `Act`.
     Answer {
-        /// As in the question.
-        ticket: u64,
+        /// As in the request.
+        request_id: u64,
         /// What the ledger said.
         outcome: Result<Opened, Refusal>,
     },
-    /// News of followed streams.
+    /// New tokens and ends of followed streams.
     Deliveries(Vec<Delivery>),
     /// A followed stream is not in the ledger: it has been erased.
     Gone(StreamId),
-    /// The answer to a `Survey`.
+    /// The answer to a `GetReport`.
     Report {
-        /// As in the `Survey`.
-        ticket: u64,
+        /// As in the `GetReport`.
+        request_id: u64,
         /// For the operator.
         report: Box<Report>,
     },
@@ -140,7 +140,7 @@ pub struct Opened {
     pub committed: Position,
     /// No more will be.
     pub ended: bool,
-    /// As in the [`Opening`].
+    /// As in the [`OpenStream`].
     pub label: Vec<u8>,
 }
 
@@ -170,7 +170,7 @@ pub enum Refusal {
     /// The caller has as many streams running as it may.
     #[error("this key may have {at_once} streams running at once; wait for one, or cancel it")]
     OverQuota {
-        /// As in the [`Opening`].
+        /// As in the [`OpenStream`].
         at_once: NonZeroU32,
     },
     /// This anchor could not reach a quorum. The stream may or may not have been opened.
@@ -216,11 +216,11 @@ pub enum End {
 pub struct DraftCounts {
     /// Passes that gave it tokens.
     pub passes: u32,
-    /// Guesses that entered a pass.
+    /// Draft tokens that entered a pass.
     pub drafted: u32,
-    /// Those of them that were right.
+    /// Those of them that were accepted.
     pub accepted: u32,
-    /// How many passes accepted no guess, one, two and so on.
+    /// How many passes accepted no draft token, one, two and so on.
     pub passes_by_accepted: [u32; LONGEST_RUN],
 }
 
@@ -228,7 +228,7 @@ pub struct DraftCounts {
 const LONGEST_RUN: usize = 32;
 
 impl DraftCounts {
-    /// Counts a pass that weighed `drafted` guesses and gave the stream `tokens`.
+    /// Counts a pass that verified `drafted` draft tokens and gave the stream `tokens`.
     pub fn count_pass(&mut self, drafted: usize, tokens: &[Token]) {
         self.drafted += drafted as u32;
         for run in tokens.chunks(LONGEST_RUN) {

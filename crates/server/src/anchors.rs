@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use link::{Links, Purpose, Tcp};
-use protocol::operating::{Enrolled, Objection, Order};
+use protocol::operating::{AdminError, AdminRequest, AnchorInfo};
 use protocol::{Address, AnchorId};
 use secrets::{Folder, Role};
 use tokio::time::{Instant, sleep};
@@ -48,10 +48,10 @@ enum Verb {
 pub(crate) async fn run(flags: Flags) -> Result<()> {
     ensure!(!flags.anchors.is_empty(), "give --anchors the address of any anchor");
     let order = match flags.verb {
-        Verb::List => Order::List,
-        Verb::Drain { id } => Order::Drain(AnchorId(id)),
-        Verb::Resume { id } => Order::Resume(AnchorId(id)),
-        Verb::Remove { id } => Order::Remove(AnchorId(id)),
+        Verb::List => AdminRequest::List,
+        Verb::Drain { id } => AdminRequest::Drain(AnchorId(id)),
+        Verb::Resume { id } => AdminRequest::Resume(AnchorId(id)),
+        Verb::Remove { id } => AdminRequest::Remove(AnchorId(id)),
     };
     let identity = Folder::at(&flags.secrets).identity(Role::Anchor);
     let links = Links::new(Arc::new(Tcp), identity.context("cannot use --secrets")?);
@@ -72,11 +72,11 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
     Ok(())
 }
 
-fn is_done(order: Order, roll: &[Enrolled]) -> bool {
+fn is_done(order: AdminRequest, roll: &[AnchorInfo]) -> bool {
     match order {
-        Order::List | Order::Resume(_) => true,
-        Order::Drain(id) => roll.iter().all(|line| line.id != id || line.streams == 0),
-        Order::Remove(id) => roll.iter().all(|line| line.id != id),
+        AdminRequest::List | AdminRequest::Resume(_) => true,
+        AdminRequest::Drain(id) => roll.iter().all(|line| line.id != id || line.streams == 0),
+        AdminRequest::Remove(id) => roll.iter().all(|line| line.id != id),
     }
 }
 
@@ -88,7 +88,7 @@ struct Caller {
 
 impl Caller {
     /// Tries each anchor in turn until one that has a quorum answers.
-    async fn give(&mut self, order: Order) -> Result<Vec<Enrolled>> {
+    async fn give(&mut self, order: AdminRequest) -> Result<Vec<AnchorInfo>> {
         let deadline = Instant::now() + LONGEST_SILENCE;
         loop {
             let trouble = match self.ask(&self.anchors[0], order).await {
@@ -98,7 +98,7 @@ impl Caller {
                     self.anchors.extend(addresses);
                     return Ok(roll);
                 }
-                Ok(Err(objection @ Objection::Unavailable)) => objection.to_string(),
+                Ok(Err(objection @ AdminError::Unavailable)) => objection.to_string(),
                 Ok(Err(objection)) => return Err(objection.into()),
                 Err(error) => error.to_string(),
             };
@@ -113,29 +113,29 @@ impl Caller {
     async fn ask(
         &self,
         anchor: &Address,
-        order: Order,
-    ) -> Result<Result<Vec<Enrolled>, Objection>, link::Error> {
+        order: AdminRequest,
+    ) -> Result<Result<Vec<AnchorInfo>, AdminError>, link::Error> {
         let (mut sender, mut receiver) = self.links.dial(anchor, Purpose::Operator).await?.split();
         sender.send(&order).await?;
         receiver.recv().await
     }
 }
 
-fn print(roll: &[Enrolled]) {
+fn print(roll: &[AnchorInfo]) {
     println!("{:<11} {:<8} {:<9} {:>7}  address", "anchor", "ledger", "state", "streams");
     for line in roll {
         let ledger = match line {
-            Enrolled { leader: true, .. } => "leader",
-            Enrolled { voter: true, .. } => "voter",
+            AnchorInfo { leader: true, .. } => "leader",
+            AnchorInfo { voter: true, .. } => "voter",
             _ => "learner",
         };
         let state = match line {
-            Enrolled { alive: false, .. } => "down",
-            Enrolled { draining: true, streams: 0, .. } => "drained",
-            Enrolled { draining: true, .. } => "draining",
+            AnchorInfo { alive: false, .. } => "down",
+            AnchorInfo { draining: true, streams: 0, .. } => "drained",
+            AnchorInfo { draining: true, .. } => "draining",
             _ => "serving",
         };
-        let Enrolled { id, streams, address, .. } = line;
+        let AnchorInfo { id, streams, address, .. } = line;
         println!("{:<11} {ledger:<8} {state:<9} {streams:>7}  {address}", id.to_string());
     }
 }

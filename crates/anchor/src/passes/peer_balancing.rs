@@ -49,13 +49,13 @@ impl PeerBalancer {
         now: Instant,
     ) -> bool {
         let draining = roster.iter().any(|member| member.id == self.id && member.draining);
-        let at_work = roster.iter().filter(|member| member.is_at_work());
-        self.others = at_work.clone().filter(|member| member.id != self.id).cloned().collect();
+        let available = roster.iter().filter(|member| member.is_available());
+        self.others = available.clone().filter(|member| member.id != self.id).cloned().collect();
         let supplies: Vec<Supply> = self.others.iter().map(supply).collect();
         let needy = own.far_poorer(&supplies);
         self.crowded = !needy.is_empty() || (draining && !self.others.is_empty());
         self.welcome = match needy.is_empty() {
-            true => at_work.map(|member| member.peer_address.clone()).collect(),
+            true => available.map(|member| member.peer_address.clone()).collect(),
             false => needy.iter().map(|&at| self.others[at].peer_address.clone()).collect(),
         };
         let stranded = now - self.useful > STRANDED_AFTER;

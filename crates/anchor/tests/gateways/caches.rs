@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use model::{BlockId, DraftModel, Fingerprint, Logits, Model, Segment, Tokenizer};
 use protocol::StreamId;
-use protocol::serving::{Errand, FromGateway};
+use protocol::serving::{FromGateway, StreamAction};
 use stand_in::{Target, Weights};
 use tokio::time::sleep;
 
@@ -86,9 +86,9 @@ fn an_erased_stream_leaves_the_cache_promptly_whether_or_not_it_had_finished() {
             gateway.follow(stream).await;
             gateway.until(|gateway| gateway.replies[&stream].tokens.len() >= tokens).await;
             assert!(caches.held() > 0);
-            let (stream, errand) = (StreamId(stream), Errand::Erase);
+            let (stream, action) = (StreamId(stream), StreamAction::Erase);
             gateway.send(FromGateway::Unfollow(stream)).await;
-            gateway.send(FromGateway::Errand { ticket: 0, stream, errand }).await;
+            gateway.send(FromGateway::Act { request_id: 0, stream, action }).await;
             gateway.answer().await.unwrap_err();
             sleep(PROMPTLY).await;
             assert_eq!(caches.held(), 0, "after {tokens} tokens");

@@ -10,7 +10,7 @@ use draftmesh_anchor::{Anchor, Pacing, Settings};
 use link::{Identity, Links, Purpose, Receiver, Sender, Simulated};
 use model::{Chat, Cost, Message, Model, Role, Token};
 use prometheus_client::registry::Registry;
-use protocol::serving::{End, FromGateway, Opened, Opening, Refusal, ToGateway};
+use protocol::serving::{End, FromGateway, OpenStream, Opened, Refusal, ToGateway};
 use protocol::{Address, AnchorId, CallerId, Position, Privacy, StreamId};
 use replication::MemoryDisk;
 use stand_in::{Target, Weights};
@@ -136,14 +136,14 @@ fn settings(id: u32, seed: u64) -> Settings {
 }
 
 /// A request whose reply takes longer than [`GRACE`].
-pub(crate) fn opening(stream: u128) -> Opening {
+pub(crate) fn opening(stream: u128) -> OpenStream {
     let chat = Chat {
         temperature: 0.7,
         max_tokens: Some(200),
         ignore_eos: true,
         ..Chat::new(vec![Message { role: Role::User, content: "How do I renew a book?".into() }])
     };
-    Opening {
+    OpenStream {
         stream: StreamId(stream),
         caller: CallerId(1),
         at_once: None,
@@ -204,8 +204,8 @@ impl Gateway {
         self.sender.send(&message).await.unwrap();
     }
 
-    pub(crate) async fn open(&mut self, opening: Opening) -> Result<Opened, Refusal> {
-        self.send(FromGateway::Open { ticket: 0, opening }).await;
+    pub(crate) async fn open(&mut self, opening: OpenStream) -> Result<Opened, Refusal> {
+        self.send(FromGateway::Open { request_id: 0, opening }).await;
         self.answer().await
     }
 

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use draftmesh_anchor::Error;
-use protocol::serving::{End, FromGateway, Opening, Refusal};
+use protocol::serving::{End, FromGateway, OpenStream, Refusal};
 use protocol::{AnchorId, StreamId};
 use tokio::time::sleep;
 
@@ -92,7 +92,7 @@ fn an_anchor_that_is_told_to_stop_owns_nothing_by_the_time_it_exits() {
 #[test]
 fn an_anchor_that_is_told_to_stop_gives_up_its_streams_no_faster_than_others_can_resume_them() {
     // Migrations are paced by what they cost, so each of these must cost something.
-    fn opening(stream: u128) -> Opening {
+    fn opening(stream: u128) -> OpenStream {
         let mut long = cluster::opening(stream);
         long.chat.messages[0].content = format!("{stream} {}", "renew ".repeat(600));
         long

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use draftmesh_anchor::gateways::{self, Desk, Intake, Tokenizing};
+use draftmesh_anchor::gateways::{self, GatewayService, RequestTokenizer, Tokenizing};
 use draftmesh_anchor::passes::StatusClient;
 use ledger::{Append, Ledger, Settings};
 use link::{Identity, Links, Purpose, Tcp};
@@ -27,17 +27,23 @@ async fn a_gateway_that_stops_reading_is_hung_up_on_rather_than_queued_for() {
     let (ledger, mut ownership) = started.await.unwrap();
     ledger.serving().wait_for(|&serving| serving).await.unwrap();
 
-    let intake = Intake::new(Weights::built_in().tokenizer(), 8192, Tokenizing::OnThreads);
+    let tokenizer =
+        RequestTokenizer::new(Weights::built_in().tokenizer(), 8192, Tokenizing::OnThreads);
     let (status_client, _) = StatusClient::new();
-    let desk =
-        Desk { anchor, model_name: String::new(), ledger: ledger.clone(), intake, status_client };
+    let service = GatewayService {
+        anchor,
+        model_name: String::new(),
+        ledger: ledger.clone(),
+        tokenizer,
+        status_client,
+    };
     let (dialled, (_, accepted)) =
         tokio::join!(links.dial(&address, Purpose::Gateway), incoming.next());
-    let served = tokio::spawn(gateways::serve(Arc::new(desk), accepted));
+    let served = tokio::spawn(gateways::serve(Arc::new(service), accepted));
     let (mut sender, _unread) = dialled.unwrap().split::<FromGateway, ToGateway>();
     let mut opening = opening(stream.0);
     opening.chat.max_tokens = Some(8000);
-    sender.send(&FromGateway::Open { ticket: 0, opening }).await.unwrap();
+    sender.send(&FromGateway::Open { request_id: 0, opening }).await.unwrap();
     ownership.recv().await;
 
     let (from, tokens) = (Position(0), vec![Token(1000); 7000]);

@@ -16,7 +16,7 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use protocol::StreamId;
-use protocol::serving::{Errand, Refusal};
+use protocol::serving::{Refusal, StreamAction};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -93,7 +93,7 @@ pub(crate) async fn retrieve(
         let field = if message.contains("starting_after") { "starting_after" } else { "stream" };
         ApiError::invalid(field, message)
     })?;
-    let head = stored.errand(Errand::Find).await?;
+    let head = stored.act(StreamAction::Find).await?;
     if !query.stream {
         return stored.describe(head).await;
     }
@@ -111,9 +111,9 @@ pub(crate) async fn retrieve(
 #[utoipa::path(post, path = "/v1/responses/{id}/cancel", params(("id" = String, Path)),
     responses((status = OK, body = ResponseObject)))]
 pub(crate) async fn cancel(stored: StoredResponse) -> Result<Response, ApiError> {
-    let mut head = stored.errand(Errand::Find).await?;
+    let mut head = stored.act(StreamAction::Find).await?;
     if !head.opened.ended {
-        head = stored.errand(Errand::Cancel).await?;
+        head = stored.act(StreamAction::Cancel).await?;
     }
     stored.describe(head).await
 }
@@ -129,7 +129,7 @@ pub(crate) struct Deleted {
 #[utoipa::path(delete, path = "/v1/responses/{id}", params(("id" = String, Path)),
     responses((status = OK, body = Deleted)))]
 pub(crate) async fn delete(stored: StoredResponse) -> Result<Json<Deleted>, ApiError> {
-    stored.errand(Errand::Find).await?;
+    stored.act(StreamAction::Find).await?;
     stored.gateway.upstream.erase(stored.stream).await?;
     Ok(Json(Deleted { id: stored.name.to_string(), object: "response", deleted: true }))
 }
@@ -156,8 +156,8 @@ impl FromRequestParts<Arc<Gateway>> for StoredResponse {
 }
 
 impl StoredResponse {
-    async fn errand(&self, errand: Errand) -> Result<ResponseHead, ApiError> {
-        let opened = match self.gateway.upstream.errand(self.stream, errand).await {
+    async fn act(&self, action: StreamAction) -> Result<ResponseHead, ApiError> {
+        let opened = match self.gateway.upstream.act(self.stream, action).await {
             Err(Refusal::Erased) => return Err(not_found()),
             outcome => outcome?,
         };

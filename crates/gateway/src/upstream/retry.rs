@@ -18,7 +18,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(25);
 const MAX_UNANSWERED: usize = 3;
 
 /// Asks the anchors in round_robin, from the `first`, until one gives a definite answer or time runs out.
-/// `request` is given each attempt's ticket.
+/// `request` is given each attempt's request_id.
 pub(super) async fn ask(
     upstream: &Upstream,
     request: impl Fn(u64) -> FromGateway,

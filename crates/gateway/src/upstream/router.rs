@@ -28,7 +28,7 @@ pub(super) struct AnchorRouter {
     /// Only streams that have not ended.
     follows: BTreeMap<StreamId, Follow>,
     /// Each is answered exactly once: by its anchor, or for it when its connection goes down.
-    tickets: BTreeMap<u64, (ConnectionId, mpsc::Sender<Answer>)>,
+    unanswered: BTreeMap<u64, (ConnectionId, mpsc::Sender<Answer>)>,
     /// Where each awaited report is to go.
     surveys: BTreeMap<u64, (ConnectionId, mpsc::Sender<Report>)>,
     next_ticket: u64,
@@ -58,7 +58,7 @@ impl AnchorRouter {
             listed: BTreeMap::new(),
             discovered: watch::Sender::default(),
             follows: BTreeMap::new(),
-            tickets: BTreeMap::new(),
+            unanswered: BTreeMap::new(),
             surveys: BTreeMap::new(),
             next_ticket: 0,
             model: watch::Sender::new(None),
@@ -102,7 +102,9 @@ impl AnchorRouter {
 
     pub(super) fn disconnected(&mut self, connection: ConnectionId) {
         self.connections[connection.0] = AnchorConnection::default();
-        for (_, (_, answers)) in self.tickets.extract_if(.., |_, (asked, _)| *asked == connection) {
+        for (_, (_, answers)) in
+            self.unanswered.extract_if(.., |_, (asked, _)| *asked == connection)
+        {
             answers.try_send((connection, Err(Refusal::Unavailable))).ok();
         }
         self.surveys.retain(|_, (asked, _)| *asked != connection);
@@ -115,13 +117,13 @@ impl AnchorRouter {
     pub(super) fn handle(&mut self, connection: ConnectionId, message: ToGateway) {
         match message {
             ToGateway::Status(status) => self.handle_status(connection, status),
-            ToGateway::Answer { ticket, outcome } => {
-                if let Some((asked, answers)) = self.tickets.remove(&ticket) {
+            ToGateway::Answer { request_id, outcome } => {
+                if let Some((asked, answers)) = self.unanswered.remove(&request_id) {
                     answers.try_send((asked, outcome)).ok();
                 }
             }
-            ToGateway::Report { ticket, report } => {
-                if let Some((_, reports)) = self.surveys.remove(&ticket) {
+            ToGateway::Report { request_id, report } => {
+                if let Some((_, reports)) = self.surveys.remove(&request_id) {
                     reports.try_send(*report).ok();
                 }
             }
@@ -150,10 +152,10 @@ impl AnchorRouter {
     ) -> Option<ConnectionId> {
         let connection =
             serving(&self.connections, first).find(|connection| !busy.contains(connection))?;
-        let ticket = self.next_ticket;
+        let request_id = self.next_ticket;
         self.next_ticket += 1;
-        self.tickets.insert(ticket, (connection, answers.clone()));
-        self.connections[connection.0].send(request(ticket));
+        self.unanswered.insert(request_id, (connection, answers.clone()));
+        self.connections[connection.0].send(request(request_id));
         Some(connection)
     }
 
@@ -162,18 +164,18 @@ impl AnchorRouter {
         let (reports, answers) = mpsc::channel(self.connections.len().max(1));
         for (index, connection) in self.connections.iter_mut().enumerate() {
             if connection.outbox.is_some() {
-                let ticket = self.next_ticket;
+                let request_id = self.next_ticket;
                 self.next_ticket += 1;
-                self.surveys.insert(ticket, (ConnectionId(index), reports.clone()));
-                connection.send(FromGateway::Survey { ticket, named: named.to_owned() });
+                self.surveys.insert(request_id, (ConnectionId(index), reports.clone()));
+                connection.send(FromGateway::GetReport { request_id, named: named.to_owned() });
             }
         }
         answers
     }
 
-    /// Forgets the tickets that no one waits for any more.
+    /// Forgets the requests that no one waits for any more.
     pub(super) fn sweep_tickets(&mut self) {
-        self.tickets.retain(|_, (_, answers)| !answers.is_closed());
+        self.unanswered.retain(|_, (_, answers)| !answers.is_closed());
         self.surveys.retain(|_, (_, reports)| !reports.is_closed());
     }
 

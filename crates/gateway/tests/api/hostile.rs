@@ -54,8 +54,8 @@ async fn status(headers: &[(String, Vec<u8>)], body: &[u8]) -> u16 {
         tokio::select! {
             read = client.read_buf(&mut response) => if read.unwrap() == 0 { break },
             (anchor, said) = rig.hear() => match said {
-                FromGateway::Open { ticket, .. } => {
-                    rig.say(anchor, ToGateway::Answer { ticket, outcome: Ok(opened()) });
+                FromGateway::Open { request_id, .. } => {
+                    rig.say(anchor, ToGateway::Answer { request_id, outcome: Ok(opened()) });
                 }
                 FromGateway::Follow { stream, .. } => rig.deliver(anchor, stream, 0, &["a"], FINISHED),
                 _ => {}

@@ -47,14 +47,16 @@ async fn overview(reply: impl Fn(Report) -> Option<Report>) -> Value {
     let mut rig = Rig::start().await;
     let response = rig.send("GET /operator/status", &[("authorization", OPERATOR)], Vec::new());
     for _ in 0..3 {
-        let (anchor, FromGateway::Survey { ticket, .. }) = rig.hear().await else { panic!() };
+        let (anchor, FromGateway::GetReport { request_id, .. }) = rig.hear().await else {
+            panic!()
+        };
         let mut report =
             Report { anchor: AnchorId(anchor as u32), serving: true, ..Report::default() };
         report.ledger.leader = Some(AnchorId(1));
         let listed = |id| Listed { id: AnchorId(id), voter: true, ..Listed::default() };
         report.ledger.anchors = (0..3).map(listed).collect();
         if let Some(report) = reply(report) {
-            rig.say(anchor, ToGateway::Report { ticket, report: Box::new(report) });
+            rig.say(anchor, ToGateway::Report { request_id, report: Box::new(report) });
         }
     }
     response.await.unwrap().json().await

@@ -1,7 +1,7 @@
 //! The Responses API, each request going to a gateway that has never seen the response.
 
 use model::Finish;
-use protocol::serving::{DraftCounts, End, Errand, FromGateway};
+use protocol::serving::{DraftCounts, End, FromGateway, StreamAction};
 use serde_json::{Value, json};
 
 use crate::rig::{Event, FINISHED, Ledger, Response, Rig, opened};
@@ -176,7 +176,7 @@ async fn an_unstored_response_is_erased_though_its_client_left_before_it_opened(
     assert_eq!(rig.all_heard().await, []);
     rig.answer(&asked, Ok(opened()));
     let erases = |(_, message): &(usize, FromGateway)| {
-        matches!(message, FromGateway::Errand { errand: Errand::Erase, .. })
+        matches!(message, FromGateway::Act { action: StreamAction::Erase, .. })
     };
     assert!(rig.all_heard().await.iter().any(erases));
 }

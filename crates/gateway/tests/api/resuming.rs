@@ -1,7 +1,7 @@
 //! Resuming a stream.
 
 use proptest::prelude::*;
-use protocol::serving::{Errand, FromGateway, Opened, Refusal, ToGateway};
+use protocol::serving::{FromGateway, Opened, Refusal, StreamAction, ToGateway};
 use protocol::{Position, StreamId};
 use serde_json::json;
 
@@ -122,12 +122,12 @@ async fn a_stream_is_erased_only_by_its_own_caller_and_only_once_the_ledger_says
         let erasing =
             rig.send("DELETE /v1/chat/completions", &[KEY, ("authorization", key)], vec![]);
         for outcome in [Refusal::Unavailable, Refusal::Erased] {
-            let (anchor, FromGateway::Errand { ticket, stream, errand }) = rig.hear().await else {
-                panic!("not an errand");
+            let (anchor, FromGateway::Act { request_id, stream, action }) = rig.hear().await else {
+                panic!("not an action");
             };
-            assert_eq!((stream == ours, errand), (same, Errand::Erase));
+            assert_eq!((stream == ours, action), (same, StreamAction::Erase));
             assert!(!erasing.is_finished());
-            rig.say(anchor, ToGateway::Answer { ticket, outcome: Err(outcome) });
+            rig.say(anchor, ToGateway::Answer { request_id, outcome: Err(outcome) });
         }
         assert_eq!(erasing.await.unwrap().status, 204);
     }

@@ -13,7 +13,7 @@ use link::{Identity, Incoming, Io, Links, Network};
 use model::{Finish, Token};
 use prometheus_client::registry::Registry;
 use protocol::serving::{
-    Delivery, DraftCounts, End, FromGateway, Opened, Opening, Piece, Refusal, Status, ToGateway,
+    Delivery, DraftCounts, End, FromGateway, OpenStream, Opened, Piece, Refusal, Status, ToGateway,
 };
 use protocol::{Address, AnchorId, Position, StreamId};
 use secrets::{Keyring, Kind};
@@ -47,8 +47,8 @@ pub(crate) struct Rig {
 /// An `Open` that an anchor has heard.
 pub(crate) struct Asked {
     pub(crate) anchor: usize,
-    pub(crate) opening: Opening,
-    ticket: u64,
+    pub(crate) opening: OpenStream,
+    request_id: u64,
 }
 
 impl Rig {
@@ -163,7 +163,9 @@ impl Rig {
 
     pub(crate) async fn hear_open(&mut self) -> Asked {
         match self.hear().await {
-            (anchor, FromGateway::Open { ticket, opening }) => Asked { anchor, opening, ticket },
+            (anchor, FromGateway::Open { request_id, opening }) => {
+                Asked { anchor, opening, request_id }
+            }
             other => panic!("heard {other:?}, not an opening"),
         }
     }
@@ -175,7 +177,7 @@ impl Rig {
     }
 
     pub(crate) fn answer(&self, asked: &Asked, outcome: Result<Opened, Refusal>) {
-        self.say(asked.anchor, ToGateway::Answer { ticket: asked.ticket, outcome });
+        self.say(asked.anchor, ToGateway::Answer { request_id: asked.request_id, outcome });
     }
 
     /// Delivers one token for each of `texts`. A token's id is its position.

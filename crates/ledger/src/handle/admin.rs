@@ -1,7 +1,7 @@
 //! What the ledger does for an operator.
 
 use protocol::AnchorId;
-use protocol::operating::{Enrolled, Objection, Order};
+use protocol::operating::{AdminError, AdminRequest, AnchorInfo};
 use replication::Unavailable;
 use tokio::time::timeout;
 
@@ -10,12 +10,12 @@ use crate::command::{AnchorChange, Command, Outcome};
 
 impl Ledger {
     /// Every anchor of the cluster, by id.
-    pub fn roll(&self) -> Vec<Enrolled> {
-        let (listings, roster) = (self.replica.listings().borrow().clone(), self.roster());
+    pub fn anchors(&self) -> Vec<AnchorInfo> {
+        let (listings, members) = (self.replica.listings().borrow().clone(), self.members());
         let leader = self.replica.standing().borrow().leader;
-        let lines = listings.into_iter().map(|(id, listing)| {
-            let member = roster.iter().find(|member| member.id == id);
-            Enrolled {
+        let anchors = listings.into_iter().map(|(id, listing)| {
+            let member = members.iter().find(|member| member.id == id);
+            AnchorInfo {
                 id,
                 address: listing.address,
                 voter: listing.voter,
@@ -25,43 +25,53 @@ impl Ledger {
                 streams: member.map_or(0, |member| member.streams),
             }
         });
-        lines.collect()
+        anchors.collect()
     }
 
-    /// Carries out an order, and returns the roll.
-    pub async fn obey(&self, order: Order) -> Result<Vec<Enrolled>, Objection> {
-        let obeying = async {
+    /// Carries out a request, and returns the list of anchors.
+    pub async fn administer(&self, request: AdminRequest) -> Result<Vec<AnchorInfo>, AdminError> {
+        let answer = async {
             self.replica.catch_up().await.map_err(unavailable)?;
-            // Read first, so that an anchor is off the roll only once the state has forgotten it too.
-            let roll = self.roll();
-            match order {
-                Order::List => {}
-                Order::Drain(anchor) => self.change_anchor(anchor, AnchorChange::Drain).await?,
-                Order::Resume(anchor) => self.change_anchor(anchor, AnchorChange::Resume).await?,
-                Order::Remove(anchor) => return self.remove(anchor, &roll).await.map(|()| roll),
+            // Read first, so that an anchor is unlisted only once the state has forgotten it too.
+            let anchors = self.anchors();
+            match request {
+                AdminRequest::List => {}
+                AdminRequest::Drain(anchor) => {
+                    self.change_anchor(anchor, AnchorChange::Drain).await?
+                }
+                AdminRequest::Resume(anchor) => {
+                    self.change_anchor(anchor, AnchorChange::Resume).await?
+                }
+                AdminRequest::Remove(anchor) => {
+                    return self.remove(anchor, &anchors).await.map(|()| anchors);
+                }
             }
-            Ok(self.roll())
+            Ok(self.anchors())
         };
-        timeout(OPEN_TIMEOUT, obeying).await.unwrap_or(Err(Objection::Unavailable))
+        timeout(OPEN_TIMEOUT, answer).await.unwrap_or(Err(AdminError::Unavailable))
     }
 
     /// Its streams go first, then its vote and its replica, and last its entry in the state.
-    async fn remove(&self, anchor: AnchorId, roll: &[Enrolled]) -> Result<(), Objection> {
-        let joined = self.roster().iter().any(|member| member.id == anchor);
-        match roll.iter().find(|line| line.id == anchor) {
+    async fn remove(&self, anchor: AnchorId, anchors: &[AnchorInfo]) -> Result<(), AdminError> {
+        let joined = self.members().iter().any(|member| member.id == anchor);
+        match anchors.iter().find(|info| info.id == anchor) {
             None => self.change_anchor(anchor, AnchorChange::Forget).await,
-            Some(_) if roll.len() <= 2 => Err(Objection::TooFew),
-            Some(line) if joined && (!line.draining || line.streams > 0) => {
+            Some(_) if anchors.len() <= 2 => Err(AdminError::TooFew),
+            Some(info) if joined && (!info.draining || info.streams > 0) => {
                 self.change_anchor(anchor, AnchorChange::Drain).await
             }
             Some(_) => match self.replica.dismiss(anchor).await.map_err(unavailable)? {
                 true => Ok(()),
-                false => Err(Objection::TooFew),
+                false => Err(AdminError::TooFew),
             },
         }
     }
 
-    async fn change_anchor(&self, anchor: AnchorId, change: AnchorChange) -> Result<(), Objection> {
+    async fn change_anchor(
+        &self,
+        anchor: AnchorId,
+        change: AnchorChange,
+    ) -> Result<(), AdminError> {
         match self
             .replica
             .propose(Command::ChangeAnchor(anchor, change))
@@ -74,6 +84,6 @@ impl Ledger {
     }
 }
 
-fn unavailable(_: Unavailable) -> Objection {
-    Objection::Unavailable
+fn unavailable(_: Unavailable) -> AdminError {
+    AdminError::Unavailable
 }

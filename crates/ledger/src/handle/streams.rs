@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use model::{Request, Token};
-use protocol::serving::{Errand, Opened, Refusal};
+use protocol::serving::{Opened, Refusal, StreamAction};
 use protocol::{AnchorId, CacheScope, Position, StreamId};
 use tokio::time::timeout;
 
@@ -58,9 +58,9 @@ impl Ledger {
     }
 
     /// Acts on a stream, and says what the ledger then holds of it.
-    pub async fn errand(&self, stream: StreamId, action: Errand) -> Result<Opened, Refusal> {
+    pub async fn act(&self, stream: StreamId, action: StreamAction) -> Result<Opened, Refusal> {
         self.while_serving(async {
-            if action == Errand::Find {
+            if action == StreamAction::Find {
                 self.replica.catch_up().await.or(Err(Refusal::Unavailable))?;
                 return self.local.state().describe(stream);
             }

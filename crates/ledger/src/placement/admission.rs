@@ -37,7 +37,7 @@ impl Plan<'_> {
         let prompt = self.prefixes.digests(request);
         let free = self.loads.capacity.saturating_sub(self.loads.reserved());
         let held = self.held_room(request.account);
-        let offers = self.loads.at_work().filter_map(|(id, anchor)| {
+        let offers = self.loads.available().filter_map(|(id, anchor)| {
             let room = reservation - discount(self.prefixes.held_tokens(id, &prompt));
             let fits = anchor.has_room(room) && self.is_fair(held, free.checked_sub(room)?);
             let prefill = request.prompt_tokens() - self.prefixes.cached_tokens(id, &prompt);
@@ -113,7 +113,7 @@ impl Plan<'_> {
         let context = self.loads.accounts.get(&account).map_or(0, |holding| holding.context);
         let own = demands().filter(|&(&it, _)| it == account);
         let prefill: u64 = own.map(|(_, demand)| demand.arrived.max(demand.waiting)).sum();
-        let rate = self.loads.at_work().count() as f64 * self.loads.speeds.prefill_per_s;
+        let rate = self.loads.available().count() as f64 * self.loads.speeds.prefill_per_s;
         let share = self.policy.address_share;
         context as f64 <= share * self.loads.capacity as f64
             && prefill as f64 <= share * rate * ARRIVAL_WINDOW.as_secs_f64()

@@ -36,7 +36,7 @@ pub(super) struct Speeds {
 /// Amounts are in tokens. Orphans count only towards their accounts.
 #[derive(Default)]
 pub(super) struct AnchorLoad {
-    pub at_work: bool,
+    pub available: bool,
     pub cache_tokens: u64,
     pub report: LoadReport,
     pub holding: Holding,
@@ -75,7 +75,7 @@ pub(super) struct Demand {
 impl Loads {
     pub(super) fn of(state: &State, prefixes: &PrefixIndex, block_tokens: u64) -> Self {
         let empty = |anchor: &Anchor| AnchorLoad {
-            at_work: anchor.member.is_at_work(),
+            available: anchor.member.is_available(),
             cache_tokens: anchor.cache_tokens,
             report: anchor.load.report,
             shared: prefixes.shared_tokens(anchor.member.id),
@@ -107,8 +107,8 @@ impl Loads {
         self.anchors.get_mut(&id).expect("streams are placed only on listed anchors")
     }
 
-    pub(super) fn at_work(&self) -> impl Iterator<Item = (AnchorId, &AnchorLoad)> + Clone {
-        self.anchors.iter().filter(|(_, anchor)| anchor.at_work).map(|(&id, anchor)| (id, anchor))
+    pub(super) fn available(&self) -> impl Iterator<Item = (AnchorId, &AnchorLoad)> + Clone {
+        self.anchors.iter().filter(|(_, anchor)| anchor.available).map(|(&id, anchor)| (id, anchor))
     }
 
     pub(super) fn holding(&self, stream: &Running) -> Holding {
@@ -187,7 +187,7 @@ impl AnchorLoad {
     }
 
     pub(super) fn has_room(&self, tokens: u64) -> bool {
-        self.at_work && self.free_tokens() >= tokens.into()
+        self.available && self.free_tokens() >= tokens.into()
     }
 }
 
@@ -239,7 +239,7 @@ fn capacity(state: &State) -> u64 {
     let mut caches: Vec<u64> = anchors().map(|anchor| anchor.cache_tokens).collect();
     caches.sort_unstable();
     caches.truncate(caches.len() - failures_to_survive(caches.len()));
-    let working = anchors().filter(|it| it.member.is_at_work()).map(|it| it.cache_tokens);
+    let working = anchors().filter(|it| it.member.is_available()).map(|it| it.cache_tokens);
     caches.into_iter().fold(0, u64::saturating_add).min(working.fold(0, u64::saturating_add))
 }
 

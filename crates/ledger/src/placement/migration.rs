@@ -35,7 +35,7 @@ pub(super) struct Drains(BTreeMap<AnchorId, Duration>);
 impl Drains {
     /// Those whose streams should wait no longer to be mirrored.
     pub(super) fn overdue(&mut self, state: &State) -> BTreeSet<AnchorId> {
-        let draining = state.anchors().members().filter(|it| it.alive && !it.is_at_work());
+        let draining = state.anchors().members().filter(|it| it.alive && !it.is_available());
         let since = |id| self.0.get(&id).copied().unwrap_or(state.now());
         self.0 = draining.map(|member| (member.id, since(member.id))).collect();
         let overdue = self.0.iter().filter(|&(_, &since)| since + MIRRORING_TIME <= state.now());
@@ -80,7 +80,7 @@ impl Plan<'_> {
     /// Keeps new streams from taking the room that an orphan is waiting for.
     fn wait_for_room(&mut self, stream: &Running) {
         let room = self.loads.holding(stream).reserved;
-        let large_enough = self.loads.at_work().filter(|(_, anchor)| anchor.cache_tokens >= room);
+        let large_enough = self.loads.available().filter(|(_, anchor)| anchor.cache_tokens >= room);
         match large_enough.max_by_key(|(_, anchor)| anchor.free_tokens()) {
             Some((emptiest, _)) => self.loads.anchor(emptiest).holding.reserved += room,
             None if stream.waited(self.state.now()) >= LONGEST_WAIT_FOR_ROOM => {
@@ -94,7 +94,8 @@ impl Plan<'_> {
     /// Moves the streams of anchors that are being drained or stopped.
     pub(super) fn drain(&mut self, overdue: &BTreeSet<AnchorId>) {
         let state = self.state;
-        for anchor in state.anchors().iter().filter(|it| it.member.alive && !it.member.is_at_work())
+        for anchor in
+            state.anchors().iter().filter(|it| it.member.alive && !it.member.is_available())
         {
             if anchor.member.leaving && is_closing_down(state) {
                 continue;
@@ -112,11 +113,12 @@ impl Plan<'_> {
         }
     }
 
-    /// Evens out the anchors that are at work: first what they must prefill again, then their passes.
+    /// Evens out the available anchors: first what they must prefill again, then their passes.
     pub(super) fn balance(&mut self) {
         let state = self.state;
         let streams_of = |anchor| state.streams_of(anchor).map(|it| it.1).filter(|it| !it.orphaned);
-        if let Some((busiest, _)) = self.loads.at_work().max_by_key(|(_, anchor)| anchor.resuming) {
+        if let Some((busiest, _)) = self.loads.available().max_by_key(|(_, anchor)| anchor.resuming)
+        {
             let mut waiting: Vec<_> =
                 streams_of(busiest).filter(|it| resuming_tokens(it) > 0).collect();
             waiting.sort_by_key(|stream| Reverse(stream.text_tokens()));
@@ -131,7 +133,7 @@ impl Plan<'_> {
             }
         }
         let cost = |plan: &Self, id| plan.loads.decode_cost(plan.loads.anchors[&id].holding);
-        let anchors = self.loads.at_work().map(|(id, _)| id);
+        let anchors = self.loads.available().map(|(id, _)| id);
         let Some(fullest) = anchors.max_by(|&a, &b| cost(self, a).total_cmp(&cost(self, b))) else {
             return;
         };
@@ -153,7 +155,7 @@ impl Plan<'_> {
     /// stream soonest, with a head start for the standby, which may have part of a copy.
     fn new_owner(&self, stream: &Running) -> Option<AnchorId> {
         let room = self.loads.holding(stream).reserved;
-        let able = self.loads.at_work().filter(|(_, anchor)| anchor.has_room(room));
+        let able = self.loads.available().filter(|(_, anchor)| anchor.has_room(room));
         let best = able.min_by_key(|&(id, anchor)| {
             let is_standby = stream.placement.standby == Some(id);
             let head_start = if is_standby { stream.text_tokens() } else { 0 };

@@ -32,18 +32,19 @@ impl Plan<'_> {
 
     fn should_change(&self, stream: &Running, best: Option<AnchorId>) -> bool {
         let Placement { owner, standby } = stream.placement;
-        let working = standby.filter(|it| self.loads.anchors.get(it).is_some_and(|it| it.at_work));
+        let working =
+            standby.filter(|it| self.loads.anchors.get(it).is_some_and(|it| it.available));
         let (Some(standby), Some(best)) = (working, best) else { return working != best };
         let load = &self.loads.anchors[&owner];
         let gain = self.burden(owner, standby).saturating_sub(self.burden(owner, best));
         let is_uneven = gain > (load.holding.context / 4).max(2 * UNMIRRORED_TOKENS);
         (is_uneven || self.policy.standby == StandbyChoice::Next)
-            && load.at_work
+            && load.available
             && load.unmirrored < UNMIRRORED_TOKENS
     }
 
     fn standby_for(&self, owner: AnchorId) -> Option<AnchorId> {
-        let others = self.loads.at_work().map(|(id, _)| id).filter(|&id| id != owner);
+        let others = self.loads.available().map(|(id, _)| id).filter(|&id| id != owner);
         match self.policy.standby {
             StandbyChoice::ByLoad => others.min_by_key(|&standby| self.burden(owner, standby)),
             StandbyChoice::Next => others.min_by_key(|standby| standby.0.wrapping_sub(owner.0)),

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use protocol::operating::Objection;
+use protocol::operating::AdminError;
 use protocol::{Address, AnchorId, StreamId};
 use serde::{Deserialize, Serialize};
 
@@ -32,7 +32,7 @@ pub struct Member {
 
 impl Member {
     /// Whether it should be given streams and peers.
-    pub fn is_at_work(&self) -> bool {
+    pub fn is_available(&self) -> bool {
         self.alive && !self.draining && !self.leaving
     }
 }
@@ -87,7 +87,7 @@ impl AnchorTable {
 
     /// Whether no other anchor could take this one's streams.
     pub(crate) fn is_alone(&self, anchor: AnchorId) -> bool {
-        !self.members().any(|other| other.id != anchor && other.is_at_work())
+        !self.members().any(|other| other.id != anchor && other.is_available())
     }
 
     /// Begins a session. The anchor stays drained if it was.
@@ -120,19 +120,19 @@ impl AnchorTable {
         }
     }
 
-    pub(super) fn change(&mut self, id: AnchorId, change: AnchorChange) -> Result<(), Objection> {
+    pub(super) fn change(&mut self, id: AnchorId, change: AnchorChange) -> Result<(), AdminError> {
         let alone = self.is_alone(id);
         match (self.0.get_mut(&id), change) {
             (None, AnchorChange::Forget) => {}
-            (None, _) => return Err(Objection::Unknown(id)),
-            (Some(_), AnchorChange::Drain) if alone => return Err(Objection::LastAtWork),
+            (None, _) => return Err(AdminError::Unknown(id)),
+            (Some(_), AnchorChange::Drain) if alone => return Err(AdminError::LastAvailable),
             (Some(anchor), AnchorChange::Drain) => anchor.member.draining = true,
             (Some(anchor), AnchorChange::Resume) => anchor.member.draining = false,
             (Some(anchor), AnchorChange::Forget) if anchor.streams.is_empty() => {
                 self.0.remove(&id);
             }
             // It was resumed while it was being removed, and its streams have yet to move.
-            (Some(_), AnchorChange::Forget) => return Err(Objection::Unavailable),
+            (Some(_), AnchorChange::Forget) => return Err(AdminError::Unavailable),
         }
         Ok(())
     }

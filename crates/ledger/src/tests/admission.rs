@@ -9,11 +9,11 @@ fn a_repeat_finds_its_stream_and_another_body_conflicts() {
     assert_eq!(cluster.open(&opening(1)), Ok(first.clone()));
     assert_eq!(cluster.loads(), [1, 0, 0]);
     assert_eq!(
-        cluster.open(&Opening { privacy: Privacy::Private, ..opening(1) }),
+        cluster.open(&OpenStream { privacy: Privacy::Private, ..opening(1) }),
         Err(Refusal::Conflict)
     );
     cluster.finish(1);
-    let resumed = cluster.open(&Opening { resuming: true, ..opening(1) });
+    let resumed = cluster.open(&OpenStream { resuming: true, ..opening(1) });
     assert_eq!(resumed, Ok(Opened { committed: Position(1), ended: true, ..first }));
     assert_eq!(cluster.open(&next_turn(1, 1)), Err(Refusal::Conflict));
 }
@@ -23,7 +23,7 @@ fn one_caller_gets_six_hundred_streams_and_still_leaves_room_for_others() {
     let mut cluster = Cluster::new();
     assert!(cluster.open_many(1, 0..2000) >= 600);
     assert!(matches!(
-        cluster.open(&Opening { caller: CallerId(1), ..opening(2000) }),
+        cluster.open(&OpenStream { caller: CallerId(1), ..opening(2000) }),
         Err(Refusal::Full { .. })
     ));
     assert_eq!(cluster.open_many(2, 3000..3100), 100);
@@ -32,10 +32,10 @@ fn one_caller_gets_six_hundred_streams_and_still_leaves_room_for_others() {
 #[test]
 fn a_caller_at_its_quota_can_find_its_streams_and_start_another_once_one_has_ended() {
     let (mut cluster, at_once) = (Cluster::new(), 2.try_into().unwrap());
-    let limited = |stream| Opening { at_once: Some(at_once), ..opening(stream) };
+    let limited = |stream| OpenStream { at_once: Some(at_once), ..opening(stream) };
     assert_eq!(cluster.open_many(9, 10..20), 10);
     cluster.open(&limited(1)).unwrap();
-    cluster.open(&Opening { background: true, ..limited(2) }).unwrap();
+    cluster.open(&OpenStream { background: true, ..limited(2) }).unwrap();
     assert_eq!(cluster.open(&limited(3)), Err(Refusal::OverQuota { at_once }));
     cluster.open(&limited(1)).unwrap();
     cluster.finish(2);
@@ -45,7 +45,7 @@ fn a_caller_at_its_quota_can_find_its_streams_and_start_another_once_one_has_end
 #[test]
 fn patrons_have_one_share_between_them_however_many_sessions_they_make_up() {
     let mut cluster = Cluster::new();
-    let as_patron = |n: u64| Opening { caller: CallerId::of_patron(n), ..opening(n.into()) };
+    let as_patron = |n: u64| OpenStream { caller: CallerId::of_patron(n), ..opening(n.into()) };
     let admitted = cluster.submit_all((0..2000).map(|n| request(&as_patron(n))));
     assert_eq!(admitted, Cluster::new().open_many(1, 0..2000));
     assert_eq!(cluster.open_many(2, 3000..3100), 100);
@@ -54,7 +54,7 @@ fn patrons_have_one_share_between_them_however_many_sessions_they_make_up() {
 #[test]
 fn two_anchors_can_hold_all_that_three_admit() {
     let mut cluster = Cluster::new();
-    let own_key = |n: u64| request(&Opening { caller: CallerId(n), ..opening(n.into()) });
+    let own_key = |n: u64| request(&OpenStream { caller: CallerId(n), ..opening(n.into()) });
     let admitted = cluster.submit_all((0..2000).map(own_key));
     assert_eq!(admitted as u64, 2 * CACHE_TOKENS / RESERVATION);
     cluster.run(Duration::from_secs(1), &[0, 1]);
@@ -68,7 +68,7 @@ fn two_anchors_can_hold_all_that_three_admit() {
 fn a_stream_that_fits_on_no_survivor_waits_until_one_has_room() {
     let mut cluster = Cluster::new();
     for stream in 0..3 {
-        let mut huge = Opening { caller: CallerId(stream as u64), ..opening(stream) };
+        let mut huge = OpenStream { caller: CallerId(stream as u64), ..opening(stream) };
         huge.chat.max_tokens = Some(250_000);
         cluster.open(&huge).unwrap();
     }
@@ -82,11 +82,11 @@ fn a_stream_that_fits_on_no_survivor_waits_until_one_has_room() {
 #[test]
 fn a_private_chat_stays_private_after_its_streams_are_erased() {
     let mut cluster = Cluster::new();
-    cluster.open(&Opening { privacy: Privacy::Private, ..opening(1) }).unwrap();
+    cluster.open(&OpenStream { privacy: Privacy::Private, ..opening(1) }).unwrap();
     cluster.finish(1);
     cluster.run(2 * RETENTION, &[0, 1, 2]);
     cluster.open(&next_turn(1, 2)).unwrap();
-    cluster.open(&Opening { caller: CallerId(9), ..next_turn(1, 3) }).unwrap();
+    cluster.open(&OpenStream { caller: CallerId(9), ..next_turn(1, 3) }).unwrap();
     assert_eq!(cluster.running(2).request.privacy, Privacy::Private);
     assert_eq!(cluster.running(3).request.privacy, Privacy::Open);
 }
@@ -98,7 +98,7 @@ fn a_chat_is_as_private_as_its_strictest_turn_so_far() {
     let turns =
         [(Open, Open), (Trusted, Trusted), (Open, Trusted), (Private, Private), (Trusted, Private)];
     for (stream, (privacy, expected)) in (2..).zip(turns) {
-        cluster.open(&Opening { privacy, ..next_turn(1, stream) }).unwrap();
+        cluster.open(&OpenStream { privacy, ..next_turn(1, stream) }).unwrap();
         assert_eq!(cluster.running(stream).request.privacy, expected);
         cluster.finish(stream);
     }
@@ -172,7 +172,7 @@ fn one_address_is_held_to_an_eighth_of_the_prefill_and_the_cache_while_others_ar
     assert_eq!(flood(&mut Cluster::measured(), address, 0), 3 * 7, "alone it may use everything");
 
     let mut cluster = Cluster::measured();
-    cluster.open(&Opening { background: true, ..opening(9999) }).unwrap();
+    cluster.open(&OpenStream { background: true, ..opening(9999) }).unwrap();
     let mut admitted = Vec::new();
     for round in 0..6 {
         admitted.push(flood(&mut cluster, address, round * 100));

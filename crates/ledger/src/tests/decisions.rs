@@ -18,7 +18,7 @@ fn a_round_from_an_earlier_term_has_no_effect() {
     cluster.apply(submit(request(&opening(1))));
     let stale = cluster.plan(TICK);
     cluster.run(TICK, &[1, 0, 2]);
-    cluster.act(1, Errand::Cancel).unwrap();
+    cluster.act(1, StreamAction::Cancel).unwrap();
     let before = cluster.state.clone();
     cluster.apply(stale);
     assert_eq!(cluster.state, before);
@@ -52,7 +52,7 @@ fn a_stream_that_is_erased_while_it_is_pending_never_starts() {
     let mut cluster = Cluster::new();
     cluster.apply(submit(request(&opening(1))));
     let round = cluster.plan(TICK);
-    cluster.act(1, Errand::Erase).unwrap_err();
+    cluster.act(1, StreamAction::Erase).unwrap_err();
     cluster.apply(round);
     assert_eq!(cluster.progress(1), None);
 }

@@ -1,4 +1,4 @@
-use protocol::operating::Objection;
+use protocol::operating::AdminError;
 
 use super::*;
 
@@ -47,16 +47,16 @@ fn a_stopping_anchors_streams_wait_to_be_mirrored_but_not_for_ever() {
 }
 
 #[test]
-fn the_last_anchor_at_work_is_not_drained_and_one_with_streams_is_not_forgotten() {
-    let objects = |objection| Outcome::AnchorChanged(Err(objection));
+fn the_last_available_anchor_is_not_drained_and_one_with_streams_is_not_forgotten() {
+    let fails = |error| Outcome::AnchorChanged(Err(error));
     let mut cluster = Cluster::new();
     cluster.open_many(0, 0..3);
-    assert_eq!(cluster.change(2, AnchorChange::Forget), objects(Objection::Unavailable));
+    assert_eq!(cluster.change(2, AnchorChange::Forget), fails(AdminError::Unavailable));
     cluster.crash(2);
     cluster.change(1, AnchorChange::Drain);
-    assert_eq!(cluster.change(0, AnchorChange::Drain), objects(Objection::LastAtWork));
+    assert_eq!(cluster.change(0, AnchorChange::Drain), fails(AdminError::LastAvailable));
     cluster.change(2, AnchorChange::Forget);
-    assert_eq!(cluster.change(2, AnchorChange::Resume), objects(Objection::Unknown(AnchorId(2))));
+    assert_eq!(cluster.change(2, AnchorChange::Resume), fails(AdminError::Unknown(AnchorId(2))));
 }
 
 #[test]

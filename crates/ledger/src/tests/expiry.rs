@@ -16,7 +16,7 @@ fn a_finished_stream_is_erased_after_the_retention_and_is_not_started_again() {
 
 #[test]
 fn an_unknown_stream_cannot_be_resumed() {
-    let resume = Opening { resuming: true, ..opening(1) };
+    let resume = OpenStream { resuming: true, ..opening(1) };
     assert_eq!(Cluster::new().open(&resume), Err(Refusal::Erased));
 }
 
@@ -50,7 +50,7 @@ fn a_stream_that_no_one_follows_is_cancelled_after_the_grace() {
 #[test]
 fn a_background_stream_needs_no_follower() {
     let mut cluster = Cluster::new();
-    cluster.open(&Opening { background: true, ..opening(1) }).unwrap();
+    cluster.open(&OpenStream { background: true, ..opening(1) }).unwrap();
     cluster.run(3 * GRACE, &[0, 1, 2]);
     assert_eq!(cluster.progress(1), Some((0, None)));
 }
@@ -61,7 +61,7 @@ fn an_erased_stream_is_gone_at_once_whether_running_finished_or_still_on_its_way
     cluster.open_many(0, 1..3);
     cluster.finish(2);
     for stream in 1..4 {
-        assert_eq!(cluster.act(stream, Errand::Erase), Err(Refusal::Erased));
+        assert_eq!(cluster.act(stream, StreamAction::Erase), Err(Refusal::Erased));
         cluster.append(append(stream, 0, 0..1));
         assert_eq!(cluster.progress(stream), None);
         assert_eq!(cluster.open(&opening(stream)), Err(Refusal::Erased));
@@ -73,15 +73,15 @@ fn an_erased_stream_is_gone_at_once_whether_running_finished_or_still_on_its_way
 #[test]
 fn cancelling_keeps_what_was_committed_and_leaves_a_finished_stream_finished() {
     let mut cluster = Cluster::new();
-    cluster.open(&Opening { label: vec![7], ..opening(1) }).unwrap();
+    cluster.open(&OpenStream { label: vec![7], ..opening(1) }).unwrap();
     cluster.append(append(1, 0, 0..5));
-    assert!(!cluster.act(1, Errand::Find).unwrap().ended);
-    let opened = cluster.act(1, Errand::Cancel).unwrap();
+    assert!(!cluster.act(1, StreamAction::Find).unwrap().ended);
+    let opened = cluster.act(1, StreamAction::Cancel).unwrap();
     assert_eq!((opened.committed, opened.ended, opened.label), (Position(5), true, vec![7]));
     assert_eq!(cluster.progress(1), Some((5, Some(End::Cancelled))));
 
     cluster.open(&opening(2)).unwrap();
     cluster.finish(2);
-    cluster.act(2, Errand::Cancel).unwrap();
+    cluster.act(2, StreamAction::Cancel).unwrap();
     assert_eq!(cluster.progress(2), Some((1, finished(Finish::Stop))));
 }

@@ -116,8 +116,9 @@ fn anchors_that_stop_together_are_waited_for_and_the_last_is_not_given_everythin
     assert_eq!(cluster.loads(), [30, 0, 0]);
 }
 
-fn huge(stream: u128, max_tokens: u32) -> Opening {
-    let mut huge = Opening { caller: CallerId(stream as u64), background: true, ..opening(stream) };
+fn huge(stream: u128, max_tokens: u32) -> OpenStream {
+    let mut huge =
+        OpenStream { caller: CallerId(stream as u64), background: true, ..opening(stream) };
     huge.chat.max_tokens = Some(max_tokens);
     huge
 }

@@ -81,14 +81,14 @@ fn history() -> Vec<Command> {
         (cluster.log, cluster.report) = (Some(Vec::new()), MEASURED);
         (cluster.settings.retention, cluster.settings.grace) = (SECOND, 2 * SECOND);
     });
-    let short = |opening: &Opening| request_with(opening, vec![Token(7); 4]);
+    let short = |opening: &OpenStream| request_with(opening, vec![Token(7); 4]);
     cluster.submit_all((0..12).map(|stream| short(&opening(stream))));
     for odd in [
         opening(1),
         next_turn(1, 1),
-        Opening { resuming: true, ..opening(20) },
-        Opening { at_once: Some(1.try_into().unwrap()), ..opening(21) },
-        Opening { privacy: Privacy::Private, background: true, label: vec![1], ..opening(22) },
+        OpenStream { resuming: true, ..opening(20) },
+        OpenStream { at_once: Some(1.try_into().unwrap()), ..opening(21) },
+        OpenStream { privacy: Privacy::Private, background: true, label: vec![1], ..opening(22) },
         next_turn(22, 23),
     ] {
         _ = cluster.submit(short(&odd));
@@ -100,7 +100,9 @@ fn history() -> Vec<Command> {
     cluster.append(Append { from: Position(0), ..append(1, 0, 5..6) });
     cluster.append(ending(Finish::Length, append(3, 0, 1..MAX_TOKENS)));
     cluster.finish(4);
-    for (stream, action) in [(4, Errand::Find), (6, Errand::Cancel), (7, Errand::Erase)] {
+    for (stream, action) in
+        [(4, StreamAction::Find), (6, StreamAction::Cancel), (7, StreamAction::Erase)]
+    {
         _ = cluster.act(stream, action);
     }
     cluster.send(1, |it| (it.followed, it.cancelled) = (vec![StreamId(8)], vec![StreamId(9)]));

@@ -5,7 +5,7 @@ use super::*;
 /// A system prompt of 1,024 tokens, and then text of the stream's own.
 fn with_prefix(stream: u128, caller: u64, prefix: u32) -> StreamRequest {
     let prompt = [vec![Token(1_000_000 + prefix); 1024], vec![Token(stream as u32); 300]].concat();
-    request_with(&Opening { caller: CallerId(caller), ..opening(stream) }, prompt)
+    request_with(&OpenStream { caller: CallerId(caller), ..opening(stream) }, prompt)
 }
 
 /// Thirty streams, whose prefill is long past.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::pin::pin;
 
-use protocol::serving::{End, Errand, FromGateway, Opened, Refusal, ToGateway};
+use protocol::serving::{End, FromGateway, Opened, Refusal, StreamAction, ToGateway};
 use protocol::{Position, StreamId};
 use serde_json::Value;
 
@@ -61,7 +61,7 @@ impl Ledger {
 
     fn handle(&mut self, rig: &Rig, anchor: usize, message: FromGateway) {
         match message {
-            FromGateway::Open { ticket, opening } => {
+            FromGateway::Open { request_id, opening } => {
                 let starts = !opening.resuming && !self.streams.contains_key(&opening.stream);
                 if starts {
                     self.streams.insert(opening.stream, (opening.label, self.end));
@@ -70,26 +70,26 @@ impl Ledger {
                 if let (true, Ok(opened)) = (starts, &mut outcome) {
                     opened.committed = Position(0);
                 }
-                rig.say(anchor, ToGateway::Answer { ticket, outcome });
+                rig.say(anchor, ToGateway::Answer { request_id, outcome });
             }
-            FromGateway::Errand { ticket, stream, errand } => {
-                self.run(rig, stream, errand);
-                rig.say(anchor, ToGateway::Answer { ticket, outcome: self.describe(stream) });
+            FromGateway::Act { request_id, stream, action } => {
+                self.run(rig, stream, action);
+                rig.say(anchor, ToGateway::Answer { request_id, outcome: self.describe(stream) });
             }
-            FromGateway::Cancel(stream) => self.run(rig, stream, Errand::Cancel),
+            FromGateway::Cancel(stream) => self.run(rig, stream, StreamAction::Cancel),
             FromGateway::Follow { stream, .. } => {
                 self.followers.insert(stream, anchor);
                 self.deliver(rig, stream);
             }
             FromGateway::Unfollow(stream) => _ = self.followers.remove(&stream),
-            FromGateway::Survey { .. } => panic!("no operator is here"),
+            FromGateway::GetReport { .. } => panic!("no operator is here"),
         }
     }
 
-    fn run(&mut self, rig: &Rig, stream: StreamId, errand: Errand) {
-        match (errand, self.streams.get_mut(&stream)) {
-            (Errand::Cancel, Some((_, end @ None))) => *end = Some(End::Cancelled),
-            (Errand::Erase, _) => _ = self.streams.remove(&stream),
+    fn run(&mut self, rig: &Rig, stream: StreamId, action: StreamAction) {
+        match (action, self.streams.get_mut(&stream)) {
+            (StreamAction::Cancel, Some((_, end @ None))) => *end = Some(End::Cancelled),
+            (StreamAction::Erase, _) => _ = self.streams.remove(&stream),
             _ => return,
         }
         self.deliver(rig, stream);

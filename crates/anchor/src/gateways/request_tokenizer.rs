@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use ledger::StreamRequest;
 use model::{Tokenizer, Unservable};
-use protocol::serving::{Opening, Refusal};
+use protocol::serving::{OpenStream, Refusal};
 use tokio::task::spawn_blocking;
 
 use super::BUSY;
-use super::lane::Lane;
+use super::fair_queue::FairQueue;
 
-/// A chat longer than this takes the slow lane. Nearly every real one is shorter.
-const BULKY_BYTES: usize = 32 << 10;
+/// A chat longer than this waits in a queue of its own. Nearly every real one is shorter.
+const LONG_BYTES: usize = 32 << 10;
 
 /// Where chats are tokenized.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,39 +22,39 @@ pub enum Tokenizing {
     Inline,
 }
 
-/// Turns openings into what the ledger records.
-pub struct Intake {
+/// Turns chats into what the ledger records.
+pub struct RequestTokenizer {
     tokenizer: Arc<dyn Tokenizer>,
     context_tokens: usize,
     tokenizing: Tokenizing,
-    ordinary: Lane,
-    bulky: Lane,
+    ordinary: FairQueue,
+    long: FairQueue,
 }
 
-impl Intake {
+impl RequestTokenizer {
     /// For a model with this tokenizer and this long a context.
     pub fn new(
         tokenizer: Arc<dyn Tokenizer>,
         context_tokens: usize,
         tokenizing: Tokenizing,
     ) -> Self {
-        let (ordinary, bulky) = (Lane::new(2048, 2), Lane::new(64, 1));
-        Self { tokenizer, context_tokens, tokenizing, ordinary, bulky }
+        let (ordinary, long) = (FairQueue::new(2048, 2), FairQueue::new(64, 1));
+        Self { tokenizer, context_tokens, tokenizing, ordinary, long }
     }
 
-    pub(super) fn tokenizer(&self) -> &dyn Tokenizer {
+    pub(super) fn vocabulary(&self) -> &dyn Tokenizer {
         &*self.tokenizer
     }
 
-    pub(super) async fn prepare(&self, opening: Opening) -> Result<StreamRequest, Refusal> {
+    pub(super) async fn prepare(&self, opening: OpenStream) -> Result<StreamRequest, Refusal> {
         let messages = opening.chat.messages.iter();
         let bytes: usize =
             messages.map(|message| size_of_val(message) + message.content.len()).sum();
-        let lane = if bytes > BULKY_BYTES { &self.bulky } else { &self.ordinary };
-        lane.run(opening.caller, self.tokenize(opening)).await.unwrap_or(Err(BUSY))
+        let queue = if bytes > LONG_BYTES { &self.long } else { &self.ordinary };
+        queue.run(opening.caller, self.tokenize(opening)).await.unwrap_or(Err(BUSY))
     }
 
-    async fn tokenize(&self, opening: Opening) -> Result<StreamRequest, Refusal> {
+    async fn tokenize(&self, opening: OpenStream) -> Result<StreamRequest, Refusal> {
         let (tokenizer, context_tokens) = (self.tokenizer.clone(), self.context_tokens);
         let work = move || {
             let seed = ledger::fallback_seed(opening.stream);
@@ -85,9 +85,9 @@ mod tests {
 
     use super::*;
 
-    fn long_prompt(caller: CallerId) -> Opening {
-        let content = "library ".repeat(BULKY_BYTES / 8);
-        Opening {
+    fn long_prompt(caller: CallerId) -> OpenStream {
+        let content = "library ".repeat(LONG_BYTES / 8);
+        OpenStream {
             stream: StreamId(0),
             caller,
             at_once: None,
@@ -101,9 +101,10 @@ mod tests {
 
     /// How many of the `flood`'s prompts are tokenized before one that came after them all.
     async fn served_first(flood: impl Iterator<Item = CallerId>) -> usize {
-        let intake = &Intake::new(Weights::built_in().tokenizer(), 1 << 16, Tokenizing::OnThreads);
+        let tokenizer =
+            &RequestTokenizer::new(Weights::built_in().tokenizer(), 1 << 16, Tokenizing::OnThreads);
         let latecomer = CallerId(2);
-        let ask = async |caller| (caller, intake.prepare(long_prompt(caller)).await);
+        let ask = async |caller| (caller, tokenizer.prepare(long_prompt(caller)).await);
         let mut answers: FuturesUnordered<_> = flood.chain([latecomer]).map(ask).collect();
         let mut served = 0;
         loop {
