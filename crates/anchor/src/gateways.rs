@@ -81,7 +81,7 @@ impl Connection {
         serving.mark_changed();
         let mut listings = self.service.ledger.listings();
         listings.mark_changed();
-        let mut is_serving = false;
+        let (mut awaited, mut is_serving) = (self.service.ledger.awaited(), false);
         loop {
             tokio::select! {
                 biased;
@@ -89,6 +89,7 @@ impl Connection {
                     is_serving = *serving.borrow_and_update();
                     self.send_status(is_serving).await?;
                 }
+                Ok(()) = awaited.changed() => self.send_status(is_serving).await?,
                 // An anchor that does not serve may be far behind.
                 Ok(()) = listings.changed(), if is_serving => {
                     let listings = listings.borrow_and_update().clone();
@@ -153,7 +154,9 @@ impl Connection {
 
     async fn send_status(&mut self, serving: bool) -> Result<(), CloseReason> {
         let (anchor, model) = (self.service.anchor, self.service.model_name.clone());
-        self.send(ToGateway::Status(Status { anchor, model, serving })).await
+        let (ledger, awaited) =
+            (self.service.ledger.id(), self.service.ledger.awaited().borrow().clone());
+        self.send(ToGateway::Status(Status { anchor, model, serving, ledger, awaited })).await
     }
 
     async fn send(&mut self, message: ToGateway) -> Result<(), CloseReason> {

@@ -29,7 +29,7 @@ use std::time::Duration;
 
 use link::{Acceptor, Identity, Links, Network};
 use prometheus_client::registry::Registry;
-use protocol::Address;
+use protocol::{Address, ClusterId};
 use secrets::Keyring;
 
 pub use admin::overview;
@@ -48,6 +48,8 @@ pub struct Settings {
     pub listen: Address,
     /// Where some of the anchors take links. The gateway learns of the rest from them.
     pub anchors: Vec<Address>,
+    /// The cluster that they must be of. If none is given, it is the first that serves.
+    pub cluster: Option<ClusterId>,
     /// The API keys and the operator's key.
     pub keys: Keyring,
     /// Whether the chat page may be used with no API key.
@@ -70,6 +72,7 @@ impl Settings {
         Self {
             listen,
             anchors,
+            cluster: None,
             keys,
             patrons: false,
             seed,

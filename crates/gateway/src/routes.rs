@@ -8,7 +8,6 @@ use axum::middleware::{from_fn, map_response_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get, post};
 use axum::{Json, Router};
-use protocol::serving::Refusal;
 use serde_json::{Value, json};
 use utoipa::OpenApi;
 
@@ -72,11 +71,11 @@ async fn count(State(metrics): State<Arc<Metrics>>, response: Response) -> Respo
     response
 }
 
-/// Say whether any anchor serves.
+/// Say whether any anchor serves, as one does only while the ledger commits; and if none, why.
 #[utoipa::path(get, path = "/health", security(()), responses((status = OK, body = Value)))]
 async fn health(State(gateway): State<Arc<Gateway>>) -> Result<Json<Value>, ApiError> {
     match gateway.upstream.anchors_serving() {
-        0 => Err(Refusal::Unavailable.into()),
+        0 => Err(ApiError::unavailable(gateway.upstream.awaited())),
         anchors => Ok(Json(json!({"status": "ok", "anchors_serving": anchors}))),
     }
 }

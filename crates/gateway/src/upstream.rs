@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use link::Links;
 use model::Chat;
+use protocol::cluster::Awaited;
 use protocol::serving::{FromGateway, OpenStream, Opened, Refusal, StreamAction};
 use protocol::{Address, CallerId, Position, Privacy, StreamId};
 use tokio::task::JoinSet;
@@ -75,7 +76,7 @@ pub(crate) struct Upstream {
 impl Upstream {
     pub(crate) fn new(settings: &Settings, metrics: Arc<Metrics>) -> Self {
         Self {
-            router: Mutex::new(AnchorRouter::new(settings.anchors.len(), metrics.clone())),
+            router: Mutex::new(AnchorRouter::new(settings, metrics.clone())),
             seed: settings.seed,
             ids_made: AtomicU64::new(0),
             requests_sent: AtomicUsize::new(0),
@@ -110,6 +111,11 @@ impl Upstream {
 
     pub(crate) fn anchors_serving(&self) -> usize {
         self.router().anchors_serving()
+    }
+
+    /// What the anchors that answer are waiting for: of all their reasons, the nearest to the cause.
+    pub(crate) fn awaited(&self) -> Option<Awaited> {
+        self.router().awaited()
     }
 
     /// The name of the anchors' model. Waits only if no anchor has ever been heard from.

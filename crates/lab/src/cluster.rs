@@ -73,6 +73,8 @@ impl Cluster {
         };
         cluster.nodes(Role::Anchor).try_for_each(|node| cluster.spawn(node))?;
         cluster.nodes(Role::Gateway).try_for_each(|node| cluster.spawn(node))?;
+        let founding = secrets::found(&settings.data, &layout.first_anchor);
+        cluster.starting("the cluster to be founded", founding).await??;
         cluster.starting("the cluster to serve", cluster.until_serving()).await?;
         // Peers come last so that none backs off, and so that their clocks start with the service.
         cluster.nodes(Role::Fleet).try_for_each(|node| cluster.spawn(node))?;
@@ -202,11 +204,11 @@ impl Cluster {
         let _ = timeout(20 * POLL, counted(Role::Anchor, "draftmesh_peers")).await;
     }
 
-    async fn starting(&self, awaited: &str, condition: impl Future<Output = ()>) -> Result<()> {
+    async fn starting<T>(&self, awaited: &str, condition: impl Future<Output = T>) -> Result<T> {
         let started = self.processes().clone();
         let patience = self.start_timeout;
         tokio::select! {
-            () = condition => Ok(()),
+            outcome = condition => Ok(outcome),
             death = first_death(started) => bail!("{death}"),
             () = sleep(patience) => {
                 let logs = self.manifest_path.with_file_name("logs");

@@ -10,6 +10,7 @@ use std::time::Duration;
 use link::{Link, Links};
 use model::Fingerprint;
 use prometheus_client::registry::Registry;
+use protocol::cluster::{Awaited, LedgerId};
 use protocol::report::{LedgerReport, Listed};
 use protocol::{AnchorId, LoadReport};
 use replication::{Disk, Listing, Standing};
@@ -102,6 +103,16 @@ impl Ledger {
         self.local.outbox.advertise(drafting_power, peers);
     }
 
+    /// Follows what keeps this anchor's replica from serving.
+    pub fn awaited(&self) -> watch::Receiver<Option<Awaited>> {
+        self.replica.awaited()
+    }
+
+    /// Which ledger this is, once the anchor has one.
+    pub fn id(&self) -> Option<LedgerId> {
+        self.replica.ledger()
+    }
+
     /// Follows which anchors make up the cluster.
     pub fn listings(&self) -> watch::Receiver<BTreeMap<AnchorId, Listing>> {
         self.replica.listings()
@@ -128,6 +139,7 @@ impl Ledger {
         LedgerReport {
             leader,
             term,
+            awaited: self.awaited().borrow().clone(),
             anchors: listings.into_iter().map(listed).collect(),
             running_streams: state.running().len() as u32,
             kept_streams: state.ended_streams() as u32,

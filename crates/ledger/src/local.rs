@@ -105,6 +105,8 @@ fn announce<T: Copy + PartialEq>(watched: &watch::Sender<T>, new: T) {
 pub(crate) struct Applier(pub Arc<Local>);
 
 impl replication::Machine for Applier {
+    const VERSION: u32 = crate::VERSION;
+
     type Command = Command;
     type Outcome = Outcome;
     type Image = State;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use model::Fingerprint;
-use protocol::{Address, AnchorId};
+use protocol::{Address, AnchorId, ClusterId};
 
 use crate::Policy;
 
@@ -18,8 +18,14 @@ pub struct Settings {
     pub id: AnchorId,
     /// Every anchor of a new cluster, and where the others reach it. It must include this one.
     pub anchors: BTreeMap<AnchorId, Address>,
-    /// Anchors of a running cluster. If there are any, this one joins them and founds nothing.
+    /// Anchors of a running cluster. If there are any, this one joins them.
     pub join: Vec<Address>,
+    /// The cluster that this anchor belongs to, if it has been told.
+    pub cluster: Option<ClusterId>,
+    /// See [`replication::Settings::found`].
+    pub found: bool,
+    /// See [`replication::Settings::trust_disk`].
+    pub trust_disk: bool,
     /// Where peers reach this anchor.
     pub peer_address: Address,
     /// The most tokens that this anchor can cache.
@@ -45,6 +51,9 @@ impl Settings {
             id,
             anchors,
             join: Vec::new(),
+            cluster: None,
+            found: false,
+            trust_disk: false,
             peer_address: Address::new(),
             cache_tokens,
             block_tokens: 0,
@@ -61,6 +70,9 @@ impl Settings {
             // Text outlives two compactions at most. The third is slack for writing them.
             compact_every: self.retention.min(LONGEST_STAY_ON_DISK) / 3,
             join: self.join.clone(),
+            cluster: self.cluster,
+            found: self.found,
+            trust_disk: self.trust_disk,
             seed: self.seed,
             ..replication::Settings::new(self.id, self.anchors.clone(), model)
         }

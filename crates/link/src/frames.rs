@@ -1,4 +1,7 @@
 //! Messages over a connection: each is a length and that many bytes. An empty frame says "still here".
+//!
+//! Now and then a frame of padding fills a whole packet, as IS-IS pads its hellos. A path that drops
+//! only large packets then fails like any other, and does not seem to work between long messages.
 
 use std::marker::PhantomData;
 use std::sync::Arc;
@@ -18,6 +21,11 @@ use crate::{Error, Io, Purpose};
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 
 const KEEP_ALIVE: Duration = Duration::from_millis(100);
+const PAD_EVERY: Duration = Duration::from_millis(250);
+/// More than fits in an Ethernet frame.
+pub(crate) const PADDING: [u8; 2048] = [0; _];
+/// Set in the length of a frame of padding.
+const IS_PADDING: u32 = 1 << 31;
 /// How long a link that no one wants any more may take to send what it was given.
 const LINGER: Duration = Duration::from_secs(1);
 const QUEUED_MESSAGES: usize = 16;
@@ -131,7 +139,8 @@ impl<In: DeserializeOwned> Receiver<In> {
 
     fn buffered_frame(&mut self) -> Result<Option<BytesMut>, Error> {
         let Some(header) = self.buffer.first_chunk() else { return Ok(None) };
-        let length = u32::from_be_bytes(*header) as usize;
+        let header = u32::from_be_bytes(*header);
+        let length = (header & !IS_PADDING) as usize;
         if length > MAX_MESSAGE_BYTES {
             return Err(Error::TooLong(length));
         }
@@ -139,7 +148,8 @@ impl<In: DeserializeOwned> Receiver<In> {
             return Ok(None);
         }
         self.buffer.advance(HEADER_BYTES);
-        Ok(Some(self.buffer.split_to(length)))
+        let frame = self.buffer.split_to(length);
+        Ok(Some(if header & IS_PADDING == 0 { frame } else { BytesMut::new() }))
     }
 
     /// Counts silence in bytes, not frames, so that a long message on a slow network is no failure.
@@ -175,6 +185,7 @@ async fn write_frames(
     mut writer: WriteHalf<Box<dyn Io>>,
     mut queued: mpsc::Receiver<Vec<u8>>,
 ) -> std::io::Result<()> {
+    let mut padded = Instant::now();
     loop {
         let mut messages = Vec::new();
         match timeout(KEEP_ALIVE, queued.recv_many(&mut messages, QUEUED_MESSAGES)).await {
@@ -186,6 +197,11 @@ async fn write_frames(
         for message in messages {
             frames.put_u32(message.len() as u32);
             frames.put_slice(&message);
+        }
+        if padded.elapsed() >= PAD_EVERY {
+            frames.put_u32(IS_PADDING | PADDING.len() as u32);
+            frames.put_slice(&PADDING);
+            padded = Instant::now();
         }
         writer.write_all(&frames).await?;
         writer.flush().await?;

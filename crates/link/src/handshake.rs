@@ -1,17 +1,20 @@
 //! Each end proves that it is of the cluster, by TLS, and then says what it speaks.
 //!
 //! ```text
-//! dialler:  magic, version, purpose
-//! listener: magic, version
+//! dialler:  magic, version, purpose, padding
+//! listener: magic, version, padding
 //! ```
+//!
+//! With the padding, no link is made over a path that drops large packets.
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
+use crate::frames::PADDING;
 use crate::{Error, Identity, Io, Link, Purpose};
 
 const MAGIC: [u8; 9] = *b"draftmesh";
 /// Raised whenever anything that travels over a link changes.
-const VERSION: u8 = 4;
+const VERSION: u8 = 6;
 
 pub(crate) async fn as_dialler(
     io: Box<dyn Io>,
@@ -21,6 +24,7 @@ pub(crate) async fn as_dialler(
     let mut io = identity.dial(io).await?;
     greet(&mut *io, &[purpose as u8]).await?;
     same_version(read_greeting(&mut *io).await?)?;
+    skip_padding(&mut *io).await?;
     Ok(Link::new(io, purpose))
 }
 
@@ -37,6 +41,9 @@ pub(crate) async fn as_listener(
         1 | 2 => return Err(Error::Untrusted),
         _ => return Err(Error::Stranger),
     };
+    if version == VERSION {
+        skip_padding(&mut *io).await?;
+    }
     // Even to another release, so that both ends can say what is wrong.
     greet(&mut *io, &[]).await?;
     same_version(version)?;
@@ -44,8 +51,13 @@ pub(crate) async fn as_listener(
 }
 
 async fn greet(io: &mut dyn Io, more: &[u8]) -> Result<(), Error> {
-    io.write_all(&[&MAGIC[..], &[VERSION], more].concat()).await?;
+    io.write_all(&[&MAGIC[..], &[VERSION], more, &PADDING].concat()).await?;
     Ok(io.flush().await?)
+}
+
+async fn skip_padding(io: &mut dyn Io) -> Result<(), Error> {
+    io.read_exact(&mut PADDING.to_vec()).await?;
+    Ok(())
 }
 
 /// The other end's version.

@@ -25,6 +25,7 @@ pub use rate_limiter::RateLimiter;
 pub use simulation::Simulated;
 pub use tls::{
     ANCHOR_NAME, Acceptor, BadCertificate, Connector, Identity, ToAnchors, certificate_in,
+    earliest_date,
 };
 
 /// Why a link could not be made, or is of no more use.

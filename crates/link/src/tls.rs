@@ -1,6 +1,7 @@
 //! TLS: who a node is, and whom it believes.
 
 use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use std::{fmt, io};
 
 use async_trait::async_trait;
@@ -8,9 +9,10 @@ use protocol::Address;
 use rustls::client::{Resumption, WantsClientCert, verify_server_name};
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::{self, PemObject};
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ParsedCertificate, VerifierBuilderError, WebPkiClientVerifier};
+use rustls::time_provider::TimeProvider;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -22,6 +24,25 @@ use crate::{Io, Listener, Network};
 pub const ANCHOR_NAME: &str = "anchor.draftmesh.internal";
 /// The first byte of every TLS connection, and of no HTTP request.
 const HANDSHAKE: u8 = 0x16;
+
+/// A date that has certainly passed. A clock that shows an earlier one has lost its time.
+pub fn earliest_date() -> SystemTime {
+    UNIX_EPOCH + Duration::from_secs(1_735_689_600)
+}
+
+/// The time at which certificates must be valid. A machine whose battery is flat boots in 1970,
+/// before any certificate begins, and must be able to serve all the same.
+#[derive(Clone, Copy, Debug)]
+struct Clock(fn() -> SystemTime);
+
+const SYSTEM_CLOCK: Clock = Clock(SystemTime::now);
+
+impl TimeProvider for Clock {
+    fn current_time(&self) -> Option<UnixTime> {
+        let now = self.0().max(earliest_date());
+        now.duration_since(UNIX_EPOCH).ok().map(UnixTime::since_unix_epoch)
+    }
+}
 
 /// Why a certificate or its key cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -55,14 +76,24 @@ struct Member {
 impl Identity {
     /// A node whose certificate and key are in `node`, in the cluster of `authority`. Both are PEM.
     pub fn new(authority: &str, node: &str) -> Result<Self, BadCertificate> {
+        Self::with_clock(authority, node, SystemTime::now)
+    }
+
+    /// The same, on a machine whose clock says `now`.
+    pub fn with_clock(
+        authority: &str,
+        node: &str,
+        now: fn() -> SystemTime,
+    ) -> Result<Self, BadCertificate> {
         let roots = roots(certificate_in(authority)?)?;
         let (chain, key) = chain_and_key(node)?;
-        let client = client(roots.clone())?;
+        let client = client(roots.clone(), Clock(now))?;
         Ok(Self(Some(Arc::new(Member {
             dialling: connector(client.with_client_auth_cert(chain, key)?),
             listening: acceptor(
                 node,
                 WebPkiClientVerifier::builder_with_provider(roots, ciphers()).build()?,
+                Clock(now),
             )?,
             public: Acceptor::new(node)?,
         }))))
@@ -103,7 +134,7 @@ pub struct Acceptor(Option<TlsAcceptor>);
 impl Acceptor {
     /// Shows the chain of certificates in `pem`, which also holds their key.
     pub fn new(pem: &str) -> Result<Self, BadCertificate> {
-        Ok(Self(Some(acceptor(pem, WebPkiClientVerifier::no_client_auth())?)))
+        Ok(Self(Some(acceptor(pem, WebPkiClientVerifier::no_client_auth(), SYSTEM_CLOCK)?)))
     }
 
     /// Shakes hands, for however long the other end takes.
@@ -138,7 +169,9 @@ pub struct Connector(Arc<ClientConfig>);
 impl Connector {
     /// Believes only the certificates of `authority`, which is in PEM.
     pub fn new(authority: &str) -> Result<Self, BadCertificate> {
-        Ok(Self(Arc::new(client(roots(certificate_in(authority)?)?)?.with_no_client_auth())))
+        Ok(Self(Arc::new(
+            client(roots(certificate_in(authority)?)?, SYSTEM_CLOCK)?.with_no_client_auth(),
+        )))
     }
 
     /// Succeeds only if the other end's certificate names `host`.
@@ -157,7 +190,7 @@ pub struct ToAnchors {
 impl ToAnchors {
     /// TLS over `network`, to the anchors of `authority`, which is in DER.
     pub fn new(network: Arc<dyn Network>, authority: Vec<u8>) -> Result<Self, BadCertificate> {
-        let client = client(roots(authority)?)?;
+        let client = client(roots(authority)?, SYSTEM_CLOCK)?;
         Ok(Self { network, tls: connector(client.with_no_client_auth()) })
     }
 }
@@ -203,9 +236,10 @@ fn ciphers() -> Arc<CryptoProvider> {
 
 fn client(
     roots: Arc<RootCertStore>,
+    clock: Clock,
 ) -> Result<ConfigBuilder<ClientConfig, WantsClientCert>, BadCertificate> {
-    let client =
-        ClientConfig::builder_with_provider(ciphers()).with_protocol_versions(&[&TLS13])?;
+    let client = ClientConfig::builder_with_details(ciphers(), Arc::new(clock))
+        .with_protocol_versions(&[&TLS13])?;
     Ok(client.with_root_certificates(roots))
 }
 
@@ -231,10 +265,11 @@ fn connector(mut config: ClientConfig) -> TlsConnector {
 fn acceptor(
     pem: &str,
     clients: Arc<dyn ClientCertVerifier>,
+    clock: Clock,
 ) -> Result<TlsAcceptor, BadCertificate> {
     let (chain, key) = chain_and_key(pem)?;
-    let server =
-        ServerConfig::builder_with_provider(ciphers()).with_safe_default_protocol_versions()?;
+    let server = ServerConfig::builder_with_details(ciphers(), Arc::new(clock))
+        .with_safe_default_protocol_versions()?;
     let mut config = server.with_client_cert_verifier(clients).with_single_cert(chain, key)?;
     config.send_tls13_tickets = 0;
     Ok(Arc::new(config).into())

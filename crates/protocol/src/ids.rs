@@ -26,6 +26,11 @@ id! {
 }
 
 id! {
+    /// Drawn when a cluster is founded.
+    ClusterId(u64), "{:016x}"
+}
+
+id! {
     /// One reply. Never shown to a peer.
     StreamId(u128), "{:032x}"
 }

@@ -1,6 +1,7 @@
 //! The ids and messages that pass between nodes.
 
 mod cache_scope;
+pub mod cluster;
 pub mod drafting;
 mod ids;
 mod load;
@@ -12,7 +13,8 @@ pub mod serving;
 
 pub use cache_scope::{BlockDigest, CacheScope};
 pub use ids::{
-    AccountId, Address, AnchorId, CallerId, ChatId, Epoch, JobId, JoinTokenId, Position, StreamId,
+    AccountId, Address, AnchorId, CallerId, ChatId, ClusterId, Epoch, JobId, JoinTokenId, Position,
+    StreamId,
 };
 pub use load::LoadReport;
 pub use pause::Pause;

@@ -4,6 +4,7 @@ use std::ops::AddAssign;
 
 use serde::{Deserialize, Serialize};
 
+use crate::cluster::Awaited;
 use crate::{Address, AnchorId, Privacy};
 
 /// The most peers of one [`PeerState`] that a report lists. The rest are only counted.
@@ -29,6 +30,8 @@ pub struct LedgerReport {
     pub leader: Option<AnchorId>,
     /// Grows with every election.
     pub term: u64,
+    /// What keeps the replica from serving, if anything does.
+    pub awaited: Option<Awaited>,
     /// Every anchor of the cluster, dead or alive.
     pub anchors: Vec<Listed>,
     /// Streams running on any anchor.

@@ -10,6 +10,7 @@ use std::time::Duration;
 use model::{Chat, Finish, Token};
 use serde::{Deserialize, Serialize};
 
+use crate::cluster::{Awaited, LedgerId};
 use crate::report::Report;
 use crate::{Address, AnchorId, CallerId, Position, Privacy, StreamId};
 
@@ -123,6 +124,10 @@ pub struct Status {
     pub model: String,
     /// It is in touch with a quorum, has caught up, and is not draining. If not, ask another.
     pub serving: bool,
+    /// The ledger that it holds, if any.
+    pub ledger: Option<LedgerId>,
+    /// What its replica is waiting for, if anything.
+    pub awaited: Option<Awaited>,
 }
 
 /// A stream that the ledger holds.

@@ -78,6 +78,7 @@ impl Cluster {
 
     async fn start(&mut self, id: AnchorId) {
         let mut settings = Settings::new(id, self.anchors.clone(), Fingerprint([0; 16]));
+        settings.found = true;
         (settings.seed, settings.compact_every) = (rand::random(), self.compact_every);
         let mut listener = links().listen(&self.anchors[&id]).await.unwrap();
         let disk = Arc::new(Folder::new(self.path(id)));

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use crate::error::FatalError;
 use crate::machine::{Encoder, ErasedMachine};
@@ -23,6 +23,7 @@ pub(crate) struct Applier {
     applied: Arc<Mutex<Applied>>,
     /// How many entries have been applied.
     count: watch::Sender<u64>,
+    checkpointed: Arc<Notify>,
     snapshots: Snapshots,
     io_mode: IoMode,
     fatal: FatalError,
@@ -31,6 +32,9 @@ pub(crate) struct Applier {
 struct Applied {
     machine: Box<dyn ErasedMachine>,
     meta: SnapshotMeta,
+    /// The state at the latest checkpoint, until it is taken to be digested.
+    checkpoint: Option<(u64, Encoder)>,
+    changed_since_checkpoint: bool,
 }
 
 impl Applier {
@@ -40,13 +44,49 @@ impl Applier {
         io_mode: IoMode,
         fatal: FatalError,
     ) -> Self {
-        let applied = Arc::new(Mutex::new(Applied { machine, meta: SnapshotMeta::default() }));
-        Self { applied, count: watch::Sender::new(0), snapshots, io_mode, fatal }
+        let applied = Arc::new(Mutex::new(Applied {
+            machine,
+            meta: SnapshotMeta::default(),
+            checkpoint: None,
+            changed_since_checkpoint: false,
+        }));
+        Self {
+            applied,
+            count: watch::Sender::new(0),
+            checkpointed: Arc::default(),
+            snapshots,
+            io_mode,
+            fatal,
+        }
     }
 
     /// Returns once the machine has applied the entry at `index`.
     pub(crate) async fn reaches(&self, index: u64) {
         _ = self.count.subscribe().wait_for(|count| *count > index).await;
+    }
+
+    /// How many entries have been applied.
+    pub(crate) fn count(&self) -> u64 {
+        *self.count.borrow()
+    }
+
+    /// The latest membership that has been applied.
+    pub(crate) fn members(&self) -> Members {
+        self.meta().last_membership
+    }
+
+    pub(crate) fn has_changed_since_checkpoint(&self) -> bool {
+        lock(&self.applied).changed_since_checkpoint
+    }
+
+    /// The index of the latest checkpoint that has not been taken, and the state there.
+    pub(crate) async fn next_checkpoint(&self) -> (u64, Encoder) {
+        loop {
+            self.checkpointed.notified().await;
+            if let Some(checkpoint) = lock(&self.applied).checkpoint.take() {
+                return checkpoint;
+            }
+        }
     }
 
     pub(crate) fn image(&self) -> (SnapshotMeta, Encoder) {
@@ -73,8 +113,13 @@ impl Applier {
         let mut applied = lock(&self.applied);
         let mut outcome = Bytes::new();
         match entry.payload {
-            EntryPayload::Blank => {}
+            EntryPayload::Blank => {
+                applied.checkpoint = Some((entry.log_id.index, applied.machine.image()));
+                applied.changed_since_checkpoint = false;
+                self.checkpointed.notify_one();
+            }
             EntryPayload::Normal(command) => {
+                applied.changed_since_checkpoint = true;
                 outcome =
                     applied.machine.apply(&command.0).map_err(|error| self.fatal.raise(error))?;
             }

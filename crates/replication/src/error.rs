@@ -11,9 +11,6 @@ pub enum Error {
     /// The settings contradict themselves.
     #[error("{0} is not among the anchors; add it to --anchors")]
     Unlisted(AnchorId),
-    /// The settings name no voter.
-    #[error("no anchor is a voter; name at least one")]
-    NoVoters,
     /// The disk is full or failing.
     #[error("the disk failed: {0}; free some space in --data or replace the disk, and start again")]
     Disk(String),
@@ -51,12 +48,49 @@ pub enum Error {
         /// The format of this release.
         expected: u32,
     },
+    /// The ledger was founded by a release whose commands mean something else.
+    #[error(
+        "the ledger is of version {found} and this release runs version {expected}; \
+         run the release that the other anchors run, or start the whole cluster afresh"
+    )]
+    OtherVersion {
+        /// The ledger's version.
+        found: u32,
+        /// This release's.
+        expected: u32,
+    },
+    /// This replica's state is not the others'. Its disk has been emptied.
+    #[error(
+        "this anchor's copy of the ledger differed from the other anchors' at entry {index}, so it \
+         takes theirs; if this recurs, check its memory and its release"
+    )]
+    Diverged {
+        /// Where the digests were compared.
+        index: u64,
+    },
+    /// An operator has forced a recovery, which Raft must not be running for.
+    #[error("an operator has forced the ledger to resume")]
+    Recovering,
+    /// The disk may have had entries that a forced recovery gave up. It has been emptied.
+    #[error("the ledger was forced to resume without this anchor, whose own copy is discarded")]
+    Forked,
     /// A command or an image is intact, and means nothing to this machine.
     #[error("the ledger holds records of another release ({0}); run the release that wrote them")]
     Unreadable(String),
     /// One of Raft's own invariants broke.
     #[error("replication stopped: {0}")]
     Stopped(String),
+}
+
+impl Error {
+    /// Whether starting again, with the same settings and nothing kept from this run, mends it.
+    pub fn needs_restart(&self) -> bool {
+        self.voids_disk() || *self == Self::Recovering
+    }
+
+    pub(crate) fn voids_disk(&self) -> bool {
+        matches!(self, Self::Diverged { .. } | Self::Forked)
+    }
 }
 
 impl From<io::Error> for Error {

@@ -1,17 +1,57 @@
-//! When a replica stops serving, and when it begins again.
+//! When a replica serves, and when a leader gives way.
+//!
+//! Heartbeats alone prove little: they are small, they travel on links that the leader dialled, and
+//! they wait for no disk. So every replica also pings the leader, on the link that its proposals
+//! take. A leader answers only while its entries commit, and says how far it has applied. A replica
+//! serves only while it gets such answers, and soon applies that far too.
 
 use std::convert::Infallible;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant as _, LogIdOptionExt, RaftMetrics, TokioInstant as Instant};
-use tokio::time::sleep;
+use protocol::AnchorId;
+use protocol::cluster::Awaited;
+use tokio::time::{sleep, timeout};
 
 use crate::applier::Raft;
 use crate::node::Node;
 use crate::raft::{LEASE, MAX_LAG, TICK, Types};
-use crate::rpc::dispatch::through_leader;
-use crate::rpc::messages::Request;
-use crate::{Error, Standing};
+use crate::rpc::dispatch::{ask_member, through_leader};
+use crate::rpc::messages::{Reply, Request};
+use crate::{Error, Standing, lock};
+
+const PING_EVERY: Duration = Duration::from_millis(100);
+/// A replica serves for this long after it last had all that the leader had.
+const MAX_STALENESS: Duration = Duration::from_secs(1);
+/// A leader that commits none of its entries for this long has stalled.
+const MAX_STALL: Duration = Duration::from_millis(1_500);
+/// A voter that answers heartbeats, and has made no call for this long, cannot reach the leader.
+const UNREACHED_AFTER: Duration = LEASE.saturating_mul(2);
+/// Long enough for several elections among the others.
+const STEP_ASIDE_FOR: Duration = Duration::from_secs(2);
+
+/// What the tasks of this module tell each other.
+#[derive(Default)]
+pub(crate) struct Health {
+    /// When this replica last asked the leader how far it was, of the times that it has got there.
+    confirmed: Mutex<Option<Instant>>,
+    stalled: AtomicBool,
+}
+
+impl Health {
+    /// Whether this replica leads and cannot commit.
+    pub(crate) fn is_stalled(&self) -> bool {
+        self.stalled.load(Ordering::Relaxed)
+    }
+
+    fn confirm(&self, at: Instant) {
+        let mut confirmed = lock(&self.confirmed);
+        *confirmed = confirmed.max(Some(at));
+    }
+}
 
 /// When the present leader was last known to lead: from its quorum, or from its own messages.
 fn contact(metrics: &RaftMetrics<Types>) -> Option<Instant> {
@@ -26,8 +66,8 @@ fn contact(metrics: &RaftMetrics<Types>) -> Option<Instant> {
 
 /// Keeps the standing up to date, until Raft stops. It ends service, and never begins it.
 pub(crate) async fn watch(node: &Node, raft: &Raft) -> Error {
-    let recent = |at: Option<Instant>| at.is_some_and(|at| at.elapsed() < LEASE);
-    let (metrics, mut heard) = (raft.metrics(), None);
+    let within = |limit, at: Option<Instant>| at.is_some_and(|at| at.elapsed() < limit);
+    let (metrics, mut heard, mut leadership) = (raft.metrics(), None, Leadership::new());
     loop {
         sleep(TICK).await;
         let metrics = metrics.borrow_watched();
@@ -35,18 +75,97 @@ pub(crate) async fn watch(node: &Node, raft: &Raft) -> Error {
             return Error::Stopped(fatal.to_string());
         }
         // Judged before the latest contact is counted, so that a pause of this process shows.
-        let unbroken = recent(heard);
+        let unbroken = within(LEASE, heard);
         heard = heard.max(contact(&metrics));
-        let applied = metrics.last_applied.next_index();
-        let lagging = metrics.cluster_committed.next_index() > applied + MAX_LAG;
-        let leader = metrics.current_leader.filter(|_| recent(contact(&metrics)));
+        let lagging =
+            metrics.cluster_committed.next_index() > metrics.last_applied.next_index() + MAX_LAG;
+        let current = !lagging && within(MAX_STALENESS, *lock(&node.health.confirmed));
+        let leader = metrics.current_leader.filter(|_| within(LEASE, contact(&metrics)));
+        let stalled = leadership.review(node, &metrics, unbroken && leader == Some(metrics.id));
+        node.health.stalled.store(stalled, Ordering::Relaxed);
         let term = metrics.current_term;
+        let awaited = match leader {
+            None => Awaited::Quorum(metrics.membership_config.voter_ids().collect()),
+            Some(_) if stalled => Awaited::Commit,
+            Some(_) => Awaited::CatchUp,
+        };
         drop(metrics);
         node.change_standing(|old| Standing {
             leader,
             term,
-            serving: old.serving && unbroken && !lagging,
+            serving: old.serving && unbroken && current,
         });
+        let serving = node.standing.borrow().serving;
+        node.set_awaited((!serving).then_some(awaited));
+        node.publish_crashed();
+    }
+}
+
+/// A leader's view of its own usefulness.
+struct Leadership {
+    since: Instant,
+    committed: u64,
+    /// When it last committed something, or had nothing to commit.
+    progressed: Instant,
+}
+
+impl Leadership {
+    fn new() -> Self {
+        Self { since: Instant::now(), committed: 0, progressed: Instant::now() }
+    }
+
+    /// Steps aside if the others would do better without this leader. Says whether it has stalled.
+    fn review(&mut self, node: &Node, metrics: &RaftMetrics<Types>, leads: bool) -> bool {
+        if !leads {
+            *self = Self::new();
+            return false;
+        }
+        let committed = metrics.cluster_committed.next_index();
+        if committed > self.committed || committed >= metrics.last_log_index.map_or(0, |it| it + 1)
+        {
+            (self.committed, self.progressed) = (committed, Instant::now());
+        }
+        let stalled = self.progressed.elapsed() > MAX_STALL;
+
+        let voters = || metrics.membership_config.voter_ids();
+        let most =
+            |are: &dyn Fn(&AnchorId) -> bool| 2 * voters().filter(are).count() > voters().count();
+        let calls =
+            |id: &AnchorId| *id == metrics.id || node.callers.called_within(*id, UNREACHED_AFTER);
+        let unreached = self.since.elapsed() > UNREACHED_AFTER && !most(&calls);
+        if (stalled || unreached) && most(&|id| *id != metrics.id && is_following(metrics, *id)) {
+            let reason = if stalled { "nothing commits" } else { "they cannot reach its port" };
+            tracing::warn!("this anchor leaves the leadership to the other voters: {reason}");
+            node.connections.mute_for(STEP_ASIDE_FOR);
+            *self = Self::new();
+        }
+        stalled
+    }
+}
+
+/// Whether a replica answers this leader's heartbeats, and has nearly all its entries.
+pub(crate) fn is_following(metrics: &RaftMetrics<Types>, id: AnchorId) -> bool {
+    let heard = metrics.heartbeat.as_ref().and_then(|heard| *heard.get(&id)?);
+    let held = metrics.replication.as_ref().and_then(|held| *held.get(&id)?).next_index();
+    let near = held > 0 && held + MAX_LAG > metrics.last_applied.next_index();
+    near && heard.is_some_and(|at| at.elapsed() < LEASE)
+}
+
+/// Pings whoever leads. It never waits for the machine, or a slow follower would seem cut off.
+pub(crate) async fn ping(node: &Node) -> Infallible {
+    let mut unreached: Option<(Instant, u64)> = None;
+    loop {
+        sleep(PING_EVERY).await;
+        let (leader, asked) = (node.standing.borrow().leader, Instant::now());
+        let Some(leader) = leader else { continue };
+        let reply = timeout(MAX_STALENESS, ask_member(node, leader, Request::Ping)).await;
+        let has_applied = |(_, count): &mut (Instant, u64)| node.applier.count() >= *count;
+        let mut reached = unreached.take_if(has_applied);
+        if let Ok(Some(Reply::Applied(count))) = reply {
+            unreached.get_or_insert((asked, count));
+            reached = unreached.take_if(has_applied).or(reached);
+        }
+        reached.inspect(|(asked, _)| node.health.confirm(*asked));
     }
 }
 
@@ -55,8 +174,22 @@ pub(crate) async fn resume(node: &Node) -> Infallible {
     let mut standing = node.standing.subscribe();
     loop {
         _ = standing.wait_for(|standing| standing.leader.is_some() && !standing.serving).await;
-        if through_leader(node, Request::ReadIndex).await.is_ok() {
-            node.change_standing(|old| Standing { serving: old.leader.is_some(), ..old });
+        let (asked, may_vote) = (Instant::now(), node.log.caught_up_in().is_some());
+        if through_leader(node, Request::ReadIndex).await.is_err() {
+            continue;
         }
+        if asked.elapsed() > MAX_STALENESS || !may_vote || is_needed_as_voter(node) {
+            sleep(TICK).await;
+            continue;
+        }
+        node.health.confirm(asked);
+        node.change_standing(|old| Standing { serving: old.leader.is_some(), ..old });
     }
+}
+
+/// An operator who sees an anchor serve may go on to stop the next, which two voters cannot survive.
+fn is_needed_as_voter(node: &Node) -> bool {
+    let (members, id) = (node.applier.members(), node.settings.id);
+    let stays = members.get_node(&id).is_some_and(|member| !member.leaving);
+    stays && members.voter_ids().count() < 3 && members.voter_ids().all(|voter| voter != id)
 }

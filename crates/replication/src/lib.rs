@@ -8,10 +8,14 @@
 //! - `storage` holds the log and the snapshots. Raft never waits for a disk; its messages do.
 //! - `rpc` carries Raft's messages, proposals and snapshots between replicas.
 //! - `membership` says who votes, and when a restarted replica may vote again.
-//! - `health` says whether this replica may serve.
+//! - `elections` replaces a dead leader, and `health` says whether this replica may serve.
+//! - `consistency` checks that the machines are in the same state.
+//! - [`operator`] founds a cluster, and forces one to resume.
 //! - `lifecycle` runs them all, and `node` is what they share.
 
 mod applier;
+mod consistency;
+mod elections;
 mod error;
 mod health;
 mod lifecycle;
@@ -19,6 +23,7 @@ mod machine;
 mod membership;
 mod metrics;
 mod node;
+pub mod operator;
 mod raft;
 mod replica;
 mod rpc;

@@ -1,12 +1,11 @@
 //! The task that runs a replica: it reads the disk, rejoins, and takes part until it is stopped.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use link::Links;
 use openraft::async_runtime::WatchReceiver;
-use openraft::{Instant as _, TokioInstant as Instant};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tokio::sync::watch;
@@ -20,10 +19,12 @@ use crate::membership::floor::Floor;
 use crate::membership::{controller, rejoin};
 use crate::metrics::Metrics;
 use crate::node::Node;
-use crate::raft::{self, LEASE, Runtime, TICK};
+use crate::raft::{self, Runtime};
 use crate::rpc::connections::Connections;
 use crate::storage::{self, Recovered, StoredImage, Writer};
-use crate::{Disk, Error, Listing, Settings, Standing, health};
+use crate::{Disk, Error, Settings, Standing, consistency, elections, health, operator};
+
+const LOG_WAITS_EVERY: Duration = Duration::from_secs(3);
 
 pub(crate) async fn start(
     settings: Settings,
@@ -35,7 +36,11 @@ pub(crate) async fn start(
     settings.check()?;
     let (settings, fatal, io_mode) =
         (Arc::new(settings), FatalError::default(), disk.io_mode().without_delay());
-    let Recovered { log, writer, snapshots, image } = storage::recover(disk).await?;
+    let Recovered { log, writer, snapshots, image } = storage::recover(disk.clone()).await?;
+    if log.summary().ledger().zip(settings.cluster).is_some_and(|(its, ours)| its.cluster != ours) {
+        return Err(Error::OtherCluster);
+    }
+    let machine_version = machine.version();
     let applier = Applier::new(machine, snapshots, io_mode, fatal.clone());
     let listings = watch::Sender::default();
     let connections = Connections {
@@ -47,11 +52,20 @@ pub(crate) async fn start(
         stop: stop.clone(),
         listings: listings.subscribe(),
         known: Arc::default(),
+        muted_until: Arc::default(),
     };
     let node = Arc::new(Node {
         settings,
         log,
         connections,
+        machine_version,
+        callers: Default::default(),
+        bootstrap: Default::default(),
+        health: Default::default(),
+        awaited: Default::default(),
+        crashed: Default::default(),
+        checkpoint: Default::default(),
+        failure: FatalError::default(),
         raft: OnceLock::new(),
         floor: Floor::default(),
         standing: watch::Sender::default(),
@@ -61,23 +75,26 @@ pub(crate) async fn start(
         stop,
         applier,
     });
-    tokio::spawn(Runtime::scope(node.settings.seed, run(node.clone(), writer, image)));
+    tokio::spawn(Runtime::scope(node.settings.seed, run(node.clone(), disk, writer, image)));
     Ok(node)
 }
 
 /// After a fatal error the replica falls silent, so that the others go on without it.
-async fn run(node: Arc<Node>, writer: Writer, image: Option<StoredImage>) {
+async fn run(node: Arc<Node>, disk: Arc<dyn Disk>, writer: Writer, image: Option<StoredImage>) {
     let error = tokio::select! {
         biased;
         () = node.stop.cancelled() => None,
         error = writer.run(node.metrics.sync_seconds.clone()) => Some(error),
         error = node.fatal.raised() => Some(error),
         Err(error) = take_part(&node, image) => Some(error),
+        never = log_waits(&node) => match never {},
+        never = found_if_asked(&node) => match never {},
     };
     node.stop.cancel();
     node.change_standing(|old| Standing { term: old.term, ..Standing::default() });
     if let Some(error) = error {
-        node.fatal.raise(error);
+        let discarded = if error.voids_disk() { storage::discard(&disk).await } else { Ok(()) };
+        node.failure.raise(discarded.map_or_else(Error::from, |()| error));
     }
     if let Some(raft) = node.raft.get() {
         _ = raft.shutdown().await;
@@ -100,13 +117,16 @@ async fn take_part(node: &Node, image: Option<StoredImage>) -> Result<Infallible
     let campaigning = async {
         rejoin::reach_floor(node).await?;
         raft.runtime_config().elect(true);
-        Ok(replace_silent_leaders(raft, for_elections).await)
+        Ok(elections::replace_dead_leaders(node, raft, for_elections).await)
     };
     tokio::select! {
         biased;
         error = health::watch(node, raft) => Err(error),
         refused = campaigning => refused,
         removed = rejoin::await_removal(node) => Err(removed),
+        diverged = consistency::compare(node, raft) => Err(diverged),
+        never = consistency::log_checkpoints(node, raft) => Ok(never),
+        never = health::ping(node) => Ok(never),
         never = follow_membership(node, raft) => Ok(never),
         never = controller::run(node, raft) => Ok(never),
         never = health::resume(node) => Ok(never),
@@ -114,26 +134,28 @@ async fn take_part(node: &Node, image: Option<StoredImage>) -> Result<Infallible
     }
 }
 
-/// Campaigns soon after the leader's lease runs out. Raft's own timer would first wait up to a
-/// second lease, which only slows a failover: pre-votes already stop needless elections.
-async fn replace_silent_leaders(raft: &Raft, mut random: SmallRng) -> Infallible {
-    let metrics = raft.server_metrics();
-    let contact = || metrics.borrow_watched().last_leader_contact.map(|at| at.into_inner());
-    // On its first attempt there is no leader to wait for; the others will refuse if they have one.
-    let mut tried = None;
-    _ = raft.trigger().elect(true).await;
+/// A wait that outlasts an election is logged, and again now and then.
+async fn log_waits(node: &Node) -> Infallible {
+    let mut awaited = node.awaited.subscribe();
     loop {
-        let timeout = LEASE + random.random_range(TICK..6 * TICK);
-        while !contact().is_some_and(|at: Instant| Some(at) != tried && at.elapsed() > timeout) {
-            sleep(TICK).await;
-        }
-        tried = contact();
-        _ = raft.trigger().elect(true).await;
+        _ = awaited.wait_for(Option::is_some).await;
+        sleep(LOG_WAITS_EVERY).await;
+        awaited.borrow().as_ref().inspect(|awaited| tracing::warn!("{awaited}"));
     }
 }
 
+/// See [`Settings::found`].
+async fn found_if_asked(node: &Node) -> Infallible {
+    let settings = &node.settings;
+    if settings.found && !settings.is_lone() {
+        let addresses = Vec::from_iter(settings.anchors.values().cloned());
+        _ = operator::found(&node.connections.links, &addresses, Duration::MAX).await;
+    }
+    std::future::pending().await
+}
+
 /// The waits are random, so that the replicas do not all write their images at once. The first
-/// is short, since the previous life may have left one overdue.
+/// is short, since the previous run may have left one overdue.
 async fn compact(node: &Node, raft: &Raft, mut random: SmallRng) -> Infallible {
     let mut share = 0.1..0.4;
     loop {
@@ -147,12 +169,7 @@ async fn follow_membership(node: &Node, raft: &Raft) -> Infallible {
     let mut metrics = raft.server_metrics();
     loop {
         let members = metrics.borrow_watched().membership_config.clone();
-        let listings = members.nodes().map(|(id, member)| {
-            let voter = members.voter_ids().any(|voter| voter == *id);
-            (*id, Listing { address: member.address.clone(), voter })
-        });
-        let listings: BTreeMap<_, _> = listings.collect();
-        node.listings.send_if_modified(|old| std::mem::replace(old, listings) != *old);
+        node.set_listings(&members);
         if metrics.changed().await.is_err() {
             return std::future::pending().await;
         }

@@ -17,11 +17,15 @@ impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> Portable for T {}
 
 /// A deterministic state machine. Every replica applies the same commands in the same order.
 pub trait Machine: Send + 'static {
+    /// Raised whenever the meaning of a command or an image changes. A ledger keeps the version
+    /// that it was founded with, and a replica of any other refuses it.
+    const VERSION: u32 = 0;
+
     /// A change to the state.
     type Command: Portable + Clone;
     /// What a command's proposer is told.
     type Outcome: Portable;
-    /// The whole state at one moment.
+    /// The whole state at one moment. Equal states must encode to equal bytes on every replica.
     type Image: Portable;
 
     /// Applies a committed command.
@@ -39,12 +43,17 @@ pub(crate) type Encoder = Box<dyn FnOnce(&mut dyn Write) -> io::Result<()> + Sen
 
 /// A machine seen as bytes, which is all that the rest of this crate needs to know of it.
 pub(crate) trait ErasedMachine: Send {
+    fn version(&self) -> u32;
     fn apply(&mut self, command: &[u8]) -> Result<Bytes, Malformed>;
     fn image(&self) -> Encoder;
     fn restore(&mut self, image: &[u8]) -> Result<(), Malformed>;
 }
 
 impl<M: Machine> ErasedMachine for M {
+    fn version(&self) -> u32 {
+        M::VERSION
+    }
+
     fn apply(&mut self, command: &[u8]) -> Result<Bytes, Malformed> {
         Ok(encode(&Machine::apply(self, decode(command)?)).into())
     }

@@ -1,9 +1,12 @@
 //! Who belongs to the cluster, who votes, and how a replica takes part again after a restart.
 //!
 //! `policy` says who should vote, and `controller` has the leader bring that about. `rejoin` is what
-//! Raft lacks: the rule by which a replica that cannot trust its disk may vote again.
+//! Raft lacks: the rule by which a replica that cannot trust its disk may vote again. `bootstrap`
+//! begins a ledger.
 
+pub(crate) mod bootstrap;
 pub(crate) mod controller;
 pub(crate) mod floor;
 pub(crate) mod policy;
 pub(crate) mod rejoin;
+mod survey;

@@ -1,22 +1,27 @@
 //! What the parts of one replica share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use openraft::Instant;
 use openraft::async_runtime::WatchReceiver;
 use protocol::AnchorId;
+use protocol::cluster::Awaited;
 use tokio::sync::watch;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::applier::{Applier, Raft};
+use crate::consistency::Checkpoint;
 use crate::error::FatalError;
+use crate::health::Health;
+use crate::membership::bootstrap::Bootstrap;
 use crate::membership::floor::Floor;
 use crate::metrics::Metrics;
 use crate::rpc::connections::Connections;
 use crate::rpc::messages::Report;
+use crate::rpc::server::Callers;
 use crate::storage::Log;
 use crate::{Listing, Settings, Standing, raft};
 
@@ -24,16 +29,26 @@ const TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) struct Node {
     pub(crate) settings: Arc<Settings>,
+    pub(crate) machine_version: u32,
     pub(crate) log: Log,
     pub(crate) connections: Connections,
+    pub(crate) callers: Callers,
+    pub(crate) bootstrap: watch::Sender<Option<Bootstrap>>,
     /// Empty until `rejoin` has heard from the other voters.
     pub(crate) raft: OnceLock<Raft>,
     pub(crate) floor: Floor,
     pub(crate) standing: watch::Sender<Standing>,
-    /// The membership as of the last entry in the log. Empty until Raft runs.
+    pub(crate) health: Health,
+    pub(crate) awaited: watch::Sender<Option<Awaited>>,
+    pub(crate) crashed: watch::Sender<BTreeSet<AnchorId>>,
+    pub(crate) checkpoint: watch::Sender<Option<Checkpoint>>,
+    /// The membership as of the last entry in the log. Until Raft runs, as the others report it.
     pub(crate) listings: watch::Sender<BTreeMap<AnchorId, Listing>>,
     pub(crate) metrics: Metrics,
+    /// Any part raises this to stop the replica.
     pub(crate) fatal: FatalError,
+    /// The same error, once the replica has stopped and has done with its disk.
+    pub(crate) failure: FatalError,
     pub(crate) stop: CancellationToken,
     pub(crate) applier: Applier,
 }
@@ -41,10 +56,32 @@ pub(crate) struct Node {
 impl Node {
     pub(crate) fn report(&self) -> Report {
         Report {
+            id: self.settings.id,
+            anchors: self.settings.anchors.clone(),
+            cluster: self.settings.cluster,
+            serving: self.standing.borrow().serving,
             boot_id: self.settings.seed,
             model: self.settings.model,
             summary: self.log.summary(),
         }
+    }
+
+    pub(crate) fn set_awaited(&self, awaited: Option<Awaited>) {
+        self.awaited.send_if_modified(|old| std::mem::replace(old, awaited) != *old);
+    }
+
+    pub(crate) fn set_listings(&self, members: &raft::Members) {
+        let listings = members.nodes().map(|(id, member)| {
+            let voter = members.voter_ids().any(|voter| voter == *id);
+            (*id, Listing { address: member.address.clone(), voter })
+        });
+        let listings: BTreeMap<_, _> = listings.collect();
+        self.listings.send_if_modified(|old| std::mem::replace(old, listings) != *old);
+    }
+
+    pub(crate) fn publish_crashed(&self) {
+        let crashed = self.connections.crashed();
+        self.crashed.send_if_modified(|old| std::mem::replace(old, crashed) != *old);
     }
 
     pub(crate) fn change_standing(&self, change: impl FnOnce(Standing) -> Standing) {

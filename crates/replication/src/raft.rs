@@ -14,9 +14,9 @@ use serde::{Deserialize, Serialize};
 use crate::membership::policy::Member;
 
 /// How long a follower stays loyal to a silent leader, and a leader goes on without a quorum. It
-/// is the longest stall that causes no election, and most of the time that a failover takes.
+/// is the longest stall that causes no election.
 pub(crate) const LEASE: Duration = Duration::from_millis(300);
-const HEARTBEAT_MS: u64 = 30;
+pub(crate) const HEARTBEAT: Duration = Duration::from_millis(30);
 /// How often a lease is looked at, since nothing announces its end.
 pub(crate) const TICK: Duration = Duration::from_millis(10);
 /// A replica further behind than this many entries is catching up, not following.
@@ -65,7 +65,7 @@ pub(crate) enum Image {
 pub(crate) fn config() -> Arc<Config> {
     let lease_ms = LEASE.as_millis() as u64;
     let config = Config {
-        heartbeat_interval: HEARTBEAT_MS,
+        heartbeat_interval: HEARTBEAT.as_millis() as u64,
         election_timeout_min: lease_ms / 2,
         election_timeout_max: lease_ms,
         // `rejoin` says when this replica may campaign.

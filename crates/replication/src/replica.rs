@@ -1,18 +1,19 @@
 //! The handle by which a replica is used.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::marker::PhantomData;
 use std::sync::Arc;
 
 use link::{Link, Links, MAX_MESSAGE_BYTES};
 use prometheus_client::registry::Registry;
 use protocol::AnchorId;
+use protocol::cluster::{Awaited, LedgerId};
 use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::node::Node;
 use crate::raft::Command;
-use crate::rpc::dispatch::{ask_leader, through_leader};
+use crate::rpc::dispatch::{ask_member, through_leader};
 use crate::rpc::messages::{Reply, Request};
 use crate::rpc::server;
 use crate::{Disk, Error, Listing, Machine, Settings, Standing, Unavailable, lifecycle};
@@ -78,6 +79,22 @@ impl<M: Machine> Replica<M> {
         self.node.standing.subscribe()
     }
 
+    /// Follows what keeps this replica from serving, if anything does.
+    pub fn awaited(&self) -> watch::Receiver<Option<Awaited>> {
+        self.node.awaited.subscribe()
+    }
+
+    /// The ledger that this replica holds, if any. It does not change once the replica has served.
+    pub fn ledger(&self) -> Option<LedgerId> {
+        self.node.log.ledger()
+    }
+
+    /// Follows the replicas whose process is dead: their port refuses connections. Silence, which
+    /// may be a stall, never puts one here. The leader knows of all; a follower, of its leader.
+    pub fn crashed(&self) -> watch::Receiver<BTreeSet<AnchorId>> {
+        self.node.crashed.subscribe()
+    }
+
     /// If this replica leads, has another take over, and waits up to a second for that.
     pub async fn resign(&self) {
         self.node.resign().await;
@@ -94,15 +111,15 @@ impl<M: Machine> Replica<M> {
     /// with [`Error::Removed`].
     pub async fn dismiss(&self, id: AnchorId) -> Result<bool, Unavailable> {
         let leader = self.node.standing.borrow().leader.ok_or(Unavailable)?;
-        match ask_leader(&self.node, leader, Request::Remove(id)).await {
+        match ask_member(&self.node, leader, Request::Remove(id)).await {
             Some(Reply::Removing(allowed)) => Ok(allowed),
             _ => Err(Unavailable),
         }
     }
 
-    /// Resolves if the replica stops for good.
+    /// Resolves if the replica stops. See [`Error::needs_restart`].
     pub async fn failed(&self) -> Error {
-        self.node.fatal.raised().await
+        self.node.failure.raised().await
     }
 
     /// Adds this replica's metrics.

@@ -4,7 +4,7 @@
 //! Raft's messages on those. `server` answers the calls of others. `dispatch` takes a request to
 //! Raft, here or on the leader.
 
-mod channel;
+pub(crate) mod channel;
 mod client;
 pub(crate) mod connections;
 pub(crate) mod dispatch;

@@ -1,13 +1,12 @@
 //! How a replica is set up.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use model::Fingerprint;
-use protocol::{Address, AnchorId};
+use protocol::{Address, AnchorId, ClusterId};
 
 use crate::Error;
-use crate::membership::policy::voters_among;
 
 /// What a replica is told when it starts.
 #[derive(Clone, Debug)]
@@ -16,12 +15,16 @@ pub struct Settings {
     pub id: AnchorId,
     /// Every replica of a new cluster, and where it listens. It must include this one.
     pub anchors: BTreeMap<AnchorId, Address>,
-    /// Replicas of a running cluster. If there are any, this one joins them and founds nothing.
+    /// Replicas of a running cluster. If there are any, this one joins them.
     pub join: Vec<Address>,
-    /// A voter that is silent for this long gives its vote up to a learner, if there is one.
+    /// The cluster that this replica belongs to, if it has been told. It will be part of no other.
+    pub cluster: Option<ClusterId>,
+    /// Plays the operator, and calls [`found`](crate::operator::found). For a test's first start.
+    pub found: bool,
+    /// The disk is never an old copy, so after a restart any majority of the voters may resume.
+    pub trust_disk: bool,
+    /// A voter that is silent for this long loses its vote, until it has caught up again.
     pub replace_after: Duration,
-    /// Who votes in a new cluster; the rest only learn. By default, the three or five lowest ids.
-    pub voters: Option<BTreeSet<AnchorId>>,
     /// Replicas serve together only if they agree on this.
     pub model: Fingerprint,
     /// What the machine has dropped is gone from the disk within twice this time.
@@ -37,28 +40,27 @@ impl Settings {
             id,
             anchors,
             join: Vec::new(),
-            replace_after: Duration::from_secs(60),
-            voters: None,
+            replace_after: Duration::from_secs(10),
+            cluster: None,
+            found: false,
+            trust_disk: false,
             model,
             compact_every: Duration::from_secs(300),
             seed: 0,
         }
     }
 
-    /// The voters of a new cluster.
-    pub fn founders(&self) -> BTreeSet<AnchorId> {
-        let lowest =
-            || self.anchors.keys().copied().take(voters_among(self.anchors.len())).collect();
-        self.voters.clone().unwrap_or_else(lowest)
+    /// Where the others reach this replica.
+    pub(crate) fn address(&self) -> &Address {
+        &self.anchors[&self.id]
+    }
+
+    /// Whether this replica is the whole cluster, for good.
+    pub(crate) fn is_lone(&self) -> bool {
+        self.anchors.len() == 1 && self.join.is_empty()
     }
 
     pub(crate) fn check(&self) -> Result<(), Error> {
-        let founders = self.founders();
-        let mut named = founders.iter().chain([&self.id]);
-        match named.find(|id| !self.anchors.contains_key(id)) {
-            Some(unlisted) => Err(Error::Unlisted(*unlisted)),
-            None if founders.is_empty() => Err(Error::NoVoters),
-            None => Ok(()),
-        }
+        if self.anchors.contains_key(&self.id) { Ok(()) } else { Err(Error::Unlisted(self.id)) }
     }
 }

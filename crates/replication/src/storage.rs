@@ -19,7 +19,7 @@ use std::sync::Arc;
 use tokio::sync::Mutex;
 
 use self::disk::{Disk, on_disk};
-pub(crate) use self::log::{ClusterId, Log, LogSummary, Writer};
+pub(crate) use self::log::{Lineage, Log, LogSummary, Writer};
 use self::log_file::{Contents, Header, LogFile};
 use self::snapshot_file::SnapshotFile;
 use crate::Error;
@@ -70,6 +70,11 @@ pub(crate) async fn recover(disk: Arc<dyn Disk>) -> Result<Recovered, Error> {
     let (log, writer) = Log::new(contents, file, disk.clone());
     let snapshots = Snapshots { disk, log: log.clone(), turn: Arc::default() };
     Ok(Recovered { log, writer, snapshots, image: meta.zip(image) })
+}
+
+/// Gives up all that a disk holds. The next start finds no log, and deletes the rest.
+pub(crate) async fn discard(disk: &Arc<dyn Disk>) -> io::Result<()> {
+    on_disk(disk, |disk| disk.remove(log_file::NAME)).await
 }
 
 type Found = (LogFile, Contents, Option<Vec<u8>>);
@@ -155,7 +160,7 @@ mod tests {
         let Recovered { log, writer, .. } = recover(Arc::new(disk.clone())).await.unwrap();
         disk.set_delay(delay);
         let writing = tokio::spawn(writer.run(Histogram::new([1.0])));
-        log.join(ClusterId(1), None);
+        log.set_caught_up();
         sleep(Duration::from_secs(1)).await;
         writing
     }

@@ -50,6 +50,7 @@ async fn start(folders: &[&Path]) -> Result<Running, Error> {
     for ((id, folder), mut listener) in anchors.keys().zip(folders).zip(listeners) {
         let mut settings = Settings::new(*id, anchors.clone(), Fingerprint([0; 16]));
         (settings.seed, settings.compact_every) = (rand::random(), Duration::from_millis(200));
+        settings.found = true;
         let (text, disk) = (Text::default(), Arc::new(Folder::new(folder)));
         let replica = Replica::start(settings, text.clone(), links.clone(), disk).await?;
         replicas.push((replica.clone(), text));

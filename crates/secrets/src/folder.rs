@@ -7,10 +7,12 @@ use std::thread;
 use std::time::Duration;
 
 use link::Identity;
+use protocol::ClusterId;
 
 use crate::{Certificates, Error, Grant, KeyLimits, Keyring, Kind, Role, join_token};
 
 const AUTHORITY: &str = "authority.pem";
+const CLUSTER: &str = "cluster-id";
 const GRANTS: &str = "grants.json";
 const REREAD_EVERY: Duration = Duration::from_secs(1);
 
@@ -52,6 +54,20 @@ impl Folder {
         let name = certificate_file(role);
         Identity::new(&self.read(AUTHORITY)?, &self.read(name)?)
             .map_err(|reason| self.damaged(name, reason))
+    }
+
+    /// The cluster that was founded with these secrets, if that has been recorded here.
+    pub fn cluster(&self) -> Result<Option<ClusterId>, Error> {
+        if !self.0.join(CLUSTER).exists() {
+            return Ok(None);
+        }
+        let id = u64::from_str_radix(self.read(CLUSTER)?.trim(), 16);
+        id.map(|id| Some(ClusterId(id))).map_err(|reason| self.damaged(CLUSTER, reason))
+    }
+
+    /// Records which cluster was founded with these secrets.
+    pub fn set_cluster(&self, cluster: ClusterId) -> Result<(), Error> {
+        self.write(CLUSTER, &format!("{cluster}\n"), EVERYONE)
     }
 
     /// Every key and token.

@@ -73,3 +73,14 @@ async fn a_peer_speaks_only_to_an_anchor_of_its_join_tokens_cluster() {
         assert_eq!((heard.is_ok(), spoken.is_ok()), (believed, believed), "{role:?}");
     }
 }
+
+#[tokio::test]
+async fn nodes_whose_clocks_say_1970_get_a_link() {
+    let ours = Certificates::new(&[]).unwrap();
+    let identity = Identity::with_clock(&ours.authority, &ours.anchor, || std::time::UNIX_EPOCH);
+    let anchor = Links::new(Arc::new(Tcp), identity.unwrap());
+    let mut incoming = anchor.listen(&"127.0.0.1:0".into()).await.unwrap();
+    let address = incoming.address().unwrap();
+    tokio::spawn(async move { [incoming.next().await, incoming.next().await] });
+    anchor.dial(&address, Purpose::Replication).await.unwrap();
+}

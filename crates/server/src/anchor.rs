@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
+use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -15,6 +17,7 @@ use prometheus_client::registry::Registry;
 use protocol::{Address, AnchorId, Privacy};
 use replication::Folder;
 use secrets::Role;
+use tokio::runtime::Runtime;
 
 use cli::models::{self, Choice, Use};
 use cli::{scraping, stop};
@@ -25,7 +28,8 @@ pub(crate) struct Flags {
     /// This anchor's number, which no other has
     #[arg(long, value_name = "N")]
     id: u32,
-    /// Every anchor that founds the cluster, this one included, and where its --listen is reached
+    /// The cluster's first anchors, this one included, and where each one's --listen is reached.
+    /// They serve once `draftmesh anchors found` has been run
     #[arg(
         long,
         required_unless_present = "join",
@@ -84,6 +88,10 @@ pub(crate) struct Flags {
     /// Run as the only anchor. If its disk is lost, so are tokens that clients have seen
     #[arg(long)]
     no_standby: bool,
+    /// Promise that --data is never restored from a copy. After a restart any majority of the voters
+    /// then resumes service, without waiting for the rest or for `anchors recover`
+    #[arg(long)]
+    trust_disk: bool,
     /// Which peers may see any stream: open (any), trusted, or private (none). Set it on every anchor
     #[arg(long, default_value_t, value_name = "LEVEL")]
     privacy: Privacy,
@@ -92,8 +100,30 @@ pub(crate) struct Flags {
     policy: Option<String>,
 }
 
+/// Runs an anchor to its end. If its ledger asks for a restart, the process starts over under the
+/// same id, so that nothing made from the old state survives.
+pub(crate) fn main(flags: Flags) -> Result<()> {
+    let (program, runtime) = (std::env::current_exe(), Runtime::new()?);
+    let ended = runtime.block_on(run(flags));
+    // A thread may be stuck in a write to a disk that hangs.
+    runtime.shutdown_timeout(Duration::from_secs(1));
+    match ended.as_ref().err().and_then(|error| error.downcast_ref()) {
+        Some(anchor::Error::Ledger(reason)) if reason.needs_restart() => {
+            tracing::error!("restarting: {reason}");
+            let error = Command::new(program?).args(std::env::args_os().skip(1)).exec();
+            Err(error).context("cannot restart; start this anchor again")
+        }
+        _ => ended,
+    }
+}
+
 /// Serves until SIGTERM or SIGINT, and then hands its streams to the other anchors.
-pub(crate) async fn run(flags: Flags) -> Result<()> {
+async fn run(flags: Flags) -> Result<()> {
+    if SystemTime::now() < link::earliest_date() {
+        tracing::warn!(
+            "this machine's clock is years behind, so replies will have wrong dates; set it"
+        );
+    }
     let purpose = Use::Serving { slots: flags.slots };
     let model = anchor::on_a_passing_thread(|| flags.choice.load(purpose))?;
     let settings = flags.settings(&*model)?;
@@ -163,6 +193,11 @@ impl Flags {
             id,
             anchors,
             join: self.join.clone(),
+            cluster: secrets::Folder::at(&self.secrets)
+                .cluster()
+                .context("cannot use --secrets")?,
+            found: false,
+            trust_disk: self.trust_disk,
             peer_address: self.peer_address.clone().unwrap_or(usual_peer_address),
             cache_tokens,
             block_tokens,

@@ -1,4 +1,6 @@
-//! `draftmesh anchors`: lists, drains and removes the anchors of a running cluster.
+//! `draftmesh anchors`: founds a cluster, and lists, drains and removes its anchors.
+
+mod bootstrap;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -26,7 +28,7 @@ pub(crate) struct Flags {
     /// The secrets folder, as an anchor has it
     #[arg(long, global = true, default_value = "secrets", value_name = "DIR")]
     secrets: PathBuf,
-    /// How long to wait for the streams and the vote to move
+    /// How long to wait for anchors to answer, and for streams and votes to move
     #[arg(long, global = true, default_value = "5m", value_name = "TIME")]
     #[arg(value_parser = humantime::parse_duration)]
     wait: Duration,
@@ -34,6 +36,8 @@ pub(crate) struct Flags {
 
 #[derive(Clone, Copy, clap::Subcommand)]
 enum Verb {
+    /// Found a new cluster of these anchors and those in their own --anchors. Do this once
+    Found,
     /// Show every anchor, and who votes
     List,
     /// Move an anchor's streams and peers to the others, and give it no more, even after a restart
@@ -42,19 +46,28 @@ enum Verb {
     Resume { id: u32 },
     /// Drain an anchor, give its vote to another, and stop it. It may be dead already
     Remove { id: u32 },
+    /// Resume service without the voters that it is waiting for. Says what could be lost, and asks
+    Recover {
+        /// Do not ask
+        #[arg(long)]
+        yes: bool,
+    },
 }
 
 /// Repeats the order until it has taken full effect, and prints the roll.
 pub(crate) async fn run(flags: Flags) -> Result<()> {
     ensure!(!flags.anchors.is_empty(), "give --anchors the address of any anchor");
+    let secrets = Folder::at(&flags.secrets);
+    let identity = secrets.identity(Role::Anchor).context("cannot use --secrets")?;
+    let (links, anchors, wait) = (Links::new(Arc::new(Tcp), identity), &flags.anchors, flags.wait);
     let order = match flags.verb {
+        Verb::Found => return bootstrap::found(&links, anchors, &secrets, wait).await,
+        Verb::Recover { yes } => return bootstrap::recover(&links, anchors, yes, wait).await,
         Verb::List => AdminRequest::List,
         Verb::Drain { id } => AdminRequest::Drain(AnchorId(id)),
         Verb::Resume { id } => AdminRequest::Resume(AnchorId(id)),
         Verb::Remove { id } => AdminRequest::Remove(AnchorId(id)),
     };
-    let identity = Folder::at(&flags.secrets).identity(Role::Anchor);
-    let links = Links::new(Arc::new(Tcp), identity.context("cannot use --secrets")?);
     let mut caller = Caller { links, anchors: flags.anchors };
     let deadline = Instant::now() + flags.wait;
     let mut roll = caller.give(order).await?;

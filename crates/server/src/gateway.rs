@@ -60,6 +60,7 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
         behind_proxy: flags.behind_proxy,
         listen: flags.listen.to_string(),
         anchors: flags.anchors,
+        cluster: secrets.cluster().context("cannot use --secrets")?,
         keys: secrets.keyring().context("cannot use --secrets")?,
         patrons: flags.patrons,
         seed: rand::random(),

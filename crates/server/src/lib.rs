@@ -25,7 +25,7 @@ enum Command {
     Gateway(gateway::Flags),
     /// Show how a cluster is doing: anchors, streams, peers, and the speed-up
     Status(status::Flags),
-    /// List, drain or remove the anchors of a running cluster
+    /// Found or recover a cluster, and list, drain or remove its anchors
     Anchors(anchors::Flags),
     /// Make a cluster's certificates, and add, list or revoke its keys and join tokens
     Secrets(secrets::Flags),
@@ -56,7 +56,7 @@ struct External {
 /// Runs the command that this process was given.
 pub fn main() -> ExitCode {
     cli::main(|command| match command {
-        Command::Anchor(flags) => Runtime::new()?.block_on(anchor::run(*flags)),
+        Command::Anchor(flags) => anchor::main(*flags),
         Command::Gateway(flags) => Runtime::new()?.block_on(gateway::run(flags)),
         Command::Status(flags) => Runtime::new()?.block_on(status::run(flags)),
         Command::Anchors(flags) => Runtime::new()?.block_on(anchors::run(flags)),

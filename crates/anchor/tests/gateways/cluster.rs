@@ -122,7 +122,13 @@ fn settings(id: u32, seed: u64) -> Settings {
     let anchors = (0..3).map(|id| (AnchorId(id), address(id))).collect();
     let usual = ledger::Settings::new(AnchorId(id), anchors, cost.cache_tokens as u64);
     Settings {
-        ledger: ledger::Settings { grace: GRACE, retention: RETENTION, seed, ..usual },
+        ledger: ledger::Settings {
+            grace: GRACE,
+            retention: RETENTION,
+            seed,
+            found: seed < 3,
+            ..usual
+        },
         listen: address(id),
         peer_listen: format!("{}:7001", host(id)),
         identity: Identity::unchecked(),

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use protocol::cluster::Awaited;
 use protocol::report::{Listed, PeerState, PeerStats, Report, TimeUse};
 use protocol::{Address, AnchorId, Privacy};
 use serde::{Deserialize, Serialize};
@@ -170,7 +171,8 @@ impl Overview {
         let best = reports.iter().max_by_key(|report| (report.serving, report.ledger.term));
         let members = best.iter().flat_map(|report| &report.ledger.anchors);
         let anchors: Vec<_> = members.map(|listed| anchor(listed, &reports)).collect();
-        let (health, summary) = diagnose(&anchors);
+        let (health, summary) =
+            diagnose(&anchors, reports.iter().filter_map(|it| it.ledger.awaited.as_ref()).max());
 
         let states = [State::Drafting, State::Idle, State::Probing, State::Quarantined];
         let mut census = BTreeMap::from(states.map(|state| (state, 0)));
@@ -184,7 +186,7 @@ impl Overview {
     }
 }
 
-fn diagnose(anchors: &[Anchor]) -> (Health, String) {
+fn diagnose(anchors: &[Anchor], awaited: Option<&Awaited>) -> (Health, String) {
     let count = |test: fn(&&Anchor) -> bool| anchors.iter().filter(test).count();
     let (all, voters) = (anchors.len(), count(|anchor| anchor.voter));
     let serving = count(|anchor| matches!(anchor.role, Role::Leader | Role::Follower));
@@ -194,6 +196,9 @@ fn diagnose(anchors: &[Anchor]) -> (Health, String) {
     });
     let quorum = voters / 2 + 1;
     let (health, summary) = match serving {
+        0 if let Some(awaited) = awaited => {
+            (Health::Down, format!("No anchor is serving: {awaited}."))
+        }
         0 if all == 0 => (Health::Down, "No anchor of a cluster answers this gateway.".into()),
         0 => {
             (Health::Down, format!("No anchor is serving: the ledger needs {quorum} of {voters}."))

@@ -5,6 +5,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use protocol::cluster::Awaited;
 use protocol::serving::Refusal;
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -49,6 +50,17 @@ impl ApiError {
     pub(crate) fn unsupported(field: &str) -> Self {
         let message = format!("`{field}` is not supported; leave it out");
         Self::new(StatusCode::BAD_REQUEST, "unsupported_parameter", message).about(field)
+    }
+
+    /// No anchor serves, and this is what they are waiting for.
+    pub(crate) fn unavailable(awaited: Option<Awaited>) -> Self {
+        let message = match awaited {
+            Some(awaited) => format!("no anchor is serving: {awaited}"),
+            None => {
+                "no anchor is serving: each is unreachable, drained or of another cluster".into()
+            }
+        };
+        Self { message, ..Refusal::Unavailable.into() }
     }
 
     pub(crate) fn over_quota(message: impl ToString, wait: Duration) -> Self {

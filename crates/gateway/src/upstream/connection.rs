@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use link::{Error, Link, Links, Purpose};
+use protocol::cluster::LedgerId;
 use protocol::serving::{FromGateway, Status, ToGateway};
 use protocol::{Address, AnchorId};
 use tokio::sync::mpsc;
@@ -30,6 +31,16 @@ impl AnchorConnection {
     /// The anchor at the other end, if it serves.
     pub(super) fn serving(&self) -> Option<AnchorId> {
         self.status.as_ref().filter(|status| status.serving).map(|status| status.anchor)
+    }
+
+    /// Forgets the status of an anchor that holds another ledger, so that it is given nothing.
+    pub(super) fn disown_unless_of(&mut self, ours: Option<LedgerId>) {
+        let is_foreign = |status: &mut Status| {
+            status.ledger.zip(ours).is_some_and(|(its, ours)| its != ours && !its.supersedes(ours))
+        };
+        if let Some(Status { anchor, serving: true, .. }) = self.status.take_if(is_foreign) {
+            tracing::warn!(%anchor, "ignoring an anchor that serves another cluster's ledger");
+        }
     }
 
     /// Never waits. If the message cannot be queued the link is closed, and what depended on it

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use protocol::cluster::{Awaited, LedgerId};
 use protocol::report::Report;
 use protocol::serving::{Delivery, FromGateway, Opened, Refusal, Status, ToGateway};
 use protocol::{Address, AnchorId, StreamId};
@@ -10,6 +11,7 @@ use tokio::sync::{mpsc, watch};
 
 use super::connection::{AnchorConnection, ConnectionId};
 use super::transcript::{Merge, StreamError, Transcript};
+use crate::Settings;
 use crate::metrics::Metrics;
 
 /// What became of one attempt to ask the ledger.
@@ -17,12 +19,16 @@ pub(super) type Answer = (ConnectionId, Result<Opened, Refusal>);
 
 pub(super) struct AnchorRouter {
     connections: Vec<AnchorConnection>,
+    /// Anchors of any other cluster, or of an earlier generation, are not listened to.
+    ledger: Option<LedgerId>,
     /// Places in `connections` that are not in use.
     vacant: Vec<ConnectionId>,
     /// For each connection in the settings, the anchor that last answered on it.
     configured: Vec<Option<AnchorId>>,
     /// The cluster's anchors, as one of them last listed them.
     listed: BTreeMap<AnchorId, Address>,
+    /// Where each anchor was when it was last listed, even if it has been removed since.
+    last_addresses: BTreeMap<AnchorId, Address>,
     /// The addresses of those that no connection in the settings leads to.
     discovered: watch::Sender<BTreeSet<Address>>,
     /// Only streams that have not ended.
@@ -50,8 +56,11 @@ struct Follow {
 }
 
 impl AnchorRouter {
-    pub(super) fn new(anchors: usize, metrics: Arc<Metrics>) -> Self {
+    pub(super) fn new(settings: &Settings, metrics: Arc<Metrics>) -> Self {
+        let anchors = settings.anchors.len();
         Self {
+            ledger: settings.cluster.map(|cluster| LedgerId { cluster, generation: 0 }),
+            last_addresses: BTreeMap::new(),
             connections: (0..anchors).map(|_| AnchorConnection::default()).collect(),
             vacant: Vec::new(),
             configured: vec![None; anchors],
@@ -72,6 +81,10 @@ impl AnchorRouter {
 
     pub(super) fn anchors_serving(&self) -> usize {
         self.connections.iter().filter_map(AnchorConnection::serving).collect::<BTreeSet<_>>().len()
+    }
+
+    pub(super) fn awaited(&self) -> Option<Awaited> {
+        self.connections.iter().filter_map(|it| it.status.as_ref()?.awaited.clone()).max()
     }
 
     pub(super) fn discovered(&self) -> watch::Receiver<BTreeSet<Address>> {
@@ -123,17 +136,16 @@ impl AnchorRouter {
                 }
             }
             ToGateway::Report { request_id, report } => {
-                if let Some((_, reports)) = self.surveys.remove(&request_id) {
+                let is_ours = self.connections[connection.0].status.is_some();
+                if let Some((_, reports)) = self.surveys.remove(&request_id).filter(|_| is_ours) {
                     reports.try_send(*report).ok();
                 }
             }
+            _ if self.connections[connection.0].status.is_none() => {}
             ToGateway::Deliveries(deliveries) => {
                 deliveries.into_iter().for_each(|delivery| self.deliver(delivery));
             }
-            ToGateway::Anchors(listed) => {
-                self.listed = listed;
-                self.update_discovered();
-            }
+            ToGateway::Anchors(listed) => self.handle_listing(listed),
             ToGateway::Gone(stream) => {
                 if self.follows.get(&stream).is_some_and(|follow| follow.via == Some(connection)) {
                     self.abort(stream, StreamError::Erased);
@@ -236,15 +248,34 @@ impl AnchorRouter {
     }
 
     fn handle_status(&mut self, connection: ConnectionId, status: Status) {
-        if status.serving || self.model.borrow().is_none() {
-            self.model.send_replace(Some(status.model.clone()));
-        }
-        if let Some(configured) = self.configured.get_mut(connection.0) {
-            *configured = Some(status.anchor);
-        }
+        let is_newest = |its: &LedgerId| self.ledger.is_none_or(|ours| its.supersedes(ours));
+        self.ledger = status.ledger.filter(|its| status.serving && is_newest(its)).or(self.ledger);
         self.connections[connection.0].status = Some(status);
+        for connection in &mut self.connections {
+            connection.disown_unless_of(self.ledger);
+        }
+        if let Some(status) = &self.connections[connection.0].status {
+            if status.serving || self.model.borrow().is_none() {
+                self.model.send_replace(Some(status.model.clone()));
+            }
+            // An anchor with no ledger may be a retired machine, whose id has gone to another.
+            if let Some(configured) = self.configured.get_mut(connection.0) {
+                *configured = status.ledger.map(|_| status.anchor).or(*configured);
+            }
+        }
         self.update_discovered();
         self.reroute();
+    }
+
+    /// An anchor that has been added again elsewhere is no longer at its configured address.
+    fn handle_listing(&mut self, listed: BTreeMap<AnchorId, Address>) {
+        for (id, address) in &listed {
+            if self.last_addresses.insert(*id, address.clone()).is_some_and(|old| old != *address) {
+                self.configured.iter_mut().for_each(|it| _ = it.take_if(|anchor| anchor == id));
+            }
+        }
+        self.listed = listed;
+        self.update_discovered();
     }
 
     /// A configured address is preferred to a discovered one, which this gateway may be unable to reach.

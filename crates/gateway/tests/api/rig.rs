@@ -239,7 +239,14 @@ fn address(anchor: usize) -> Address {
 }
 
 fn status(anchor: usize, serving: bool) -> ToGateway {
-    ToGateway::Status(Status { anchor: AnchorId(anchor as u32), model: "stand-in".into(), serving })
+    let (anchor, model) = (AnchorId(anchor as u32), "stand-in".into());
+    ToGateway::Status(Status {
+        anchor,
+        model,
+        serving,
+        ledger: Some(Default::default()),
+        awaited: None,
+    })
 }
 
 async fn play_anchor(

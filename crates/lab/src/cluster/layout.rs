@@ -20,6 +20,8 @@ pub(super) struct Layout {
     pub(super) manifest: Manifest,
     pub(super) manifest_path: PathBuf,
     pub(super) peers: usize,
+    /// Where anchor 0 listens for other anchors.
+    pub(super) first_anchor: String,
     pub(super) ports: Ports,
 }
 
@@ -61,7 +63,13 @@ pub(super) fn lay_out(settings: &Settings) -> Result<Layout> {
         model: model::name(model.as_deref().map(Path::new)),
         nodes: plan.nodes,
     };
-    Ok(Layout { manifest, manifest_path, peers, ports: plan.ports })
+    Ok(Layout {
+        manifest,
+        manifest_path,
+        peers,
+        first_anchor: plan.links[0].clone(),
+        ports: plan.ports,
+    })
 }
 
 struct Plan<'a> {

@@ -8,9 +8,12 @@ use std::io::Write;
 use std::net::IpAddr;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use secrets::{Folder, KeyLimits, Kind};
+use link::{Links, Tcp};
+use secrets::{Folder, KeyLimits, Kind, Role};
 
 use crate::workload::CALLERS;
 
@@ -29,6 +32,8 @@ pub(super) fn ensure(data: &Path, host: IpAddr) -> Result<Issued> {
         let _ = fs::remove_dir_all(&issued);
         folder.create(&[host.to_string()])?;
     }
+    // If the ledgers have been deleted since the last run, this one is to found another cluster.
+    let _ = fs::remove_file(data.join("secrets/cluster-id"));
     fs::create_dir_all(&issued)?;
     let issue = |file: &str, kind, names: Vec<String>| -> Result<Vec<String>> {
         let path = issued.join(file);
@@ -47,6 +52,14 @@ pub(super) fn ensure(data: &Path, host: IpAddr) -> Result<Issued> {
         operator_key: issue("operator-key", Kind::OperatorKey, vec!["operator".into()])?.remove(0),
         join_token: issue("join-token", Kind::JoinToken, vec!["terminals".into()])?.remove(0),
     })
+}
+
+/// Founds the cluster unless its anchors have a ledger, and records its id for later restarts.
+pub(super) async fn found(data: &Path, anchor: &str) -> Result<()> {
+    let folder = Folder::at(data.join("secrets"));
+    let links = Links::new(Arc::new(Tcp), folder.identity(Role::Anchor)?);
+    let cluster = replication::operator::found(&links, &[anchor.into()], Duration::MAX).await?;
+    Ok(folder.set_cluster(cluster)?)
 }
 
 /// Writes a file that only its owner can read.

@@ -55,7 +55,7 @@ fn anchor_settings(terms: Terms, id: u32, seed: u64) -> anchor::Settings {
     let (peer_address, retention) = (node.peer_address(), terms.retention);
     let reference = Cost::named("reference").expect("it is built in");
     anchor::Settings {
-        ledger: ledger::Settings { peer_address, retention, seed, ..usual },
+        ledger: ledger::Settings { peer_address, retention, seed, found: true, ..usual },
         listen: node.address(),
         peer_listen: node.peer_address(),
         identity: Identity::unchecked(),

@@ -1,4 +1,4 @@
-//! The leader's care of the membership: it lets replicas in and out, and keeps the voters' seats full.
+//! The leader's care of the membership: it lets replicas in and out, and keeps three or five healthy voters.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -6,14 +6,15 @@ use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::Precondition;
-use openraft::{ChangeMembers, EntryPayload, Instant as _, LogIdOptionExt, Membership, ReadPolicy};
+use openraft::{ChangeMembers, EntryPayload, Instant as _, Membership, ReadPolicy};
 use protocol::AnchorId;
 use tokio::time::{Instant, sleep};
 
 use crate::applier::Raft;
+use crate::health::is_following;
 use crate::membership::policy::{Change, Health, Member, MemberState, next_change};
 use crate::node::Node;
-use crate::raft::{LEASE, MAX_LAG, Members, Types};
+use crate::raft::{LEASE, Members, Types};
 use crate::rpc::messages::{Registered, Registration};
 
 const BETWEEN_CHANGES: Duration = Duration::from_millis(100);
@@ -28,7 +29,7 @@ pub(crate) async fn register(node: &Node, raft: &Raft, asker: Registration) -> O
     if *members.log_id() > Some(floor) {
         return None;
     }
-    let closed = members.voter_ids().count() == 1 || members.nodes().count() >= MAX_REPLICAS;
+    let closed = node.settings.is_lone() || members.nodes().count() >= MAX_REPLICAS;
     match (members.get_node(&asker.id), asker.address) {
         (Some(Member { consulted: true, .. }), _) => None,
         (Some(Member { leaving: true, .. }), _) | (None, None) => Some(Registered::Removed),
@@ -79,17 +80,14 @@ fn inspect(
     led_for: Duration,
 ) -> Option<(Members, BTreeMap<AnchorId, MemberState>)> {
     let metrics = raft.metrics().borrow_watched().clone();
-    let (matched, heard) =
-        metrics.replication.zip(metrics.heartbeat).filter(|_| led_for > LEASE)?;
+    let heard = metrics.heartbeat.as_ref().filter(|_| led_for > LEASE)?;
     let members = Members::clone(&metrics.membership_config);
     let health = |id: &AnchorId| {
         let silence = heard.get(id).copied().flatten().map_or(led_for, |at| at.elapsed());
-        let held = matched.get(id).copied().flatten().next_index();
-        let near = held > 0 && held + MAX_LAG > metrics.last_applied.next_index();
         match silence {
             _ if *id == node.settings.id => Health::Leading,
-            _ if silence > node.settings.replace_after => Health::Lost,
-            _ if silence < LEASE && near => Health::Following,
+            _ if silence.min(led_for) > node.settings.replace_after => Health::Lost,
+            _ if is_following(&metrics, *id) => Health::Following,
             _ => Health::Behind,
         }
     };

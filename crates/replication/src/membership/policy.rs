@@ -21,6 +21,8 @@ pub(crate) fn voters_among(replicas: usize) -> usize {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Member {
     pub(crate) address: Address,
+    /// It has been a member since the founding, and so may be in other replicas' settings.
+    pub(crate) founder: bool,
     /// A voter that restarts must hear from it.
     pub(crate) consulted: bool,
     /// The operator has asked for it to be removed.
@@ -78,11 +80,11 @@ pub(crate) fn next_change(replicas: &BTreeMap<AnchorId, MemberState>) -> Option<
     let spare = spares().min_by_key(|(_, it)| !it.consulted);
     let wanted = voters_among(staying + spares().count());
 
-    // A voter that is gone goes before its replacement comes, since until then it only raises the quorum.
+    // A voter that is gone only raises the quorum, and holds up every restart. So it goes first,
+    // whether or not there is a replacement.
     let absent = those(|it| it.voter && it.health < Health::Following)
-        .find(|(_, it)| it.leaving || (it.health == Health::Lost && spare.is_some()));
-    // A lone voter founds a cluster with no one to ask, so it must never have company.
-    let replacement = spare.filter(|_| staying < wanted && voters > 1);
+        .find(|(_, it)| it.leaving || it.health == Health::Lost);
+    let replacement = spare.filter(|_| staying < wanted);
     let surplus = those(|it| it.voter)
         .filter(|(_, it)| it.leaving || staying > wanted)
         .min_by_key(|(_, it)| (!it.leaving, it.health));
@@ -160,9 +162,9 @@ mod tests {
     }
 
     #[test]
-    fn a_lost_voter_is_replaced_only_if_there_is_a_spare() {
+    fn a_lost_voter_loses_its_vote_to_a_spare_if_there_is_one() {
         let [_, b, _, d, _] = IDS;
-        assert_eq!(changes("L V! V"), []);
+        assert_eq!(changes("L V! V"), [Demote(b), StopConsulting(b)]);
         assert_eq!(changes("L V? V -"), []);
         assert_eq!(changes("L V! V -"), [Demote(b), StopConsulting(b), Consult(d), Promote(d)]);
     }
@@ -171,6 +173,7 @@ mod tests {
     fn no_demotion_costs_the_quorum_or_leaves_a_lone_voter() {
         assert_eq!(changes("L Vx V?"), []);
         assert_eq!(changes("L Vx"), []);
-        assert_eq!(changes("L - -"), []);
+        assert_eq!(changes("L V!"), []);
+        assert_eq!(changes("L V! V?"), []);
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::io::ErrorKind;
 use std::sync::{Arc, Mutex};
 
 use link::{Link, Links, Purpose, Receiver, Sender};
@@ -11,23 +12,57 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use super::messages::{Answer, Call, MAX_CALLS, Reply, Request};
+use super::messages::{Answer, Call, MAX_CALLS, Reply, Report, Request};
+use crate::raft::LEASE;
 use crate::storage::Log;
-use crate::{Unavailable, lock};
+use crate::{Settings, Unavailable, lock};
 
 type Queued = (Request, oneshot::Sender<Reply>);
 type Unanswered = Mutex<BTreeMap<u64, oneshot::Sender<Reply>>>;
+
+/// One call, on a link of its own, to whoever is at `address`.
+pub(crate) async fn call_once(
+    links: &Links,
+    address: &Address,
+    request: Request,
+) -> Result<Option<Reply>, link::Error> {
+    let (mut calls, mut answers) = links.dial(address, Purpose::Replication).await?.split();
+    let (to, model) = (AnchorId::default(), Fingerprint([0; 16]));
+    calls.send(&Call { number: 0, to, model, ledger: None, from: None, request }).await?;
+    answers.recv().await.map(|answer: Answer| answer.reply)
+}
+
+/// The report of whoever is at `address`.
+pub(crate) async fn introduce(links: &Links, address: &Address) -> Result<Report, link::Error> {
+    match call_once(links, address, Request::Introduction).await? {
+        Some(Reply::Report(report)) => Ok(*report),
+        _ => Err(link::Error::Stranger),
+    }
+}
+
+/// Whether the other end's machine answered for a process that is gone.
+fn is_hang_up(error: &link::Error) -> bool {
+    use ErrorKind::{BrokenPipe, ConnectionRefused, ConnectionReset};
+    match error {
+        link::Error::Io(error) => {
+            matches!(error.kind(), ConnectionRefused | ConnectionReset | BrokenPipe)
+        }
+        error => matches!(error, link::Error::Closed),
+    }
+}
 
 /// Who calls whom.
 #[derive(Clone)]
 pub(super) struct Route {
     pub(super) links: Links,
-    pub(super) model: Fingerprint,
+    pub(super) settings: Arc<Settings>,
     pub(super) log: Log,
     pub(super) to: AnchorId,
     pub(super) address: Address,
     /// When the other replica last answered anything.
     pub(super) heard: watch::Sender<Option<Instant>>,
+    /// When its port last refused a connection, unless it has been reached since.
+    pub(super) refused: Arc<Mutex<Option<Instant>>>,
     /// What the log last said of this route. Its channels come and go, and must not each repeat it.
     pub(super) last_error: Arc<Mutex<String>>,
     pub(super) stop: CancellationToken,
@@ -57,10 +92,14 @@ impl Channel {
 impl Route {
     async fn carry(self, mut queued: mpsc::Receiver<Queued>) {
         while let Some(first) = queued.recv().await {
-            let error = match self.links.dial(&self.address, Purpose::Replication).await {
+            let error = match self.dial().await {
                 Ok(link) => {
                     lock(&self.last_error).clear();
                     let Err(error) = self.exchange(link, first, &mut queued).await else { return };
+                    if is_hang_up(&error) {
+                        // At once, and only to learn whether the process has died.
+                        tokio::spawn(self.clone().probe());
+                    }
                     error
                 }
                 Err(error) => error,
@@ -73,6 +112,19 @@ impl Route {
                 *last_error = error.to_string();
             }
         }
+    }
+
+    async fn dial(&self) -> Result<Link, link::Error> {
+        let started = Instant::now();
+        let dialled = self.links.dial(&self.address, Purpose::Replication).await;
+        // After a stall, a listener that is alive may hang up on a handshake for being slow.
+        let refused = dialled.as_ref().is_err_and(is_hang_up) && started.elapsed() < LEASE;
+        *lock(&self.refused) = refused.then(Instant::now);
+        dialled
+    }
+
+    async fn probe(self) {
+        _ = self.dial().await;
     }
 
     /// Ends when the link fails, or when no one can call any more.
@@ -106,8 +158,11 @@ impl Route {
             if !caller.is_closed() {
                 number += 1;
                 lock(unanswered).insert(number, caller);
-                let (to, model, cluster) = (self.to, self.model, self.log.cluster());
-                calls.send(&Call { number, to, model, cluster, request }).await?;
+                let (settings, to, ledger) = (&self.settings, self.to, self.log.ledger());
+                let from = (number == 1).then(|| (settings.id, settings.address().clone()));
+                calls
+                    .send(&Call { number, to, model: settings.model, ledger, from, request })
+                    .await?;
             }
             next = queued.recv().await;
         }
@@ -122,6 +177,7 @@ impl Route {
         loop {
             let Answer { number, reply } = answers.recv().await?;
             self.heard.send_replace(Some(Instant::now()));
+            *lock(&self.refused) = None;
             if let Some((caller, reply)) = lock(unanswered).remove(&number).zip(reply) {
                 _ = caller.send(reply);
             }

@@ -1,6 +1,5 @@
 //! How Raft's messages reach another replica.
 
-use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::time::Duration;
 
@@ -16,17 +15,16 @@ use openraft::raft::{
 };
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use protocol::AnchorId;
-use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::channel::Channel;
 use super::connections::{Connection, Connections};
 use super::messages::{MAX_CALLS, Reply, Request};
-use crate::applier::Applier;
 use crate::machine::CHUNK_BYTES;
 use crate::membership::policy::Member;
 use crate::raft::{Image, LEASE, Snapshot, Types, Vote};
-use crate::{IoMode, Listing, Unavailable};
+use crate::{IoMode, Unavailable};
 
 /// A leader sends no entries to a follower that has answered nothing for this long. If it can be
 /// heard but cannot hear, its entries would otherwise put off its replacement by a whole lease.
@@ -53,26 +51,23 @@ impl RaftNetworkFactory<Types> for Connections {
 /// The way to one replica, for one of Raft's tasks.
 pub(crate) struct Client {
     connection: Connection,
-    applier: Applier,
-    io_mode: IoMode,
+    connections: Connections,
     heartbeats: bool,
-    listings: watch::Receiver<BTreeMap<AnchorId, Listing>>,
 }
 
 impl Client {
     fn new(connections: &Connections, id: AnchorId, member: &Member) -> Self {
-        Self {
-            connection: connections.get(id, &member.address),
-            applier: connections.applier.clone(),
-            io_mode: connections.io_mode,
-            heartbeats: false,
-            listings: connections.listings.clone(),
-        }
+        let connection = connections.get(id, member);
+        Self { connection, connections: connections.clone(), heartbeats: false }
+    }
+
+    fn may_speak(&self) -> Called<()> {
+        if self.connections.is_muted() { Err(unreachable().into()) } else { Ok(()) }
     }
 
     /// The time to leave after a message of entries, if any. Commits wait for voters.
     fn pause(&self) -> Option<Duration> {
-        let listings = self.listings.borrow();
+        let listings = self.connections.listings.borrow();
         let learns = listings.get(&self.connection.route.to).is_some_and(|listing| !listing.voter);
         (learns && !self.heartbeats).then(|| PAUSE_PER_REPLICA * listings.len() as u32)
     }
@@ -82,6 +77,7 @@ impl Client {
         &self,
         append: AppendEntriesRequest<Types>,
     ) -> Called<impl Future<Output = Called<AppendResult<Types>>> + use<>> {
+        self.may_speak()?;
         let channel = if self.heartbeats {
             &self.connection.control
         } else {
@@ -99,6 +95,7 @@ impl Client {
     }
 
     async fn request_vote(&self, request: Request) -> Called<VoteResponse<Types>> {
+        self.may_speak()?;
         self.connection.route.log.ballot_durable().await.map_err(|_| unreachable())?;
         match self.connection.control.call(request).await {
             Ok(Reply::Voted(response)) => Ok(response),
@@ -110,16 +107,19 @@ impl Client {
     async fn send_image(&self, vote: Vote) -> Result<Reply, Unavailable> {
         let channel = Channel::open(self.connection.route.clone());
         channel.call(Request::Chunk(Bytes::new())).await?;
-        let (meta, image) = self.applier.image();
+        let (meta, image) = self.connections.applier.image();
         if meta.last_log_id.is_some_and(|last| last.leader_id > vote.leader_id) {
             // This replica has been deposed meanwhile, and has applied its successor's entries.
             return Err(Unavailable);
         }
         // An encoder with no thread of its own cannot wait for room.
-        let room = if self.io_mode == IoMode::Thread { 1 } else { Semaphore::MAX_PERMITS };
+        let room =
+            if self.connections.io_mode == IoMode::Thread { 1 } else { Semaphore::MAX_PERMITS };
         let (sink, mut chunks) = mpsc::channel(room);
-        let encoding =
-            self.io_mode.run(move || image(&mut ChunkSink(sink)).map_err(|_| Unavailable));
+        let encoding = self
+            .connections
+            .io_mode
+            .run(move || image(&mut ChunkSink(sink)).map_err(|_| Unavailable));
         let sending = stream::poll_fn(move |context| chunks.poll_recv(context))
             .map(|chunk| channel.call(Request::Chunk(chunk)))
             .buffered(CHUNKS_IN_FLIGHT)

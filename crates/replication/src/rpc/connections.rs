@@ -1,17 +1,23 @@
 //! The other replicas, and the channels that lead to each.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use link::Links;
-use protocol::{Address, AnchorId};
+use protocol::AnchorId;
 use tokio::sync::watch;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::channel::{Channel, Route};
 use crate::applier::Applier;
+use crate::membership::policy::Member;
 use crate::storage::Log;
 use crate::{IoMode, Listing, Settings, lock};
+
+/// How long a refused connection counts. Whoever needs the replica dials it again well before.
+const REFUSAL_COUNTS_FOR: Duration = Duration::from_millis(250);
 
 /// Clones share their links.
 #[derive(Clone)]
@@ -24,6 +30,7 @@ pub(crate) struct Connections {
     pub(crate) stop: CancellationToken,
     pub(crate) listings: watch::Receiver<BTreeMap<AnchorId, Listing>>,
     pub(crate) known: Arc<Mutex<BTreeMap<AnchorId, Connection>>>,
+    pub(crate) muted_until: Arc<Mutex<Option<Instant>>>,
 }
 
 /// Two links to one replica, so that no heartbeat or vote waits behind entries.
@@ -35,35 +42,49 @@ pub(crate) struct Connection {
 }
 
 impl Connections {
-    /// The operator's address for a replica is preferred to the one in the log, which may be old.
-    pub(crate) fn get(&self, id: AnchorId, logged: &Address) -> Connection {
-        let address = self.settings.anchors.get(&id).unwrap_or(logged);
+    /// A founder is dialled where the operator says, since the address in the log may be old or
+    /// another's way to it. Whoever has joined under its id since is at the address in the log.
+    pub(crate) fn get(&self, id: AnchorId, member: &Member) -> Connection {
+        let given = self.settings.anchors.get(&id).filter(|_| member.founder);
+        let address = given.unwrap_or(&member.address);
         let mut known = lock(&self.known);
-        if let Some(connection) =
-            known.get(&id).filter(|connection| connection.route.address == *address)
-        {
+        if let Some(connection) = known.get(&id).filter(|it| it.route.address == *address) {
             return connection.clone();
         }
-        let route = self.route(id, address);
+        let route = Route {
+            links: self.links.clone(),
+            settings: self.settings.clone(),
+            log: self.log.clone(),
+            to: id,
+            address: address.clone(),
+            heard: watch::Sender::new(None),
+            refused: Arc::default(),
+            last_error: Arc::default(),
+            stop: self.stop.clone(),
+        };
         let (control, bulk) = (Channel::open(route.clone()), Channel::open(route.clone()));
         known.entry(id).insert_entry(Connection { control, bulk, route }).get().clone()
     }
 
-    /// A channel to whoever is at `address`, which serves only for an introduction.
-    pub(crate) fn stranger(&self, address: &Address) -> Channel {
-        Channel::open(self.route(self.settings.id, address))
+    /// The replicas that have just refused a connection. Unlike silence, a stall cannot cause that.
+    pub(crate) fn crashed(&self) -> BTreeSet<AnchorId> {
+        let known = lock(&self.known);
+        let refused = known.iter().filter(|(_, connection)| {
+            lock(&connection.route.refused).is_some_and(|at| at.elapsed() < REFUSAL_COUNTS_FOR)
+        });
+        refused.map(|(id, _)| *id).collect()
     }
 
-    fn route(&self, to: AnchorId, address: &Address) -> Route {
-        Route {
-            links: self.links.clone(),
-            model: self.settings.model,
-            log: self.log.clone(),
-            to,
-            address: address.clone(),
-            heard: watch::Sender::new(None),
-            last_error: Arc::default(),
-            stop: self.stop.clone(),
-        }
+    pub(crate) fn has_crashed(&self, id: AnchorId) -> bool {
+        self.crashed().contains(&id)
+    }
+
+    /// Sends no entries or heartbeats, and asks for no votes, for a while.
+    pub(crate) fn mute_for(&self, time: Duration) {
+        *lock(&self.muted_until) = Some(Instant::now() + time);
+    }
+
+    pub(super) fn is_muted(&self) -> bool {
+        lock(&self.muted_until).is_some_and(|until| Instant::now() < until)
     }
 }

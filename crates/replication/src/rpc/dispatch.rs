@@ -12,7 +12,7 @@ use crate::membership::controller;
 use crate::node::Node;
 use crate::raft::{Image, Snapshot};
 use crate::rpc::messages::{Reply, Request};
-use crate::{Standing, Unavailable};
+use crate::{Standing, Unavailable, consistency};
 
 /// A request made during an election waits this long for its result.
 const WAIT_FOR_LEADER: Duration = Duration::from_millis(250);
@@ -31,7 +31,7 @@ pub(crate) async fn through_leader(node: &Node, request: Request) -> Result<Byte
     };
     let deposed = standing.wait_for(|now| (now.leader, now.term) != (Some(leader), term));
     let done = async {
-        let Some(Reply::Committed { index, outcome }) = ask_leader(node, leader, request).await
+        let Some(Reply::Committed { index, outcome }) = ask_member(node, leader, request).await
         else {
             sleep(PAUSE_AFTER_REFUSAL).await;
             return Err(Unavailable);
@@ -46,16 +46,15 @@ pub(crate) async fn through_leader(node: &Node, request: Request) -> Result<Byte
     }
 }
 
-pub(crate) async fn ask_leader(node: &Node, leader: AnchorId, request: Request) -> Option<Reply> {
-    if leader == node.settings.id {
+/// Takes a request to any member, which may be this replica.
+pub(crate) async fn ask_member(node: &Node, id: AnchorId, request: Request) -> Option<Reply> {
+    if id == node.settings.id {
         return ask_raft(node, request, None).await;
     }
     let members = node.raft.get()?.server_metrics().borrow_watched().membership_config.clone();
-    let logged = members.get_node(&leader).map(|node| &node.address);
-    let connection = node.connections.get(leader, logged.or(node.settings.anchors.get(&leader))?);
-    let channel =
-        if matches!(request, Request::Propose(_)) { connection.bulk } else { connection.control };
-    channel.call(request).await.ok()
+    let connection = node.connections.get(id, members.get_node(&id)?);
+    let is_bulk = matches!(request, Request::Propose(_) | Request::Ping);
+    if is_bulk { connection.bulk } else { connection.control }.call(request).await.ok()
 }
 
 /// Answers a request that needs Raft, from another replica or from this one.
@@ -66,7 +65,15 @@ pub(crate) async fn ask_raft(
 ) -> Option<Reply> {
     let raft = node.raft.get()?;
     let reply = match request {
-        Request::Report | Request::Introduction | Request::Chunk(_) => return None,
+        Request::Report | Request::Introduction | Request::Bootstrap(_) | Request::Chunk(_) => {
+            return None;
+        }
+        Request::Digest(index) => Reply::Digest(consistency::digest_at(node, index).await?),
+        Request::Ping | Request::ReadIndex if node.health.is_stalled() => return None,
+        Request::Ping => {
+            let leads = node.standing.borrow().leader == Some(node.settings.id);
+            Reply::Applied(leads.then(|| node.applier.count())?)
+        }
         Request::Register(asker) => {
             Reply::Registered(controller::register(node, raft, asker).await?)
         }

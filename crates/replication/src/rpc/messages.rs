@@ -1,16 +1,21 @@
 //! What replicas say to each other.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use model::Fingerprint;
 use openraft::raft::{
     AppendEntriesRequest, AppendError, ConflictHint, SnapshotResponse, TransferLeaderRequest,
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
-use protocol::{Address, AnchorId};
+use protocol::cluster::LedgerId;
+use protocol::{Address, AnchorId, ClusterId};
 use serde::{Deserialize, Serialize};
 
+use crate::consistency::Digest;
+use crate::membership::bootstrap::Bootstrap;
 use crate::raft::{Ballot, Command, LogId, SnapshotMeta, Types, Vote};
-use crate::storage::{ClusterId, LogSummary};
+use crate::storage::LogSummary;
 
 /// The most calls that one link has unanswered. It covers seconds of a slow disk under full load.
 pub(crate) const MAX_CALLS: usize = 16_384;
@@ -21,7 +26,9 @@ pub(crate) struct Call {
     /// Checked, so that two names for one address cannot make one replica count twice.
     pub(crate) to: AnchorId,
     pub(crate) model: Fingerprint,
-    pub(crate) cluster: Option<ClusterId>,
+    pub(crate) ledger: Option<LedgerId>,
+    /// Who calls, and where it listens. A replica says so in its first call on a link.
+    pub(crate) from: Option<(AnchorId, Address)>,
     pub(crate) request: Request,
 }
 
@@ -39,6 +46,8 @@ pub(crate) enum Request {
     Report,
     /// The same, from a caller that knows the address and not who is there.
     Introduction,
+    /// From an operator, and so likewise answered.
+    Bootstrap(Box<Bootstrap>),
     Register(Registration),
     Remove(AnchorId),
     PreVote(VoteRequest<Types>),
@@ -52,6 +61,10 @@ pub(crate) enum Request {
     Propose(Command),
     /// Asks the leader for an index that covers all that is committed.
     ReadIndex,
+    /// Asks the leader how many entries it has applied.
+    Ping,
+    /// Asks for the digest of the state at a checkpoint.
+    Digest(u64),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -64,6 +77,8 @@ pub(crate) enum Reply {
     Appended(Result<Option<LogId>, Rejection>),
     LeaderTransferred(TransferLeaderResponse<Types>),
     Received,
+    Applied(u64),
+    Digest(Digest),
     Installed(SnapshotResponse<Types>),
     /// The entry at `index` is committed. A read index has an empty outcome.
     Committed {
@@ -75,6 +90,11 @@ pub(crate) enum Reply {
 /// What a replica says of itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Report {
+    pub(crate) id: AnchorId,
+    /// As in its settings.
+    pub(crate) anchors: BTreeMap<AnchorId, Address>,
+    pub(crate) cluster: Option<ClusterId>,
+    pub(crate) serving: bool,
     /// Differs at every start.
     pub(crate) boot_id: u64,
     pub(crate) model: Fingerprint,
@@ -98,7 +118,7 @@ pub(crate) enum Registered {
         floor: LogId,
     },
     Removed,
-    /// The cluster has a lone voter, or too many replicas.
+    /// The cluster is a lone replica, or has too many replicas.
     Closed,
 }
 

@@ -1,18 +1,46 @@
 //! Answers the calls on a link that another replica dialled.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::sync::Mutex;
+use std::time::Duration;
 
 use futures::future::{BoxFuture, ready};
 use futures::{FutureExt, StreamExt, stream};
 use link::{Link, Receiver};
+use protocol::{Address, AnchorId};
 use tokio::sync::mpsc;
 use tokio::task::coop::unconstrained;
+use tokio::time::Instant;
 
+use crate::membership::bootstrap;
 use crate::node::Node;
 use crate::rpc::dispatch::ask_raft;
 use crate::rpc::messages::{Answer, Call, MAX_CALLS, Reply, Request};
+use crate::{Error, lock};
 
 const MAX_SNAPSHOT_BYTES: usize = 4 << 30;
+
+/// The replicas that have called this one: where each listens, and when it last called.
+#[derive(Default)]
+pub(crate) struct Callers(Mutex<BTreeMap<AnchorId, (Address, Instant)>>);
+
+impl Callers {
+    pub(crate) fn addresses(&self) -> Vec<(AnchorId, Address)> {
+        lock(&self.0).iter().map(|(id, (address, _))| (*id, address.clone())).collect()
+    }
+
+    pub(crate) fn called_within(&self, id: AnchorId, time: Duration) -> bool {
+        lock(&self.0).get(&id).is_some_and(|(_, at)| at.elapsed() < time)
+    }
+
+    fn record(&self, id: AnchorId, address: Option<Address>) {
+        let mut callers = lock(&self.0);
+        let caller = callers.entry(id).or_insert_with(|| (Address::new(), Instant::now()));
+        caller.1 = Instant::now();
+        address.into_iter().for_each(|address| caller.0 = address);
+    }
+}
 
 /// Answers until the link fails.
 pub(crate) async fn serve(node: &Node, link: Link) {
@@ -39,8 +67,12 @@ async fn take_calls<'a>(
     begun: mpsc::Sender<BoxFuture<'a, Answer>>,
 ) -> Result<Infallible, link::Error> {
     let mut image = SnapshotChunks::default();
+    let mut caller = None;
     loop {
-        let call = calls.recv().await?;
+        let mut call = calls.recv().await?;
+        let (id, address) = call.from.take().unzip();
+        caller = id.or(caller);
+        caller.inspect(|id| node.callers.record(*id, address));
         let number = call.number;
         let mut answer =
             reply(node, call, &mut image).map(move |reply| Answer { number, reply }).boxed();
@@ -71,9 +103,18 @@ fn reply<'a>(
     call: Call,
     image: &mut SnapshotChunks,
 ) -> BoxFuture<'a, Option<Reply>> {
-    let ours = call.model == node.settings.model && call.cluster == node.log.cluster();
+    let own = node.log.ledger();
+    let ours = call.model == node.settings.model && call.ledger == own;
+    let superseded = call.ledger.zip(own).is_some_and(|(its, own)| its.supersedes(own));
+    if superseded && node.raft.get().is_some() {
+        node.fatal.raise(Error::Recovering);
+    }
     let at_once = match call.request {
         Request::Introduction => Some(Reply::Report(Box::new(node.report()))),
+        Request::Bootstrap(order) => {
+            bootstrap::accept(node, *order);
+            Some(Reply::Received)
+        }
         _ if call.to != node.settings.id => None,
         Request::Report => Some(Reply::Report(Box::new(node.report()))),
         _ if !ours => None,

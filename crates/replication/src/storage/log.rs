@@ -12,6 +12,7 @@ use std::time::Duration;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use prometheus_client::metrics::histogram::Histogram;
+use protocol::cluster::LedgerId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::Instant;
@@ -28,18 +29,35 @@ const COMMIT_TIMEOUT: Duration = Duration::from_secs(60);
 /// A message of entries ends with the one that takes it past this size.
 const MESSAGE_BYTES: usize = 256 << 10;
 
-/// Drawn when a cluster is founded. Logs of different clusters must never mix.
+/// Which ledger a log belongs to, and how that began.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct ClusterId(pub(crate) u64);
+pub(crate) struct Lineage {
+    pub(crate) id: LedgerId,
+    /// If a forced recovery began it, the ledger before and the last entry that was kept.
+    pub(crate) fork: Option<(LedgerId, LogId)>,
+    /// See [`Machine::VERSION`](crate::Machine::VERSION).
+    pub(crate) version: u32,
+}
 
 /// A summary of a log, including what is not yet durable.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct LogSummary {
     /// None while the log is empty: until then a replica is bound to no cluster.
-    pub(crate) cluster: Option<ClusterId>,
+    pub(crate) lineage: Option<Lineage>,
     pub(crate) ballot: Option<Ballot>,
     pub(crate) last: Option<LogId>,
     pub(crate) members: Members,
+}
+
+impl LogSummary {
+    pub(crate) fn ledger(&self) -> Option<LedgerId> {
+        self.lineage.map(|lineage| lineage.id)
+    }
+
+    /// Orders the logs of one cluster.
+    pub(crate) fn recency(&self) -> (Option<u64>, Option<LogId>) {
+        (self.ledger().map(|ledger| ledger.generation), self.last)
+    }
 }
 
 #[derive(Clone)]
@@ -127,30 +145,56 @@ impl Log {
     pub(crate) fn summary(&self) -> LogSummary {
         let memory = lock(&self.0.memory);
         let last = memory.last().max(memory.header.snapshot_end());
-        let (cluster, ballot) = (last.and(memory.header.cluster), memory.header.ballot);
-        LogSummary { cluster, ballot, last, members: memory.members() }
+        let (lineage, ballot) = (last.and(memory.header.lineage), memory.header.ballot);
+        LogSummary { lineage, ballot, last, members: memory.members() }
     }
 
     pub(crate) fn last(&self) -> Option<LogId> {
         lock(&self.0.memory).last()
     }
 
-    pub(crate) fn cluster(&self) -> Option<ClusterId> {
-        lock(&self.0.memory).header.cluster
+    pub(crate) fn ledger(&self) -> Option<LedgerId> {
+        lock(&self.0.memory).header.lineage.map(|lineage| lineage.id)
     }
 
     pub(super) fn snapshot_end(&self) -> Option<LogId> {
         lock(&self.0.memory).header.snapshot_end()
     }
 
-    /// Takes `cluster` as this log's own, with `first` as its first entry, if it is still empty.
-    pub(crate) fn join(&self, cluster: ClusterId, first: Option<Entry>) {
+    /// Takes `lineage` as this log's own, if it is still empty.
+    pub(crate) fn join(&self, lineage: Lineage) {
+        if self.summary().last.is_none() {
+            self.set_lineage(lineage);
+        }
+    }
+
+    pub(crate) fn set_lineage(&self, lineage: Lineage) {
         self.change(|memory| {
-            if memory.last().max(memory.header.snapshot_end()).is_none() {
-                memory.unwritten.header |= memory.header.cluster.replace(cluster) != Some(cluster);
-                first.into_iter().for_each(|entry| memory.push(entry));
-            }
+            memory.unwritten.header |= memory.header.lineage.replace(lineage) != Some(lineage);
         });
+    }
+
+    /// Begins a ledger with `first`. Both become durable together.
+    pub(crate) fn begin(&self, lineage: Lineage, first: Entry) {
+        self.change(|memory| {
+            memory.header.lineage = Some(lineage);
+            memory.header.ballot = Some(first.log_id.leader_id);
+            memory.unwritten.header = true;
+            memory.push(first);
+        });
+    }
+
+    /// Becomes durable no sooner than the entries that are now held.
+    pub(crate) fn set_caught_up(&self) {
+        self.change(|memory| {
+            memory.unwritten.header |= !std::mem::replace(&mut memory.header.caught_up, true);
+        });
+    }
+
+    /// This log's lineage, if it has ever caught up.
+    pub(crate) fn caught_up_in(&self) -> Option<Lineage> {
+        let caught_up = lock(&self.0.memory).header.caught_up;
+        self.summary().lineage.filter(|_| caught_up)
     }
 
     pub(crate) fn raise_ballot(&self, ballot: Option<Ballot>) {

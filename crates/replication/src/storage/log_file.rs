@@ -11,15 +11,15 @@ use serde::{Deserialize, Serialize};
 
 use super::disk::Disk;
 use super::snapshot_file::SnapshotFile;
-use super::{ClusterId, Unread};
+use super::{Lineage, Unread};
 use crate::Error;
 use crate::raft::{Ballot, Entry, LogId};
 
 pub(super) const NAME: &str = "log";
 pub(super) const NEXT_NAME: &str = "log.next";
 
-/// Raised whenever the meaning of any byte on the disk changes, a machine's included.
-const FORMAT: u32 = 3;
+/// Raised whenever the meaning of any byte on the disk changes. A machine has its own version.
+const FORMAT: u32 = 5;
 /// Only the end of the log is ever touched, and the whole of it is in memory already.
 const CACHE_BYTES: usize = 4 << 20;
 
@@ -28,7 +28,9 @@ const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Header {
-    pub(super) cluster: Option<ClusterId>,
+    pub(super) lineage: Option<Lineage>,
+    /// The log has reached a floor since it was last empty, and has lost nothing since.
+    pub(super) caught_up: bool,
     pub(super) ballot: Option<Ballot>,
     pub(super) snapshot: Option<SnapshotFile>,
 }

@@ -29,6 +29,6 @@ impl DiskCopy {
             }
         }
         let is_empty = image.is_none() && contents.entries.is_empty();
-        Ok(contents.header.cluster.filter(|_| !is_empty).map(|cluster| cluster.0))
+        Ok(contents.header.lineage.filter(|_| !is_empty).map(|lineage| lineage.id.cluster.0))
     }
 }

@@ -7,15 +7,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use draftmesh_replication::{Error, MemoryDisk, Replica, Settings, Standing};
-use link::{Identity, Links};
+use link::{Identity, Links, Simulated};
 use model::Fingerprint;
-use protocol::AnchorId;
+use protocol::cluster::Awaited;
+use protocol::{Address, AnchorId};
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 use turmoil::Sim;
 
 use crate::notes::{Agreed, Command, Notes, State};
-use crate::sockets::Sockets;
+use crate::sockets::{Firewall, Sockets};
 
 pub(crate) const COMPACT_EVERY: Duration = Duration::from_secs(4);
 const TIMEOUT: Duration = Duration::from_secs(15);
@@ -41,6 +42,7 @@ struct Host {
     sockets: Sockets,
     replica: Option<Replica<Notes>>,
     failure: Option<Error>,
+    killed: bool,
 }
 
 #[derive(Default)]
@@ -49,7 +51,9 @@ struct World {
     agreed: Agreed,
     acknowledged: Vec<Acknowledged>,
     notes_proposed: u64,
+    restarts: Vec<(usize, Error)>,
     idle: bool,
+    bulk_bytes: usize,
     actions: BTreeMap<usize, Vec<Action>>,
 }
 
@@ -62,6 +66,7 @@ pub(crate) enum Action {
 pub(crate) struct Cluster {
     sim: Sim<'static>,
     world: Rc<RefCell<World>>,
+    hidden: Vec<usize>,
 }
 
 fn name(anchor: usize) -> String {
@@ -70,6 +75,13 @@ fn name(anchor: usize) -> String {
 
 fn now() -> Duration {
     turmoil::sim_elapsed().expect("this runs on a simulated host")
+}
+
+/// No fault but those that a test expects may make a replica restart or empty its disk.
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        assert!(std::thread::panicking() || self.take_restarts().is_empty());
+    }
 }
 
 impl Cluster {
@@ -93,12 +105,20 @@ impl Cluster {
             let (disk, notes) = (MemoryDisk::new(), Notes::default());
             disk.set_delay(ms(2));
             let sockets = Sockets::default();
-            let host = Host { settings, disk, notes, sockets, replica: None, failure: None };
+            let host = Host {
+                settings,
+                disk,
+                notes,
+                sockets,
+                replica: None,
+                failure: None,
+                killed: false,
+            };
             world.borrow_mut().hosts.push(host);
             let world = world.clone();
             sim.host(name(anchor), move || run_anchor(anchor, world.clone()));
         }
-        Self { sim, world }
+        Self { sim, world, hidden: Vec::new() }
     }
 
     /// A cluster in which everyone serves, and something is committed.
@@ -164,6 +184,11 @@ impl Cluster {
         change(&mut self.world.borrow_mut().hosts[anchor].settings);
     }
 
+    /// From now on every note comes with a command of this size.
+    pub(crate) fn set_bulk(&self, bytes: usize) {
+        self.world.borrow_mut().bulk_bytes = bytes;
+    }
+
     pub(crate) fn set_idle(&self, idle: bool) {
         self.world.borrow_mut().idle = idle;
     }
@@ -179,7 +204,15 @@ impl Cluster {
         self.world.borrow_mut().hosts[anchor].replica = None;
     }
 
+    /// Ends the process and leaves the machine up, so that its port refuses connections.
+    pub(crate) fn kill(&mut self, anchor: usize) {
+        self.cut_power(anchor);
+        self.world.borrow_mut().hosts[anchor].killed = true;
+        self.sim.bounce(name(anchor));
+    }
+
     pub(crate) fn start(&mut self, anchor: usize) {
+        self.world.borrow_mut().hosts[anchor].killed = false;
         self.world.borrow_mut().hosts[anchor].failure = None;
         self.sim.bounce(name(anchor));
     }
@@ -189,6 +222,16 @@ impl Cluster {
         self.cut_power(anchor);
         harm(&self.disk(anchor));
         self.start(anchor);
+    }
+
+    /// Lasts until the anchor restarts.
+    pub(crate) fn set_firewall(&self, anchor: usize, firewall: Firewall) {
+        self.world.borrow().hosts[anchor].sockets.set_firewall(firewall);
+    }
+
+    /// Changes one replica's state behind the log's back.
+    pub(crate) fn corrupt_state(&self, anchor: usize) {
+        self.world.borrow().hosts[anchor].notes.state.lock().unwrap().kept.push("stray".into());
     }
 
     /// Loses whatever `from` sends to `to`.
@@ -227,12 +270,69 @@ impl Cluster {
         }
     }
 
+    fn step(&mut self) {
+        self.sim.step().unwrap();
+        for anchor in self.anchors() {
+            if let Some(error) = self.failure(anchor).filter(Error::needs_restart) {
+                self.world.borrow_mut().restarts.push((anchor, error));
+                self.restart_after(anchor, |_| {});
+            }
+        }
+    }
+
+    /// Who has asked to be restarted since the last call, and why.
+    pub(crate) fn take_restarts(&self) -> Vec<(usize, Error)> {
+        std::mem::take(&mut self.world.borrow_mut().restarts)
+    }
+
+    /// Whom `anchor` knows to have crashed.
+    pub(crate) fn crashed(&self, anchor: usize) -> Vec<usize> {
+        let replica = self.world.borrow().hosts[anchor].replica.clone().unwrap();
+        Vec::from_iter(replica.crashed().borrow().iter().map(|id| id.0 as usize))
+    }
+
+    pub(crate) fn awaited(&self, anchor: usize) -> Option<Awaited> {
+        self.world.borrow().hosts[anchor].replica.as_ref()?.awaited().borrow().clone()
+    }
+
+    /// Runs an operator's command to its end, on a host of its own, with every anchor's address.
+    pub(crate) fn operate<T: 'static>(
+        &mut self,
+        command: impl AsyncFnOnce(&Links, &[Address]) -> T + 'static,
+    ) -> T {
+        let addresses = Vec::from_iter(self.anchors().map(|anchor| format!("{}:1", name(anchor))));
+        let outcome = Rc::new(RefCell::new(None));
+        let slot = outcome.clone();
+        let operator = format!("operator-{:?}", self.now());
+        self.sim.client(operator.clone(), async move {
+            let links = Links::new(Arc::new(Simulated), Identity::unchecked());
+            slot.replace(Some(command(&links, &addresses).await));
+            Ok(())
+        });
+        for &anchor in &self.hidden {
+            self.sim.partition(operator.clone(), name(anchor));
+        }
+        self.until(|_| outcome.borrow().is_some());
+        outcome.take().unwrap()
+    }
+
+    pub(crate) fn hide_from_operators(&mut self, anchors: &[usize]) {
+        self.hidden = anchors.to_vec();
+    }
+
+    /// Gives up the notes after the first `kept`, as an operator who forces a recovery does.
+    pub(crate) fn accept_loss(&self, kept: usize) {
+        let mut world = self.world.borrow_mut();
+        world.agreed.forget_from(kept);
+        world.acknowledged.retain(|ack| ack.place < kept);
+    }
+
     /// Runs for a while, during which `holds` must stay true.
     #[track_caller]
     pub(crate) fn always(&mut self, time: Duration, holds: impl Fn(&Self) -> bool) {
         let end = self.now() + time;
         while self.now() < end {
-            self.sim.step().unwrap();
+            self.step();
             assert!(holds(self), "it ceased to hold at {:?}", self.now());
         }
     }
@@ -248,7 +348,7 @@ impl Cluster {
         while !holds(self) {
             let seen = self.anchors().map(|n| (self.standing(n), self.failure(n)));
             assert!(self.now() < start + TIMEOUT, "stuck at {:?}", Vec::from_iter(seen));
-            self.sim.step().unwrap();
+            self.step();
         }
         self.now() - start
     }
@@ -281,16 +381,21 @@ impl Cluster {
 }
 
 async fn run_anchor(anchor: usize, world: Rc<RefCell<World>>) -> turmoil::Result {
+    if world.borrow().hosts[anchor].killed {
+        return std::future::pending().await;
+    }
     let (settings, notes, disk, sockets) = {
-        let World { hosts, agreed, .. } = &mut *world.borrow_mut();
+        let World { hosts, agreed, acknowledged, .. } = &mut *world.borrow_mut();
         let host = &mut hosts[anchor];
         host.settings.seed += 1;
+        // The operator repeats the founding until the cluster has worked.
+        host.settings.found = acknowledged.is_empty() && host.settings.join.is_empty();
         host.notes = Notes { agreed: agreed.clone(), ..Notes::default() };
         host.sockets = Sockets::default();
         (host.settings.clone(), host.notes.clone(), host.disk.clone(), host.sockets.clone())
     };
     let links = Links::new(Arc::new(sockets), Identity::unchecked());
-    let mut incoming = links.listen(&settings.anchors[&settings.id]).await?;
+    let mut incoming = links.listen(&format!("{}:1", name(anchor))).await?;
     let failure = match Replica::start(settings, notes.clone(), links, Arc::new(disk)).await {
         Err(error) => error,
         Ok(replica) => {
@@ -339,6 +444,10 @@ async fn load(anchor: usize, replica: Replica<Notes>, notes: Notes, world: Rc<Re
 async fn write(by: usize, replica: Replica<Notes>, world: Rc<RefCell<World>>) {
     world.borrow_mut().notes_proposed += 1;
     let (note, asked) = (world.borrow().notes_proposed, now());
+    let bulk = world.borrow().bulk_bytes;
+    if bulk > 0 && replica.propose(Command::Ignore(vec![0; bulk])).await.is_err() {
+        return;
+    }
     if let Ok(place) = replica.propose(Command::Note(note)).await {
         let mut world = world.borrow_mut();
         world.agreed.check(place, note);

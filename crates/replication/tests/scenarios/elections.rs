@@ -23,7 +23,30 @@ fn fails_over(limit: Duration, harm: fn(&mut Cluster, usize)) {
 }
 
 #[test]
-fn a_killed_leader_is_replaced_within_half_a_second() {
+fn a_leader_whose_process_dies_is_replaced_without_waiting_for_its_lease() {
+    fails_over(ms(150), |cluster, leader| cluster.kill(leader));
+}
+
+#[test]
+fn the_leader_knows_a_dead_process_at_once_and_never_takes_a_stall_for_one() {
+    let mut cluster = Cluster::serving(4, 9);
+    let [leader, follower] = cluster.roles();
+    for victim in [follower, 3] {
+        cluster.hold(victim);
+        cluster.always(ms(3_000), |cluster| cluster.crashed(leader).is_empty());
+        cluster.heal();
+        cluster.recovers();
+        cluster.kill(victim);
+        assert!(cluster.until(|cluster| cluster.crashed(leader) == [victim]) < ms(30));
+        cluster.always(ms(1_000), |cluster| cluster.crashed(leader) == [victim]);
+        cluster.start(victim);
+        cluster.until(|cluster| cluster.standing(victim).serving);
+        assert!(cluster.crashed(leader).is_empty());
+    }
+}
+
+#[test]
+fn a_leader_that_loses_power_is_replaced_within_half_a_second() {
     fails_over(ms(500), |cluster, leader| cluster.cut_power(leader));
 }
 

@@ -5,8 +5,10 @@ use std::time::Duration;
 use draftmesh_replication::{Error, MemoryDisk};
 use model::Fingerprint;
 use protocol::AnchorId;
+use protocol::cluster::Awaited;
 
 use crate::cluster::{Cluster, ms};
+use crate::membership::replace_founders;
 
 #[test]
 fn a_cluster_is_founded_only_when_every_voter_has_answered() {
@@ -30,6 +32,15 @@ fn a_crash_at_any_moment_of_the_founding_leaves_one_cluster() {
         }
         cluster.recovers();
     }
+}
+
+#[test]
+fn retired_founders_that_boot_on_empty_disks_found_no_second_cluster() {
+    let mut cluster = replace_founders(&[0, 1, 2], 10);
+    (0..3).for_each(|anchor| cluster.restart_after(anchor, MemoryDisk::wipe));
+    cluster.always(ms(5_000), |cluster| (0..3).all(|it| cluster.standing(it).leader.is_none()));
+    assert_eq!(cluster.awaited(0), Some(Awaited::Founding));
+    cluster.recovers_on(&[3, 4, 5]);
 }
 
 #[test]
@@ -100,23 +111,8 @@ fn anchors_beyond_the_fifth_only_learn() {
 }
 
 #[test]
-fn only_the_named_voters_vote() {
-    let mut cluster = Cluster::new(3, 8);
-    for anchor in cluster.anchors() {
-        cluster.configure(anchor, |settings| settings.voters = Some([AnchorId(2)].into()));
-    }
-    cluster.recovers();
-    cluster.cut_power(2);
-    let lost = cluster.now();
-    cluster.run(ms(2_000));
-    assert_eq!(cluster.acknowledged_since(lost), []);
-    cluster.start(2);
-    cluster.recovers();
-}
-
-#[test]
 fn an_anchor_that_is_not_listed_is_told_so() {
     let mut cluster = Cluster::new(1, 9);
-    cluster.configure(0, |settings| settings.voters = Some([AnchorId(7)].into()));
+    cluster.configure(0, |settings| settings.id = AnchorId(7));
     cluster.until(|cluster| cluster.failure(0) == Some(Error::Unlisted(AnchorId(7))));
 }

@@ -1,11 +1,15 @@
-//! Failures, as stories about a simulated cluster under load.
+//! Failures, as scenarios in a simulated cluster under load.
 
 mod cluster;
+mod dead_voters;
 mod disks;
+mod divergence;
 mod elections;
 mod erasure;
 mod founding;
 mod membership;
 mod notes;
+mod partial_failures;
 mod random_faults;
+mod recovery;
 mod sockets;

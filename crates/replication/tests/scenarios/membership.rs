@@ -11,7 +11,7 @@ use rand::{RngExt, SeedableRng};
 use crate::cluster::{Action, Cluster, ms};
 
 /// `founders` that serve, and switched-off anchors that know only the founders' addresses.
-fn founded(founders: usize, newcomers: usize, seed: u64) -> Cluster {
+pub(crate) fn founded(founders: usize, newcomers: usize, seed: u64) -> Cluster {
     let mut cluster = Cluster::new(founders + newcomers, seed);
     for anchor in cluster.anchors() {
         cluster.configure(anchor, |settings| {
@@ -131,6 +131,44 @@ fn a_newcomer_is_told_if_its_id_is_taken_or_the_cluster_is_a_lone_anchor() {
     let mut cluster = founded(1, 1, 7);
     cluster.start(1);
     cluster.until(|cluster| cluster.failure(1) == Some(Error::Closed));
+}
+
+#[test]
+fn an_anchor_that_is_removed_can_join_again_under_its_id_at_a_new_address() {
+    let mut cluster = founded(3, 1, 8);
+    cluster.tell(0, Action::Dismiss(2));
+    cluster.until(|cluster| cluster.failure(2) == Some(Error::Removed));
+    cluster.until(|cluster| cluster.members(0) == [vec![0, 1], vec![]]);
+    cluster.configure(3, |settings| {
+        settings.id = AnchorId(2);
+        settings.anchors = [(settings.id, "anchor-3:1".into())].into();
+    });
+    cluster.start(3);
+    cluster.recovers_on(&[0, 1, 3]);
+    cluster.restart_after(0, MemoryDisk::wipe);
+    cluster.recovers_on(&[0, 1, 3]);
+}
+
+/// Has three newcomers join three founders, and removes `leavers`.
+pub(crate) fn replace_founders(leavers: &[usize], seed: u64) -> Cluster {
+    let mut cluster = founded(3, 3, seed);
+    (3..6).for_each(|anchor| cluster.start(anchor));
+    cluster.recovers();
+    for &leaver in leavers {
+        cluster.tell(5, Action::Dismiss(leaver));
+        cluster.until(|cluster| cluster.failure(leaver) == Some(Error::Removed));
+    }
+    cluster.until(|cluster| cluster.members(5).concat().len() == 6 - leavers.len());
+    cluster
+}
+
+#[test]
+fn the_last_founder_comes_back_on_a_new_disk_though_it_knows_only_removed_anchors() {
+    let mut cluster = replace_founders(&[0, 1], 9);
+    cluster.restart_after(2, MemoryDisk::wipe);
+    cluster.recovers_on(&[2, 3, 4, 5]);
+    (0..3).for_each(|anchor| cluster.restart_after(anchor, MemoryDisk::wipe));
+    cluster.recovers_on(&[2, 3, 4, 5]);
 }
 
 /// Three times over, one anchor joins and another leaves, amid faults and one bad disk.

@@ -12,6 +12,7 @@ pub(crate) enum Command {
     Note(u64),
     Keep(String),
     EraseKept,
+    Ignore(Vec<u8>),
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -25,6 +26,10 @@ pub(crate) struct State {
 pub(crate) struct Agreed(Arc<Mutex<BTreeMap<usize, u64>>>);
 
 impl Agreed {
+    pub(crate) fn forget_from(&self, place: usize) {
+        self.0.lock().unwrap().split_off(&place);
+    }
+
     pub(crate) fn check(&self, place: usize, note: u64) {
         let agreed = *self.0.lock().unwrap().entry(place).or_insert(note);
         assert_eq!(note, agreed, "replicas disagree about place {place}");
@@ -53,6 +58,7 @@ impl Machine for Notes {
             }
             Command::Keep(text) => state.kept.push(text),
             Command::EraseKept => state.kept.clear(),
+            Command::Ignore(_) => {}
         }
         place
     }

@@ -1,5 +1,6 @@
-//! A host's sockets, closed in the order in which they were opened when it crashes.
+//! A host's sockets, with a firewall in front of them.
 //!
+//! When the host crashes they are closed in the order in which they were opened.
 //! tokio drops a crashed host's tasks in the order of their ids, which it shares with every other
 //! test in the process. Each close draws a latency, so without this a seed would not replay.
 
@@ -7,7 +8,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use async_trait::async_trait;
 use link::{Io, Listener, Network, Simulated};
@@ -22,6 +23,20 @@ struct Table {
     open: BTreeMap<u64, Box<dyn Io>>,
     opened: u64,
     crashing: bool,
+    firewall: Firewall,
+}
+
+/// Which packets are dropped. TCP delivers nothing behind a packet that never arrives.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) enum Firewall {
+    #[default]
+    Open,
+    /// Those of connections that others dial.
+    InboundPort,
+    /// Those of connections that this host dials.
+    OutboundPort,
+    SentOver(usize),
+    ReceivedOver(usize),
 }
 
 impl Sockets {
@@ -30,11 +45,16 @@ impl Sockets {
         self.0.lock().unwrap().crashing = true;
     }
 
-    fn adopt(&self, io: Box<dyn Io>) -> Box<dyn Io> {
+    pub(crate) fn set_firewall(&self, firewall: Firewall) {
+        self.0.lock().unwrap().firewall = firewall;
+    }
+
+    fn adopt(&self, io: Box<dyn Io>, inbound: bool) -> Box<dyn Io> {
         let table = &mut *self.0.lock().unwrap();
         table.opened += 1;
         table.open.insert(table.opened, io);
-        Box::new(Socket(self.clone(), table.opened))
+        let (sockets, number) = (self.clone(), table.opened);
+        Box::new(Socket { sockets, number, inbound, reads_stuck: false, writes_stuck: false })
     }
 }
 
@@ -45,7 +65,7 @@ impl Network for Sockets {
     }
 
     async fn connect(&self, address: &Address) -> io::Result<Box<dyn Io>> {
-        Ok(self.adopt(Simulated.connect(address).await?))
+        Ok(self.adopt(Simulated.connect(address).await?, false))
     }
 }
 
@@ -55,7 +75,7 @@ struct TrackedListener(Sockets, Box<dyn Listener>);
 impl Listener for TrackedListener {
     async fn accept(&mut self) -> io::Result<Box<dyn Io>> {
         let io = self.1.accept().await?;
-        Ok(self.0.adopt(io))
+        Ok(self.0.adopt(io, true))
     }
 
     fn address(&self) -> io::Result<Address> {
@@ -63,31 +83,65 @@ impl Listener for TrackedListener {
     }
 }
 
-struct Socket(Sockets, u64);
+struct Socket {
+    sockets: Sockets,
+    number: u64,
+    inbound: bool,
+    reads_stuck: bool,
+    writes_stuck: bool,
+}
 
 type Polled<T> = Poll<io::Result<T>>;
 
 impl Socket {
     fn with<T>(&self, poll: impl FnOnce(Pin<&mut Box<dyn Io>>) -> Polled<T>) -> Polled<T> {
-        poll(Pin::new(self.0.0.lock().unwrap().open.get_mut(&self.1).expect("the host is alive")))
+        let open = &mut self.sockets.0.lock().unwrap().open;
+        poll(Pin::new(open.get_mut(&self.number).expect("the host is alive")))
+    }
+
+    fn drops(&self, sent: usize, received: usize) -> bool {
+        match self.sockets.0.lock().unwrap().firewall {
+            Firewall::Open => false,
+            Firewall::InboundPort => self.inbound,
+            Firewall::OutboundPort => !self.inbound,
+            Firewall::SentOver(bytes) => sent > bytes,
+            Firewall::ReceivedOver(bytes) => received > bytes,
+        }
     }
 }
 
 impl Drop for Socket {
     fn drop(&mut self) {
-        let table = &mut *self.0.0.lock().unwrap();
-        table.open.retain(|number, _| !table.crashing && *number != self.1);
+        let table = &mut *self.sockets.0.lock().unwrap();
+        table.open.retain(|number, _| !table.crashing && *number != self.number);
     }
 }
 
 impl AsyncRead for Socket {
-    fn poll_read(self: Pin<&mut Self>, context: &mut Context, into: &mut ReadBuf) -> Polled<()> {
-        self.with(|io| io.poll_read(context, into))
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        into: &mut ReadBuf,
+    ) -> Polled<()> {
+        let before = into.filled().len();
+        if !self.reads_stuck {
+            ready!(self.with(|io| io.poll_read(context, into)))?;
+            self.reads_stuck = self.drops(0, into.filled().len() - before);
+        }
+        if self.reads_stuck {
+            into.set_filled(before);
+            return Poll::Pending;
+        }
+        Poll::Ready(Ok(()))
     }
 }
 
 impl AsyncWrite for Socket {
-    fn poll_write(self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Polled<usize> {
+    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Polled<usize> {
+        self.writes_stuck |= self.drops(bytes.len(), 0);
+        if self.writes_stuck {
+            return Poll::Ready(Ok(bytes.len()));
+        }
         self.with(|io| io.poll_write(context, bytes))
     }
 

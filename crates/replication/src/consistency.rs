@@ -1,0 +1,109 @@
+//! Checking that the replicas' machines are in the same state.
+//!
+//! Equal logs give equal states only while `apply` is deterministic, means the same in every
+//! release, and runs on sound memory. So every blank entry is a checkpoint: each replica digests
+//! its state there, off the path of commits, and compares. One that is outvoted stops with
+//! [`Error::Diverged`], and comes back on an empty disk to copy the others' state.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures::future::join_all;
+use openraft::async_runtime::WatchReceiver;
+use protocol::AnchorId;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::Error;
+use crate::applier::Raft;
+use crate::node::Node;
+use crate::rpc::dispatch::ask_member;
+use crate::rpc::messages::{Reply, Request};
+
+const MIN_INTERVAL: Duration = Duration::from_secs(2);
+/// Checkpoints are this many times as far apart as a digest takes, so they cost 2% of a core.
+const INTERVAL_PER_DIGEST: u32 = 50;
+/// How long to wait for a replica that has yet to reach a checkpoint.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(crate) type Digest = [u8; 32];
+
+/// The latest state that a replica has digested.
+#[derive(Clone, Copy)]
+pub(crate) struct Checkpoint {
+    index: u64,
+    digest: Digest,
+    took: Duration,
+}
+
+/// Logs a checkpoint now and then, while this replica leads and commands are being applied.
+pub(crate) async fn log_checkpoints(node: &Node, raft: &Raft) -> Infallible {
+    loop {
+        let took = node.checkpoint.borrow().map_or(Duration::ZERO, |latest| latest.took);
+        sleep(MIN_INTERVAL.max(took * INTERVAL_PER_DIGEST)).await;
+        let leads = node.standing.borrow().leader == Some(node.settings.id);
+        if leads && node.applier.has_changed_since_checkpoint() {
+            _ = raft.write_blank().await;
+        }
+    }
+}
+
+/// Digests and compares each checkpoint, until this replica is found to differ.
+pub(crate) async fn compare(node: &Node, raft: &Raft) -> Error {
+    loop {
+        let (index, encode) = node.applier.next_checkpoint().await;
+        let (started, mut hasher) = (Instant::now(), blake3::Hasher::new());
+        let digesting = move || encode(&mut hasher).map(|()| hasher.finalize().into());
+        let digest = match node.connections.io_mode.run(digesting).await {
+            Ok(digest) => digest,
+            Err(error) => return Error::Unreadable(error.to_string()),
+        };
+        node.checkpoint.send_replace(Some(Checkpoint { index, digest, took: started.elapsed() }));
+
+        let Some(leader) = node.standing.borrow().leader else { continue };
+        let voters = raft.server_metrics().borrow_watched().membership_config.clone();
+        let voters = Vec::from_iter(voters.voter_ids());
+        // Agreeing with the leader is enough, and takes no more links.
+        let agrees = |digests: BTreeMap<_, _>| digests.values().all(|its| *its == digest);
+        if leader != node.settings.id && agrees(ask(node, &[leader], index).await) {
+            continue;
+        }
+        let digests = ask(node, &voters, index).await;
+        if reference(&digests, voters.len(), leader).is_some_and(|right| right != digest) {
+            return Error::Diverged { index };
+        }
+        if !agrees(digests) {
+            tracing::error!(index, "the anchors' copies of the ledger differ at this entry");
+        }
+    }
+}
+
+/// The digest that most voters have. If all have answered and there is none, the leader's.
+fn reference(
+    digests: &BTreeMap<AnchorId, Digest>,
+    voters: usize,
+    leader: AnchorId,
+) -> Option<Digest> {
+    let count = |digest| digests.values().filter(|other| *other == digest).count();
+    let majority = digests.values().find(|digest| 2 * count(*digest) > voters);
+    majority.or(digests.get(&leader).filter(|_| digests.len() == voters)).copied()
+}
+
+async fn ask(node: &Node, replicas: &[AnchorId], index: u64) -> BTreeMap<AnchorId, Digest> {
+    let calls = replicas.iter().map(async |&id| {
+        let call = ask_member(node, id, Request::Digest(index));
+        match timeout(ANSWER_TIMEOUT, call).await {
+            Ok(Some(Reply::Digest(digest))) => Some((id, digest)),
+            _ => None,
+        }
+    });
+    join_all(calls).await.into_iter().flatten().collect()
+}
+
+/// This replica's digest at `index`, if it has one or soon will.
+pub(crate) async fn digest_at(node: &Node, index: u64) -> Option<Digest> {
+    let mut latest = node.checkpoint.subscribe();
+    let reached = latest.wait_for(|latest| latest.is_some_and(|it| it.index >= index));
+    let latest = (*timeout(ANSWER_TIMEOUT, reached).await.ok()?.ok()?)?;
+    (latest.index == index).then_some(latest.digest)
+}

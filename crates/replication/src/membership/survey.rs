@@ -1,0 +1,179 @@
+//! Asking the other replicas what they hold, and what follows from their answers. `rejoin` says why.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::future::{join, join_all};
+use protocol::AnchorId;
+use protocol::cluster::Awaited;
+
+use crate::Error;
+use crate::membership::bootstrap::{follow_recovery, founders};
+use crate::membership::policy::Member;
+use crate::node::Node;
+use crate::raft::{Ballot, LogId};
+use crate::rpc::channel::introduce;
+use crate::rpc::messages::{Reply, Report, Request};
+use crate::storage::{Lineage, LogSummary};
+
+/// The terms on which a replica may take part.
+pub(super) struct Admission {
+    pub(super) lineage: Lineage,
+    pub(super) ballot: Option<Ballot>,
+    pub(super) floor: Option<LogId>,
+}
+
+impl Admission {
+    pub(super) fn unconditional(lineage: Lineage) -> Self {
+        Self { lineage, ballot: None, floor: None }
+    }
+}
+
+/// Rounds of reports.
+pub(super) struct Survey<'a> {
+    node: &'a Node,
+    /// The newest log of this cluster that any round has come across.
+    best: LogSummary,
+    /// From the other voters, in the latest round.
+    reports: BTreeMap<AnchorId, Report>,
+    /// Whether the same runs of the same voters answered the round before.
+    unchanged: bool,
+    /// Whether the voters that this replica knows of have led it nowhere.
+    stuck: bool,
+}
+
+impl<'a> Survey<'a> {
+    pub(super) fn new(node: &'a Node) -> Self {
+        let (best, reports) = (node.log.summary(), BTreeMap::new());
+        let stuck = best.last.is_none() && !node.settings.join.is_empty();
+        Self { node, best, reports, unchanged: false, stuck }
+    }
+
+    pub(super) fn best(&self) -> &LogSummary {
+        &self.best
+    }
+
+    /// Those who must be heard, as the newest log lists them.
+    pub(super) fn voters(&self) -> BTreeMap<AnchorId, Member> {
+        let settings = &self.node.settings;
+        let founding = founders(&settings.anchors);
+        let members = match self.best.last {
+            Some(_) => self.best.members.membership(),
+            None if settings.join.is_empty() => &founding,
+            None => return BTreeMap::new(),
+        };
+        // After a forced recovery one may vote alone. Its disk may be an old copy from that time,
+        // so it must still ask someone.
+        let is_alone = members.voter_ids().eq([settings.id]);
+        let consulted = members.nodes().filter(|(_, member)| member.consulted || is_alone);
+        consulted.map(|(id, member)| (*id, member.clone())).collect()
+    }
+
+    pub(super) fn is_voter(&self) -> bool {
+        self.voters().contains_key(&self.node.settings.id)
+    }
+
+    /// Asks the voters. If that has led nowhere, also asks at the addresses that the operator gave,
+    /// and whoever has called: the machines that this replica was told of may all have been retired.
+    pub(super) async fn round(&mut self) -> Result<(), Error> {
+        let (node, mut asked) = (self.node, self.voters());
+        asked.remove(&node.settings.id);
+        let calls = asked.iter().map(async |(id, member)| {
+            match node.connections.get(*id, member).control.call(Request::Report).await {
+                Ok(Reply::Report(report)) => Some((*id, *report)),
+                _ => None,
+            }
+        });
+        let mut leads = BTreeSet::new();
+        if self.stuck {
+            leads.extend(node.settings.join.iter().cloned());
+            let callers = node.callers.addresses().into_iter();
+            leads.extend(callers.filter(|(id, _)| !self.reports.contains_key(id)).map(|it| it.1));
+        }
+        let introductions = leads.iter().map(|address| introduce(&node.connections.links, address));
+        let (reports, introductions) = join(join_all(calls), join_all(introductions)).await;
+        let mut reports: BTreeMap<_, _> = reports.into_iter().flatten().collect();
+        for report in reports.values().chain(introductions.iter().flatten()) {
+            if !self.is_foreign(report) && report.summary.recency() > self.best.recency() {
+                self.best = report.summary.clone();
+            }
+        }
+        let voters = self.voters();
+        reports.retain(|id, _| voters.contains_key(id));
+        let boots = |reports: &BTreeMap<_, Report>| {
+            Vec::from_iter(reports.iter().map(|(id, report)| (*id, report.boot_id)))
+        };
+        self.unchanged = boots(&reports) == boots(&self.reports);
+        self.reports = reports;
+        self.stuck = self.awaited().is_some();
+        self.check_version()?;
+        follow_recovery(node, &self.best)
+    }
+
+    fn check_version(&self) -> Result<(), Error> {
+        let expected = self.node.machine_version;
+        match self.best.lineage {
+            Some(Lineage { version: found, .. }) if found != expected => {
+                Err(Error::OtherVersion { found, expected })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn is_foreign(&self, report: &Report) -> bool {
+        let own = self.node.log.summary().ledger().map(|ledger| ledger.cluster);
+        let own = own.or(self.node.settings.cluster);
+        own.zip(report.summary.ledger()).is_some_and(|(own, its)| own != its.cluster)
+    }
+
+    fn missing(&self) -> Vec<AnchorId> {
+        let heard = |id: &AnchorId| *id == self.node.settings.id || self.reports.contains_key(id);
+        self.voters().into_keys().filter(|id| !heard(id)).collect()
+    }
+
+    /// It takes a majority to refuse a replica, so that a stranger cannot drive the others out.
+    pub(super) fn refusal(&self) -> Option<Error> {
+        let most_voters = |are: &dyn Fn(&Report) -> bool| {
+            self.reports.values().filter(|report| are(report)).count() > self.voters().len() / 2
+        };
+        if most_voters(&|report| report.model != self.node.settings.model) {
+            return Some(Error::OtherModel);
+        }
+        most_voters(&|report| self.is_foreign(report)).then_some(Error::OtherCluster)
+    }
+
+    /// For a voter. None if it must ask again.
+    pub(super) fn admission(&self) -> Option<Admission> {
+        let lineage = self.best.lineage.filter(|_| self.unchanged && self.awaited().is_none())?;
+        let summaries = || self.reports.values().map(|report| &report.summary);
+        let ours = || summaries().filter(|it| it.ledger().is_none_or(|its| its == lineage.id));
+        // An empty replica cannot tell which of two clusters it belongs to.
+        let is_bound =
+            self.node.log.summary().last.is_some() || self.node.settings.cluster.is_some();
+        let mut clusters = summaries().filter_map(|summary| summary.ledger());
+        if !is_bound && clusters.any(|its| its.cluster != lineage.id.cluster) {
+            return None;
+        }
+        let ballot = ours().filter_map(|summary| summary.ballot).max();
+        let floor = ours().filter_map(|summary| summary.last).max();
+        Some(Admission { lineage, ballot, floor })
+    }
+
+    /// None if another round may settle it.
+    pub(super) fn awaited(&self) -> Option<Awaited> {
+        let (missing, own) = (self.missing(), self.node.log.summary());
+        let was_founded = self.best.last.is_some() || self.node.settings.cluster.is_some();
+        let summaries = self.reports.values().map(|report| &report.summary).chain([&own]);
+        let has_ledger = |it: &LogSummary| it.last.is_some() && it.ledger() == self.best.ledger();
+        let some_voter_has_it = summaries.into_iter().any(has_ledger);
+        match () {
+            () if was_founded && self.is_voter() && !missing.is_empty() => {
+                Some(Awaited::Voters(missing))
+            }
+            () if self.best.last.is_none() => Some(Awaited::Founding),
+            () if !self.is_voter() => {
+                Some(Awaited::Quorum(self.best.members.voter_ids().collect()))
+            }
+            () => (!some_voter_has_it).then_some(Awaited::Recovery),
+        }
+    }
+}

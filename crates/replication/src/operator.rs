@@ -1,0 +1,233 @@
+//! The two things that only an operator may decide: to found a cluster, and to resume one without
+//! the voters that it is waiting for. `membership::bootstrap` is the replicas' side of both.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::future::join_all;
+use link::Links;
+use openraft::{LogIdOptionExt, Membership};
+use protocol::cluster::{LedgerId, names};
+use protocol::{Address, AnchorId, ClusterId};
+use tokio::time::{Instant, sleep};
+
+use crate::membership::bootstrap::{Bootstrap, founders};
+use crate::membership::policy::{Member, voters_among};
+use crate::rpc::channel::{call_once, introduce};
+use crate::rpc::messages::{Report, Request};
+
+const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(25);
+
+/// Why a cluster was not founded or recovered.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// No anchor answered.
+    #[error("no answer from {0}: {1}")]
+    NoAnswer(Address, String),
+    /// Some of the anchors that are needed did not answer.
+    #[error("no answer from {}; start it, or check its address", names(.0))]
+    Missing(Vec<AnchorId>),
+    /// One anchor would have no standby.
+    #[error("a cluster needs at least two anchors; give the addresses of three")]
+    TooFew,
+    /// The anchor has been told which cluster it belongs to.
+    #[error(
+        "{0} belongs to cluster {1}, which has been founded already; to start afresh, delete \
+         cluster-id from every secrets folder and restart every node"
+    )]
+    Founded(AnchorId, ClusterId),
+    /// There is nothing to recover from.
+    #[error("no anchor that answers has a ledger; to start afresh, run `draftmesh anchors found`")]
+    NoLedger,
+    /// There is nothing to recover.
+    #[error("{0} is serving, so the cluster has a quorum; use `draftmesh anchors remove` instead")]
+    Serving(AnchorId),
+    /// The anchors have a ledger, and none serves yet.
+    #[error("the anchors have a ledger and do not serve yet; `draftmesh status` says why")]
+    NotServing,
+}
+
+/// Founds a cluster of the anchors at `addresses` and all those that they were told of, unless they
+/// have one. Returns once it serves, or with the last obstacle after `wait`.
+pub async fn found(
+    links: &Links,
+    addresses: &[Address],
+    wait: Duration,
+) -> Result<ClusterId, Refusal> {
+    let started = Instant::now();
+    loop {
+        match try_to_found(links, addresses).await {
+            Err(
+                Refusal::NoAnswer(..) | Refusal::Missing(_) | Refusal::TooFew | Refusal::NotServing,
+            ) if started.elapsed() < wait => {}
+            outcome => return outcome,
+        }
+        sleep(BETWEEN_ATTEMPTS).await;
+    }
+}
+
+async fn try_to_found(links: &Links, addresses: &[Address]) -> Result<ClusterId, Refusal> {
+    let answers = ask_everyone(links, addresses).await?;
+    let reports = || answers.iter().map(|answer| &answer.report);
+    if reports().any(|report| report.summary.lineage.is_some()) {
+        let serving = reports().find_map(|it| it.summary.ledger().filter(|_| it.serving));
+        return serving.map(|ledger| ledger.cluster).ok_or(Refusal::NotServing);
+    }
+    if let Some((id, cluster)) = reports().find_map(|it| Some((it.id, it.cluster?))) {
+        return Err(Refusal::Founded(id, cluster));
+    }
+    let mut anchors = BTreeMap::new();
+    for (id, address) in reports().flat_map(|report| &report.anchors) {
+        anchors.entry(*id).or_insert_with(|| address.clone());
+    }
+    if anchors.len() < 2 {
+        return Err(Refusal::TooFew);
+    }
+    let members = founders(&anchors);
+    require(members.voter_ids(), &answers)?;
+    // Always the same one, so that two operators at once found one cluster. An anchor with an odd
+    // model will be refused, and must not be the only one that has the first entry.
+    let alike = |report: &Report| reports().filter(|other| other.model == report.model).count();
+    let founder =
+        answers.iter().max_by_key(|it| (alike(&it.report), std::cmp::Reverse(it.report.id)));
+    order(links, founder.expect("some anchor answered"), 0, members).await;
+    Err(Refusal::NotServing)
+}
+
+/// What a forced recovery would do.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Recovery {
+    /// The anchor whose log is newest, and will be everyone's.
+    pub source: AnchorId,
+    /// The length of that log.
+    pub entries: u64,
+    /// The anchors that answer, and will serve. The source is the first.
+    pub survivors: Vec<AnchorId>,
+    /// The voters that do not answer. Whatever only they have will be lost.
+    pub missing: Vec<AnchorId>,
+    /// Whether every quorum includes a survivor that has a log. If so, nothing that was committed
+    /// is lost, unless a survivor's disk is an old copy.
+    pub covers_every_quorum: bool,
+    ledger: LedgerId,
+}
+
+/// Looks at the anchors that answer, and changes nothing.
+pub async fn plan_recovery(links: &Links, addresses: &[Address]) -> Result<Recovery, Refusal> {
+    plan(&ask_everyone(links, addresses).await?).map(|(recovery, _)| recovery)
+}
+
+/// Carries out a plan, and returns once the cluster serves, or with the last obstacle after `wait`.
+pub async fn recover(
+    links: &Links,
+    addresses: &[Address],
+    agreed: &Recovery,
+    wait: Duration,
+) -> Result<(), Refusal> {
+    let started = Instant::now();
+    loop {
+        match try_to_recover(links, addresses, agreed).await {
+            Err(Refusal::Serving(_)) => return Ok(()),
+            Err(obstacle) if started.elapsed() >= wait => return Err(obstacle),
+            _ => sleep(BETWEEN_ATTEMPTS).await,
+        }
+    }
+}
+
+async fn try_to_recover(
+    links: &Links,
+    addresses: &[Address],
+    agreed: &Recovery,
+) -> Result<(), Refusal> {
+    let answers = ask_everyone(links, addresses).await?;
+    let (now, source) = plan(&answers)?;
+    // The operator has agreed to the loss of the missing, and of no one else.
+    require(agreed.survivors.iter().copied(), &answers)?;
+    if now.ledger == agreed.ledger {
+        let ballots = answers.iter().filter_map(|answer| answer.report.summary.ballot);
+        let term = ballots.map(|ballot| ballot.term + 1).max().unwrap_or(1);
+        let voters = now.survivors.iter().copied().take(voters_among(now.survivors.len()));
+        let voters = BTreeSet::from_iter(voters);
+        let members =
+            source.report.summary.members.nodes().map(|(id, member)| {
+                (*id, Member { consulted: voters.contains(id), ..member.clone() })
+            });
+        let members = BTreeMap::from_iter(members);
+        let members = Membership::new(vec![voters], members).expect("survivors are members");
+        order(links, source, term, members).await;
+    }
+    Err(Refusal::NotServing)
+}
+
+fn plan(answers: &[Answer]) -> Result<(Recovery, &Answer), Refusal> {
+    if let Some(answer) = answers.iter().find(|answer| answer.report.serving) {
+        return Err(Refusal::Serving(answer.report.id));
+    }
+    let mut ranked = Vec::from_iter(answers);
+    ranked.sort_by_key(|answer| std::cmp::Reverse(answer.report.summary.recency()));
+    let (source, newest) = (ranked[0], &ranked[0].report.summary);
+    let ledger = newest.ledger().ok_or(Refusal::NoLedger)?;
+    ranked.retain(|Answer { report, .. }| {
+        let member = newest.members.get_node(&report.id);
+        member.is_some_and(|it| it.founder || it.address == report.anchors[&report.id])
+            && report.summary.ledger().is_none_or(|its| its.cluster == ledger.cluster)
+    });
+    let survivors = Vec::from_iter(ranked.iter().map(|answer| answer.report.id));
+    let voters = Vec::from_iter(newest.members.voter_ids());
+    let witnesses = ranked.iter().filter(|Answer { report, .. }| {
+        voters.contains(&report.id) && report.summary.ledger() == Some(ledger)
+    });
+    let recovery = Recovery {
+        source: source.report.id,
+        entries: newest.last.next_index(),
+        covers_every_quorum: 2 * witnesses.count() >= voters.len(),
+        missing: voters.iter().copied().filter(|id| !survivors.contains(id)).collect(),
+        survivors,
+        ledger,
+    };
+    // An anchor that has been removed may hold the entry that says so, and no later one.
+    let is_member = recovery.survivors.first() == Some(&recovery.source);
+    is_member.then_some((recovery, source)).ok_or(Refusal::NoLedger)
+}
+
+struct Answer {
+    address: Address,
+    report: Report,
+}
+
+/// Asks at `addresses`, and then at those of every anchor that an answer names. One answer each.
+async fn ask_everyone(links: &Links, addresses: &[Address]) -> Result<Vec<Answer>, Refusal> {
+    let (mut answers, mut asked) = (Vec::<Answer>::new(), BTreeSet::new());
+    let mut silence = Refusal::TooFew;
+    let mut next = addresses.to_vec();
+    while !next.is_empty() {
+        asked.extend(next.iter().cloned());
+        let reports = join_all(next.iter().map(|address| introduce(links, address))).await;
+        for (address, report) in next.into_iter().zip(reports) {
+            match report {
+                Ok(report) if answers.iter().any(|it| it.report.id == report.id) => {}
+                Ok(report) => answers.push(Answer { address, report }),
+                Err(error) => silence = Refusal::NoAnswer(address, error.to_string()),
+            }
+        }
+        let named = answers.iter().flat_map(|Answer { report, .. }| {
+            let members = report.summary.members.nodes().map(|(id, it)| (id, &it.address));
+            members.chain(&report.anchors)
+        });
+        let unheard = named.filter(|(id, _)| answers.iter().all(|it| it.report.id != **id));
+        let unheard = BTreeSet::from_iter(unheard.map(|(_, address)| address.clone()));
+        next = unheard.difference(&asked).cloned().collect();
+    }
+    if answers.is_empty() { Err(silence) } else { Ok(answers) }
+}
+
+fn require(needed: impl Iterator<Item = AnchorId>, answers: &[Answer]) -> Result<(), Refusal> {
+    let missing = Vec::from_iter(needed.filter(|id| answers.iter().all(|it| it.report.id != *id)));
+    if missing.is_empty() { Ok(()) } else { Err(Refusal::Missing(missing)) }
+}
+
+/// Whether it arrived shows in the next answers.
+async fn order(links: &Links, to: &Answer, term: u64, members: Membership<AnchorId, Member>) {
+    let (boot_id, parent) = (to.report.boot_id, to.report.summary.ledger());
+    let order = Bootstrap { boot_id, parent, term, members };
+    _ = call_once(links, &to.address, Request::Bootstrap(Box::new(order))).await;
+}

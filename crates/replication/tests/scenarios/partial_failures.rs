@@ -1,0 +1,70 @@
+//! An anchor that is reachable in one direction only, or only for small packets.
+
+use crate::cluster::{Cluster, ms};
+use crate::sockets::Firewall;
+
+/// Whether it strikes the leader or a follower, the other two soon commit again, and go on doing so.
+#[track_caller]
+fn costs_little(firewall: Firewall, bulk_bytes: usize, limit_ms: u64) {
+    for seed in 0..6 {
+        let mut cluster = Cluster::serving(3, seed);
+        cluster.set_bulk(bulk_bytes);
+        cluster.run(ms(500 + 37 * seed));
+        let broken = cluster.roles::<2>()[seed as usize % 2];
+        let sound = Vec::from_iter(cluster.others(broken));
+        cluster.set_firewall(broken, firewall);
+        cluster.run(ms(10));
+        let pause = cluster.commits_through(&sound);
+        println!("{firewall:?}, seed {seed}: {pause:?}");
+        assert!(pause < ms(limit_ms), "{pause:?}");
+        cluster.run(ms(2_000));
+        for _ in 0..30 {
+            assert!(cluster.commits_through(&sound) < ms(100));
+            cluster.always(ms(100), |cluster| !cluster.standing(broken).serving);
+        }
+        cluster.set_firewall(broken, Firewall::Open);
+        cluster.recovers();
+    }
+}
+
+#[test]
+fn an_anchor_whose_port_is_blocked_costs_little() {
+    costs_little(Firewall::InboundPort, 0, 1_200);
+}
+
+#[test]
+fn an_anchor_that_cannot_dial_costs_little() {
+    costs_little(Firewall::OutboundPort, 0, 1_200);
+}
+
+#[test]
+fn an_anchor_whose_large_packets_are_dropped_costs_little() {
+    costs_little(Firewall::SentOver(1_400), 3_000, 1_200);
+}
+
+#[test]
+fn an_anchor_that_receives_no_large_packets_costs_little() {
+    costs_little(Firewall::ReceivedOver(1_400), 3_000, 1_200);
+}
+
+/// Only commands are this large, so nothing but the lack of commits shows the fault.
+#[test]
+fn a_leader_whose_heartbeats_arrive_and_whose_entries_do_not_is_replaced() {
+    let mut cluster = Cluster::serving(3, 7);
+    let [leader, first, second] = cluster.roles();
+    cluster.set_bulk(20_000);
+    cluster.set_firewall(leader, Firewall::SentOver(10_000));
+    cluster.run(ms(100));
+    assert!(cluster.commits_through(&[first, second]) < ms(2_500));
+}
+
+#[test]
+fn no_one_serves_while_heartbeats_flow_and_nothing_commits() {
+    let mut cluster = Cluster::serving(3, 8);
+    cluster.anchors().for_each(|anchor| cluster.disk(anchor).set_delay(ms(10_000)));
+    let none_serves = |cluster: &Cluster| cluster.anchors().all(|it| !cluster.standing(it).serving);
+    assert!(cluster.until(none_serves) < ms(3_000));
+    cluster.always(ms(5_000), none_serves);
+    cluster.anchors().for_each(|anchor| cluster.disk(anchor).set_delay(ms(2)));
+    cluster.recovers();
+}

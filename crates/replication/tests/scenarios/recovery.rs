@@ -1,0 +1,178 @@
+//! Resuming when no rule can do it safely: by an operator's order, or by trusting the disks.
+
+use draftmesh_replication::operator::{Recovery, Refusal, plan_recovery, recover};
+use draftmesh_replication::{Error, MemoryDisk};
+use protocol::AnchorId;
+use protocol::cluster::Awaited;
+
+use crate::cluster::{Cluster, ms};
+
+fn plan(cluster: &mut Cluster) -> Result<Recovery, Refusal> {
+    cluster.operate(async |links, addresses| plan_recovery(links, addresses).await)
+}
+
+fn carry_out(cluster: &mut Cluster, plan: Recovery) {
+    let outcome = cluster
+        .operate(async move |links, addresses| recover(links, addresses, &plan, ms(10_000)).await);
+    assert_eq!(outcome, Ok(()));
+}
+
+fn id(anchor: usize) -> AnchorId {
+    AnchorId(anchor as u32)
+}
+
+fn stays_down(cluster: &mut Cluster) {
+    cluster.run(ms(500));
+    cluster.always(ms(4_000), |it| it.anchors().all(|anchor| !it.standing(anchor).serving));
+}
+
+#[test]
+fn two_of_three_that_return_say_whom_they_await_and_resume_on_order_with_nothing_lost() {
+    for lost in 0..3 {
+        let mut cluster = Cluster::serving(3, lost as u64);
+        let survivors = Vec::from_iter(cluster.others(lost));
+        cluster.anchors().for_each(|anchor| cluster.cut_power(anchor));
+        survivors.iter().for_each(|&anchor| cluster.start(anchor));
+        stays_down(&mut cluster);
+        assert_eq!(cluster.awaited(survivors[0]), Some(Awaited::Voters(vec![id(lost)])));
+
+        let plan = plan(&mut cluster).unwrap();
+        assert_eq!((&plan.missing[..], plan.covers_every_quorum), (&[id(lost)][..], true));
+        carry_out(&mut cluster, plan);
+        cluster.recovers_on(&survivors);
+        assert_eq!(cluster.take_restarts(), []);
+        assert_eq!(cluster.awaited(survivors[0]), None);
+
+        cluster.start(lost);
+        cluster.recovers();
+        assert_eq!(cluster.members(lost)[0], [0, 1, 2]);
+        assert!(cluster.take_restarts().iter().all(|(anchor, _)| *anchor == lost));
+    }
+}
+
+#[test]
+fn a_survivor_that_never_stopped_is_the_source_for_one_that_lost_its_disk() {
+    let mut cluster = Cluster::serving(3, 3);
+    let [survivor, dead, wiped] = cluster.roles();
+    cluster.cut_power(dead);
+    cluster.run(ms(1_000));
+    cluster.restart_after(wiped, MemoryDisk::wipe);
+    stays_down(&mut cluster);
+    let plan = plan(&mut cluster).unwrap();
+    assert_eq!((plan.source, plan.covers_every_quorum), (id(survivor), false));
+    carry_out(&mut cluster, plan);
+    cluster.recovers_on(&[survivor, wiped]);
+    assert_eq!(cluster.take_restarts(), [(survivor, Error::Recovering)]);
+}
+
+/// The other two may be dead, or merely out of the operator's sight and still committing.
+#[test]
+fn one_survivor_resumes_alone_and_the_others_give_up_what_only_they_had() {
+    for are_dead in [true, false] {
+        let mut cluster = Cluster::serving(3, 4);
+        let [first, second, survivor] = cluster.roles();
+        cluster.isolate(survivor);
+        cluster.run(ms(5_000));
+        cluster.set_idle(true);
+        cluster.run(ms(1_000));
+        if are_dead {
+            [first, second].into_iter().for_each(|anchor| cluster.cut_power(anchor));
+        }
+        cluster.accept_loss(cluster.state(survivor).notes.len());
+        cluster.hide_from_operators(&[first, second]);
+        let plan = plan(&mut cluster).unwrap();
+        assert_eq!((&plan.survivors[..], plan.covers_every_quorum), (&[id(survivor)][..], false));
+        carry_out(&mut cluster, plan);
+
+        cluster.heal();
+        if are_dead {
+            [first, second].into_iter().for_each(|anchor| cluster.start(anchor));
+        }
+        cluster.until(|cluster| cluster.members(survivor)[0].len() == 3);
+        cluster.set_idle(false);
+        cluster.recovers();
+        let restarts = cluster.take_restarts();
+        assert!([first, second].iter().all(|it| restarts.contains(&(*it, Error::Forked))));
+    }
+}
+
+#[test]
+fn a_disk_copied_while_its_anchor_voted_alone_does_not_serve_alone_again() {
+    let mut cluster = Cluster::serving(3, 5);
+    cluster.set_idle(true);
+    cluster.run(ms(500));
+    (1..3).for_each(|anchor| cluster.cut_power(anchor));
+    cluster.run(ms(1_000));
+    let plan = plan(&mut cluster).unwrap();
+    carry_out(&mut cluster, plan);
+    let alone = cluster.disk(0).copy();
+    cluster.set_idle(false);
+    (1..3).for_each(|anchor| cluster.start(anchor));
+    cluster.recovers();
+    cluster.take_restarts();
+
+    cluster.isolate(0);
+    cluster.restart_after(0, |disk| disk.roll_back(&alone));
+    cluster.always(ms(4_000), |cluster| !cluster.standing(0).serving);
+    cluster.heal();
+    cluster.recovers();
+}
+
+#[test]
+fn a_learner_is_the_source_when_every_voter_has_lost_its_disk() {
+    let mut cluster = Cluster::serving(4, 6);
+    cluster.set_idle(true);
+    cluster.run(ms(500));
+    (0..3).for_each(|anchor| cluster.restart_after(anchor, MemoryDisk::wipe));
+    cluster.set_idle(false);
+    stays_down(&mut cluster);
+    assert_eq!(cluster.awaited(0), Some(Awaited::Recovery));
+    let plan = plan(&mut cluster).unwrap();
+    carry_out(&mut cluster, plan);
+    cluster.recovers();
+    assert_eq!(cluster.take_restarts(), [(3, Error::Recovering)]);
+}
+
+#[test]
+fn a_cluster_that_serves_is_not_recovered() {
+    let mut cluster = Cluster::serving(3, 7);
+    assert!(matches!(plan(&mut cluster), Err(Refusal::Serving(_))));
+}
+
+fn trusting(seed: u64) -> Cluster {
+    let mut cluster = Cluster::new(3, seed);
+    cluster.anchors().for_each(|it| cluster.configure(it, |settings| settings.trust_disk = true));
+    cluster.recovers();
+    cluster
+}
+
+#[test]
+fn with_trusted_disks_two_of_three_resume_by_themselves() {
+    let mut cluster = trusting(8);
+    cluster.anchors().for_each(|anchor| cluster.cut_power(anchor));
+    (1..3).for_each(|anchor| cluster.start(anchor));
+    assert!(cluster.commits_through(&[1, 2]) < ms(3_000));
+    cluster.start(0);
+    cluster.recovers();
+}
+
+#[test]
+fn a_disk_that_was_emptied_is_not_trusted_until_it_has_caught_up() {
+    for moment in (0..60).step_by(4) {
+        let mut cluster = trusting(moment);
+        let [leader, wiped, behind] = cluster.roles();
+        cluster.cut(leader, behind);
+        cluster.set_bulk(100_000);
+        cluster.run(ms(300));
+        cluster.set_bulk(0);
+        cluster.restart_after(wiped, MemoryDisk::wipe);
+        cluster.until(|cluster| !cluster.state(wiped).notes.is_empty());
+        cluster.run(ms(moment / 4));
+        cluster.cut_power(leader);
+        cluster.restart_after(wiped, |_| {});
+        cluster.heal();
+        cluster.run(ms(3_000));
+        cluster.start(leader);
+        cluster.recovers();
+    }
+}

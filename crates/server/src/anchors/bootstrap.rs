@@ -1,0 +1,84 @@
+//! `draftmesh anchors found` and `recover`: the two orders that need no quorum.
+
+use std::io::{self, Write};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use link::Links;
+use protocol::Address;
+use protocol::cluster::names;
+use replication::operator::{self, Recovery};
+use secrets::Folder;
+
+/// Founds the cluster, and records its id beside the certificates.
+pub(super) async fn found(
+    links: &Links,
+    anchors: &[Address],
+    secrets: &Folder,
+    wait: Duration,
+) -> Result<()> {
+    if let Some(cluster) = secrets.cluster()? {
+        bail!(
+            "--secrets: these belong to cluster {cluster}, which has been founded already; to start \
+             afresh, delete cluster-id from every secrets folder and restart every node"
+        );
+    }
+    let cluster = operator::found(links, anchors, wait).await?;
+    println!("Cluster {cluster} is serving.");
+    secrets.set_cluster(cluster).context("the cluster is founded, but its id is not recorded")?;
+    println!("Copy cluster-id from this secrets folder to that of every other anchor and gateway.");
+    Ok(())
+}
+
+/// Says what could be lost, asks unless `yes`, and forces the survivors to resume.
+pub(super) async fn recover(
+    links: &Links,
+    anchors: &[Address],
+    yes: bool,
+    wait: Duration,
+) -> Result<()> {
+    let plan = operator::plan_recovery(links, anchors).await?;
+    println!("{}", describe(&plan));
+    if !yes {
+        print!("Type yes to resume: ");
+        io::stdout().flush()?;
+        let mut answer = String::new();
+        io::stdin().read_line(&mut answer)?;
+        ensure!(answer.trim() == "yes", "nothing was changed; answer yes, or pass --yes");
+    }
+    operator::recover(links, anchors, &plan, wait).await?;
+    println!("The cluster is serving.");
+    Ok(())
+}
+
+fn describe(plan: &Recovery) -> String {
+    let Recovery { source, entries, survivors, missing, covers_every_quorum, .. } = plan;
+    let mut lines = vec![format!(
+        "Service would resume on {}, from the {entries} entries in the log of {source}.",
+        names(survivors)
+    )];
+    lines.push(match covers_every_quorum {
+        true => "Nothing committed is lost, unless one of their disks was restored from a copy. \
+                 In that case, whatever came after that log is lost:"
+            .into(),
+        false => {
+            "They may lack what the others committed. Whatever came after that log is lost:".into()
+        }
+    });
+    lines.extend([
+        "  - the newest streams, whose clients are told that they were erased;".into(),
+        "  - the last tokens of others, so that a client's resume may be refused;".into(),
+        "  - the newest erasures, so that a stream may return until its retention ends.".into(),
+    ]);
+    if !missing.is_empty() {
+        lines.push(format!(
+            "No answer from {}. Make sure that no client can still reach it: when it returns, it \
+             discards what the others lack, and rejoins by itself.",
+            names(missing)
+        ));
+    }
+    if survivors.len() == 1 {
+        lines.push("Until another anchor returns or joins, tokens will have no standby.".into());
+    }
+    lines.join("\n")
+}
