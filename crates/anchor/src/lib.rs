@@ -5,17 +5,18 @@
 //! committed, [`gateways`] delivers it. This file only wires those parts together.
 
 pub mod gateways;
+mod kv_transfer;
 mod operators;
 pub mod passes;
 pub mod peers;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use ledger::Ledger;
 use link::{Identity, Incoming, Links, Listener, Network, Purpose};
-use model::{Cost, Fingerprint, Model};
+use model::{Cost, Fingerprint, Model, TransferCost};
 use prometheus_client::registry::Registry;
 use protocol::Address;
 use replication::Disk;
@@ -26,6 +27,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use self::gateways::{GatewayService, RequestTokenizer, Tokenizing};
+use self::kv_transfer::{KvTransfer, Receiving};
 pub use self::passes::Pacing;
 use self::passes::{PassSettings, StatusClient};
 use self::peers::JoinRules;
@@ -54,7 +56,9 @@ pub struct Settings {
     pub model_name: String,
     /// What a pass is charged.
     pub cost: Cost,
-    /// How it is charged. [`Pacing::Simulated`] also keeps the anchor from starting any thread.
+    /// What a copy of a KV block is charged, and the limits on copies.
+    pub transfer_cost: TransferCost,
+    /// How they are charged. [`Pacing::Simulated`] also keeps the anchor from starting any thread.
     pub pacing: Pacing,
     /// How to speculate.
     pub policy: Policy,
@@ -108,7 +112,9 @@ impl Anchor {
         disk: Arc<dyn Disk>,
         registry: &mut Registry,
     ) -> Result<Self, Error> {
-        let Settings { keyring, max_peers, model_name, cost, pacing, policy, .. } = settings;
+        let Settings {
+            keyring, max_peers, model_name, cost, transfer_cost, pacing, policy, ..
+        } = settings;
         let (id, seed) = (settings.ledger.id, settings.ledger.seed);
         let (fingerprint, scripts) = warm_up(&mut *model, seed, pacing);
         let link_listener = listen(&*network, "--listen", settings.listen).await?;
@@ -117,7 +123,15 @@ impl Anchor {
         let links = Links::new(network, settings.identity);
         let incoming = links.incoming(link_listener);
         let (ledger, ownership) =
-            Ledger::start(settings.ledger, fingerprint, links, disk, registry).await?;
+            Ledger::start(settings.ledger, fingerprint, links.clone(), disk, registry).await?;
+        let (kv_transfer, receiving) = KvTransfer::new(
+            id,
+            transfer_cost,
+            model.block_tokens(),
+            ledger.clone(),
+            links,
+            registry,
+        );
 
         let tokenizing = match pacing {
             Pacing::Simulated => Tokenizing::Inline,
@@ -135,11 +149,20 @@ impl Anchor {
         };
         let door =
             JoinRules { tls, keyring, vocabulary: model.tokenizer().fingerprint(), max_peers };
-        let pass_settings = PassSettings { id, fingerprint, cost, pacing, policy, scripts };
+        let pass_settings = PassSettings {
+            id,
+            fingerprint,
+            cost,
+            transfer_cost,
+            kv_transfer,
+            pacing,
+            policy,
+            scripts,
+        };
         let (events, peer_events) = mpsc::channel(PEER_EVENTS);
 
         let mut parts = JoinSet::new();
-        parts.spawn(take_links(incoming, Arc::new(service)));
+        parts.spawn(take_links(incoming, receiving, Arc::new(service)));
         parts.spawn(peers::serve(peer_listener, door, events, registry).map(|()| Error::Broken));
         parts.spawn(passes::start(
             pass_settings,
@@ -201,11 +224,16 @@ async fn listen(
     network.listen(&address).await.map_err(|reason| Error::Listen { flag, address, reason })
 }
 
-async fn take_links(mut incoming: Incoming, service: Arc<GatewayService>) -> Error {
+async fn take_links(
+    mut incoming: Incoming,
+    receiving: Receiving,
+    service: Arc<GatewayService>,
+) -> Error {
     let mut connections = JoinSet::new();
     loop {
         match incoming.next().await {
             (Purpose::Replication, link) => service.ledger.accept(link),
+            (Purpose::KvTransfer, link) => drop(connections.spawn(receiving.clone().serve(link))),
             (Purpose::Operator, link) => {
                 drop(connections.spawn(operators::serve(service.ledger.clone(), link)))
             }
@@ -215,4 +243,9 @@ async fn take_links(mut incoming: Incoming, service: Arc<GatewayService>) -> Err
         }
         while connections.try_join_next().is_some() {}
     }
+}
+
+/// The runtime's clock, which a simulation can own.
+fn now() -> Instant {
+    tokio::time::Instant::now().into_std()
 }

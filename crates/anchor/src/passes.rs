@@ -8,10 +8,10 @@ mod watchdog;
 
 use std::collections::BTreeMap;
 use std::pin::pin;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use ledger::{Append, Ledger, OwnershipChange, OwnershipChanges};
-use model::{Cost, Fingerprint, Model};
+use model::{Cost, Fingerprint, Model, TransferCost};
 use prometheus_client::registry::Registry;
 use protocol::AnchorId;
 use protocol::drafting::ToPeer;
@@ -25,19 +25,21 @@ use self::peer_balancing::PeerBalancer;
 pub use self::runner::Pacing;
 use self::runner::{Models, Runner};
 pub use self::status::{StatusClient, StatusRecorder};
-use self::watchdog::Watchdog;
-use crate::Error;
+use self::watchdog::{Watchdog, watch_copy};
+use crate::kv_transfer::{Event, KvTransfer};
 use crate::peers::PeerEvent;
+use crate::{Error, now};
 
 /// How often the gauges are refreshed, and probes are looked after when there are no passes.
 const CHORES: Duration = Duration::from_millis(100);
 /// The most peer events taken in between two passes, so that no flood can hold up the model.
 const EVENTS_BETWEEN_PASSES: usize = 128;
+/// The longest that the running streams wait while those of a failover are imported.
+const IMPORTS_BETWEEN_PASSES: Duration = Duration::from_millis(100);
 /// The most peers sent elsewhere in one round of chores. News of their arrival takes a round or two.
 const MOVES_AT_ONCE: usize = 4;
 
 /// How an anchor runs its passes.
-#[derive(Clone, Debug)]
 pub struct PassSettings {
     /// Which anchor this is.
     pub id: AnchorId,
@@ -45,7 +47,11 @@ pub struct PassSettings {
     pub fingerprint: Fingerprint,
     /// What a pass is charged.
     pub cost: Cost,
-    /// How it is charged.
+    /// What a copy of a KV block is charged.
+    pub transfer_cost: TransferCost,
+    /// Its links for those copies.
+    pub kv_transfer: KvTransfer,
+    /// How they are charged.
     pub pacing: Pacing,
     /// How to speculate.
     pub policy: Policy,
@@ -63,22 +69,36 @@ pub fn start(
     status: StatusRecorder,
     registry: &mut Registry,
 ) -> impl Future<Output = Error> + use<> {
-    let PassSettings { id, fingerprint, cost, pacing, policy, scripts } = settings;
+    let PassSettings { id, fingerprint, cost, transfer_cost, kv_transfer, pacing, policy, scripts } =
+        settings;
     let own = policy.self_draft.then(|| SelfDrafter::new(cost));
-    let cache = KvCache::new(fingerprint, model.block_tokens(), cost.cache_tokens);
+    let cache = KvCache::new(fingerprint, model.block_tokens(), cost.cache_tokens)
+        .with_host_memory(transfer_cost.host_tokens);
     let engine = Engine::new(policy, model.tokenizer(), cache, scripts).within(model.limits());
-    let runner = Runner::new(Models { target: model, own, cost }, pacing);
+    let runner = Runner::new(Models { target: model, own, cost, transfer_cost }, pacing);
     let mut chores = interval(CHORES);
     chores.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (outboxes, metrics) = (BTreeMap::new(), PassMetrics::register(registry));
     let balancer = PeerBalancer::new(id, now());
-    Anchor { balancer, engine, ledger, ownership, peer_events, outboxes, chores, metrics, status }
-        .run(runner)
+    Anchor {
+        balancer,
+        engine,
+        kv_transfer,
+        ledger,
+        ownership,
+        peer_events,
+        outboxes,
+        chores,
+        metrics,
+        status,
+    }
+    .run(runner)
 }
 
 struct Anchor {
     balancer: PeerBalancer,
     engine: Engine,
+    kv_transfer: KvTransfer,
     ledger: Ledger,
     ownership: OwnershipChanges,
     peer_events: mpsc::Receiver<PeerEvent>,
@@ -93,9 +113,15 @@ impl Anchor {
         let mut watchdog = Watchdog::new();
         loop {
             self.catch_up();
+            let has_imported = match self.copy_blocks(&mut runner).await {
+                Ok(has_imported) => has_imported,
+                Err(hung) => return hung,
+            };
             let Some(plan) = self.engine.plan(now()) else {
                 runner.free(self.engine.kv_cache().take_work());
-                self.attend().await;
+                if !has_imported {
+                    self.attend().await;
+                }
                 continue;
             };
             let pass = watchdog.watch(plan.tokens(), runner.start(plan));
@@ -111,6 +137,21 @@ impl Anchor {
             // Clients see these tokens only once a standby has them. The next pass does not wait.
             self.ledger.append(progress.verified.into_iter().map(append).collect());
         }
+    }
+
+    /// Imports the KV blocks of streams that have come here, and starts to export those that have
+    /// filled. Says whether there were any imports.
+    async fn copy_blocks(&mut self, runner: &mut Runner) -> Result<bool, Error> {
+        let (mut has_imported, mut spent) = (false, Duration::ZERO);
+        while spent < IMPORTS_BETWEEN_PASSES
+            && let Some(imports) = self.engine.kv_cache().take_imports()
+        {
+            let (done, time) = self.attend_until(watch_copy(runner.offload(imports))).await?;
+            self.kv_transfer.handle(Event::Offloaded(done, time), self.engine.kv_cache());
+            (has_imported, spent) = (true, spent + time);
+        }
+        self.kv_transfer.export(self.engine.kv_cache(), |exports| runner.offload(exports));
+        Ok(has_imported)
     }
 
     /// Takes in what has already arrived, and waits for nothing.
@@ -145,6 +186,7 @@ impl Anchor {
             biased;
             change = self.ownership.recv() => self.on_ownership_change(change),
             _ = self.chores.tick() => self.do_chores(),
+            event = self.kv_transfer.next() => self.kv_transfer.handle(event, self.engine.kv_cache()),
             Some(event) = self.peer_events.recv() => self.on_peer(event),
         }
     }
@@ -160,14 +202,23 @@ impl Anchor {
                 request,
                 reply,
                 pause,
+                standby,
+                cached_at,
                 ..
             } => {
                 let assignment =
                     Assignment { stream, epoch, chat, cache_scope, privacy, request, reply, pause };
                 self.engine.take(assignment, now());
+                self.kv_transfer.set_standby(stream, standby);
+                self.kv_transfer.fetch(stream, cached_at, self.engine.kv_cache());
             }
-            OwnershipChange::Standby { .. } => {}
-            OwnershipChange::Release { stream, .. } => self.engine.release(stream, now()),
+            OwnershipChange::Standby { stream, standby } => {
+                self.kv_transfer.set_standby(stream, standby)
+            }
+            OwnershipChange::Release { stream, .. } => {
+                self.engine.release(stream, now());
+                self.kv_transfer.set_standby(stream, None);
+            }
         }
     }
 
@@ -189,6 +240,7 @@ impl Anchor {
     fn do_chores(&mut self) {
         self.engine.tidy(now());
         self.engine.kv_cache().erase(|stream| !self.ledger.holds(stream), now());
+        self.kv_transfer.observe(self.engine.kv_cache());
         self.metrics.read(&mut self.engine);
         self.status.close_round(&self.engine, now());
         self.share_peers();
@@ -232,9 +284,4 @@ impl Anchor {
 
 fn append(Verified { stream, epoch, from, tokens, finish }: Verified) -> Append {
     Append { stream, epoch, from, tokens, finish }
-}
-
-/// The runtime's clock, which a simulation can own.
-fn now() -> Instant {
-    tokio::time::Instant::now().into_std()
 }

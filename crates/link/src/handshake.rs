@@ -38,7 +38,8 @@ pub(crate) async fn as_listener(
         0 => Purpose::Gateway,
         1 if is_anchor => Purpose::Replication,
         2 if is_anchor => Purpose::Operator,
-        1 | 2 => return Err(Error::Untrusted),
+        3 if is_anchor => Purpose::KvTransfer,
+        1..=3 => return Err(Error::Untrusted),
         _ => return Err(Error::Stranger),
     };
     if version == VERSION {

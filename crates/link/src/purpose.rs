@@ -9,4 +9,6 @@ pub enum Purpose {
     Replication = 1,
     /// The messages of [`protocol::operating`]. A gateway, which faces the public, may not send them.
     Operator = 2,
+    /// The messages of [`protocol::kv_transfer`], which are for anchors alone.
+    KvTransfer = 3,
 }

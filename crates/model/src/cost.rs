@@ -43,6 +43,46 @@ impl Cost {
     }
 }
 
+/// What moving a KV cache costs, as in `benchmark/cache-transfer.json`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TransferCost {
+    /// A block is paced on a link as if each of its tokens weighed at least this.
+    pub bytes_per_token: usize,
+    /// Charged to the model's thread for each token that is copied out of its cache.
+    pub export_ms_per_token: f64,
+    /// The same, for each that is copied in.
+    pub import_ms_per_token: f64,
+    /// The most that an anchor's transfers take together, in each direction. Zero turns them off.
+    pub link_gbit_per_s: f64,
+    /// The most tokens that an anchor keeps in host memory.
+    pub host_tokens: usize,
+}
+
+impl TransferCost {
+    /// The benchmark's figures, unless passes are free: then copies cost only what they take.
+    pub fn beside(cost: &Cost) -> Self {
+        let published = include_str!("../../../benchmark/cache-transfer.json");
+        let published = serde_json::from_str(published).expect("the built-in file is well formed");
+        if !cost.pass(1, 1).is_zero() {
+            return published;
+        }
+        Self { bytes_per_token: 0, export_ms_per_token: 0.0, import_ms_per_token: 0.0, ..published }
+    }
+
+    /// The price of exporting and importing these many tokens.
+    pub fn copy(&self, exported: usize, imported: usize) -> Duration {
+        let ms =
+            self.export_ms_per_token * exported as f64 + self.import_ms_per_token * imported as f64;
+        Duration::from_secs_f64(ms / 1000.0)
+    }
+
+    /// How long a link takes over `tokens`, which are really `bytes` long.
+    pub fn send(&self, tokens: usize, bytes: usize) -> Duration {
+        let bits = 8 * bytes.max(tokens * self.bytes_per_token);
+        Duration::from_secs_f64(bits as f64 / (self.link_gbit_per_s * 1e9))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

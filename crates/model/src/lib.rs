@@ -15,7 +15,7 @@ mod sampler;
 mod tokenizer;
 
 pub use chat::{Chat, Finish, Message, Request, Role, Unservable};
-pub use cost::Cost;
+pub use cost::{Cost, TransferCost};
 pub use draft::{DraftModel, DraftToken};
 pub use invariance::{INVARIANCE_TEST_TOKENS, Variance, test_invariance};
 pub use limits::Limits;

@@ -4,6 +4,7 @@ mod cache_scope;
 pub mod cluster;
 pub mod drafting;
 mod ids;
+pub mod kv_transfer;
 mod load;
 pub mod operating;
 mod pause;

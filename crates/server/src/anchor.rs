@@ -12,7 +12,7 @@ use anchor::{Anchor, Pacing, Settings};
 use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use link::Tcp;
-use model::Model;
+use model::{Cost, Model, TransferCost};
 use prometheus_client::registry::Registry;
 use protocol::{Address, AnchorId, Privacy};
 use replication::Folder;
@@ -76,6 +76,12 @@ pub(crate) struct Flags {
     #[arg(long, value_name = "N", default_value_t = 16)]
     #[arg(value_parser = clap::value_parser!(u16).range(2..=256))]
     slots: u16,
+    /// The most Gbit/s that copies of the KV cache take, in each direction. 0 turns mirroring off
+    #[arg(long, value_name = "RATE", default_value_t = 25.0)]
+    link_gbit: f64,
+    /// The most tokens of KV cache kept in host memory, for failovers [default: 2.5 times the model's cache]
+    #[arg(long, value_name = "N")]
+    host_cache_tokens: Option<usize>,
     /// How long a finished stream can be resumed before it is erased
     #[arg(long, default_value = "15m", value_parser = humantime::parse_duration, value_name = "TIME")]
     retention: Duration,
@@ -166,9 +172,22 @@ impl Flags {
             max_peers: self.max_peers,
             model_name: model::name(self.choice.model.as_deref()),
             cost,
+            transfer_cost: self.transfer_cost(&cost)?,
             pacing: self.pacing,
             policy: speculation::Policy { privacy: self.privacy, ..policy },
         })
+    }
+
+    fn transfer_cost(&self, cost: &Cost) -> Result<TransferCost> {
+        ensure!(
+            self.link_gbit == 0.0 || (0.001..1e6).contains(&self.link_gbit),
+            "--link-gbit must be 0, or from 0.001 up"
+        );
+        let published = TransferCost::beside(cost);
+        // Its own streams, as many that it stands by for, and some that have ended.
+        let usual = published.host_tokens.min(cost.cache_tokens * 5 / 2);
+        let host_tokens = self.host_cache_tokens.unwrap_or(usual);
+        Ok(TransferCost { link_gbit_per_s: self.link_gbit, host_tokens, ..published })
     }
 
     fn ledger(&self, cache_tokens: u64, block_tokens: u64) -> Result<ledger::Settings> {

@@ -5,7 +5,13 @@
 //! its text begins with, even one that is still being computed. The table of a stream that has left
 //! is retained until its blocks are needed, it expires, or the stream is erased. A block lives as
 //! long as some table holds it, so erasing a stream erases exactly the blocks that only it used.
+//!
+//! Beneath the pool is host memory, to which blocks are [offloaded](Offload), and which the [`Mirror`]
+//! copies between anchors.
 
+mod host;
+mod mirror;
+mod offload;
 mod pool;
 #[cfg(test)]
 mod tests;
@@ -17,6 +23,9 @@ use std::time::{Duration, Instant};
 use model::{BlockId, Fingerprint, Token};
 use protocol::{BlockDigest, CacheScope, StreamId};
 
+use self::host::HostCache;
+pub use self::mirror::Mirror;
+pub use self::offload::{CopiedTokens, Offload, Offloaded};
 use self::pool::{BlockPool, State};
 pub use self::work::CacheWork;
 
@@ -43,7 +52,9 @@ pub struct KvCache {
     block_tokens: usize,
     root: BlockDigest,
     pool: BlockPool,
+    host: HostCache,
     running: BTreeMap<TableId, Table>,
+    by_stream: BTreeMap<StreamId, TableId>,
     /// Least recently used first.
     retained: VecDeque<Retained>,
     admissions: u64,
@@ -60,6 +71,8 @@ struct Table {
     named: usize,
     /// The tokens that the model holds.
     cached: usize,
+    /// This many leading blocks have gone to host memory.
+    exported: usize,
     /// The length of its text when it was admitted.
     prompt_tokens: usize,
 }
@@ -90,11 +103,18 @@ impl KvCache {
             block_tokens,
             root: BlockDigest::root(model),
             pool: BlockPool::new(cache_tokens / block_tokens),
+            host: HostCache::new(0),
             running: BTreeMap::new(),
+            by_stream: BTreeMap::new(),
             retained: VecDeque::new(),
             admissions: 0,
             ended: Vec::new(),
         }
+    }
+
+    /// The same cache, with room for copies of `tokens` in host memory.
+    pub fn with_host_memory(self, tokens: usize) -> Self {
+        Self { host: HostCache::new(tokens / self.block_tokens), ..self }
     }
 
     /// Whether a stream with this reservation would not fit even alone.
@@ -106,8 +126,16 @@ impl KvCache {
     pub(crate) fn admit(&mut self, admission: Admission) -> Option<TableId> {
         let Admission { stream, scope, text, reservation } = admission;
         let (blocks, digests, prompt_tokens) = (Vec::new(), Vec::new(), text.len());
-        let mut table =
-            Table { stream, scope, blocks, digests, named: 0, cached: 0, prompt_tokens };
+        let mut table = Table {
+            stream,
+            scope,
+            blocks,
+            digests,
+            named: 0,
+            cached: 0,
+            exported: 0,
+            prompt_tokens,
+        };
         table.digest(text, self.root, self.block_tokens);
         table.blocks = table.digests.iter().map_while(|digest| self.pool.find(digest)).collect();
         let length = reservation.div_ceil(self.block_tokens);
@@ -127,6 +155,7 @@ impl KvCache {
         }
         table.named = table.digests.len();
         self.running.insert(id, table);
+        self.by_stream.insert(stream, id);
         Some(id)
     }
 
@@ -164,17 +193,27 @@ impl KvCache {
     }
 
     /// The position from which a stream's prefill goes on, past whatever other streams have computed
-    /// for it. `None` while one of them is computing its next block. Ask before planning each pass.
+    /// for it. `None` while one of them is computing its next block, or that is to be imported.
+    /// Ask before planning each pass.
     pub(crate) fn resume(&mut self, id: TableId) -> Option<usize> {
+        (self.claim(id) && !self.can_import(&self.running[&id])).then(|| self.running[&id].cached)
+    }
+
+    /// Makes a table the writer of the blocks that it still needs, unless another is.
+    fn claim(&mut self, id: TableId) -> bool {
         let table = self.running.get_mut(&id).expect("the stream is admitted");
         for index in table.cached / self.block_tokens..table.named {
             match self.pool.state(table.blocks[index]) {
                 State::Computed => table.cached = (index + 1) * self.block_tokens,
-                State::Claimed(writer) if writer != id => return None,
+                State::Claimed(writer) if writer != id => return false,
                 _ => self.pool.set_state(table.blocks[index], State::Claimed(id)),
             }
         }
-        Some(table.cached)
+        true
+    }
+
+    fn table(&self, stream: StreamId) -> Option<&Table> {
+        self.running.get(self.by_stream.get(&stream)?)
     }
 
     pub(crate) fn blocks(&self, id: TableId) -> &[BlockId] {
@@ -184,13 +223,9 @@ impl KvCache {
     /// A pass has ended, and the model holds the first `cached` tokens of the stream's `text`.
     pub(crate) fn grew(&mut self, id: TableId, text: &[Token], cached: usize) {
         let table = self.running.get_mut(&id).expect("the stream is admitted");
-        let filled = table.cached / self.block_tokens..cached / self.block_tokens;
-        table.cached = cached;
         table.digest(text, self.root, self.block_tokens);
-        for &block in &table.blocks[filled.clone()] {
-            self.pool.set_state(block, State::Computed);
-        }
-        while table.named < filled.end {
+        table.fill(cached, self.block_tokens, &mut self.pool);
+        while table.named < cached / self.block_tokens {
             let (block, digest) = (&mut table.blocks[table.named], table.digests[table.named]);
             match self.pool.find(&digest) {
                 None => self.pool.name(*block, digest),
@@ -208,6 +243,7 @@ impl KvCache {
     /// A stream has finished or left. What was computed for it is retained.
     pub(crate) fn release(&mut self, id: TableId, text: &[Token], now: Instant) {
         let table = self.running.remove(&id).expect("the stream is admitted");
+        self.by_stream.remove(&table.stream);
         let full = table.named.min(table.cached / self.block_tokens);
         let start = full * self.block_tokens;
         let has_tail =
@@ -229,7 +265,7 @@ impl KvCache {
         self.ended.push(id);
     }
 
-    /// Drops the retained tables that have expired, or whose streams have been erased.
+    /// Drops the retained tables and the copies that have expired, or whose streams have been erased.
     pub fn erase(&mut self, is_erased: impl Fn(StreamId) -> bool, now: Instant) {
         self.retained.retain(|retained| {
             let is_gone = now > retained.since + RETENTION || is_erased(retained.stream);
@@ -238,11 +274,17 @@ impl KvCache {
             }
             !is_gone
         });
+        self.host.erase(is_erased, now);
     }
 
     /// What the model's thread must do before its next pass.
     pub fn take_work(&mut self) -> CacheWork {
         CacheWork { free: self.pool.take_freed(), ended: std::mem::take(&mut self.ended) }
+    }
+
+    /// The tokens that have a copy in host memory.
+    pub fn host_tokens(&self) -> usize {
+        self.host.blocks() * self.block_tokens
     }
 
     /// The share of the blocks that running streams hold.
@@ -259,6 +301,14 @@ impl Table {
             let scope = self.scope.of_block((self.digests.len() + 1) * block_tokens);
             self.digests.push(self.digests.last().unwrap_or(&root).then(scope, tokens));
         }
+    }
+
+    /// The model now holds its first `cached` tokens.
+    fn fill(&mut self, cached: usize, block_tokens: usize, pool: &mut BlockPool) {
+        for &block in &self.blocks[self.cached / block_tokens..cached / block_tokens] {
+            pool.set_state(block, State::Computed);
+        }
+        self.cached = cached;
     }
 
     fn tail_key(&self, full_blocks: usize, root: BlockDigest) -> BlockDigest {

@@ -18,7 +18,7 @@ mod verify;
 pub use draft_tree::StepCounts;
 pub use drafting::{Drafting, Work};
 pub use engine::{Engine, Progress};
-pub use kv_cache::{CacheWork, KvCache};
+pub use kv_cache::{CacheWork, CopiedTokens, KvCache, Mirror, Offload, Offloaded};
 pub use peers::{PeerCounts, PeerId, ProbeTexts, Supply};
 pub use policy::Policy;
 pub use scheduler::SelfDrafter;

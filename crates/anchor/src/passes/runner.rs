@@ -4,9 +4,10 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use futures::FutureExt;
 use futures::future::Either;
-use model::{Cost, Model};
-use speculation::{CacheWork, PassOutput, Plan, SelfDrafter};
+use model::{Cost, Model, TransferCost};
+use speculation::{CacheWork, Offload, Offloaded, PassOutput, Plan, SelfDrafter};
 use tokio::sync::oneshot;
 
 const STAY_AWAKE: Duration = Duration::from_millis(5);
@@ -27,6 +28,7 @@ pub(super) struct Models {
     pub(super) target: Box<dyn Model>,
     pub(super) own: Option<SelfDrafter>,
     pub(super) cost: Cost,
+    pub(super) transfer_cost: TransferCost,
 }
 
 /// Where a pass's time went.
@@ -56,19 +58,33 @@ impl Models {
     fn run_and_pay(&mut self, plan: Plan, pacing: Pacing) -> (PassOutput, Time) {
         let began = Instant::now();
         let (output, Time { pass, self_draft }) = self.run(plan);
-        if pacing == Pacing::Sleep {
-            thread::sleep((pass + self_draft).saturating_sub(began.elapsed()));
-        }
-        while began.elapsed() < pass + self_draft {
-            std::hint::spin_loop();
-        }
-        (output, Time { pass: began.elapsed() - self_draft, self_draft })
+        (output, Time { pass: pay(began, pass + self_draft, pacing) - self_draft, self_draft })
     }
+
+    /// Exports or imports blocks, and says what that should cost.
+    fn offload(&mut self, offload: Offload) -> (Offloaded, Duration) {
+        self.own.iter_mut().for_each(|own| own.release(&offload.work));
+        let done = offload.run(&mut *self.target);
+        let price = self.transfer_cost.copy(done.tokens.exported, done.tokens.imported);
+        (done, price)
+    }
+}
+
+/// Keeps the thread until `price` has passed since it `began`, and says how long that really was.
+fn pay(began: Instant, price: Duration, pacing: Pacing) -> Duration {
+    if pacing == Pacing::Sleep {
+        thread::sleep(price.saturating_sub(began.elapsed()));
+    }
+    while began.elapsed() < price {
+        std::hint::spin_loop();
+    }
+    began.elapsed()
 }
 
 /// What the model's thread is asked to do.
 pub(super) enum Work {
     Pass(Plan, oneshot::Sender<(PassOutput, Time)>),
+    Offload(Offload, oneshot::Sender<(Offloaded, Duration)>),
     Free(CacheWork),
 }
 
@@ -86,13 +102,14 @@ fn next<T>(queue: &mpsc::Receiver<T>, pacing: Pacing) -> Option<T> {
 
 pub(super) enum Runner {
     Thread(mpsc::Sender<Work>),
-    Inline(Models),
+    /// With the time at which the model will have paid for all that it has been given.
+    Inline(Box<Models>, tokio::time::Instant),
 }
 
 impl Runner {
     pub(super) fn new(mut models: Models, pacing: Pacing) -> Self {
         if pacing == Pacing::Simulated {
-            return Self::Inline(models);
+            return Self::Inline(Box::new(models), tokio::time::Instant::now());
         }
         let (orders, queue) = mpsc::channel();
         let work = move || {
@@ -100,6 +117,11 @@ impl Runner {
                 match work {
                     // No one waits for the last pass of an anchor that is stopping.
                     Work::Pass(plan, reply) => _ = reply.send(models.run_and_pay(plan, pacing)),
+                    Work::Offload(offload, reply) => {
+                        let began = Instant::now();
+                        let (done, price) = models.offload(offload);
+                        _ = reply.send((done, pay(began, price, pacing)));
+                    }
                     Work::Free(work) => models.free(work),
                 }
             }
@@ -113,7 +135,7 @@ impl Runner {
         match self {
             _ if work.is_empty() => {}
             Self::Thread(orders) => orders.send(Work::Free(work)).expect("the model has failed"),
-            Self::Inline(models) => models.free(work),
+            Self::Inline(models, _) => models.free(work),
         }
     }
 
@@ -125,14 +147,36 @@ impl Runner {
                 orders.send(Work::Pass(plan, reply)).expect("the model has failed");
                 Either::Left(async { outcome.await.expect("the model has failed") })
             }
-            Self::Inline(models) => {
+            Self::Inline(models, busy_until) => {
                 let (output, time) = models.run(plan);
-                let paid = tokio::time::sleep(time.pass + time.self_draft);
-                Either::Right(async move {
-                    paid.await;
-                    (output, time)
-                })
+                Either::Right(
+                    occupy(busy_until, time.pass + time.self_draft).map(move |()| (output, time)),
+                )
             }
         }
     }
+
+    /// Begins to export or import blocks, as soon as the model is free.
+    pub(super) fn offload(
+        &mut self,
+        offload: Offload,
+    ) -> impl Future<Output = (Offloaded, Duration)> + use<> {
+        match self {
+            Self::Thread(orders) => {
+                let (reply, outcome) = oneshot::channel();
+                orders.send(Work::Offload(offload, reply)).expect("the model has failed");
+                Either::Left(async { outcome.await.expect("the model has failed") })
+            }
+            Self::Inline(models, busy_until) => {
+                let (done, price) = models.offload(offload);
+                Either::Right(occupy(busy_until, price).map(move |()| (done, price)))
+            }
+        }
+    }
+}
+
+/// Queues work that takes `price` for a simulated model, and resolves when it is done.
+fn occupy(busy_until: &mut tokio::time::Instant, price: Duration) -> tokio::time::Sleep {
+    *busy_until = tokio::time::Instant::now().max(*busy_until) + price;
+    tokio::time::sleep_until(*busy_until)
 }

@@ -43,6 +43,12 @@ impl Watchdog {
     }
 }
 
+/// The outcome of a copy of a few KV blocks, unless that takes absurdly long.
+pub(super) async fn watch_copy<T>(copy: impl Future<Output = T>) -> Result<T, Error> {
+    let seconds = GRACE.as_secs();
+    within_uptime(seconds, copy).await.ok_or(Error::Hung { tokens: 0, seconds })
+}
+
 #[cfg(test)]
 mod tests {
     use std::future::pending;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use model::{BlockId, DraftModel, Fingerprint, Logits, Model, Segment, Tokenizer};
+use model::{BlockId, DraftModel, Fingerprint, Logits, Model, NotABlock, Segment, Tokenizer};
 use protocol::StreamId;
 use protocol::serving::{FromGateway, StreamAction};
 use stand_in::{Target, Weights};
@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use crate::cluster::{Cluster, RETENTION, opening};
 
 /// In simulated time.
-const PROMPTLY: Duration = Duration::from_millis(500);
+pub(crate) const PROMPTLY: Duration = Duration::from_millis(500);
 
 /// The blocks that hold text, and on which anchor.
 #[derive(Clone, Default)]
@@ -45,6 +45,15 @@ impl Model for Watched {
     fn free(&mut self, block: BlockId) {
         self.caches.0.lock().unwrap().remove(&(self.anchor, block));
         self.model.free(block);
+    }
+
+    fn export(&mut self, block: BlockId) -> Vec<u8> {
+        self.model.export(block)
+    }
+
+    fn import(&mut self, block: BlockId, bytes: &[u8]) -> Result<(), NotABlock> {
+        self.caches.0.lock().unwrap().insert((self.anchor, block));
+        self.model.import(block, bytes)
     }
 
     fn tokenizer(&self) -> Arc<dyn Tokenizer> {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use draftmesh_anchor::{Anchor, Pacing, Settings};
 use link::{Identity, Links, Purpose, Receiver, Sender, Simulated};
 use model::{Chat, Cost, Message, Model, Role, Token};
+use prometheus_client::encoding::text::encode;
 use prometheus_client::registry::Registry;
 use protocol::serving::{End, FromGateway, OpenStream, Opened, Refusal, ToGateway};
 use protocol::{Address, AnchorId, CallerId, Position, Privacy, StreamId};
@@ -26,8 +27,21 @@ pub(crate) struct Cluster {
     pub sim: turmoil::Sim<'static>,
     pub disks: [MemoryDisk; 3],
     pub caches: Caches,
+    pub metrics: Metrics,
     stops: Vec<Rc<Notify>>,
     clients: usize,
+}
+
+/// Each anchor's, since it last started.
+#[derive(Clone, Default)]
+pub(crate) struct Metrics(Rc<RefCell<[Registry; 3]>>);
+
+impl Metrics {
+    pub(crate) fn read(&self, anchor: u32, name: &str) -> f64 {
+        let mut page = String::new();
+        encode(&mut page, &self.0.borrow()[anchor as usize]).unwrap();
+        page.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).unwrap_or(0.0)
+    }
 }
 
 impl Cluster {
@@ -46,24 +60,26 @@ impl Cluster {
             .build();
         let stops: Vec<Rc<Notify>> = (0..3).map(|_| Rc::default()).collect();
         let disks: [MemoryDisk; 3] = Default::default();
-        let caches = Caches::default();
+        let (caches, metrics) = (Caches::default(), Metrics::default());
         for (id, stop) in (0..).zip(stops.clone()) {
-            let (caches, adjust) = (caches.clone(), adjust.clone());
+            let (caches, metrics, adjust) = (caches.clone(), metrics.clone(), adjust.clone());
             let (disk, starts) = (Arc::new(disks[id as usize].clone()), RefCell::new(0..));
             sim.host(host(id), move || {
                 let seed = starts.borrow_mut().next().unwrap() * 3 + u64::from(id);
                 let (disk, stop, adjust) = (disk.clone(), stop.clone(), adjust.clone());
-                let model = caches.model(id);
+                let (model, metrics) = (caches.model(id), metrics.clone());
                 async move {
-                    let (network, registry) = (Arc::new(Simulated), &mut Registry::default());
+                    let (network, mut registry) = (Arc::new(Simulated), Registry::default());
                     let mut settings = settings(id, seed);
                     adjust(&mut settings);
-                    let anchor = Anchor::start(settings, model, network, disk, registry);
-                    Ok(anchor.await?.run(stop.notified()).await?)
+                    let anchor =
+                        Anchor::start(settings, model, network, disk, &mut registry).await?;
+                    metrics.0.borrow_mut()[id as usize] = registry;
+                    Ok(anchor.run(stop.notified()).await?)
                 }
             });
         }
-        let mut cluster = Self { sim, disks, caches, stops, clients: 0 };
+        let mut cluster = Self { sim, disks, caches, metrics, stops, clients: 0 };
         (0..3).for_each(|id| cluster.with_gateway(id, async |_| {}));
         cluster
     }
@@ -136,6 +152,7 @@ fn settings(id: u32, seed: u64) -> Settings {
         max_peers: 1,
         model_name: "stand-in".into(),
         cost,
+        transfer_cost: model::TransferCost::beside(&cost),
         pacing: Pacing::Simulated,
         policy: Default::default(),
     }
@@ -163,8 +180,12 @@ pub(crate) fn opening(stream: u128) -> OpenStream {
 
 /// What the oracle replies to [`opening`].
 pub(crate) fn truth(stream: u128) -> Vec<Token> {
+    truth_of(&opening(stream))
+}
+
+pub(crate) fn truth_of(OpenStream { stream, chat, .. }: &OpenStream) -> Vec<Token> {
     let mut model = Target::new(Weights::built_in());
-    let (chat, seed) = (opening(stream).chat, ledger::fallback_seed(StreamId(stream)));
+    let seed = ledger::fallback_seed(*stream);
     let request = chat.prepare(&*model.tokenizer(), model.context_tokens(), seed).unwrap();
     model::generate(&mut model, &request).tokens
 }

@@ -2,6 +2,7 @@
 
 mod caches;
 mod cluster;
+mod mirroring;
 mod stuck;
 mod upgrade;
 

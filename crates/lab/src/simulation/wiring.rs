@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anchor::{Anchor, Pacing};
 use link::{Identity, Network, Simulated};
-use model::Cost;
+use model::{Cost, TransferCost};
 use prometheus_client::registry::Registry;
 use protocol::AnchorId;
 use rand::RngExt;
@@ -63,6 +63,12 @@ fn anchor_settings(terms: Terms, id: u32, seed: u64) -> anchor::Settings {
         max_peers: 64,
         model_name: "stand-in".into(),
         cost: Cost { cache_tokens: CACHE_TOKENS, ..reference },
+        // Each run of an anchor has its own, so that copies also fall behind and run out of room.
+        transfer_cost: TransferCost {
+            link_gbit_per_s: [25.0, 25.0, 10.0, 0.1][seed as usize % 4],
+            host_tokens: [CACHE_TOKENS * 5 / 2, CACHE_TOKENS, 200][seed as usize % 3],
+            ..TransferCost::beside(&reference)
+        },
         pacing: Pacing::Simulated,
         policy: Default::default(),
     }

@@ -84,7 +84,7 @@ impl Rig {
     }
 }
 
-const KEY: CacheScope = CacheScope { id: 1, common_tokens: 0 };
+pub(super) const KEY: CacheScope = CacheScope { id: 1, common_tokens: 0 };
 
 #[test]
 fn streams_that_arrive_together_compute_their_prefix_once_and_hold_it_once() {

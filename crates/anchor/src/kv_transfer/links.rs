@@ -1,0 +1,121 @@
+//! Both ends of a link for KV blocks, paced to the anchor's rate in each direction.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use link::{Error, Link, Links, Purpose};
+use model::TransferCost;
+use prometheus_client::metrics::counter::Counter;
+use protocol::kv_transfer::{Request, Response};
+use protocol::{Address, AnchorId};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::Event;
+
+/// Between a link's failure and the next attempt.
+const REDIAL: Duration = Duration::from_millis(200);
+
+/// Requests, each with the time at which it may leave. The mirror's window bounds their number.
+pub(super) type Outbox = mpsc::UnboundedSender<(Instant, Request)>;
+
+/// One direction of the anchor's network, which all its links share.
+#[derive(Clone)]
+pub(super) struct Pacer {
+    cost: TransferCost,
+    block_tokens: usize,
+    busy_until: Arc<Mutex<Instant>>,
+    tokens: Counter,
+}
+
+impl Pacer {
+    pub(super) fn new(cost: TransferCost, block_tokens: usize, tokens: Counter) -> Self {
+        Self { cost, block_tokens, busy_until: Arc::new(Mutex::new(Instant::now())), tokens }
+    }
+
+    /// When a request that is given to the network now will have gone out.
+    pub(super) fn send(&self, request: &Request) -> Instant {
+        self.pace(request, |busy_until, now, time| busy_until.max(now) + time)
+    }
+
+    /// When one that has just arrived can have come in. It came in as it went out, unless other
+    /// anchors were sending too.
+    fn receive(&self, request: &Request) -> Instant {
+        self.pace(request, |busy_until, now, time| now.max(busy_until + time))
+    }
+
+    fn pace(&self, request: &Request, end: fn(Instant, Instant, Duration) -> Instant) -> Instant {
+        let Request::Store(blocks) = request else { return Instant::now() };
+        let tokens = blocks.len() * self.block_tokens;
+        let time = self.cost.send(tokens, blocks.iter().map(|block| block.copy.bytes.len()).sum());
+        self.tokens.inc_by(tokens as u64);
+        let mut busy_until = self.busy_until.lock().expect("no holder panics");
+        *busy_until = end(*busy_until, Instant::now(), time);
+        *busy_until
+    }
+}
+
+/// Sends `anchor` what is queued for it until the link fails, and then says so.
+pub(super) async fn dial(
+    anchor: AnchorId,
+    address: Option<Address>,
+    links: Links,
+    mut queue: mpsc::UnboundedReceiver<(Instant, Request)>,
+    events: mpsc::Sender<Event>,
+) {
+    let exchange = async {
+        let link = links.dial(&address.ok_or(Error::Closed)?, Purpose::KvTransfer).await?;
+        let (mut sender, mut receiver) = link.split();
+        let sending = async {
+            while let Some((due, request)) = queue.recv().await {
+                until(due).await;
+                sender.send(&request).await?;
+            }
+            Ok::<_, Error>(())
+        };
+        let receiving = async {
+            while events.send(Event::Response(anchor, receiver.recv().await?)).await.is_ok() {}
+            Ok(())
+        };
+        tokio::try_join!(sending, receiving)
+    };
+    if let Err(error) = exchange.await {
+        tracing::debug!(%anchor, %error, "lost a link for KV blocks");
+    }
+    drop(queue);
+    sleep(REDIAL).await;
+    _ = events.send(Event::LinkLost(anchor)).await;
+}
+
+/// Serves the links that other anchors dial.
+#[derive(Clone)]
+pub(crate) struct Receiving {
+    pub(super) events: mpsc::Sender<Event>,
+    pub(super) ingress: Pacer,
+    pub(super) is_enabled: bool,
+}
+
+impl Receiving {
+    /// Returns when the link fails.
+    pub(crate) async fn serve(self, link: Link) {
+        let (mut sender, mut receiver) = link.split::<Response, Request>();
+        while self.is_enabled
+            && let Ok(request) = receiver.recv().await
+        {
+            until(self.ingress.receive(&request)).await;
+            let (reply, response) = oneshot::channel();
+            _ = self.events.send(Event::Request(request, reply)).await;
+            let Ok(response) = response.await else { break };
+            if sender.send(&response).await.is_err() {
+                break;
+            }
+        }
+    }
+}
+
+/// A timer rounds up to the next millisecond, even for a time that has come.
+async fn until(due: Instant) {
+    if due > Instant::now() {
+        sleep_until(due).await;
+    }
+}

@@ -1,0 +1,163 @@
+//! Moving blocks between the model's cache and host memory, on the model's thread.
+
+use std::collections::BTreeSet;
+use std::time::Instant;
+
+use model::{BlockId, Model};
+use protocol::kv_transfer::{Block, BlockCopy};
+use protocol::{BlockDigest, StreamId};
+
+use super::{CacheWork, KvCache, Table, TableId};
+
+/// The most tokens in one step, so that whoever runs the steps can stop in time for a pass.
+const STEP_TOKENS: usize = 2048;
+
+/// Blocks to export or import. Run it on the model's thread, in turn with the passes, and give its
+/// outcome to [`KvCache::finish`].
+#[derive(Debug, Default)]
+pub struct Offload {
+    /// Done first, since a block may be freed and then imported into.
+    pub work: CacheWork,
+    exports: Vec<Export>,
+    imports: Vec<Import>,
+    block_tokens: usize,
+}
+
+#[derive(Debug)]
+struct Export {
+    stream: StreamId,
+    index: usize,
+    block: BlockId,
+    digest: BlockDigest,
+}
+
+/// Consecutive blocks of one table.
+#[derive(Debug)]
+struct Import {
+    table: TableId,
+    first: usize,
+    blocks: Vec<(BlockId, BlockDigest, BlockCopy)>,
+}
+
+/// What an [`Offload`] did.
+#[derive(Debug, Default)]
+pub struct Offloaded {
+    exported: Vec<Block>,
+    /// For each table, the tokens that it now holds.
+    imported: Vec<(TableId, usize)>,
+    rejected: Vec<BlockDigest>,
+    /// Its price is a function of these.
+    pub tokens: CopiedTokens,
+}
+
+/// Counts of the tokens in blocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CopiedTokens {
+    /// Copied out of the model's cache.
+    pub exported: usize,
+    /// Copied into it.
+    pub imported: usize,
+    /// In copies that failed their check, and so were not.
+    pub rejected: usize,
+}
+
+impl Offload {
+    /// Does the work.
+    pub fn run(self, model: &mut dyn Model) -> Offloaded {
+        self.work.run(model);
+        let mut done = Offloaded::default();
+        for Export { stream, index, block, digest } in self.exports {
+            let copy = BlockCopy::new(&digest, model.export(block));
+            done.exported.push(Block { stream, index, digest, copy });
+        }
+        for Import { table, first, blocks } in self.imports {
+            let is_imported = |(block, digest, copy): &&(BlockId, BlockDigest, BlockCopy)| {
+                copy.verified(digest).is_some_and(|bytes| model.import(*block, bytes).is_ok())
+            };
+            let count = blocks.iter().take_while(is_imported).count();
+            done.rejected.extend(blocks.get(count).map(|&(_, digest, _)| digest));
+            done.imported.push((table, (first + count) * self.block_tokens));
+            done.tokens.imported += count * self.block_tokens;
+        }
+        done.tokens.exported = done.exported.len() * self.block_tokens;
+        done.tokens.rejected = done.rejected.len() * self.block_tokens;
+        done
+    }
+}
+
+impl KvCache {
+    /// The next step of importing what host memory has for streams in prefill, oldest stream first.
+    /// Take it between passes, and plan none until it is finished.
+    pub fn take_imports(&mut self) -> Option<Offload> {
+        let lacks_blocks = |table: &Table| table.cached / self.block_tokens < table.digests.len();
+        let due = self.running.iter().filter(|(_, table)| lacks_blocks(table));
+        let due: Vec<TableId> = due.map(|(&id, _)| id).collect();
+        let mut room = STEP_TOKENS.div_ceil(self.block_tokens);
+        let mut imports = Vec::new();
+        for id in due {
+            if room == 0 || !self.claim(id) {
+                continue;
+            }
+            let table = &self.running[&id];
+            let first = table.cached / self.block_tokens;
+            let wanted = table.blocks.iter().zip(&table.digests).skip(first).take(room);
+            let copy = |(&block, &digest)| Some((block, digest, self.host.get(&digest)?.clone()));
+            let blocks: Vec<_> = wanted.map_while(copy).collect();
+            room -= blocks.len();
+            imports.extend((!blocks.is_empty()).then_some(Import { table: id, first, blocks }));
+        }
+        (!imports.is_empty()).then(|| Offload { imports, ..self.offload() })
+    }
+
+    /// Whether host memory has the table's next block. Importing it costs far less than computing it.
+    pub(super) fn can_import(&self, table: &Table) -> bool {
+        let next = table.digests.get(table.cached / self.block_tokens);
+        next.is_some_and(|digest| self.host.get(digest).is_some())
+    }
+
+    /// The next step of exporting the full blocks of `streams` that host memory does not have yet.
+    pub(super) fn take_exports(
+        &mut self,
+        streams: impl Iterator<Item = StreamId>,
+        now: Instant,
+    ) -> Option<Offload> {
+        let (mut exports, mut taken) = (Vec::new(), BTreeSet::new());
+        for stream in streams {
+            let table = self.by_stream.get(&stream).and_then(|id| self.running.get_mut(id));
+            let Some(table) = table else { continue };
+            let full = &table.digests[..table.cached / self.block_tokens];
+            if full.len() <= table.exported {
+                continue;
+            }
+            // If it holds fewer than were exported, they are on their way or memory is full.
+            let held = self.host.hold(stream, full, now);
+            if held < table.exported {
+                continue;
+            }
+            table.exported = held;
+            for (index, &digest) in full.iter().enumerate().skip(held) {
+                if exports.len() * self.block_tokens >= STEP_TOKENS || !taken.insert(digest) {
+                    break;
+                }
+                exports.push(Export { stream, index, block: table.blocks[index], digest });
+                table.exported += 1;
+            }
+        }
+        (!exports.is_empty()).then(|| Offload { exports, ..self.offload() })
+    }
+
+    fn offload(&mut self) -> Offload {
+        Offload { work: self.take_work(), block_tokens: self.block_tokens, ..Offload::default() }
+    }
+
+    /// Takes the outcome of an [`Offload`].
+    pub fn finish(&mut self, done: Offloaded, now: Instant) {
+        done.exported.into_iter().for_each(|block| self.host.store(block, now));
+        done.rejected.into_iter().for_each(|digest| self.host.discard(digest));
+        for (id, cached) in done.imported {
+            if let Some(table) = self.running.get_mut(&id).filter(|table| table.cached < cached) {
+                table.fill(cached, self.block_tokens, &mut self.pool);
+            }
+        }
+    }
+}
