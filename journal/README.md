@@ -38,6 +38,7 @@ commit and the machine named beside it. The current ones are in [results.md](res
 ## Checking
 - [chaos.md](chaos.md): faults done to real processes, and what their clients saw.
 - [simulation.md](simulation.md): a whole cluster on one thread, from a seed.
+- [one-checker.md](one-checker.md): one client, history, checker and list of faults under both.
 - [planted-bugs.md](planted-bugs.md): seventeen bugs put in to see the simulation catch them.
 - [fuzzing.md](fuzzing.md): arbitrary bytes from clients, peers and anchors.
 - [outside-tools.md](outside-tools.md): what llm-comply and aiperf made of the API.
@@ -80,3 +81,8 @@ Entries written for 0.1 keep its vocabulary. The code and the other documents us
 | `Seats` (ledger), tenure, beat, `Room` | `AnchorTable`, session, heartbeat, KV reservations |
 | `Order`, `Objection`, the roll | `AdminRequest`, `AdminError`, the list of anchors |
 | `Desk`, `Intake`, `Lane` | `GatewayService`, `RequestTokenizer`, `FairQueue` |
+| `Crowd`, `Patron`, habit (lab) | `Users`, `User`, behaviour |
+| `Story`, storm, `Witness`, debt (simulation) | `Scenario`, burst, `Monitor`, delivered tokens |
+| `Saboteur`, `Sighting`, `Terms`, `Verdict` (chaos) | `Injector`, `Observation`, `Setup`, `Report` |
+| the faults `ambush`, `amnesia`, `estrange`, `deafen`, `mute`, `split` | `destroy-owner`, `stale-majority`, `cut-from-anchors`, `drop-inbound`, `drop-outbound`, `cut-link` |
+| the simulation's checks `StaysUp`, `Admission` | `Recovers`, `NoOverbooking` |

@@ -3,10 +3,12 @@
 use std::io::IsTerminal;
 use std::num::{NonZero, ParseIntError};
 use std::ops::Range;
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::Parser;
-use draftmesh_lab::simulation::{Evidence, run_all};
+use draftmesh_lab::check::Evidence;
+use draftmesh_lab::simulation::run_all;
 
 /// Run a whole cluster under faults in simulated time, and check every promise.
 #[derive(Parser)]
@@ -20,9 +22,12 @@ struct Flags {
     /// Print every seed's digest, and not only the failures
     #[arg(long)]
     digests: bool,
-    /// Show the faults, the clients and the nodes' logs, such as `info` or `info,openraft=debug`
+    /// Show the faults and the nodes' logs, such as `info` or `info,openraft=debug`
     #[arg(long, value_name = "FILTER")]
     log: Option<String>,
+    /// Write the history of the last seed to end, as `draftmesh chaos check` reads it
+    #[arg(long, value_name = "FILE")]
+    history: Option<PathBuf>,
 }
 
 fn seeds(text: &str) -> Result<Range<u64>, ParseIntError> {
@@ -33,25 +38,29 @@ fn seeds(text: &str) -> Result<Range<u64>, ParseIntError> {
 }
 
 fn main() -> ExitCode {
-    let Flags { seeds, jobs, digests, log } = Flags::parse();
+    let Flags { seeds, jobs, digests, log, history } = Flags::parse();
     if let Some(filter) = log {
         let logger = tracing_subscriber::fmt().without_time().with_target(false);
         let logger = logger.with_ansi(std::io::stdout().is_terminal());
         logger.with_env_filter(format!("openraft=off,turmoil=off,{filter}")).init();
     }
     let jobs = jobs.or(std::thread::available_parallelism().ok()).unwrap_or(NonZero::<usize>::MIN);
-    let (mut evidence, mut run, mut failed) = (Evidence::new(), 0, 0);
+    let (mut evidence, mut digest, mut run, mut failed) = (Evidence::new(), 0, 0, 0);
     run_all(seeds, jobs, |outcome| {
         if digests || outcome.violation.is_some() {
             println!("{outcome}");
         }
+        if let Some(path) = &history {
+            std::fs::write(path, &outcome.history).expect("--history can be written");
+        }
         run += 1;
+        digest ^= outcome.digest();
         failed += u32::from(outcome.violation.is_some());
         for (what, times) in outcome.evidence {
             *evidence.entry(what).or_default() += times;
         }
     });
     evidence.iter().for_each(|(what, times)| println!("{times:>12}  {what}"));
-    println!("{failed} of {run} seeds failed");
+    println!("{failed} of {run} seeds failed; digest of all {digest:016x}");
     if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

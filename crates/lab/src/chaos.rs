@@ -1,18 +1,124 @@
-//! Real clients under load and faults, and a judge of what they saw.
-//!
-//! Three parts meet only in the [`history`]: a [`crowd`] of clients records what it sent and got,
-//! [`faults`] records what was done to the cluster, and [`check`] judges the record. The rules
-//! come from `docs/promises.md`, and know nothing of how the cluster works.
+//! The driver for real processes: it starts a cluster on this machine, loads it, inflicts faults,
+//! and then searches its disks and logs for text that should be gone.
 
-pub mod check;
-pub mod crowd;
 mod disks;
-pub mod faults;
-pub mod history;
-mod patron;
+mod injector;
 mod relay;
-mod run;
 mod scan;
-mod wire;
 
-pub use run::{Settings, judge_files, run};
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::Result;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+use self::injector::Injector;
+use self::relay::Relays;
+use self::scan::Pieces;
+use crate::check::{Report, Rule, check};
+use crate::client::Client;
+use crate::cluster::{self, Cluster};
+use crate::faults::{GATEWAYS, Kind};
+use crate::history::{History, Load, Millis, Observation, Record, Recorder, Setup, now};
+use crate::oracle;
+use crate::users::Users;
+
+/// Far shorter than the defaults, so that one run sees streams abandoned and erased.
+const GRACE: Millis = 10_000;
+const RETENTION: Millis = 30_000;
+
+/// Time without faults at both ends: to fill up, and to see whether every anchor gets work again.
+const CALM: Duration = Duration::from_secs(8);
+
+/// What to run.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// Its seed fixes requests and faults too. It gets three anchors and two gateways.
+    pub cluster: cluster::Settings,
+    /// How much traffic there is.
+    pub load: Load,
+    /// Inflicted in a random order.
+    pub faults: Vec<Kind>,
+    /// How long to wait for erased text to leave the disks. `None` skips all that follows the load.
+    pub erasure_wait: Option<Duration>,
+}
+
+/// Returns the path of the history, which is in the cluster's folder.
+pub async fn run(settings: Settings) -> Result<PathBuf> {
+    let Settings { cluster: mut layout, load, faults, erasure_wait } = settings;
+    let setup = Setup { seed: layout.seed, load, anchors: 3, grace: GRACE, retention: RETENTION };
+    (layout.anchors, layout.gateways) = (3, GATEWAYS);
+    layout.anchor_flags.push(format!("--grace={}s", GRACE / 1_000));
+    layout.anchor_flags.push(format!("--retention={}s", RETENTION / 1_000));
+    let mut relays = Relays::default();
+    let cluster = Cluster::start_rewired(&layout, |nodes| relays.interpose(nodes)).await?;
+
+    let (path, manifest) = (layout.data.join("history.jsonl"), cluster.manifest());
+    let recorder = Arc::new(Mutex::new(File::create(&path)?));
+    let client = Client::new(&manifest.urls, &manifest.api_keys);
+    let users = Arc::new(Users::new(client, setup, recorder.clone()));
+    let mut injector = Injector::new(&cluster, &relays, &*recorder);
+    let stop = CancellationToken::new();
+    let traffic = tokio::spawn(users.clone().run(stop.clone()));
+    sleep(CALM).await;
+    injector.inflict_all(faults, setup.seed).await?;
+    sleep(CALM).await;
+    stop.cancel();
+    traffic.await?;
+
+    let chats = History::read(&[&path])?.chats;
+    let pieces = Pieces::of(&chats)?;
+    for (log, _) in pieces.find(&[layout.data.join("logs")])? {
+        injector.violation(Rule::QuietLogs, format!("{} holds text", log.display()));
+    }
+    if let Some(wait) = erasure_wait {
+        let folders = manifest.nodes.into_iter().filter_map(|node| node.data).collect();
+        let watched = watch_erasure(pieces, folders, wait);
+        recorder.record(Record::Observation(tokio::join!(watched, users.abandon_and_return()).0?));
+        users.revisit(&chats).await;
+    }
+    injector.observe_nodes().await?;
+    cluster.stop().await;
+    Ok(path)
+}
+
+/// Scans while the text should still be there, which shows that the scan can see it, and then
+/// until it is gone.
+async fn watch_erasure(
+    pieces: Pieces,
+    folders: Vec<PathBuf>,
+    wait: Duration,
+) -> Result<Observation> {
+    // The last stream to be abandoned may run for a grace period more.
+    let due = now() + GRACE + RETENTION;
+    let search = Arc::new((pieces, folders));
+    let scan = || {
+        let search = search.clone();
+        spawn_blocking(move || search.0.find(&search.1))
+    };
+    let before = scan().await??.iter().map(|(_, count)| count).sum();
+    eprintln!("The disks show {before} pieces of text; waiting for them to be erased");
+    sleep(Duration::from_millis(due.saturating_sub(now()))).await;
+    loop {
+        let overdue = now().saturating_sub(due);
+        let found = scan().await??;
+        if found.is_empty() || Duration::from_millis(overdue) >= wait {
+            let left = found.iter().map(|(path, count)| format!("{count} in {}", path.display()));
+            return Ok(Observation::Scanned { at: now(), before, left: left.collect(), overdue });
+        }
+        sleep(Duration::from_secs(2)).await;
+    }
+}
+
+/// Checks the history in some files, with `program generate` as the oracle.
+pub async fn check_files(program: &Path, paths: &[PathBuf]) -> Result<Report> {
+    let history = History::read(paths)?;
+    let seeded = history.chats.iter().filter_map(|chat| Some((chat.number, chat.seeded_body()?)));
+    let (numbers, bodies): (Vec<_>, Vec<_>) = seeded.unzip();
+    let replies = oracle::replies(program, &bodies).await?;
+    Ok(check(&history, &numbers.into_iter().zip(replies).collect()))
+}

@@ -1,265 +1,226 @@
-//! A patron's client: sends one request, and notes when each token arrives.
+//! The lab's one API client: it sends a Chat Completions request, and records all that comes back.
+
+mod exchange;
 
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
+use eventsource_stream::{EventStreamError, Eventsource};
+use futures::{Stream, StreamExt};
 use http_body_util::BodyExt;
+use hyper::{Method, Request};
 use serde::Deserialize;
-use tokio::time::{Instant, timeout, timeout_at};
-use tokio_util::sync::CancellationToken;
+use serde_json::Value;
+use tokio::time::error::Elapsed;
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::http::Http;
-use crate::workload::Ask;
+#[cfg(test)]
+pub(crate) use self::exchange::tests;
+pub use self::exchange::{Exchange, Outcome};
+use crate::history::{self, Attempt, Chat, Ending, Event, Head, Millis};
+pub use crate::http::Http;
+use crate::oracle::Reply;
 
-/// A stream that yields no token for this long is given up as broken, keep-alives or not.
-const PATIENCE: Duration = Duration::from_secs(60);
+/// A slow reader's socket holds only a few events, so that the gateway notices.
+const SLOW_BUFFER_BYTES: u32 = 2_048;
 
-/// A request and all that came back. Times count from the client's `epoch`.
-#[derive(Clone, Debug)]
-pub struct Exchange {
-    /// What was sent.
-    pub ask: Ask,
-    /// When it was sent.
-    pub sent: Duration,
-    /// The anchor that first ran it, as the gateway tells.
-    pub anchor: Option<u32>,
-    /// The tokens of the reply.
-    pub tokens: Vec<u32>,
-    /// When each of them arrived.
-    pub arrivals: Vec<Duration>,
-    /// The text of the reply.
-    pub text: String,
-    /// How it ended.
-    pub outcome: Outcome,
-}
-
-/// How an exchange ended.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Outcome {
-    /// The whole reply came, with this finish reason.
-    Finished(String),
-    /// The request got this HTTP status instead of a reply.
-    Refused(u16),
-    /// The connection or the stream failed.
-    Broken(String),
-    /// The client hung up, because the run was over.
-    Cut,
-}
-
-impl Exchange {
-    /// An exchange in which nothing has come back.
-    pub fn new(ask: Ask, sent: Duration) -> Self {
-        let (tokens, arrivals, text) = Default::default();
-        Self { ask, sent, anchor: None, tokens, arrivals, text, outcome: Outcome::Cut }
-    }
-
-    /// Whether the whole reply came.
-    pub fn is_finished(&self) -> bool {
-        matches!(self.outcome, Outcome::Finished(_))
-    }
-
-    /// The wait for the first token.
-    pub fn first_token(&self) -> Option<Duration> {
-        Some(*self.arrivals.first()? - self.sent)
-    }
-
-    /// (last token - first token) / (tokens - 1).
-    pub fn per_token(&self) -> Option<Duration> {
-        let span = *self.arrivals.last()? - *self.arrivals.first()?;
-        span.checked_div(self.arrivals.len() as u32 - 1)
-    }
-
-    /// (last token - request sent) / tokens, which holding tokens back cannot improve.
-    pub fn per_token_overall(&self) -> Option<Duration> {
-        (*self.arrivals.last()? - self.sent).checked_div(self.arrivals.len() as u32)
-    }
-
-    /// The longest wait between two tokens.
-    pub fn longest_gap(&self) -> Duration {
-        self.arrivals.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or_default()
-    }
-}
-
-/// Sends requests to a cluster's gateways. Like a stock client, it never retries or resumes.
+/// Sends requests to a cluster's gateways.
 #[derive(Clone)]
 pub struct Client {
-    http: Http,
+    /// Plain TCP, unless it is changed.
+    pub http: Http,
+    /// The clock of the history: the wall clock, unless it is changed.
+    pub clock: fn() -> Millis,
     urls: Vec<String>,
     keys: Vec<String>,
     model: Option<String>,
     epoch: Instant,
 }
 
+/// How one attempt is made.
+#[derive(Clone, Default)]
+pub(crate) struct Options {
+    pub(crate) gateway: usize,
+    pub(crate) after: Option<u64>,
+    pub(crate) other_body: Option<Value>,
+    /// Erase the stream instead of asking for it.
+    pub(crate) delete: bool,
+    /// The longest wait for anything but a keep-alive.
+    pub(crate) timeout: Duration,
+    /// Hang up after this many events.
+    pub(crate) leave_after: Option<usize>,
+    /// Hang up after an event whose text was held back.
+    pub(crate) leave_inside_text: bool,
+    /// Stop reading for this long once the response has begun.
+    pub(crate) stall: Option<Duration>,
+}
+
 impl Client {
     /// Chats are spread over the gateways at `urls`, and callers over the `keys`.
     pub fn new(urls: &[String], keys: &[String]) -> Self {
-        let urls = urls.iter().map(|url| format!("{url}/v1/chat/completions")).collect();
-        Self { http: Http::new(), urls, keys: keys.to_vec(), model: None, epoch: Instant::now() }
+        let (urls, keys, epoch) = (urls.to_vec(), keys.to_vec(), Instant::now());
+        Self { http: Http::default(), clock: history::now, urls, keys, model: None, epoch }
     }
 
-    /// The same client, for a cluster that serves this model instead of the stand-in.
-    pub fn asking_for(self, model: &str) -> Self {
-        Self { model: Some(model.into()), ..self }
+    pub(crate) fn gateways(&self) -> usize {
+        self.urls.len()
     }
 
-    /// The moment from which this client's times count.
-    pub fn epoch(&self) -> Instant {
-        self.epoch
+    /// Makes one request on a connection of its own, and calls `on_event` after each token.
+    pub(crate) async fn attempt(
+        &self,
+        chat: &Chat,
+        options: &Options,
+        on_event: impl FnMut(&Attempt),
+    ) -> Attempt {
+        let Options { gateway, after, other_body, .. } = options.clone();
+        let mut seen =
+            Attempt { gateway, after, other_body, sent: (self.clock)(), ..Attempt::default() };
+        seen.ending = match self.converse(chat, options, &mut seen, on_event).await {
+            Ok(ending) => ending,
+            Err(error) if error.is::<Elapsed>() => Ending::TimedOut,
+            Err(error) => Ending::Broken(format!("{error:#}")),
+        };
+        seen.ended = (self.clock)();
+        seen
     }
 
-    /// Sends `ask`, and reads the reply until it ends or `hang_up` is cancelled.
-    pub async fn send(&self, ask: Ask, hang_up: &CancellationToken) -> Exchange {
-        let mut body = ask.body();
-        if let Some(model) = &self.model {
-            body["model"] = model.as_str().into();
+    async fn converse(
+        &self,
+        chat: &Chat,
+        options: &Options,
+        seen: &mut Attempt,
+        on_event: impl FnMut(&Attempt),
+    ) -> Result<Ending> {
+        let receive_buffer_bytes = options.stall.and(Some(SLOW_BUFFER_BYTES));
+        let http = Http { receive_buffer_bytes, ..self.http.clone() };
+        let response = timeout(options.timeout, http.send(self.request(chat, options)?)).await??;
+        let number = |name| response.headers().get(name)?.to_str().ok()?.parse::<i64>().ok();
+        seen.head = Some(Head {
+            at: (self.clock)(),
+            status: response.status().as_u16(),
+            retry_after: number("retry-after").and_then(|seconds| seconds.try_into().ok()),
+            anchor: number("x-draftmesh-anchor").map(|id| id as u32),
+            seed: number("x-draftmesh-seed"),
+        });
+        let accepted = response.status() == 200;
+        if accepted && chat.body["stream"] == true {
+            return self.read_events(response.into_data_stream(), options, seen, on_event).await;
         }
-        let body = body.to_string();
-        let mut exchange = Exchange::new(ask, self.epoch.elapsed());
-        if let Some(ending) = hang_up.run_until_cancelled(self.read(body, &mut exchange)).await {
-            exchange.outcome = ending.unwrap_or_else(|error| Outcome::Broken(format!("{error:#}")));
-        }
-        exchange
+        let body = timeout(options.timeout, response.collect()).await??.to_bytes();
+        seen.whole = whole_reply(&body).filter(|_| accepted);
+        Ok(match seen.whole {
+            Some(_) => Ending::Done,
+            None if accepted => Ending::Malformed(String::from_utf8_lossy(&body).into()),
+            None => Ending::Refused(String::from_utf8_lossy(&body).into()),
+        })
     }
 
-    async fn read(&self, body: String, exchange: &mut Exchange) -> Result<Outcome> {
-        let url = &self.urls[exchange.ask.number as usize % self.urls.len()];
-        let key = &self.keys[exchange.ask.caller % self.keys.len()];
-        let mut response = timeout(PATIENCE, self.http.post(url, key, body)).await??;
-        if !response.status().is_success() {
-            return Ok(Outcome::Refused(response.status().as_u16()));
+    fn request(&self, chat: &Chat, options: &Options) -> Result<Request<String>> {
+        let mut request =
+            Request::post(self.urls[options.gateway].clone() + "/v1/chat/completions")
+                .header(
+                    "authorization",
+                    format!("Bearer {}", self.keys[chat.caller % self.keys.len()]),
+                )
+                .header("content-type", "application/json");
+        if let Some(key) = &chat.key {
+            request = request.header("idempotency-key", key);
         }
-        let anchor = response.headers().get("x-draftmesh-anchor");
-        exchange.anchor = anchor.and_then(|value| value.to_str().ok()?.parse().ok());
+        if let Some(after) = options.after {
+            request = request.header("last-event-id", after);
+        }
+        Ok(match options.delete {
+            true => request.method(Method::DELETE).body(String::new()),
+            false => request.body(options.other_body.as_ref().unwrap_or(&chat.body).to_string()),
+        }?)
+    }
 
-        let mut events = Events::default();
-        let give_up =
-            |it: &Exchange| self.epoch + *it.arrivals.last().unwrap_or(&it.sent) + PATIENCE;
-        while let Some(frame) = timeout_at(give_up(exchange), response.frame()).await? {
-            // Taken before any parsing, and shared by the tokens that came together.
-            let now = self.epoch.elapsed();
-            if let Some(bytes) = frame?.data_ref() {
-                events.read(bytes, now, exchange)?;
+    /// Reads until the client leaves or the body ends, since how it ends matters too.
+    async fn read_events(
+        &self,
+        body: impl Stream<Item = hyper::Result<impl AsRef<[u8]>>> + Unpin,
+        options: &Options,
+        seen: &mut Attempt,
+        mut on_event: impl FnMut(&Attempt),
+    ) -> Result<Ending> {
+        if let Some(stall) = options.stall {
+            sleep(stall).await;
+        }
+        let (mut events, mut ending) = (body.eventsource(), None);
+        loop {
+            let sse = match (timeout(options.timeout, events.next()).await, ending.take()) {
+                (Ok(Some(Ok(sse))), None) => sse,
+                (Ok(Some(Ok(_))), Some(_)) => {
+                    return Ok(Ending::Malformed("an event followed the last".into()));
+                }
+                (Ok(None), None | Some(Ending::Error(_))) => return Ok(Ending::Truncated),
+                (_, Some(ending)) => return Ok(ending),
+                (Ok(Some(Err(EventStreamError::Transport(error)))), _) => return Err(error.into()),
+                (Ok(Some(Err(error))), _) => return Ok(Ending::Malformed(error.to_string())),
+                (Err(elapsed), _) => return Err(elapsed.into()),
+            };
+            match take_event(&sse.id, &sse.data, (self.clock)(), seen) {
+                Ok(None) => on_event(seen),
+                Ok(last) => {
+                    ending = last;
+                    continue;
+                }
+                Err(error) => return Ok(Ending::Malformed(format!("{error:#}: {}", sse.data))),
+            }
+            let held_back = seen.events.last().is_some_and(|event| event.text.is_empty());
+            if options.leave_after == Some(seen.events.len())
+                || options.leave_inside_text && held_back
+            {
+                return Ok(Ending::HungUp);
             }
         }
-        events.outcome()
     }
-}
-
-/// Reads a stream of server-sent events, however it is cut.
-#[derive(Default)]
-struct Events {
-    unread: Vec<u8>,
-    finish_reason: Option<String>,
-    done: bool,
 }
 
 #[derive(Deserialize)]
 struct Chunk {
-    #[serde(default)]
-    choices: Vec<Choice>,
-    error: Option<serde_json::Value>,
+    id: Option<String>,
+    choices: Option<[Choice; 1]>,
+    error: Option<Value>,
 }
 
 #[derive(Deserialize)]
 struct Choice {
     delta: Delta,
-    #[serde(default)]
-    token_ids: Vec<u32>,
+    token_ids: [u32; 1],
     finish_reason: Option<String>,
 }
 
 #[derive(Deserialize)]
 struct Delta {
-    content: Option<String>,
+    content: String,
 }
 
-impl Events {
-    fn read(&mut self, bytes: &[u8], now: Duration, exchange: &mut Exchange) -> Result<()> {
-        self.unread.extend_from_slice(bytes);
-        let whole = self.unread.iter().rposition(|&byte| byte == b'\n').map_or(0, |end| end + 1);
-        let lines = str::from_utf8(&self.unread[..whole])?.lines();
-        for data in lines.filter_map(|line| line.strip_prefix("data: ")) {
-            ensure!(!self.done, "an event followed [DONE]");
-            if data == "[DONE]" {
-                self.done = true;
-                continue;
-            }
-            let chunk: Chunk = serde_json::from_str(data)?;
-            if let Some(error) = chunk.error {
-                bail!("the stream ended with an error: {error}");
-            }
-            for choice in chunk.choices {
-                exchange.text.extend(choice.delta.content);
-                exchange.tokens.extend(choice.token_ids);
-                exchange.arrivals.resize(exchange.tokens.len(), now);
-                self.finish_reason = choice.finish_reason.or(self.finish_reason.take());
-            }
-        }
-        self.unread.drain(..whole);
-        Ok(())
+/// Adds an event's token to `seen`, or returns the ending that the event announces.
+fn take_event(id: &str, data: &str, at: Millis, seen: &mut Attempt) -> Result<Option<Ending>> {
+    if data == "[DONE]" {
+        return Ok(Some(Ending::Done));
     }
-
-    fn outcome(self) -> Result<Outcome> {
-        match self.finish_reason {
-            Some(reason) if self.done => Ok(Outcome::Finished(reason)),
-            _ => bail!("the stream closed without a finish reason and [DONE]"),
-        }
+    let chunk: Chunk = serde_json::from_str(data)?;
+    if let Some(error) = chunk.error {
+        return Ok(Some(Ending::Error(error["code"].as_str().unwrap_or(data).into())));
     }
+    let stream = chunk.id.context("no completion id")?;
+    ensure!(*seen.stream.get_or_insert_with(|| stream.clone()) == stream, "another completion id");
+    let [Choice { delta, token_ids: [token], finish_reason }] =
+        chunk.choices.context("no choice")?;
+    let id = id.parse().context("no event id")?;
+    seen.events.push(Event { at, id, token, text: delta.content, finish: finish_reason });
+    Ok(None)
 }
 
-#[cfg(test)]
-pub(crate) mod tests {
-    use stand_in::Weights;
-
-    use super::*;
-    use crate::workload::Workload;
-
-    const STREAM: &str = concat!(
-        "id: 1\ndata: {\"choices\":[{\"delta\":{\"content\":\"Caf\"},\"token_ids\":[7]}]}\n\n",
-        ": ping\n",
-        "data: {\"choices\":[{\"delta\":{\"content\":\"é\"},\"token_ids\":[9],",
-        "\"finish_reason\":\"length\"}]}\n\n",
-        "data: [DONE]\n\n",
-    );
-
-    /// A finished exchange whose tokens arrived at these times.
-    pub(crate) fn timed(sent_ms: u64, arrivals_ms: impl IntoIterator<Item = u64>) -> Exchange {
-        let ask = Workload::new(Weights::built_in(), 0).ask(0);
-        let mut exchange = Exchange::new(ask, Duration::from_millis(sent_ms));
-        exchange.arrivals = arrivals_ms.into_iter().map(Duration::from_millis).collect();
-        exchange.tokens = vec![0; exchange.arrivals.len()];
-        exchange.outcome = Outcome::Finished("length".into());
-        exchange
-    }
-
-    fn read(stream: &str, piece: usize) -> (Exchange, Result<Outcome>) {
-        let (mut events, mut exchange) = (Events::default(), timed(0, []));
-        let mut pieces = stream.as_bytes().chunks(piece);
-        let read = pieces.try_for_each(|bytes| events.read(bytes, Duration::ZERO, &mut exchange));
-        (exchange, read.and_then(|()| events.outcome()))
-    }
-
-    #[test]
-    fn a_stream_reads_the_same_however_it_is_cut() {
-        for piece in 1..=STREAM.len() {
-            let (exchange, outcome) = read(STREAM, piece);
-            assert_eq!((exchange.text.as_str(), exchange.tokens), ("Café", vec![7, 9]));
-            assert_eq!(outcome.unwrap(), Outcome::Finished("length".into()));
-        }
-    }
-
-    #[test]
-    fn a_stream_that_closes_early_or_reports_an_error_is_not_finished() {
-        assert!(read(&STREAM.replace("data: [DONE]\n\n", ""), 64).1.is_err());
-        assert!(read(&STREAM.replace(": ping", "data: {\"error\":{}}"), 64).1.is_err());
-    }
-
-    #[test]
-    fn time_per_token_leaves_out_the_wait_for_the_first() {
-        let exchange = timed(100, [500, 510, 580, 620]);
-        assert_eq!(exchange.first_token(), Some(Duration::from_millis(400)));
-        assert_eq!(exchange.per_token(), Some(Duration::from_millis(40)));
-        assert_eq!(exchange.per_token_overall(), Some(Duration::from_millis(130)));
-        assert_eq!(exchange.longest_gap(), Duration::from_millis(70));
-    }
+fn whole_reply(body: &[u8]) -> Option<Reply> {
+    let completion: Value = serde_json::from_slice(body).ok()?;
+    let choice = &completion["choices"][0];
+    Some(Reply {
+        token_ids: serde_json::from_value(choice["token_ids"].clone()).ok()?,
+        text: choice["message"]["content"].as_str()?.into(),
+        finish_reason: choice["finish_reason"].as_str()?.into(),
+    })
 }

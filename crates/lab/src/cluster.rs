@@ -10,11 +10,12 @@ mod settings;
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::{join_all, select_all};
+use link::{Tcp, ToAnchors};
 pub use nix::sys::signal::Signal;
 use tokio::time::{sleep, timeout};
 
@@ -22,7 +23,7 @@ pub use self::manifest::{Manifest, Node, Role};
 use self::ports::Ports;
 use self::process::{Process, Watchdog};
 pub use self::settings::{SMALL_FLEET, Settings};
-use crate::http::{Http, get_from_anchor};
+use crate::http::Http;
 use crate::scrape::Metrics;
 
 /// Generous, since a busy two-core machine may be starting several clusters at once.
@@ -37,7 +38,6 @@ pub struct Cluster {
     manifest: Manifest,
     manifest_path: PathBuf,
     processes: Mutex<BTreeMap<String, Process>>,
-    http: Http,
     start_timeout: Duration,
     /// Neither, if the nodes run elsewhere.
     watchdog: Option<Watchdog>,
@@ -62,7 +62,6 @@ impl Cluster {
             manifest: layout.manifest,
             manifest_path: layout.manifest_path,
             processes: Mutex::default(),
-            http: Http::new(),
             start_timeout: if settings.model.is_some() {
                 REAL_START_TIMEOUT
             } else {
@@ -87,13 +86,10 @@ impl Cluster {
     pub fn attach(manifest_path: &Path) -> Result<Self> {
         cli::raise_file_limit();
         let manifest = serde_json::from_str(&fs::read_to_string(manifest_path)?)?;
-        let (manifest_path, processes, http) =
-            (manifest_path.into(), Mutex::default(), Http::new());
         Ok(Self {
             manifest,
-            manifest_path,
-            processes,
-            http,
+            manifest_path: manifest_path.into(),
+            processes: Mutex::default(),
             start_timeout: START_TIMEOUT,
             watchdog: None,
             _ports: None,
@@ -147,12 +143,14 @@ impl Cluster {
 
     /// Reads a node's metrics.
     pub async fn scrape(&self, name: &str) -> Result<Metrics> {
-        let text = match &self.node(name)?.metrics {
-            url if url.starts_with("https:") => {
-                get_from_anchor(url, &self.manifest.join_token).await
-            }
-            url => self.http.get(url).await,
-        };
+        let (url, mut http) = (&self.node(name)?.metrics, Http::default());
+        if url.starts_with("https:") {
+            let authority = ::secrets::authority_in(&self.manifest.join_token);
+            let anchors =
+                ToAnchors::new(Arc::new(Tcp), authority.context("join_token is damaged")?);
+            http.network = Some(Arc::new(anchors?));
+        }
+        let text = http.get(url).await;
         Ok(Metrics::parse(&text.with_context(|| format!("cannot read {name}'s metrics"))?))
     }
 
@@ -169,7 +167,7 @@ impl Cluster {
             sleep(POLL).await;
         }
         for url in &self.manifest.urls {
-            while self.http.get(&format!("{url}/health")).await.is_err() {
+            while Http::default().get(&format!("{url}/health")).await.is_err() {
                 sleep(POLL).await;
             }
         }

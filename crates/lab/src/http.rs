@@ -1,4 +1,4 @@
-//! A thin HTTP client that keeps its connections.
+//! HTTP over any network, real or simulated, with a connection for each request.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,67 +7,61 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
-use hyper::{Request, Response};
-use hyper_util::client::legacy::Client;
-use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::rt::TokioExecutor;
-use link::{Network, Tcp, ToAnchors};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use hyper::client::conn::http1;
+use hyper::{Request, Response, header};
+use hyper_util::rt::TokioIo;
+use link::{Connector, Io, Network};
+use tokio::net::{TcpSocket, lookup_host};
 use tokio::time::timeout;
 
 /// A paused node accepts connections and never answers.
 const GET_TIMEOUT: Duration = Duration::from_secs(5);
 
-#[derive(Clone)]
-pub(crate) struct Http(Client<HttpConnector, Full<Bytes>>);
+/// How connections are made.
+#[derive(Clone, Default)]
+pub struct Http {
+    /// What carries them, if not plain TCP.
+    pub network: Option<Arc<dyn Network>>,
+    /// Whose certificates to believe, if the servers speak TLS.
+    pub tls: Option<Connector>,
+    /// The size of a TCP socket's receive buffer, if not the usual.
+    pub receive_buffer_bytes: Option<u32>,
+}
 
 impl Http {
-    pub(crate) fn new() -> Self {
-        let mut connector = HttpConnector::new();
-        connector.set_nodelay(true);
-        // Well short of a server's own limit, so that no request races the closing of its socket.
-        let idle = Duration::from_secs(2);
-        Self(Client::builder(TokioExecutor::new()).pool_idle_timeout(idle).build(connector))
-    }
-
-    /// The body of a successful answer.
+    /// The body of a successful response.
     pub(crate) async fn get(&self, url: &str) -> Result<String> {
         let fetch = async {
-            let response = self.0.get(url.parse()?).await?;
+            let response = self.send(Request::get(url).body(String::new())?).await?;
             ensure!(response.status().is_success(), "{url} answered {}", response.status());
             Ok(String::from_utf8(response.collect().await?.to_bytes().into())?)
         };
         timeout(GET_TIMEOUT, fetch).await.with_context(|| format!("{url} did not answer"))?
     }
 
-    pub(crate) async fn post(
-        &self,
-        url: &str,
-        key: &str,
-        json: String,
-    ) -> Result<Response<Incoming>> {
-        let request = Request::post(url)
-            .header("authorization", format!("Bearer {key}"))
-            .header("content-type", "application/json")
-            .body(json.into())?;
-        Ok(self.0.request(request).await?)
+    /// The connection closes when the response, or this future, is dropped.
+    pub(crate) async fn send(&self, mut request: Request<String>) -> Result<Response<Incoming>> {
+        let url = std::mem::take(request.uri_mut());
+        let host = url.authority().context("the URL names no host")?;
+        *request.uri_mut() = url.path().parse()?;
+        request.headers_mut().insert(header::HOST, host.as_str().parse()?);
+        let mut io = self.connect(host.as_str()).await?;
+        if let Some(tls) = &self.tls {
+            io = tls.connect(host.host(), io).await?;
+        }
+        let (mut sender, connection) = http1::handshake(TokioIo::new(io)).await?;
+        tokio::spawn(connection);
+        Ok(sender.send_request(request.map(Full::<Bytes>::from)).await?)
     }
-}
 
-/// The body of a page that an anchor serves by HTTPS, if it is of the join token's cluster.
-pub(crate) async fn get_from_anchor(url: &str, join_token: &str) -> Result<String> {
-    let url: hyper::Uri = url.parse()?;
-    let authority = secrets::authority_in(join_token).context("join_token is damaged")?;
-    let fetch = async {
-        let address = url.authority().context("no host is named")?.to_string();
-        let mut io = ToAnchors::new(Arc::new(Tcp), authority)?.connect(&address).await?;
-        io.write_all(format!("GET {} HTTP/1.0\r\n\r\n", url.path()).as_bytes()).await?;
-        io.flush().await?;
-        let mut answer = String::new();
-        io.read_to_string(&mut answer).await?;
-        let (head, body) = answer.split_once("\r\n\r\n").context("the answer is not HTTP")?;
-        ensure!(head.split(' ').nth(1) == Some("200"), "{url} refused");
-        Ok(body.to_owned())
-    };
-    timeout(GET_TIMEOUT, fetch).await.with_context(|| format!("{url} did not answer"))?
+    async fn connect(&self, address: &str) -> Result<Box<dyn Io>> {
+        if let Some(network) = &self.network {
+            return Ok(network.connect(&address.into()).await?);
+        }
+        let address = lookup_host(address).await?.next().context("the host has no address")?;
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_nodelay(true)?;
+        self.receive_buffer_bytes.map_or(Ok(()), |bytes| socket.set_recv_buffer_size(bytes))?;
+        Ok(Box::new(socket.connect(address).await?))
+    }
 }

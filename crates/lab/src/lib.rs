@@ -2,10 +2,13 @@
 
 pub mod bench;
 pub mod chaos;
+pub mod check;
 pub mod client;
 pub mod cluster;
 mod commands;
+pub mod faults;
 pub mod fleet;
+pub mod history;
 mod http;
 pub mod load;
 pub mod oracle;
@@ -13,6 +16,7 @@ pub mod rehearsal;
 pub mod scrape;
 #[cfg(feature = "simulation")]
 pub mod simulation;
+pub mod users;
 pub mod workload;
 
 pub use cluster::Cluster;

@@ -1,55 +1,86 @@
 //! A whole cluster, its clients and its peers on one thread, in simulated time, from a seed.
 //!
-//! `wiring` starts the real anchors and gateways, each as a `process` on a turmoil host. A `story`
-//! draws `faults` and does them to the `cluster`, while each `client` reports what it is given to
-//! the `witness`, and an `audit` compares that with what the disks would keep if the power failed.
+//! The real anchors and gateways (`nodes`) each run as a `process` on a turmoil host. A `scenario`
+//! draws faults for the `cluster`, and the `monitor` keeps the history, which is checked at the end.
+//! Meanwhile an `audit` compares what clients have with what the disks would keep.
 
 mod audit;
-mod client;
 mod cluster;
-mod faults;
+mod injector;
+mod monitor;
+mod nodes;
 mod panics;
 mod process;
-mod story;
-mod terms;
-mod wiring;
-mod witness;
+mod scenario;
 
-use std::collections::BTreeMap;
 use std::fmt;
+use std::hash::{DefaultHasher, Hasher};
 use std::num::NonZero;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
 
-use self::witness::Witness;
-pub use self::witness::{Check, Violation};
+use model::Model;
+use serde_json::Value;
+use stand_in::{Target, Weights};
 
-/// How often each kind of thing happened, since a check that met nothing has shown nothing.
-pub type Evidence = BTreeMap<&'static str, u64>;
+use self::monitor::{Monitor, Seen};
+use crate::check::{Evidence, Rule, Violation, check};
+use crate::history::{Chat, History};
+use crate::oracle::Reply;
 
 /// What came of one seed.
 #[derive(Clone, Debug)]
 pub struct Outcome {
     /// It fixes everything else here.
     pub seed: u64,
-    /// Of every fault, exit, answer and event, each with its time.
-    pub digest: u64,
+    /// Every fault, response and event, each with its time, as JSON lines.
+    pub history: String,
     /// What the run did.
     pub evidence: Evidence,
-    /// The first promise to be broken, at which the run stopped.
+    /// The first promise to be broken.
     pub violation: Option<Violation>,
 }
 
-/// Runs one seed.
-pub fn run(seed: u64) -> Outcome {
-    let witness = Witness::default();
-    panics::watch();
-    _ = catch_unwind(AssertUnwindSafe(|| story::tell(seed, witness.clone())));
-    if let Some(panic) = panics::first() {
-        witness.object(Check::StaysUp, panic);
+impl Outcome {
+    /// Equal for two runs only if their histories are.
+    pub fn digest(&self) -> u64 {
+        let mut hasher = DefaultHasher::new();
+        hasher.write(self.history.as_bytes());
+        hasher.finish()
     }
-    witness.outcome(seed)
+}
+
+/// Runs one seed.
+fn run(seed: u64) -> Outcome {
+    let monitor = Monitor::default();
+    panics::watch();
+    _ = catch_unwind(AssertUnwindSafe(|| scenario::run(seed, monitor.clone())));
+    if let Some(panic) = panics::first() {
+        monitor.fail(Rule::Recovers, panic);
+    }
+    let Seen { records, mut evidence, .. } = std::mem::take(&mut *monitor.seen());
+    let lines = records.iter().map(|record| record.to_line()).collect();
+    let history = History::of(records).expect("the users record the setup");
+    let expected = |chat: &Chat| Some((chat.number, generate(&chat.seeded_body()?)));
+    let report = check(&history, &history.chats.iter().filter_map(expected).collect());
+    evidence.extend(report.evidence);
+    let violation = report.violations.into_iter().min_by_key(|violation| violation.at);
+    Outcome { seed, history: lines, evidence, violation }
+}
+
+/// What `draftmesh generate` would say.
+fn generate(body: &Value) -> Reply {
+    let mut model = Target::new(Weights::built_in());
+    let (chat, _) = gateway::parse_chat(body.to_string().as_bytes()).expect("the body is good");
+    let request = chat.prepare(&*model.tokenizer(), model.context_tokens(), 0);
+    let reply = model::generate(&mut model, &request.expect("the prompt is short"));
+    let token_ids = reply.tokens.iter().map(|token| token.0).collect();
+    Reply {
+        token_ids,
+        text: reply.text,
+        finish_reason: gateway::finish_reason(reply.finish).into(),
+    }
 }
 
 /// Runs each seed on a thread of its own, `at_once` at a time, and reports them as they end.
@@ -75,10 +106,10 @@ pub fn run_all(seeds: Range<u64>, at_once: NonZero<usize>, report: impl FnMut(Ou
 
 impl fmt::Display for Outcome {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { seed, digest, .. } = self;
-        write!(out, "seed {seed}: digest {digest:016x}")?;
-        let Some(Violation { check, at, seen }) = &self.violation else { return Ok(()) };
-        writeln!(out, ": {check:?} failed at {at:?}: {seen}")?;
+        let seed = self.seed;
+        write!(out, "seed {seed}: digest {:016x}", self.digest())?;
+        let Some(Violation { rule, at, seen }) = &self.violation else { return Ok(()) };
+        writeln!(out, ": {rule:?} failed at {at} ms: {seen}")?;
         write!(out, "    replay it: scripts/simulate {seed} --log info")
     }
 }

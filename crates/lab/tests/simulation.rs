@@ -27,7 +27,7 @@ fn every_promise_holds_under_random_faults() {
     {
         assert!(seeds_with(usual) > outcomes.len() / 2, "too few runs had any {usual}");
     }
-    for rarer in ["429s", "replies seen to break", "faults: wiped, old or corrupt disks"] {
+    for rarer in ["requests turned away with 429", "replies seen to break", "faults: CorruptDisk"] {
         assert!(seeds_with(rarer) > outcomes.len() / 20, "too few runs had any {rarer}");
     }
 }
@@ -37,7 +37,7 @@ fn every_promise_holds_under_random_faults() {
 fn a_seed_replays_exactly_in_another_process() {
     const IS_THE_OTHER: &str = "DRAFTMESH_PRINT_DIGESTS";
     let digests = |at_once| -> Vec<u64> {
-        outcomes(0..6, NonZero::new(at_once).unwrap()).iter().map(|run| run.digest).collect()
+        outcomes(0..6, NonZero::new(at_once).unwrap()).iter().map(Outcome::digest).collect()
     };
     if std::env::var_os(IS_THE_OTHER).is_some() {
         return println!("{:?}", digests(1));

@@ -31,43 +31,23 @@ pub(super) fn copy(from: &Path, to: &Path) -> Result<()> {
     Ok(())
 }
 
-/// A way for files to go bad.
-#[derive(Clone, Copy, Debug)]
-pub(super) enum Damage {
-    CutShort,
-    StartOverwritten,
-    PagesLost,
-    BitsFlipped,
-}
-
-impl Damage {
-    pub(super) const ALL: [Self; 4] =
-        [Self::CutShort, Self::StartOverwritten, Self::PagesLost, Self::BitsFlipped];
-
-    /// Damages every file under a folder.
-    pub(super) fn inflict(self, folder: &Path, seed: u64) -> Result<()> {
-        let mut rng = StdRng::seed_from_u64(seed);
-        for path in files(folder)? {
-            let mut bytes = fs::read(&path)?;
-            self.spoil(&mut bytes, &mut rng);
-            fs::write(&path, bytes)?;
-        }
-        Ok(())
-    }
-
-    fn spoil(self, bytes: &mut Vec<u8>, rng: &mut StdRng) {
+/// Damages every file under a folder, in one of four ways that `seed` chooses.
+pub(super) fn corrupt(folder: &Path, seed: u64) -> Result<()> {
+    let mut rng = StdRng::seed_from_u64(seed);
+    for path in files(folder)? {
+        let mut bytes = fs::read(&path)?;
         // Much of a database file is empty, and damage there tests nothing.
         let mut pages = bytes.chunks_mut(PAGE_BYTES).filter(|page| page.iter().any(|&b| b != 0));
-        let Some(start) = pages.next() else { return };
-        match self {
-            Self::CutShort => bytes.truncate(rng.random_range(0..bytes.len())),
-            Self::StartOverwritten => rng.fill(start),
-            Self::PagesLost => pages.filter(|_| rng.random_bool(0.1)).for_each(|page| page.fill(0)),
-            Self::BitsFlipped => {
-                for page in pages.step_by(3) {
-                    page[rng.random_range(0..page.len())] ^= 1 << rng.random_range(0..8);
-                }
-            }
+        let Some(first) = pages.next() else { continue };
+        match seed % 4 {
+            0 => bytes.truncate(rng.random_range(0..bytes.len())),
+            1 => rng.fill(first),
+            2 => pages.filter(|_| rng.random_bool(0.1)).for_each(|page| page.fill(0)),
+            _ => pages.step_by(3).for_each(|page| {
+                page[rng.random_range(0..page.len())] ^= 1 << rng.random_range(0..8);
+            }),
         }
+        fs::write(&path, bytes)?;
     }
+    Ok(())
 }

@@ -19,7 +19,7 @@ pub(super) type Direction = (String, String);
 struct Cuts {
     directions: BTreeSet<Direction>,
     /// Whether connections across a cut are to be closed, losing what they hold.
-    severed: bool,
+    reset: bool,
 }
 
 #[derive(Default)]
@@ -46,14 +46,14 @@ impl Relays {
         Ok(())
     }
 
-    /// Holds whatever is sent in these directions, and tells nobody, as a dead cable would.
-    pub(super) fn cut(&self, directions: impl IntoIterator<Item = Direction>) {
-        self.cuts.send_modify(|cuts| cuts.directions.extend(directions));
+    /// Holds whatever is sent in this direction, and tells nobody, as a dead cable would.
+    pub(super) fn cut(&self, direction: Direction) {
+        self.cuts.send_modify(|cuts| _ = cuts.directions.insert(direction));
     }
 
     /// Closes the connections that cross a cut, so that what they hold never arrives.
-    pub(super) fn sever(&self) {
-        self.cuts.send_modify(|cuts| cuts.severed = true);
+    pub(super) fn reset(&self) {
+        self.cuts.send_modify(|cuts| cuts.reset = true);
     }
 
     /// Lets what was held arrive, late.
@@ -90,15 +90,15 @@ async fn carry(
     let mut callee = TcpStream::connect(target).await?;
     caller.set_nodelay(true)?;
     callee.set_nodelay(true)?;
-    let homeward = (outward.1.clone(), outward.0.clone());
+    let back = (outward.1.clone(), outward.0.clone());
     let ((from_caller, to_caller), (from_callee, to_callee)) = (caller.split(), callee.split());
     let mut watched = cuts.clone();
-    let crosses = |cuts: &Cuts| [&outward, &homeward].iter().any(|d| cuts.directions.contains(d));
-    let severed = async { watched.wait_for(|cuts| cuts.severed && crosses(cuts)).await.map(drop) };
+    let crosses = |cuts: &Cuts| [&outward, &back].iter().any(|d| cuts.directions.contains(d));
+    let reset = async { watched.wait_for(|cuts| cuts.reset && crosses(cuts)).await.map(drop) };
     tokio::select! {
         result = pump(from_caller, to_callee, &outward, cuts.clone()) => result,
-        result = pump(from_callee, to_caller, &homeward, cuts.clone()) => result,
-        result = severed => Ok(result?),
+        result = pump(from_callee, to_caller, &back, cuts.clone()) => result,
+        result = reset => Ok(result?),
     }
 }
 
@@ -125,17 +125,17 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn a_one_way_cut_holds_one_direction_and_severing_loses_what_it_held() -> Result<()> {
+    async fn a_one_way_cut_holds_one_direction_and_a_reset_loses_what_it_held() -> Result<()> {
         let mut relays = Relays::default();
         let server = TcpListener::bind("127.0.0.1:0").await?;
         let outward = ("a".to_owned(), "b".to_owned());
         let mut a = TcpStream::connect(relays.open(outward.clone(), server.local_addr()?)?).await?;
         let (mut b, _) = server.accept().await?;
-        relays.cut([outward]);
+        relays.cut(outward);
         a.write_u8(1).await?;
         b.write_u8(2).await?;
         assert_eq!(a.read_u8().await?, 2);
-        relays.sever();
+        relays.reset();
         assert!(b.read_u8().await.is_err());
         Ok(())
     }

@@ -9,7 +9,7 @@ use model::{Message, Role};
 use stand_in::Weights;
 
 use super::disks;
-use super::history::Chat;
+use crate::history::Chat;
 
 /// Long enough that no piece turns up by chance.
 const PIECE_TOKENS: usize = 12;

@@ -1,17 +1,20 @@
 //! `draftmesh chaos`: faults under load, and a check of what the clients saw.
 
+use std::fs::{self, File};
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use crate::chaos::crowd::{Crowd, Gateways};
-use crate::chaos::faults::Kind;
-use crate::chaos::history::{Load, Recorder, Terms};
-use crate::{chaos, cluster};
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use link::Connector;
 use tokio_util::sync::CancellationToken;
+
+use crate::client::Client;
+use crate::faults::Kind;
+use crate::history::{Load, Setup};
+use crate::users::Users;
+use crate::{chaos, cluster};
 
 const FLEET: &str = include_str!("../../../../benchmark/fleet-600.json");
 
@@ -27,7 +30,7 @@ pub(crate) struct Flags {
 
 #[derive(clap::Subcommand)]
 enum Part {
-    /// Only press a cluster that runs elsewhere, and record what the clients see.
+    /// Only load a cluster that runs elsewhere, and record what the clients see.
     Load(Remote),
     /// Only check a recorded run.
     Check {
@@ -39,7 +42,7 @@ enum Part {
 
 #[derive(clap::Args)]
 struct Local {
-    /// How hard the clients press.
+    /// How much traffic there is.
     #[arg(long, default_value = "peak")]
     load: Load,
     /// Fixes the requests and the faults [default: a random one].
@@ -82,7 +85,7 @@ struct Remote {
     /// For how long to send new requests.
     #[arg(long, value_name = "DURATION", default_value = "3m", value_parser = humantime::parse_duration)]
     duration: Duration,
-    /// How hard the clients press.
+    /// How much traffic there is.
     #[arg(long, default_value = "peak")]
     load: Load,
     /// Fixes the requests.
@@ -101,13 +104,13 @@ struct Remote {
 
 pub(crate) async fn run(flags: Flags) -> Result<()> {
     let files = match flags.part {
-        Some(Part::Load(remote)) => return press(remote).await,
+        Some(Part::Load(remote)) => return send_load(remote).await,
         Some(Part::Check { files }) => files,
         None => vec![chaos::run(flags.local.settings()?).await?],
     };
-    let verdict = chaos::judge_files(&cli::sibling("draftmesh")?, &files).await?;
-    println!("{verdict}");
-    ensure!(verdict.violations.is_empty(), "promises were broken; see {}", files[0].display());
+    let report = chaos::check_files(&cli::sibling("draftmesh")?, &files).await?;
+    println!("{report}");
+    ensure!(report.violations.is_empty(), "promises were broken; see {}", files[0].display());
     Ok(())
 }
 
@@ -118,7 +121,7 @@ impl Local {
         let used = data.read_dir().is_ok_and(|mut entries| entries.next().is_some());
         ensure!(!used, "--data: {} is not empty; remove it, or choose another", data.display());
         eprintln!("Seed {seed}, in {}", data.display());
-        let fleet = self.fleet.map_or(Ok(FLEET.into()), std::fs::read_to_string);
+        let fleet = self.fleet.map_or(Ok(FLEET.into()), fs::read_to_string);
         let kinds = if self.faults.is_empty() { Kind::value_variants() } else { &self.faults };
         Ok(chaos::Settings {
             cluster: cluster::Settings {
@@ -134,10 +137,10 @@ impl Local {
     }
 }
 
-async fn press(remote: Remote) -> Result<()> {
+async fn send_load(remote: Remote) -> Result<()> {
     let Remote { urls, api_keys, history, duration, load, seed, anchors, grace, retention, .. } =
         remote;
-    let authority = remote.authority.map(std::fs::read_to_string).transpose();
+    let authority = remote.authority.map(fs::read_to_string).transpose();
     let authority = authority.context("--authority")?;
     let tls = authority.as_deref().map(Connector::new).transpose().context("--authority")?;
     let scheme = if tls.is_some() { "https://" } else { "http://" };
@@ -145,17 +148,17 @@ async fn press(remote: Remote) -> Result<()> {
         urls.iter().all(|url| url.starts_with(scheme)),
         "--urls: begin each with https:// and give --authority, or each with http://"
     );
-    let api_keys = std::fs::read_to_string(api_keys).context("--api-keys")?;
+    let api_keys = fs::read_to_string(api_keys).context("--api-keys")?;
     let api_keys: Vec<String> = api_keys.split_whitespace().map(Into::into).collect();
     ensure!(!api_keys.is_empty(), "--api-keys: the file holds no key");
     let (grace, retention) = (grace.as_millis() as u64, retention.as_millis() as u64);
-    let terms = Terms { seed, load, anchors, grace, retention };
-    let recorder = Arc::new(Recorder::create(&history, terms)?);
+    let mut client = Client::new(&urls, &api_keys);
+    client.http.tls = tls;
+    let recorder = Arc::new(Mutex::new(File::create(history).context("--history")?));
+    let users = Users::new(client, Setup { seed, load, anchors, grace, retention }, recorder);
     let stop = CancellationToken::new();
-    let timer = async {
-        tokio::time::sleep(duration).await;
-        stop.cancel();
-    };
-    let crowd = Crowd::new(Gateways { urls, tls, api_keys }, terms, recorder);
-    tokio::join!(crowd.press(&stop), timer).0
+    let traffic = tokio::spawn(Arc::new(users).run(stop.clone()));
+    tokio::time::sleep(duration).await;
+    stop.cancel();
+    Ok(traffic.await?)
 }

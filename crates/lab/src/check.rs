@@ -1,21 +1,29 @@
-//! Judges a history against the promises. Pure: it reads no clock, file or socket.
+//! Checks a history against the promises, whichever driver recorded it.
+//!
+//! The rules come from `docs/promises.md`, and know nothing of how the cluster works. They read
+//! no clock, file or socket.
 
-mod answers;
 mod nodes;
+mod responses;
 mod service;
 #[cfg(test)]
 mod tests;
-mod text;
+mod tokens;
 
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::RangeInclusive;
 
-use super::history::{Fault, Harm, History, Millis};
+use serde::{Deserialize, Serialize};
+
+use crate::history::{Fault, Harm, History, Millis};
 use crate::oracle::Reply;
 
 /// What `draftmesh generate` says, by chat number.
-pub type Truths = BTreeMap<u64, Reply>;
+pub type Expected = BTreeMap<u64, Reply>;
+
+/// How often each kind of thing happened, since a rule that met no evidence has shown nothing.
+pub type Evidence = BTreeMap<String, u64>;
 
 /// A fault still explains what happens this soon after every node serves again.
 const AFTERMATH: Millis = 1_000;
@@ -23,7 +31,7 @@ const ASSUMED_RECOVERY: Millis = 10_000;
 const SHOWN_PER_RULE: usize = 5;
 
 /// One thing that is promised. `docs/promises.md` gives the source of each.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Rule {
     /// Tokens, text and finish reason are the oracle's.
     Exact,
@@ -33,8 +41,16 @@ pub enum Rule {
     InOrder,
     /// Only a whole reply looks finished.
     HonestEnd,
-    /// What was delivered can be resumed.
+    /// What was delivered can be resumed, and no replica that has caught up lacks it.
     Durable,
+    /// What was delivered is synced on a majority of the voters' disks.
+    Synced,
+    /// Every log is of the same cluster.
+    OneCluster,
+    /// The ledger never has cause to refuse a stream's own owner.
+    NoAlarm,
+    /// No more is reserved than all the anchors but one can hold.
+    NoOverbooking,
     /// A resume beyond the reply is refused.
     NoOverreach,
     /// A key is refused with another body.
@@ -45,7 +61,7 @@ pub enum Rule {
     Finishes,
     /// A refusal has the right status, and says when to try again.
     ClearRefusal,
-    /// No node exits unasked, and each comes back by itself.
+    /// No node panics or exits unasked, and each comes back by itself.
     Recovers,
     /// An anchor stays under 1 GiB.
     Memory,
@@ -75,7 +91,7 @@ impl Rule {
 }
 
 /// A promise that was broken.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Violation {
     /// Which one.
     pub rule: Rule,
@@ -87,35 +103,35 @@ pub struct Violation {
 
 /// What a history shows.
 #[derive(Debug, Default)]
-pub struct Verdict {
+pub struct Report {
     /// Empty if every promise held.
     pub violations: Vec<Violation>,
-    /// How often each kind of evidence came up, since a rule that met none has shown nothing.
-    pub evidence: BTreeMap<&'static str, u64>,
+    /// What the rules were applied to.
+    pub evidence: Evidence,
     /// Each fault, with the longest gap that a client saw meanwhile.
     pub faults: Vec<(Fault, Millis)>,
 }
 
 /// Applies every rule.
-pub fn judge(history: &History, truths: &Truths) -> Verdict {
-    let mut verdict = Verdict::default();
+pub fn check(history: &History, expected: &Expected) -> Report {
+    let mut report = Report::default();
     for chat in &history.chats {
-        text::check(chat, truths.get(&chat.number), &mut verdict);
-        answers::check(history, chat, &mut verdict);
+        tokens::check(chat, expected.get(&chat.number), &mut report);
+        responses::check(history, chat, &mut report);
     }
-    service::check(history, &mut verdict);
-    nodes::check(history, &mut verdict);
-    verdict.violations.sort_by_key(|violation| (violation.rule, violation.at));
-    verdict
+    service::check(history, &mut report);
+    nodes::check(history, &mut report);
+    report.violations.sort_by_key(|violation| (violation.rule, violation.at));
+    report
 }
 
-impl Verdict {
+impl Report {
     fn broken(&mut self, rule: Rule, at: Millis, seen: String) {
         self.violations.push(Violation { rule, at, seen });
     }
 
-    fn count(&mut self, evidence: &'static str, times: usize) {
-        *self.evidence.entry(evidence).or_default() += times as u64;
+    fn count(&mut self, evidence: &str, times: usize) {
+        *self.evidence.entry(evidence.into()).or_default() += times as u64;
     }
 
     fn context(&self, at: Millis) -> String {
@@ -126,10 +142,14 @@ impl Verdict {
     }
 }
 
-impl fmt::Display for Verdict {
+impl fmt::Display for Report {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(out, "longest gap  fault")?;
-        for (fault, gap) in &self.faults {
+        for harms in self
+            .faults
+            .chunk_by(|(one, _), (other, _)| (&one.what, one.until) == (&other.what, other.until))
+        {
+            let (fault, gap) = &harms[0];
             writeln!(out, "{gap:>8} ms  {}", fault.what)?;
         }
         writeln!(out, "\n   evidence")?;
@@ -163,4 +183,9 @@ impl History {
     fn harmed(&self, harms: &[Harm], span: RangeInclusive<Millis>) -> bool {
         self.faults.iter().any(|fault| harms.contains(&fault.harm) && fault.touches(&span))
     }
+}
+
+/// The harms during which a client of this gateway may go unserved.
+fn outages_of(gateway: usize) -> [Harm; 4] {
+    [Harm::Quorum, Harm::Unbounded, Harm::Gateway(gateway), Harm::GatewayStall(gateway)]
 }

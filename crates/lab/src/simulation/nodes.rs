@@ -3,14 +3,15 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anchor::{Anchor, Pacing};
 use link::{Identity, Network, Simulated};
 use model::{Cost, TransferCost};
 use prometheus_client::registry::Registry;
-use protocol::AnchorId;
+use protocol::{Address, AnchorId};
 use rand::RngExt;
-use rand::rngs::SmallRng;
+use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use replication::MemoryDisk;
 use secrets::{Keyring, Kind};
@@ -18,15 +19,18 @@ use stand_in::{Target, Weights};
 use tokio_util::sync::CancellationToken;
 
 use super::audit;
-use super::terms::{CACHE_TOKENS, Node, Terms};
-use super::witness::Witness;
+use super::monitor::Monitor;
+use crate::faults::Host;
 use crate::fleet::{self, Behaviour, Class, Cover, Fleet, Shard};
+use crate::history::Setup;
 
 pub(super) const API_KEYS: [&str; 3] = ["ash", "elm", "oak"];
 const JOIN_TOKEN: &str = "join";
+/// Room for about five of the clients' streams, so that a few dozen clients are an overload.
+const CACHE_TOKENS: usize = 600;
 
 /// Each but the babbler, whose thousands of frames a millisecond would be most of a seed's cost.
-const MISCHIEF: [Behaviour; 11] = [
+const HOSTILE: [Behaviour; 11] = [
     Behaviour::Garbage,
     Behaviour::Overconfident,
     Behaviour::Stale,
@@ -42,17 +46,31 @@ const MISCHIEF: [Behaviour; 11] = [
 
 /// What one run of a program is given, and what can be seen of it from outside.
 #[derive(Clone, Default)]
-pub(super) struct Life {
+pub(super) struct Launch {
     pub(super) seed: u64,
     pub(super) stop: CancellationToken,
     pub(super) metrics: Rc<RefCell<Registry>>,
 }
 
-fn anchor_settings(terms: Terms, id: u32, seed: u64) -> anchor::Settings {
-    let node = Node::Anchor(id);
-    let anchors = (0..).map(AnchorId).zip(terms.anchors().map(Node::address)).collect();
-    let usual = ledger::Settings::new(AnchorId(id), anchors, CACHE_TOKENS as u64);
-    let (peer_address, retention) = (node.peer_address(), terms.retention);
+impl Host {
+    pub(super) fn address(self) -> Address {
+        format!("{self}:7000")
+    }
+
+    fn peer_address(self) -> Address {
+        format!("{self}:7001")
+    }
+}
+
+pub(super) fn anchors(setup: Setup) -> impl Iterator<Item = Host> {
+    (0..setup.anchors).map(Host::Anchor)
+}
+
+fn anchor_settings(setup: Setup, id: u32, seed: u64) -> anchor::Settings {
+    let node = Host::Anchor(id);
+    let founders = (0..).map(AnchorId).zip(anchors(setup).map(Host::address)).collect();
+    let usual = ledger::Settings::new(AnchorId(id), founders, CACHE_TOKENS as u64);
+    let (peer_address, retention) = (node.peer_address(), Duration::from_millis(setup.retention));
     let reference = Cost::named("reference").expect("it is built in");
     anchor::Settings {
         ledger: ledger::Settings { peer_address, retention, seed, found: true, ..usual },
@@ -81,39 +99,41 @@ fn keyring() -> Keyring {
 
 pub(super) async fn anchor(
     id: u32,
-    terms: Terms,
-    life: Life,
+    setup: Setup,
+    launch: Launch,
     network: Arc<dyn Network>,
     disk: MemoryDisk,
-    witness: Witness,
+    monitor: Monitor,
 ) -> anyhow::Result<()> {
-    let (settings, mut registry) = (anchor_settings(terms, id, life.seed), Registry::default());
+    let (settings, mut registry) = (anchor_settings(setup, id, launch.seed), Registry::default());
     let model = Box::new(Target::new(Weights::built_in()));
     let anchor = Anchor::start(settings, model, network, Arc::new(disk), &mut registry).await?;
-    life.metrics.replace(registry);
+    launch.metrics.replace(registry);
     let ledger = anchor.ledger().clone();
+    // Running streams may never reserve more than all the anchors but one can hold.
+    let capacity = u64::from(setup.anchors - 1) * CACHE_TOKENS as u64;
     tokio::select! {
         biased;
-        ended = anchor.run(life.stop.cancelled()) => Ok(ended?),
-        never = audit::keep_reading(Node::Anchor(id), terms, ledger, witness) => match never {},
+        ended = anchor.run(launch.stop.cancelled()) => Ok(ended?),
+        never = audit::keep_reading(Host::Anchor(id), capacity, ledger, monitor) => match never {},
     }
 }
 
 pub(super) async fn gateway(
     id: usize,
-    terms: Terms,
-    life: Life,
+    setup: Setup,
+    launch: Launch,
     network: Arc<dyn Network>,
 ) -> anyhow::Result<()> {
-    let (listen, anchors) = (Node::Gateway(id).address(), terms.anchors().map(Node::address));
-    let settings = gateway::Settings::new(listen, anchors.collect(), keyring(), life.seed);
-    let (identity, stop) = (Identity::unchecked(), life.stop.cancelled());
-    let serving = gateway::run(settings, network, identity, &mut life.metrics.borrow_mut(), stop);
+    let (listen, anchors) = (Host::Gateway(id).address(), anchors(setup).map(Host::address));
+    let settings = gateway::Settings::new(listen, anchors.collect(), keyring(), launch.seed);
+    let (identity, stop) = (Identity::unchecked(), launch.stop.cancelled());
+    let serving = gateway::run(settings, network, identity, &mut launch.metrics.borrow_mut(), stop);
     Ok(serving.await?)
 }
 
-/// Three honest peers, two that earn trust and then lie, and two with other vices.
-pub(super) fn peers(terms: Terms, random: &mut SmallRng) -> impl Future<Output = ()> + use<> {
+/// Three honest peers, two that earn trust and then lie, and two with other hostile behaviours.
+pub(super) fn peers(setup: Setup, random: &mut StdRng) -> impl Future<Output = ()> + use<> {
     let class = |count, behaviour, cover| Class {
         name: format!("{behaviour:?}"),
         count,
@@ -125,18 +145,18 @@ pub(super) fn peers(terms: Terms, random: &mut SmallRng) -> impl Future<Output =
         turn_at_s: None,
         cover,
     };
-    let mut vice = || class(1, *MISCHIEF.choose(random).expect("there are some"), None);
+    let mut hostile = || class(1, *HOSTILE.choose(random).expect("there are some"), None);
     let peers = vec![
         class(3, Behaviour::Honest, None),
         class(1, Behaviour::Garbage, Some(Cover::FirstJobs(1))),
         class(1, Behaviour::DeepLiar, Some(Cover::AlternateS(1.0))),
-        vice(),
-        vice(),
+        hostile(),
+        hostile(),
     ];
     let settings = fleet::Settings {
         fleet: Fleet { churn_per_minute: 2.0, peers },
         shard: Shard::ALL,
-        anchors: terms.anchors().map(Node::peer_address).collect(),
+        anchors: anchors(setup).map(Host::peer_address).collect(),
         join_token: JOIN_TOKEN.into(),
         weights: Weights::built_in(),
         seed: random.random(),

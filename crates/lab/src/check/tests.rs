@@ -3,13 +3,13 @@
 use serde_json::json;
 
 use super::*;
-use crate::chaos::history::{
-    Answer, Attempt, Chat, Ending, Event, FIRST_PROBE, Habit, Load, Sighting, Terms,
+use crate::history::{
+    Attempt, Behaviour, Chat, Ending, Event, FIRST_PROBE, Head, Load, Observation, Setup,
 };
 
 const WORDS: [&str; 4] = ["a", "", "é", "z"];
-const TERMS: Terms =
-    Terms { seed: 0, load: Load::Quiet, anchors: 3, grace: 10_000, retention: 30_000 };
+const SETUP: Setup =
+    Setup { seed: 0, load: Load::Quiet, anchors: 3, grace: 10_000, retention: 30_000 };
 
 /// Gets these events of the one true reply, 10 ms apart.
 fn read(sent: Millis, ids: RangeInclusive<u64>, ending: Ending) -> Attempt {
@@ -37,14 +37,15 @@ fn paced(times: [Millis; 4]) -> Attempt {
 }
 
 fn answered(sent: Millis, after: Option<u64>, status: u16) -> Attempt {
-    let answer = Some(Answer { at: sent + 1, status, retry_after: Some(1), anchor: Some(0) });
+    let head =
+        Some(Head { at: sent + 1, status, retry_after: Some(1), anchor: Some(0), seed: None });
     let ending = Ending::Refused(String::new());
-    Attempt { sent, after, answer, ending, ended: sent + 1, ..Attempt::default() }
+    Attempt { sent, after, head, ending, ended: sent + 1, ..Attempt::default() }
 }
 
-fn chat(habit: Habit, attempts: impl Into<Vec<Attempt>>) -> Chat {
+fn chat(behaviour: Behaviour, attempts: impl Into<Vec<Attempt>>) -> Chat {
     let body = json!({"seed": 1, "max_tokens": 4});
-    Chat { number: 0, habit, caller: 0, key: None, body, attempts: attempts.into(), erased: None }
+    Chat { behaviour, body, attempts: attempts.into(), ..Chat::default() }
 }
 
 fn fault(harm: Harm, from: Millis, until: Millis) -> Fault {
@@ -52,27 +53,27 @@ fn fault(harm: Harm, from: Millis, until: Millis) -> Fault {
 }
 
 fn history(chats: impl Into<Vec<Chat>>, faults: &[Fault]) -> History {
-    History { terms: TERMS, chats: chats.into(), faults: faults.into(), sightings: Vec::new() }
+    History { setup: SETUP, chats: chats.into(), faults: faults.into(), observations: Vec::new() }
 }
 
 fn broken_in(history: &History) -> Vec<Rule> {
     let truth =
         Reply { token_ids: vec![1, 2, 3, 4], text: WORDS.concat(), finish_reason: "length".into() };
-    let seeded = history.chats.iter().any(Chat::is_seeded);
-    let verdict = judge(history, &seeded.then_some((0, truth)).into_iter().collect());
-    let mut rules: Vec<Rule> = verdict.violations.iter().map(|violation| violation.rule).collect();
+    let report =
+        check(history, &history.chats.iter().map(|it| (it.number, truth.clone())).collect());
+    let mut rules: Vec<Rule> = report.violations.iter().map(|violation| violation.rule).collect();
     rules.dedup();
     rules
 }
 
-fn broken(habit: Habit, attempts: impl Into<Vec<Attempt>>, faults: &[Fault]) -> Vec<Rule> {
-    broken_in(&history([chat(habit, attempts)], faults))
+fn broken(behaviour: Behaviour, attempts: impl Into<Vec<Attempt>>, faults: &[Fault]) -> Vec<Rule> {
+    broken_in(&history([chat(behaviour, attempts)], faults))
 }
 
 fn altered(change: impl FnOnce(&mut Vec<Event>)) -> Vec<Rule> {
     let mut attempt = whole(0);
     change(&mut attempt.events);
-    broken(Habit::Stock, [attempt], &[])
+    broken(Behaviour::Stock, [attempt], &[])
 }
 
 fn half() -> Attempt {
@@ -92,7 +93,7 @@ fn a_wrong_token_text_or_finish_reason_is_inexact() {
 fn a_reply_that_is_not_streamed_is_compared_too() {
     let reply = Reply { token_ids: vec![1, 2], text: "a".into(), finish_reason: "length".into() };
     let attempt = Attempt { whole: Some(reply), events: Vec::new(), ..whole(0) };
-    assert_eq!(broken(Habit::Stock, [attempt], &[]), [Rule::Exact]);
+    assert_eq!(broken(Behaviour::Stock, [attempt], &[]), [Rule::Exact]);
 }
 
 #[test]
@@ -104,29 +105,35 @@ fn a_missing_or_repeated_event_is_out_of_order() {
 #[test]
 fn a_resume_that_is_one_token_off_is_out_of_order() {
     let resume = |first| Attempt { after: Some(2), ..read(100, first..=4, Ending::Done) };
-    assert_eq!(broken(Habit::Hopper, [half(), resume(3)], &[]), []);
-    assert_eq!(broken(Habit::Hopper, [half(), resume(2)], &[]), [Rule::InOrder]);
-    assert_eq!(broken(Habit::Hopper, [half(), resume(4)], &[]), [Rule::InOrder]);
+    assert_eq!(broken(Behaviour::Reconnecting, [half(), resume(3)], &[]), []);
+    assert_eq!(broken(Behaviour::Reconnecting, [half(), resume(2)], &[]), [Rule::InOrder]);
+    assert_eq!(broken(Behaviour::Reconnecting, [half(), resume(4)], &[]), [Rule::InOrder]);
 }
 
 #[test]
 fn done_before_the_last_token_is_a_false_end() {
     assert_eq!(altered(|events| events.truncate(3)), [Rule::HonestEnd]);
+    assert_eq!(
+        broken(Behaviour::Stock, [read(0, 1..=2, Ending::Truncated)], &[]),
+        [Rule::HonestEnd]
+    );
 }
 
 #[test]
 fn seedless_racers_must_get_the_same_text() {
-    let mut racer = Chat { body: json!({}), ..chat(Habit::Racer, [whole(0), whole(0)]) };
+    let mut racer = Chat { body: json!({}), ..chat(Behaviour::Racing, [whole(0), whole(0)]) };
     assert_eq!(broken_in(&history([racer.clone()], &[])), []);
     racer.attempts[1].events[0].token = 9;
     assert_eq!(broken_in(&history([racer], &[])), [Rule::OneStream]);
+    let named = |name: &str| Attempt { stream: Some(name.into()), ..whole(0) };
+    assert_eq!(broken(Behaviour::Racing, [named("a"), named("b")], &[]), [Rule::OneStream]);
 }
 
 #[test]
 fn a_delivered_token_that_cannot_be_resumed_was_not_durable() {
     let resumed = |after, status| {
         let attempts = [half(), answered(100, Some(after), status), read(200, 3..=4, Ending::Done)];
-        broken(Habit::Overreacher, attempts, &[])
+        broken(Behaviour::SkippingAhead, attempts, &[])
     };
     assert_eq!(resumed(3, 400), []);
     for status in [400, 410, 429] {
@@ -138,27 +145,40 @@ fn a_delivered_token_that_cannot_be_resumed_was_not_durable() {
 #[test]
 fn a_key_must_be_refused_with_another_body() {
     let reused = |status| Attempt { other_body: Some(json!({})), ..answered(100, None, status) };
-    assert_eq!(broken(Habit::Impostor, [whole(0), reused(422)], &[]), []);
-    assert_eq!(broken(Habit::Impostor, [whole(0), reused(200)], &[]), [Rule::KeyBindsBody]);
+    assert_eq!(broken(Behaviour::ReusingKey, [whole(0), reused(422)], &[]), []);
+    assert_eq!(broken(Behaviour::ReusingKey, [whole(0), reused(200)], &[]), [Rule::KeyBindsBody]);
 }
 
 #[test]
 fn only_the_loss_of_its_own_gateway_may_break_a_stream() {
     let cut = |harm| {
         let attempt = read(0, 1..=2, Ending::Broken("reset".into()));
-        broken(Habit::Stock, [attempt], &[fault(harm, 20, 900)])
+        broken(Behaviour::Stock, [attempt], &[fault(harm, 20, 900)])
     };
     assert_eq!(cut(Harm::Gateway(0)), []);
-    for harm in [Harm::Gateway(1), Harm::OneAnchor, Harm::Quorum, Harm::GatewayLink, Harm::Peers] {
+    for harm in [
+        Harm::Gateway(1),
+        Harm::GatewayStall(0),
+        Harm::Unbounded,
+        Harm::OneAnchor,
+        Harm::Quorum,
+        Harm::GatewayLink,
+        Harm::Peers,
+    ] {
         assert_eq!(cut(harm), [Rule::Finishes]);
     }
-    assert_eq!(broken(Habit::Resumer, [half()], &[]), [Rule::Finishes]);
+    assert_eq!(broken(Behaviour::Resuming, [half()], &[]), [Rule::Finishes]);
+    let error = read(0, 1..=2, Ending::Error("stream_erased".into()));
+    assert_eq!(
+        broken(Behaviour::Stock, [error], &[fault(Harm::Gateway(0), 20, 900)]),
+        [Rule::Finishes]
+    );
 }
 
 #[test]
 fn with_no_quorum_nothing_advances() {
     let outage = [fault(Harm::Quorum, 100, 8_000)];
-    let during = |times| broken(Habit::Stock, [paced(times)], &outage);
+    let during = |times| broken(Behaviour::Stock, [paced(times)], &outage);
     assert_eq!(during([10, 150, 8_100, 8_200]), []);
     assert_eq!(during([10, 3_000, 8_100, 8_200]), [Rule::PromptOutage]);
     assert_eq!(during([10, 3_000, 4_000, 5_000]), [Rule::NeedsQuorum]);
@@ -168,40 +188,52 @@ fn with_no_quorum_nothing_advances() {
 fn with_no_quorum_a_request_gets_503_and_a_time_to_retry() {
     let outage = [fault(Harm::Quorum, 100, 8_000)];
     let mut refused = answered(200, None, 503);
-    assert_eq!(broken(Habit::Stock, [refused.clone()], &outage), []);
-    assert_eq!(broken(Habit::Stock, [whole(200)], &outage), [Rule::NeedsQuorum]);
-    assert_eq!(broken(Habit::Stock, [answered(3_000, None, 429)], &outage), [Rule::PromptOutage]);
+    assert_eq!(broken(Behaviour::Stock, [refused.clone()], &outage), []);
+    assert_eq!(broken(Behaviour::Stock, [whole(200)], &outage), [Rule::NeedsQuorum]);
+    assert_eq!(
+        broken(Behaviour::Stock, [answered(3_000, None, 429)], &outage),
+        [Rule::PromptOutage]
+    );
     let ignored = Attempt { sent: 200, ended: 7_000, ..Attempt::default() };
-    assert_eq!(broken(Habit::Stock, [ignored], &outage), [Rule::PromptOutage]);
-    refused.answer.as_mut().unwrap().retry_after = None;
-    assert_eq!(broken(Habit::Stock, [refused], &outage), [Rule::ClearRefusal]);
+    assert_eq!(broken(Behaviour::Stock, [ignored], &outage), [Rule::PromptOutage]);
+    refused.head.as_mut().unwrap().retry_after = None;
+    assert_eq!(broken(Behaviour::Stock, [refused], &outage), [Rule::ClearRefusal]);
 }
 
 #[test]
 fn the_loss_of_one_anchor_excuses_no_refusal() {
     let loss = [fault(Harm::OneAnchor, 100, 8_000)];
-    assert_eq!(broken(Habit::Stock, [answered(200, None, 503)], &loss), [Rule::Available]);
-    assert_eq!(broken(Habit::Stock, [answered(200, None, 429)], &loss), [Rule::Available]);
-    assert_eq!(broken(Habit::Stock, [answered(200, None, 500)], &loss), [Rule::ClearRefusal]);
+    assert_eq!(broken(Behaviour::Stock, [answered(200, None, 503)], &loss), [Rule::Available]);
+    assert_eq!(broken(Behaviour::Stock, [answered(200, None, 429)], &loss), [Rule::Available]);
+    assert_eq!(broken(Behaviour::Stock, [answered(200, None, 500)], &loss), [Rule::ClearRefusal]);
 }
 
 #[test]
 fn a_gap_may_last_one_second_when_quiet_and_five_at_peak() {
     for (load, limit) in [(Load::Quiet, 1_000), (Load::Peak, 5_000)] {
         for (gap, expected) in [(limit, &[][..]), (limit + 1, &[Rule::ShortGaps])] {
-            let stock = chat(Habit::Stock, [paced([0, 0, gap, gap])]);
+            let stock = chat(Behaviour::Stock, [paced([0, 0, gap, gap])]);
             let mut history = history([stock], &[fault(Harm::OneAnchor, 0, 9_000)]);
-            history.terms.load = load;
+            history.setup.load = load;
             assert_eq!(broken_in(&history), expected);
         }
     }
 }
 
 #[test]
-fn a_gap_goes_on_when_a_restless_client_tries_another_connection() {
+fn the_wait_for_a_first_token_is_a_gap_and_a_later_outage_does_not_excuse_it() {
+    let body = json!({"stream": true});
+    let late = Chat { body, ..chat(Behaviour::Stock, [paced([1_200; 4])]) };
+    let judged = |from| broken_in(&history([late.clone()], &[fault(Harm::Unbounded, from, 1_100)]));
+    assert_eq!(judged(1_000), []);
+    assert_eq!(judged(1_001), [Rule::ShortGaps]);
+}
+
+#[test]
+fn a_gap_goes_on_when_a_client_tries_another_connection() {
     let back_at = |at| {
-        let left = Attempt { ended: 600, ..read(0, 1..=2, Ending::Silent) };
-        broken(Habit::Resumer, [left, read(at, 3..=4, Ending::Done)], &[])
+        let left = Attempt { ended: 600, ..read(0, 1..=2, Ending::TimedOut) };
+        broken(Behaviour::Resuming, [left, read(at, 3..=4, Ending::Done)], &[])
     };
     assert_eq!(back_at(1_000), []);
     assert_eq!(back_at(1_100), [Rule::ShortGaps]);
@@ -209,40 +241,50 @@ fn a_gap_goes_on_when_a_restless_client_tries_another_connection() {
 
 #[test]
 fn a_racers_gap_goes_on_from_the_connection_that_got_further() {
-    let ahead = || Attempt { ended: 600, ..read(0, 1..=2, Ending::Silent) };
-    let behind = |at| Attempt { sent: 0, ended: at + 600, ..read(at, 1..=1, Ending::Silent) };
+    let ahead = || Attempt { ended: 600, ..read(0, 1..=2, Ending::TimedOut) };
+    let behind = |at| Attempt { sent: 0, ended: at + 600, ..read(at, 1..=1, Ending::TimedOut) };
     for behind_at in [0, 300] {
         for (back_at, expected) in [(1_000, &[][..]), (1_100, &[Rule::ShortGaps])] {
             let resume = || read(back_at, 3..=4, Ending::Done);
-            assert_eq!(broken(Habit::Racer, [ahead(), behind(behind_at), resume()], &[]), expected);
-            assert_eq!(broken(Habit::Racer, [behind(behind_at), ahead(), resume()], &[]), expected);
+            assert_eq!(
+                broken(Behaviour::Racing, [ahead(), behind(behind_at), resume()], &[]),
+                expected
+            );
+            assert_eq!(
+                broken(Behaviour::Racing, [behind(behind_at), ahead(), resume()], &[]),
+                expected
+            );
         }
     }
     let stuck = Attempt { ended: 1_100, ..behind(0) };
-    assert_eq!(broken(Habit::Racer, [stuck, whole(0)], &[]), [Rule::ShortGaps]);
+    assert_eq!(broken(Behaviour::Racing, [stuck, whole(0)], &[]), [Rule::ShortGaps]);
 }
 
 #[test]
 fn a_racers_wait_goes_on_from_a_silent_connection_when_the_other_is_cut() {
     let cut = || read(0, 1..=2, Ending::Broken("reset".into()));
-    let silent = || Attempt { ended: 600, ..read(0, 1..=1, Ending::Silent) };
+    let silent = || Attempt { ended: 600, ..read(0, 1..=1, Ending::TimedOut) };
     for [one, other] in [[cut(), silent()], [silent(), cut()]] {
         let attempts = [one, other, read(60_000, 3..=4, Ending::Done)];
-        assert!(broken(Habit::Racer, attempts, &[]).contains(&Rule::ShortGaps));
+        assert!(broken(Behaviour::Racing, attempts, &[]).contains(&Rule::ShortGaps));
     }
 }
 
 #[test]
 fn a_gateway_cut_off_from_one_anchor_is_excused_nothing() {
     let cut = [fault(Harm::GatewayLink, 0, 9_000)];
-    assert_eq!(broken(Habit::Stock, [paced([0, 0, 1_001, 1_001])], &cut), [Rule::ShortGaps]);
-    assert_eq!(broken(Habit::Stock, [answered(200, None, 503)], &cut), [Rule::Available]);
+    assert_eq!(broken(Behaviour::Stock, [paced([0, 0, 1_001, 1_001])], &cut), [Rule::ShortGaps]);
+    assert_eq!(broken(Behaviour::Stock, [answered(200, None, 503)], &cut), [Rule::Available]);
 }
 
 #[test]
 fn an_acknowledged_erasure_needs_a_quorum_and_is_never_undone() {
-    let judged = |erased, again, faults: &[Fault]| {
-        broken_in(&history([Chat { erased, ..chat(Habit::Eraser, [half(), again]) }], faults))
+    let judged = |erased: Option<Millis>, again, faults: &[Fault]| {
+        let erasures = erased.map(|at| answered(at, None, 204)).into_iter().collect();
+        broken_in(&history(
+            [Chat { erasures, ..chat(Behaviour::Erasing, [half(), again]) }],
+            faults,
+        ))
     };
     let gone = || answered(9_000, Some(2), 410);
     assert_eq!(judged(Some(3_000), gone(), &[]), []);
@@ -253,7 +295,7 @@ fn an_acknowledged_erasure_needs_a_quorum_and_is_never_undone() {
 
 #[test]
 fn an_erased_stream_gets_410_and_no_sooner() {
-    let resumed = |attempt| broken(Habit::Resumer, [whole(0), attempt], &[]);
+    let resumed = |attempt| broken(Behaviour::Resuming, [whole(0), attempt], &[]);
     assert_eq!(resumed(answered(40_000, Some(1), 410)), []);
     assert_eq!(resumed(read(40_000, 2..=4, Ending::Done)), [Rule::Erased]);
     assert_eq!(resumed(answered(5_000, Some(1), 410)), [Rule::Durable]);
@@ -261,34 +303,34 @@ fn an_erased_stream_gets_410_and_no_sooner() {
 
 #[test]
 fn an_abandoned_stream_must_stop_running() {
-    let mut back = read(20_000, 2..=4, Ending::Broken("abandoned".into()));
-    assert_eq!(broken(Habit::Abandoner, [half(), back.clone()], &[]), []);
+    let mut back = read(20_000, 2..=4, Ending::Error("stream_cancelled".into()));
+    assert_eq!(broken(Behaviour::Abandoning, [half(), back.clone()], &[]), []);
     back.events[0].at -= 600;
     back.events[2].at += 600;
-    assert_eq!(broken(Habit::Abandoner, [half(), back], &[]), [Rule::Abandoned]);
+    assert_eq!(broken(Behaviour::Abandoning, [half(), back], &[]), [Rule::Abandoned]);
 }
 
 #[test]
 fn an_anchor_that_has_returned_must_get_streams() {
-    let mut chats = vec![chat(Habit::Stock, [whole(5_000)]); 30];
+    let mut chats = vec![chat(Behaviour::Stock, [whole(5_000)]); 30];
     let loss = [fault(Harm::OneAnchor, 0, 100)];
-    chats[1].attempts[0].answer.as_mut().unwrap().anchor = Some(1);
+    chats[1].attempts[0].head.as_mut().unwrap().anchor = Some(1);
     assert_eq!(broken_in(&history(chats.clone(), &loss)), [Rule::Shares]);
-    chats[2].attempts[0].answer.as_mut().unwrap().anchor = Some(2);
+    chats[2].attempts[0].head.as_mut().unwrap().anchor = Some(2);
     assert_eq!(broken_in(&history(chats, &loss)), []);
 }
 
 #[test]
 fn the_emptiest_anchor_must_get_half_an_even_share_of_new_streams() {
     let on = |anchor, mut attempt: Attempt| {
-        attempt.answer.as_mut().unwrap().anchor = Some(anchor);
+        attempt.head.as_mut().unwrap().anchor = Some(anchor);
         attempt
     };
     let owners = |counts: [usize; 3]| (0..3).flat_map(move |id| vec![id; counts[id as usize]]);
     let judged = |old, new, faults: &[Fault]| {
         let resume = |anchor| on(anchor, read(5_000, 3..=4, Ending::Done));
-        let old = owners(old).map(|anchor| chat(Habit::Hopper, [half(), resume(anchor)]));
-        let new = owners(new).map(|anchor| chat(Habit::Stock, [on(anchor, whole(5_000))]));
+        let old = owners(old).map(|anchor| chat(Behaviour::Reconnecting, [half(), resume(anchor)]));
+        let new = owners(new).map(|anchor| chat(Behaviour::Stock, [on(anchor, whole(5_000))]));
         broken_in(&history(new.chain(old).collect::<Vec<_>>(), faults))
     };
     let faults = [fault(Harm::OneAnchor, 0, 100), fault(Harm::Peers, 6_000, 7_000)];
@@ -302,15 +344,15 @@ fn the_emptiest_anchor_must_get_half_an_even_share_of_new_streams() {
 #[test]
 fn an_anchor_that_is_still_reading_its_own_streams_is_not_taken_for_empty() {
     let on = |anchor, mut attempt: Attempt| {
-        attempt.answer.as_mut().unwrap().anchor = Some(anchor);
+        attempt.head.as_mut().unwrap().anchor = Some(anchor);
         attempt
     };
     let judged = |resumed_on_1| {
         let old = |anchor, at| {
             let resume = Attempt { ended: 1_300, ..read(at, 3..=4, Ending::Done) };
-            chat(Habit::Hopper, [half(), on(anchor, resume)])
+            chat(Behaviour::Reconnecting, [half(), on(anchor, resume)])
         };
-        let mut chats = vec![chat(Habit::Stock, [on(0, whole(5_000))]); 30];
+        let mut chats = vec![chat(Behaviour::Stock, [on(0, whole(5_000))]); 30];
         chats.extend([vec![old(2, 1_200); 20], vec![old(1, 400); resumed_on_1]].concat());
         broken_in(&history(chats, &[fault(Harm::OneAnchor, 0, 100)]))
     };
@@ -322,16 +364,20 @@ fn an_anchor_that_is_still_reading_its_own_streams_is_not_taken_for_empty() {
 #[test]
 fn overload_must_admit_600_refuse_the_rest_and_starve_nobody() {
     let judged = |admitted, refused, modest: Attempt| {
-        let mut chats = vec![chat(Habit::Stock, [whole(0)]); admitted];
-        chats.extend(vec![chat(Habit::Stock, [answered(0, None, 429)]); refused]);
-        chats.extend(vec![Chat { caller: 1, ..chat(Habit::Stock, [modest]) }; 30]);
+        let mut chats = vec![chat(Behaviour::Stock, [whole(0)]); admitted];
+        chats.extend(vec![chat(Behaviour::Stock, [answered(0, None, 429)]); refused]);
+        chats.extend(vec![Chat { caller: 1, ..chat(Behaviour::Stock, [modest]) }; 30]);
         let probe = Attempt { events: Vec::new(), ending: Ending::HungUp, ..whole(9_000) };
         chats.extend(vec![
-            Chat { number: FIRST_PROBE, caller: 1, ..chat(Habit::Stock, [probe]) };
+            Chat {
+                number: FIRST_PROBE,
+                caller: 1,
+                ..chat(Behaviour::Stock, [probe])
+            };
             60
         ]);
-        let terms = Terms { load: Load::Overload, ..TERMS };
-        broken_in(&History { terms, ..history(chats, &[]) })
+        let setup = Setup { load: Load::Overload, ..SETUP };
+        broken_in(&History { setup, ..history(chats, &[]) })
     };
     assert_eq!(judged(570, 900, whole(0)), []);
     assert_eq!(judged(569, 900, whole(0)), [Rule::Admission]);
@@ -341,15 +387,15 @@ fn overload_must_admit_600_refuse_the_rest_and_starve_nobody() {
 
 #[test]
 fn nodes_must_stay_up_stay_small_and_forget() {
-    let seen = |sighting| broken_in(&History { sightings: vec![sighting], ..history([], &[]) });
+    let seen =
+        |observation| broken_in(&History { observations: vec![observation], ..history([], &[]) });
     let scan = |before, left: &[String]| {
-        seen(Sighting::Scanned { at: 0, before, left: left.into(), overdue: 900_000 })
+        seen(Observation::Scanned { at: 0, before, left: left.into(), overdue: 900_000 })
     };
     let node = || "anchor-0".to_owned();
-    assert_eq!(seen(Sighting::Died { at: 0, node: node() }), [Rule::Recovers]);
-    assert_eq!(seen(Sighting::Stuck { at: 0, awaited: node() }), [Rule::Recovers]);
-    assert_eq!(seen(Sighting::Resident { at: 0, node: node(), bytes: 1 << 30 }), [Rule::Memory]);
-    assert_eq!(seen(Sighting::Logged { at: 0, log: node().into() }), [Rule::QuietLogs]);
+    let exit = Violation { rule: Rule::Recovers, at: 0, seen: node() };
+    assert_eq!(seen(Observation::Violation(exit)), [Rule::Recovers]);
+    assert_eq!(seen(Observation::Resident { at: 0, node: node(), bytes: 1 << 30 }), [Rule::Memory]);
     assert_eq!(scan(9, &[]), []);
     assert_eq!(scan(9, &[node()]), [Rule::Erased]);
     assert_eq!(scan(0, &[]), [Rule::Erased]);

@@ -1,9 +1,11 @@
-//! What a run leaves behind: JSON lines, with times in milliseconds since 1970.
+//! The record of a run: what clients sent and got, and what was done to the cluster.
+//!
+//! On disk it is JSON lines, with times in milliseconds since 1970.
 
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Write};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Mutex;
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -11,12 +13,13 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use crate::check::Violation;
 use crate::oracle::Reply;
 
 /// A moment or a length of time.
 pub type Millis = u64;
 
-/// Chats from this number up are tiny, and are sent by the clock, beside the load.
+/// Chats from this number up are tiny, and are sent at fixed intervals beside the load.
 pub const FIRST_PROBE: u64 = 1_000_000_000;
 
 /// The wall clock, which other machines share.
@@ -29,18 +32,18 @@ pub fn now() -> Millis {
 #[serde(rename_all = "snake_case")]
 pub enum Record {
     /// Comes first.
-    Terms(Terms),
+    Setup(Setup),
     /// A later record with the same number adds its attempts to the earlier one's.
     Chat(Chat),
     /// Something done to the cluster.
     Fault(Fault),
     /// Something seen of the nodes themselves.
-    Sighting(Sighting),
+    Observation(Observation),
 }
 
-/// What a run is held to.
+/// The settings of a run that decide which limits apply.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Terms {
+pub struct Setup {
     /// Fixes the requests and the faults.
     pub seed: u64,
     /// How busy the cluster was.
@@ -53,10 +56,13 @@ pub struct Terms {
     pub retention: Millis,
 }
 
-/// How hard the clients press.
+/// How much traffic there is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
 pub enum Load {
+    /// The simulation's: 7 clients with short requests, which can fill its small anchors.
+    #[value(skip)]
+    Tiny,
     /// 12 clients, each asking again as its reply ends.
     Quiet,
     /// 400 such clients.
@@ -66,47 +72,48 @@ pub enum Load {
 }
 
 /// How a client behaves. All but `Stock` send an Idempotency-Key, and resume when cut off.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Habit {
+pub enum Behaviour {
     /// Asks once, and waits.
+    #[default]
     Stock,
     /// Reads to the end, then asks for the whole reply again.
-    Resumer,
+    Resuming,
     /// Hangs up every few tokens, by preference inside a character or a possible stop string.
-    Hopper,
+    Reconnecting,
     /// Sends its request to two gateways at once.
-    Racer,
+    Racing,
     /// Uses its key again with another body.
-    Impostor,
+    ReusingKey,
     /// Claims to have seen tokens that it has not.
-    Overreacher,
+    SkippingAhead,
     /// Stops reading for seconds, with a tiny socket buffer.
     Slow,
-    /// Walks away.
-    Abandoner,
-    /// Erases its stream in mid-reply, and then keeps asking for it.
-    Eraser,
+    /// Hangs up for good.
+    Abandoning,
+    /// Erases its stream, and then keeps asking for it.
+    Erasing,
 }
 
 /// One request, and every attempt to get its reply.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Chat {
     /// Unique in a run.
     pub number: u64,
     /// How its client behaves.
-    pub habit: Habit,
+    pub behaviour: Behaviour,
     /// Which API key it uses.
     pub caller: usize,
     /// Its Idempotency-Key.
     pub key: Option<String>,
     /// What it asks.
     pub body: Value,
-    /// In the order in which they were sent.
+    /// Its POST requests, in the order in which they were sent.
     pub attempts: Vec<Attempt>,
-    /// When its erasure was acknowledged.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub erased: Option<Millis>,
+    /// Its DELETE requests.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub erasures: Vec<Attempt>,
 }
 
 /// One HTTP request, and all that came back.
@@ -121,7 +128,9 @@ pub struct Attempt {
     /// When the client began to connect.
     pub sent: Millis,
     /// The status line and headers, if they came.
-    pub answer: Option<Answer>,
+    pub head: Option<Head>,
+    /// The completion id that its events carry.
+    pub stream: Option<String>,
     /// The events that carried tokens.
     pub events: Vec<Event>,
     /// The reply, if it was not streamed.
@@ -134,7 +143,7 @@ pub struct Attempt {
 
 /// The head of a response.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Answer {
+pub struct Head {
     /// When it came.
     pub at: Millis,
     /// Its HTTP status.
@@ -143,6 +152,8 @@ pub struct Answer {
     pub retry_after: Option<u64>,
     /// The anchor that the gateway says runs the stream.
     pub anchor: Option<u32>,
+    /// The seed that the gateway says the stream has.
+    pub seed: Option<i64>,
 }
 
 /// One server-sent event of a reply.
@@ -169,12 +180,16 @@ pub enum Ending {
     Done,
     /// With a status other than 200, and this body.
     Refused(String),
-    /// With an error event, or a connection that failed.
+    /// With an error event that has this code.
+    Error(String),
+    /// With a connection that failed.
     Broken(String),
+    /// With a clean end of the body but no `[DONE]`, which an SDK takes for success.
+    Truncated,
     /// With something that the wire format does not allow.
     Malformed(String),
-    /// The client ran out of patience.
-    Silent,
+    /// The client's timeout ran out.
+    TimedOut,
     /// The client chose to leave.
     #[default]
     HungUp,
@@ -187,12 +202,12 @@ pub struct Fault {
     pub what: String,
     /// Which promises apply meanwhile.
     pub harm: Harm,
-    /// No earlier than this did it begin.
+    /// It began no earlier than this.
     pub from: Millis,
     /// How long after `from` it was certainly in force.
     #[serde(default)]
     pub onset: Millis,
-    /// No earlier than this was it undone.
+    /// It was undone no earlier than this.
     pub until: Millis,
     /// When every node served again; ten seconds after `until` if nobody looked.
     #[serde(default)]
@@ -207,96 +222,97 @@ pub enum Harm {
     OneAnchor,
     /// So many anchors that nothing can safely be committed.
     Quorum,
-    /// The gateway at this place in the list of URLs.
+    /// The gateway at this place in the list of URLs, with its connections.
     Gateway(usize),
+    /// That gateway's service, though its connections stay open: it is paused, slow or draining.
+    GatewayStall(usize),
     /// The link between one gateway and one anchor.
     GatewayLink,
     /// Some or all of the peers.
     Peers,
+    /// Anything, as when faults overlap. No speed is promised meanwhile.
+    Unbounded,
 }
 
-/// What only someone on the nodes' machine can see.
+/// What only the driver of a run can see.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[expect(missing_docs, reason = "each variant's line describes its fields")]
-pub enum Sighting {
-    /// A node exited unasked.
-    Died { at: Millis, node: String },
-    /// Something that should have happened by itself did not, in a minute.
-    Stuck { at: Millis, awaited: String },
+pub enum Observation {
+    /// A node exited unasked, say, or a disk lacked a delivered token.
+    Violation(Violation),
     /// An anchor held this much memory.
     Resident { at: Millis, node: String, bytes: u64 },
     /// The disks showed pieces of text `before` erasure was due, and these were `left` when it
     /// had been due for `overdue`.
     Scanned { at: Millis, before: usize, left: Vec<String>, overdue: Millis },
-    /// A node's log held a piece of a patron's text.
-    Logged { at: Millis, log: PathBuf },
 }
 
 /// A whole run.
 #[derive(Clone, Debug)]
 pub struct History {
-    /// What it is held to.
-    pub terms: Terms,
+    /// Decides which limits apply.
+    pub setup: Setup,
     /// By number.
     pub chats: Vec<Chat>,
     /// By when they began.
     pub faults: Vec<Fault>,
     /// In the order in which they were made.
-    pub sightings: Vec<Sighting>,
+    pub observations: Vec<Observation>,
 }
 
 impl History {
     /// Joins the records of several files, such as the clients' and a list of faults.
     pub fn read(paths: &[impl AsRef<Path>]) -> Result<Self> {
-        let (mut terms, mut faults, mut sightings) = (None, Vec::new(), Vec::new());
+        let mut records = Vec::new();
+        for path in paths.iter().map(AsRef::as_ref) {
+            let file =
+                File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+            for (line, number) in BufReader::new(file).lines().zip(1..) {
+                let record = serde_json::from_str(&line?);
+                records.push(record.with_context(|| format!("{}:{number}", path.display()))?);
+            }
+        }
+        Self::of(records).context("no file begins with the setup of a run")
+    }
+
+    /// `None` if no record gives the setup.
+    pub fn of(records: Vec<Record>) -> Option<Self> {
+        let (mut setup, mut faults, mut observations) = (None, Vec::new(), Vec::new());
         let mut chats = BTreeMap::<u64, Chat>::new();
-        for path in paths {
-            for record in records(path.as_ref())? {
-                match record {
-                    Record::Terms(read) => terms = Some(read),
-                    Record::Fault(fault) => faults.push(fault),
-                    Record::Sighting(sighting) => sightings.push(sighting),
-                    Record::Chat(chat) => match chats.get_mut(&chat.number) {
-                        Some(earlier) => earlier.attempts.extend(chat.attempts),
-                        None => drop(chats.insert(chat.number, chat)),
-                    },
-                }
+        for record in records {
+            match record {
+                Record::Setup(read) => setup = Some(read),
+                Record::Fault(fault) => faults.push(fault),
+                Record::Observation(observation) => observations.push(observation),
+                Record::Chat(chat) => match chats.get_mut(&chat.number) {
+                    Some(earlier) => earlier.attempts.extend(chat.attempts),
+                    None => drop(chats.insert(chat.number, chat)),
+                },
             }
         }
         faults.sort_by_key(|fault: &Fault| fault.from);
-        let terms = terms.context("no file begins with the terms of a run")?;
-        Ok(Self { terms, chats: chats.into_values().collect(), faults, sightings })
+        Some(Self { setup: setup?, chats: chats.into_values().collect(), faults, observations })
     }
 }
 
-fn records(path: &Path) -> Result<Vec<Record>> {
-    let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let records = BufReader::new(file).lines().zip(1..).map(|(line, number)| {
-        serde_json::from_str(&line?).with_context(|| format!("{}:{number}", path.display()))
-    });
-    records.collect()
+/// Takes records as they happen, so that a run which is cut short still leaves its history.
+pub trait Recorder: Send + Sync {
+    /// Adds a record.
+    fn record(&self, record: Record);
 }
 
-/// Writes records as they happen, so that a run which is cut short still leaves its history.
-pub struct Recorder(Mutex<File>);
-
-impl Recorder {
-    /// Begins a history.
-    pub fn create(path: &Path, terms: Terms) -> Result<Self> {
-        let file =
-            File::create(path).with_context(|| format!("cannot write {}", path.display()))?;
-        let recorder = Self(Mutex::new(file));
-        recorder.write(&Record::Terms(terms))?;
-        Ok(recorder)
+impl Recorder for Mutex<File> {
+    fn record(&self, record: Record) {
+        let mut file = self.lock().expect("a failed write ends the run");
+        file.write_all(record.to_line().as_bytes()).expect("the history's disk has room");
     }
+}
 
-    /// Adds a line.
-    pub fn write(&self, record: &Record) -> Result<()> {
-        let mut line = serde_json::to_vec(record)?;
-        line.push(b'\n');
-        let mut file = self.0.lock().expect("nothing panics while holding this");
-        file.write_all(&line).context("cannot write the history")
+impl Record {
+    /// As it is written in a file.
+    pub fn to_line(&self) -> String {
+        serde_json::to_string(self).expect("a record is plain data") + "\n"
     }
 }
 
@@ -316,27 +332,36 @@ impl Chat {
         self.own_attempts().flat_map(|attempt| &attempt.events)
     }
 
+    /// When it was first sent.
+    pub fn sent(&self) -> Millis {
+        self.attempts.first().map_or(0, |attempt| attempt.sent)
+    }
+
     /// When a client first had the whole reply.
     pub fn finished(&self) -> Option<Millis> {
         let done = self.own_attempts().filter(|attempt| attempt.ending == Ending::Done);
         done.map(|attempt| attempt.ended).min()
     }
 
-    /// When it was first sent.
-    pub fn sent(&self) -> Millis {
-        self.attempts.first().map_or(0, |attempt| attempt.sent)
+    /// When its erasure was acknowledged.
+    pub fn erased(&self) -> Option<Millis> {
+        self.erasures.iter().find(|erasure| erasure.status() == Some(204)).map(|it| it.ended)
     }
 
-    /// Whether `draftmesh generate` knows its reply.
-    pub fn is_seeded(&self) -> bool {
-        self.body["seed"].is_number()
+    /// If it was accepted, what to ask the oracle: its body, with the gateway's seed if it had none.
+    pub fn seeded_body(&self) -> Option<Value> {
+        let (head, mut body) = (self.accepted().next()?.head?, self.body.clone());
+        if body["seed"].is_null() {
+            body["seed"] = head.seed?.into();
+        }
+        Some(body)
     }
 }
 
 impl Attempt {
     /// Its HTTP status, if it got one.
     pub fn status(&self) -> Option<u16> {
-        self.answer.map(|answer| answer.status)
+        self.head.map(|head| head.status)
     }
 
     /// How many tokens its client has at its end.

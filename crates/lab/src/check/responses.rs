@@ -1,0 +1,215 @@
+//! Whether each attempt got the response that was due, given what its chat had been told before.
+
+use std::cmp::Reverse;
+
+use super::{Report, Rule, outages_of};
+use crate::history::{Attempt, Behaviour, Chat, Ending, Harm, History, Load, Millis};
+
+/// How late a cluster may be in ending an abandoned stream, or in erasing a finished one.
+const LATENESS: Millis = 4_000;
+
+/// Stored tokens come in a burst. Those that keep coming for this long are being generated.
+pub(super) const GENERATING: Millis = 1_000;
+
+pub(super) fn check(history: &History, chat: &Chat, report: &mut Report) {
+    for (index, attempt) in chat.attempts.iter().enumerate() {
+        let case = Case { history, chat, before: &chat.attempts[..index], attempt };
+        let broken = match attempt.other_body {
+            Some(_) => case.other_body(report),
+            None if chat.erased().is_some_and(|at| at <= attempt.sent) => {
+                case.after_erasure(report)
+            }
+            None => case.own_body(report),
+        };
+        if let Some((rule, why)) = broken.or_else(|| case.unclear_refusal()) {
+            let Attempt { gateway, after, ending, .. } = attempt;
+            let seen = format!(
+                "chat {} ({:?}) on gateway {gateway}, after {after:?}: {why}; \
+                 status {:?}, {} events, {ending:?}",
+                chat.number,
+                chat.behaviour,
+                attempt.status(),
+                attempt.events.len(),
+            );
+            report.broken(rule, attempt.ended, seen);
+        }
+    }
+    let accepted = chat.accepted().next().is_some();
+    let persistent =
+        !matches!(chat.behaviour, Behaviour::Stock | Behaviour::Abandoning | Behaviour::Erasing);
+    // A 410 is judged above, and is right if the faults outlasted the retention time.
+    let expired = chat.attempts.last().is_some_and(|last| {
+        last.status() == Some(410) && history.harmed(&[Harm::Unbounded], chat.sent()..=last.ended)
+    });
+    if accepted && persistent && chat.finished().is_none() && !expired {
+        let seen = format!("chat {} ({:?}) was resumed in vain", chat.number, chat.behaviour);
+        report.broken(Rule::Finishes, chat.sent(), seen);
+    }
+    if chat.behaviour == Behaviour::Erasing && chat.erased().is_none() {
+        let seen = format!("chat {}: its erasure was never acknowledged", chat.number);
+        report.broken(Rule::Erased, chat.sent(), seen);
+    }
+    for erasure in chat.erasures.iter().filter(|it| !matches!(it.status(), None | Some(204 | 503)))
+    {
+        let seen = format!("chat {}: its erasure got {:?}", chat.number, erasure.status());
+        report.broken(Rule::Erased, erasure.ended, seen);
+    }
+    report.count("streams accepted", accepted.into());
+    report.count("streams finished", chat.finished().is_some().into());
+}
+
+const LOST: &str = "the ledger lacks what a client was given";
+
+type Broken = Option<(Rule, &'static str)>;
+
+struct Case<'a> {
+    history: &'a History,
+    chat: &'a Chat,
+    before: &'a [Attempt],
+    attempt: &'a Attempt,
+}
+
+impl Case<'_> {
+    fn other_body(&self, report: &mut Report) -> Broken {
+        report.count("other bodies refused", (self.attempt.status() == Some(422)).into());
+        let fine = matches!(self.attempt.status(), None | Some(422 | 503));
+        (!fine && self.is_kept()).then_some((Rule::KeyBindsBody, "another body was not refused"))
+    }
+
+    fn after_erasure(&self, report: &mut Report) -> Broken {
+        report
+            .count("requests refused after a DELETE", (self.attempt.status() == Some(410)).into());
+        match self.attempt.status() {
+            Some(410) => None,
+            Some(503) | None => self.unserved(),
+            Some(_) => Some((Rule::Erased, "its client had erased it")),
+        }
+    }
+
+    fn own_body(&self, report: &mut Report) -> Broken {
+        let after = self.attempt.after.unwrap_or(0);
+        let delivered = self.earlier().flat_map(|earlier| &earlier.events).any(|e| e.id >= after);
+        match self.attempt.status() {
+            Some(200) => self.accepted(report),
+            Some(400) if after > 0 && !delivered => {
+                report.count("resumes refused for being beyond the ledger", 1);
+                None
+            }
+            Some(410) if self.is_being_erased() => None,
+            Some(400 | 410 | 429) if self.is_kept() => Some((Rule::Durable, LOST)),
+            Some(400 | 429) if self.earlier().next().is_some() => Some((Rule::Durable, LOST)),
+            Some(410) if self.earlier().next().is_some() || self.outlasted_retention() => {
+                report.count("resumes refused after erasure", 1);
+                None
+            }
+            Some(429) => self.turned_away(report),
+            Some(503) | None => self.unserved(),
+            Some(_) => Some((Rule::ClearRefusal, "a good request was refused")),
+        }
+    }
+
+    fn accepted(&self, report: &mut Report) -> Broken {
+        let Self { history, chat, attempt, .. } = self;
+        if attempt.after > Some(chat.body["max_tokens"].as_u64().unwrap_or(u64::MAX)) {
+            return Some((Rule::NoOverreach, "a resume beyond the reply was accepted"));
+        }
+        let overdue = |finished| attempt.sent > finished + history.setup.retention + LATENESS;
+        if attempt.after.is_some() && chat.finished().is_some_and(overdue) {
+            return Some((Rule::Erased, "it should have been erased"));
+        }
+        if self.absence() > history.setup.grace + LATENESS {
+            report.count("returns after the grace period", 1);
+            let times = attempt.events.first().zip(attempt.events.last());
+            let running = times.is_some_and(|(first, last)| last.at - first.at > GENERATING);
+            return running.then_some((Rule::Abandoned, "it still ran with no reader"));
+        }
+        let failed = match &attempt.ending {
+            // A slow reader may be dropped, and a timeout is judged by whether a resume finishes.
+            _ if chat.behaviour == Behaviour::Slow => false,
+            Ending::Error(code) => {
+                code != "stream_erased" || !(self.is_being_erased() || self.outlasted_retention())
+            }
+            Ending::Broken(_) => !self.lost_its_gateway(),
+            Ending::TimedOut => chat.behaviour == Behaviour::Stock && !self.lost_its_gateway(),
+            _ => false,
+        };
+        let broke = matches!(attempt.ending, Ending::Broken(_) | Ending::Error(_));
+        report.count("replies seen to break", broke.into());
+        failed.then_some((Rule::Finishes, "the stream broke though its gateway was well"))
+    }
+
+    fn turned_away(&self, report: &mut Report) -> Broken {
+        let Self { history, attempt, .. } = self;
+        report.count("requests turned away with 429", 1);
+        // Streams whose clients were cut off keep their room for a grace period.
+        let lately = attempt.sent.saturating_sub(history.setup.grace)..=attempt.ended;
+        let orphans = history.faults.iter().any(|fault| {
+            matches!(fault.harm, Harm::Quorum | Harm::Gateway(_) | Harm::GatewayStall(_))
+                && fault.touches(&lately)
+        });
+        (matches!(history.setup.load, Load::Quiet | Load::Peak) && !orphans)
+            .then_some((Rule::Available, "turned away though there was room"))
+    }
+
+    /// A client that resumes leaves after a few seconds, which is within the limit on gaps.
+    fn unserved(&self) -> Broken {
+        let impatient =
+            self.attempt.ending == Ending::TimedOut && self.chat.behaviour != Behaviour::Stock;
+        let Attempt { gateway, sent, ended, .. } = *self.attempt;
+        (!impatient && !self.history.harmed(&outages_of(gateway), sent..=ended))
+            .then_some((Rule::Available, "not served though there was a quorum"))
+    }
+
+    fn unclear_refusal(&self) -> Broken {
+        let head = self.attempt.head?;
+        (matches!(head.status, 429 | 503) && head.retry_after.is_none())
+            .then_some((Rule::ClearRefusal, "no Retry-After"))
+    }
+
+    /// The accepted attempts that were over before this one began.
+    fn earlier(&self) -> impl Iterator<Item = &Attempt> {
+        self.before.iter().filter(|one| one.status() == Some(200) && one.ended <= self.attempt.sent)
+    }
+
+    /// How long the client had stayed away.
+    fn absence(&self) -> Millis {
+        self.before
+            .iter()
+            .map(|one| one.ended)
+            .max()
+            .map_or(0, |left| self.attempt.sent.saturating_sub(left))
+    }
+
+    /// Whether the stream was accepted, and cannot have been erased yet.
+    ///
+    /// It ended no earlier than it was asked for, nor much before a reader that keeps up was given
+    /// its newest token. With unbounded faults no reader need have kept up.
+    fn is_kept(&self) -> bool {
+        let newest =
+            self.earlier().flat_map(|one| &one.events).min_by_key(|e| (Reverse(e.id), e.at));
+        let retention = self.history.setup.retention;
+        let newest = newest.filter(|_| !self.outlasted_retention());
+        let kept_until = newest.map_or(0, |event| event.at + retention / 2);
+        self.earlier().next().is_some()
+            && self.attempt.ended < kept_until.max(self.chat.sent() + retention)
+            && self.absence() < self.history.setup.grace
+    }
+
+    /// Whether unbounded faults may have held the client up for the whole retention time.
+    fn outlasted_retention(&self) -> bool {
+        let Self { history, chat, attempt, .. } = self;
+        attempt.ended >= chat.sent() + history.setup.retention
+            && history.harmed(&[Harm::Unbounded], chat.sent()..=attempt.ended)
+    }
+
+    fn is_being_erased(&self) -> bool {
+        self.chat.erasures.first().is_some_and(|erasure| erasure.sent <= self.attempt.ended)
+    }
+
+    /// Whether its gateway went down while its connection was open.
+    fn lost_its_gateway(&self) -> bool {
+        let Attempt { gateway, sent, ended, .. } = *self.attempt;
+        let mut losses = self.history.faults.iter().filter(|it| it.harm == Harm::Gateway(gateway));
+        losses.any(|loss| sent <= loss.from + loss.onset && loss.from <= ended)
+    }
+}

@@ -1,0 +1,188 @@
+//! The benchmark's view of a request: one attempt, with the precise time of each token.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use super::{Client, Options};
+use crate::history::{Attempt, Chat, Ending};
+use crate::workload::Ask;
+
+/// A stream that yields no token for this long is given up as broken, keep-alives or not.
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A request and all that came back. Times count from the client's `epoch`.
+#[derive(Clone, Debug)]
+pub struct Exchange {
+    /// What was sent.
+    pub ask: Ask,
+    /// When it was sent.
+    pub sent: Duration,
+    /// The anchor that first ran it, as the gateway tells.
+    pub anchor: Option<u32>,
+    /// The tokens of the reply.
+    pub tokens: Vec<u32>,
+    /// When each of them arrived.
+    pub arrivals: Vec<Duration>,
+    /// The text of the reply.
+    pub text: String,
+    /// How it ended.
+    pub outcome: Outcome,
+}
+
+/// How an exchange ended.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// The whole reply came, with this finish reason.
+    Finished(String),
+    /// The request got this HTTP status instead of a reply.
+    Refused(u16),
+    /// The connection or the stream failed.
+    Broken(String),
+    /// The client hung up, because the run was over.
+    Cut,
+}
+
+impl Exchange {
+    /// An exchange in which nothing has come back.
+    pub fn new(ask: Ask, sent: Duration) -> Self {
+        let (tokens, arrivals, text) = Default::default();
+        Self { ask, sent, anchor: None, tokens, arrivals, text, outcome: Outcome::Cut }
+    }
+
+    /// Whether the whole reply came.
+    pub fn is_finished(&self) -> bool {
+        matches!(self.outcome, Outcome::Finished(_))
+    }
+
+    /// The wait for the first token.
+    pub fn first_token(&self) -> Option<Duration> {
+        Some(*self.arrivals.first()? - self.sent)
+    }
+
+    /// (last token - first token) / (tokens - 1).
+    pub fn per_token(&self) -> Option<Duration> {
+        let span = *self.arrivals.last()? - *self.arrivals.first()?;
+        span.checked_div(self.arrivals.len() as u32 - 1)
+    }
+
+    /// (last token - request sent) / tokens, which holding tokens back cannot improve.
+    pub fn per_token_overall(&self) -> Option<Duration> {
+        (*self.arrivals.last()? - self.sent).checked_div(self.arrivals.len() as u32)
+    }
+
+    /// The longest wait between two tokens.
+    pub fn longest_gap(&self) -> Duration {
+        self.arrivals.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or_default()
+    }
+}
+
+impl Client {
+    /// The same client, for a cluster that serves this model instead of the stand-in.
+    pub fn asking_for(self, model: &str) -> Self {
+        Self { model: Some(model.into()), ..self }
+    }
+
+    /// The moment from which the times of exchanges count.
+    pub fn epoch(&self) -> Instant {
+        self.epoch
+    }
+
+    /// Sends `ask`, and reads the reply until it ends or `hang_up` is cancelled. Like a stock
+    /// client, it never retries or resumes.
+    pub async fn send(&self, ask: Ask, hang_up: &CancellationToken) -> Exchange {
+        let mut chat = Chat { caller: ask.caller, body: ask.body(), ..Chat::default() };
+        if let Some(model) = &self.model {
+            chat.body["model"] = model.as_str().into();
+        }
+        let gateway = ask.number as usize % self.gateways();
+        let options = Options { gateway, timeout: TIMEOUT, ..Options::default() };
+        let mut exchange = Exchange::new(ask, self.epoch.elapsed());
+        let attempt = self.attempt(&chat, &options, |seen| {
+            let event = seen.events.last().expect("one has just come");
+            exchange.arrivals.push(self.epoch.elapsed());
+            exchange.anchor = seen.head.and_then(|head| head.anchor);
+            exchange.tokens.push(event.token);
+            exchange.text += &event.text;
+        });
+        exchange.outcome = hang_up.run_until_cancelled(attempt).await.map_or(Outcome::Cut, outcome);
+        exchange
+    }
+}
+
+fn outcome(mut attempt: Attempt) -> Outcome {
+    match (attempt.status(), attempt.ending, attempt.events.pop().and_then(|last| last.finish)) {
+        (_, Ending::Done, Some(reason)) => Outcome::Finished(reason),
+        (Some(status), Ending::Refused(_), _) => Outcome::Refused(status),
+        (_, ending, _) => Outcome::Broken(format!("{ending:?}")),
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use futures::stream;
+    use stand_in::Weights;
+
+    use super::*;
+    use crate::workload::Workload;
+
+    const STREAM: &str = r#"id: 1
+data: {"id":"a","choices":[{"delta":{"content":"Caf"},"token_ids":[7]}]}
+
+: ping
+id: 2
+data: {"id":"a","choices":[{"delta":{"content":"é"},"token_ids":[9],"finish_reason":"length"}]}
+
+data: [DONE]
+
+"#;
+
+    /// A finished exchange whose tokens arrived at these times.
+    pub(crate) fn timed(sent_ms: u64, arrivals_ms: impl IntoIterator<Item = u64>) -> Exchange {
+        let ask = Workload::new(Weights::built_in(), 0).ask(0);
+        let mut exchange = Exchange::new(ask, Duration::from_millis(sent_ms));
+        exchange.arrivals = arrivals_ms.into_iter().map(Duration::from_millis).collect();
+        exchange.tokens = vec![0; exchange.arrivals.len()];
+        exchange.outcome = Outcome::Finished("length".into());
+        exchange
+    }
+
+    async fn read(body: &str, piece: usize) -> Attempt {
+        let (client, mut seen) = (Client::new(&[], &[]), Attempt::default());
+        let options = Options { timeout: TIMEOUT, ..Options::default() };
+        let pieces = stream::iter(body.as_bytes().chunks(piece).map(Ok));
+        seen.ending = client.read_events(pieces, &options, &mut seen, |_| ()).await.unwrap();
+        seen
+    }
+
+    #[tokio::test]
+    async fn a_stream_reads_the_same_however_it_is_cut() {
+        for piece in 1..=STREAM.len() {
+            let seen = read(STREAM, piece).await;
+            assert!(seen.events.iter().map(|it| (it.token, &*it.text)).eq([(7, "Caf"), (9, "é")]));
+            assert_eq!(outcome(seen), Outcome::Finished("length".into()));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_stream_that_closes_early_or_breaks_the_format_is_not_finished() {
+        let ending = async |from, to| read(&STREAM.replacen(from, to, 1), 64).await.ending;
+        assert_eq!(ending("data: [DONE]", "").await, Ending::Truncated);
+        assert_eq!(ending("[DONE]", r#"{"error":{}}"#).await, Ending::Truncated);
+        for (from, to) in
+            [(": ping", "data: [DONE]\n"), ("id: 1", ""), ("[9]", "[9,9]"), ("a\"", "b\"")]
+        {
+            assert!(matches!(ending(from, to).await, Ending::Malformed(_)), "{to}");
+        }
+    }
+
+    #[test]
+    fn time_per_token_leaves_out_the_wait_for_the_first() {
+        let exchange = timed(100, [500, 510, 580, 620]);
+        assert_eq!(exchange.first_token(), Some(Duration::from_millis(400)));
+        assert_eq!(exchange.per_token(), Some(Duration::from_millis(40)));
+        assert_eq!(exchange.per_token_overall(), Some(Duration::from_millis(130)));
+        assert_eq!(exchange.longest_gap(), Duration::from_millis(70));
+    }
+}

@@ -1,0 +1,278 @@
+//! The one list of faults. A [`Kind`] is drawn into a [`Plan`] of primitive [`Step`]s, which the
+//! simulation and `chaos` each carry out in their own way.
+
+mod kind;
+mod step;
+
+use std::ops::Range;
+
+use rand::RngExt;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+
+pub use self::kind::Kind;
+use self::step::Host::{Anchor, Gateway, Peers};
+pub(crate) use self::step::{DiskLoss, Host, Step};
+use crate::history::{Fault, Harm, Millis};
+
+/// Every cluster under a fault test has this many.
+pub(crate) const GATEWAYS: usize = 2;
+
+/// One fault, with its victims and its lengths chosen.
+pub(crate) struct Plan {
+    /// In words, for the report.
+    pub(crate) what: String,
+    pub(crate) steps: Vec<Step>,
+    /// How long to leave it in force after the last step.
+    pub(crate) hold: Millis,
+}
+
+impl Plan {
+    /// The first of `anchors` is the victim. A `brief` plan waits a fifth as long.
+    pub(crate) fn draw(kind: Kind, anchors: &[u32], brief: bool, rng: &mut StdRng) -> Self {
+        let mut planner = Planner { anchors, brief, rng, steps: Vec::new(), detail: None };
+        let hold = planner.plan(kind);
+        let hold = planner.draw_time(hold);
+        let detail = planner.detail.unwrap_or_else(|| Anchor(anchors[0]).to_string());
+        Self { what: format!("{kind:?}: {detail}"), steps: planner.steps, hold }
+    }
+
+    /// The record of a harm that this plan begins to do `now`.
+    pub(crate) fn begins(&self, harm: Harm, now: Millis) -> Fault {
+        Fault { what: self.what.clone(), harm, from: now, onset: 0, until: now, recovered: None }
+    }
+}
+
+/// The anchors in a random order, with the leader first half of the time.
+pub(crate) fn line_up(mut anchors: Vec<u32>, leader: Option<u32>, rng: &mut StdRng) -> Vec<u32> {
+    anchors.shuffle(rng);
+    let place = if rng.random() { 0 } else { rng.random_range(1..anchors.len()) };
+    if let Some(leader) = anchors.iter().position(|&id| Some(id) == leader) {
+        anchors.swap(leader, place);
+    }
+    anchors
+}
+
+struct Planner<'a> {
+    anchors: &'a [u32],
+    brief: bool,
+    rng: &'a mut StdRng,
+    steps: Vec<Step>,
+    detail: Option<String>,
+}
+
+impl Planner<'_> {
+    /// Returns how long the fault may be held.
+    fn plan(&mut self, kind: Kind) -> Range<Millis> {
+        match kind {
+            _ if kind.is_of_one_anchor() => self.one_anchor(kind),
+            Kind::DestroyOwner => return self.destroy_owner(),
+            Kind::LoseQuorum => return self.lose_quorum(),
+            Kind::StaleMajority => return self.stale_majority(),
+            Kind::Blackout => {
+                self.begin(Harm::Quorum, "every anchor".into());
+                self.blackout();
+                return 100..3_000;
+            }
+            Kind::KillGateway
+            | Kind::PauseGateway
+            | Kind::TerminateGateway
+            | Kind::DelayGateway
+            | Kind::CutGateway => self.gateway(kind),
+            _ => self.other(kind),
+        }
+        // Either it ends in the middle of the failover, or it outlasts the limit on gaps.
+        if self.rng.random_bool(0.3) { 100..1_500 } else { 5_500..7_000 }
+    }
+
+    fn one_anchor(&mut self, kind: Kind) {
+        let (id, anchors) = (self.anchors[0], self.hosts(self.anchors));
+        let (victim, everyone) = (Anchor(id), self.everyone());
+        self.steps.push(Step::Begin(Harm::OneAnchor));
+        match kind {
+            Kind::Kill => self.steps.push(Step::Kill(victim)),
+            Kind::Pause => self.steps.push(Step::Pause(victim)),
+            Kind::Terminate => {
+                self.steps.extend([Step::Terminate(victim), Step::AwaitExit(victim)])
+            }
+            Kind::PowerLoss => self.steps.push(Step::PowerLoss(id)),
+            Kind::Isolate => self.cut_both_ways(victim, &everyone),
+            Kind::CutFromAnchors => self.cut_both_ways(victim, &anchors),
+            Kind::DropInbound => self.cut(&everyone, &[victim]),
+            Kind::DropOutbound => self.cut(&[victim], &everyone),
+            Kind::CutLink => {
+                self.cut_both_ways(victim, &anchors[1..2]);
+                self.detail = Some(format!("{victim} from {}", anchors[1]));
+            }
+            Kind::HoldTraffic => self.steps.push(Step::HoldTraffic(victim)),
+            Kind::SlowDisk => self.steps.push(Step::SlowDisk(id, self.rng.random_range(10..600))),
+            Kind::FullDisk => self.steps.push(Step::FullDisk(id, self.rng.random_range(0..100))),
+            Kind::EmptyDisk | Kind::OldDisk | Kind::CorruptDisk => {
+                let loss = match kind {
+                    Kind::EmptyDisk => DiskLoss::Empty,
+                    Kind::OldDisk => self.old_disk(),
+                    _ => DiskLoss::Corrupt(self.rng.random()),
+                };
+                self.steps.extend([Step::PowerLoss(id), Step::LoseDisk(id, loss)]);
+                self.steps.extend(self.brief.then_some(Step::Start(victim)));
+            }
+            _ => unreachable!("{kind:?} is not a fault of one anchor"),
+        }
+    }
+
+    fn destroy_owner(&mut self) -> Range<Millis> {
+        let (id, gateways) = (self.anchors[0], (0..GATEWAYS).map(Gateway));
+        self.steps.push(Step::Begin(Harm::OneAnchor));
+        self.cut_both_ways(Anchor(id), &self.hosts(self.anchors));
+        self.wait(100..250);
+        self.steps.extend((0..GATEWAYS).map(Harm::Gateway).map(Step::Begin));
+        self.steps.extend(gateways.clone().map(Step::Kill));
+        self.steps.extend([Step::PowerLoss(id), Step::Reset, Step::LoseDisk(id, DiskLoss::Empty)]);
+        self.steps.extend(gateways.map(Step::Start));
+        0..1
+    }
+
+    fn lose_quorum(&mut self) -> Range<Millis> {
+        let anchors = self.hosts(self.anchors);
+        let (first, rest) = (anchors[0], anchors[1..].iter().copied());
+        match self.rng.random_range(0..3) {
+            0 => {
+                self.begin(Harm::Quorum, format!("all but {first} killed"));
+                self.steps.extend(rest.map(Step::Kill));
+            }
+            1 => {
+                self.begin(Harm::Quorum, format!("all but {first} paused"));
+                self.steps.extend(rest.map(Step::Pause));
+            }
+            _ => {
+                self.begin(Harm::Quorum, "every anchor alone".into());
+                self.cut(&anchors, &anchors);
+            }
+        }
+        5_000..8_000
+    }
+
+    fn stale_majority(&mut self) -> Range<Millis> {
+        let (id, anchors) = (self.anchors[0], self.hosts(self.anchors));
+        let [victim, current, behind, ..] = anchors[..] else { unreachable!("there are three") };
+        self.begin(Harm::Quorum, format!("{victim} loses its disk, {behind} is behind"));
+        let loss = if self.rng.random() { self.old_disk() } else { DiskLoss::Empty };
+        let lose_disk = [Step::PowerLoss(id), Step::LoseDisk(id, loss)];
+        self.cut_both_ways(behind, &anchors);
+        self.wait(if self.brief { 500..4_000 } else { 2_000..3_000 });
+        // These orders may leave a quorum by chance, so the checker could not rely on an outage.
+        if self.brief && self.rng.random_ratio(3, 4) {
+            self.steps.extend(lose_disk.into_iter().chain([Step::Start(victim), Step::Heal]));
+            if self.rng.random() {
+                self.blackout();
+                self.wait(200..1_000);
+            }
+            self.cut_both_ways(current, &anchors);
+        } else {
+            self.steps.extend([Step::Pause(current), lose_disk[0], lose_disk[1], Step::Reset]);
+            self.wait(50..100);
+            self.steps.extend([Step::Heal, Step::Start(victim)]);
+        }
+        5_000..8_000
+    }
+
+    fn gateway(&mut self, kind: Kind) {
+        let number = self.rng.random_range(0..GATEWAYS);
+        let (gateway, anchor) = (Gateway(number), Anchor(self.anchors[0]));
+        if kind == Kind::CutGateway {
+            let ways = [(gateway, anchor), (anchor, gateway)];
+            let ways = [&ways[..1], &ways[1..], &ways][self.rng.random_range(0..3)];
+            self.begin(Harm::GatewayLink, format!("{ways:?}"));
+            return self.steps.extend(ways.iter().map(|&(from, to)| Step::Cut(from, to)));
+        }
+        self.begin(Harm::GatewayStall(number), gateway.to_string());
+        let kill = [Step::Begin(Harm::Gateway(number)), Step::Kill(gateway)];
+        match kind {
+            Kind::KillGateway => self.steps.extend(kill),
+            Kind::PauseGateway => self.steps.push(Step::Pause(gateway)),
+            Kind::DelayGateway => self.delay(gateway),
+            _ => {
+                self.steps.push(Step::Terminate(gateway));
+                if !self.brief {
+                    self.wait(2_000..4_000);
+                    self.steps.extend(kill);
+                }
+            }
+        }
+    }
+
+    fn other(&mut self, kind: Kind) {
+        let [victim, second] = [0, 1].map(|place| Anchor(self.anchors[place]));
+        match kind {
+            Kind::LosePeers | Kind::PausePeers => self.begin(Harm::Peers, Peers.to_string()),
+            _ => self.steps.push(Step::Begin(Harm::Unbounded)),
+        }
+        match kind {
+            Kind::LosePeers => self.steps.push(Step::Kill(Peers)),
+            Kind::PausePeers => self.steps.push(Step::Pause(Peers)),
+            Kind::CutLinkOneWay => self.cut(&[victim], &[second]),
+            Kind::Delay => self.delay(victim),
+            Kind::SlowDisks => {
+                let delay = self.rng.random_range(5..300);
+                self.steps.extend(self.anchors.iter().map(|&id| Step::SlowDisk(id, delay)));
+            }
+            Kind::Surge => self.steps.push(Step::Surge(self.rng.random_range(10..30))),
+            _ => unreachable!("{kind:?} is planned elsewhere"),
+        }
+    }
+
+    fn blackout(&mut self) {
+        self.steps.extend(self.anchors.iter().copied().map(Step::PowerLoss));
+        if self.brief {
+            self.steps.extend(self.anchors.iter().map(|&id| Step::Start(Anchor(id))));
+        }
+    }
+
+    /// A brief plan has no time to let a copy grow old, and takes the last one that was made.
+    fn old_disk(&mut self) -> DiskLoss {
+        if !self.brief {
+            self.steps.push(Step::CopyDisk(self.anchors[0]));
+            self.wait(2_000..4_000);
+        }
+        DiskLoss::Old
+    }
+
+    fn delay(&mut self, host: Host) {
+        self.steps.push(Step::Delay(host, self.rng.random_range(10..600)));
+    }
+
+    fn cut(&mut self, senders: &[Host], receivers: &[Host]) {
+        for &from in senders {
+            let others = receivers.iter().filter(|&&to| to != from);
+            self.steps.extend(others.map(|&to| Step::Cut(from, to)));
+        }
+    }
+
+    fn cut_both_ways(&mut self, host: Host, others: &[Host]) {
+        self.cut(&[host], others);
+        self.cut(others, &[host]);
+    }
+
+    fn begin(&mut self, harm: Harm, detail: String) {
+        self.steps.push(Step::Begin(harm));
+        self.detail = Some(detail);
+    }
+
+    fn wait(&mut self, time: Range<Millis>) {
+        let time = self.draw_time(time);
+        self.steps.push(Step::Wait(time));
+    }
+
+    fn draw_time(&mut self, time: Range<Millis>) -> Millis {
+        self.rng.random_range(time) / if self.brief { 5 } else { 1 }
+    }
+
+    fn hosts(&self, anchors: &[u32]) -> Vec<Host> {
+        anchors.iter().copied().map(Anchor).collect()
+    }
+
+    fn everyone(&self) -> Vec<Host> {
+        let gateways = (0..GATEWAYS).map(Gateway);
+        self.hosts(self.anchors).into_iter().chain(gateways).chain([Peers]).collect()
+    }
+}

@@ -1,0 +1,107 @@
+//! The kinds of fault.
+
+use clap::ValueEnum;
+
+/// A kind of fault. The anchor that suffers it is the ledger's leader half of the time.
+///
+/// Those that are skipped on the command line need the simulation's disks, network or clients.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
+pub enum Kind {
+    /// Kill an anchor.
+    Kill,
+    /// Pause an anchor, and wake it.
+    Pause,
+    /// Ask an anchor to stop.
+    Terminate,
+    /// Cut an anchor's power, so that it loses what it has not synced, and closes no socket.
+    #[value(skip)]
+    PowerLoss,
+    /// Cut an anchor off from every node.
+    Isolate,
+    /// Cut an anchor off from the other anchors, but not from the gateways.
+    #[value(alias = "estrange")]
+    CutFromAnchors,
+    /// Drop all that is sent to an anchor.
+    #[value(alias = "deafen")]
+    DropInbound,
+    /// Drop all that an anchor sends.
+    #[value(alias = "mute")]
+    DropOutbound,
+    /// Cut the link between two anchors.
+    #[value(alias = "split")]
+    CutLink,
+    /// Hold all that an anchor sends and is sent, and deliver it late.
+    #[value(skip)]
+    HoldTraffic,
+    /// Slow an anchor's disk.
+    #[value(skip)]
+    SlowDisk,
+    /// Fill an anchor's disk, perhaps in the middle of a commit.
+    #[value(skip)]
+    FullDisk,
+    /// Restart an anchor on an empty disk.
+    EmptyDisk,
+    /// Restart an anchor on an earlier copy of its disk.
+    OldDisk,
+    /// Restart an anchor on a damaged disk.
+    CorruptDisk,
+    /// Cut an anchor off from its standbys for a moment, then destroy it and kill the gateways:
+    /// a token that it delivered too early is now nowhere, and a resume will say so.
+    #[value(alias = "ambush")]
+    DestroyOwner,
+    /// Leave only an anchor that has fallen behind and one whose disk is empty or old:
+    /// together they are a majority that has forgotten committed tokens.
+    #[value(alias = "amnesia")]
+    StaleMajority,
+    /// Kill or pause all anchors but one, or cut every anchor off from the others.
+    LoseQuorum,
+    /// Kill every anchor at once.
+    Blackout,
+    /// Kill a gateway.
+    KillGateway,
+    /// Pause a gateway, and wake it.
+    PauseGateway,
+    /// Ask a gateway to stop.
+    TerminateGateway,
+    /// Delay a gateway's messages.
+    #[value(skip)]
+    DelayGateway,
+    /// Cut a gateway off from one anchor, one way or both.
+    CutGateway,
+    /// Kill half of the peers, or in the simulation replace them all.
+    LosePeers,
+    /// Pause all of the peers.
+    PausePeers,
+    /// Drop what one anchor sends to one other.
+    #[value(skip)]
+    CutLinkOneWay,
+    /// Delay an anchor's messages.
+    #[value(skip)]
+    Delay,
+    /// Slow every anchor's disk.
+    #[value(skip)]
+    SlowDisks,
+    /// Send more requests at once than the anchors can hold.
+    #[value(skip)]
+    Surge,
+}
+
+impl Kind {
+    /// Every kind that the simulation can inflict.
+    pub fn simulated() -> Vec<Self> {
+        use Kind::*;
+        let disks = [PowerLoss, SlowDisk, FullDisk, SlowDisks];
+        [Self::value_variants(), &disks, &[HoldTraffic, DelayGateway, CutLinkOneWay, Delay, Surge]]
+            .concat()
+    }
+
+    /// Whether it touches only one anchor, so that the rest must carry on.
+    pub fn is_of_one_anchor(self) -> bool {
+        self <= Self::CorruptDisk
+    }
+
+    /// Whether its victim loses what it had synced.
+    pub fn loses_a_disk(self) -> bool {
+        (Self::EmptyDisk..=Self::StaleMajority).contains(&self)
+    }
+}

@@ -1,0 +1,70 @@
+//! What a driver must be able to do to a cluster.
+
+use std::fmt;
+
+use crate::history::{Harm, Millis};
+
+/// A machine, or for the peers all of theirs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Host {
+    Anchor(u32),
+    Gateway(usize),
+    Peers,
+}
+
+impl fmt::Display for Host {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Anchor(id) => write!(out, "anchor-{id}"),
+            Self::Gateway(id) => write!(out, "gateway-{id}"),
+            Self::Peers => write!(out, "peers"),
+        }
+    }
+}
+
+/// One action. A `u32` is an anchor's id.
+#[derive(Clone, Copy, Debug)]
+#[cfg_attr(not(feature = "simulation"), expect(dead_code, reason = "some steps are its alone"))]
+pub(crate) enum Step {
+    /// Tells the checker that the steps which follow do this harm.
+    Begin(Harm),
+    Wait(Millis),
+    /// SIGKILL.
+    Kill(Host),
+    /// SIGTERM.
+    Terminate(Host),
+    /// The simulation need not wait, since it restarts whatever has exited.
+    AwaitExit(Host),
+    /// SIGSTOP.
+    Pause(Host),
+    /// A real process can only be killed.
+    PowerLoss(u32),
+    Start(Host),
+    /// What the first sends to the second does not arrive.
+    Cut(Host, Host),
+    /// Connections across a cut lose what they hold, as the simulation's always do.
+    Reset,
+    /// Ends every fault of the network.
+    Heal,
+    HoldTraffic(Host),
+    /// Its messages take up to this long.
+    Delay(Host, Millis),
+    SlowDisk(u32, Millis),
+    /// Its disk takes only this many more changes.
+    FullDisk(u32, u64),
+    /// Keeps a copy for [`DiskLoss::Old`].
+    CopyDisk(u32),
+    LoseDisk(u32, DiskLoss),
+    /// This many more clients ask at once.
+    Surge(usize),
+}
+
+/// What is left of a stopped anchor's disk.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum DiskLoss {
+    Empty,
+    /// Its last copy.
+    Old,
+    /// All but some damage, which this number chooses.
+    Corrupt(u64),
+}

@@ -1,0 +1,86 @@
+//! The history of a simulated run, and what the audits need to know while it is still going.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use protocol::StreamId;
+
+use crate::check::{Evidence, Rule, Violation};
+use crate::history::{Attempt, Behaviour, Chat, Millis, Observation, Record, Recorder};
+
+thread_local! {
+    /// Each seed has a thread of its own.
+    pub(super) static NOW: Cell<Millis> = const { Cell::new(0) };
+}
+
+/// The simulated time.
+pub(super) fn now() -> Millis {
+    NOW.get()
+}
+
+/// Tokens that a client has, and that the cluster must therefore keep.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Delivered {
+    pub(super) stream: StreamId,
+    pub(super) tokens: usize,
+    /// The stream cannot have been erased before this.
+    pub(super) kept_until: Millis,
+}
+
+/// Shared by everything in a run.
+#[derive(Clone, Default)]
+pub(super) struct Monitor(Arc<Mutex<Seen>>);
+
+#[derive(Default)]
+pub(super) struct Seen {
+    pub(super) records: Vec<Record>,
+    pub(super) evidence: Evidence,
+    pub(super) failed: bool,
+    delivered: BTreeMap<StreamId, Delivered>,
+}
+
+impl Monitor {
+    pub(super) fn seen(&self) -> MutexGuard<'_, Seen> {
+        self.0.lock().expect("nothing panics while holding this")
+    }
+
+    pub(super) fn count(&self, evidence: impl Into<String>, times: u64) {
+        *self.seen().evidence.entry(evidence.into()).or_default() += times;
+    }
+
+    /// Notes the token that an attempt has just received.
+    pub(super) fn deliver(&self, chat: &Chat, attempt: &Attempt, retention: Millis) {
+        let digits = attempt.stream.as_deref().and_then(|id| id.strip_prefix("chatcmpl-"));
+        let Some(Ok(stream)) = digits.map(|it| u128::from_str_radix(it, 16).map(StreamId)) else {
+            return self.fail(Rule::InOrder, format!("{:?} names no stream", attempt.stream));
+        };
+        let sent = chat.attempts.first().unwrap_or(attempt).sent;
+        let kept_until = if chat.behaviour == Behaviour::Erasing { sent } else { sent + retention };
+        let mut seen = self.seen();
+        let known =
+            seen.delivered.entry(stream).or_insert(Delivered { stream, tokens: 0, kept_until });
+        known.tokens = known.tokens.max(attempt.reached() as usize);
+    }
+
+    pub(super) fn delivered(&self) -> Vec<Delivered> {
+        self.seen().delivered.values().copied().collect()
+    }
+
+    /// Ends the run, at its next tick.
+    pub(super) fn fail(&self, rule: Rule, seen: String) {
+        tracing::error!(?rule, "{seen}");
+        self.record(Record::Observation(Observation::Violation(Violation {
+            rule,
+            at: now(),
+            seen,
+        })));
+        self.seen().failed = true;
+    }
+}
+
+impl Recorder for Monitor {
+    fn record(&self, record: Record) {
+        self.seen().records.push(record);
+    }
+}

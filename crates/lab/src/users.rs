@@ -1,0 +1,235 @@
+//! The traffic of a fault test: many users, each with one of several behaviours.
+
+mod user;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures::future::join_all;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use serde_json::{Value, json};
+use stand_in::Weights;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until};
+use tokio_util::sync::CancellationToken;
+
+use self::user::User;
+use crate::client::Client;
+use crate::history::Behaviour::{self, *};
+use crate::history::{Attempt, Chat, FIRST_PROBE, Load, Millis, Record, Recorder, Setup};
+use crate::workload::{CALLERS, Dataset, Requests, Workload, arrivals};
+
+/// Three anchors at the reference cost finish a little over 40 replies a second.
+const OVERLOAD_PER_SECOND: f64 = 130.0;
+
+/// Not the first caller, whose key has no quota of its own.
+const GREEDY_CALLER: usize = CALLERS - 1;
+
+/// How many in a hundred users have each behaviour.
+const SHARES: [(Behaviour, u32); 8] = [
+    (Stock, 40),
+    (Resuming, 24),
+    (Reconnecting, 14),
+    (Racing, 7),
+    (ReusingKey, 4),
+    (SkippingAhead, 4),
+    (Slow, 4),
+    (Abandoning, 3),
+];
+
+/// So few users would often lack a behaviour if they drew theirs.
+const TINY: [Behaviour; 7] = [Stock, Stock, Stock, Resuming, Reconnecting, Racing, Erasing];
+
+/// Longer than any anchor can generate within a grace period.
+const ENDLESS_TOKENS: u64 = 5_000;
+
+/// Far beyond the numbers of the other probes.
+const FIRST_ERASER: u64 = 2 * FIRST_PROBE;
+
+/// Told of each token as it arrives.
+pub type Observer = Box<dyn Fn(&Chat, &Attempt) + Send + Sync>;
+
+/// The users of one run.
+pub struct Users {
+    /// Does nothing, unless it is changed.
+    pub observer: Observer,
+    client: Client,
+    setup: Setup,
+    recorder: Arc<dyn Recorder>,
+    workload: Workload,
+    /// Keeps this run's keys apart from those of an earlier one with the same seed.
+    began: Millis,
+    next_number: AtomicU64,
+}
+
+impl Users {
+    /// Begins a history, to which each chat is added as it ends.
+    pub fn new(client: Client, setup: Setup, recorder: Arc<dyn Recorder>) -> Self {
+        recorder.record(Record::Setup(setup));
+        let (dataset, private_share) = match setup.load {
+            Load::Tiny => (Some(Dataset::Tiny), 0.125),
+            _ => (None, 0.05),
+        };
+        let requests = Requests { dataset, private_share, ..Requests::default() };
+        let workload = Workload::new(Weights::built_in(), setup.seed).with(requests);
+        let (began, next_number) = ((client.clock)(), AtomicU64::new(0));
+        Self {
+            observer: Box::new(|_, _| ()),
+            client,
+            setup,
+            recorder,
+            workload,
+            began,
+            next_number,
+        }
+    }
+
+    /// Sends requests until `stop`, and returns when the last of them has ended.
+    pub async fn run(self: Arc<Self>, stop: CancellationToken) {
+        let mut users = JoinSet::new();
+        // The loads are given for three anchors. More get as many each, in as short a time.
+        let anchors = self.setup.anchors.max(3);
+        let behaviours = match self.setup.load {
+            Load::Tiny => TINY.map(Some).into(),
+            Load::Quiet => vec![None; 12 * anchors as usize / 3],
+            Load::Peak => vec![None; 400 * anchors as usize / 3],
+            Load::Overload => Vec::new(),
+        };
+        for (behaviour, place) in behaviours.into_iter().zip(0..) {
+            let delay = Duration::from_millis(30) * place / anchors;
+            users.spawn(self.clone().keep_asking(behaviour, delay, stop.clone()));
+        }
+        users.spawn(self.clone().keep_probing(Stock, stop.clone()));
+        if self.setup.load != Load::Tiny {
+            users.spawn(self.clone().keep_probing(Erasing, stop.clone()));
+        }
+        if self.setup.load == Load::Overload {
+            let start = Instant::now();
+            for due in arrivals(self.setup.seed, OVERLOAD_PER_SECOND) {
+                if stop.run_until_cancelled(sleep_until(start + due)).await.is_none() {
+                    break;
+                }
+                let this = self.clone();
+                users.spawn(async move { _ = this.ask(None).await });
+            }
+        }
+        users.join_all().await;
+    }
+
+    /// One request, with this behaviour or a random one. Returns whether it was accepted.
+    pub async fn ask(&self, behaviour: Option<Behaviour>) -> bool {
+        let number = self.next_number.fetch_add(1, Ordering::Relaxed);
+        let mut rng = self.rng(number);
+        let drawn = SHARES.choose_weighted(&mut rng, |(_, share)| *share).expect("shares").0;
+        let mut chat = self.chat(number, behaviour.unwrap_or(drawn));
+        if self.setup.load == Load::Overload && rng.random_bool(0.9) {
+            chat.caller = GREEDY_CALLER;
+        }
+        vary(&mut chat.body, chat.behaviour, &mut rng);
+        let chat = User { users: self, chat, rng }.run().await;
+        let accepted = chat.accepted().next().is_some();
+        self.recorder.record(Record::Chat(chat));
+        accepted
+    }
+
+    /// Abandons an endless reply, and looks whether it still runs after the grace period.
+    pub async fn abandon_and_return(&self) {
+        let number = self.next_number.fetch_add(1, Ordering::Relaxed);
+        let chat = self.plain_user(number, Abandoning, ENDLESS_TOKENS).run().await;
+        self.recorder.record(Record::Chat(chat.clone()));
+        sleep(Duration::from_millis(self.setup.grace) + Duration::from_secs(5)).await;
+        self.look_again(&chat, ENDLESS_TOKENS as usize).await;
+    }
+
+    /// Resumes some of these chats after their first token.
+    pub async fn revisit(&self, chats: &[Chat]) {
+        let resumable = |chat: &&Chat| chat.key.is_some() && chat.events().next().is_some();
+        let chats: Vec<&Chat> = chats.iter().filter(resumable).collect();
+        let some = chats.iter().step_by(chats.len() / 50 + 1);
+        join_all(some.map(|chat| self.look_again(chat, 8))).await;
+    }
+
+    async fn look_again(&self, chat: &Chat, events: usize) {
+        let chat = Chat { attempts: Vec::new(), ..chat.clone() };
+        let user = User { users: self, rng: self.rng(chat.number), chat };
+        self.recorder.record(Record::Chat(user.look_again(1, events).await));
+    }
+
+    async fn keep_asking(
+        self: Arc<Self>,
+        behaviour: Option<Behaviour>,
+        delay: Duration,
+        stop: CancellationToken,
+    ) {
+        sleep(delay).await;
+        while !stop.is_cancelled() {
+            if !self.ask(behaviour).await {
+                sleep(5 * self.timing().retry).await;
+            }
+        }
+    }
+
+    /// Sends tiny requests at fixed intervals, since in an outage every other user is mid-reply.
+    async fn keep_probing(self: Arc<Self>, behaviour: Behaviour, stop: CancellationToken) {
+        let (first, reply_tokens, every) = match behaviour {
+            Erasing => (FIRST_ERASER, 30, Duration::from_millis(500)),
+            _ => (FIRST_PROBE, 2, Duration::from_millis(200)),
+        };
+        let mut probes = JoinSet::new();
+        for number in (first..).take_while(|_| !stop.is_cancelled()) {
+            let this = self.clone();
+            probes.spawn(async move {
+                let mut user = this.plain_user(number, behaviour, reply_tokens);
+                user.chat.body["messages"] = json!([{"role": "user", "content": "Are you open?"}]);
+                this.recorder.record(Record::Chat(user.run().await));
+            });
+            sleep(every).await;
+        }
+        probes.join_all().await;
+    }
+
+    fn plain_user(&self, number: u64, behaviour: Behaviour, reply_tokens: u64) -> User<'_> {
+        let mut chat = Chat { caller: 0, ..self.chat(number, behaviour) };
+        chat.body["max_tokens"] = reply_tokens.into();
+        User { users: self, chat, rng: self.rng(number) }
+    }
+
+    fn chat(&self, number: u64, behaviour: Behaviour) -> Chat {
+        let ask = self.workload.ask(number);
+        let key = (behaviour != Stock).then(|| format!("chaos-{}-{number}", self.began));
+        Chat { number, behaviour, caller: ask.caller, key, body: ask.body(), ..Chat::default() }
+    }
+
+    fn rng(&self, number: u64) -> StdRng {
+        StdRng::seed_from_u64(self.setup.seed.rotate_left(32) ^ number)
+    }
+}
+
+/// Makes some of the benchmark's requests awkward.
+fn vary(body: &mut Value, behaviour: Behaviour, rng: &mut StdRng) {
+    if rng.random_bool(0.25) {
+        // Scraps of prose begin often in a reply, span tokens, and now and then come whole.
+        let weights = Weights::built_in();
+        let scrap = |_| weights.prose(rng.random(), 12).chars().skip(3).take(7).collect();
+        body["stop"] = (0..4).map(scrap).collect::<Vec<String>>().into();
+        body["ignore_eos"] = rng.random::<bool>().into();
+    }
+    if rng.random_bool(0.2) {
+        // A high temperature brings out rare tokens, among them halves of characters.
+        body["temperature"] = 2.0.into();
+        let first = &mut body["messages"][0]["content"];
+        *first = format!("{} Répondez — 図書館 📚", first.as_str().unwrap_or_default()).into();
+    } else if rng.random_bool(0.2) {
+        body["temperature"] = 0.0.into();
+    }
+    // With no seed to make a reply again, only a stream that was kept can repeat it.
+    if rng.random_bool(0.4) {
+        body.as_object_mut().expect("a body is an object").remove("seed");
+    }
+    if matches!(behaviour, Stock | Resuming) && rng.random_bool(0.06) {
+        body["stream"] = false.into();
+    }
+}

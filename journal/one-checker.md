@@ -1,0 +1,45 @@
+# One client, history, checker and list of faults
+
+In 0.1 the lab had three HTTP clients, and the simulation and `chaos` each had their own users, faults and checker. Every
+new fault or rule had to be written twice, and the two checkers had drifted apart: each missed things that the other saw.
+
+## The design
+- **Faults are data.** A kind of fault is drawn into a list of primitive steps (kill, cut, lose a disk, wait), and each driver
+  carries those out in its own way. A trait with a method for each step would have made the simulation's loop asynchronous for nothing.
+- **The history is checked at the end.** The simulation used to judge each event as it came. It now records the same
+  history as `chaos`. Only its audits of disks and replicas still run meanwhile, since a lost token is soon made again.
+- **Rehearsals** share the workload only. They have no sockets and no faults.
+
+## Where the two checkers differed
+The stricter rule now applies to both.
+
+| rule | came from | what the other allowed |
+|---|---|---|
+| a reply with no seed is compared with the oracle, under the seed in its header | simulation | only agreement between attempts |
+| all attempts carry one completion id; each event has text and one choice | simulation | not looked at |
+| a body that ends cleanly without `[DONE]` is a false end | simulation | it counted as a broken connection |
+| only a gateway's death may break a stream, and only a stream that was open then | simulation | any fault of the gateway, and a second after it |
+| no error event but `stream_erased`, and that only when it is due | simulation | any, while the gateway had a fault |
+| a resume never gets 400 or 429, however late | simulation | 429 under overload, after half the retention time |
+| a DELETE gets 204 or 503, and the next request is repeated until it gets 410 | simulation | any status before the 204; four tries |
+| a stock client's first wait is a gap | simulation | only waits between tokens |
+| a gap is excused only by a fault that began before it passed the limit | new | by one that touched it at all |
+| gaps of clients that resume, and gaps while the anchor comes back | `chaos` | only stock clients, for 1.05 s |
+| no 503 while one anchor is lost; no broken connection for a client that resumes | `chaos` | not looked at |
+| replies that are not streamed | `chaos` | never asked for |
+
+Two excuses exist only under the harm `unbounded`, which the simulation's bursts of overlapping faults have: no speed is
+promised, and a client that was held up for the whole retention time may find its stream erased. Both were the simulation's own.
+
+## What changed in the traffic
+Both drivers now vary requests alike: a quarter have stop strings, a fifth are hot, a sixth greedy, and two fifths name no seed. The
+simulation gained the tiny request every 200 ms, in place of a client after every other fault. The benchmark opens a connection
+for each request, as the others do. Seeds 0 to 99 went through about as much as before:
+
+| | two labs | one |
+|---|---|---|
+| passes | 83,432 | 79,778 |
+| streams moved | 2,092 | 1,892 |
+| resumes | 4,243 | 4,336 |
+| 429s | 560 | 649 |
+| lost disks | 180 | 246 |
