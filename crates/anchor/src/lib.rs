@@ -30,7 +30,7 @@ use self::gateways::{GatewayService, RequestTokenizer, Tokenizing};
 use self::kv_transfer::{KvTransfer, Receiving};
 pub use self::passes::Pacing;
 use self::passes::{PassSettings, StatusClient};
-use self::peers::JoinRules;
+use self::peers::{DraftModelFile, JoinRules};
 
 /// Room for every peer's drafts during a long pass.
 const PEER_EVENTS: usize = 4096;
@@ -52,6 +52,8 @@ pub struct Settings {
     pub keyring: Keyring,
     /// The most peers joined at once.
     pub max_peers: usize,
+    /// What peers may fetch.
+    pub draft_model: Option<Arc<DraftModelFile>>,
     /// What clients call the model.
     pub model_name: String,
     /// What a pass is charged.
@@ -113,7 +115,15 @@ impl Anchor {
         registry: &mut Registry,
     ) -> Result<Self, Error> {
         let Settings {
-            keyring, max_peers, model_name, cost, transfer_cost, pacing, policy, ..
+            keyring,
+            max_peers,
+            draft_model,
+            model_name,
+            cost,
+            transfer_cost,
+            pacing,
+            policy,
+            ..
         } = settings;
         let (id, seed) = (settings.ledger.id, settings.ledger.seed);
         let (fingerprint, scripts) = warm_up(&mut *model, seed, pacing);
@@ -147,8 +157,13 @@ impl Anchor {
             tokenizer,
             status_client,
         };
-        let door =
-            JoinRules { tls, keyring, vocabulary: model.tokenizer().fingerprint(), max_peers };
+        let door = JoinRules {
+            tls,
+            keyring,
+            vocabulary: model.tokenizer().fingerprint(),
+            max_peers,
+            draft_model,
+        };
         let pass_settings = PassSettings {
             id,
             fingerprint,

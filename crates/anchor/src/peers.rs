@@ -4,6 +4,7 @@
 //! pass loop sees only well-formed drafts from peers that showed a join token.
 
 mod connection;
+mod download;
 mod handshake;
 mod throttle;
 
@@ -25,7 +26,8 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_tungstenite::{WebSocketStream, tungstenite};
 
-use self::handshake::Admitted;
+pub use self::download::DraftModelFile;
+use self::handshake::{Accepted, Admitted};
 use self::throttle::{Commons, Throttled};
 
 /// Connections that have yet to say Hello. At [`ACCEPT_PRICE`], no flood can replace them all in
@@ -52,6 +54,8 @@ pub struct JoinRules {
     pub vocabulary: Fingerprint,
     /// The most peers joined at once.
     pub max_peers: usize,
+    /// What peers may fetch.
+    pub draft_model: Option<Arc<DraftModelFile>>,
 }
 
 /// What peers do, as the pass loop sees it.
@@ -136,6 +140,8 @@ impl From<tungstenite::Error> for CloseReason {
 struct PeerServer {
     rules: JoinRules,
     seats: Arc<Semaphore>,
+    /// As many may wait for the draft model as may join, and neither kind crowds out the other.
+    downloads: Semaphore,
     commons: Commons,
     events: mpsc::Sender<PeerEvent>,
     drafts: Counter,
@@ -179,7 +185,8 @@ impl PeerServer {
         let drafts = add(registry, "draftmesh_peer_drafts_read", "Drafts read from peers");
         let help = "Connections from peers that ended, by reason";
         let closed = add(registry, "draftmesh_peer_connections_closed", help);
-        Self { rules, seats, commons: Commons::new(), events, drafts, closed }
+        let downloads = Semaphore::new(seats.available_permits());
+        Self { rules, seats, downloads, commons: Commons::new(), events, drafts, closed }
     }
 
     /// Sees one connection through from start to end.
@@ -195,7 +202,13 @@ impl PeerServer {
         let handshake = timeout(HANDSHAKE_TIMEOUT, handshake::admit(io, &self.rules, &self.seats));
         let admitted = place.during(handshake).await.and_then(Result::ok);
         match admitted.unwrap_or(Err(CloseReason::SlowHandshake)) {
-            Ok(admitted) => self.host(peer, from, admitted).await,
+            Ok(Accepted::Peer(admitted)) => self.host(peer, from, admitted).await,
+            Ok(Accepted::Download(socket, token)) => {
+                let Ok(_place) = self.downloads.try_acquire() else { return };
+                if let Err(reason) = download::serve(socket, &token, &self.rules).await {
+                    self.count(peer, reason);
+                }
+            }
             Err(reason) => self.count(peer, reason),
         }
     }

@@ -90,6 +90,7 @@ fn serve(listener: Box<dyn Listener>, max_peers: usize) -> mpsc::Receiver<PeerEv
         keyring,
         vocabulary: hello().vocabulary,
         max_peers,
+        draft_model: None,
     };
     let (sender, events) = mpsc::channel(8);
     tokio::spawn(peers::serve(listener, rules, sender, &mut Registry::default()));

@@ -5,9 +5,9 @@
 //! only of flags, and every flag is a setting.
 
 use std::collections::BTreeMap;
+use std::env;
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
-use std::{env, fs};
 
 use anyhow::{Context, Result, bail};
 use clap::parser::ValueSource;
@@ -122,7 +122,7 @@ struct File {
 impl File {
     /// Checks the names in every table, so that a typo shows on the first machine to read it.
     fn read(path: &Path, program: &Command) -> Result<Self> {
-        let text = fs::read_to_string(path).with_context(|| {
+        let text = crate::read_text(path).with_context(|| {
             format!("cannot read {}; check --config or DRAFTMESH_CONFIG", path.display())
         })?;
         let tables = toml::from_str(&text).with_context(|| {
@@ -163,9 +163,9 @@ impl File {
     }
 }
 
-/// The table of a program that has no subcommands: `peer` for `draftmesh-peer`.
+/// The table of a program whose flags need no subcommand.
 fn own_table(program: &Command) -> Option<&str> {
-    program.get_name().strip_prefix("draftmesh-").filter(|_| !program.has_subcommands())
+    (program.get_name() == "draftmesh-peer").then_some("peer")
 }
 
 fn conflict(command: &Command, one: &Arg, other: &Arg) -> bool {

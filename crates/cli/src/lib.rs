@@ -4,6 +4,7 @@ mod config;
 pub mod models;
 pub mod scraping;
 pub mod stop;
+mod text;
 
 use std::io::{self, IsTerminal};
 use std::path::PathBuf;
@@ -15,6 +16,7 @@ use tracing_subscriber::filter::{EnvFilter, LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
 use crate::config::Config;
+pub use crate::text::read_text;
 
 /// The exit code for settings that cannot be read, as clap has it. Restarting will not help.
 const MISUSE: u8 = 2;

@@ -134,6 +134,26 @@ async fn cloned_terminals_draft_at_low_priority_pause_in_mid_reply_and_leave_not
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_peer_leaves_at_a_key_press_and_returns_once_the_machine_is_idle() {
+    let library = Library::open(1).await;
+    let (devices, activity) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let keyboard = devices.path().join("event0");
+    fs::write(&keyboard, "").unwrap();
+    let mut watcher = library.command(env!("CARGO_BIN_EXE_draftmesh-peer"));
+    watcher.arg("watch-input").arg(activity.path()).arg("--devices").arg(devices.path());
+    let _watcher = watcher.spawn().unwrap();
+    let _peer = library.peer().arg("--activity").arg(activity.path()).spawn().unwrap();
+    library.until("it join", |seen| seen.sum("draftmesh_peers") == 1.0).await;
+
+    fs::write(&keyboard, "a key").unwrap();
+    library.until("it leave", |seen| seen.sum("draftmesh_peers") == 0.0).await;
+    let record = fs::File::open(activity.path().join("input")).unwrap();
+    assert_eq!(record.metadata().unwrap().len(), 0);
+    record.set_modified(std::time::SystemTime::now() - Duration::from_secs(301)).unwrap();
+    library.until("it return", |seen| seen.sum("draftmesh_peers") == 1.0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_peer_keeps_its_hours_by_the_local_clock() {
     let library = Library::open(1).await;
     let hour = jiff::Timestamp::now().as_second() / 3600 % 24;

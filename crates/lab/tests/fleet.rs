@@ -43,6 +43,7 @@ impl Mesh {
                 keyring,
                 vocabulary,
                 max_peers: 1000,
+                draft_model: None,
             };
             let (sender, receiver) = mpsc::channel(1024);
             tokio::spawn(peers::serve(listener, rules, sender, &mut registry));

@@ -1,13 +1,12 @@
 //! When a peer may work, and at what priority. The machine is there for patrons.
 
-use std::io;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use jiff::ZonedDateTime;
 use tokio::time::sleep;
 
-use crate::Hours;
+use crate::{Hours, input};
 
 /// Polling works alike on every system, and follows a clock that is reset or a machine that slept.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -19,6 +18,8 @@ pub struct Availability {
     pub hours: Vec<Hours>,
     /// While this file exists, a patron has the machine.
     pub pause_file: Option<PathBuf>,
+    /// The folder in which input is recorded, and for how long after it a patron has the machine.
+    pub activity: Option<(PathBuf, Duration)>,
 }
 
 impl Availability {
@@ -46,6 +47,9 @@ impl Availability {
                 Err(error) => return Some(format!("cannot look for {}: {error}", file.display())),
             }
         }
+        if self.activity.as_ref().is_some_and(|(folder, idle)| input::was_recent(folder, *idle)) {
+            return Some("someone is using this machine".into());
+        }
         if self.hours.is_empty() {
             return None;
         }
@@ -58,19 +62,7 @@ impl Availability {
 /// Gives way to every other program. Call it before starting any thread: on Linux a priority
 /// belongs to a thread, and to those that it starts later.
 #[cfg(unix)]
-pub fn lower_priority() -> io::Result<()> {
+pub fn lower_priority() -> std::io::Result<()> {
     const NICEST: i32 = 19;
     Ok(rustix::process::setpriority_process(None, NICEST)?)
-}
-
-/// Gives way to every other program.
-#[cfg(windows)]
-#[expect(unsafe_code, reason = "the standard library has no way to do this")]
-pub fn lower_priority() -> io::Result<()> {
-    use windows_sys::Win32::System::Threading::{
-        GetCurrentProcess, IDLE_PRIORITY_CLASS, SetPriorityClass,
-    };
-    // SAFETY: neither call takes a pointer, and a process's handle to itself is always valid.
-    let lowered = unsafe { SetPriorityClass(GetCurrentProcess(), IDLE_PRIORITY_CLASS) };
-    if lowered == 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
 }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{SinkExt, StreamExt};
@@ -16,7 +17,7 @@ use tokio_tungstenite::{WebSocketStream, client_async_with_config};
 /// An anchor pings every second, so one that is quiet for this long is dead, paused or cut off.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Leaves time for an anchor to let in all the peers of one that has just died.
-const JOIN_TIMEOUT: Duration = Duration::from_secs(4);
+pub(crate) const JOIN_TIMEOUT: Duration = Duration::from_secs(4);
 const BUFFER_BYTES: usize = 2 * 1024;
 /// Room for a job with a quarter of a million tokens.
 const MAX_MESSAGE_BYTES: usize = 1024 * 1024;
@@ -77,9 +78,25 @@ impl Disconnect {
     }
 }
 
+pub(crate) type Socket = WebSocketStream<Box<dyn Io>>;
+
+pub(crate) async fn open_socket(
+    network: &dyn Network,
+    anchor: &Address,
+    path: &str,
+) -> Result<Socket, Disconnect> {
+    let limits = WebSocketConfig::default()
+        .read_buffer_size(BUFFER_BYTES)
+        .write_buffer_size(BUFFER_BYTES)
+        .max_frame_size(Some(MAX_MESSAGE_BYTES))
+        .max_message_size(Some(MAX_MESSAGE_BYTES));
+    let io = network.connect(anchor).await?;
+    Ok(client_async_with_config(format!("ws://{anchor}{path}"), io, Some(limits)).await?.0)
+}
+
 /// A peer's connection to an anchor.
 pub struct Connection {
-    socket: WebSocketStream<Box<dyn Io>>,
+    socket: Socket,
     silence: Pin<Box<Sleep>>,
     /// The anchor that it leads to.
     pub(crate) anchor: Address,
@@ -90,22 +107,15 @@ pub struct Connection {
 impl Connection {
     /// Says Hello and waits to be welcomed.
     pub(crate) async fn open(
-        network: &dyn Network,
-        anchor: &Address,
-        hello: &Hello,
+        network: Arc<dyn Network>,
+        anchor: Address,
+        hello: Hello,
     ) -> Result<Self, Disconnect> {
-        let limits = WebSocketConfig::default()
-            .read_buffer_size(BUFFER_BYTES)
-            .write_buffer_size(BUFFER_BYTES)
-            .max_frame_size(Some(MAX_MESSAGE_BYTES))
-            .max_message_size(Some(MAX_MESSAGE_BYTES));
         let joining = async {
-            let io = network.connect(anchor).await?;
-            let url = format!("ws://{anchor}/");
-            let (socket, _) = client_async_with_config(url, io, Some(limits)).await?;
+            let socket = open_socket(&*network, &anchor, "/").await?;
             let silence = Box::pin(sleep(SILENCE_TIMEOUT));
-            let mut connection = Self { socket, silence, anchor: anchor.clone(), anchors: vec![] };
-            connection.write(&FromPeer::Hello(hello.clone())).await?;
+            let mut connection = Self { socket, silence, anchor, anchors: vec![] };
+            connection.write(&FromPeer::Hello(hello)).await?;
             match connection.read().await? {
                 None => Ok(connection),
                 Some(_) => Err(Disconnect::ProtocolViolation),

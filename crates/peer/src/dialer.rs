@@ -36,7 +36,7 @@ pub struct Refused {
 /// Finds a peer an anchor, again and again.
 pub struct Dialer {
     network: Arc<dyn Network>,
-    hello: Hello,
+    pub(crate) hello: Hello,
     /// The operator's addresses are never forgotten, whatever anchors say.
     given: Vec<Address>,
     learned: Vec<Address>,
@@ -69,6 +69,15 @@ impl Dialer {
 
     /// Tries anchors until one welcomes this peer.
     pub async fn join(&mut self) -> Result<Connection, Refused> {
+        let hello = self.hello.clone();
+        self.dial(|network, anchor| Connection::open(network, anchor, hello.clone())).await
+    }
+
+    /// Tries `open` at one anchor after another, until it succeeds.
+    pub(crate) async fn dial<T, Opening: Future<Output = Result<T, Disconnect>>>(
+        &mut self,
+        open: impl Fn(Arc<dyn Network>, Address) -> Opening,
+    ) -> Result<T, Refused> {
         let mut refusers = BTreeSet::new();
         let mut reasons = BTreeMap::new();
         loop {
@@ -77,8 +86,8 @@ impl Dialer {
                 Some(anchor) => anchor,
                 None => self.choose().await,
             };
-            let cause = match Connection::open(&*self.network, &anchor, &self.hello).await {
-                Ok(connection) => return Ok(connection),
+            let cause = match open(self.network.clone(), anchor.clone()).await {
+                Ok(opened) => return Ok(opened),
                 Err(cause) => cause,
             };
             // A night without anchors should not fill the machine's log.

@@ -1,21 +1,31 @@
 //! `draftmesh-peer`: drafts tokens on a terminal while it is free.
 //!
-//! A peer dials out, so it needs no open port, and it has no identity to keep and writes no file.
-//! A [`Dialer`] finds it an anchor, a [`Connection`] carries jobs in and drafts out, and [`run`]
-//! puts a draft model behind them for as long as its [`Availability`] allows.
+//! A peer dials out, so it needs no open port, and it has no identity to keep. A [`Dialer`] finds it
+//! an anchor, and a [`Downloader`] fetches the draft model, which is the only file that it writes.
+//! A [`Connection`] carries jobs in and drafts out, and [`run`] puts the model behind them for as
+//! long as its [`Availability`] allows.
 
 mod availability;
 mod connection;
 mod dialer;
+mod download;
 mod hours;
+mod input;
 mod program;
 mod proxy;
+#[cfg(windows)]
+mod windows;
 mod work;
 
-pub use availability::{Availability, lower_priority};
+pub use availability::Availability;
+#[cfg(unix)]
+pub use availability::lower_priority;
 pub use connection::{Connection, Disconnect};
 pub use dialer::{Dialer, Refused};
+pub use download::{DownloadError, Downloader};
 pub use hours::Hours;
 pub use program::{JoinFlags, main};
 pub use proxy::{Proxy, UnusableProxy};
+#[cfg(windows)]
+pub use windows::lower_priority;
 pub use work::run;

@@ -4,34 +4,46 @@ mod join_flags;
 
 use std::env;
 use std::num::NonZero;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::Context;
-use link::{Network, Tcp};
+use anyhow::{Context, Result};
+use link::Network;
+use model::{DraftModel, Fingerprint};
 use prometheus_client::registry::Registry;
 use protocol::drafting::{Hello, VERSION};
-use tokio::runtime::{self, Runtime};
+use tokio::runtime;
+use tokio::time::sleep;
 
 pub use self::join_flags::JoinFlags;
-use crate::{Availability, Dialer, Hours, Proxy};
+use crate::work::{Metrics, work};
+use crate::{Availability, Dialer, DownloadError, Downloader, Hours, Proxy, input};
 
 /// Draft tokens for a draftmesh cluster while this machine is free.
 #[derive(clap::Parser)]
-#[command(name = "draftmesh-peer", version)]
+#[command(name = "draftmesh-peer", version, subcommand_negates_reqs = true)]
 struct Flags {
+    #[command(subcommand)]
+    command: Option<Command>,
     #[command(flatten)]
     joining: JoinFlags,
-    /// How often the stand-in draft model agrees with the anchors, from 0 to 1
-    #[arg(long, default_value_t = 0.8)]
-    agreement: f32,
-    /// Draft with this real model. It must have the vocabulary of the anchors' --model
+    /// Draft with this model, and not the one that the anchors offer. It must have their vocabulary
     #[arg(long, value_name = "FILE.gguf", conflicts_with_all = ["agreement", "corpus"])]
     model: Option<PathBuf>,
-    /// The threads that run --model [default: one for every two cores, up to 8]
+    /// Where to keep the model that the anchors offer [default: the account's cache folder]
+    #[arg(long, value_name = "DIR")]
+    cache: Option<PathBuf>,
+    /// How often to ask whether they offer another
+    #[arg(long, default_value = "1m", value_parser = humantime::parse_duration, value_name = "TIME")]
+    check_every: Duration,
+    /// The threads that run the model [default: one for every two cores, up to 8]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<u16>>,
+    /// If no model is given or offered: how often the stand-in agrees with the anchors, from 0 to 1
+    #[arg(long, default_value_t = 0.8)]
+    agreement: f32,
     /// What anchors call this machine in their logs and pages [default: its host name]
     #[arg(long)]
     name: Option<String>,
@@ -41,54 +53,145 @@ struct Flags {
     /// While this file exists, leave the anchor, hold no text and do no work
     #[arg(long, value_name = "FILE")]
     pause_file: Option<PathBuf>,
-    /// Reach anchors through this HTTP proxy: http://[USER:PASSWORD@]HOST:PORT
+    /// Pause in the same way when `watch-input` records input in this folder
+    #[arg(long, value_name = "DIR")]
+    activity: Option<PathBuf>,
+    /// How long after the last input the machine is free again
+    #[arg(long, default_value = "5m", value_parser = humantime::parse_duration, value_name = "TIME")]
+    idle_after: Duration,
+    /// Reach anchors through this HTTP proxy: http://[USER:PASSWORD@]HOST:PORT [default on Windows:
+    /// the system's]
     #[arg(long, env = "HTTPS_PROXY", hide_env_values = true, value_name = "URL")]
     proxy: Option<String>,
-    /// Hosts, domains and networks to reach without the proxy
+    /// Hosts, domains and networks to reach without --proxy
     #[arg(long, env = "NO_PROXY", value_delimiter = ',', value_name = "HOST,..")]
     no_proxy: Vec<String>,
+    /// Run as a Windows service, and log to peer.log in --cache
+    #[cfg(windows)]
+    #[arg(long)]
+    service: bool,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Touch a file whenever the keyboard or the mouse is used. The packages start this
+    WatchInput {
+        /// The folder that the peer's --activity names
+        activity: PathBuf,
+        /// The folder of event devices
+        #[cfg(unix)]
+        #[arg(long, default_value = "/dev/input", value_name = "DIR")]
+        devices: PathBuf,
+    },
 }
 
 /// Drafts until the process is stopped, or every anchor has refused it.
 pub fn main() -> ExitCode {
-    cli::main(|flags| runtime()?.block_on(run(flags)))
+    cli::main(|flags: Flags| match &flags.command {
+        #[cfg(unix)]
+        Some(Command::WatchInput { activity, devices }) => watch(activity, input::devices(devices)),
+        #[cfg(windows)]
+        Some(Command::WatchInput { activity }) => watch(activity, crate::windows::session_input()),
+        #[cfg(windows)]
+        None if flags.service => {
+            crate::windows::service::run(&flags.cache(), Box::new(move || flags.run()))
+        }
+        None => flags.run(),
+    })
 }
 
-async fn run(flags: Flags) -> anyhow::Result<()> {
-    let network = flags.network()?;
-    let Flags { joining, agreement, model, threads, name, hours, pause_file, .. } = flags;
-    anyhow::ensure!((0.0..=1.0).contains(&agreement), "--agreement must be from 0 to 1");
-    let join_token = joining.token()?;
-    let (drafter, vocabulary) = match model {
-        Some(path) => cli::models::drafter(&path, threads)?,
-        None => cli::models::stand_in_drafter(joining.weights()?, agreement),
-    };
-    let name = name.unwrap_or_else(|| gethostname::gethostname().display().to_string());
-    let hello = Hello { version: VERSION, join_token, vocabulary, name };
-    let dialer = Dialer::new(joining.secure(network)?, joining.join.clone(), hello, rand::random());
-    let mut registry = Registry::default();
-    let drafting = crate::run(dialer, drafter, Availability { hours, pause_file }, &mut registry);
-    joining.serve_metrics(registry).await?;
-    match drafting.await? {}
-}
-
-/// A runtime that leaves the machine to its owner: one thread, at the lowest priority. The draft
-/// model adds its own.
-fn runtime() -> anyhow::Result<Runtime> {
-    crate::lower_priority().context("cannot lower this process's priority")?;
-    // One for the model, and one to look up an anchor's name meanwhile.
-    Ok(runtime::Builder::new_current_thread().max_blocking_threads(2).enable_all().build()?)
+fn watch(activity: &Path, has_new_input: impl FnMut() -> bool) -> Result<()> {
+    let Err(error) = input::record(activity, has_new_input);
+    Err(error).with_context(|| format!("cannot write in {}", activity.display()))
 }
 
 impl Flags {
-    fn network(&self) -> anyhow::Result<Arc<dyn Network>> {
+    /// On one thread, at the lowest priority. The draft model adds its own threads.
+    fn run(&self) -> Result<()> {
+        crate::lower_priority().context("cannot lower this process's priority")?;
+        // One for the model, and one to look up an anchor's name or write a file meanwhile.
+        let runtime =
+            runtime::Builder::new_current_thread().max_blocking_threads(2).enable_all().build();
+        runtime?.block_on(self.draft())
+    }
+
+    async fn draft(&self) -> Result<()> {
+        anyhow::ensure!((0.0..=1.0).contains(&self.agreement), "--agreement must be from 0 to 1");
+        let network = self.joining.secure(self.network().context("cannot use --proxy")?)?;
+        let join_token = self.joining.token()?;
+        let name = self.name.clone().unwrap_or(gethostname::gethostname().display().to_string());
+        let dialer = |vocabulary| {
+            let (join_token, name) = (join_token.clone(), name.clone());
+            let hello = Hello { version: VERSION, join_token, vocabulary, name };
+            Dialer::new(network.clone(), self.joining.join.clone(), hello, rand::random())
+        };
+        let availability = Availability {
+            hours: self.hours.clone(),
+            pause_file: self.pause_file.clone(),
+            activity: self.activity.clone().map(|folder| (folder, self.idle_after)),
+        };
+        let mut registry = Registry::default();
+        let metrics = Metrics::new(&mut registry);
+        self.joining.serve_metrics(registry).await?;
+
+        // Asking for the model takes only the join token.
+        let asking = dialer(Fingerprint([0; 16]));
+        let mut downloader = Downloader::new(asking, availability.clone(), self.cache());
+        let is_following = self.model.is_none();
+        let mut path = if is_following { downloader.fetch().await? } else { self.model.clone() };
+        loop {
+            let (model, vocabulary) = self.load(path.as_deref())?;
+            let drafting = work(dialer(vocabulary), model, availability.clone(), metrics.clone());
+            path = Some(tokio::select! {
+                changed = self.next_change(&mut downloader), if is_following => changed?,
+                // The anchors may have changed to a model of another family.
+                Err(refused) = drafting => match is_following {
+                    true => downloader.fetch().await?.ok_or(refused)?,
+                    false => return Err(refused.into()),
+                },
+            });
+            metrics.joined.set(0);
+            tracing::info!("changing to the draft model that the anchors now offer");
+        }
+    }
+
+    async fn next_change(&self, downloader: &mut Downloader) -> Result<PathBuf, DownloadError> {
+        loop {
+            sleep(self.check_every.mul_f64(rand::random_range(0.5..1.0))).await;
+            if let Some(path) = downloader.fetch().await? {
+                return Ok(path);
+            }
+        }
+    }
+
+    fn load(&self, path: Option<&Path>) -> Result<(Box<dyn DraftModel>, Fingerprint)> {
+        match path {
+            Some(path) => cli::models::drafter(path, self.threads),
+            None => Ok(cli::models::stand_in_drafter(self.joining.weights()?, self.agreement)),
+        }
+    }
+
+    fn cache(&self) -> PathBuf {
+        let folder = |variable| env::var_os(variable).map(PathBuf::from);
+        let caches = folder("LOCALAPPDATA")
+            .or_else(|| folder("XDG_CACHE_HOME"))
+            .unwrap_or_else(|| env::home_dir().unwrap_or_default().join(".cache"));
+        self.cache.clone().unwrap_or(caches.join("draftmesh"))
+    }
+
+    fn network(&self) -> Result<Arc<dyn Network>> {
         // Both variables are as often spelt in lower case.
         let url = self.proxy.clone().or_else(|| env::var("https_proxy").ok());
-        let Some(url) = url.filter(|url| !url.is_empty()) else { return Ok(Arc::new(Tcp)) };
+        let Some(url) = url.filter(|url| !url.is_empty()) else {
+            #[cfg(windows)]
+            return Ok(Arc::new(crate::windows::proxy_settings::SystemProxy));
+            #[cfg(unix)]
+            return Ok(Arc::new(link::Tcp));
+        };
         let exceptions = match self.no_proxy.as_slice() {
             [] => env::var("no_proxy").unwrap_or_default(),
             hosts => hosts.join(","),
         };
-        Ok(Arc::new(Proxy::new(&url, &exceptions).context("cannot use --proxy")?))
+        Ok(Arc::new(Proxy::new(&url, &exceptions)?))
     }
 }

@@ -58,3 +58,45 @@ impl Network for Proxy {
         }
     }
 }
+
+/// The proxy for `address`, from lists as Windows keeps them: `proxy:3128` or `http=a:1;https=b:2`,
+/// and exceptions such as `<local>;*.example.org;10.*`.
+#[cfg(any(windows, test))]
+pub(crate) fn from_windows_lists(proxies: &str, bypass: &str, address: &str) -> Option<String> {
+    fn matches(pattern: &str, text: &str) -> bool {
+        let Some((head, rest)) = pattern.split_once('*') else { return pattern == text };
+        let Some(text) = text.strip_prefix(head) else { return false };
+        (0..=text.len()).any(|skip| text.get(skip..).is_some_and(|text| matches(rest, text)))
+    }
+    let (address, bypass) = (address.to_lowercase(), bypass.to_lowercase());
+    let (host, _) = address.rsplit_once(':')?;
+    let is_excepted = bypass.split([';', ' ']).any(|pattern| match pattern {
+        "<local>" => !host.contains('.'),
+        _ => matches(pattern, host) || matches(pattern, &address),
+    });
+    let entries = || proxies.split([';', ' ']).filter(|entry| !entry.is_empty());
+    let for_https = entries().find_map(|entry| entry.strip_prefix("https="));
+    let proxy = for_https.or_else(|| entries().find(|entry| !entry.contains('=')));
+    proxy.filter(|_| !is_excepted).map(Into::into)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn windows_lists_give_the_proxy_for_https_unless_the_anchor_is_excepted() {
+        for (proxies, bypass, address, expected) in [
+            ("p:1", "", "mesh0:7401", Some("p:1")),
+            ("http=a:1;https=b:2", "<local>;10.*", "mesh0.lib.org:7401", Some("b:2")),
+            ("http=a:1;socks=c:3", "", "mesh0:7401", None),
+            ("p:1", "<local>", "mesh0:7401", None),
+            ("p:1", "x;*.LIB.org", "mesh0.lib.org:7401", None),
+            ("p:1", "10.*.7", "10.1.2.7:7401", None),
+            ("", "", "mesh0:7401", None),
+        ] {
+            let found = from_windows_lists(proxies, bypass, address);
+            assert_eq!(found.as_deref(), expected, "{proxies} {bypass} {address}");
+        }
+    }
+}

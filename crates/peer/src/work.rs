@@ -19,59 +19,72 @@ use crate::{Availability, Connection, Dialer, Disconnect, Refused};
 const QUEUED_JOBS: usize = 4096;
 const QUEUED_DRAFTS: usize = 16;
 
-struct Metrics {
-    joined: Gauge,
+#[derive(Clone)]
+pub(crate) struct Metrics {
+    pub(crate) joined: Gauge,
     paused: Gauge,
     joins: Counter,
     jobs: Counter,
     drafts: Counter,
 }
 
-/// Drafts for any anchor that will have this peer, whenever `availability` allow. Ends only if none will.
+impl Metrics {
+    pub(crate) fn new(registry: &mut Registry) -> Self {
+        let registry = registry.sub_registry_with_prefix("draftmesh_peer");
+        Self {
+            joined: add(registry, "joined", "1 while joined to an anchor"),
+            paused: add(registry, "paused", "1 while paused"),
+            joins: add(registry, "joins", "Times that an anchor welcomed this peer"),
+            jobs: add(registry, "jobs", "Jobs started"),
+            drafts: add(registry, "drafts", "Drafts sent"),
+        }
+    }
+}
+
+/// Drafts for any anchor that will have this peer, whenever `availability` allows. Ends only if none will.
 pub fn run(
-    mut dialer: Dialer,
+    dialer: Dialer,
     drafter: Box<dyn DraftModel>,
     availability: Availability,
     registry: &mut Registry,
 ) -> impl Future<Output = Result<Infallible, Refused>> + use<> {
-    let registry = registry.sub_registry_with_prefix("draftmesh_peer");
-    let metrics = Metrics {
-        joined: add(registry, "joined", "1 while joined to an anchor"),
-        paused: add(registry, "paused", "1 while paused"),
-        joins: add(registry, "joins", "Times that an anchor welcomed this peer"),
-        jobs: add(registry, "jobs", "Jobs started"),
-        drafts: add(registry, "drafts", "Drafts sent"),
-    };
-    async move {
-        let mut drafting = Drafting::new(drafter);
-        loop {
-            if let Some(reason) = availability.reason_to_pause() {
-                tracing::info!("paused: {reason}");
-                metrics.paused.set(1);
-                availability.until_free().await;
-                metrics.paused.set(0);
-                dialer.stagger();
-            }
-            let mut connection = tokio::select! {
-                connection = dialer.join() => connection?,
-                () = availability.until_busy() => continue,
-            };
-            tracing::info!(anchor = %connection.anchor, "joined");
-            metrics.joins.inc();
-            metrics.joined.set(1);
-            // New queues each time, so that no draft reaches an anchor that did not ask for it.
-            let (jobs, queued_jobs) = blocking::sync_channel(QUEUED_JOBS);
-            let (drafts, queued_drafts) = mpsc::channel(QUEUED_DRAFTS);
-            let model = tokio::task::spawn_blocking(move || draft(drafting, &queued_jobs, &drafts));
-            let cause = tokio::select! {
-                Err(cause) = relay(&mut connection, jobs, queued_drafts, &metrics) => cause,
-                () = availability.until_busy() => Disconnect::MachineBusy,
-            };
-            tracing::info!(anchor = %connection.anchor, "left: {cause}");
-            metrics.joined.set(0);
-            dialer.close(connection, &cause);
-            drafting = model.await.expect("the draft model does not panic");
+    work(dialer, drafter, availability, Metrics::new(registry))
+}
+
+pub(crate) async fn work(
+    mut dialer: Dialer,
+    drafter: Box<dyn DraftModel>,
+    availability: Availability,
+    metrics: Metrics,
+) -> Result<Infallible, Refused> {
+    let mut drafting = Drafting::new(drafter);
+    loop {
+        if let Some(reason) = availability.reason_to_pause() {
+            tracing::info!("paused: {reason}");
+            metrics.paused.set(1);
+            availability.until_free().await;
+            metrics.paused.set(0);
+            dialer.stagger();
         }
+        let mut connection = tokio::select! {
+            connection = dialer.join() => connection?,
+            () = availability.until_busy() => continue,
+        };
+        tracing::info!(anchor = %connection.anchor, "joined");
+        metrics.joins.inc();
+        metrics.joined.set(1);
+        // New queues each time, so that no draft reaches an anchor that did not ask for it.
+        let (jobs, queued_jobs) = blocking::sync_channel(QUEUED_JOBS);
+        let (drafts, queued_drafts) = mpsc::channel(QUEUED_DRAFTS);
+        let model = tokio::task::spawn_blocking(move || draft(drafting, &queued_jobs, &drafts));
+        let cause = tokio::select! {
+            Err(cause) = relay(&mut connection, jobs, queued_drafts, &metrics) => cause,
+            () = availability.until_busy() => Disconnect::MachineBusy,
+        };
+        tracing::info!(anchor = %connection.anchor, "left: {cause}");
+        metrics.joined.set(0);
+        dialer.close(connection, &cause);
+        drafting = model.await.expect("the draft model does not panic");
     }
 }
 

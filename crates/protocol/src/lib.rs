@@ -2,6 +2,7 @@
 
 mod cache_scope;
 pub mod cluster;
+pub mod download;
 pub mod drafting;
 mod ids;
 pub mod kv_transfer;

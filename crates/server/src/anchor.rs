@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use anchor::peers::DraftModelFile;
 use anchor::{Anchor, Pacing, Settings};
 use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
@@ -91,6 +93,12 @@ pub(crate) struct Flags {
     /// The most peers that may be joined to this anchor
     #[arg(long, default_value_t = 4096, value_name = "N")]
     max_peers: usize,
+    /// The draft model for peers to fetch. They follow when the file is replaced
+    #[arg(long, value_name = "FILE.gguf")]
+    draft_model: Option<PathBuf>,
+    /// The most that all their downloads together may take of this anchor's network
+    #[arg(long, default_value = "200", value_name = "MBIT/S")]
+    download_rate: NonZeroU32,
     /// Run as the only anchor. If its disk is lost, so are tokens that clients have seen
     #[arg(long)]
     no_standby: bool,
@@ -170,6 +178,8 @@ impl Flags {
             identity: secrets.identity(Role::Anchor).context("cannot use --secrets")?,
             keyring: secrets.keyring().context("cannot use --secrets")?,
             max_peers: self.max_peers,
+            draft_model: (self.draft_model.clone())
+                .map(|path| Arc::new(DraftModelFile::new(path, self.download_rate))),
             model_name: model::name(self.choice.model.as_deref()),
             cost,
             transfer_cost: self.transfer_cost(&cost)?,

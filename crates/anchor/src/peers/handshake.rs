@@ -7,9 +7,10 @@ use link::Io;
 use protocol::drafting::{FromPeer, MAX_MESSAGE_BYTES, ToPeer, VERSION};
 use secrets::{Grant, Kind};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio_tungstenite::accept_async_with_config;
+use tokio_tungstenite::accept_hdr_async_with_config;
+use tokio_tungstenite::tungstenite::handshake::server::Request;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
-use tokio_tungstenite::tungstenite::{self, Message};
+use tokio_tungstenite::tungstenite::{self, Bytes, Message};
 
 use super::throttle::{Throttled, Unexplained};
 use super::{CloseReason, JoinRules, Socket};
@@ -19,6 +20,16 @@ const BUFFER_BYTES: usize = 2 * 1024;
 /// Room for the longest text that a job can start with.
 const MAX_UNSENT_BYTES: usize = 1024 * 1024;
 const MAX_NAME_CHARACTERS: usize = 64;
+
+pub(super) const WRONG_TOKEN: &str =
+    "the join token is wrong, or has been revoked; ask the operator for one";
+
+/// What a connection is for.
+pub(super) enum Accepted {
+    Peer(Admitted),
+    /// It asks for the draft model, with this first message.
+    Download(Socket, Bytes),
+}
 
 pub(super) struct Admitted {
     pub(super) socket: Socket,
@@ -32,7 +43,7 @@ pub(super) async fn admit(
     io: Throttled<Box<dyn Io>>,
     rules: &JoinRules,
     seats: &Arc<Semaphore>,
-) -> Result<Admitted, CloseReason> {
+) -> Result<Accepted, CloseReason> {
     let limits = WebSocketConfig::default()
         .read_buffer_size(BUFFER_BYTES)
         .write_buffer_size(BUFFER_BYTES)
@@ -41,13 +52,21 @@ pub(super) async fn admit(
         .max_message_size(Some(MAX_MESSAGE_BYTES));
     let unexplained = io.unexplained.clone();
     let io = rules.tls.accept(io).await.map_err(tungstenite::Error::Io)?;
-    let mut socket = accept_async_with_config(io, Some(limits)).await?;
+    let mut is_download = false;
+    let read_path = |request: &Request, response| {
+        is_download = request.uri().path() == protocol::download::PATH;
+        Ok(response)
+    };
+    let mut socket = accept_hdr_async_with_config(io, read_path, Some(limits)).await?;
     let Message::Binary(first) = socket.next().await.ok_or(CloseReason::Closed)?? else {
         return Err(CloseReason::Malformed);
     };
+    if is_download {
+        return Ok(Accepted::Download(socket, first));
+    }
     let refusal = match (judge(&first, rules)?, seats.clone().try_acquire_owned()) {
         (Ok((name, grant)), Ok(seat)) => {
-            return Ok(Admitted { socket, unexplained, name, grant, seat });
+            return Ok(Accepted::Peer(Admitted { socket, unexplained, name, grant, seat }));
         }
         (Ok(_), Err(_)) => {
             let reason = format!("this anchor is full: it takes {} peers", rules.max_peers);
@@ -80,14 +99,12 @@ fn judge(
     };
     let name = hello.name.chars().filter(|c| !c.is_control()).take(MAX_NAME_CHARACTERS).collect();
     Ok(match rules.keyring.find(Kind::JoinToken, &hello.join_token) {
-        None => {
-            Err("the join token is wrong, or has been revoked; ask the operator for one".into())
-        }
+        None => Err(WRONG_TOKEN.into()),
         Some(_) if hello.vocabulary != rules.vocabulary => {
             let ours = u128::from_be_bytes(rules.vocabulary.0);
             Err(format!(
                 "the peer's vocabulary is not the anchor's, which is {ours:032x}; \
-                 give it a --model of the anchor's family, or give both the same --corpus"
+                 give the anchors a --draft-model of their model's family, or give both the same --corpus"
             ))
         }
         Some(grant) => Ok((name, grant)),

@@ -150,6 +150,7 @@ fn settings(id: u32, seed: u64) -> Settings {
         identity: Identity::unchecked(),
         keyring: Default::default(),
         max_peers: 1,
+        draft_model: None,
         model_name: "stand-in".into(),
         cost,
         transfer_cost: model::TransferCost::beside(&cost),

@@ -28,7 +28,7 @@ async fn a_paused_peer_hangs_up_in_mid_step_forgets_the_text_and_comes_back_when
     start_with(
         &[&anchor],
         drafter,
-        Availability { pause_file: Some(pause_file.clone()), hours: vec![] },
+        Availability { pause_file: Some(pause_file.clone()), ..Availability::default() },
     );
     let mut socket = anchor.welcome(&[]).await;
     socket.start_job(1, 5, None).await;
@@ -79,7 +79,8 @@ fn calls_of_a_peer(availability: Availability, seed: u64) -> Receiver<DuplexStre
 async fn a_peer_is_gone_within_a_second_of_a_patron_and_stays_away() {
     let folder = tempfile::tempdir().unwrap();
     let pause_file = folder.path().join("pause");
-    let availability = Availability { pause_file: Some(pause_file.clone()), hours: vec![] };
+    let availability =
+        Availability { pause_file: Some(pause_file.clone()), ..Availability::default() };
     let mut calls = calls_of_a_peer(availability, 1);
     let mut call = calls.recv().await.unwrap();
 
