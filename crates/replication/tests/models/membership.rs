@@ -9,17 +9,17 @@ use stateright::{Model, Property};
 use crate::search::{SAFE, Searchable, is_caught, is_safe};
 
 const REPLICAS: usize = 4;
-const MOST_STAGES: u8 = 4;
+const MAX_STAGES: u8 = 8;
 
 /// A term times the number of replicas, plus the candidate.
 type Ballot = u8;
-/// A ballot times `MOST_STAGES`, plus the membership in force. A newer entry is a larger number.
+/// A ballot times `MAX_STAGES`, plus the membership in force. A newer entry is a larger number.
 type Entry = u8;
 /// One bit for each replica.
 type Replicas = u8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-struct Log(u64);
+struct Log(u128);
 
 impl Log {
     /// Holds only the first membership, as a founder's command line does.
@@ -30,15 +30,15 @@ impl Log {
     }
 
     fn ballot(self) -> Ballot {
-        self.last() / MOST_STAGES
+        self.last() / MAX_STAGES
     }
 
     fn stage(self) -> u8 {
-        self.last() % MOST_STAGES
+        self.last() % MAX_STAGES
     }
 
     fn with(self, ballot: Ballot, stage: u8) -> Self {
-        Self(self.0 | 1 << (ballot * MOST_STAGES + stage))
+        Self(self.0 | 1 << (ballot * MAX_STAGES + stage))
     }
 
     fn shortened(self) -> Self {
@@ -70,7 +70,7 @@ struct Cluster {
     replicas: [Replica; REPLICAS],
     /// The first log of each ballot that has won.
     won: Vec<Log>,
-    committed: u64,
+    committed: u128,
     campaigns: u8,
     restarts: u8,
 }
@@ -91,10 +91,11 @@ enum Event {
 
 #[derive(Clone, Copy)]
 struct Rule {
+    replicas: usize,
     /// The voters and the consulted of each membership in turn.
     stages: &'static [(Replicas, Replicas)],
     /// Whether a learner needs a leader's word for it, or believes any report.
-    learners_enrol: bool,
+    learners_register: bool,
     /// Whether a leader leaves its own demotion to a successor.
     leaders_resign: bool,
     campaigns: u8,
@@ -102,8 +103,9 @@ struct Rule {
 }
 
 const PROMOTION: Rule = Rule {
+    replicas: 4,
     stages: &[(0b0111, 0b0111), (0b0111, 0b1111), (0b1111, 0b1111)],
-    learners_enrol: true,
+    learners_register: true,
     leaders_resign: true,
     campaigns: 2,
     restarts: 1,
@@ -114,6 +116,13 @@ const DEMOTION: Rule =
 
 const THREE_TO_TWO: Rule =
     Rule { stages: &[(0b0111, 0b0111), (0b0011, 0b0111), (0b0011, 0b0011)], ..PROMOTION };
+
+/// Replica 2 is taken for dead and loses its vote. It may be nothing of the kind, and it returns.
+const DEAD_AND_BACK: Rule = Rule {
+    stages: &[(0b111, 0b111), (0b011, 0b111), (0b011, 0b011), (0b011, 0b111), (0b111, 0b111)],
+    replicas: 3,
+    ..PROMOTION
+};
 
 const REPLACEMENT: Rule = Rule {
     stages: &[(0b0111, 0b0111), (0b0111, 0b1111), (0b1111, 0b1111), (0b1011, 0b1111)],
@@ -145,7 +154,7 @@ impl Rule {
     fn raft_events(&self, cluster: &Cluster, me: usize, events: &mut Vec<Event>) {
         let own = cluster.replicas[me];
         let willing = those(cluster, |it| it.role != Role::Starting && it.ballot <= own.ballot);
-        let willing = (0..REPLICAS).filter(|&id| id != me && has(willing, id));
+        let willing = (0..self.replicas).filter(|&id| id != me && has(willing, id));
         let eligible = own.role != Role::Starting && own.floor == 0 && !own.unsynced;
         if eligible && has(self.voters(own.log), me) && cluster.campaigns < self.campaigns {
             events.push(Event::Campaign(me));
@@ -174,7 +183,9 @@ impl Rule {
     /// Any replica's log may be the longest that the survey has come across.
     fn survey_events(&self, cluster: &Cluster, me: usize, events: &mut Vec<Event>) {
         let own = cluster.replicas[me];
-        for best in cluster.replicas.iter().filter(|it| it.log.last() >= own.log.last()) {
+        for best in
+            cluster.replicas[..self.replicas].iter().filter(|it| it.log.last() >= own.log.last())
+        {
             let consulted = self.consulted(best.log);
             let asked = (0..REPLICAS).filter(|&id| id != me && has(consulted, id));
             let reports = asked.map(|id| cluster.replicas[id]);
@@ -185,7 +196,7 @@ impl Rule {
                 && self.is_quorum(loyal, best.log);
             if has(consulted, me) && floor <= best.log.last() {
                 events.push(Event::TakePart { replica: me, ballot, floor });
-            } else if !has(consulted, me) && (confirms || !self.learners_enrol) {
+            } else if !has(consulted, me) && (confirms || !self.learners_register) {
                 let (ballot, floor) = (best.ballot, best.log.last());
                 events.push(Event::TakePart { replica: me, ballot, floor });
             }
@@ -231,7 +242,7 @@ impl Model for Rule {
     }
 
     fn actions(&self, cluster: &Cluster, events: &mut Vec<Event>) {
-        for (me, own) in cluster.replicas.iter().enumerate() {
+        for (me, own) in cluster.replicas[..self.replicas].iter().enumerate() {
             self.raft_events(cluster, me, events);
             if own.role == Role::Starting || own.floor > 0 {
                 self.survey_events(cluster, me, events);
@@ -308,7 +319,7 @@ impl Model for Rule {
             Property::always(SAFE, |_, cluster: &Cluster| {
                 cluster.won.iter().enumerate().all(|(place, log)| {
                     let first = cluster.won[..place].iter().all(|it| it.ballot() != log.ballot());
-                    let earlier = (1 << (log.ballot() * MOST_STAGES)) - 1;
+                    let earlier = (1 << (log.ballot() * MAX_STAGES)) - 1;
                     first && cluster.committed & earlier & !log.0 == 0
                 })
             }),
@@ -336,6 +347,29 @@ fn a_demotion_loses_nothing() {
     is_safe(THREE_TO_TWO);
 }
 
+#[test]
+fn a_voter_that_is_taken_for_dead_loses_its_vote_and_regains_it_with_nothing_lost() {
+    is_safe(DEAD_AND_BACK);
+    is_safe(Rule { campaigns: 1, restarts: 2, ..DEAD_AND_BACK });
+}
+
+#[test]
+#[ignore = "takes minutes and gigabytes; journal/dead-voters.md has the result"]
+fn a_voter_that_is_taken_for_dead_loses_nothing_over_two_campaigns_and_two_restarts() {
+    is_safe(Rule { restarts: 2, ..DEAD_AND_BACK });
+}
+
+#[test]
+fn ceasing_to_wait_for_a_dead_voter_that_keeps_its_vote_loses_a_commit() {
+    is_caught(Rule { stages: &[(0b111, 0b111), (0b111, 0b011)], ..DEAD_AND_BACK });
+}
+
+#[test]
+fn giving_a_vote_back_before_its_holder_is_consulted_loses_a_commit() {
+    let stages = &[(0b111, 0b111), (0b011, 0b111), (0b011, 0b011), (0b111, 0b111)];
+    is_caught(Rule { stages, ..DEAD_AND_BACK });
+}
+
 /// With a second campaign as well these take 90 million states, which `journal/membership.md` records.
 #[test]
 fn no_change_loses_anything_to_a_second_restart() {
@@ -356,7 +390,7 @@ fn ceasing_to_consult_a_voter_as_it_is_demoted_loses_a_commit() {
 
 #[test]
 fn believing_any_report_that_one_is_a_learner_loses_a_commit() {
-    is_caught(Rule { learners_enrol: false, ..REPLACEMENT });
+    is_caught(Rule { learners_register: false, ..REPLACEMENT });
 }
 
 #[test]

@@ -2,14 +2,14 @@
 //!
 //! Each leader writes one entry, named by its ballot, so a log is a set of ballots. A vote or an
 //! acknowledgement is given in one step and counted in any later one: that is how one from a
-//! replica's previous life can still be in flight. Any number of replicas may restart, and a leader
+//! replica's previous run can still be in flight. Any number of replicas may restart, and a leader
 //! that does loses an entry it had not synced. At most one at a time has lost what it *had* synced.
 
 use stateright::{Model, Property};
 
 use crate::search::{SAFE, Searchable, is_caught, is_safe};
 
-const MOST_REPLICAS: usize = 5;
+const MAX_REPLICAS: usize = 5;
 
 /// A term times the number of replicas, plus the candidate. Zero is no ballot.
 type Ballot = u8;
@@ -52,7 +52,7 @@ enum Role {
     },
 }
 
-/// The second of a survey's two rounds. The first only fixes whose lives it is about.
+/// The second of a survey's two rounds. The first only fixes whose runs it is about.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Survey {
     heard: Set,
@@ -76,7 +76,7 @@ struct Replica {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Cluster {
-    replicas: [Replica; MOST_REPLICAS],
+    replicas: [Replica; MAX_REPLICAS],
     /// The log of each ballot that has won.
     won: Vec<Set>,
     committed: Set,
@@ -91,10 +91,19 @@ enum Event {
     Win(usize),
     Sync(usize),
     Append { leader: usize, to: usize },
+    AppendAllButLast { leader: usize, to: usize },
     Commit(usize),
     Restart(usize),
     RestartOnOldDisk { replica: usize, ballot: Ballot, log: Set },
     Hear { asker: usize, from: usize },
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Trust {
+    Never,
+    /// One that says that it has caught up since it was last empty.
+    CaughtUp,
+    AnyWithALog,
 }
 
 #[derive(Clone, Copy)]
@@ -104,7 +113,11 @@ struct Rule {
     must_hear: usize,
     raises_ballot: bool,
     keeps_floor: bool,
-    compares_lives: bool,
+    compares_boots: bool,
+    /// Which disks are believed without a survey.
+    trusts: Trust,
+    /// Whether a damaged disk may be an old copy, or only an empty one.
+    old_disks: bool,
     /// Bounds on the search.
     campaigns: u8,
     restarts: u8,
@@ -117,7 +130,9 @@ const THREE: Rule = Rule {
     must_hear: 2,
     raises_ballot: true,
     keeps_floor: true,
-    compares_lives: true,
+    compares_boots: true,
+    trusts: Trust::Never,
+    old_disks: true,
     campaigns: 2,
     restarts: 3,
     // Two campaigns have at most two candidates, and it does not matter which two.
@@ -151,6 +166,10 @@ impl Rule {
                     .map(|(by, _)| Event::Vote { by, candidate: me }),
             ),
             Role::Leader { synced } => {
+                // Only a rule that trusts disks can be misled by one that is half filled.
+                let empty = |it: &Replica| self.trusts != Trust::Never && it.log == Set::default();
+                let filling = willing.clone().filter(|(_, other)| empty(other));
+                events.extend(filling.map(|(to, _)| Event::AppendAllButLast { leader: me, to }));
                 events.extend(willing.map(|(to, _)| Event::Append { leader: me, to }));
                 events.extend(own.unsynced.then_some(Event::Sync(me)));
                 events.extend(self.is_quorum(synced).then_some(Event::Commit(me)));
@@ -166,8 +185,8 @@ impl Rule {
         }
         let own = cluster.replicas[me];
         let logs = cluster.won.iter().copied().filter(|log| log.last() <= own.log.last());
-        for log in logs.chain([Set::default()]) {
-            for ballot in [log.last(), own.ballot] {
+        for log in logs.filter(|_| self.old_disks).chain([Set::default()]) {
+            for ballot in [log.last(), if self.old_disks { own.ballot } else { 0 }] {
                 events.push(Event::RestartOnOldDisk { replica: me, ballot, log });
             }
         }
@@ -175,10 +194,16 @@ impl Rule {
 
     fn restart(&self, cluster: &mut Cluster, me: usize, ballot: Ballot, log: Set, damaged: bool) {
         cluster.restarts += 1;
-        let starting = self.must_hear > 0;
+        let trusted = match self.trusts {
+            Trust::Never => false,
+            // An old copy was made of a disk that had caught up, and says so.
+            Trust::CaughtUp => !damaged || (self.old_disks && log != Set::default()),
+            Trust::AnyWithALog => log != Set::default(),
+        };
+        let starting = self.must_hear > 0 && !trusted;
         cluster.replicas[me] = Replica { ballot, log, starting, damaged, ..Replica::default() };
         for asker in &mut cluster.replicas {
-            if self.compares_lives && !asker.survey.heard.has(me) {
+            if self.compares_boots && !asker.survey.heard.has(me) {
                 asker.survey = Survey::default();
             }
         }
@@ -272,6 +297,10 @@ impl Model for Rule {
                 new[to].log = old[leader].log;
                 new[leader].count(to);
             }
+            Event::AppendAllButLast { leader, to } => {
+                new[to].follow(old[leader].ballot);
+                new[to].log = old[leader].log.up_to(old[leader].ballot - 1);
+            }
             Event::Commit(me) => cluster.committed = before.committed.with(old[me].ballot),
             Event::Restart(me) => {
                 let Replica { ballot, log, unsynced, damaged, .. } = old[me];
@@ -324,6 +353,24 @@ fn five_voters_lose_nothing() {
     is_safe(FIVE);
 }
 
+const TRUSTING: Rule =
+    Rule { trusts: Trust::CaughtUp, old_disks: false, campaigns: 3, restarts: 2, ..THREE };
+
+#[test]
+fn trusting_a_disk_that_has_caught_up_loses_nothing_where_disks_are_never_old() {
+    is_safe(TRUSTING);
+}
+
+#[test]
+fn trusting_an_old_disk_loses_a_commit() {
+    is_caught(Rule { old_disks: true, restarts: 1, ..TRUSTING });
+}
+
+#[test]
+fn trusting_a_disk_that_is_still_catching_up_loses_a_commit() {
+    is_caught(Rule { trusts: Trust::AnyWithALog, ..TRUSTING });
+}
+
 #[test]
 fn plain_raft_is_safe_while_no_one_restarts() {
     is_safe(Rule { must_hear: 0, restarts: 0, ..THREE });
@@ -345,8 +392,8 @@ fn without_raising_the_ballot_a_forgotten_vote_loses_a_commit() {
 }
 
 #[test]
-fn without_comparing_lives_a_leader_that_restarts_mid_survey_loses_a_commit() {
-    is_caught(Rule { compares_lives: false, ..THREE });
+fn without_comparing_boot_ids_a_leader_that_restarts_mid_survey_loses_a_commit() {
+    is_caught(Rule { compares_boots: false, ..THREE });
 }
 
 #[test]
