@@ -58,6 +58,7 @@ impl Reading {
                 model_thread_cpu_s: grown.sum(MODEL_THREAD_CPU),
                 resident_bytes: metrics.sum("process_resident_memory_bytes"),
                 passes: (*role == Role::Anchor).then(|| Passes::from(&grown, cost)),
+                copies: Copies::from(&grown),
             }
         };
         self.nodes.iter().map(usage).collect()
@@ -93,7 +94,7 @@ fn model_thread_cpu_s(pid: u32) -> f64 {
 }
 
 /// One node's work over a span of time.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Usage {
     pub(super) name: String,
     pub(super) wall_s: f64,
@@ -102,12 +103,37 @@ pub(super) struct Usage {
     #[serde(default)]
     pub(super) resident_bytes: f64,
     pub(super) passes: Option<Passes>,
+    #[serde(default)]
+    pub(super) copies: Copies,
 }
 
 impl Usage {
     /// Cores used, not counting an anchor's model thread.
     pub(super) fn other_cores(&self) -> f64 {
         ratio(self.cpu_s - self.model_thread_cpu_s, self.wall_s)
+    }
+}
+
+/// The tokens of KV cache that one anchor copied, and the time that its model spent on that.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Copies {
+    pub(super) exported: f64,
+    pub(super) sent: f64,
+    pub(super) received: f64,
+    pub(super) imported: f64,
+    pub(super) seconds: f64,
+}
+
+impl Copies {
+    fn from(metrics: &Metrics) -> Self {
+        let op = |op| metrics.sum_where("draftmesh_kv_tokens_total", &format!("\"{op}\""));
+        Self {
+            exported: op("exported"),
+            sent: op("sent"),
+            received: op("received"),
+            imported: op("imported"),
+            seconds: metrics.sum("draftmesh_kv_copy_seconds_total"),
+        }
     }
 }
 

@@ -1,29 +1,62 @@
-//! Killing an anchor in the middle of a trial, and what the streams felt.
+//! Taking an anchor away in the middle of a trial, and what the streams felt.
 
+use std::fmt;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
+use nix::sys::signal::Signal;
 use serde::{Deserialize, Serialize};
+use tokio::process::Command;
 use tokio::time::{Instant, sleep};
 
 use super::counters::Reading;
 use super::statistics::{Sample, Spread};
 use crate::client::Exchange;
 use crate::cluster::{Cluster, Role};
+use crate::scrape::Metrics;
 
 /// Counted from the start of measurement.
-const BEFORE_KILL: Duration = Duration::from_secs(10);
+const BEFORE_FAULT: Duration = Duration::from_secs(10);
 const DOWN: Duration = Duration::from_secs(20);
 /// The trial lasts at least this long after the restart, to show the anchor's return.
 const AFTER_RESTART: Duration = Duration::from_secs(15);
 
+/// What `failover` does to an anchor.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Fault {
+    /// Kill the ledger's leader, so that an election comes on top of the move.
+    #[default]
+    KillLeader,
+    /// Kill another anchor.
+    KillFollower,
+    /// Send the leader SIGTERM.
+    Sigterm,
+    /// Drain the leader, and resume it later.
+    Drain,
+    /// Kill three anchors in turn, each as soon as the last serves again.
+    ThreeKills,
+}
+
+impl fmt::Display for Fault {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.pad(self.to_possible_value().expect("none is hidden").get_name())
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Failover {
+    #[serde(default)]
+    pub(super) fault: Fault,
     pub(super) victim: String,
     pub(super) led_the_ledger: bool,
     pub(super) killed_s: f64,
+    /// When the victim had exited, or had been drained.
+    #[serde(default)]
+    pub(super) gone_s: f64,
     pub(super) restarted_s: f64,
-    /// Streams that the victim had been given and had not finished.
+    /// Streams that a victim had been given and had not finished.
     pub(super) moved: usize,
     /// Each stream's longest gap, over those that moved.
     pub(super) moved_gap_ms: Spread,
@@ -31,34 +64,61 @@ pub(super) struct Failover {
     pub(super) unmoved_gap_ms: Spread,
 }
 
-/// A kill and a restart that have happened.
+/// A fault and a recovery that have happened.
 pub(super) struct Outage {
-    pub(super) victim: String,
-    /// Taken just before the kill.
-    pub(super) last_words: Reading,
+    fault: Fault,
+    victims: Vec<String>,
+    /// For each anchor that was restarted, the counters just before it stopped.
+    pub(super) lost_counters: Vec<(String, Reading)>,
     led_the_ledger: bool,
     killed: Duration,
+    gone: Duration,
     restarted: Duration,
 }
 
 impl Outage {
-    /// Kills the ledger's leader, which is the harder case: an election comes on top of the move.
-    pub(super) async fn cause(cluster: &Cluster, epoch: Instant) -> Result<Self> {
-        sleep(BEFORE_KILL).await;
-        let last_words = Reading::take(cluster).await?;
-        let anchors = last_words.nodes.iter().filter(|(_, (role, _))| *role == Role::Anchor);
-        let leading =
-            anchors.map(|(name, (_, it))| (it.sum("draftmesh_ledger_leader") > 0.0, name));
-        let (led_the_ledger, victim) = leading.max().context("there is no anchor")?;
-        let victim = victim.clone();
+    pub(super) async fn cause(cluster: &Cluster, fault: Fault, epoch: Instant) -> Result<Self> {
+        sleep(BEFORE_FAULT).await;
+        let before = Reading::take(cluster).await?;
+        let anchors = before.nodes.iter().filter(|(_, (role, _))| *role == Role::Anchor);
+        let leading = |(name, (_, it)): (&String, &(Role, Metrics))| {
+            (it.sum("draftmesh_ledger_leader") > 0.0, name.clone())
+        };
+        let mut anchors: Vec<_> = anchors.map(leading).collect();
+        anchors.sort_by_key(|&(leads, _)| leads == (fault == Fault::KillFollower));
+        let (led_the_ledger, victim) = anchors.first().context("there is no anchor")?.clone();
 
         let killed = epoch.elapsed();
-        cluster.kill(&victim).await?;
-        sleep(DOWN).await;
+        match fault {
+            Fault::Drain => administer(cluster, "drain", &victim).await?,
+            Fault::Sigterm => {
+                cluster.signal(&victim, Signal::SIGTERM)?;
+                cluster.until_exited(&victim).await?;
+            }
+            _ => cluster.kill(&victim).await?,
+        }
+        let gone = epoch.elapsed();
+        let (mut victims, mut lost_counters) = (vec![victim.clone()], Vec::new());
+        if fault != Fault::ThreeKills {
+            sleep(DOWN).await;
+        }
+        if fault == Fault::Drain {
+            administer(cluster, "resume", &victim).await?;
+        } else {
+            cluster.restart(&victim)?;
+            lost_counters.push((victim, before));
+        }
+        for (_, next) in anchors.into_iter().take(3).skip(1).filter(|_| fault == Fault::ThreeKills)
+        {
+            cluster.until_serving().await;
+            lost_counters.push((next.clone(), Reading::take(cluster).await?));
+            cluster.kill(&next).await?;
+            cluster.restart(&next)?;
+            victims.push(next);
+        }
         let restarted = epoch.elapsed();
-        cluster.restart(&victim)?;
         sleep(AFTER_RESTART).await;
-        Ok(Self { victim, last_words, led_the_ledger, killed, restarted })
+        Ok(Self { fault, victims, lost_counters, led_the_ledger, killed, gone, restarted })
     }
 
     /// From outside, only a stream's first anchor is known. One that is later handed back to the
@@ -69,19 +129,33 @@ impl Outage {
             .filter(|each| each.arrivals.last().is_some_and(|&last| last > self.killed))
             .partition(|each| {
                 let anchor = each.anchor.map(|id| format!("anchor-{id}"));
-                anchor.as_ref() == Some(&self.victim) && each.sent < self.restarted
+                anchor.is_some_and(|it| self.victims.contains(&it)) && each.sent < self.restarted
             });
         let gaps = |streams: &[&Exchange]| {
             Sample::of(streams.iter().map(|each| each.longest_gap())).spread()
         };
         Failover {
-            victim: self.victim.clone(),
+            fault: self.fault,
+            victim: self.victims[0].clone(),
             led_the_ledger: self.led_the_ledger,
             killed_s: self.killed.as_secs_f64(),
+            gone_s: self.gone.as_secs_f64(),
             restarted_s: self.restarted.as_secs_f64(),
             moved: moved.len(),
             moved_gap_ms: gaps(&moved),
             unmoved_gap_ms: gaps(&unmoved),
         }
     }
+}
+
+/// Runs `draftmesh anchors VERB` on an anchor, which returns once that has taken full effect.
+async fn administer(cluster: &Cluster, verb: &str, anchor: &str) -> Result<()> {
+    let node = cluster.manifest().nodes.into_iter().find(|node| node.name == anchor);
+    let node = node.context("there is no such anchor")?;
+    let flag = |name| node.flag(name).with_context(|| format!("{anchor} has no {name}"));
+    let mut command = Command::new(&node.command[0]);
+    command.args(["anchors", verb, flag("--id")?, "--anchors", flag("--listen")?]);
+    let output = command.args(["--secrets", flag("--secrets")?]).output().await?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    Ok(())
 }

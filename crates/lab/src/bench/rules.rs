@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use model::Cost;
+use model::{Cost, TransferCost};
 use serde::{Deserialize, Serialize};
 
-use super::counters::Audit;
+use super::counters::{Audit, Copies};
 use super::figures::Figures;
 use super::scenario::{Arm, PEAK, Point, QUIET, Scenario};
 use super::statistics::ratio;
@@ -33,6 +33,7 @@ pub(super) fn check(point: &Point, arms: &BTreeMap<Arm, Figures>) -> Vec<Rule> {
     for (&arm, figures) in arms {
         let mut findings = service(point, figures);
         findings.extend(accounts(point, arm, &figures.audit));
+        findings.extend(copies(point, figures));
         match (arm, arms.get(&Arm::NoPeers)) {
             (Arm::NoPeers, _) => findings.extend(fair_baseline(point, figures)),
             // The arms of a search end at different rates, so their waits do not compare.
@@ -144,6 +145,31 @@ fn accounts(point: &Point, arm: Arm, audit: &Audit) -> Vec<Finding> {
     findings
 }
 
+/// Copies of the KV cache took the model's time, and no more than the link's rate.
+fn copies(point: &Point, figures: &Figures) -> [Finding; 2] {
+    let cost = TransferCost::beside(&point.cost);
+    let sum = |of: fn(&Copies) -> f64| figures.nodes.iter().map(|it| of(&it.copies)).sum::<f64>();
+    let (exported, imported) = (sum(|it| it.exported), sum(|it| it.imported));
+    let (seconds, due) = (sum(|it| it.seconds), cost.copy(exported as usize, imported as usize));
+    let due = due.as_secs_f64();
+    let found =
+        format!("{seconds:.1} s for {due:.1}: {exported:.0} exported, {imported:.0} imported");
+
+    let gbit = |tokens: f64| tokens * cost.bytes_per_token as f64 * 8.0 / 1e9;
+    let rates =
+        figures.nodes.iter().map(|it| gbit(it.copies.sent.max(it.copies.received)) / it.wall_s);
+    let (busiest, limit) = (rates.fold(0.0, f64::max), point.link_gbit);
+    [
+        ("copies take their cost", seconds >= 0.995 * due, found),
+        // Tokens are counted as they join the link's short queue.
+        (
+            "links keep to their rate",
+            busiest <= 1.01 * limit,
+            format!("{busiest:.2} Gbit/s, at most {limit}"),
+        ),
+    ]
+}
+
 fn bounded_harm(point: &Point, figures: &Figures, base: &Figures) -> Vec<Finding> {
     let within = |name, slowdown: f64| {
         (name, slowdown <= WORST_SLOWDOWN, format!("{slowdown:.3} times, at most {WORST_SLOWDOWN}"))
@@ -166,7 +192,7 @@ fn at_most_ms(name: &'static str, found: f64, limit: f64) -> Finding {
 #[cfg(test)]
 pub(super) mod tests {
     use super::*;
-    use crate::bench::counters::Passes;
+    use crate::bench::counters::{Passes, Usage};
     use crate::bench::scenario::tests::points;
     use crate::bench::statistics::Spread;
 
@@ -223,6 +249,19 @@ pub(super) mod tests {
         mesh("reply tokens are charged", |it| it.audit.anchors.accepted_tokens = 450.0);
         mesh("prompt tokens are charged", |it| it.audit.anchors.prompt_tokens = 2_000.0);
         mesh("context is charged", |it| it.audit.anchors.context_tokens /= 2.0);
+    }
+
+    #[test]
+    fn copies_that_are_too_cheap_or_too_fast_break_a_rule() {
+        fn anchor(copies: Copies) -> Vec<Usage> {
+            vec![Usage { wall_s: 10.0, copies, ..Usage::default() }]
+        }
+        breaks(Scenario::Peak, Arm::Mesh, "copies take their cost", |it| {
+            it.nodes = anchor(Copies { imported: 1e5, seconds: 0.5, ..Copies::default() });
+        });
+        breaks(Scenario::Peak, Arm::Mesh, "links keep to their rate", |it| {
+            it.nodes = anchor(Copies { sent: 2.5e5, ..Copies::default() });
+        });
     }
 
     #[test]

@@ -10,6 +10,7 @@ use model::Cost;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use super::failover::Fault;
 use super::formula::{self, ANCHORS};
 use crate::load::Traffic;
 use crate::workload::{Dataset, Requests, TURNS};
@@ -146,6 +147,12 @@ pub struct Options {
     /// Whether anchors spin or sleep through the cost of a pass.
     #[arg(long, value_parser = ["spin", "sleep"], default_value = "spin")]
     pub pacing: String,
+    /// The Gbit/s that each anchor has for copies of the KV cache. 0 turns mirroring off.
+    #[arg(long, value_name = "RATE", default_value_t = 25.0)]
+    pub link_gbit: f64,
+    /// What `failover` does to an anchor.
+    #[arg(long, default_value_t)]
+    pub fault: Fault,
 }
 
 /// Everything that the arms of one comparison share.
@@ -171,6 +178,10 @@ pub(super) struct Point {
     pub(super) cost_name: String,
     pub(super) cost: Cost,
     pub(super) pacing: String,
+    #[serde(default)]
+    pub(super) link_gbit: f64,
+    #[serde(default)]
+    pub(super) fault: Fault,
     pub(super) policy: serde_json::Map<String, Value>,
     /// The fleet file.
     pub(super) fleet: Value,
@@ -284,6 +295,8 @@ impl Scenario {
             cost_name: cost_name.into(),
             cost,
             pacing: options.pacing.clone(),
+            link_gbit: options.link_gbit,
+            fault: options.fault,
             policy: serde_json::from_str(&options.policy).context("--policy is a JSON object")?,
             fleet,
         })

@@ -99,8 +99,10 @@ fn streams(out: &mut Formatter, figures: &Figures) -> fmt::Result {
         let (killed, restarted) = (it.killed_s, it.restarted_s);
         writeln!(
             out,
-            "{}{role} was killed at {killed:.1} s and restarted at {restarted:.1} s",
-            it.victim
+            "{}: {}{role} stopped at {killed:.1} s, within {:.1} s, and was back at {restarted:.1} s",
+            it.fault,
+            it.victim,
+            it.gone_s - killed
         )?;
         writeln!(
             out,

@@ -97,7 +97,9 @@ impl Trial<'_> {
         let stop_timing = over.drop_guard();
         let outage = async {
             match scenario {
-                Scenario::Failover => Outage::cause(cluster, epoch).await.map(Some),
+                Scenario::Failover => {
+                    Outage::cause(cluster, self.point.fault, epoch).await.map(Some)
+                }
                 _ => Ok(None),
             }
         };
@@ -109,7 +111,8 @@ impl Trial<'_> {
         exchanges.extend(run.load.stop().await);
         exchanges.sort_by_key(|each| (each.ask.number, each.ask.turn));
         let mut end = Reading::take(cluster).await?;
-        outage.iter().for_each(|outage| end.carry(&outage.victim, &outage.last_words));
+        let lost = outage.iter().flat_map(|outage| &outage.lost_counters);
+        lost.for_each(|(victim, counters)| end.carry(victim, counters));
         let audit = Audit::new(end.passes_since(&at_rest, cost), &workload, &exchanges);
         let classes = self.point.fleet["peers"].as_array().filter(|_| self.arm.has_peers());
         let classes = classes.into_iter().flatten().filter_map(|class| class["name"].as_str());
@@ -173,6 +176,8 @@ impl Trial<'_> {
             anchor_flags: [
                 "--pacing",
                 &self.point.pacing,
+                "--link-gbit",
+                &self.point.link_gbit.to_string(),
                 "--policy",
                 &policy,
                 "--privacy",
