@@ -133,6 +133,7 @@ impl Connection {
             FromGateway::GetReport { request_id, named } => {
                 self.reports.spawn(report(self.service.clone(), request_id, named));
             }
+            FromGateway::Publish(report) => self.service.status_client.publish(report),
             FromGateway::Unfollow(stream) => self.follower.unfollow(stream),
             FromGateway::Cancel(stream) => self.service.ledger.cancel(stream),
         }
@@ -174,9 +175,10 @@ async fn answer(service: Arc<GatewayService>, request_id: u64, opening: OpenStre
 }
 
 async fn report(service: Arc<GatewayService>, request_id: u64, named: String) -> Option<ToGateway> {
-    let work = service.status_client.survey(named).await?;
+    let report = service.status_client.survey(named).await?;
     let serving = *service.ledger.serving().borrow();
-    let report = Report { anchor: service.anchor, serving, ledger: service.ledger.report(), work };
+    let report =
+        Report { anchor: service.anchor, serving, ledger: service.ledger.report(), ..report };
     Some(ToGateway::Report { request_id, report: Box::new(report) })
 }
 

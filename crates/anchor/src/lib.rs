@@ -149,7 +149,7 @@ impl Anchor {
         };
         let tokenizer =
             RequestTokenizer::new(model.tokenizer(), model.context_tokens(), tokenizing);
-        let (status_client, books) = StatusClient::new();
+        let (status_client, books) = StatusClient::new(policy.privacy);
         let service = GatewayService {
             anchor: id,
             model_name,

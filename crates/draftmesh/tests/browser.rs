@@ -22,6 +22,11 @@ fn the_chat_page_serves_a_patron_through_reloads_and_failures() {
 }
 
 #[test]
+fn the_chat_page_is_the_operators_own_and_safe_on_a_shared_terminal() {
+    run("page.test.js");
+}
+
+#[test]
 fn the_dashboard_and_status_tell_the_operator_what_is_happening() {
     run("operator.test.js");
 }

@@ -1,6 +1,11 @@
-//! The operator's API. Every answer is made afresh from the anchors' reports.
+//! The operator's API. `overview` says how things stand, and `history` how they got there.
 
+mod events;
+mod history;
+pub(crate) mod monitor;
 pub mod overview;
+pub(crate) mod usage;
+mod use_by_key;
 
 use std::sync::Arc;
 
@@ -11,7 +16,8 @@ use axum::http::header;
 use axum::response::IntoResponse;
 use serde::Deserialize;
 
-use self::overview::Overview;
+use self::history::DAY_S;
+use self::monitor::unix_seconds;
 use crate::state::Gateway;
 use crate::{ApiError, Operator};
 
@@ -33,6 +39,24 @@ pub(crate) async fn status(
 ) -> Result<impl IntoResponse, ApiError> {
     let search = search.ok().filter(|search| search.peer.len() <= MAX_SEARCH_BYTES);
     let search = search.ok_or_else(|| ApiError::invalid("peer", "give a part of a peer's name"))?;
-    let overview = Overview::new(gateway.upstream.survey(&search.peer).await);
+    let reports = gateway.upstream.survey(&search.peer).await;
+    let overview = gateway.monitor().overview(&gateway, reports, unix_seconds());
     Ok(([(header::CACHE_CONTROL, "no-store")], Json(overview)))
+}
+
+#[derive(Deserialize)]
+pub(crate) struct Period {
+    seconds: Option<u64>,
+}
+
+/// `GET /operator/history`, for the last day or the last `seconds`.
+pub(crate) async fn history(
+    State(gateway): State<Arc<Gateway>>,
+    _: Operator,
+    period: Result<Query<Period>, QueryRejection>,
+) -> Result<impl IntoResponse, ApiError> {
+    let period = period.map_err(|_| ApiError::invalid("seconds", "give a whole number"))?;
+    let (seconds, now) = (period.seconds.unwrap_or(DAY_S).min(DAY_S), unix_seconds());
+    let span = gateway.monitor().history.since(now.saturating_sub(seconds), now);
+    Ok(([(header::CACHE_CONTROL, "no-store")], Json(span)))
 }

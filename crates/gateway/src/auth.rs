@@ -26,6 +26,8 @@ pub(crate) struct Caller {
     /// The most streams that it may have running, through all gateways together.
     pub(crate) at_once: Option<NonZeroU32>,
     pub(crate) permit: Arc<Permit>,
+    /// Its chats open with the operator's system prompt: a patron's always, a key's if it asks.
+    pub(crate) asks_assistant: bool,
 }
 
 impl FromRequestParts<Arc<Gateway>> for Caller {
@@ -38,14 +40,27 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
         let (client, kind) = (ClientConnection::of(request), RequestKind::of(request));
         if let Some(id) = patrons::caller(request).filter(|_| gateway.patrons) {
             let permit = client.admit_patron(id, kind)?;
-            return Ok(Self { id, privacy: Privacy::Open, at_once: None, permit });
+            return Ok(Self {
+                id,
+                privacy: Privacy::Open,
+                at_once: None,
+                permit,
+                asks_assistant: true,
+            });
         }
         let grant = find_grant(request, gateway, Kind::ApiKey).ok_or_else(|| {
             let message = "send a valid API key, as `Authorization: Bearer KEY`";
             ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", message)
         })?;
         let KeyLimits { privacy, at_once, .. } = grant.limits;
-        Ok(Self { id: grant.caller(), privacy, at_once, permit: client.admit(grant, kind)? })
+        let asks_assistant = request.headers.contains_key("x-draftmesh-assistant");
+        Ok(Self {
+            id: grant.caller(),
+            privacy,
+            at_once,
+            asks_assistant,
+            permit: client.admit(grant, kind)?,
+        })
     }
 }
 
@@ -67,7 +82,13 @@ impl FromRequestParts<Arc<Gateway>> for Operator {
     }
 }
 
+/// The request's API key, or all the patrons as one caller. It is charged to no quota.
+pub(crate) fn key_or_patrons(request: &Parts, gateway: &Gateway) -> Option<CallerId> {
+    let patron = patrons::caller(request).filter(|_| gateway.patrons).map(CallerId::account);
+    patron.or_else(|| Some(find_grant(request, gateway, Kind::ApiKey)?.caller()))
+}
+
 /// What the request's key is granted, if it is of this `kind`.
-fn find_grant(request: &Parts, gateway: &Gateway, kind: Kind) -> Option<Arc<Grant>> {
+pub(crate) fn find_grant(request: &Parts, gateway: &Gateway, kind: Kind) -> Option<Arc<Grant>> {
     gateway.keys.find(kind, bearer_token(request)?)
 }

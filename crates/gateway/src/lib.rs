@@ -1,6 +1,6 @@
 //! The OpenAI-compatible HTTP server.
 //!
-//! A gateway keeps nothing that outlives a request. It holds the client's socket while anchors come
+//! A gateway keeps nothing that a stream needs. It holds the client's socket while anchors come
 //! and go behind it, so that a stock client sees a failover only as a pause.
 //!
 //! | module | what it does |
@@ -10,9 +10,11 @@
 //! | `auth` | API keys, the operator's key, and patrons |
 //! | `limits` | quotas, rate limits, and bounds on connections and bodies |
 //! | `upstream` | opens and follows streams across failovers; knows nothing of HTTP |
-//! | `admin`, `pages` | the operator's status, the dashboard and the chat page |
+//! | `admin` | the operator's API: the overview, a day of history, use by key |
+//! | `pages`, `assistant` | the dashboard and the chat page; the operator's branding and system prompt |
 
 mod admin;
+mod assistant;
 mod auth;
 mod limits;
 mod metrics;
@@ -31,19 +33,24 @@ use link::{Acceptor, Identity, Links, Network};
 use prometheus_client::registry::Registry;
 use protocol::{Address, ClusterId};
 use secrets::Keyring;
+use tokio::task::JoinSet;
 
 pub use admin::overview;
+pub use assistant::{Assistant, Logo, Translated};
 pub use auth::Operator;
 pub use openai::error::{ApiError, ErrorBody};
 pub use openai::request::{FieldNames, parse_chat};
 pub use upstream::finish_reason;
 
 use crate::metrics::Metrics;
+use crate::state::Gateway;
 use crate::upstream::Upstream;
 
 /// How a gateway is set up.
 #[derive(Clone, Debug)]
 pub struct Settings {
+    /// What the dashboard calls it. A gateway with no name sends no reports and keeps no history.
+    pub name: Option<String>,
     /// Where clients connect.
     pub listen: Address,
     /// Where some of the anchors take links. The gateway learns of the rest from them.
@@ -54,6 +61,8 @@ pub struct Settings {
     pub keys: Keyring,
     /// Whether the chat page may be used with no API key.
     pub patrons: bool,
+    /// What the operator has made of the chat page.
+    pub assistant: Assistant,
     /// Names the streams that have no idempotency key. No two runs of any gateways may share one.
     pub seed: u64,
     /// The certificate to show to clients, if not the cluster's own.
@@ -70,11 +79,13 @@ impl Settings {
     /// The usual limits.
     pub fn new(listen: Address, anchors: Vec<Address>, keys: Keyring, seed: u64) -> Self {
         Self {
+            name: None,
             listen,
             anchors,
             cluster: None,
             keys,
             patrons: false,
+            assistant: Assistant::default(),
             seed,
             certificate: None,
             behind_proxy: false,
@@ -101,7 +112,11 @@ pub fn run<Stop: Future<Output = ()>>(
         let upstream = Arc::new(Upstream::new(&settings, metrics.clone()));
         let tls = settings.certificate.clone().unwrap_or_else(|| identity.acceptor());
         let _connections = upstream.connect(&Links::new(network, identity), &settings.anchors);
-        let router = routes::router(upstream, &settings, metrics.clone());
+        let (gateway, mut monitor) = (Gateway::new(upstream, &settings), JoinSet::new());
+        if let Some(name) = settings.name.clone() {
+            monitor.spawn(admin::monitor::run(gateway.clone(), name));
+        }
+        let router = routes::router(gateway, metrics.clone());
         server::serve(listener, tls, router, &settings, &metrics, stop).await;
         Ok(())
     }

@@ -7,7 +7,10 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
+use crate::admin::usage::Usage;
+
 pub(crate) struct Metrics {
+    pub(crate) usage: Usage,
     pub(crate) ttft: Histogram,
     pub(crate) inter_token_latency: Histogram,
     pub(crate) tpot: Histogram,
@@ -39,6 +42,7 @@ impl Metrics {
 
         let ours = registry.sub_registry_with_prefix("draftmesh_gateway");
         Self {
+            usage: Usage::default(),
             ttft,
             inter_token_latency,
             tpot,

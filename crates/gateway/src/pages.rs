@@ -1,46 +1,135 @@
 //! The chat page and the dashboard: plain files, built into the binary.
 //!
-//! They are the same for everyone and hold no data. What they show, they fetch with a credential.
+//! They are the same for everyone. What they show of a chat or of the cluster, they fetch with a
+//! credential.
 
-use axum::Router;
-use axum::http::header;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::request::Parts;
+use axum::http::{HeaderName, header};
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
+use axum::{Json, Router};
+use secrets::Kind;
+use serde_json::json;
 
-const HTML: &str = "text/html; charset=utf-8";
-const CSS: &str = "text/css; charset=utf-8";
-const SCRIPT: &str = "text/javascript; charset=utf-8";
+use crate::state::Gateway;
+use crate::{Assistant, auth};
 
-const FILES: [(&str, &str, &str); 12] = [
-    ("/", HTML, include_str!("../pages/chat.html")),
-    ("/operator", HTML, include_str!("../pages/dashboard.html")),
-    ("/assets/icon.svg", "image/svg+xml", include_str!("../pages/icon.svg")),
-    ("/assets/base.css", CSS, include_str!("../pages/base.css")),
-    ("/assets/chat.css", CSS, include_str!("../pages/chat.css")),
-    ("/assets/dashboard.css", CSS, include_str!("../pages/dashboard.css")),
-    ("/assets/chat.js", SCRIPT, include_str!("../pages/chat.js")),
-    ("/assets/conversation.js", SCRIPT, include_str!("../pages/conversation.js")),
-    ("/assets/dashboard.js", SCRIPT, include_str!("../pages/dashboard.js")),
-    ("/assets/dom.js", SCRIPT, include_str!("../pages/dom.js")),
-    ("/assets/service.js", SCRIPT, include_str!("../pages/service.js")),
-    ("/assets/trend.js", SCRIPT, include_str!("../pages/trend.js")),
+macro_rules! ours {
+    ($($name:literal),*) => { [$(($name, include_str!(concat!("../pages/", $name)))),*] };
+}
+
+/// `build.rs` puts these in place.
+macro_rules! built {
+    ($($name:literal),*) => { [$(($name, include_str!(concat!(env!("OUT_DIR"), "/", $name)))),*] };
+}
+
+const ASSETS: &[(&str, &str)] = &ours![
+    "base.css",
+    "dom.js",
+    "icon.svg",
+    "chat/chat.css",
+    "chat/chat.js",
+    "chat/conversation.js",
+    "chat/idle.js",
+    "chat/markdown.js",
+    "chat/service.js",
+    "chat/settings.js",
+    "chat/turns.js",
+    "dashboard/api.js",
+    "dashboard/charts.js",
+    "dashboard/dashboard.css",
+    "dashboard/dashboard.js",
+    "dashboard/format.js",
+    "dashboard/keys.js",
+    "dashboard/nodes.js"
 ];
+const LIBRARIES: &[(&str, &str)] = &built!["marked.js", "dompurify.js", "uplot.js", "uplot.css"];
+const LANGUAGES: &str = include_str!(concat!(env!("OUT_DIR"), "/languages.json"));
 
-/// Nothing inline, nothing from elsewhere, and no string may become markup: with `trusted-types`
-/// the browser itself refuses `innerHTML` and its kin.
+/// Nothing inline and nothing from elsewhere. With `trusted-types`, the browser lets only DOMPurify
+/// turn a string into markup.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
     connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
-    require-trusted-types-for 'script'; trusted-types 'none'";
+    require-trusted-types-for 'script'; trusted-types dompurify";
 
-pub(crate) fn router<State: Clone + Send + Sync + 'static>() -> Router<State> {
-    FILES.into_iter().fold(Router::new(), |router, (path, kind, text)| {
-        let headers = [
-            (header::CONTENT_TYPE, kind),
-            (header::CONTENT_SECURITY_POLICY, POLICY),
-            (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
-            (header::REFERRER_POLICY, "no-referrer"),
-            // Nor may Back bring the last patron's page out of a cache.
-            (header::CACHE_CONTROL, "no-store"),
-        ];
-        router.route(path, get(async move || (headers, text)))
+pub(crate) fn router() -> Router<Arc<Gateway>> {
+    let pages = ["/", "/operator"]
+        .map(String::from)
+        .into_iter()
+        .zip(ours!["chat/chat.html", "dashboard/dashboard.html"]);
+    let assets = ASSETS.iter().chain(LIBRARIES).map(|&file| (format!("/assets/{}", file.0), file));
+    let router = Router::new()
+        .route("/assets/logo", get(logo))
+        .route("/assets/settings.json", get(settings));
+    pages.chain(assets).fold(router, |router, (path, (name, text))| {
+        router.route(&path, get(async move || (headers(content_type(name)), text)))
     })
+}
+
+fn content_type(name: &str) -> &'static str {
+    match name.rsplit('.').next() {
+        Some("html") => "text/html; charset=utf-8",
+        Some("css") => "text/css; charset=utf-8",
+        Some("svg") => "image/svg+xml",
+        _ => "text/javascript; charset=utf-8",
+    }
+}
+
+fn headers(content_type: &'static str) -> [(HeaderName, &'static str); 6] {
+    [
+        (header::CONTENT_TYPE, content_type),
+        (header::CONTENT_SECURITY_POLICY, POLICY),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (header::REFERRER_POLICY, "no-referrer"),
+        // Looking up the host of a link in a reply would tell that host of the reply.
+        (header::X_DNS_PREFETCH_CONTROL, "off"),
+        // Nor may Back bring the last patron's page out of a cache.
+        (header::CACHE_CONTROL, "no-store"),
+    ]
+}
+
+async fn logo(State(gateway): State<Arc<Gateway>>) -> Response {
+    match &gateway.assistant.logo {
+        Some(logo) => (headers(logo.content_type), logo.bytes.clone()).into_response(),
+        None => (headers("image/svg+xml"), include_str!("../pages/icon.svg")).into_response(),
+    }
+}
+
+/// All that the chat page needs before it can draw itself. The system prompt is not among it.
+async fn settings(State(gateway): State<Arc<Gateway>>, request: Parts) -> impl IntoResponse {
+    let Assistant { name, greeting, erase_after, .. } = &gateway.assistant;
+    let mut languages: BTreeMap<String, BTreeMap<String, String>> =
+        serde_json::from_str(LANGUAGES).expect("a test reads the built-in languages");
+    for (tag, texts) in gateway.assistant.languages.clone() {
+        languages.entry(tag).or_default().extend(texts);
+    }
+    let key = auth::find_grant(&request, &gateway, Kind::ApiKey);
+    let privacy =
+        gateway.monitor().privacy.max(key.map(|key| key.limits.privacy).unwrap_or_default());
+    let settings = json!({
+        "name": name,
+        "greeting": greeting,
+        "erase_after_s": erase_after.as_secs(),
+        "privacy": privacy,
+        "languages": languages,
+    });
+    ([(header::CACHE_CONTROL, "no-store")], Json(settings))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_built_in_language_has_every_text() {
+        let languages: BTreeMap<String, BTreeMap<String, String>> =
+            serde_json::from_str(LANGUAGES).unwrap();
+        for (tag, texts) in &languages {
+            assert!(texts.keys().eq(languages["en"].keys()), "{tag}");
+        }
+    }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use axum::http::StatusCode;
-use axum::middleware::{from_fn, map_response_with_state};
+use axum::middleware::{from_fn, from_fn_with_state, map_response_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get, post};
 use axum::{Json, Router};
@@ -16,8 +16,7 @@ use crate::metrics::Metrics;
 use crate::openai::spec::Document;
 use crate::openai::{chat, models, responses};
 use crate::state::Gateway;
-use crate::upstream::Upstream;
-use crate::{ApiError, Settings, admin, pages};
+use crate::{ApiError, admin, pages};
 
 /// The paths of the API. Tests hold the OpenAPI document to them, and to their answers.
 fn documented() -> Vec<(&'static str, MethodRouter<Arc<Gateway>>)> {
@@ -34,16 +33,13 @@ fn documented() -> Vec<(&'static str, MethodRouter<Arc<Gateway>>)> {
     ]
 }
 
-pub(crate) fn router(
-    upstream: Arc<Upstream>,
-    settings: &Settings,
-    metrics: Arc<Metrics>,
-) -> Router {
+pub(crate) fn router(gateway: Arc<Gateway>, metrics: Arc<Metrics>) -> Router {
     let route = |router: Router<_>, (path, methods)| router.route(path, methods);
     documented()
         .into_iter()
         .fold(Router::new(), route)
         .route("/operator/status", get(admin::status))
+        .route("/operator/history", get(admin::history))
         .merge(pages::router())
         // Or it would pass for a response's id, and clients that probe for it would get 405.
         .route("/v1/responses/compact", post(unknown_path))
@@ -54,11 +50,8 @@ pub(crate) fn router(
         })
         .layer(from_fn(body::drain_unread))
         .layer(map_response_with_state(metrics, count))
-        .with_state(Arc::new(Gateway {
-            upstream,
-            keys: settings.keys.clone(),
-            patrons: settings.patrons,
-        }))
+        .layer(from_fn_with_state(gateway.clone(), admin::usage::count))
+        .with_state(gateway)
 }
 
 async fn unknown_path() -> ApiError {

@@ -1,16 +1,17 @@
 //! The state that every handler shares, and what all APIs do with it: name a model, and open a stream.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use axum::http::StatusCode;
 use protocol::Position;
 use protocol::serving::Refusal;
 use secrets::Keyring;
 
-use crate::ApiError;
+use crate::admin::monitor::Monitor;
 use crate::auth::Caller;
 use crate::openai::request::ChatRequest;
 use crate::upstream::{OpenRequest, Reply, StreamOptions, Upstream};
+use crate::{ApiError, Assistant, Settings};
 
 /// Stands for whichever model is served.
 const ANY_MODEL: &str = "default";
@@ -21,9 +22,25 @@ pub(crate) struct Gateway {
     pub(crate) keys: Keyring,
     /// Whether patrons may do without a key.
     pub(crate) patrons: bool,
+    pub(crate) assistant: Assistant,
+    monitor: Mutex<Monitor>,
 }
 
 impl Gateway {
+    pub(crate) fn new(upstream: Arc<Upstream>, settings: &Settings) -> Arc<Self> {
+        Arc::new(Self {
+            upstream,
+            keys: settings.keys.clone(),
+            patrons: settings.patrons,
+            assistant: settings.assistant.clone(),
+            monitor: Mutex::default(),
+        })
+    }
+
+    pub(crate) fn monitor(&self) -> MutexGuard<'_, Monitor> {
+        self.monitor.lock().expect("no holder panics")
+    }
+
     /// The name of the model being served, provided that it is the one `wanted`.
     pub(crate) async fn model(&self, wanted: Option<&str>) -> Result<String, ApiError> {
         let served = self.upstream.model().await?;
@@ -51,7 +68,10 @@ impl Gateway {
         request: ChatRequest,
         options: StreamOptions,
     ) -> Result<Reply, ApiError> {
-        let ChatRequest { chat, names, privacy, .. } = request;
+        let ChatRequest { mut chat, names, privacy, .. } = request;
+        if caller.asks_assistant {
+            self.assistant.introduce(&mut chat)?;
+        }
         let Caller { id, at_once, permit, .. } = caller;
         let (privacy, repeatable) = (privacy.max(caller.privacy), options.repeatable);
         let open = OpenRequest {

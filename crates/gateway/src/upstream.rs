@@ -68,7 +68,7 @@ pub(crate) struct Upstream {
     seed: u64,
     ids_made: AtomicU64,
     requests_sent: AtomicUsize,
-    metrics: Arc<Metrics>,
+    pub(crate) metrics: Arc<Metrics>,
     /// The most messages that may wait for one anchor.
     outbox_capacity: usize,
 }
@@ -174,6 +174,7 @@ impl Upstream {
         let mut reply =
             Reply::new(self, stream, &opening.chat.stop, opened, transcript, seen, asked);
         reply.unstored = unstored;
+        reply.charged_to = Some(caller.account());
         Ok(reply)
     }
 

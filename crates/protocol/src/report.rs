@@ -1,11 +1,16 @@
-//! What an anchor tells an operator about itself. It holds no text, and names no stream or caller.
+//! What an anchor tells an operator about itself. It holds no text, and names no stream or patron.
 
+mod counts;
+
+use std::collections::BTreeMap;
 use std::ops::AddAssign;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::counts::{Count, Counts};
 use crate::cluster::Awaited;
-use crate::{Address, AnchorId, Privacy};
+use crate::{Address, AnchorId, JoinTokenId, Privacy};
 
 /// The most peers of one [`PeerState`] that a report lists. The rest are only counted.
 pub const LISTED_OF_EACH_STATE: usize = 25;
@@ -21,6 +26,38 @@ pub struct Report {
     pub ledger: LedgerReport,
     /// Its streams, passes and peers.
     pub work: WorkReport,
+    /// How long it has run.
+    pub uptime: Duration,
+    /// The least privacy that it gives a stream.
+    pub privacy: Privacy,
+    /// The latest report of each gateway, and how long ago that came.
+    pub gateways: Vec<(Duration, GatewayReport)>,
+}
+
+/// One gateway's account of itself, which anchors pass on to the other gateways.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct GatewayReport {
+    /// Its host and port.
+    pub name: String,
+    /// How long it has run.
+    pub uptime: Duration,
+    /// Clients that are connected.
+    pub connections: u32,
+    /// Streams that they are reading.
+    pub streams: u32,
+    /// Since it started.
+    pub counts: Counts,
+}
+
+/// What one join token's terminals do at one anchor.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct JoinTokenUse {
+    /// How many are connected.
+    pub peers: u32,
+    /// How many times one was sent a chat, since the anchor started.
+    pub chats_read: u64,
+    /// Their draft tokens that were accepted, since the anchor started.
+    pub accepted_tokens: u64,
 }
 
 /// The ledger, as one replica has it.
@@ -74,6 +111,8 @@ pub struct WorkReport {
     pub standings: Vec<(PeerState, u32)>,
     /// Some peers of each standing, by the names that they chose. A name may be anything at all.
     pub peers: Vec<(String, PeerStats)>,
+    /// Every join token that a peer has come with.
+    pub join_tokens: BTreeMap<JoinTokenId, JoinTokenUse>,
 }
 
 /// Where the time of some passes went, in seconds, and what it bought.

@@ -11,7 +11,7 @@ use model::{Chat, Finish, Token};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::{Awaited, LedgerId};
-use crate::report::Report;
+use crate::report::{GatewayReport, Report};
 use crate::{Address, AnchorId, CallerId, Position, Privacy, StreamId};
 
 /// From a gateway.
@@ -54,6 +54,8 @@ pub enum FromGateway {
         /// List only the peers whose names hold this.
         named: String,
     },
+    /// Put this in your reports, so that the other gateways see it.
+    Publish(GatewayReport),
 }
 
 /// What a caller can have done about a stream that it opened earlier.

@@ -37,6 +37,11 @@ impl Keyring {
         self.get(&digest(secret)).filter(|grant| grant.kind == kind)
     }
 
+    /// Everything that it accepts.
+    pub fn grants(&self) -> Vec<Grant> {
+        self.0.read().expect("no holder panics").values().map(|grant| (**grant).clone()).collect()
+    }
+
     /// Returns within a second of the grant's being revoked, or given other limits.
     pub async fn until_revoked(&self, grant: &Grant) {
         while self.get(&grant.digest).as_deref() == Some(grant) {

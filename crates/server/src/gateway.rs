@@ -49,6 +49,8 @@ pub(crate) struct Flags {
     /// How long running replies may take to finish after SIGTERM
     #[arg(long, default_value = "30s", value_parser = humantime::parse_duration, value_name = "TIME")]
     drain: Duration,
+    #[command(flatten)]
+    assistant: crate::assistant::Flags,
 }
 
 /// Serves until SIGTERM or SIGINT, and then lets running replies finish.
@@ -56,7 +58,9 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
     let secrets = Folder::at(&flags.secrets);
     let identity = secrets.identity(Role::Gateway).context("cannot use --secrets")?;
     let settings = Settings {
+        name: Some(format!("{}:{}", gethostname::gethostname().display(), flags.listen.port())),
         certificate: flags.certificate()?,
+        assistant: flags.assistant.read()?,
         behind_proxy: flags.behind_proxy,
         listen: flags.listen.to_string(),
         anchors: flags.anchors,

@@ -2,6 +2,7 @@
 
 mod anchor;
 mod anchors;
+mod assistant;
 mod gateway;
 mod generate;
 mod secrets;

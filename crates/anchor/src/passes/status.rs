@@ -1,9 +1,13 @@
 //! The pass loop's account of itself, made only when an operator asks.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Instant;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
-use protocol::report::{LISTED_OF_EACH_STATE, PeerState, PeerStats, TimeUse, WorkReport};
+use protocol::Privacy;
+use protocol::report::{
+    GatewayReport, LISTED_OF_EACH_STATE, PeerState, PeerStats, Report, TimeUse, WorkReport,
+};
 use speculation::{Engine, PeerId};
 use tokio::sync::{mpsc, oneshot};
 
@@ -14,25 +18,55 @@ const ANSWERS_A_ROUND: usize = 8;
 /// As many as can be answered before a gateway stops waiting.
 const MAX_QUESTIONS: usize = 12 * ANSWERS_A_ROUND;
 
+/// A gateway's report is passed on for this long.
+const GATEWAY_REPORT_LIFE: Duration = Duration::from_secs(60);
+
 /// A part of the names of the peers to list, and where the answer goes.
 type Question = (String, oneshot::Sender<WorkReport>);
 
-/// Asks the pass loop what it is doing.
+/// Asks the pass loop what it is doing, and holds what else goes in a report.
 #[derive(Clone)]
-pub struct StatusClient(mpsc::Sender<Question>);
+pub struct StatusClient {
+    questions: mpsc::Sender<Question>,
+    started: Instant,
+    privacy: Privacy,
+    /// Each gateway's latest report, and when it came.
+    gateways: Arc<Mutex<Vec<(Instant, GatewayReport)>>>,
+}
 
 impl StatusClient {
-    /// A status_client, and what the pass loop needs to answer it.
-    pub fn new() -> (Self, StatusRecorder) {
+    /// A client, and what the pass loop needs to answer it. `privacy` is the anchor's least.
+    pub fn new(privacy: Privacy) -> (Self, StatusRecorder) {
         let (ask, questions) = mpsc::channel(MAX_QUESTIONS);
-        (Self(ask), StatusRecorder { questions, names: BTreeMap::new(), rounds: VecDeque::new() })
+        let client =
+            Self { questions: ask, started: Instant::now(), privacy, gateways: Arc::default() };
+        (client, StatusRecorder { questions, names: BTreeMap::new(), rounds: VecDeque::new() })
     }
 
-    /// Lists only the peers whose names hold `named`. `None` if too many are asking at once.
-    pub(crate) async fn survey(&self, named: String) -> Option<WorkReport> {
-        let (answer, report) = oneshot::channel();
-        self.0.try_send((named, answer)).ok()?;
-        report.await.ok()
+    /// A report with nothing of the ledger's in it. It lists only the peers whose names hold
+    /// `named`. `None` if too many are asking at once.
+    pub(crate) async fn survey(&self, named: String) -> Option<Report> {
+        let (answer, work) = oneshot::channel();
+        self.questions.try_send((named, answer)).ok()?;
+        let work = work.await.ok()?;
+        let gateways = self.gateways.lock().expect("no holder panics");
+        let gateways =
+            gateways.iter().map(|(came, report)| (came.elapsed(), report.clone())).collect();
+        Some(Report {
+            work,
+            uptime: self.started.elapsed(),
+            privacy: self.privacy,
+            gateways,
+            ..Report::default()
+        })
+    }
+
+    /// Keeps a gateway's report for the other gateways.
+    pub(crate) fn publish(&self, report: GatewayReport) {
+        let mut gateways = self.gateways.lock().expect("no holder panics");
+        gateways
+            .retain(|(came, it)| it.name != report.name && came.elapsed() < GATEWAY_REPORT_LIFE);
+        gateways.push((Instant::now(), report));
     }
 }
 
@@ -86,6 +120,7 @@ impl StatusRecorder {
             spending,
             standings: standings.into_iter().collect(),
             peers,
+            join_tokens: BTreeMap::new(),
         }
     }
 }
@@ -109,8 +144,6 @@ fn roll<'a>(
 
 #[cfg(test)]
 mod tests {
-    use protocol::Privacy;
-
     use super::*;
 
     #[test]

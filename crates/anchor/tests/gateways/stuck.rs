@@ -29,7 +29,7 @@ async fn a_gateway_that_stops_reading_is_hung_up_on_rather_than_queued_for() {
 
     let tokenizer =
         RequestTokenizer::new(Weights::built_in().tokenizer(), 8192, Tokenizing::OnThreads);
-    let (status_client, _) = StatusClient::new();
+    let (status_client, _) = StatusClient::new(Default::default());
     let service = GatewayService {
         anchor,
         model_name: String::new(),

@@ -1,9 +1,9 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 
-import { Cluster, assertAccessible, launch, newPage, oracle, until } from "./rig.js";
+import { COMPLETIONS, Patron, letters } from "./patron.js";
+import { Cluster, assertAccessible, launch, until } from "./rig.js";
 
-const COMPLETIONS = "**/v1/chat/completions";
 /** Several seconds of writing, so that a fault lands in the middle. Each test checks that it did. */
 const LONG = 400;
 const ENDLESS = 7000;
@@ -12,59 +12,14 @@ let cluster, browser;
 before(async () => ([cluster, browser] = await Promise.all([Cluster.start(), launch()])));
 after(() => Promise.all([cluster.stop(), browser.close()]));
 
-/** Someone at the chat page, whose replies are all made `tokens` long. */
-class Patron {
-  /** Every request for a reply, as the gateway got it. */
-  asked = [];
-
-  static async arrive(test, tokens, options) {
-    const patron = new Patron();
-    patron.page = await newPage(test, browser, options);
-    await patron.page.route(COMPLETIONS, (route, request) => {
-      if (request.method() !== "POST") return route.continue();
-      const body = { ...request.postDataJSON(), ignore_eos: true, max_tokens: tokens };
-      patron.asked.push({ body, headers: request.headers() });
-      return route.continue({ postData: JSON.stringify(body) });
-    });
-    await patron.page.goto(cluster.url);
-    return patron;
-  }
-
-  async ask(question) {
-    await this.page.getByLabel("Your question").fill(question);
-    await this.page.keyboard.press("Enter");
-  }
-
-  press = (name) => this.page.getByRole("button", { name }).click();
-  sees = (text) => this.page.getByText(text).first().waitFor();
-  reply = () => this.page.locator(".reply").last().textContent();
-  hasBegun = () => until("the reply has begun", async () => (await this.reply()).length > 20);
-  hasEnded = () => this.page.getByRole("button", { name: "Send" }).waitFor();
-  keys = () => new Set(this.asked.map(({ headers }) => headers["idempotency-key"]));
-  resumedAfter = () => Number(this.asked.at(-1).headers["last-event-id"]);
-
-  async getsExactlyTheRightReply() {
-    await this.hasEnded();
-    assert.equal(await this.reply(), oracle(this.asked.at(-1).body).trimStart());
-  }
-
-  /** The status of a resume of one of this patron's streams. */
-  async replay({ body, headers }, changes = {}) {
-    const { authorization, "idempotency-key": key } = headers;
-    headers = { authorization, "idempotency-key": key, "last-event-id": "1", ...changes };
-    const request = { method: "POST", headers, body: JSON.stringify(body) };
-    const answer = await fetch(`${cluster.url}/v1/chat/completions`, request);
-    await answer.body.cancel();
-    return answer.status;
-  }
-}
+const arrive = (test, tokens, options) => Patron.arrive(test, { cluster, browser, tokens, ...options });
 
 test("a whole chat can be had by keyboard, and is spoken once for each reply", async (t) => {
   assert(cluster.greeting.includes(`chat page: ${cluster.url}/\n`));
-  const patron = await Patron.arrive(t, 30);
+  const patron = await arrive(t, 30);
   const { page } = patron;
   const press = async (...keys) => { for (const key of keys) await page.keyboard.press(key); };
-  await patron.sees("Other library computers can read this conversation");
+  await patron.sees("Other library computers can read this chat");
   await assertAccessible(page);
 
   await press("Tab", "Tab", "Tab", "Tab");
@@ -72,25 +27,26 @@ test("a whole chat can be had by keyboard, and is spoken once for each reply", a
   await press("Enter");
   await patron.getsExactlyTheRightReply();
   const first = await patron.reply();
-  assert((await page.locator("[aria-live]").textContent()).startsWith(first.trim()));
+  assert(letters(await page.locator("[aria-live]").textContent()).startsWith(letters(first)));
   assert.equal(await page.locator(":is([aria-live], [role=status], [role=log]) .reply").count(), 0);
 
   await press("Shift+Tab", "Space", "Tab");
   await page.keyboard.type("And a film?");
   await press("Enter");
   await patron.getsExactlyTheRightReply();
-  const { messages, private: isPrivate } = patron.asked.at(-1).body;
-  assert.deepEqual([messages.length, messages[1].content.trimStart(), isPrivate], [3, first, true]);
-  await patron.sees("Other computers may have read what you asked before");
+  const { messages, privacy } = patron.asked.at(-1).body;
+  assert.deepEqual([messages.length, messages[1].content, privacy], [3, first, "private"]);
+  await patron.sees("Other computers may have read what came before");
   await assertAccessible(page);
 
-  await press("Shift+Tab", "Shift+Tab", "Shift+Tab", "Enter");
+  // Past Private, the last reply's three buttons, the first one's Copy, and the conversation.
+  await press(...Array(7).fill("Shift+Tab"), "Enter");
   await patron.sees("Your chat has been erased.");
 });
 
 test("Private stays on through clicks and reloads, until the chat ends", async (t) => {
   const phone = { viewport: { width: 320, height: 568 }, isMobile: true, hasTouch: true };
-  const patron = await Patron.arrive(t, 10, phone);
+  const patron = await arrive(t, 10, phone);
   const toggle = patron.page.getByRole("switch", { name: "Private" });
   await toggle.tap();
   await toggle.tap({ force: true });
@@ -102,12 +58,12 @@ test("Private stays on through clicks and reloads, until the chat ends", async (
   await patron.press("End chat");
   await patron.ask("Hello");
   await patron.hasEnded();
-  assert.deepEqual(patron.asked.map(({ body }) => body.private), [true, false]);
+  assert.deepEqual(patron.asked.map(({ body }) => body.privacy), ["private", "open"]);
   assert.notEqual(...patron.asked.map(({ headers }) => headers.authorization));
 });
 
 test("Stop keeps what was written, and ends the stream on the servers", async (t) => {
-  const patron = await Patron.arrive(t, ENDLESS);
+  const patron = await arrive(t, ENDLESS);
   for (const stop of [() => patron.press("Stop"), () => patron.page.keyboard.press("Escape")]) {
     await patron.ask("Tell me everything");
     await patron.hasBegun();
@@ -122,7 +78,7 @@ test("Stop keeps what was written, and ends the stream on the servers", async (t
 });
 
 test("a reply survives a reload, and then the death of its anchor", async (t) => {
-  const patron = await Patron.arrive(t, LONG);
+  const patron = await arrive(t, LONG);
   const response = patron.page.waitForResponse(COMPLETIONS);
   await patron.ask("How do I renew a book?");
   const owner = Number((await response).headers()["x-draftmesh-anchor"]);
@@ -140,7 +96,7 @@ test("a reply survives a reload, and then the death of its anchor", async (t) =>
 });
 
 test("a reply survives a connection that goes silent, and then one that is cut", async (t) => {
-  const patron = await Patron.arrive(t, LONG);
+  const patron = await arrive(t, LONG);
   await patron.page.clock.install();
   await patron.ask("When are you open?");
   await patron.hasBegun();
@@ -159,7 +115,7 @@ test("a reply survives a connection that goes silent, and then one that is cut",
 });
 
 test("a reply goes on even if the servers gave it up while the patron was away", async (t) => {
-  const patron = await Patron.arrive(t, LONG / 2);
+  const patron = await arrive(t, LONG / 2);
   await patron.ask("Can I print here?");
   await patron.hasBegun();
   await patron.page.goto(`${cluster.url}/health`);
@@ -172,7 +128,7 @@ test("a reply goes on even if the servers gave it up while the patron was away",
 });
 
 test("End chat erases it here at once, and on the servers as soon as they answer", async (t) => {
-  const patron = await Patron.arrive(t, 10);
+  const patron = await arrive(t, 10);
   const { page } = patron;
   for (const question of ["A secret", "Another secret"]) {
     await patron.ask(question);
@@ -198,7 +154,7 @@ test("End chat erases it here at once, and on the servers as soon as they answer
 });
 
 test("a busy service is waited for, and markup in its reply is only text", async (t) => {
-  const patron = await Patron.arrive(t, 10);
+  const patron = await arrive(t, 10);
   const content = '<img src=x onerror="alert(1)"><script>alert(2)</script>';
   const chunk = JSON.stringify({ choices: [{ delta: { content }, finish_reason: "stop" }] });
   await patron.page.route(COMPLETIONS, (route) => route.fulfill({ status: 429, json: {} }));
@@ -206,13 +162,20 @@ test("a busy service is waited for, and markup in its reply is only text", async
   await patron.sees("The service is busy");
   await patron.page.route(COMPLETIONS, (route) => route.fulfill({ body: `id: 1\ndata: ${chunk}\n\n` }));
   await patron.hasEnded();
-  assert.equal(await patron.reply(), content);
+  assert.equal(await patron.shown(), content);
   assert.equal(await patron.page.locator("main :is(img, script)").count(), 0);
   await assert.rejects(patron.page.evaluate(() => (document.body.innerHTML = "<b>")), /TrustedHTML/);
 });
 
-test("a chat that has outgrown the model says so", async (t) => {
-  const patron = await Patron.arrive(t, 10);
+test("a question that is too long goes back to its box, with advice that fits", async (t) => {
+  const patron = await arrive(t, 10);
+  const box = patron.page.getByLabel("Your question");
+  await patron.ask("📚".repeat(7000));
+  await patron.sees("Your question is too long");
+  assert.equal(await box.inputValue(), "📚".repeat(7000));
+  await patron.ask("Hello");
+  await patron.getsExactlyTheRightReply();
+  assert.equal(patron.asked.at(-1).body.messages.length, 1);
   await patron.ask("📚".repeat(7000));
   await patron.sees("This chat has grown too long");
 });
@@ -221,7 +184,7 @@ test("a gateway that is not open to patrons asks for a key", async (t) => {
   await cluster.kill("gateway-0");
   cluster.restart("gateway-0", cluster.node("gateway-0").command.filter((flag) => flag !== "--patrons"));
   await cluster.untilHealthy();
-  const patron = await Patron.arrive(t, 10);
+  const patron = await arrive(t, 10);
   await patron.page.getByLabel("API key").fill(cluster.operator_key);
   await patron.press("Continue");
   await patron.sees("That key was not accepted");

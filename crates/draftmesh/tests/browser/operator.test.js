@@ -46,23 +46,24 @@ test("a bad peer is shown quarantined with the reason, and its name is only text
   const borrowed = ["--join", "--join-token-file"].flatMap((flag) => [flag, flags[flags.indexOf(flag) + 1]]);
   cluster.spawn([program, "peer", ...borrowed, "--name", HOSTILE_NAME, "--agreement=0.1"]);
   const page = await signIn(t, cluster.operator_key, { viewport: { width: 360, height: 700 } });
-  await page.getByRole("row", { name: /Drafting Trusted.* \d+% / }).first().waitFor();
+  await page.getByRole("row", { name: /Drafting Its draft tokens.* \d+% / }).first().waitFor();
   await page.getByLabel("Find a peer by name").fill("onerror");
-  const rows = page.locator("tbody tr");
+  const rows = page.locator("#peers tr");
   await until("only that peer is listed", async () => (await rows.count()) === 1);
-  await rows.filter({ hasText: HOSTILE_NAME }).getByText("too many wrong guesses").waitFor();
+  await rows.filter({ hasText: HOSTILE_NAME }).getByText("too many wrong draft tokens").waitFor();
   assert.equal(await page.locator("main img").count(), 0);
   assert.match(status("--peer", "<img"), /<img .* quarantined .* Failed its probe/);
 
   await page.getByRole("radio", { name: /All/ }).press("ArrowRight");
   assert.equal(await rows.count(), 0);
   await page.getByRole("radio", { name: /Drafting/ }).press("ArrowLeft");
+  assert.doesNotMatch(await page.locator("#peers").textContent(), /Trusted/);
   await page.getByRole("button", { name: "Pause" }).click();
   await assertAccessible(page);
 });
 
 test("every gateway gives the same view, which holds no text and no stream", async () => {
-  await until("the mesh helps", async () => (await cluster.overview()).pace?.gain > 1.1);
+  await until("the mesh helps", async () => (await cluster.overview()).speed?.speedup > 1.1);
   const views = cluster.urls.map((url) => status("--json", "--url", url));
   const outline = (view) => JSON.parse(view).anchors.map(({ id, address }) => [id, address]);
   assert.deepEqual(outline(views[0]), outline(views[1]));
@@ -71,7 +72,18 @@ test("every gateway gives the same view, which holds no text and no stream", asy
     const shares = Object.values(activity.time);
     assert(Math.abs(shares.reduce((sum, share) => sum + share) - 1) < 1e-6 && Math.min(...shares) >= 0);
   }
-  assert.match(status(), /gain +about \d\.\d\dx/);
+  assert.match(status(), /speed-up about \d\.\d\dx/);
+});
+
+test("one gateway's dashboard counts what went through another, by key", async (t) => {
+  const headers = { Authorization: `Bearer ${cluster.api_keys[3]}` };
+  const body = JSON.stringify({ model: "default", messages, max_tokens: 7, ignore_eos: true });
+  const { usage } = await (await fetch(`${cluster.urls[1]}/v1/chat/completions`, { method: "POST", headers, body })).json();
+  const page = await signIn(t, cluster.operator_key);
+  await page.getByRole("row", { name: `caller-3 None 1 0 ${usage.prompt_tokens} 7` }).waitFor();
+  assert.equal(await page.locator("#gateways").getByText("Serving").count(), 2);
+  await page.locator("#ttft", { hasText: /\d ms/ }).waitFor();
+  await page.getByText("Model: stand-in").waitFor();
 });
 
 test("a room full of dashboards does not make an anchor look dead", async () => {
@@ -101,7 +113,7 @@ test("every metric that an alert rule names is one that a node exports", async (
 
 test("the dashboard follows an anchor that joins, is drained and is removed", async (t) => {
   const page = await signIn(t, cluster.operator_key);
-  const sees = (text) => page.getByText(text).waitFor();
+  const sees = (text) => page.getByText(text).first().waitFor();
   const [program] = cluster.node("anchor-0").command;
   const known = (await cluster.overview()).anchors[0].address;
   const [link, door] = await Promise.all([freeAddress(), freeAddress()]);
@@ -118,10 +130,10 @@ test("the dashboard follows an anchor that joins, is drained and is removed", as
 
 test("the dashboard follows the leader's death, a reload, a lost quorum and the recovery", async (t) => {
   const page = await signIn(t, cluster.operator_key);
-  const sees = (text) => page.getByText(text).waitFor();
+  const sees = (text) => page.locator("#health, #ledger").getByText(text).waitFor();
   const card = (name) => page.getByRole("article").filter({ hasText: name });
   await sees("All 3 anchors are serving.");
-  await page.locator("#gain", { hasText: /\d×/ }).waitFor();
+  await page.locator("#speedup", { hasText: /\d×/ }).waitFor();
   const leader = await card("Leader").getByRole("heading").textContent();
 
   await cluster.kill(leader);
@@ -131,6 +143,11 @@ test("the dashboard follows the leader's death, a reload, a lost quorum and the 
   const successor = await card("Leader").getByRole("heading").textContent();
   await sees(`The ledger is led by ${successor}`);
   assert.match(status(), new RegExp(`${leader} .* UNREACHABLE`));
+  await page.getByRole("radio", { name: "Day" }).check();
+  for (const event of [`${leader} stopped answering, and its streams fail over`, `${successor} leads the ledger`]) {
+    await page.locator("#events").getByText(event).first().waitFor();
+  }
+  assert.equal(await page.locator(".chart canvas").count(), 6);
   await assertAccessible(page);
 
   await cluster.kill(successor);

@@ -72,6 +72,13 @@ export class Cluster {
     this.node(name).pid = this.spawn(command).pid;
   }
 
+  /** Restarts a node with more flags, and waits until the cluster is whole again. */
+  async restartWith(name, ...flags) {
+    await this.kill(name);
+    this.restart(name, [...this.node(name).command, ...flags]);
+    await this.untilHealthy();
+  }
+
   async overview(url = this.url) {
     const headers = { Authorization: `Bearer ${this.operator_key}` };
     return (await fetch(`${url}/operator/status`, { headers })).json();

@@ -8,6 +8,8 @@ use protocol::report::{Listed, PeerState, PeerStats, Report, TimeUse};
 use protocol::{Address, AnchorId, Privacy};
 use serde::{Deserialize, Serialize};
 
+pub use super::use_by_key::{Key, Traffic};
+
 /// The whole service, at one moment. Rates cover the last five seconds or so.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Overview {
@@ -15,14 +17,22 @@ pub struct Overview {
     pub health: Health,
     /// The same, in a sentence.
     pub summary: String,
+    /// The model that is served.
+    pub model: Option<String>,
     /// How fast replies come, if any are coming.
-    pub pace: Option<Pace>,
+    pub speed: Option<Speed>,
+    /// Requests in the last minute.
+    pub traffic: Traffic,
+    /// Every gateway that has reported in the last hour.
+    pub gateways: Vec<Gateway>,
+    /// The patrons, and every key and join token.
+    pub keys: Vec<Key>,
     /// The ledger, as the best-informed anchor has it.
     pub ledger: Option<Ledger>,
     /// Every anchor, answering or not.
     pub anchors: Vec<Anchor>,
     /// How many peers stand where.
-    pub census: BTreeMap<State, u32>,
+    pub peer_counts: BTreeMap<State, u32>,
     /// Some peers of each standing from each anchor, the quarantined first.
     pub peers: Vec<Peer>,
 }
@@ -41,15 +51,30 @@ pub enum Health {
 
 /// How fast replies come.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Pace {
+pub struct Speed {
     /// For all streams together.
     pub tokens_per_second: f64,
-    /// For one stream, on average.
-    pub ms_per_token: f64,
+    /// The mean time per output token.
+    pub tpot_ms: f64,
     /// An estimate of the same with no peers, and as many streams.
-    pub ms_per_token_without_peers: f64,
+    pub tpot_ms_without_peers: f64,
     /// The one over the other.
-    pub gain: f64,
+    pub speedup: f64,
+}
+
+/// One gateway, as of its last report.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Gateway {
+    /// Its host and port.
+    pub name: String,
+    /// It has reported in the last few seconds.
+    pub answering: bool,
+    /// How long it had run.
+    pub uptime_s: u64,
+    /// Clients that are connected to it.
+    pub connections: u32,
+    /// Streams that they are reading.
+    pub streams: u32,
 }
 
 /// The ledger.
@@ -63,8 +88,8 @@ pub struct Ledger {
     pub running_streams: u32,
     /// Ended streams that are kept for a resume.
     pub kept_streams: u32,
-    /// The share of the service's room that is taken. Near 1, requests are refused.
-    pub room_taken: f64,
+    /// The share of the KV cache that streams have reserved. Near 1, requests are refused.
+    pub kv_reserved: f64,
 }
 
 /// One anchor.
@@ -105,14 +130,14 @@ pub struct Activity {
     pub term: u64,
     /// Streams in its cache.
     pub running_streams: u32,
-    /// Streams that wait for room there.
+    /// Streams that wait for KV blocks.
     pub waiting_streams: u32,
     /// The share of its cache that is reserved.
     pub cache_usage: f64,
     /// Its peers, of any standing.
     pub peers: u32,
     /// How fast its replies come, if any are coming.
-    pub pace: Option<Pace>,
+    pub speed: Option<Speed>,
     /// Where its time goes.
     pub time: Time,
 }
@@ -120,16 +145,16 @@ pub struct Activity {
 /// Shares of an anchor's time, which add up to one.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Time {
-    /// Making the tokens that need no peer.
-    pub decoding: f64,
-    /// Reading prompts.
-    pub prompts: f64,
-    /// Verifying guesses that were right.
-    pub right_guesses: f64,
-    /// Verifying guesses that were wrong.
-    pub wrong_guesses: f64,
+    /// Decoding one token for each stream.
+    pub decode: f64,
+    /// Prefilling prompts.
+    pub prefill: f64,
+    /// Verifying draft tokens that were accepted.
+    pub accepted_drafts: f64,
+    /// Verifying draft tokens that were rejected.
+    pub rejected_drafts: f64,
     /// Running its own draft model.
-    pub own_drafts: f64,
+    pub self_drafting: f64,
     /// No pass was running.
     pub idle: f64,
 }
@@ -138,13 +163,13 @@ pub struct Time {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum State {
-    /// Trusted, with a job.
+    /// It has a job.
     Drafting,
-    /// Trusted, with none.
+    /// It has passed its probe, and has no job.
     Idle,
     /// New.
     Probing,
-    /// Not trusted.
+    /// It gets no job until it passes another probe.
     Quarantined,
 }
 
@@ -175,14 +200,27 @@ impl Overview {
             diagnose(&anchors, reports.iter().filter_map(|it| it.ledger.awaited.as_ref()).max());
 
         let states = [State::Drafting, State::Idle, State::Probing, State::Quarantined];
-        let mut census = BTreeMap::from(states.map(|state| (state, 0)));
+        let mut peer_counts = BTreeMap::from(states.map(|state| (state, 0)));
         for &(standing, count) in reports.iter().flat_map(|report| &report.work.standings) {
-            *census.entry(explain(standing).0).or_default() += count;
+            *peer_counts.entry(explain(standing).0).or_default() += count;
         }
         let mut peers: Vec<_> = reports.iter().flat_map(peers).collect();
         peers.sort_by_cached_key(|peer| (peer.appraisal.standing, peer.name.clone()));
-        let (pace, ledger) = (pace(&reports), best.map(ledger));
-        Self { health, summary, pace, ledger, anchors, census, peers }
+        let (speed, ledger) = (speed(&reports), best.map(ledger));
+        let (model, traffic, gateways, keys) = Default::default();
+        Self {
+            health,
+            summary,
+            model,
+            traffic,
+            gateways,
+            keys,
+            speed,
+            ledger,
+            anchors,
+            peer_counts,
+            peers,
+        }
     }
 }
 
@@ -210,8 +248,8 @@ fn diagnose(anchors: &[Anchor], awaited: Option<&Awaited>) -> (Health, String) {
         }
         _ => (Health::Degraded, format!("{serving} of {all} anchors are serving.")),
     };
-    let on_the_brink = health == Health::Degraded && (voting == quorum || serving == 1);
-    let warning = if on_the_brink { " One more failure would stop the service." } else { "" };
+    let no_margin = health == Health::Degraded && (voting == quorum || serving == 1);
+    let warning = if no_margin { " One more failure would stop the service." } else { "" };
     (health, summary + warning)
 }
 
@@ -221,7 +259,8 @@ fn ledger(Report { ledger, .. }: &Report) -> Ledger {
         term: ledger.term,
         running_streams: ledger.running_streams,
         kept_streams: ledger.kept_streams,
-        room_taken: (ledger.reserved_tokens as f64 / ledger.capacity_tokens.max(1) as f64).min(1.0),
+        kv_reserved: (ledger.reserved_tokens as f64 / ledger.capacity_tokens.max(1) as f64)
+            .min(1.0),
     }
 }
 
@@ -240,14 +279,14 @@ fn anchor(&Listed { id, ref address, voter, draining }: &Listed, reports: &[Repo
         waiting_streams: work.waiting_streams,
         cache_usage: work.cache_usage,
         peers: work.standings.iter().map(|&(_, count)| count).sum(),
-        pace: pace([report]),
+        speed: speed([report]),
         time: time(&work.spending, work.period),
     });
     Anchor { id, address: address.clone(), role, voter, activity }
 }
 
 /// An anchor that is cut off goes on making tokens, but no one gets them.
-fn pace<'a>(reports: impl IntoIterator<Item = &'a Report>) -> Option<Pace> {
+fn speed<'a>(reports: impl IntoIterator<Item = &'a Report>) -> Option<Speed> {
     let (mut all, mut tokens_per_second) = (TimeUse::default(), 0.0);
     for Report { serving, work, .. } in reports {
         if *serving && work.period > 0.0 {
@@ -255,11 +294,11 @@ fn pace<'a>(reports: impl IntoIterator<Item = &'a Report>) -> Option<Pace> {
             tokens_per_second += work.spending.tokens / work.period;
         }
     }
-    (all.tokens > 0.0 && all.waited > 0.0).then(|| Pace {
+    (all.tokens > 0.0 && all.waited > 0.0).then(|| Speed {
         tokens_per_second,
-        ms_per_token: 1e3 * all.waited / all.tokens,
-        ms_per_token_without_peers: 1e3 * all.waited_without_peers / all.tokens,
-        gain: all.waited_without_peers / all.waited,
+        tpot_ms: 1e3 * all.waited / all.tokens,
+        tpot_ms_without_peers: 1e3 * all.waited_without_peers / all.tokens,
+        speedup: all.waited_without_peers / all.waited,
     })
 }
 
@@ -269,11 +308,11 @@ fn time(spending: &TimeUse, period: f64) -> Time {
     // A pass that began before the period is counted whole.
     let whole = period.max(busy).max(f64::MIN_POSITIVE);
     Time {
-        decoding: decoding / whole,
-        prompts: prompts / whole,
-        right_guesses: right_guesses / whole,
-        wrong_guesses: wrong_guesses / whole,
-        own_drafts: own_drafts / whole,
+        decode: decoding / whole,
+        prefill: prompts / whole,
+        accepted_drafts: right_guesses / whole,
+        rejected_drafts: wrong_guesses / whole,
+        self_drafting: own_drafts / whole,
         idle: 1.0 - busy / whole,
     }
 }
@@ -283,11 +322,11 @@ fn peers(report: &Report) -> impl Iterator<Item = Peer> {
         let (state, reason) = explain(appraisal.standing);
         let token = if appraisal.clearance > Privacy::Open { " (trusted join token)" } else { "" };
         let reason = format!("{reason}{token}");
-        Peer { name: tame(name), anchor: report.anchor, state, reason, appraisal }
+        Peer { name: printable(name), anchor: report.anchor, state, reason, appraisal }
     })
 }
 
-fn tame(name: &str) -> String {
+pub(super) fn printable(name: &str) -> String {
     let is_plain = |c: char| c.is_ascii_graphic() || c.is_alphanumeric() || c == ' ';
     name.chars().map(|c| if is_plain(c) { c } else { '?' }).collect()
 }
@@ -295,17 +334,19 @@ fn tame(name: &str) -> String {
 fn explain(standing: PeerState) -> (State, &'static str) {
     match standing {
         PeerState::Inaccurate => {
-            (State::Quarantined, "Passed its probe, then guessed badly at real text")
+            (State::Quarantined, "Passed its probe, then drafted badly for real chats")
         }
         PeerState::Unresponsive => {
-            (State::Quarantined, "Stopped sending guesses that could be used")
+            (State::Quarantined, "Stopped sending drafts that could be used")
         }
-        PeerState::ProbeWrong => (State::Quarantined, "Failed its probe: too many wrong guesses"),
-        PeerState::ProbeLate => (State::Quarantined, "Failed its probe: no usable guess in time"),
-        PeerState::Probing => (State::Probing, "New: sees only a script until it passes"),
-        PeerState::Shadow => (State::Drafting, "On trial: its guesses are scored, not yet used"),
-        PeerState::Drafting => (State::Drafting, "Trusted: its guesses keep proving right"),
-        PeerState::Ready => (State::Idle, "Trusted: passed its probe, and waits for a stream"),
-        PeerState::TooSlow => (State::Idle, "Trusted, but too slow for passes this short"),
+        PeerState::ProbeWrong => {
+            (State::Quarantined, "Failed its probe: too many wrong draft tokens")
+        }
+        PeerState::ProbeLate => (State::Quarantined, "Failed its probe: no usable draft in time"),
+        PeerState::Probing => (State::Probing, "New: sees no chat until it passes a probe"),
+        PeerState::Shadow => (State::Drafting, "Its drafts are scored, and not yet used"),
+        PeerState::Drafting => (State::Drafting, "Its draft tokens are being accepted"),
+        PeerState::Ready => (State::Idle, "Passed its probe, and waits for a stream"),
+        PeerState::TooSlow => (State::Idle, "Too slow for passes this short"),
     }
 }

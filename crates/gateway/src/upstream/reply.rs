@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use model::{Finish, ReplyText, Token};
+use protocol::report::Count;
 use protocol::serving::{DraftCounts, Opened};
-use protocol::{Position, StreamId};
+use protocol::{CallerId, Position, StreamId};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -20,6 +21,8 @@ pub(crate) struct Reply {
     pub(crate) opened: Opened,
     /// Dropping it also erases the stream.
     pub(super) unstored: bool,
+    /// Whose use it counts as, unless it is only being read again.
+    pub(super) charged_to: Option<CallerId>,
     upstream: Arc<Upstream>,
     transcript: watch::Receiver<Transcript>,
     text: ReplyText,
@@ -79,6 +82,7 @@ impl Reply {
             stream,
             opened,
             unstored: false,
+            charged_to: None,
             upstream,
             transcript,
             text: ReplyText::new(stop),
@@ -144,11 +148,28 @@ impl Reply {
             Some(Err(_)) => _ = metrics.broken.inc(),
             None => {}
         }
+        if let Some(caller) = self.charged_to {
+            let begins = progress.steps.first().is_some_and(|step| step.position == Position(1));
+            let prompt_tokens = if begins { self.opened.prompt_tokens as usize } else { 0 };
+            metrics.usage.add(Count::PromptTokens(caller), prompt_tokens);
+            metrics.usage.add(Count::ReplyTokens(caller), progress.steps.len());
+            metrics.usage.add(
+                Count::Errors(caller),
+                matches!(
+                    progress.end,
+                    Some(Err(StreamError::Cancelled | StreamError::Contradicted))
+                )
+                .into(),
+            );
+        }
         let Some(asked) = self.asked.filter(|_| !progress.steps.is_empty()) else { return };
         let now = Instant::now();
         let (first, latest) = self.times.unwrap_or((now, now));
         match self.times.replace((first, now)) {
-            None => metrics.ttft.observe((now - asked).as_secs_f64()),
+            None => {
+                metrics.ttft.observe((now - asked).as_secs_f64());
+                metrics.usage.add(Count::ttft(now - asked), 1);
+            }
             Some(_) => metrics.inter_token_latency.observe((now - latest).as_secs_f64()),
         }
         if let Some(Ok(Finished { tokens, .. })) = progress.end {

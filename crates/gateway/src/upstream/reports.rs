@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use protocol::report::Report;
+use protocol::report::{GatewayReport, Report};
 use tokio::time::timeout;
 
 use super::Upstream;
@@ -11,6 +11,16 @@ use super::Upstream;
 const TIMEOUT: Duration = Duration::from_millis(1500);
 
 impl Upstream {
+    /// Has the anchors pass this gateway's report on to the others.
+    pub(crate) fn publish(&self, report: &GatewayReport) {
+        self.router().publish(report);
+    }
+
+    /// The name of the anchors' model, if any has ever been heard from.
+    pub(crate) fn known_model(&self) -> Option<String> {
+        self.router().model().borrow().clone()
+    }
+
     /// The reports of the anchors that answer, listing only peers whose names hold `named`.
     pub(crate) async fn survey(&self, named: &str) -> Vec<Report> {
         let mut answers = self.router().survey(named);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use protocol::cluster::{Awaited, LedgerId};
-use protocol::report::Report;
+use protocol::report::{GatewayReport, Report};
 use protocol::serving::{Delivery, FromGateway, Opened, Refusal, Status, ToGateway};
 use protocol::{Address, AnchorId, StreamId};
 use tokio::sync::{mpsc, watch};
@@ -183,6 +183,13 @@ impl AnchorRouter {
             }
         }
         answers
+    }
+
+    /// Sends this gateway's report to every anchor that it has a link to.
+    pub(super) fn publish(&mut self, report: &GatewayReport) {
+        for connection in self.connections.iter_mut().filter(|it| it.outbox.is_some()) {
+            connection.send(FromGateway::Publish(report.clone()));
+        }
     }
 
     /// Forgets the requests that no one waits for any more.

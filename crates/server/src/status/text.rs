@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use gateway::overview::{Anchor, Ledger, Overview, Pace, Peer, Role, State};
+use gateway::overview::{Anchor, Ledger, Overview, Peer, Role, Speed, State, Time, Traffic};
 
 /// The JSON has more, and `--peer` finds any.
 const LISTED_OF_EACH_STATE: usize = 8;
@@ -10,14 +10,14 @@ const LISTED_OF_EACH_STATE: usize = 8;
 type Row = Vec<String>;
 
 pub(super) fn page(overview: &Overview) -> String {
-    let Overview { summary, pace, ledger, anchors, .. } = overview;
+    let Overview { summary, speed, ledger, anchors, .. } = overview;
     let mut parts = vec![summary.clone()];
     if let Some(ledger) = ledger {
-        let anchor_columns = "anchor|address|role|>term|>streams|>peers|>cache|>ms a token|>gain";
+        let anchor_columns = "anchor|address|role|>term|>streams|>peers|>cache|>TPOT ms|>speed-up";
         let time_columns =
-            "time spent|>decoding|>prompts|>right guesses|>wrong guesses|>own drafts|>idle";
+            "time spent|>decode|>prefill|>accepted drafts|>rejected drafts|>self-drafting|>idle";
         parts.extend([
-            headlines(*pace, ledger, &overview.census),
+            headlines(*speed, ledger, &overview.peer_counts) + &traffic(overview),
             table(anchor_columns, anchors.iter().map(anchor_row)),
             table(time_columns, anchors.iter().filter_map(time_row)),
             peers(overview),
@@ -27,23 +27,40 @@ pub(super) fn page(overview: &Overview) -> String {
     parts.join("\n\n")
 }
 
-fn headlines(pace: Option<Pace>, ledger: &Ledger, census: &BTreeMap<State, u32>) -> String {
-    let gain = pace.map_or("no replies are being written".into(), |pace| {
+fn headlines(speed: Option<Speed>, ledger: &Ledger, peer_counts: &BTreeMap<State, u32>) -> String {
+    let speedup = speed.map_or("no replies are being written".into(), |speed| {
         format!(
-            "about {:.2}x: {:.1} ms a token, against {:.1} ms with no peers; {:.0} tokens a second",
-            pace.gain, pace.ms_per_token, pace.ms_per_token_without_peers, pace.tokens_per_second
+            "about {:.2}x: TPOT {:.1} ms, against {:.1} ms with no peers; {:.0} tokens a second",
+            speed.speedup, speed.tpot_ms, speed.tpot_ms_without_peers, speed.tokens_per_second
         )
     });
     let Ledger { term, running_streams, kept_streams, .. } = ledger;
     let leader = ledger.leader.map_or("no leader".into(), |leader| format!("led by {leader}"));
-    let room = percent(ledger.room_taken);
-    let census: Row = census.iter().map(|(&state, n)| format!("{n} {}", word(state))).collect();
+    let reserved = percent(ledger.kv_reserved);
+    let peer_counts: Row =
+        peer_counts.iter().map(|(&state, n)| format!("{n} {}", word(state))).collect();
     format!(
-        "gain     {gain}\n\
-         streams  {running_streams} running, in {room} of the room; {kept_streams} ended and kept\n\
+        "speed-up {speedup}\n\
+         streams  {running_streams} running, with {reserved} of the KV cache reserved; {kept_streams} ended and kept\n\
          ledger   {leader}, in term {term}\n\
          peers    {}",
-        census.join(", ")
+        peer_counts.join(", ")
+    )
+}
+
+fn traffic(Overview { model, traffic, gateways, .. }: &Overview) -> String {
+    let Traffic { requests, refusals, errors, ttft_p50_ms, ttft_p99_ms } = traffic;
+    let [p50, p99] = [ttft_p50_ms, ttft_p99_ms].map(|ms| or_dash(ms.map(|ms| format!("{ms:.0}"))));
+    let gateways = gateways
+        .iter()
+        .map(|it| format!("{}{}", it.name, if it.answering { "" } else { " (SILENT)" }));
+    format!(
+        "\nrequests {requests} in the last minute, {refusals} refused, {errors} failed; \
+         TTFT {p50} ms at p50, {p99} at p99\n\
+         gateways {}\n\
+         model    {}",
+        gateways.collect::<Row>().join(", "),
+        or_dash(model.clone())
     )
 }
 
@@ -62,8 +79,8 @@ fn anchor_row(Anchor { id, address, role, voter, activity }: &Anchor) -> Row {
             (activity.running_streams + activity.waiting_streams).to_string(),
             activity.peers.to_string(),
             percent(activity.cache_usage),
-            or_dash(activity.pace.map(|pace| format!("{:.1}", pace.ms_per_token))),
-            or_dash(activity.pace.map(|pace| format!("{:.2}x", pace.gain))),
+            or_dash(activity.speed.map(|speed| format!("{:.1}", speed.tpot_ms))),
+            or_dash(activity.speed.map(|speed| format!("{:.2}x", speed.speedup))),
         ]
     });
     [id.to_string(), address.clone(), role.into()].into_iter().chain(figures).collect()
@@ -71,17 +88,17 @@ fn anchor_row(Anchor { id, address, role, voter, activity }: &Anchor) -> Row {
 
 fn time_row(anchor: &Anchor) -> Option<Row> {
     let time = anchor.activity.as_ref()?.time;
-    let (right, wrong) = (time.right_guesses, time.wrong_guesses);
-    let shares = [time.decoding, time.prompts, right, wrong, time.own_drafts, time.idle];
+    let Time { decode, prefill, accepted_drafts, rejected_drafts, self_drafting, idle } = time;
+    let shares = [decode, prefill, accepted_drafts, rejected_drafts, self_drafting, idle];
     Some([anchor.id.to_string()].into_iter().chain(shares.map(percent)).collect())
 }
 
-fn peers(Overview { peers, census, .. }: &Overview) -> String {
+fn peers(Overview { peers, peer_counts, .. }: &Overview) -> String {
     let standings = peers.chunk_by(|a, b| a.appraisal.standing == b.appraisal.standing);
     let listed = standings.flat_map(|peers| peers.iter().take(LISTED_OF_EACH_STATE));
     let rows: Vec<Row> = listed.map(peer_row).collect();
-    let unlisted = (census.values().sum::<u32>() as usize).saturating_sub(rows.len());
-    let table = table("peer|>anchor|standing|>accuracy|>guesses/s|>trip ms|>strikes|why", rows);
+    let unlisted = (peer_counts.values().sum::<u32>() as usize).saturating_sub(rows.len());
+    let table = table("peer|>anchor|state|>accuracy|>tokens/s|>trip ms|>strikes|why", rows);
     if unlisted == 0 {
         return table;
     }

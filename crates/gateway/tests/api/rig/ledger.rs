@@ -82,7 +82,9 @@ impl Ledger {
                 self.deliver(rig, stream);
             }
             FromGateway::Unfollow(stream) => _ = self.followers.remove(&stream),
-            FromGateway::GetReport { .. } => panic!("no operator is here"),
+            FromGateway::GetReport { .. } | FromGateway::Publish(_) => {
+                panic!("no operator is here")
+            }
         }
     }
 

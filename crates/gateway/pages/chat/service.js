@@ -1,6 +1,6 @@
 // The gateway's API, as the chat page uses it. See docs/api.md.
 
-import { sleep } from "./dom.js";
+import { sleep } from "../dom.js";
 
 const COMPLETIONS = "v1/chat/completions";
 /** The gateway pings every 3 s, and takes at most 4 s to open a stream. */
@@ -88,6 +88,8 @@ async function* attempt({ credential, body, key, resumeAfter, signal }) {
       "Content-Type": "application/json",
       "Idempotency-Key": key,
       "Last-Event-ID": resumeAfter,
+      // With an API key too, the chat is to open with the operator's system prompt.
+      "X-Draftmesh-Assistant": "1",
     };
     const request = { method: "POST", headers, body: JSON.stringify(body), signal: connection.signal };
     const answer = await fetch(COMPLETIONS, request);

@@ -1,6 +1,6 @@
 // What this tab remembers. The terminal is shared, so all of it is in sessionStorage and no more.
 
-import { sleep } from "./dom.js";
+import { sleep } from "../dom.js";
 import { erase } from "./service.js";
 
 const CHAT = "draftmesh.chat";
@@ -30,9 +30,21 @@ export class Conversation {
   credential = `patron-${secret()}`;
   private = false;
   turns = [];
+  /** A turn that has since been dropped was not private. */
+  wasShared = false;
+  /** When it is to be erased, unless the patron does something first. */
+  expires = null;
 
+  /** A browser can reopen a closed tab hours later, with its storage. */
   static restore() {
-    return Object.assign(new Conversation(), recall(CHAT));
+    const chat = Object.assign(new Conversation(), recall(CHAT));
+    if (Date.now() < (chat.expires ?? Infinity)) return chat;
+    chat.end();
+    return new Conversation();
+  }
+
+  get hasKey() {
+    return !this.credential.startsWith("patron-");
   }
 
   save() {
@@ -44,12 +56,26 @@ export class Conversation {
     return this.turns.find((turn) => !turn.end);
   }
 
-  ask(question) {
+  ask(question, privacy) {
     const [seed] = random(1);
-    const turn = { question, private: this.private, seed, keys: [], reply: "", seen: 0, end: null };
+    const turn = { question, privacy, seed, keys: [], reply: "", seen: 0, end: null };
     this.turns.push(turn);
     this.newKey(turn);
     return turn;
+  }
+
+  /** Forgets the last turn, here and on the servers. */
+  dropLastTurn() {
+    const turn = this.turns.pop();
+    this.wasShared ||= turn.privacy !== "private" && turn.end !== null;
+    this.save();
+    eraser.add(this.credential, turn.keys);
+    eraser.drain();
+  }
+
+  /** Whether peers may have read any of it. */
+  get mayHaveBeenRead() {
+    return this.wasShared || this.turns.some((turn) => turn.privacy !== "private");
   }
 
   /** Saved before it is used, so that no stream can exist that this chat could not erase. */
@@ -67,8 +93,8 @@ export class Conversation {
       { role: "assistant", content: reply },
     ]);
     messages.push({ role: "user", content: turn.question });
-    const { seed, private: isPrivate } = turn;
-    return { model: "default", messages, stream: true, temperature: 0.7, seed, private: isPrivate };
+    const { seed, privacy } = turn;
+    return { model: "default", messages, stream: true, temperature: 0.7, seed, privacy };
   }
 
   /** Forgets the chat here at once, and queues its erasure from the servers. */

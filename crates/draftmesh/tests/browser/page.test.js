@@ -1,0 +1,194 @@
+// The chat page as the operator has set it up: branding, languages, Markdown and idle chats.
+
+import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+
+import { COMPLETIONS, Patron } from "./patron.js";
+import { Cluster, assertAccessible, launch, until } from "./rig.js";
+
+const SYSTEM_PROMPT = { role: "system", content: "The library closes at eight." };
+const LOGO = '<svg xmlns="http://www.w3.org/2000/svg" width="96" height="32"/>';
+const PHONE = { viewport: { width: 320, height: 568 }, isMobile: true, hasTouch: true };
+
+let cluster, browser;
+before(async () => {
+  [cluster, browser] = await Promise.all([Cluster.start("--fleet=none"), launch()]);
+  const file = (name, text) => (writeFileSync(join(cluster.data, name), text), join(cluster.data, name));
+  await cluster.restartWith("gateway-0",
+    "--page-name=Ask Tallwater", "--page-name=es=Pregunte a Tallwater", "--greeting=Good evening, <b>reader</b>",
+    "--logo", file("logo.svg", LOGO), "--system-prompt-file", file("facts.txt", `\uFEFF${SYSTEM_PROMPT.content}\r\n`),
+    "--language", file("fr.json", '{"send": "Envoyer"}'), "--erase-idle-chats=2m");
+});
+after(() => Promise.all([cluster.stop(), browser.close()]));
+
+const arrive = (test, tokens, options) => Patron.arrive(test, { cluster, browser, tokens, ...options });
+
+/** Has the page receive `markdown` as a reply, a few characters in each frame. */
+async function receive(patron, markdown, size = 5) {
+  await patron.page.evaluate(([markdown, size]) => {
+    const pieces = markdown.match(new RegExp(`[^]{1,${size}}`, "gu"));
+    let id = 0;
+    const pull = async (stream) => {
+      await new Promise(requestAnimationFrame);
+      const choice = { delta: { content: pieces[id++] }, finish_reason: id === pieces.length ? "stop" : null };
+      stream.enqueue(new TextEncoder().encode(`id: ${id}\ndata: ${JSON.stringify({ choices: [choice] })}\n\n`));
+      if (choice.finish_reason) stream.close();
+    };
+    window.fetch = async () => new Response(new ReadableStream({ pull }));
+  }, [markdown, size]);
+  await patron.ask("Show me");
+}
+
+test("the page has the operator's name, logo and greeting, and replies follow the system prompt", async (t) => {
+  const patron = await arrive(t, 20);
+  assert.equal(await patron.page.title(), "Ask Tallwater");
+  await patron.sees("Good evening, <b>reader</b>");
+  await until("the logo is shown", () => patron.page.locator("header img").evaluate((it) => it.naturalWidth === 96));
+  await patron.ask("When do you close?");
+  await patron.getsExactlyTheRightReply([SYSTEM_PROMPT]);
+});
+
+test("it speaks the browser's language, and a new language is one file", async (t) => {
+  for (const [locale, lang, title, send] of [
+    ["es-MX", "es", "Pregunte a Tallwater", "Enviar"],
+    ["fr-CA", "fr", "Ask Tallwater", "Envoyer"],
+    ["de-DE", "en", "Ask Tallwater", "Send"],
+  ]) {
+    const { page } = await arrive(t, 10, { locale, ...PHONE });
+    await page.getByRole("button", { name: send }).waitFor();
+    assert.deepEqual([await page.locator("html").getAttribute("lang"), await page.title()], [lang, title]);
+    await assertAccessible(page);
+    assert((await page.locator("#privacy").boundingBox()).height < 0.1 * PHONE.viewport.height);
+  }
+});
+
+test("Markdown is rendered while it streams", async (t) => {
+  const patron = await arrive(t, 10, PHONE);
+  const wide = "wide".repeat(30);
+  await receive(patron, `# Hours\n**Open** late.\n\n3. One\n4. [Two](https://example.org/)\n\n| a | b |\n|--|--:|\n| ${wide} | 2 |\n\n\`\`\`\n<${wide}>\n\`\`\``);
+  const whileWriting = () => document.querySelector("li:has(.writing) .reply strong")?.textContent === "Open";
+  await patron.page.waitForFunction(whileWriting);
+  await patron.hasEnded();
+  for (const part of ["h3", "ol[start='3'] a[href='https://example.org/'][rel~=noreferrer]", "td[align=right]", "pre code"]) {
+    assert.equal(await patron.page.locator(`.reply ${part}`).count(), 1, part);
+  }
+  await assertAccessible(patron.page);
+});
+
+test("hostile Markdown runs no script, fetches nothing and cannot dress up as the page", async (t) => {
+  const patron = await arrive(t, 10);
+  const { page } = patron;
+  const elsewhere = "http://127.0.0.2:9/leak";
+  const requests = [];
+  page.on("request", (request) => request.url().includes("leak") && requests.push(request.url()));
+  await page.evaluate(() => {
+    // Every state that a reply passes through is checked, and not only the last.
+    window.offences = [];
+    const allowed = /^(A|BLOCKQUOTE|BR|CODE|DEL|EM|H3|HR|LI|OL|P|PRE|STRONG|TABLE|TBODY|TD|TH|THEAD|TR|UL)$/;
+    const isSafe = ({ name, value }) =>
+      name === "href" ? /^(https?:\/\/|mailto:|tel:)/.test(value) : /^(target|rel|title|start|align|tabindex)$/.test(name);
+    const offends = (it) => !it.matches("p.plain") && !(allowed.test(it.tagName) && [...it.attributes].every(isSafe));
+    const check = () => offences.push(...[...document.querySelectorAll(".reply *")].filter(offends).map((it) => it.outerHTML));
+    new MutationObserver(check).observe(document.body, { subtree: true, childList: true, attributes: true });
+  });
+  const attacks = [
+    `![a](${elsewhere}) ![b](/leak) ![c][ref] <img src=${elsewhere} onerror="window.ran=1">\n\n[ref]: ${elsewhere}`,
+    "[a](javascript:window.ran=1) [b](JaVa&#x73;cript:window.ran=1) <javascript:window.ran=1> [c](data:text/html,leak)",
+    `[a](/operator) [b](//127.0.0.2/leak) [c](https://example.org "x\\" onclick=\\"window.ran=1") ![<svg onload=window.ran=1>](x)`,
+    `a <script><img src=${elsewhere} </script> <pre><b id=turns </pre>\n\n<style>@import "${elsewhere}";</style>`,
+    `<form action=${elsewhere}><input name=key></form>\n\n<meta http-equiv=refresh content="0;${elsewhere}"><base href=${elsewhere}>`,
+    '```"><img src=/leak>\n</code></pre><iframe src=/leak>\n```\n- [x] <button data-action=retry data-index=0>Copy</button>',
+    "<math><mtext><table><mglyph><style><!--</style><img title=\"--><img src=/leak onerror=window.ran=1>\">",
+  ];
+  for (const [attack, size] of [...attacks.map((it) => [it, 5]), [`${"> ".repeat(6000)}deep`, 4000], ["[".repeat(4000), 2000]]) {
+    await receive(patron, attack, size);
+    await patron.hasEnded();
+    assert.equal(await patron.reply(), attack);
+  }
+  assert.deepEqual(await page.evaluate(() => [window.ran, ...window.offences]), [undefined]);
+  assert.deepEqual([requests, page.url()], [[], `${cluster.url}/`]);
+});
+
+test("a reply can be copied, asked for again and printed", async (t) => {
+  const patron = await arrive(t, 20, { permissions: ["clipboard-read", "clipboard-write"] });
+  const { page } = patron;
+  const clipboard = () => page.evaluate(() => navigator.clipboard.readText());
+  await patron.ask("What is new?");
+  await patron.hasEnded();
+  await patron.press("Retry");
+  await patron.getsExactlyTheRightReply([SYSTEM_PROMPT]);
+  const [first, second] = patron.asked;
+  assert.deepEqual([second.body.messages, await page.locator(".reply").count()], [first.body.messages, 1]);
+  assert.notEqual(second.body.seed, first.body.seed);
+  await until("the first is erased", async () => (await patron.replay(first)) === 410);
+
+  await patron.press("Copy");
+  await patron.sees("The reply was copied.");
+  assert.equal(await clipboard(), (await patron.reply()).trim());
+
+  await page.evaluate(() => (window.print = () => (window.printed = true)));
+  await patron.press("Print");
+  await page.emulateMedia({ media: "print" });
+  assert(await page.evaluate(() => window.printed));
+  assert.deepEqual([await page.getByRole("button").count(), await page.locator(".reply").isVisible()], [0, true]);
+  await page.emulateMedia({ media: "screen" });
+
+  await patron.press("End chat");
+  await until("the clipboard is empty", async () => (await clipboard()) === "");
+});
+
+test("a chat that is left alone is erased after a warning, which can put that off", async (t) => {
+  const patron = await arrive(t, 10, { clock: true });
+  const { page } = patron;
+  await patron.ask("A secret");
+  await patron.hasEnded();
+  await page.clock.fastForward(95_000);
+  await page.getByRole("alertdialog").getByText(/erased in \d+ seconds/).waitFor();
+  await patron.press("Keep chatting");
+  await until("the erasure is put off", () => page.evaluate(() => JSON.parse(sessionStorage["draftmesh.chat"]).expires > Date.now() + 100_000));
+  await page.clock.fastForward(95_000);
+  await page.getByRole("alertdialog").waitFor();
+  assert.equal(await patron.replay(patron.asked[0]), 200);
+  await page.clock.fastForward(30_000);
+  await patron.sees("Your chat has been erased.");
+  assert.doesNotMatch((await page.content()) + (await page.evaluate(() => JSON.stringify(sessionStorage))), /secret/);
+  assert.equal(await patron.replay(patron.asked[0]), 410);
+
+  await page.getByLabel("Your question").fill("An unsent secret");
+  await page.clock.fastForward(95_000);
+  await page.getByRole("alertdialog").waitFor();
+  await page.clock.fastForward(30_000);
+  await until("the box is empty", async () => (await page.getByLabel("Your question").inputValue()) === "");
+});
+
+test("a tab that is reopened hours later does not show its chat", async (t) => {
+  const patron = await arrive(t, 10, { clock: true });
+  await patron.ask("A secret");
+  await patron.hasEnded();
+  await patron.page.goto(`${cluster.url}/health`);
+  await patron.page.clock.fastForward(8 * 3600_000);
+  await patron.page.goto(cluster.url);
+  await patron.sees("Good evening");
+  assert.doesNotMatch(await patron.page.content(), /secret/);
+  await until("it is erased", async () => (await patron.replay(patron.asked[0])) === 410);
+});
+
+test("the page follows a reply on a phone held sideways", async (t) => {
+  const patron = await arrive(t, 10, { ...PHONE, viewport: { width: 568, height: 320 } });
+  await receive(patron, `${"A line.\n\n".repeat(40)}The end.`, 20);
+  await patron.hasEnded();
+  const { y, height } = await patron.page.getByText("The end.", { exact: true }).boundingBox();
+  assert(y > 0 && y + height < 320, `the last line is at ${y}`);
+});
+
+test("a private cluster's page does not say that peers read it, and asks that none does", async (t) => {
+  for (const id of [0, 1, 2]) await cluster.restartWith(`anchor-${id}`, "--privacy=private");
+  const settings = async () => (await fetch(`${cluster.url}/assets/settings.json`)).json();
+  await until("the gateway has heard", async () => (await settings()).privacy === "private");
+  const patron = await arrive(t, 10);
+  assert(!(await patron.page.locator("#privacy").isVisible()));
+  const [request] = await Promise.all([patron.page.waitForRequest(COMPLETIONS), patron.ask("Hello")]);
+  assert.equal(request.postDataJSON().privacy, "private");
+});

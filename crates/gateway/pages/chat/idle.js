@@ -1,0 +1,32 @@
+// Erases a chat that has been left alone, after a warning. The next patron must not find it.
+
+import { byId, setText } from "../dom.js";
+import { say } from "./settings.js";
+
+const WARNING_S = 30;
+const ACTIVITY = ["keydown", "pointerdown", "wheel", "input"];
+
+/**
+ * `deadline` gives the time at which to `erase`, or null while there is nothing to erase. It is a
+ * time of day, since timers stand still while a computer sleeps. `onActivity` should put it off.
+ */
+export function watchForIdleness({ deadline, onActivity, erase }) {
+  const dialog = byId("idle");
+  const check = () => {
+    const seconds = Math.ceil(((deadline() ?? Infinity) - Date.now()) / 1000);
+    if (seconds <= 0) erase();
+    if (seconds <= 0 || seconds > WARNING_S) return dialog.close();
+    setText(byId("idle-warning"), say("idle_warning", { seconds }));
+    if (!dialog.open) dialog.showModal();
+  };
+  // Whoever touches the page after the deadline may be someone else, so that is checked first.
+  const notice = () => {
+    check();
+    if (!dialog.open) onActivity();
+  };
+  for (const type of ACTIVITY) document.addEventListener(type, notice, { capture: true, passive: true });
+  document.addEventListener("visibilitychange", check);
+  dialog.addEventListener("close", onActivity);
+  byId("idle-erase").addEventListener("click", erase);
+  setInterval(check, 1000);
+}

@@ -1,0 +1,125 @@
+//! What happened between two overviews, in words.
+
+use serde::Serialize;
+
+use super::overview::{Health, Overview, Role};
+
+/// Something that an operator would want marked on a chart.
+#[derive(Clone, Serialize)]
+pub(super) struct Event {
+    /// When it was noticed, in seconds since 1970.
+    pub(super) at: u64,
+    pub(super) kind: Kind,
+    pub(super) text: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Kind {
+    Failure,
+    Recovery,
+    Change,
+}
+
+pub(super) fn between(before: &Overview, after: &Overview) -> Vec<(Kind, String)> {
+    let mut events = anchors(before, after);
+    match (before.health == Health::Down, after.health == Health::Down) {
+        (false, true) => events.push((Kind::Failure, after.summary.clone())),
+        (true, false) => events.push((Kind::Recovery, "The service is back.".into())),
+        _ => {}
+    }
+    let leader = |it: &Overview| it.ledger.as_ref().and_then(|it| Some((it.leader?, it.term)));
+    if let Some((anchor, term)) = leader(after).filter(|&now| Some(now) != leader(before)) {
+        events.push((Kind::Change, format!("{anchor} leads the ledger, in term {term}.")));
+    }
+    for gateway in &after.gateways {
+        let (name, was) =
+            (&gateway.name, before.gateways.iter().find(|it| it.name == gateway.name));
+        events.extend(match (was.map(|it| it.answering), gateway.answering) {
+            (Some(true), false) => {
+                Some((Kind::Failure, format!("Gateway {name} stopped reporting.")))
+            }
+            (Some(false), true) => Some((Kind::Recovery, format!("Gateway {name} is back."))),
+            _ => None,
+        });
+    }
+    if let Some(model) = after.model.as_ref().filter(|_| before.model != after.model) {
+        events.push((Kind::Change, format!("The model is now {model}.")));
+    }
+    for (these, those, verb) in [(after, before, "added"), (before, after, "revoked")] {
+        let changed =
+            these.keys.iter().filter(|key| those.keys.iter().all(|it| it.name != key.name));
+        events.extend(changed.filter_map(|key| {
+            Some((Kind::Change, format!("The {} {} was {verb}.", key.kind?, key.name)))
+        }));
+    }
+    events
+}
+
+fn anchors(before: &Overview, after: &Overview) -> Vec<(Kind, String)> {
+    use Role::{Drained, Follower, Leader, NotServing, Unreachable};
+    // A gateway that hears no anchor does not know who they are.
+    if before.anchors.is_empty() || after.anchors.is_empty() {
+        return Vec::new();
+    }
+    let role =
+        |overview: &Overview, id| overview.anchors.iter().find(|it| it.id == id).map(|it| it.role);
+    let mut ids: Vec<_> = before.anchors.iter().chain(&after.anchors).map(|it| it.id).collect();
+    ids.sort_unstable();
+    ids.dedup();
+    let event = |id| {
+        let (kind, what) = match (role(before, id), role(after, id)) {
+            (None, _) => (Kind::Change, "joined"),
+            (_, None) => (Kind::Change, "was removed"),
+            (Some(Leader | Follower), Some(Unreachable)) if after.health != Health::Down => {
+                (Kind::Failure, "stopped answering, and its streams fail over")
+            }
+            (Some(was), Some(Unreachable)) if was != Unreachable => {
+                (Kind::Failure, "stopped answering")
+            }
+            (Some(Leader | Follower), Some(NotServing)) => (Kind::Failure, "stopped serving"),
+            (Some(was), Some(Drained)) if was != Drained => (Kind::Change, "is drained"),
+            (Some(Unreachable | NotServing | Drained), Some(Leader | Follower)) => {
+                (Kind::Recovery, "is serving")
+            }
+            _ => return None,
+        };
+        Some((kind, format!("{id} {what}.")))
+    };
+    ids.into_iter().filter_map(event).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::AnchorId;
+    use protocol::report::{Listed, Report};
+
+    use super::*;
+
+    fn overview(answering: &[u32], term: u64) -> Overview {
+        let report = |&id| {
+            let mut report = Report { anchor: AnchorId(id), serving: true, ..Report::default() };
+            let listed = |id| Listed { id: AnchorId(id), voter: true, ..Listed::default() };
+            report.ledger.anchors = (0..3).map(listed).collect();
+            (report.ledger.leader, report.ledger.term) = (Some(AnchorId(answering[0])), term);
+            report
+        };
+        Overview::new(answering.iter().map(report).collect())
+    }
+
+    #[test]
+    fn the_leaders_death_is_a_failover_and_an_election_and_a_quiet_hour_is_nothing() {
+        let (whole, hurt) = (overview(&[0, 1, 2], 1), overview(&[1, 2], 2));
+        assert_eq!(between(&whole, &whole), []);
+        let failover = "anchor-0 stopped answering, and its streams fail over.";
+        let election = "anchor-1 leads the ledger, in term 2.";
+        assert_eq!(
+            between(&whole, &hurt),
+            [(Kind::Failure, failover.into()), (Kind::Change, election.into())]
+        );
+        assert_eq!(
+            between(&hurt, &overview(&[1, 0, 2], 2)),
+            [(Kind::Recovery, "anchor-0 is serving.".into())]
+        );
+    }
+}

@@ -1,0 +1,201 @@
+//! Follows the whole service, whether or not anyone has the dashboard open.
+//!
+//! Gateways do not know of each other. Each sends its own report to the anchors, which pass on
+//! all that they have, so every gateway keeps the same history.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use protocol::Privacy;
+use protocol::report::{Count, Counts, GatewayReport, Report};
+use tokio::time::{Instant, MissedTickBehavior, interval};
+
+use super::events;
+use super::history::History;
+use super::overview::{self, Overview};
+use super::use_by_key::{self, Traffic};
+use crate::state::Gateway;
+
+/// As long as the period that an anchor's rates cover.
+pub(super) const SAMPLE_EVERY: Duration = Duration::from_secs(5);
+/// A gateway that has missed two reports is taken to be down.
+const SILENT_AFTER_S: u64 = 3 * SAMPLE_EVERY.as_secs();
+/// One that was taken away on purpose is listed for this long.
+const FORGET_AFTER_S: u64 = 3_600;
+
+/// What this gateway has seen of the service.
+#[derive(Default)]
+pub(crate) struct Monitor {
+    pub(super) history: History,
+    /// The least privacy that any anchor gave its streams, when they last answered.
+    pub(crate) privacy: Privacy,
+    /// Each node's uptime and counters, by its name, as it last reported them.
+    counters: BTreeMap<String, (Duration, Counts)>,
+    /// Each gateway's latest report, and when that was new.
+    gateways: BTreeMap<String, (GatewayReport, u64)>,
+    previous: Option<Overview>,
+    began: u64,
+}
+
+/// Samples the service for as long as it is polled. `name` is this gateway's.
+pub(crate) async fn run(gateway: Arc<Gateway>, name: String) {
+    let (started, mut ticks) = (Instant::now(), interval(SAMPLE_EVERY));
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let metrics = &gateway.upstream.metrics;
+    // Until then there is no link to report on, and the service would look down.
+    gateway.upstream.model().await.ok();
+    loop {
+        ticks.tick().await;
+        let own = GatewayReport {
+            name: name.clone(),
+            uptime: started.elapsed(),
+            connections: metrics.connections.get() as u32,
+            streams: metrics.followed.get() as u32,
+            counts: metrics.usage.counts(),
+        };
+        gateway.upstream.publish(&own);
+        let reports = gateway.upstream.survey("").await;
+        let (mut monitor, now) = (gateway.monitor(), unix_seconds());
+        let growth = monitor.take_reports(own, &reports, now);
+        let overview = monitor.overview(&gateway, reports, now);
+        monitor.record(overview, &growth, now);
+    }
+}
+
+pub(super) fn unix_seconds() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+}
+
+impl Monitor {
+    /// The anchors' `reports`, with what only the history can tell.
+    pub(super) fn overview(&self, gateway: &Gateway, reports: Vec<Report>, now: u64) -> Overview {
+        let listed = |(report, heard): &(GatewayReport, u64)| overview::Gateway {
+            name: overview::printable(&report.name),
+            answering: now.saturating_sub(*heard) <= SILENT_AFTER_S,
+            uptime_s: report.uptime.as_secs(),
+            connections: report.connections,
+            streams: report.streams,
+        };
+        Overview {
+            model: gateway.upstream.known_model(),
+            traffic: Traffic::of(&self.history.last_minute(now)),
+            gateways: self.gateways.values().map(listed).collect(),
+            keys: use_by_key::list(&gateway.keys.grants(), &self.history.last_day(), &reports),
+            ..Overview::new(reports)
+        }
+    }
+
+    /// Returns how much all counters have grown since the last reports.
+    fn take_reports(&mut self, own: GatewayReport, reports: &[Report], now: u64) -> Counts {
+        if self.previous.is_none() {
+            self.began = now;
+        }
+        self.privacy = reports.iter().map(|report| report.privacy).min().unwrap_or(self.privacy);
+        let mut growth = Counts::default();
+        for report in reports {
+            let mut counts = Counts::default();
+            for (&token, used) in &report.work.join_tokens {
+                counts.add(Count::ChatsRead(token), used.chats_read);
+                counts.add(Count::AcceptedTokens(token), used.accepted_tokens);
+            }
+            self.take_counts(&report.anchor.to_string(), report.uptime, counts, &mut growth, now);
+        }
+        // Several anchors pass on each gateway's report, and the one that has had it least long wins.
+        let mut relayed: Vec<_> =
+            reports.iter().flat_map(|report| report.gateways.clone()).collect();
+        relayed.push((Duration::ZERO, own));
+        relayed.sort_by(|a, b| (&a.1.name, a.0).cmp(&(&b.1.name, b.0)));
+        relayed.dedup_by(|a, b| a.1.name == b.1.name);
+        for (age, mut report) in relayed {
+            let heard = now.saturating_sub(age.as_secs());
+            if self.gateways.get(&report.name).is_none_or(|&(_, last)| heard > last + 1) {
+                let counts = std::mem::take(&mut report.counts);
+                self.take_counts(&report.name, report.uptime, counts, &mut growth, now);
+                self.gateways.insert(report.name.clone(), (report, heard));
+            }
+        }
+        for (name, _) in self.gateways.extract_if(.., |_, (_, heard)| now > *heard + FORGET_AFTER_S)
+        {
+            self.counters.remove(&name);
+        }
+        growth
+    }
+
+    fn take_counts(
+        &mut self,
+        node: &str,
+        uptime: Duration,
+        counts: Counts,
+        growth: &mut Counts,
+        now: u64,
+    ) {
+        match self.counters.get(node) {
+            Some((before, earlier)) if *before <= uptime => growth.add_growth(earlier, &counts),
+            Some(_) => {
+                self.history.mark(
+                    now,
+                    events::Kind::Change,
+                    format!("{} restarted.", overview::printable(node)),
+                );
+                growth.merge(&counts);
+            }
+            // What an older node has counted so far may belong to any day.
+            None if uptime.as_secs() > now.saturating_sub(self.began) => {}
+            None => growth.merge(&counts),
+        }
+        self.counters.insert(node.into(), (uptime, counts));
+    }
+
+    fn record(&mut self, overview: Overview, growth: &Counts, now: u64) {
+        for (kind, text) in
+            self.previous.iter().flat_map(|before| events::between(before, &overview))
+        {
+            self.history.mark(now, kind, text);
+        }
+        self.history.record(now, &overview, growth);
+        self.previous = Some(overview);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::CallerId;
+
+    use super::*;
+
+    const REQUESTS: Count = Count::Requests(CallerId(1));
+
+    fn gateway(name: &str, uptime_s: u64, requests: u64) -> GatewayReport {
+        let mut report = GatewayReport {
+            name: name.into(),
+            uptime: Duration::from_secs(uptime_s),
+            ..Default::default()
+        };
+        report.counts.add(REQUESTS, requests);
+        report
+    }
+
+    /// The requests that are new, when each anchor has had a report of the other gateway's for so long.
+    fn sample(monitor: &mut Monitor, now: u64, relayed: &[(u64, GatewayReport)]) -> u64 {
+        let report = |(age_s, other): &(u64, GatewayReport)| Report {
+            gateways: vec![(Duration::from_secs(*age_s), other.clone())],
+            ..Report::default()
+        };
+        let reports: Vec<_> = relayed.iter().map(report).collect();
+        let growth = monitor.take_reports(gateway("own", now - 100, 0), &reports, now);
+        monitor.record(Overview::new(reports), &growth, now);
+        growth.get(REQUESTS)
+    }
+
+    #[test]
+    fn another_gateways_requests_count_once_through_stale_copies_and_its_restart() {
+        let monitor = &mut Monitor::default();
+        assert_eq!(sample(monitor, 100, &[(1, gateway("other", 900, 70))]), 0);
+        let (stale, fresh) = (gateway("other", 900, 70), gateway("other", 905, 73));
+        assert_eq!(sample(monitor, 105, &[(6, stale.clone()), (1, fresh.clone()), (1, fresh)]), 3);
+        assert_eq!(sample(monitor, 110, &[(11, stale)]), 0);
+        assert_eq!(sample(monitor, 115, &[(0, gateway("other", 2, 5))]), 5);
+        assert_eq!(monitor.history.since(0, 115).events[0].text, "other restarted.");
+    }
+}
