@@ -1,12 +1,13 @@
 #!/usr/bin/env python3
-"""Makes a dear target and a fallible drafter out of one small GGUF model.
+"""Makes an expensive target and a fallible drafter out of SmolLM2-135M.
 
-    make_pair.py SMALL.gguf FOLDER [LAYERS]        (needs `pip install gguf`)
+    make_pair.py SMALL.gguf FOLDER [TIMES]        (needs `pip install gguf`)
 
-target.gguf is the small model followed by Q4_0 copies of its layers, up to LAYERS in all. Each
-copy does all its work, and then multiplies the result by weights of zero. So the target says what
-the small model says, at the cost of a large one. drafter-N.gguf is the small model with every Nth
-layer rounded again to Q4_0. The example `agreement`, in crates/llama, says how often each is right.
+target.gguf is the small model in Q4_0, with its feed-forward layers TIMES as wide: the rows of gate
+and up are repeated, and down is padded with zeros. So it says what the small model says, and at the
+default of 96 it has the 7.6B weights, and the matrix products, of a large one. Its attention stays
+small. drafter.gguf is the small model with only every second layer rounded as the target's are. The
+example `agreement`, in crates/cpu, says how often it is right.
 """
 
 import sys
@@ -16,52 +17,47 @@ import numpy as np
 from gguf import GGMLQuantizationType, GGUFReader, GGUFValueType, GGUFWriter, quants
 
 Q4_0 = GGMLQuantizationType.Q4_0
-LAST_OF_A_BLOCK = ("attn_output.weight", "ffn_down.weight")
 
 
-def as_it_is(tensor):
-    return tensor.data, tensor.tensor_type
-
-
-def coarsened(tensor, scale=1.0):
+def rounded(tensor):
     if tensor.tensor_type != GGMLQuantizationType.Q4_1:
-        return as_it_is(tensor)
-    weights = quants.dequantize(tensor.data, tensor.tensor_type)
-    return quants.quantize(weights * np.float32(scale), Q4_0), Q4_0
+        return tensor.data, tensor.tensor_type
+    return quants.quantize(quants.dequantize(tensor.data, tensor.tensor_type), Q4_0), Q4_0
 
 
-def write(path, small, layers, tensors):
+def widened(name, data, times):
+    if name.endswith(("ffn_gate.weight", "ffn_up.weight")):
+        return np.tile(data, (times, 1))
+    if name.endswith("ffn_down.weight"):
+        return np.pad(data, ((0, 0), (0, (times - 1) * data.shape[1])))
+    return data
+
+
+def write(path, small, tensors, times=1):
     writer = GGUFWriter(path, "llama")
     for name, field in small.fields.items():
         if not name.startswith("GGUF.") and name != "general.architecture":
-            value = layers if name == "llama.block_count" else field.contents()
+            value = field.contents()
+            value = value * times if name == "llama.feed_forward_length" else value
             element = field.types[-1] if field.types[0] == GGUFValueType.ARRAY else None
             writer.add_key_value(name, value, field.types[0], element)
     for name, (data, kind) in tensors.items():
-        writer.add_tensor(name, data, raw_dtype=kind)
+        writer.add_tensor(name, widened(name, data, times), raw_dtype=kind)
     writer.write_header_to_file()
     writer.write_kv_data_to_file()
     writer.write_tensors_to_file()
     writer.close()
 
 
-def main(source, folder, layers="280"):
-    small, folder, layers = GGUFReader(source), Path(folder), int(layers)
-    own = small.fields["llama.block_count"].contents()
+def main(source, folder, times="96"):
+    small, folder = GGUFReader(source), Path(folder)
     folder.mkdir(parents=True, exist_ok=True)
-    tensors = {it.name: as_it_is(it) for it in small.tensors}
-    blocks = [it for it in small.tensors if it.name.startswith("blk.")]
-    coarse = {it.name: coarsened(it) for it in blocks}
-    for nth in (1, 2):
-        chosen = {name: it for name, it in coarse.items() if int(name.split(".")[1]) % nth == 0}
-        write(folder / f"drafter-{nth}.gguf", small, own, tensors | chosen)
-
-    for tensor in blocks:
-        _, layer, part = tensor.name.split(".", 2)
-        copy = coarsened(tensor, 0.0 if part in LAST_OF_A_BLOCK else 1.0)
-        for later in range(int(layer) + own, layers, own):
-            tensors[f"blk.{later}.{part}"] = copy
-    write(folder / "target.gguf", small, layers, tensors)
+    original = {it.name: (it.data, it.tensor_type) for it in small.tensors}
+    target = {it.name: rounded(it) for it in small.tensors}
+    in_layers = (name for name in target if name.startswith("blk."))
+    shared = {name: target[name] for name in in_layers if int(name.split(".")[1]) % 2 == 0}
+    write(folder / "drafter.gguf", small, original | shared)
+    write(folder / "target.gguf", small, target, int(times))
 
 
 if __name__ == "__main__":

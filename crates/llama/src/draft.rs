@@ -11,10 +11,6 @@ use model::{DraftModel, DraftToken, Logits, Sampling, Token, Tokenizer};
 use crate::session::{Input, Session};
 use crate::{Error, Weights};
 
-const MAX_CANDIDATES: usize = 4;
-/// The gap between two scores that makes one `e` times as likely to be right. An anchor corrects
-/// each peer's confidence by its reputation, so this need only be near.
-const CONFIDENCE_SCALE: f32 = 0.45;
 const LANES: usize = 16;
 /// It makes no draft at the end of a longer path...
 const MAX_PATH: usize = 64;
@@ -142,20 +138,10 @@ impl DraftModel for LlamaDraft {
         let texts = paths.iter().map(|path| [self.context.as_slice(), path].concat()).collect();
         let logits = self.run(texts, true);
         let drafts = paths.iter().zip(&logits).map(|(path, logits)| {
-            weigh(&sampling.leaders(logits, self.context.len() + path.len(), MAX_CANDIDATES))
+            DraftToken::candidates(logits, sampling, self.context.len() + path.len())
         });
         drafts.collect()
     }
-}
-
-/// Turns noisy scores, best first, into confidences.
-fn weigh(leaders: &Logits) -> Vec<DraftToken> {
-    let odds = |score: f32| ((score - leaders[0].1) / CONFIDENCE_SCALE).exp();
-    let total: f32 = leaders.iter().map(|&(_, score)| odds(score)).sum();
-    leaders
-        .iter()
-        .map(|&(token, score)| DraftToken { token, confidence: odds(score) / total })
-        .collect()
 }
 
 fn shared_length(left: &[Token], right: &[Token]) -> usize {

@@ -104,11 +104,7 @@ impl Tokenizer for Vocabulary {
     }
 
     fn fingerprint(&self) -> Fingerprint {
-        let mut digest = blake3::Hasher::new();
-        for bytes in &self.bytes {
-            digest.update(&(bytes.len() as u64).to_le_bytes()).update(bytes);
-        }
-        digest.finalize().into()
+        Fingerprint::of_vocabulary(self.bytes.iter().map(Vec::as_slice))
     }
 }
 

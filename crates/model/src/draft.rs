@@ -2,7 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Sampling, Token};
+use crate::{Logits, Sampling, Token};
+
+const MAX_CANDIDATES: usize = 4;
+/// The gap between two scores that makes one `e` times as likely to be right. An anchor corrects
+/// each peer's confidence by its reputation, so this need only be near.
+const CONFIDENCE_SCALE: f32 = 0.45;
 
 /// One candidate for the next token.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -11,6 +16,16 @@ pub struct DraftToken {
     pub token: Token,
     /// The draft model's own estimate, from 0 to 1, that the anchor will choose it.
     pub confidence: f32,
+}
+
+impl DraftToken {
+    /// A real draft model's candidates, best first, for the token that follows `index` earlier ones.
+    pub fn candidates(logits: &Logits, sampling: &Sampling, index: usize) -> Vec<Self> {
+        let leaders = sampling.leaders(logits, index, MAX_CANDIDATES);
+        let odds = |score: f32| ((score - leaders[0].1) / CONFIDENCE_SCALE).exp();
+        let total: f32 = leaders.iter().map(|&(_, score)| odds(score)).sum();
+        leaders.iter().map(|&(token, score)| Self { token, confidence: odds(score) / total }).collect()
+    }
 }
 
 /// A cheap model that often chooses as the anchor will, because it draws the same noise.

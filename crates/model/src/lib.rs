@@ -12,6 +12,7 @@ mod oracle;
 mod pass;
 mod reply;
 mod sampler;
+mod timing;
 mod tokenizer;
 
 pub use chat::{Chat, Finish, Message, Request, Role, Unservable};
@@ -23,6 +24,7 @@ pub use oracle::{Reply, fingerprint, generate};
 pub use pass::{BlockId, DraftNode, Logits, Model, NotABlock, Segment, block_table};
 pub use reply::{Ending, ReplyText};
 pub use sampler::{Sampling, best_first, keep_best};
+pub use timing::time_passes;
 pub use tokenizer::{Fingerprint, Token, Tokenizer};
 
 /// What clients call the model in this file, or the stand-in.

@@ -18,6 +18,19 @@ impl From<blake3::Hash> for Fingerprint {
     }
 }
 
+impl Fingerprint {
+    /// Of each token's bytes, in order. Tokens with none are left out, since the sizes of
+    /// one family pad their vocabulary differently.
+    pub fn of_vocabulary<'a>(tokens: impl Iterator<Item = &'a [u8]>) -> Self {
+        let mut digest = blake3::Hasher::new();
+        for (id, bytes) in (0u64..).zip(tokens).filter(|(_, bytes)| !bytes.is_empty()) {
+            digest.update(&id.to_le_bytes()).update(&(bytes.len() as u64).to_le_bytes());
+            digest.update(bytes);
+        }
+        digest.finalize().into()
+    }
+}
+
 /// A model's vocabulary and chat template.
 pub trait Tokenizer: Send + Sync {
     /// The tokens of a conversation, ending where the assistant's reply begins.

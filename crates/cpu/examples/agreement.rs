@@ -1,11 +1,11 @@
 //! How often a draft model's first choice is a target's token, at temperature 0.7.
 //!
-//! `cargo run --release -p draftmesh-llama --features llama --example agreement TARGET DRAFTER`
+//! `cargo run --release -p draftmesh-cpu --example agreement TARGET DRAFTER`
 
 use std::error::Error;
 use std::num::NonZero;
 
-use draftmesh_llama::{CacheType, LlamaDraft, Settings, Target, Weights};
+use draftmesh_cpu::{CpuDraft, CpuTarget, Hardware, Settings};
 use model::{Chat, DraftModel, Message, Model, Role};
 
 const TOPICS: [&str; 8] =
@@ -17,9 +17,9 @@ fn main() -> Result<(), Box<dyn Error>> {
         return Err("give the target's file, and then the drafter's".into());
     };
     let threads = NonZero::try_from(std::thread::available_parallelism()?)?;
-    let settings = Settings { context_tokens: 512, slots: 1, cache: CacheType::Bf16, threads };
-    let mut target = Target::new(Weights::load(target.as_ref())?, settings)?;
-    let mut draft_model = LlamaDraft::new(&Weights::load(drafter.as_ref())?, threads)?;
+    let hardware = Hardware::new(threads);
+    let mut target = CpuTarget::load(target.as_ref(), &Settings::default(), hardware)?;
+    let mut draft_model = CpuDraft::load(drafter.as_ref(), hardware)?;
 
     let questions = ASKS.iter().flat_map(|ask| TOPICS.map(|topic| format!("{ask} {topic}.")));
     let (mut positions, mut right, mut promised) = (0.0, 0.0, 0.0);

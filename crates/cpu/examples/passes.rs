@@ -1,0 +1,54 @@
+//! What passes cost, in ms: one token from each of several streams, and a prompt.
+//!
+//! `cargo run --release -p draftmesh-cpu --example passes MODEL.gguf THREADS [avx512|avx2|portable]`
+
+use std::error::Error;
+use std::time::Instant;
+
+use draftmesh_cpu::{CpuTarget, Hardware, InstructionSet, Settings};
+use model::{BlockId, Model, Segment, Token};
+
+const STREAMS: [usize; 10] = [1, 4, 6, 8, 12, 16, 20, 24, 32, 64];
+const PROMPT_TOKENS: usize = 512;
+const REPEATS: usize = 9;
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let [_, file, threads, set @ ..] = &std::env::args().collect::<Vec<_>>()[..] else {
+        return Err("give a model's file, and then a number of threads".into());
+    };
+    let is_wanted = |it: &InstructionSet| set.first().is_none_or(|name| name == it.name());
+    let instructions = InstructionSet::available().into_iter().find(is_wanted);
+    let instructions = instructions.ok_or("this machine lacks those instructions")?;
+    let hardware = Hardware { threads: threads.parse()?, instructions };
+    let settings = Settings { chat_template: Some(String::new()), ..Settings::default() };
+    let mut model = CpuTarget::load(file.as_ref(), &settings, hardware)?;
+
+    // All the streams continue the one prompt, each in a last block of its own.
+    let shared = (PROMPT_TOKENS / model.block_tokens()) as u32;
+    let segment = |stream: usize, cached: usize, tokens: usize| Segment {
+        blocks: (0..shared).chain([shared + stream as u32]).map(BlockId).collect(),
+        cached,
+        tokens: (0..tokens).map(|index| Token((stream + index) as u32 % 256)).collect(),
+        drafts: Vec::new(),
+        samples: true,
+    };
+    let prefill = median_ms(&mut model, &[segment(0, 0, PROMPT_TOKENS)], 3);
+    print!("{} prefill {:.2} a token;", instructions.name(), prefill / PROMPT_TOKENS as f64);
+    for streams in STREAMS {
+        let batch: Vec<_> = (0..streams).map(|stream| segment(stream, PROMPT_TOKENS, 1)).collect();
+        print!(" {streams}: {:.1}", median_ms(&mut model, &batch, REPEATS));
+    }
+    println!();
+    Ok(())
+}
+
+fn median_ms(model: &mut CpuTarget, batch: &[Segment], repeats: usize) -> f64 {
+    let time = |_| {
+        let began = Instant::now();
+        model.forward(batch);
+        began.elapsed()
+    };
+    let mut times: Vec<_> = (0..repeats).map(time).collect();
+    times.sort();
+    times[repeats / 2].as_secs_f64() * 1e3
+}

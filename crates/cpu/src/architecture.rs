@@ -1,0 +1,157 @@
+//! A model's sizes, and the ways in which its family differs from Llama.
+
+use gguf_rs_lib::format::MetadataValue;
+
+use crate::Error;
+use crate::gguf::{Gguf, count};
+use crate::kernels::GROUP;
+use crate::kernels::elementwise::Activation;
+use crate::rope::{Pairing, Rope};
+
+/// In Gemma 3 every sixth layer sees the whole text, and the others a sliding window.
+const GEMMA_PERIOD: usize = 6;
+/// Its 27B model, which alone has this many layers, scales queries differently. No key says so.
+const GEMMA_27B_LAYERS: usize = 62;
+
+pub(crate) struct Architecture {
+    pub(crate) layers: usize,
+    pub(crate) width: usize,
+    pub(crate) feed_forward_width: usize,
+    pub(crate) heads: usize,
+    pub(crate) kv_heads: usize,
+    pub(crate) head_width: usize,
+    /// The longest text that it was trained on.
+    pub(crate) context_tokens: usize,
+    pub(crate) norm_epsilon: f32,
+    pub(crate) embedding_scale: f32,
+    pub(crate) query_scale: f32,
+    pub(crate) activation: Activation,
+    /// The RoPE of the layers that see the whole text, and then that of any that do not.
+    pub(crate) ropes: Vec<Rope>,
+    sliding_window: Option<usize>,
+}
+
+impl Architecture {
+    pub(crate) fn read(file: &mut Gguf) -> Result<Self, Error> {
+        let family = file.require("general.architecture", MetadataValue::as_str)?.to_owned();
+        let pairing = match &*family {
+            "llama" => Pairing::Neighbours,
+            "qwen2" | "qwen3" | "gemma3" => Pairing::Halves,
+            _ => return Err(Error::Unsupported(format!("the architecture {family}"))),
+        };
+        let keys = Keys { file, family: &family };
+        let (layers, width) = (keys.size("block_count")?, keys.size("embedding_length")?);
+        let heads = keys.size("attention.head_count")?;
+        let head_width = keys.count("attention.key_length").unwrap_or(width / heads);
+        let mut this = Self {
+            layers,
+            width,
+            feed_forward_width: keys.size("feed_forward_length")?,
+            heads,
+            kv_heads: keys.count("attention.head_count_kv").unwrap_or(heads),
+            head_width,
+            context_tokens: keys.size("context_length")?,
+            norm_epsilon: keys.float("attention.layer_norm_rms_epsilon").unwrap_or(1e-5) as f32,
+            embedding_scale: 1.0,
+            query_scale: 1.0 / (head_width as f32).sqrt(),
+            activation: Activation::Silu,
+            ropes: vec![keys.rope(pairing, head_width)?],
+ sliding_window: None,
+        };
+        this.check(&keys)?;
+
+        if family == "gemma3" {
+            this.adapt_to_gemma(&keys);
+        }
+        // Llama 3 slows its low frequencies for long texts.
+        if file.has_tensor("rope_freqs.weight") {
+            this.ropes[0].slow_down(file.vector("rope_freqs.weight", head_width / 2)?);
+        }
+        Ok(this)
+    }
+
+    pub(crate) fn heads_per_kv_head(&self) -> usize {
+        self.heads / self.kv_heads
+    }
+
+    /// The most tokens that a query of this layer sees, its own included.
+    pub(crate) fn window(&self, layer: usize) -> usize {
+        self.sliding_window.filter(|_| self.slides(layer)).unwrap_or(usize::MAX)
+    }
+
+    /// Which of `ropes` this layer uses.
+    pub(crate) fn rope(&self, layer: usize) -> usize {
+        usize::from(self.slides(layer))
+    }
+
+    fn slides(&self, layer: usize) -> bool {
+        self.sliding_window.is_some() && !(layer + 1).is_multiple_of(GEMMA_PERIOD)
+    }
+
+    fn adapt_to_gemma(&mut self, keys: &Keys) {
+        self.embedding_scale = (self.width as f32).sqrt();
+        self.activation = Activation::Gelu;
+        if self.layers == GEMMA_27B_LAYERS {
+            self.query_scale = 1.0 / ((self.width / self.heads) as f32).sqrt();
+        }
+        self.sliding_window = keys.count("attention.sliding_window");
+        if self.sliding_window.is_some() {
+            let base = keys.float("rope.freq_base_swa").unwrap_or(10_000.0);
+            self.ropes.push(Rope::new(Pairing::Halves, self.head_width, base));
+        }
+    }
+
+    fn check(&self, keys: &Keys) -> Result<(), Error> {
+        let is_whole_head = |key| keys.count(key).is_none_or(|width| width == self.head_width);
+        let widths = [self.width, self.feed_forward_width, self.head_width];
+        let period = keys.file.get(&keys.name("attention.sliding_window_pattern"), Some);
+        let lacks = [
+            (keys.count("expert_count").is_some(), "a mixture of experts"),
+            (widths.iter().any(|&it| it == 0 || it % GROUP > 0), "widths that 32 does not divide"),
+            (!self.heads.is_multiple_of(self.kv_heads), "KV heads that serve unequal groups"),
+            (!is_whole_head("attention.value_length"), "keys and values of different widths"),
+            (!is_whole_head("rope.dimension_count"), "RoPE on part of a head"),
+            (keys.float("final_logit_softcapping").is_some(), "soft-capped logits"),
+            (period.is_some_and(|it| count(it) != Some(GEMMA_PERIOD)), "this sliding-window pattern"),
+        ];
+        match lacks.into_iter().find(|&(is_needed, _)| is_needed) {
+            Some((_, what)) => Err(Error::Unsupported(what.into())),
+            None => Ok(()),
+        }
+    }
+}
+
+/// The metadata under a family's name. Zero means the same as no value.
+struct Keys<'a> {
+    file: &'a Gguf,
+    family: &'a str,
+}
+
+impl Keys<'_> {
+    fn name(&self, key: &str) -> String {
+        format!("{}.{key}", self.family)
+    }
+
+    fn count(&self, key: &str) -> Option<usize> {
+        self.size(key).ok()
+    }
+
+    fn size(&self, key: &str) -> Result<usize, Error> {
+        self.file.require(&self.name(key), |value| count(value).filter(|&size| size > 0))
+    }
+
+    fn float(&self, key: &str) -> Option<f64> {
+        self.file.get(&self.name(key), MetadataValue::as_f64).filter(|&number| number > 0.0)
+    }
+
+    fn rope(&self, pairing: Pairing, head_width: usize) -> Result<Rope, Error> {
+        let mut rope = Rope::new(pairing, head_width, self.float("rope.freq_base").unwrap_or(10_000.0));
+        let factor = self.float("rope.scaling.factor").or(self.float("rope.scale_linear"));
+        match self.file.get(&self.name("rope.scaling.type"), MetadataValue::as_str) {
+            Some("none") => {}
+            Some("linear") | None => rope.slow_down(std::iter::repeat(factor.unwrap_or(1.0) as f32)),
+            Some(other) => return Err(Error::Unsupported(format!("{other} scaling of RoPE"))),
+        }
+        Ok(rope)
+    }
+}

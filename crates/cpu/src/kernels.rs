@@ -1,0 +1,135 @@
+//! The SIMD code, written once over vectors of 16 lanes.
+//!
+//! A lane always holds one output, and adds its terms in one fixed order. Integer sums are exact,
+//! and every float operation is one whose result IEEE 754 fixes. So no output depends on which
+//! others are computed beside it, or on the instruction set.
+
+/// Evaluates `$body` with `$simd` bound to the token of an [`InstructionSet`].
+macro_rules! dispatch {
+    ($set:expr, $simd:ident => $body:expr) => {
+        match $set.0 {
+            #[cfg(target_arch = "x86_64")]
+            $crate::kernels::Level::Avx512($simd) => $body,
+            #[cfg(target_arch = "x86_64")]
+            $crate::kernels::Level::Avx2($simd) => $body,
+            $crate::kernels::Level::Portable($simd) => $body,
+        }
+    };
+}
+
+/// Compiles `$body`, and all that is inlined into it, with the instructions of `$simd`.
+macro_rules! vectorize {
+    ($simd:ident, $body:expr) => {
+        fearless_simd::Simd::vectorize(
+            $simd,
+            #[inline(always)]
+            || $body,
+        )
+    };
+}
+
+pub(crate) mod attention;
+pub(crate) mod elementwise;
+mod instructions;
+pub(crate) mod matmul;
+
+use bytemuck::{Pod, Zeroable};
+use fearless_simd::prelude::*;
+use fearless_simd::{Fallback, f32x16};
+
+use self::instructions::Instructions;
+
+/// The values that share a scale. Every dimension of a model is a multiple of this.
+pub(crate) const GROUP: usize = 32;
+
+/// One group of one token's activations.
+#[derive(Clone, Copy, Default)]
+#[repr(C, align(64))]
+pub(crate) struct Floats(pub(crate) [f32; GROUP]);
+
+/// The same, rounded to 8 bits for a matrix product.
+#[derive(Clone, Copy, Default)]
+#[repr(C)]
+pub(crate) struct Quants {
+    /// Four values each, from -127 to 127.
+    quads: [i32; GROUP / 4],
+    scale: f32,
+    /// `scale` times the values' sum.
+    scaled_sum: f32,
+    /// -8 times their sum, which corrects a dot product for weights that are stored plus 8.
+    offset: i32,
+    /// The first 16 values' share of `offset`.
+    half_offset: i32,
+}
+
+/// A cache line of weights or of the KV cache.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(64))]
+pub(crate) struct Line(pub(crate) [u8; 64]);
+
+/// Instructions that this machine has. The choice changes speed, and never a bit of any result.
+#[derive(Clone, Copy, Debug)]
+pub struct InstructionSet(Level);
+
+#[derive(Clone, Copy, Debug)]
+enum Level {
+    #[cfg(target_arch = "x86_64")]
+    Avx512(fearless_simd::Avx512),
+    #[cfg(target_arch = "x86_64")]
+    Avx2(fearless_simd::Avx2),
+    Portable(Fallback),
+}
+
+impl InstructionSet {
+    /// Every set that this machine has, fastest first.
+    pub fn available() -> Vec<Self> {
+        let levels = [
+            #[cfg(target_arch = "x86_64")]
+            fearless_simd::Level::new().as_avx512().map(Level::Avx512),
+            #[cfg(target_arch = "x86_64")]
+            fearless_simd::Level::new().as_avx2().map(Level::Avx2),
+            Some(Level::Portable(Fallback::new())),
+        ];
+        levels.into_iter().flatten().map(Self).collect()
+    }
+
+    /// The fastest of them.
+    pub fn best() -> Self {
+        Self::available()[0]
+    }
+
+    /// `avx512`, `avx2` or `portable`.
+    pub fn name(self) -> &'static str {
+        dispatch!(self, simd => simd.name())
+    }
+}
+
+impl Floats {
+    #[inline(always)]
+    fn load<S: Simd>(&self, simd: S) -> [f32x16<S>; 2] {
+        [f32x16::from_slice(simd, &self.0[..16]), f32x16::from_slice(simd, &self.0[16..])]
+    }
+
+    #[inline(always)]
+    fn store<S: Simd>(&mut self, [low, high]: [f32x16<S>; 2]) {
+        low.store_slice(&mut self.0[..16]);
+        high.store_slice(&mut self.0[16..]);
+    }
+}
+
+impl Line {
+    /// The first or the second 16 of its 32 half-precision floats.
+    #[inline(always)]
+    fn widen<S: Instructions>(&self, simd: S, half: usize) -> f32x16<S> {
+        simd.widen_f16(&bytemuck::cast_ref::<Self, [[u16; 16]; 2]>(self)[half])
+    }
+}
+
+/// Cuts `0..count` into the fewest ranges of at most `most`, as evenly as can be.
+pub(crate) fn even_ranges(
+    count: usize,
+    most: usize,
+) -> impl ExactSizeIterator<Item = std::ops::Range<usize>> {
+    let ranges = count.div_ceil(most);
+    (0..ranges).map(move |index| count * index / ranges..count * (index + 1) / ranges)
+}

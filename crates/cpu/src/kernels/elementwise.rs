@@ -1,0 +1,132 @@
+//! Norms, activation functions, and rounding to 8 bits.
+
+use std::f32::consts::{FRAC_2_SQRT_PI, LN_2, LOG2_E, SQRT_2};
+
+use fearless_simd::prelude::*;
+use fearless_simd::{f32x16, i32x16};
+
+use super::{Floats, InstructionSet, Quants};
+
+/// Beyond this, `exp` is as good as zero or infinity, and products would turn subnormal and slow.
+pub(super) const EXP_LIMIT: f32 = 60.0;
+
+/// What a feed-forward layer applies to its gate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Activation {
+    Silu,
+    /// In its usual approximation by `tanh`.
+    Gelu,
+}
+
+/// The sum of the squares of every `stride`th group.
+pub(crate) fn sum_of_squares(set: InstructionSet, groups: &[Floats], stride: usize) -> f32 {
+    dispatch!(set, simd => vectorize!(simd, {
+        let mut sums = [f32x16::splat(simd, 0.0); 2];
+        for group in groups.iter().step_by(stride) {
+            let [low, high] = group.load(simd);
+            sums = [low.mul_add_precise(low, sums[0]), high.mul_add_precise(high, sums[1])];
+        }
+        (sums[0] + sums[1]).reduce_sum()
+    }))
+}
+
+/// Adds `terms` to `sums`.
+pub(crate) fn add(set: InstructionSet, terms: &[Floats], sums: &mut [Floats]) {
+    dispatch!(set, simd => vectorize!(simd, {
+        for (term, sum) in terms.iter().zip(sums) {
+            let (term, so_far) = (term.load(simd), sum.load(simd));
+            sum.store([so_far[0] + term[0], so_far[1] + term[1]]);
+        }
+    }));
+}
+
+/// Quantizes each token's values, times its own `factors` entry, times `weights`.
+pub(crate) fn scale_and_quantize(
+    set: InstructionSet,
+    values: &[Floats],
+    factors: &[f32],
+    weights: &Floats,
+    quants: &mut [Quants],
+) {
+    dispatch!(set, simd => vectorize!(simd, {
+        let weights = weights.load(simd);
+        for ((values, &factor), quants) in values.iter().zip(factors).zip(quants) {
+            let [low, high] = values.load(simd);
+            *quants = round([low * factor * weights[0], high * factor * weights[1]]);
+        }
+    }));
+}
+
+/// Quantizes `activation(gate) * up`.
+pub(crate) fn gate_and_quantize(
+    set: InstructionSet,
+    activation: Activation,
+    gates: &[Floats],
+    ups: &[Floats],
+    quants: &mut [Quants],
+) {
+    dispatch!(set, simd => vectorize!(simd, {
+        for ((gate, up), quants) in gates.iter().zip(ups).zip(quants) {
+            let (gate, up) = (gate.load(simd), up.load(simd));
+            *quants = round([activation.apply(gate[0]) * up[0], activation.apply(gate[1]) * up[1]]);
+        }
+    }));
+}
+
+impl Activation {
+    /// Both are `x` times a logistic function.
+    #[inline(always)]
+    fn apply<S: Simd>(self, x: f32x16<S>) -> f32x16<S> {
+        let logit = match self {
+            Self::Silu => x,
+            Self::Gelu => x * (x * x * 0.044_715 + 1.0) * (FRAC_2_SQRT_PI * SQRT_2),
+        };
+        x / (exp(-logit) + 1.0)
+    }
+}
+
+/// Rounds a group to 8 bits, with its largest magnitude at 127.
+#[inline(always)]
+pub(super) fn round<S: Simd>([low, high]: [f32x16<S>; 2]) -> Quants {
+    let largest = low.abs().max(high.abs()).reduce_max();
+    let inverse = if largest > 1e-30 { 127.0 / largest } else { 0.0 };
+    let low: i32x16<S> = (low * inverse).round_ties_even().to_int();
+    let high: i32x16<S> = (high * inverse).round_ties_even().to_int();
+    let (sum, scale) = ((low + high).reduce_sum(), largest * (1.0 / 127.0));
+    let (low_words, high_words) = low.saturating_narrow(high).split();
+    Quants {
+        quads: bytemuck::cast(low_words.saturating_narrow(high_words).to_array()),
+        scale,
+        scaled_sum: scale * sum as f32,
+        offset: sum.wrapping_mul(-8),
+        half_offset: low.reduce_sum().wrapping_mul(-8),
+    }
+}
+
+/// `e^x` to six digits, as a power of two times a Taylor series.
+#[inline(always)]
+pub(super) fn exp<S: Simd>(x: f32x16<S>) -> f32x16<S> {
+    let x = x.max(-EXP_LIMIT).min(EXP_LIMIT);
+    let power = (x * LOG2_E).round_ties_even();
+    let rest = power.mul_add_precise(-LN_2, x);
+    let mut series = f32x16::splat(x.simd, 1.0 / 720.0);
+    for coefficient in [1.0 / 120.0, 1.0 / 24.0, 1.0 / 6.0, 0.5, 1.0, 1.0] {
+        series = series.mul_add_precise(rest, coefficient);
+    }
+    (series.bitcast::<i32x16<S>>() + (power.to_int::<i32x16<S>>() << 23)).bitcast()
+}
+
+#[cfg(test)]
+mod tests {
+    use fearless_simd::Fallback;
+
+    use super::*;
+
+    #[test]
+    fn exp_is_right_to_six_digits() {
+        for x in (-6000..=6000).map(|step| step as f32 / 100.0) {
+            let found = exp(f32x16::splat(Fallback::new(), x))[0];
+            assert!((f64::from(found) / f64::from(x).exp() - 1.0).abs() < 1e-6, "{x}: {found}");
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! Keys and values in half precision, in blocks of 32 tokens.
+//!
+//! A block has a page for each layer and KV head. A page has its keys and then its values, laid out
+//! as [`MaskedPage`](crate::kernels::attention::MaskedPage) describes.
+
+use bytemuck::{Zeroable, cast_mut, cast_ref, cast_slice, cast_slice_mut};
+use half::f16;
+use half::slice::HalfFloatSliceExt;
+use model::{BlockId, NotABlock};
+
+use crate::architecture::Architecture;
+use crate::kernels::{GROUP, Line};
+
+pub(crate) const BLOCK_TOKENS: usize = GROUP;
+
+/// Where a block is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Block {
+    /// In the scheduler's pool.
+    Pool(BlockId),
+    /// In the scratch space, where draft tokens wait to be kept or forgotten.
+    Scratch(usize),
+}
+
+/// Where one token's keys and values are.
+#[derive(Clone, Copy)]
+pub(crate) struct Slot {
+    pub(crate) block: Block,
+    pub(crate) offset: usize,
+}
+
+impl Slot {
+    pub(crate) fn in_table(table: &[BlockId], position: usize) -> Self {
+        Self { block: Block::Pool(table[position / BLOCK_TOKENS]), offset: position % BLOCK_TOKENS }
+    }
+
+    pub(crate) fn in_scratch(index: usize) -> Self {
+        Self { block: Block::Scratch(index / BLOCK_TOKENS), offset: index % BLOCK_TOKENS }
+    }
+}
+
+/// A block that has not been written has no lines.
+pub(crate) struct KvCache {
+    pool: Vec<Vec<Line>>,
+    scratch: Vec<Vec<Line>>,
+    page_lines: usize,
+    kv_heads: usize,
+    block_lines: usize,
+}
+
+impl KvCache {
+    pub(crate) fn new(sizes: &Architecture) -> Self {
+        let (page_lines, kv_heads) = (2 * sizes.head_width, sizes.kv_heads);
+        let block_lines = sizes.layers * kv_heads * page_lines;
+        Self { pool: Vec::new(), scratch: Vec::new(), page_lines, kv_heads, block_lines }
+    }
+
+    pub(crate) fn block_bytes(&self) -> usize {
+        self.block_lines * size_of::<Line>()
+    }
+
+    /// One head's keys and values.
+    pub(crate) fn page(&self, block: Block, layer: usize, head: usize) -> (&[Line], &[Line]) {
+        let lines = match block {
+            Block::Pool(id) => &self.pool[id.0 as usize],
+            Block::Scratch(index) => &self.scratch[index],
+        };
+        let page = &lines[(layer * self.kv_heads + head) * self.page_lines..][..self.page_lines];
+        page.split_at(self.page_lines / 2)
+    }
+
+    /// Lends out one layer's pages of `blocks`, which are distinct: each block's heads in turn.
+    pub(crate) fn write_pages(
+        &mut self,
+        blocks: &[Block],
+        layer: usize,
+        write: impl FnOnce(&mut [&mut [Line]]),
+    ) {
+        let mut taken: Vec<Vec<Line>> = blocks.iter().map(|&block| self.take(block)).collect();
+        let pages = taken.iter_mut().flat_map(|lines| {
+            lines.chunks_mut(self.page_lines).skip(layer * self.kv_heads).take(self.kv_heads)
+        });
+        write(&mut pages.collect::<Vec<_>>());
+        blocks.iter().zip(taken).for_each(|(&block, lines)| *self.entry(block) = lines);
+    }
+
+    /// Copies a draft token from the scratch space to its place in a block table.
+    pub(crate) fn keep(&mut self, from: Slot, to: Slot) {
+        let (source, mut target) = (self.take(from.block), self.take(to.block));
+        for (source, target) in source.chunks(self.page_lines).zip(target.chunks_mut(self.page_lines)) {
+            let (keys, values) = source.split_at(self.page_lines / 2);
+            let (target_keys, target_values) = target.split_at_mut(self.page_lines / 2);
+            for (source, target) in keys.iter().zip(target_keys) {
+                halves_mut(target)[to.offset] = cast_ref::<_, Halves>(source)[from.offset];
+            }
+            let groups = values.chunks(BLOCK_TOKENS).zip(target_values.chunks_mut(BLOCK_TOKENS));
+            groups.for_each(|(source, target)| target[to.offset] = source[from.offset]);
+        }
+        *self.entry(from.block) = source;
+        *self.entry(to.block) = target;
+    }
+
+    pub(crate) fn free(&mut self, block: BlockId) {
+        *self.entry(Block::Pool(block)) = Vec::new();
+    }
+
+    pub(crate) fn clear_scratch(&mut self) {
+        self.scratch.clear();
+    }
+
+    pub(crate) fn export(&self, block: BlockId) -> Vec<u8> {
+        cast_slice(&self.pool[block.0 as usize]).to_vec()
+    }
+
+    pub(crate) fn import(&mut self, block: BlockId, bytes: &[u8]) -> Result<(), NotABlock> {
+        if bytes.len() != self.block_bytes() {
+            return Err(NotABlock);
+        }
+        let mut lines = self.take(Block::Pool(block));
+        cast_slice_mut(&mut lines).copy_from_slice(bytes);
+        *self.entry(Block::Pool(block)) = lines;
+        Ok(())
+    }
+
+    /// Moves a block's lines out, and gives it some if it has none.
+    fn take(&mut self, block: Block) -> Vec<Line> {
+        let mut lines = std::mem::take(self.entry(block));
+        lines.resize(self.block_lines, Line::zeroed());
+        lines
+    }
+
+    fn entry(&mut self, block: Block) -> &mut Vec<Line> {
+        let (blocks, index) = match block {
+            Block::Pool(id) => (&mut self.pool, id.0 as usize),
+            Block::Scratch(index) => (&mut self.scratch, index),
+        };
+        blocks.resize_with(blocks.len().max(index + 1), Vec::new);
+        &mut blocks[index]
+    }
+}
+
+type Halves = [f16; GROUP];
+
+fn halves_mut(line: &mut Line) -> &mut Halves {
+    cast_mut(line)
+}
+
+/// Stores one head of one token in its page.
+pub(crate) fn store(page: &mut [Line], offset: usize, key: &[f32], value: &[f32]) {
+    let (keys, values) = page.split_at_mut(key.len());
+    for (line, half) in keys.iter_mut().zip(key.as_chunks().0.iter().flat_map(to_halves)) {
+        halves_mut(line)[offset] = half;
+    }
+    for (lines, group) in values.chunks_mut(BLOCK_TOKENS).zip(value.as_chunks().0) {
+        *halves_mut(&mut lines[offset]) = to_halves(group);
+    }
+}
+
+/// Always finite, since attention multiplies masked values by zero.
+#[expect(clippy::manual_clamp, reason = "`clamp` lets NaN through")]
+fn to_halves(group: &[f32; GROUP]) -> Halves {
+    const LARGEST: f32 = f16::MAX.to_f32_const();
+    let mut halves = [f16::ZERO; GROUP];
+    halves.convert_from_f32_slice(&group.map(|value| value.max(-LARGEST).min(LARGEST)));
+    halves
+}

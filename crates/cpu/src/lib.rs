@@ -1,0 +1,59 @@
+//! Runs GGUF models on a CPU: a [`CpuTarget`] for anchors, and a [`CpuDraft`] for peers.
+//!
+//! Logits are invariant by construction. Each output is computed by one SIMD lane of one thread,
+//! which adds its terms in an order that only the model's shape and the text decide. So they have
+//! the same bits in any batch, tree or block, with any number of threads, and with AVX-512, AVX2 or
+//! neither. `transformer.rs` is the pass, and `kernels/matmul.rs` is where its time goes.
+#![forbid(unsafe_code)]
+
+mod architecture;
+mod draft;
+mod error;
+mod gguf;
+mod kernels;
+mod kv_cache;
+mod matrix;
+mod rope;
+mod target;
+mod threads;
+mod tokenizer;
+mod transformer;
+mod vocabulary;
+mod weights;
+
+use std::num::NonZero;
+use std::sync::Arc;
+
+pub use draft::CpuDraft;
+pub use error::Error;
+pub use kernels::InstructionSet;
+pub use target::{CpuTarget, Settings};
+
+const _: () = assert!(cfg!(target_endian = "little"), "weights and KV blocks are little-endian");
+
+/// What a model runs on. Neither field changes a bit of any result.
+#[derive(Clone, Copy, Debug)]
+pub struct Hardware {
+    /// The threads that share a pass.
+    pub threads: NonZero<u16>,
+    /// The SIMD instructions that they use.
+    pub instructions: InstructionSet,
+}
+
+impl Hardware {
+    /// This many threads, with the best instructions that the machine has.
+    pub fn new(threads: NonZero<u16>) -> Self {
+        Self { threads, instructions: InstructionSet::best() }
+    }
+
+    fn load(
+        self,
+        file: gguf::Gguf,
+        architecture: architecture::Architecture,
+        vocabulary: &vocabulary::Vocabulary,
+    ) -> Result<transformer::Engine, Error> {
+        let threads = Arc::new(threads::Threads::new(self.threads));
+        let weights = threads.run(|| weights::Weights::load(file, architecture, vocabulary.size(), &threads))?;
+        Ok(transformer::Engine { weights: Arc::new(weights), threads, instructions: self.instructions })
+    }
+}

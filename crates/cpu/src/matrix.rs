@@ -1,0 +1,82 @@
+//! Quantized weights, rearranged without loss so that a SIMD lane holds a row.
+
+mod format;
+mod pack;
+
+use std::ops::Range;
+
+use memmap2::MmapMut;
+
+pub(crate) use self::format::{Format, Scaling};
+pub(crate) use self::pack::round_to_q8_0;
+use crate::kernels::{GROUP, Line};
+use crate::threads::Threads;
+
+/// Some columns of a tensor, stored in an [`Arena`] as strips of 32 rows.
+#[derive(Clone)]
+pub(crate) struct Matrix {
+    format: Format,
+    /// The groups of the input that it multiplies.
+    pub(crate) groups: Range<usize>,
+    /// A last strip that is not full has rows of zeros.
+    pub(crate) strips: usize,
+    first_line: usize,
+}
+
+/// Thirty-two rows of a matrix, which make one group of its output.
+#[derive(Clone, Copy)]
+pub(crate) struct Strip<'a> {
+    pub(crate) format: Format,
+    pub(crate) groups: usize,
+    pub(crate) lines: &'a [Line],
+}
+
+/// A tensor as a GGUF file stores it: row after row.
+pub(crate) struct Rows<'a> {
+    pub(crate) format: Format,
+    pub(crate) columns: usize,
+    pub(crate) bytes: &'a [u8],
+}
+
+/// One mapping for all of a model's matrices, so that even small ones get huge pages.
+pub(crate) struct Arena {
+    memory: MmapMut,
+    used_lines: usize,
+}
+
+impl Arena {
+    /// Memory is taken only as it is written.
+    pub(crate) fn new(lines: usize) -> std::io::Result<Self> {
+        let memory = MmapMut::map_anon(lines.max(1) * size_of::<Line>())?;
+        // Only a hint, which a kernel without huge pages refuses.
+        #[cfg(target_os = "linux")]
+        let _ = memory.advise(memmap2::Advice::HugePage);
+        Ok(Self { memory, used_lines: 0 })
+    }
+
+    /// Copies in the columns of `groups`, which must not cut a K-quant's superblock.
+    pub(crate) fn add(&mut self, threads: &Threads, rows: &Rows, groups: Range<usize>) -> Matrix {
+        let Rows { format, columns, bytes } = *rows;
+        let row_bytes = format.file_bytes(columns / GROUP);
+        let wanted = format.file_bytes(groups.start)..format.file_bytes(groups.end);
+        let strips = (bytes.len() / row_bytes).div_ceil(GROUP);
+        let strip_lines = format.strip_lines(groups.len());
+        let first_line = self.used_lines;
+        self.used_lines += strips * strip_lines;
+        let lines = &mut bytemuck::cast_slice_mut(&mut self.memory)[first_line..self.used_lines];
+        threads.for_each_chunk(lines, strip_lines, |strip, lines| {
+            let rows = bytes[strip * GROUP * row_bytes..].chunks(row_bytes).take(GROUP);
+            for (row, bytes) in rows.enumerate() {
+                pack::pack_row(format, &bytes[wanted.clone()], row, lines);
+            }
+        });
+        Matrix { format, groups, strips, first_line }
+    }
+
+    pub(crate) fn strip(&self, matrix: &Matrix, index: usize) -> Strip<'_> {
+        let (format, groups) = (matrix.format, matrix.groups.len());
+        let strip_lines = format.strip_lines(groups);
+        let lines = &bytemuck::cast_slice(&self.memory)[matrix.first_line + index * strip_lines..];
+        Strip { format, groups, lines: &lines[..strip_lines] }
+    }
+}

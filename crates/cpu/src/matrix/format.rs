@@ -1,0 +1,138 @@
+//! The quantization formats, and where a strip keeps each part of them.
+//!
+//! A strip is a run of groups of 32 columns. Each group has its scales, then the quants of rows 0 to
+//! 15, then those of rows 16 to 31. A K-quant also has a header before every 8 groups.
+//!
+//! A line of quants has a word of 4 bytes for each row, and byte `i` serves column `4 * quad + i`.
+//! With 8 bits, line `n` holds quad `n`. With fewer, lines 0 to 3 hold the low nibbles of two quads
+//! each, and the lines after them hold the higher bits of all eight, in order.
+
+use gguf_rs_lib::format::GGUFTensorType;
+
+/// A tensor's type, by the name that GGUF gives it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Format {
+    Q4_0,
+    Q4_1,
+    Q5_0,
+    Q5_1,
+    Q8_0,
+    Q4K,
+    Q5K,
+    Q6K,
+}
+
+/// How a quant becomes a weight.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Scaling {
+    /// `scale * (quant - zero)`. A line holds the 32 rows' scales, in half precision.
+    Symmetric,
+    /// `scale * quant + minimum`. A second line holds the minimums.
+    Affine,
+    /// The same, where each is a header's number times a byte of the group's one line of scales. Its
+    /// word `i` has the scales of rows `i` and `16 + i`, and then their minimums.
+    KAffine,
+    /// `scale * (quant - zero)`, with a second scale, for the last 16 columns, in the minimum's place.
+    KHalves,
+}
+
+impl Format {
+    /// In the order of their discriminants.
+    pub(crate) const ALL: [Self; 8] =
+        [Self::Q4_0, Self::Q4_1, Self::Q5_0, Self::Q5_1, Self::Q8_0, Self::Q4K, Self::Q5K, Self::Q6K];
+
+    pub(crate) fn of(kind: GGUFTensorType) -> Option<Self> {
+        Some(match kind {
+            GGUFTensorType::Q4_0 => Self::Q4_0,
+            GGUFTensorType::Q4_1 => Self::Q4_1,
+            GGUFTensorType::Q5_0 => Self::Q5_0,
+            GGUFTensorType::Q5_1 => Self::Q5_1,
+            GGUFTensorType::Q8_0 => Self::Q8_0,
+            GGUFTensorType::Q4_K => Self::Q4K,
+            GGUFTensorType::Q5_K => Self::Q5K,
+            GGUFTensorType::Q6_K => Self::Q6K,
+            _ => return None,
+        })
+    }
+
+    #[inline(always)]
+    pub(crate) const fn bits(self) -> usize {
+        match self {
+            Self::Q4_0 | Self::Q4_1 | Self::Q4K => 4,
+            Self::Q5_0 | Self::Q5_1 | Self::Q5K => 5,
+            Self::Q6K => 6,
+            Self::Q8_0 => 8,
+        }
+    }
+
+    #[inline(always)]
+    pub(crate) const fn scaling(self) -> Scaling {
+        match self {
+            Self::Q4_0 | Self::Q5_0 | Self::Q8_0 => Scaling::Symmetric,
+            Self::Q4_1 | Self::Q5_1 => Scaling::Affine,
+            Self::Q4K | Self::Q5K => Scaling::KAffine,
+            Self::Q6K => Scaling::KHalves,
+        }
+    }
+
+    #[inline(always)]
+    pub(crate) const fn has_minimums(self) -> bool {
+        matches!(self.scaling(), Scaling::Affine | Scaling::KAffine)
+    }
+
+    /// The quant that is subtracted before scaling.
+    #[inline(always)]
+    pub(crate) const fn zero(self) -> u8 {
+        if self.has_minimums() { 0 } else { 1 << (self.bits() - 1) }
+    }
+
+    /// The groups that share a header.
+    #[inline(always)]
+    pub(crate) const fn superblock_groups(self) -> usize {
+        if self.header_lines() > 0 { 8 } else { 1 }
+    }
+
+    #[inline(always)]
+    pub(crate) const fn header_lines(self) -> usize {
+        match self.scaling() {
+            Scaling::Symmetric | Scaling::Affine => 0,
+            Scaling::KHalves => 1,
+            Scaling::KAffine => 2,
+        }
+    }
+
+    #[inline(always)]
+    pub(crate) const fn scale_lines(self) -> usize {
+        if matches!(self.scaling(), Scaling::Affine) { 2 } else { 1 }
+    }
+
+    #[inline(always)]
+    pub(crate) const fn group_lines(self) -> usize {
+        self.scale_lines() + 2 * self.bits()
+    }
+
+    /// The size of a strip of whole superblocks.
+    #[inline(always)]
+    pub(crate) const fn strip_lines(self, groups: usize) -> usize {
+        let each = self.superblock_groups();
+        groups / each * (self.header_lines() + each * self.group_lines())
+    }
+
+    /// The lines of a strip at which a group's header begins, and the group itself.
+    #[inline(always)]
+    pub(crate) const fn locate(self, group: usize) -> (usize, usize) {
+        let header = self.strip_lines(group);
+        (header, header + self.header_lines() + group % self.superblock_groups() * self.group_lines())
+    }
+
+    /// The size in a file of one row of whole superblocks.
+    pub(crate) const fn file_bytes(self, groups: usize) -> usize {
+        let scale_bytes = match self.scaling() {
+            Scaling::Symmetric => 2,
+            Scaling::Affine => 4,
+            Scaling::KAffine => 16,
+            Scaling::KHalves => 18,
+        };
+        groups / self.superblock_groups() * scale_bytes + groups * 4 * self.bits()
+    }
+}

@@ -1,0 +1,157 @@
+//! The model that anchors run.
+
+use std::fs::File;
+use std::path::Path;
+use std::sync::Arc;
+
+use model::{BlockId, DraftModel, Fingerprint, Logits, Model, NotABlock, Segment, Tokenizer};
+
+use crate::architecture::Architecture;
+use crate::gguf::Gguf;
+use crate::kv_cache::{BLOCK_TOKENS, Slot};
+use crate::tokenizer::ChatTokenizer;
+use crate::transformer::{Input, Transformer};
+use crate::vocabulary::Vocabulary;
+use crate::{CpuDraft, Error, Hardware};
+
+/// The longest chat unless one is asked for, if the model was trained on as much.
+const USUAL_CONTEXT_TOKENS: usize = 8192;
+/// Room for the chats on which anchors compare their models.
+const LEAST_CONTEXT_TOKENS: usize = 256;
+
+/// What may be chosen about a target's text.
+#[derive(Clone, Debug, Default)]
+pub struct Settings {
+    /// The most tokens of one stream. By default 8,192, or the model's own limit if that is lower.
+    pub context_tokens: Option<usize>,
+    /// A Jinja template to use instead of the file's own.
+    pub chat_template: Option<String>,
+}
+
+/// A GGUF model whose logits depend on the text alone.
+pub struct CpuTarget {
+    transformer: Transformer,
+    vocabulary: Arc<Vocabulary>,
+    tokenizer: Arc<ChatTokenizer>,
+    context_tokens: usize,
+    fingerprint: Fingerprint,
+    /// One for each segment of the last pass.
+    outputs: Vec<Output>,
+    logits: Logits,
+}
+
+struct Output {
+    table: Vec<BlockId>,
+    /// The tokens cached, up to the end of the segment's own.
+    known: usize,
+    /// The scratch slot of its first draft node.
+    first_slot: usize,
+    /// Among the pass's logits, where those of its first draft node are. Its own come just before.
+    first_logits: usize,
+}
+
+impl CpuTarget {
+    /// A model with an empty cache.
+    pub fn load(path: &Path, settings: &Settings, hardware: Hardware) -> Result<Self, Error> {
+        let mut file = Gguf::open(path)?;
+        let architecture = Architecture::read(&mut file)?;
+        let allowed = LEAST_CONTEXT_TOKENS..=architecture.context_tokens;
+        let context_tokens = settings.context_tokens.unwrap_or(USUAL_CONTEXT_TOKENS.min(*allowed.end()));
+        if !allowed.contains(&context_tokens) {
+            return Err(Error::Context(allowed));
+        }
+        let vocabulary = Arc::new(Vocabulary::read(&file)?);
+        let template = settings.chat_template.as_deref();
+        let tokenizer = Arc::new(ChatTokenizer::read(&file, vocabulary.clone(), template)?);
+
+        let (engine, digest) = std::thread::scope(|scope| {
+            // Of the whole file, so that anchors notice if one copy has a flipped bit.
+            let digest = scope.spawn(|| blake3::Hasher::new().update_reader(File::open(path)?).cloned());
+            (hardware.load(file, architecture, &vocabulary), digest.join().expect("hashing does not panic"))
+        });
+        // A stream can move only to an anchor that has room for it.
+        let mut digest = digest?;
+        digest.update(&(context_tokens as u64).to_le_bytes()).update(template.unwrap_or("").as_bytes());
+        Ok(Self {
+            transformer: Transformer::new(engine?),
+            vocabulary,
+            tokenizer,
+            context_tokens,
+            fingerprint: digest.finalize().into(),
+            outputs: Vec::new(),
+            logits: Logits::new(),
+        })
+    }
+
+    /// The memory that a cached token takes.
+    pub fn bytes_per_token(&self) -> usize {
+        self.transformer.cache.block_bytes() / BLOCK_TOKENS
+    }
+}
+
+impl Model for CpuTarget {
+    fn tokenizer(&self) -> Arc<dyn Tokenizer> {
+        self.tokenizer.clone()
+    }
+
+    fn context_tokens(&self) -> usize {
+        self.context_tokens
+    }
+
+    fn block_tokens(&self) -> usize {
+        BLOCK_TOKENS
+    }
+
+    fn weights_fingerprint(&self) -> Fingerprint {
+        self.fingerprint
+    }
+
+    fn draft_model(&self) -> Box<dyn DraftModel> {
+        Box::new(CpuDraft::new(self.transformer.engine.clone(), self.vocabulary.clone()))
+    }
+
+    fn forward(&mut self, batch: &[Segment]) {
+        self.outputs.clear();
+        let (mut inputs, mut first_slot, mut first_logits) = (Vec::new(), 0, 0);
+        for Segment { blocks: table, cached, tokens, drafts, samples } in batch {
+            inputs.extend(Input::text(table, *cached, tokens, *samples));
+            let (known, first_node) = (cached + tokens.len(), inputs.len());
+            for (slot, node) in (first_slot..).zip(drafts) {
+                let mut path = node.parent.map_or_else(Vec::new, |it| inputs[first_node + it].path.clone());
+                path.push(slot);
+                inputs.push(Input { token: node.token, table, prefix: known, path, wants_logits: true });
+            }
+            first_logits += usize::from(*samples);
+            self.outputs.push(Output { table: table.clone(), known, first_slot, first_logits });
+            first_slot += drafts.len();
+            first_logits += drafts.len();
+        }
+        self.transformer.forward(&inputs);
+    }
+
+    fn logits(&mut self, segment: usize, after: Option<usize>) -> &Logits {
+        let first = self.outputs[segment].first_logits;
+        let index = after.map_or_else(|| first - 1, |node| first + node);
+        self.vocabulary.list(self.transformer.logits(index), &mut self.logits);
+        &self.logits
+    }
+
+    fn keep(&mut self, segment: usize, path: &[usize]) {
+        let Output { table, known, first_slot, .. } = &self.outputs[segment];
+        for (position, node) in (*known..).zip(path) {
+            self.transformer.cache.keep(Slot::in_scratch(first_slot + node), Slot::in_table(table, position));
+        }
+    }
+
+    fn free(&mut self, block: BlockId) {
+        self.transformer.cache.free(block);
+    }
+
+    fn export(&mut self, block: BlockId) -> Vec<u8> {
+        self.transformer.cache.export(block)
+    }
+
+    fn import(&mut self, block: BlockId, bytes: &[u8]) -> Result<(), NotABlock> {
+        self.transformer.cache.import(block, bytes)
+    }
+}

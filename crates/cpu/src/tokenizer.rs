@@ -1,0 +1,189 @@
+//! Text and chats to tokens, by the tokenizer that a GGUF file describes.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use aho_corasick::{AhoCorasick, MatchKind};
+use chat_template::{ChatTemplate, ControlTokens};
+use gguf_rs_lib::format::MetadataValue;
+use kitoken::{Configuration, Fallback, Kitoken, Regex, Split, SplitBehavior};
+use model::{Fingerprint, Message, Token, Tokenizer};
+
+use crate::Error;
+use crate::gguf::{Gguf, count};
+use crate::vocabulary::{Kind, SPACE_MARK, Scheme, Vocabulary};
+
+/// A text is encoded in pieces of this size, since the regex engine gives up on a much longer word.
+const PIECE_BYTES: usize = 256 << 10;
+
+pub(crate) struct ChatTokenizer {
+    vocabulary: Arc<Vocabulary>,
+    merges: Kitoken,
+    /// What is cut out of a plain text before merging, and what is cut out of a rendered chat.
+    user_defined: Verbatim,
+    with_controls: Verbatim,
+    template: ChatTemplate,
+    bos: Token,
+    adds_bos: bool,
+    adds_space: bool,
+}
+
+/// Tokens that are found by their spelling.
+struct Verbatim {
+    finder: AhoCorasick,
+    tokens: Vec<Token>,
+}
+
+impl ChatTokenizer {
+    /// `template` replaces the file's own.
+    pub(crate) fn read(file: &Gguf, vocabulary: Arc<Vocabulary>, template: Option<&str>) -> Result<Self, Error> {
+        let flag = |name: &str| file.get(&format!("tokenizer.ggml.{name}"), MetadataValue::as_bool);
+        let is_sentence_piece = vocabulary.scheme == Scheme::SentencePiece;
+        let pre = file.get("tokenizer.ggml.pre", MetadataValue::as_str).unwrap_or("default");
+        let bos = file.get("tokenizer.ggml.bos_token_id", count).filter(|&id| id < vocabulary.size());
+        let bos = bos.map_or(vocabulary.end_of_reply, |id| Token(id as u32));
+
+        let spell = |token: Token| String::from_utf8_lossy(&vocabulary.entries[token.0 as usize].bytes).into();
+        let controls = ControlTokens {
+            bos: spell(bos),
+            eos: spell(vocabulary.end_of_reply),
+            all: of_kinds(&vocabulary, &[Kind::Control]).map(|(token, _)| spell(token)).collect(),
+        };
+        let template = template.or(file.get("tokenizer.chat_template", MetadataValue::as_str));
+        Ok(Self {
+            template: ChatTemplate::new(template.ok_or(Error::NoTemplate)?.into(), controls)?,
+            merges: merges(file, &vocabulary, pre)?,
+            user_defined: Verbatim::new(&vocabulary, &[Kind::UserDefined]),
+            with_controls: Verbatim::new(&vocabulary, &[Kind::UserDefined, Kind::Control]),
+            bos,
+            adds_bos: flag("add_bos_token").unwrap_or(is_sentence_piece || pre.starts_with("llama")),
+            adds_space: is_sentence_piece && flag("add_space_prefix").unwrap_or(true),
+            vocabulary,
+        })
+    }
+
+    fn encode(&self, text: &str, verbatim: &Verbatim) -> Vec<Token> {
+        let (mut tokens, mut done) = (Vec::new(), 0);
+        for found in verbatim.finder.find_iter(text) {
+            self.merge(&text[done..found.start()], &mut tokens);
+            tokens.push(verbatim.tokens[found.pattern()]);
+            done = found.end();
+        }
+        self.merge(&text[done..], &mut tokens);
+        // No text is empty, and a template may have written the first token already.
+        if tokens.first().is_none_or(|&first| self.adds_bos && first != self.bos) {
+            tokens.insert(0, self.bos);
+        }
+        tokens
+    }
+
+    fn merge(&self, text: &str, tokens: &mut Vec<Token>) {
+        let text = match self.vocabulary.scheme {
+            Scheme::ByteLevel => text.to_owned(),
+            Scheme::SentencePiece => {
+                let space = if self.adds_space && !text.is_empty() { " " } else { "" };
+                space.to_owned() + &text.replace(SPACE_MARK, " ")
+            }
+        };
+        let mut rest = text.as_str();
+        while !rest.is_empty() {
+            let piece;
+            (piece, rest) = rest.split_at(rest.floor_char_boundary(PIECE_BYTES));
+            let ids = self.merges.encode(piece, false).expect("a byte with no token is skipped");
+            tokens.extend(ids.into_iter().map(Token));
+        }
+    }
+}
+
+impl Tokenizer for ChatTokenizer {
+    fn encode_chat(&self, messages: &[Message]) -> Vec<Token> {
+        self.encode(&self.template.render(messages), &self.with_controls)
+    }
+
+    fn encode_text(&self, text: &str) -> Vec<Token> {
+        self.encode(text, &self.user_defined)
+    }
+
+    fn bytes(&self, token: Token) -> &[u8] {
+        self.vocabulary.bytes(token)
+    }
+
+    fn end_of_reply(&self) -> Token {
+        self.vocabulary.end_of_reply
+    }
+
+    fn vocabulary_size(&self) -> u32 {
+        self.vocabulary.size() as u32
+    }
+
+    fn fingerprint(&self) -> Fingerprint {
+        self.vocabulary.fingerprint()
+    }
+}
+
+impl Verbatim {
+    fn new(vocabulary: &Vocabulary, kinds: &[Kind]) -> Self {
+        let (tokens, spellings): (Vec<_>, Vec<_>) = of_kinds(vocabulary, kinds).unzip();
+        let finder = AhoCorasick::builder().match_kind(MatchKind::LeftmostLongest).build(spellings);
+        Self { finder: finder.expect("a vocabulary has few special tokens"), tokens }
+    }
+}
+
+fn of_kinds<'a>(vocabulary: &'a Vocabulary, kinds: &'a [Kind]) -> impl Iterator<Item = (Token, &'a [u8])> {
+    let entries = (0..).map(Token).zip(&vocabulary.entries);
+    entries
+        .filter(|(_, entry)| kinds.contains(&entry.kind) && !entry.bytes.is_empty())
+        .map(|(token, entry)| (token, entry.bytes.as_slice()))
+}
+
+/// Byte-pair encoding, which merges first the pair that makes the earliest or best-scored token.
+fn merges(file: &Gguf, vocabulary: &Vocabulary, pre: &str) -> Result<Kitoken, Error> {
+    let mut ranked: Vec<_> = of_kinds(vocabulary, &[Kind::Normal]).collect();
+    let mut config = Configuration { fallback: vec![Fallback::Bytes, Fallback::Skip], ..Default::default() };
+    match vocabulary.scheme {
+        Scheme::ByteLevel => config.split = word_splits(pre)?,
+        Scheme::SentencePiece => {
+            let scores = file.array("tokenizer.ggml.scores", MetadataValue::as_f64)?;
+            let score = |token: Token| scores.get(token.0 as usize).copied().unwrap_or(0.0);
+            ranked.sort_by(|left, right| score(right.0).total_cmp(&score(left.0)));
+        }
+    }
+    ranked.extend(of_kinds(vocabulary, &[Kind::Byte]));
+    let mut seen = HashSet::new();
+    ranked.retain(|&(_, bytes)| seen.insert(bytes));
+    if ranked.is_empty() {
+        return Err(Error::Damaged("it has no ordinary tokens".into()));
+    }
+    let vocab = ranked.into_iter().map(|(token, bytes)| (token.0, bytes.to_vec()).into()).collect();
+    let model = kitoken::Model::BytePair { vocab, chars: vocabulary.scheme == Scheme::SentencePiece };
+    Kitoken::new(model, Vec::new(), config, Default::default()).map_err(|it| Error::Damaged(it.to_string()))
+}
+
+/// How a family cuts text into words, across which nothing is merged.
+fn word_splits(pre: &str) -> Result<Vec<Split>, Error> {
+    const SUFFIX: &str = "'(?:s|t|re|ve|m|ll|d)";
+    const LEAD: &str = r"[^\r\n\p{L}\p{N}]?";
+    const SIGNS: &str = r" ?[^\s\p{L}\p{N}]+";
+    const SPACES: &str = r"\s+(?!\S)|\s+";
+    const UPPER: &str = r"[\p{Lu}\p{Lt}\p{Lm}\p{Lo}\p{M}]";
+    const LOWER: &str = r"[\p{Ll}\p{Lm}\p{Lo}\p{M}]";
+    let gpt2 = format!(r"{SUFFIX}| ?\p{{L}}+| ?\p{{N}}+|{SIGNS}|{SPACES}");
+    let gpt4 = |digits: usize| {
+        format!(r"(?i:{SUFFIX})|{LEAD}\p{{L}}+|\p{{N}}{{1,{digits}}}|{SIGNS}[\r\n]*|\s*[\r\n]+|{SPACES}")
+    };
+    let patterns = match pre {
+        "gpt-2" => vec![gpt2],
+        "smollm" => vec![r"\p{N}".into(), gpt2],
+        "llama3" | "llama-v3" | "llama-bpe" => vec![gpt4(3)],
+        "qwen2" | "deepseek-r1-qwen" => vec![gpt4(1)],
+        "tekken" => vec![format!(
+            r"{LEAD}{UPPER}*{LOWER}+|{LEAD}{UPPER}+{LOWER}*|\p{{N}}|{SIGNS}[\r\n/]*|\s*[\r\n]+|{SPACES}"
+        )],
+        other => return Err(Error::Unsupported(format!("the pre-tokenizer {other}"))),
+    };
+    let split = |pattern: String| Split::Pattern {
+        pattern: Regex::new(&pattern).expect("these patterns are valid").into(),
+        behavior: SplitBehavior::Isolate,
+    };
+    Ok(patterns.into_iter().map(split).collect())
+}

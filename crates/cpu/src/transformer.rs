@@ -1,0 +1,153 @@
+//! The forward pass, which the target model and the draft model share.
+
+mod attention;
+mod grid;
+mod ops;
+
+use std::sync::Arc;
+
+use model::{BlockId, Token};
+
+use self::grid::Grid;
+use self::ops::Ops;
+use crate::kernels::{Floats, InstructionSet, Quants, even_ranges};
+use crate::kv_cache::{KvCache, Slot};
+use crate::threads::Threads;
+use crate::weights::Weights;
+
+/// A larger pass is run in parts of at most this many tokens, whose activations fit in the caches.
+const MICRO_BATCH_TOKENS: usize = 96;
+
+/// One token of a pass, and what it attends to.
+pub(crate) struct Input<'a> {
+    pub(crate) token: Token,
+    /// Inputs of one sequence are neighbours, in the order of the text, and borrow the same table.
+    pub(crate) table: &'a [BlockId],
+    /// The tokens of the table that it sees. Known text is the last of them.
+    pub(crate) prefix: usize,
+    /// For a draft token, the scratch slots of its ancestors and then its own, in ascending order.
+    pub(crate) path: Vec<usize>,
+    pub(crate) wants_logits: bool,
+}
+
+impl<'a> Input<'a> {
+    /// Known text that follows `cached` tokens. Only its last token can have logits.
+    pub(crate) fn text(
+        table: &'a [BlockId],
+        cached: usize,
+        tokens: &'a [Token],
+        wants_logits: bool,
+    ) -> impl Iterator<Item = Self> {
+        (1..).zip(tokens).map(move |(count, &token)| Self {
+            token,
+            table,
+            prefix: cached + count,
+            path: Vec::new(),
+            wants_logits: wants_logits && count == tokens.len(),
+        })
+    }
+
+    fn position(&self) -> usize {
+        self.prefix + self.path.len() - 1
+    }
+
+    fn slot(&self) -> Slot {
+        match self.path.last() {
+            Some(&index) => Slot::in_scratch(index),
+            None => Slot::in_table(self.table, self.position()),
+        }
+    }
+}
+
+/// Weights, and how to run them. Clones share both the memory and the threads.
+#[derive(Clone)]
+pub(crate) struct Engine {
+    pub(crate) weights: Arc<Weights>,
+    pub(crate) threads: Arc<Threads>,
+    pub(crate) instructions: InstructionSet,
+}
+
+pub(crate) struct Transformer {
+    pub(crate) engine: Engine,
+    pub(crate) cache: KvCache,
+    activations: Activations,
+    /// The logits of each micro-batch of the last pass. Later entries are only spare memory.
+    logits: Vec<Grid<Floats>>,
+}
+
+/// Kept between passes for their memory.
+#[derive(Default)]
+struct Activations {
+    residual: Grid<Floats>,
+    inputs: Grid<Quants>,
+    products: Grid<Floats>,
+    hidden: Grid<Quants>,
+}
+
+impl Transformer {
+    pub(crate) fn new(engine: Engine) -> Self {
+        let cache = KvCache::new(&engine.weights.architecture);
+        Self { engine, cache, activations: Activations::default(), logits: Vec::new() }
+    }
+
+    /// Stores each input's keys and values, and computes the logits of those that want them.
+    pub(crate) fn forward(&mut self, inputs: &[Input]) {
+        let Self { engine, cache, activations, logits } = self;
+        let parts = even_ranges(inputs.len(), MICRO_BATCH_TOKENS);
+        logits.resize_with(logits.len().max(parts.len()), Grid::default);
+        engine.threads.run(|| {
+            for (part, logits) in parts.zip(logits) {
+                activations.run(Ops(engine), cache, &inputs[part], logits);
+            }
+        });
+    }
+
+    /// The scores, by token, of the `index`th input of the last pass that wanted logits. They may
+    /// go on beyond the vocabulary.
+    pub(crate) fn logits(&self, mut index: usize) -> impl Iterator<Item = &Floats> {
+        let mut parts = self.logits.iter();
+        loop {
+            let part = parts.next().expect("that input wanted logits");
+            match index.checked_sub(part.tokens()) {
+                Some(later) => index = later,
+                None => return part.token(index),
+            }
+        }
+    }
+
+    /// Drops all that is left of past texts outside the pool.
+    pub(crate) fn forget(&mut self) {
+        self.cache.clear_scratch();
+        (self.activations, self.logits) = Default::default();
+    }
+}
+
+impl Activations {
+    fn run(&mut self, ops: Ops, cache: &mut KvCache, batch: &[Input], logits: &mut Grid<Floats>) {
+        let Self { residual, inputs, products, hidden } = self;
+        let weights = &*ops.0.weights;
+        let attention = attention::Plan::new(ops, batch);
+        ops.embed(batch, residual);
+        for (index, layer) in weights.layers.iter().enumerate() {
+            ops.normalize(residual, &layer.attention_norm, inputs);
+            ops.multiply(&layer.qkv, inputs, products);
+            attention.store(index, products, cache);
+            attention.attend(index, products, cache, hidden);
+            ops.project(&layer.attention_output, hidden, products, residual);
+
+            // From here on, a token matters only for its logits.
+            if index + 1 == weights.layers.len() {
+                residual.retain_tokens(|token| batch[token].wants_logits);
+                if residual.tokens() == 0 {
+                    *logits = Grid::default();
+                    return;
+                }
+            }
+            ops.normalize(residual, &layer.feed_forward_norm, inputs);
+            ops.gate(layer, inputs, hidden);
+            ops.project(&layer.down, hidden, products, residual);
+        }
+        ops.normalize(residual, &weights.output_norm, inputs);
+        ops.multiply(std::slice::from_ref(&weights.output), inputs, logits);
+    }
+}

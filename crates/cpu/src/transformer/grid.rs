@@ -1,0 +1,58 @@
+//! Activations for several tokens.
+
+use std::ops::Range;
+
+/// For each group of 32 features, a cell for each token.
+///
+/// In this order a strip of a matrix writes one run of cells, which no other thread touches, and
+/// reads the tokens of a tile from neighbouring cache lines.
+#[derive(Default)]
+pub(super) struct Grid<T> {
+    cells: Vec<T>,
+    groups: usize,
+    tokens: usize,
+}
+
+impl<T: Copy + Default> Grid<T> {
+    pub(super) fn tokens(&self) -> usize {
+        self.tokens
+    }
+
+    pub(super) fn groups(&self) -> usize {
+        self.groups
+    }
+
+    /// Gives it a new shape, and returns its cells, which hold nothing of use.
+    pub(super) fn reshape(&mut self, groups: usize, tokens: usize) -> &mut [T] {
+        (self.groups, self.tokens) = (groups, tokens);
+        self.cells.resize(self.cells.len().max(groups * tokens), T::default());
+        self.cells_mut()
+    }
+
+    pub(super) fn cells_mut(&mut self) -> &mut [T] {
+        &mut self.cells[..self.groups * self.tokens]
+    }
+
+    pub(super) fn cells(&self, groups: Range<usize>) -> &[T] {
+        &self.cells[groups.start * self.tokens..groups.end * self.tokens]
+    }
+
+    pub(super) fn group(&self, group: usize) -> &[T] {
+        self.cells(group..group + 1)
+    }
+
+    /// One token's cell in each group.
+    pub(super) fn token(&self, token: usize) -> impl Iterator<Item = &T> {
+        self.cells(0..self.groups)[token..].iter().step_by(self.tokens)
+    }
+
+    pub(super) fn retain_tokens(&mut self, keep: impl Fn(usize) -> bool) {
+        let kept: Vec<usize> = (0..self.tokens).filter(|&token| keep(token)).collect();
+        for group in 0..self.groups {
+            for (index, token) in kept.iter().enumerate() {
+                self.cells[group * kept.len() + index] = self.cells[group * self.tokens + token];
+            }
+        }
+        self.tokens = kept.len();
+    }
+}

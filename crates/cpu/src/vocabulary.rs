@@ -1,0 +1,141 @@
+//! What a model's tokens mean. This is all that a peer needs of a tokenizer.
+
+use gguf_rs_lib::format::MetadataValue;
+use model::{Fingerprint, Logits, Token};
+
+use crate::Error;
+use crate::gguf::{Gguf, count};
+use crate::kernels::{Floats, GROUP};
+
+/// How SentencePiece writes a space.
+pub(crate) const SPACE_MARK: &str = "\u{2581}";
+/// A file names one token that ends a text, but a model may also end a reply with any of these.
+const ENDINGS: [&str; 8] = [
+    "</s>",
+    "<eos>",
+    "<end_of_turn>",
+    "<|end_of_text|>",
+    "<|endoftext|>",
+    "<|eom_id|>",
+    "<|eot_id|>",
+    "<|im_end|>",
+];
+
+/// How text becomes tokens.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Scheme {
+    /// Merges of bytes, as in GPT-2.
+    ByteLevel,
+    /// Merges of characters, with bytes as a last resort.
+    SentencePiece,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Normal,
+    /// Written only by a chat template or the model, and never shown.
+    Control,
+    /// Text that is always one token, whatever is around it.
+    UserDefined,
+    Unused,
+    Byte,
+}
+
+pub(crate) struct Entry {
+    pub(crate) kind: Kind,
+    /// Its text, or a control token's spelling.
+    pub(crate) bytes: Vec<u8>,
+}
+
+pub(crate) struct Vocabulary {
+    pub(crate) scheme: Scheme,
+    pub(crate) entries: Vec<Entry>,
+    pub(crate) end_of_reply: Token,
+    /// The other tokens that end a reply, in descending order.
+    other_endings: Vec<usize>,
+}
+
+impl Vocabulary {
+    pub(crate) fn read(file: &Gguf) -> Result<Self, Error> {
+        let scheme = match file.require("tokenizer.ggml.model", MetadataValue::as_str)? {
+            "gpt2" => Scheme::ByteLevel,
+            "llama" => Scheme::SentencePiece,
+            other => return Err(Error::Unsupported(format!("the tokenizer {other}"))),
+        };
+        let spellings = file.array("tokenizer.ggml.tokens", MetadataValue::as_str)?;
+        let types = file.array("tokenizer.ggml.token_type", count)?;
+        let is_token = |&id: &usize| id < spellings.len() && types.len() == spellings.len();
+        let id = |value| count(value).filter(is_token);
+        let eos = file.require("tokenizer.ggml.eos_token_id", id)?;
+        let named = ["eot", "eom"].map(|name| file.get(&format!("tokenizer.ggml.{name}_token_id"), id));
+
+        let mut entries: Vec<Entry> =
+            spellings.iter().zip(&types).map(|(spelling, &it)| Entry::new(scheme, spelling, it)).collect();
+        let is_ending = |&id: &usize| {
+            named.contains(&Some(id)) || entries[id].kind != Kind::Normal && ENDINGS.contains(&spellings[id])
+        };
+        let other_endings: Vec<usize> =
+            (0..entries.len()).rev().filter(is_ending).filter(|&id| id != eos).collect();
+        other_endings.iter().chain([&eos]).for_each(|&id| entries[id].kind = Kind::Control);
+        Ok(Self { scheme, entries, end_of_reply: Token(eos as u32), other_endings })
+    }
+
+    pub(crate) fn size(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// What a client is shown for a token.
+    pub(crate) fn bytes(&self, token: Token) -> &[u8] {
+        match self.entries.get(token.0 as usize) {
+            None | Some(Entry { kind: Kind::Control | Kind::Unused, .. }) => &[],
+            Some(entry) => &entry.bytes,
+        }
+    }
+
+    pub(crate) fn fingerprint(&self) -> Fingerprint {
+        Fingerprint::of_vocabulary((0..self.size() as u32).map(|id| self.bytes(Token(id))))
+    }
+
+    /// Lists a pass's `scores`. The likeliest of the tokens that end a reply stands for them all.
+    pub(crate) fn list<'a>(&self, scores: impl Iterator<Item = &'a Floats>, logits: &mut Logits) {
+        logits.resize(self.size(), (Token(0), 0.0));
+        for ((listed, scores), first) in logits.chunks_mut(GROUP).zip(scores).zip((0..).step_by(GROUP)) {
+            for (offset, (entry, &score)) in listed.iter_mut().zip(&scores.0).enumerate() {
+                *entry = (Token(first + offset as u32), score);
+            }
+        }
+        let end = self.end_of_reply.0 as usize;
+        logits[end].1 = self.other_endings.iter().map(|&id| logits[id].1).fold(logits[end].1, f32::max);
+        for &id in &self.other_endings {
+            logits.remove(id);
+        }
+    }
+}
+
+impl Entry {
+    /// `token_type` is GGUF's number for its kind.
+    fn new(scheme: Scheme, spelling: &str, token_type: usize) -> Self {
+        let byte = || u8::from_str_radix(spelling.strip_prefix("<0x")?.strip_suffix('>')?, 16).ok();
+        let (kind, bytes) = match (token_type, scheme) {
+            (1, Scheme::ByteLevel) => (Kind::Normal, byte_level_text(spelling)),
+            (1, Scheme::SentencePiece) => (Kind::Normal, spelling.replace(SPACE_MARK, " ").into()),
+            (2 | 3, _) => (Kind::Control, spelling.into()),
+            (4, _) => (Kind::UserDefined, spelling.into()),
+            (6, _) => (Kind::Byte, byte().into_iter().collect()),
+            _ => (Kind::Unused, Vec::new()),
+        };
+        Self { kind, bytes }
+    }
+}
+
+/// GPT-2 writes each printable Latin-1 byte as itself, and the other 68 in order from U+0100.
+fn byte_level_text(spelling: &str) -> Vec<u8> {
+    let byte = |character: char| match u32::from(character) {
+        code @ ..0x100 => Some(code as u8),
+        code @ 0x100..=0x120 => Some((code - 0x100) as u8),
+        code @ 0x121..=0x142 => Some((code - 0x121 + 0x7f) as u8),
+        0x143 => Some(0xad),
+        _ => None,
+    };
+    spelling.chars().map(byte).collect::<Option<_>>().unwrap_or_else(|| spelling.into())
+}

@@ -1,0 +1,134 @@
+//! A model's tensors, in memory.
+
+use crate::Error;
+use crate::architecture::Architecture;
+use crate::gguf::Gguf;
+use crate::kernels::{Floats, GROUP};
+use crate::matrix::{Arena, Matrix};
+use crate::threads::Threads;
+
+/// A product with longer rows than this many groups is cut into slices whose outputs are added up.
+/// That keeps a slice's inputs in the L2 cache, and makes enough jobs of a matrix with few rows.
+/// It depends on the matrix alone, and is part of the definition of the logits.
+const SLICE_GROUPS: usize = 128;
+
+pub(crate) struct Weights {
+    pub(crate) architecture: Architecture,
+    pub(crate) arena: Arena,
+    pub(crate) embedding: Matrix,
+    pub(crate) layers: Vec<Layer>,
+    pub(crate) output_norm: Vec<Floats>,
+    pub(crate) output: Matrix,
+}
+
+pub(crate) struct Layer {
+    pub(crate) attention_norm: Vec<Floats>,
+    /// The query, key and value projections.
+    pub(crate) qkv: [Matrix; 3],
+    /// Qwen 2 has these.
+    pub(crate) qkv_biases: [Option<Vec<f32>>; 3],
+    /// Qwen 3 and Gemma 3 normalize each query and key. None normalizes a value.
+    pub(crate) qkv_norms: [Option<Vec<f32>>; 3],
+    pub(crate) attention_output: Projection,
+    pub(crate) feed_forward_norm: Vec<Floats>,
+    pub(crate) gate: Matrix,
+    pub(crate) up: Matrix,
+    pub(crate) down: Projection,
+}
+
+/// A product that is added to the residual stream.
+pub(crate) struct Projection {
+    pub(crate) slices: Vec<Matrix>,
+    /// Gemma 3 normalizes it first.
+    pub(crate) norm: Option<Vec<Floats>>,
+}
+
+impl Weights {
+    pub(crate) fn load(
+        mut file: Gguf,
+        architecture: Architecture,
+        vocabulary_size: usize,
+        threads: &Threads,
+    ) -> Result<Self, Error> {
+        let arena = Arena::new(file.arena_lines()).map_err(Error::NoMemory)?;
+        let width = architecture.width;
+        let mut loader = Loader { file: &mut file, arena, threads, width };
+        let embedding = loader.matrix("token_embd", vocabulary_size, width)?;
+        let layers = (0..architecture.layers).map(|index| loader.layer(&architecture, index));
+        let layers = layers.collect::<Result<_, _>>()?;
+        let output_norm = loader.norm("output_norm")?;
+        let output = if loader.file.has_tensor("output.weight") {
+            loader.matrix("output", vocabulary_size, width)?
+        } else {
+            embedding.clone()
+        };
+        if let Some(name) = loader.file.unread_tensor() {
+            return Err(Error::Unsupported(format!("the tensor {name}")));
+        }
+        Ok(Self { architecture, arena: loader.arena, embedding, layers, output_norm, output })
+    }
+}
+
+struct Loader<'a> {
+    file: &'a mut Gguf,
+    arena: Arena,
+    threads: &'a Threads,
+    width: usize,
+}
+
+impl Loader<'_> {
+    fn layer(&mut self, sizes: &Architecture, index: usize) -> Result<Layer, Error> {
+        let name = |part: &str| format!("blk.{index}.{part}");
+        let Architecture { width, feed_forward_width, head_width, .. } = *sizes;
+        let (queries, keys) = (sizes.heads * head_width, sizes.kv_heads * head_width);
+        Ok(Layer {
+            attention_norm: self.norm(&name("attn_norm"))?,
+            qkv: [
+                self.matrix(&name("attn_q"), queries, width)?,
+                self.matrix(&name("attn_k"), keys, width)?,
+                self.matrix(&name("attn_v"), keys, width)?,
+            ],
+            qkv_biases: [
+                self.optional(&name("attn_q.bias"), queries)?,
+                self.optional(&name("attn_k.bias"), keys)?,
+                self.optional(&name("attn_v.bias"), keys)?,
+            ],
+            qkv_norms: [
+                self.optional(&name("attn_q_norm.weight"), head_width)?,
+                self.optional(&name("attn_k_norm.weight"), head_width)?,
+                None,
+            ],
+            attention_output: self.projection(&name("attn_output"), queries, &name("post_attention_norm"))?,
+            feed_forward_norm: self.norm(&name("ffn_norm"))?,
+            gate: self.matrix(&name("ffn_gate"), feed_forward_width, width)?,
+            up: self.matrix(&name("ffn_up"), feed_forward_width, width)?,
+            down: self.projection(&name("ffn_down"), feed_forward_width, &name("post_ffw_norm"))?,
+        })
+    }
+
+    fn matrix(&mut self, name: &str, rows: usize, columns: usize) -> Result<Matrix, Error> {
+        let rows = self.file.matrix(&format!("{name}.weight"), rows, columns)?;
+        Ok(self.arena.add(self.threads, &rows, 0..columns / GROUP))
+    }
+
+    fn projection(&mut self, name: &str, columns: usize, norm: &str) -> Result<Projection, Error> {
+        let norm = self.optional(&format!("{norm}.weight"), self.width)?.as_deref().map(in_groups);
+        let rows = self.file.matrix(&format!("{name}.weight"), self.width, columns)?;
+        let (groups, each) = (columns / GROUP, rows.format.superblock_groups());
+        let slices = crate::kernels::even_ranges(groups / each, SLICE_GROUPS / each)
+            .map(|slice| self.arena.add(self.threads, &rows, slice.start * each..slice.end * each));
+        Ok(Projection { slices: slices.collect(), norm })
+    }
+
+    fn norm(&mut self, name: &str) -> Result<Vec<Floats>, Error> {
+        Ok(in_groups(&self.file.vector(&format!("{name}.weight"), self.width)?))
+    }
+
+    fn optional(&mut self, name: &str, length: usize) -> Result<Option<Vec<f32>>, Error> {
+        self.file.has_tensor(name).then(|| self.file.vector(name, length)).transpose()
+    }
+}
+
+fn in_groups(values: &[f32]) -> Vec<Floats> {
+    values.as_chunks().0.iter().copied().map(Floats).collect()
+}
