@@ -6,8 +6,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
+use cpu::{CpuDraft, CpuTarget, Hardware, InstructionSet};
 use model::{Cost, DraftModel, Fingerprint, Model};
 use stand_in::{StandInDraft, Target, Weights};
+
+/// A draft model is small, and more threads would mostly wait for each other.
+const MOST_DRAFT_THREADS: NonZero<u16> = NonZero::new(8).unwrap();
 
 /// The flags that choose a target. Anchors and `generate` agree only if these do.
 #[derive(clap::Args)]
@@ -18,27 +22,43 @@ pub struct Choice {
     /// Run this real model instead of the stand-in. See docs/real-models.md
     #[arg(long, value_name = "FILE.gguf", conflicts_with = "corpus")]
     pub model: Option<PathBuf>,
-    /// The most tokens in one chat with --model, reply included
-    #[arg(long, value_name = "N", default_value_t = 2048)]
-    pub context_tokens: usize,
-    /// How --model's cache is stored. Each way yields its own text
+    /// The most tokens in one chat with --model, reply included [default: 8192; 2048 with llama]
+    #[arg(long, value_name = "N")]
+    pub context_tokens: Option<usize>,
+    /// A Jinja chat template for --model, instead of the one in its file
+    #[arg(long, value_name = "FILE", requires = "model")]
+    pub chat_template: Option<PathBuf>,
+    /// What runs --model. llama, which is llama.cpp, knows more architectures and is slower
+    #[arg(long, default_value = "cpu", value_parser = ["cpu", "llama"])]
+    pub backend: String,
+    /// How the llama backend stores its cache. Each way yields its own text
     #[arg(long, default_value = "bf16", value_parser = ["bf16", "q8_0", "f16"])]
     pub cache_type: String,
-    /// The threads that run --model [default: one for each core, up to 8]
+    /// The threads that run --model [default: one for each core, up to 32]
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZero<u16>>,
+    /// The SIMD instructions for --model. They change no text [default: the best that there are]
+    #[arg(long, value_name = "avx512|avx2|portable", value_parser = instructions)]
+    pub instructions: Option<InstructionSet>,
 }
 
-/// What a target is wanted for.
-#[derive(Clone, Copy)]
-pub enum Use {
-    /// One stream at a time, with no drafts.
-    Alone,
-    /// This many streams at once, which it must first prove that it can do exactly.
-    Serving {
-        /// How many.
-        slots: u16,
-    },
+/// The flags that size a real model's KV cache.
+#[derive(Clone, Copy, clap::Args)]
+pub struct CacheSize {
+    /// The most memory that --model's KV cache takes. It always holds two whole chats
+    #[arg(long, value_name = "MiB", default_value_t = 4096)]
+    pub cache_mib: u32,
+    /// Size that cache for this many whole chats instead [default with llama: 16]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(2..=256))]
+    pub slots: Option<u16>,
+}
+
+/// A target model.
+pub struct Loaded {
+    /// The model.
+    pub model: Box<dyn Model>,
+    /// The tokens that its KV cache may hold, unless a cost profile decides that.
+    pub cache_tokens: Option<usize>,
 }
 
 impl Choice {
@@ -47,13 +67,84 @@ impl Choice {
         if self.model.is_some() { "free" } else { "reference" }
     }
 
-    /// Loads the model.
-    pub fn load(&self, purpose: Use) -> Result<Box<dyn Model>> {
-        match &self.model {
-            None => Ok(Box::new(Target::new(weights(self.corpus.as_deref())?))),
-            Some(path) => real::target(path, self, purpose).with_context(|| unusable(path)),
-        }
+    /// Loads the model, to serve with a cache of some size or else to run one stream at a time.
+    pub fn load(&self, serving: Option<CacheSize>) -> Result<Loaded> {
+        let Some(path) = &self.model else {
+            let model = Box::new(Target::new(weights(self.corpus.as_deref())?));
+            return Ok(Loaded { model, cache_tokens: None });
+        };
+        let read = |file: &PathBuf| {
+            read_to_string(file)
+                .with_context(|| format!("cannot read --chat-template {}", file.display()))
+        };
+        let chat_template = self.chat_template.as_ref().map(read).transpose()?;
+        let settings = cpu::Settings { context_tokens: self.context_tokens, chat_template };
+        let hardware = Hardware {
+            threads: self.threads.unwrap_or_else(|| threads_each(1)),
+            instructions: self.instructions.unwrap_or_else(InstructionSet::best),
+        };
+        let loaded = match self.backend.as_str() {
+            "cpu" => cpu_target(path, &settings, hardware, serving),
+            _ => llama_target(path, &settings, hardware.threads, &self.cache_type, serving),
+        };
+        loaded.with_context(|| unusable(path))
     }
+}
+
+fn cpu_target(
+    path: &Path,
+    settings: &cpu::Settings,
+    hardware: Hardware,
+    serving: Option<CacheSize>,
+) -> Result<Loaded> {
+    let model = CpuTarget::load(path, settings, hardware)?;
+    let chat_tokens = model.context_tokens().next_multiple_of(model.block_tokens());
+    let cache_tokens = serving.map(|CacheSize { cache_mib, slots }| match slots {
+        Some(slots) => usize::from(slots) * chat_tokens,
+        None => (((cache_mib as usize) << 20) / model.bytes_per_token()).max(2 * chat_tokens),
+    });
+    Ok(Loaded { model: Box::new(model), cache_tokens })
+}
+
+/// To serve, it must first pass the invariance test, since llama.cpp promises none.
+#[cfg(feature = "llama")]
+fn llama_target(
+    path: &Path,
+    settings: &cpu::Settings,
+    threads: NonZero<u16>,
+    cache_type: &str,
+    serving: Option<CacheSize>,
+) -> Result<Loaded> {
+    let cache = match cache_type {
+        "q8_0" => llama::CacheType::Q8_0,
+        "bf16" => llama::CacheType::Bf16,
+        _ => llama::CacheType::F16,
+    };
+    let context_tokens = settings.context_tokens.unwrap_or(2048);
+    let slots = serving.map_or(1, |size| size.slots.unwrap_or(16).into());
+    let weights = llama::Weights::load_with(path, settings.chat_template.as_deref())?;
+    let model =
+        llama::Target::new(weights, llama::Settings { context_tokens, slots, cache, threads })?;
+    let model = if serving.is_some() { model.tested()? } else { model };
+    Ok(Loaded { model: Box::new(model), cache_tokens: Some(slots * context_tokens) })
+}
+
+#[cfg(not(feature = "llama"))]
+fn llama_target(
+    _: &Path,
+    _: &cpu::Settings,
+    _: NonZero<u16>,
+    _: &str,
+    _: Option<CacheSize>,
+) -> Result<Loaded> {
+    anyhow::bail!("--backend llama needs a build with `--features llama`")
+}
+
+fn instructions(name: &str) -> Result<InstructionSet, String> {
+    let available = InstructionSet::available();
+    let names: Vec<_> = available.iter().map(|set| set.name()).collect();
+    let found = available.into_iter().find(|set| set.name() == name);
+    found.ok_or_else(|| format!("this machine has only {}", names.join(", ")))
 }
 
 /// The stand-in model that `--corpus` describes, or else the built-in one.
@@ -89,63 +180,32 @@ pub fn drafter(
     path: &Path,
     threads: Option<NonZero<u16>>,
 ) -> Result<(Box<dyn DraftModel>, Fingerprint)> {
-    real::drafter(path, threads.unwrap_or_else(|| threads_each(2))).with_context(|| unusable(path))
+    let threads = threads.unwrap_or_else(|| threads_each(2).min(MOST_DRAFT_THREADS));
+    let model = match CpuDraft::load(path, Hardware::new(threads)) {
+        // Drafts need not be exact, so any backend will do.
+        #[cfg(feature = "llama")]
+        Err(cpu::Error::Unsupported(_)) => {
+            return llama_drafter(path, threads).with_context(|| unusable(path));
+        }
+        other => other.with_context(|| unusable(path))?,
+    };
+    let vocabulary = model.vocabulary_fingerprint();
+    Ok((Box::new(model), vocabulary))
+}
+
+#[cfg(feature = "llama")]
+fn llama_drafter(path: &Path, threads: NonZero<u16>) -> Result<(Box<dyn DraftModel>, Fingerprint)> {
+    let weights = llama::Weights::load(path)?;
+    Ok((Box::new(llama::LlamaDraft::new(&weights, threads)?), weights.tokenizer().fingerprint()))
 }
 
 /// The threads for one of `sharers` models on this machine. They wait for each other many times a
 /// pass, so one too many costs far more than one too few.
 pub fn threads_each(sharers: usize) -> NonZero<u16> {
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-    NonZero::new((cores / sharers).min(8) as u16).unwrap_or(NonZero::<u16>::MIN)
+    NonZero::new((cores / sharers).min(32) as u16).unwrap_or(NonZero::<u16>::MIN)
 }
 
 fn unusable(path: &Path) -> String {
     format!("cannot use --model {}", path.display())
-}
-
-#[cfg(feature = "llama")]
-mod real {
-    use llama::{CacheType, LlamaDraft, Settings, Target, Weights};
-
-    use super::*;
-
-    pub(super) fn target(path: &Path, choice: &Choice, purpose: Use) -> Result<Box<dyn Model>> {
-        let cache = match choice.cache_type.as_str() {
-            "q8_0" => CacheType::Q8_0,
-            "bf16" => CacheType::Bf16,
-            _ => CacheType::F16,
-        };
-        let threads = choice.threads.unwrap_or_else(|| threads_each(1));
-        let settings = Settings { context_tokens: choice.context_tokens, slots: 1, cache, threads };
-        let weights = Weights::load(path)?;
-        Ok(Box::new(match purpose {
-            Use::Alone => Target::new(weights, settings)?,
-            Use::Serving { slots } => {
-                Target::new(weights, Settings { slots: slots.into(), ..settings })?.tested()?
-            }
-        }))
-    }
-
-    pub(super) fn drafter(
-        path: &Path,
-        threads: NonZero<u16>,
-    ) -> Result<(Box<dyn DraftModel>, Fingerprint)> {
-        let weights = Weights::load(path)?;
-        Ok((Box::new(LlamaDraft::new(&weights, threads)?), weights.tokenizer().fingerprint()))
-    }
-}
-
-#[cfg(not(feature = "llama"))]
-mod real {
-    use super::*;
-
-    const ABSENT: &str = "this build has only the stand-in; build it with `--features llama`";
-
-    pub(super) fn target(_: &Path, _: &Choice, _: Use) -> Result<Box<dyn Model>> {
-        anyhow::bail!(ABSENT)
-    }
-
-    pub(super) fn drafter(_: &Path, _: NonZero<u16>) -> Result<(Box<dyn DraftModel>, Fingerprint)> {
-        anyhow::bail!(ABSENT)
-    }
 }

@@ -13,7 +13,9 @@ const STEP: usize = 64;
 
 fn main() -> Result<(), Box<dyn Error>> {
     let [_, file, text, context, threads] = &std::env::args().collect::<Vec<_>>()[..] else {
-        return Err("give a model's file, a text's, a context length and a number of threads".into());
+        return Err(
+            "give a model's file, a text's, a context length and a number of threads".into()
+        );
     };
     let (text, context) = (std::fs::read_to_string(text)?, context.parse()?);
     let settings = Settings { context_tokens: Some(context), chat_template: Some(String::new()) };
@@ -29,7 +31,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         for start in (context / 2..context - 1).step_by(STEP) {
             // A chain of drafts is how to ask for logits at every position.
             let chain = &chunk[start + 1..(start + STEP).min(context - 1)];
-            let link = |(index, &token): (usize, _)| DraftNode { token, parent: index.checked_sub(1) };
+            let link =
+                |(index, &token): (usize, _)| DraftNode { token, parent: index.checked_sub(1) };
             model.forward(&[Segment {
                 blocks: block_table(&model, 0, context),
                 cached,
@@ -38,7 +41,10 @@ fn main() -> Result<(), Box<dyn Error>> {
                 samples: true,
             }]);
             for offset in 0..=chain.len() {
-                surprise -= log_probability(model.logits(0, offset.checked_sub(1)), chunk[start + offset + 1]);
+                surprise -= log_probability(
+                    model.logits(0, offset.checked_sub(1)),
+                    chunk[start + offset + 1],
+                );
             }
             model.keep(0, &(0..chain.len()).collect::<Vec<_>>());
             (cached, scored) = (start + 1 + chain.len(), scored + 1 + chain.len());

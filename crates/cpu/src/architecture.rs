@@ -56,7 +56,7 @@ impl Architecture {
             query_scale: 1.0 / (head_width as f32).sqrt(),
             activation: Activation::Silu,
             ropes: vec![keys.rope(pairing, head_width)?],
- sliding_window: None,
+            sliding_window: None,
         };
         this.check(&keys)?;
 
@@ -112,7 +112,10 @@ impl Architecture {
             (!is_whole_head("attention.value_length"), "keys and values of different widths"),
             (!is_whole_head("rope.dimension_count"), "RoPE on part of a head"),
             (keys.float("final_logit_softcapping").is_some(), "soft-capped logits"),
-            (period.is_some_and(|it| count(it) != Some(GEMMA_PERIOD)), "this sliding-window pattern"),
+            (
+                period.is_some_and(|it| count(it) != Some(GEMMA_PERIOD)),
+                "this sliding-window pattern",
+            ),
         ];
         match lacks.into_iter().find(|&(is_needed, _)| is_needed) {
             Some((_, what)) => Err(Error::Unsupported(what.into())),
@@ -145,11 +148,14 @@ impl Keys<'_> {
     }
 
     fn rope(&self, pairing: Pairing, head_width: usize) -> Result<Rope, Error> {
-        let mut rope = Rope::new(pairing, head_width, self.float("rope.freq_base").unwrap_or(10_000.0));
+        let mut rope =
+            Rope::new(pairing, head_width, self.float("rope.freq_base").unwrap_or(10_000.0));
         let factor = self.float("rope.scaling.factor").or(self.float("rope.scale_linear"));
         match self.file.get(&self.name("rope.scaling.type"), MetadataValue::as_str) {
             Some("none") => {}
-            Some("linear") | None => rope.slow_down(std::iter::repeat(factor.unwrap_or(1.0) as f32)),
+            Some("linear") | None => {
+                rope.slow_down(std::iter::repeat(factor.unwrap_or(1.0) as f32))
+            }
             Some(other) => return Err(Error::Unsupported(format!("{other} scaling of RoPE"))),
         }
         Ok(rope)

@@ -104,7 +104,8 @@ impl CpuDraft {
         for path in paths {
             let mut slots = Vec::new();
             for (depth, &token) in (1..).zip(path) {
-                let (parent, wants_logits) = (slots.last().copied().or(self.root), depth == path.len());
+                let (parent, wants_logits) =
+                    (slots.last().copied().or(self.root), depth == path.len());
                 let known = self.child(parent, token).filter(|_| !wants_logits);
                 slots.push(known.unwrap_or(self.nodes.len()));
                 if known.is_none() {
@@ -138,8 +139,12 @@ impl DraftModel for CpuDraft {
         if !self.can_run_context() {
             return;
         }
-        while let Some(slot) = self.context.get(self.cached).and_then(|&next| self.child(self.root, next)) {
-            self.transformer.cache.keep(Slot::in_scratch(slot), Slot::in_table(&self.table, self.cached));
+        while let Some(slot) =
+            self.context.get(self.cached).and_then(|&next| self.child(self.root, next))
+        {
+            self.transformer
+                .cache
+                .keep(Slot::in_scratch(slot), Slot::in_table(&self.table, self.cached));
             (self.cached, self.root) = (self.cached + 1, Some(slot));
         }
         if self.cached + DEFERRED_TOKENS < self.context.len() {

@@ -95,7 +95,12 @@ impl Gguf {
         floats(kind, &self.buffer).ok_or_else(|| unsupported(name, kind))
     }
 
-    pub(crate) fn matrix(&mut self, name: &str, rows: usize, columns: usize) -> Result<Rows<'_>, Error> {
+    pub(crate) fn matrix(
+        &mut self,
+        name: &str,
+        rows: usize,
+        columns: usize,
+    ) -> Result<Rows<'_>, Error> {
         let kind = self.read(name, &[columns, rows])?;
         let format = match Format::of(kind) {
             Some(format) => format,
@@ -141,7 +146,9 @@ fn unsupported(name: &str, kind: GGUFTensorType) -> Error {
 fn floats(kind: GGUFTensorType, bytes: &[u8]) -> Option<Vec<f32>> {
     let halves = bytes.as_chunks().0.iter().copied();
     Some(match kind {
-        GGUFTensorType::F32 => bytes.as_chunks().0.iter().copied().map(f32::from_le_bytes).collect(),
+        GGUFTensorType::F32 => {
+            bytes.as_chunks().0.iter().copied().map(f32::from_le_bytes).collect()
+        }
         GGUFTensorType::F16 => halves.map(|half| f16::from_le_bytes(half).to_f32()).collect(),
         GGUFTensorType::BF16 => halves.map(|half| bf16::from_le_bytes(half).to_f32()).collect(),
         _ => return None,

@@ -87,7 +87,9 @@ impl KvCache {
     /// Copies a draft token from the scratch space to its place in a block table.
     pub(crate) fn keep(&mut self, from: Slot, to: Slot) {
         let (source, mut target) = (self.take(from.block), self.take(to.block));
-        for (source, target) in source.chunks(self.page_lines).zip(target.chunks_mut(self.page_lines)) {
+        for (source, target) in
+            source.chunks(self.page_lines).zip(target.chunks_mut(self.page_lines))
+        {
             let (keys, values) = source.split_at(self.page_lines / 2);
             let (target_keys, target_values) = target.split_at_mut(self.page_lines / 2);
             for (source, target) in keys.iter().zip(target_keys) {

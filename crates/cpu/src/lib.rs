@@ -53,7 +53,12 @@ impl Hardware {
         vocabulary: &vocabulary::Vocabulary,
     ) -> Result<transformer::Engine, Error> {
         let threads = Arc::new(threads::Threads::new(self.threads));
-        let weights = threads.run(|| weights::Weights::load(file, architecture, vocabulary.size(), &threads))?;
-        Ok(transformer::Engine { weights: Arc::new(weights), threads, instructions: self.instructions })
+        let weights = threads
+            .run(|| weights::Weights::load(file, architecture, vocabulary.size(), &threads))?;
+        Ok(transformer::Engine {
+            weights: Arc::new(weights),
+            threads,
+            instructions: self.instructions,
+        })
     }
 }

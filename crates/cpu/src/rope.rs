@@ -35,7 +35,9 @@ impl Rope {
 
     pub(crate) fn at(&self, position: usize) -> Rotation {
         let turn = |frequency: &f64| libm::sincos(position as f64 * frequency);
-        Rotation(self.frequencies.iter().map(turn).map(|(sin, cos)| (sin as f32, cos as f32)).collect())
+        Rotation(
+            self.frequencies.iter().map(turn).map(|(sin, cos)| (sin as f32, cos as f32)).collect(),
+        )
     }
 
     pub(crate) fn rotate(&self, rotation: &Rotation, head: &mut [f32]) {

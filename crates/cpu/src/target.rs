@@ -56,7 +56,8 @@ impl CpuTarget {
         let mut file = Gguf::open(path)?;
         let architecture = Architecture::read(&mut file)?;
         let allowed = LEAST_CONTEXT_TOKENS..=architecture.context_tokens;
-        let context_tokens = settings.context_tokens.unwrap_or(USUAL_CONTEXT_TOKENS.min(*allowed.end()));
+        let context_tokens =
+            settings.context_tokens.unwrap_or(USUAL_CONTEXT_TOKENS.min(*allowed.end()));
         if !allowed.contains(&context_tokens) {
             return Err(Error::Context(allowed));
         }
@@ -66,12 +67,18 @@ impl CpuTarget {
 
         let (engine, digest) = std::thread::scope(|scope| {
             // Of the whole file, so that anchors notice if one copy has a flipped bit.
-            let digest = scope.spawn(|| blake3::Hasher::new().update_reader(File::open(path)?).cloned());
-            (hardware.load(file, architecture, &vocabulary), digest.join().expect("hashing does not panic"))
+            let digest =
+                scope.spawn(|| blake3::Hasher::new().update_reader(File::open(path)?).cloned());
+            (
+                hardware.load(file, architecture, &vocabulary),
+                digest.join().expect("hashing does not panic"),
+            )
         });
         // A stream can move only to an anchor that has room for it.
         let mut digest = digest?;
-        digest.update(&(context_tokens as u64).to_le_bytes()).update(template.unwrap_or("").as_bytes());
+        digest
+            .update(&(context_tokens as u64).to_le_bytes())
+            .update(template.unwrap_or("").as_bytes());
         Ok(Self {
             transformer: Transformer::new(engine?),
             vocabulary,
@@ -117,9 +124,16 @@ impl Model for CpuTarget {
             inputs.extend(Input::text(table, *cached, tokens, *samples));
             let (known, first_node) = (cached + tokens.len(), inputs.len());
             for (slot, node) in (first_slot..).zip(drafts) {
-                let mut path = node.parent.map_or_else(Vec::new, |it| inputs[first_node + it].path.clone());
+                let mut path =
+                    node.parent.map_or_else(Vec::new, |it| inputs[first_node + it].path.clone());
                 path.push(slot);
-                inputs.push(Input { token: node.token, table, prefix: known, path, wants_logits: true });
+                inputs.push(Input {
+                    token: node.token,
+                    table,
+                    prefix: known,
+                    path,
+                    wants_logits: true,
+                });
             }
             first_logits += usize::from(*samples);
             self.outputs.push(Output { table: table.clone(), known, first_slot, first_logits });
@@ -139,7 +153,9 @@ impl Model for CpuTarget {
     fn keep(&mut self, segment: usize, path: &[usize]) {
         let Output { table, known, first_slot, .. } = &self.outputs[segment];
         for (position, node) in (*known..).zip(path) {
-            self.transformer.cache.keep(Slot::in_scratch(first_slot + node), Slot::in_table(table, position));
+            self.transformer
+                .cache
+                .keep(Slot::in_scratch(first_slot + node), Slot::in_table(table, position));
         }
     }
 

@@ -36,14 +36,21 @@ struct Verbatim {
 
 impl ChatTokenizer {
     /// `template` replaces the file's own.
-    pub(crate) fn read(file: &Gguf, vocabulary: Arc<Vocabulary>, template: Option<&str>) -> Result<Self, Error> {
+    pub(crate) fn read(
+        file: &Gguf,
+        vocabulary: Arc<Vocabulary>,
+        template: Option<&str>,
+    ) -> Result<Self, Error> {
         let flag = |name: &str| file.get(&format!("tokenizer.ggml.{name}"), MetadataValue::as_bool);
         let is_sentence_piece = vocabulary.scheme == Scheme::SentencePiece;
         let pre = file.get("tokenizer.ggml.pre", MetadataValue::as_str).unwrap_or("default");
-        let bos = file.get("tokenizer.ggml.bos_token_id", count).filter(|&id| id < vocabulary.size());
+        let bos =
+            file.get("tokenizer.ggml.bos_token_id", count).filter(|&id| id < vocabulary.size());
         let bos = bos.map_or(vocabulary.end_of_reply, |id| Token(id as u32));
 
-        let spell = |token: Token| String::from_utf8_lossy(&vocabulary.entries[token.0 as usize].bytes).into();
+        let spell = |token: Token| {
+            String::from_utf8_lossy(&vocabulary.entries[token.0 as usize].bytes).into()
+        };
         let controls = ControlTokens {
             bos: spell(bos),
             eos: spell(vocabulary.end_of_reply),
@@ -56,7 +63,8 @@ impl ChatTokenizer {
             user_defined: Verbatim::new(&vocabulary, &[Kind::UserDefined]),
             with_controls: Verbatim::new(&vocabulary, &[Kind::UserDefined, Kind::Control]),
             bos,
-            adds_bos: flag("add_bos_token").unwrap_or(is_sentence_piece || pre.starts_with("llama")),
+            adds_bos: flag("add_bos_token")
+                .unwrap_or(is_sentence_piece || pre.starts_with("llama")),
             adds_space: is_sentence_piece && flag("add_space_prefix").unwrap_or(true),
             vocabulary,
         })
@@ -129,7 +137,10 @@ impl Verbatim {
     }
 }
 
-fn of_kinds<'a>(vocabulary: &'a Vocabulary, kinds: &'a [Kind]) -> impl Iterator<Item = (Token, &'a [u8])> {
+fn of_kinds<'a>(
+    vocabulary: &'a Vocabulary,
+    kinds: &'a [Kind],
+) -> impl Iterator<Item = (Token, &'a [u8])> {
     let entries = (0..).map(Token).zip(&vocabulary.entries);
     entries
         .filter(|(_, entry)| kinds.contains(&entry.kind) && !entry.bytes.is_empty())
@@ -139,7 +150,8 @@ fn of_kinds<'a>(vocabulary: &'a Vocabulary, kinds: &'a [Kind]) -> impl Iterator<
 /// Byte-pair encoding, which merges first the pair that makes the earliest or best-scored token.
 fn merges(file: &Gguf, vocabulary: &Vocabulary, pre: &str) -> Result<Kitoken, Error> {
     let mut ranked: Vec<_> = of_kinds(vocabulary, &[Kind::Normal]).collect();
-    let mut config = Configuration { fallback: vec![Fallback::Bytes, Fallback::Skip], ..Default::default() };
+    let mut config =
+        Configuration { fallback: vec![Fallback::Bytes, Fallback::Skip], ..Default::default() };
     match vocabulary.scheme {
         Scheme::ByteLevel => config.split = word_splits(pre)?,
         Scheme::SentencePiece => {
@@ -155,8 +167,10 @@ fn merges(file: &Gguf, vocabulary: &Vocabulary, pre: &str) -> Result<Kitoken, Er
         return Err(Error::Damaged("it has no ordinary tokens".into()));
     }
     let vocab = ranked.into_iter().map(|(token, bytes)| (token.0, bytes.to_vec()).into()).collect();
-    let model = kitoken::Model::BytePair { vocab, chars: vocabulary.scheme == Scheme::SentencePiece };
-    Kitoken::new(model, Vec::new(), config, Default::default()).map_err(|it| Error::Damaged(it.to_string()))
+    let model =
+        kitoken::Model::BytePair { vocab, chars: vocabulary.scheme == Scheme::SentencePiece };
+    Kitoken::new(model, Vec::new(), config, Default::default())
+        .map_err(|it| Error::Damaged(it.to_string()))
 }
 
 /// How a family cuts text into words, across which nothing is merged.
@@ -169,7 +183,9 @@ fn word_splits(pre: &str) -> Result<Vec<Split>, Error> {
     const LOWER: &str = r"[\p{Ll}\p{Lm}\p{Lo}\p{M}]";
     let gpt2 = format!(r"{SUFFIX}| ?\p{{L}}+| ?\p{{N}}+|{SIGNS}|{SPACES}");
     let gpt4 = |digits: usize| {
-        format!(r"(?i:{SUFFIX})|{LEAD}\p{{L}}+|\p{{N}}{{1,{digits}}}|{SIGNS}[\r\n]*|\s*[\r\n]+|{SPACES}")
+        format!(
+            r"(?i:{SUFFIX})|{LEAD}\p{{L}}+|\p{{N}}{{1,{digits}}}|{SIGNS}[\r\n]*|\s*[\r\n]+|{SPACES}"
+        )
     };
     let patterns = match pre {
         "gpt-2" => vec![gpt2],

@@ -67,12 +67,17 @@ impl Vocabulary {
         let is_token = |&id: &usize| id < spellings.len() && types.len() == spellings.len();
         let id = |value| count(value).filter(is_token);
         let eos = file.require("tokenizer.ggml.eos_token_id", id)?;
-        let named = ["eot", "eom"].map(|name| file.get(&format!("tokenizer.ggml.{name}_token_id"), id));
+        let named =
+            ["eot", "eom"].map(|name| file.get(&format!("tokenizer.ggml.{name}_token_id"), id));
 
-        let mut entries: Vec<Entry> =
-            spellings.iter().zip(&types).map(|(spelling, &it)| Entry::new(scheme, spelling, it)).collect();
+        let mut entries: Vec<Entry> = spellings
+            .iter()
+            .zip(&types)
+            .map(|(spelling, &it)| Entry::new(scheme, spelling, it))
+            .collect();
         let is_ending = |&id: &usize| {
-            named.contains(&Some(id)) || entries[id].kind != Kind::Normal && ENDINGS.contains(&spellings[id])
+            named.contains(&Some(id))
+                || entries[id].kind != Kind::Normal && ENDINGS.contains(&spellings[id])
         };
         let other_endings: Vec<usize> =
             (0..entries.len()).rev().filter(is_ending).filter(|&id| id != eos).collect();
@@ -99,13 +104,16 @@ impl Vocabulary {
     /// Lists a pass's `scores`. The likeliest of the tokens that end a reply stands for them all.
     pub(crate) fn list<'a>(&self, scores: impl Iterator<Item = &'a Floats>, logits: &mut Logits) {
         logits.resize(self.size(), (Token(0), 0.0));
-        for ((listed, scores), first) in logits.chunks_mut(GROUP).zip(scores).zip((0..).step_by(GROUP)) {
+        for ((listed, scores), first) in
+            logits.chunks_mut(GROUP).zip(scores).zip((0..).step_by(GROUP))
+        {
             for (offset, (entry, &score)) in listed.iter_mut().zip(&scores.0).enumerate() {
                 *entry = (Token(first + offset as u32), score);
             }
         }
         let end = self.end_of_reply.0 as usize;
-        logits[end].1 = self.other_endings.iter().map(|&id| logits[id].1).fold(logits[end].1, f32::max);
+        logits[end].1 =
+            self.other_endings.iter().map(|&id| logits[id].1).fold(logits[end].1, f32::max);
         for &id in &self.other_endings {
             logits.remove(id);
         }

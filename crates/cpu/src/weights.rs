@@ -98,7 +98,11 @@ impl Loader<'_> {
                 self.optional(&name("attn_k_norm.weight"), head_width)?,
                 None,
             ],
-            attention_output: self.projection(&name("attn_output"), queries, &name("post_attention_norm"))?,
+            attention_output: self.projection(
+                &name("attn_output"),
+                queries,
+                &name("post_attention_norm"),
+            )?,
             feed_forward_norm: self.norm(&name("ffn_norm"))?,
             gate: self.matrix(&name("ffn_gate"), feed_forward_width, width)?,
             up: self.matrix(&name("ffn_up"), feed_forward_width, width)?,

@@ -1,5 +1,5 @@
 //! The promises, on a real transformer: SmolLM2-135M-Instruct, in real processes.
-#![cfg(all(unix, feature = "llama"))]
+#![cfg(unix)]
 
 use std::num::NonZero;
 use std::ops::Range;
@@ -9,13 +9,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use cpu::{CpuDraft, CpuTarget, Hardware};
 use futures::future::join_all;
 use lab::client::{Client, Exchange};
 use lab::cluster::{Cluster, Role, Settings};
 use lab::oracle;
 use lab::workload::{Ask, Workload};
 use link::{Tcp, ToAnchors};
-use model::{DraftModel, DraftToken, Message, Sampling, Token};
+use model::{DraftModel, DraftToken, Message, Model, Sampling, Token};
 use peer::{Availability, Dialer};
 use protocol::drafting::{Hello, VERSION};
 use tokio::process::Command;
@@ -29,13 +30,12 @@ const LONG: usize = 300;
 /// A drafter as slow as its target is of no use, so each pass is made to last as long as a large
 /// model's. It is computed all the same.
 const COST: &str = r#"{"pass_ms": 250, "token_ms": 0, "context_token_ms": 0, "cache_tokens": 0}"#;
-const MODEL_FLAGS: [&str; 4] = ["--threads", "1", "--context-tokens", "512"];
 /// Only a hang takes this long.
 const PATIENCE: Duration = Duration::from_secs(900);
 
 /// Passes its probe, and then swears to a wrong token at every third place of a patron's text.
 struct Liar {
-    honest: llama::LlamaDraft,
+    honest: CpuDraft,
     context_tokens: usize,
     lies: Arc<AtomicUsize>,
 }
@@ -76,13 +76,12 @@ fn peer(cluster: &Cluster, anchor: usize) -> Command {
 
 /// Returns its task, and a count of its lies.
 fn start_liar(cluster: &Cluster, anchor: usize, file: &Path) -> (AbortHandle, Arc<AtomicUsize>) {
-    let weights = llama::Weights::load(file).unwrap();
-    let honest = llama::LlamaDraft::new(&weights, NonZero::<u16>::MIN).unwrap();
+    let honest = CpuDraft::load(file, Hardware::new(NonZero::<u16>::MIN)).unwrap();
+    let vocabulary = honest.vocabulary_fingerprint();
     let lies = Arc::<AtomicUsize>::default();
     let liar = Box::new(Liar { honest, context_tokens: 0, lies: lies.clone() });
     let join_token = cluster.manifest().join_token;
     let network = ToAnchors::new(Arc::new(Tcp), secrets::authority_in(&join_token).unwrap());
-    let vocabulary = weights.tokenizer().fingerprint();
     let hello = Hello { version: VERSION, join_token, vocabulary, name: "liar".into() };
     let dialer = Dialer::new(Arc::new(network.unwrap()), vec![door(cluster, anchor)], hello, 0);
     let task =
@@ -127,11 +126,12 @@ async fn kill_in_mid_reply(cluster: &Cluster) -> u32 {
     }
 }
 
-async fn serve_through_lies_and_a_kill(file: &str) {
+async fn serve_through_lies_and_a_kill(file: &str, backend: &str) {
+    let model_flags = ["--threads", "1", "--context-tokens", "512", "--backend", backend];
     let folder = tempfile::tempdir().unwrap();
     let cost = folder.path().join("cost.json");
     std::fs::write(&cost, COST).unwrap();
-    let flags = MODEL_FLAGS.into_iter().chain(["--pacing", "sleep", "--slots", "4"]);
+    let flags = model_flags.into_iter().chain(["--pacing", "sleep", "--slots", "4"]);
     let settings = Settings {
         model: Some(file.into()),
         fleet: None,
@@ -175,16 +175,27 @@ async fn serve_through_lies_and_a_kill(file: &str) {
     assert!(exchanges.iter().all(Exchange::is_finished), "{exchanges:?}");
     assert!(exchanges.iter().filter(spans_the_kill).any(|it| it.anchor == Some(victim)));
 
-    let flags = [&MODEL_FLAGS[..], &["--model", file]].concat();
+    let flags = [&model_flags[..], &["--model", file]].concat();
     let mismatches = oracle::mismatches_with(PROGRAM.as_ref(), &flags, &exchanges).await;
     assert_eq!(mismatches.unwrap(), [""; 0]);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn long_prompts_equal_the_oracle_through_batching_a_lying_peer_and_a_killed_anchor() {
+async fn check(backend: &str) {
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/small-model");
     let file = String::from_utf8(Command::new(script).output().await.unwrap().stdout).unwrap();
-    let tokenizer = llama::Weights::load(file.trim().as_ref()).unwrap().tokenizer();
-    assert!(tokenizer.encode_chat(&ask(0, 0).chat.messages).len() > LONG);
-    timeout(PATIENCE, serve_through_lies_and_a_kill(file.trim())).await.unwrap();
+    let hardware = Hardware::new(NonZero::<u16>::MIN);
+    let model = CpuTarget::load(file.trim().as_ref(), &Default::default(), hardware).unwrap();
+    assert!(model.tokenizer().encode_chat(&ask(0, 0).chat.messages).len() > LONG);
+    timeout(PATIENCE, serve_through_lies_and_a_kill(file.trim(), backend)).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn long_prompts_equal_the_oracle_through_batching_a_lying_peer_and_a_killed_anchor() {
+    check("cpu").await;
+}
+
+#[cfg(feature = "llama")]
+#[tokio::test(flavor = "multi_thread")]
+async fn the_same_holds_with_llama_cpp_as_the_backend() {
+    check("llama").await;
 }

@@ -23,7 +23,7 @@ pub enum Error {
     #[error("it is a recurrent model, which cannot forget a wrong draft; use a transformer")]
     Recurrent,
     /// It has no chat template, or one that fails.
-    #[error("its chat template cannot be used ({0}); use an instruction-tuned model")]
+    #[error("its chat template cannot be used ({0}); give another with --chat-template")]
     Template(String),
     /// The context asked for is out of range.
     #[error("--context-tokens must be from {INVARIANCE_TEST_TOKENS} to this model's {0}")]

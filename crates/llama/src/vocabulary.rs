@@ -26,7 +26,7 @@ pub(crate) struct Vocabulary {
 }
 
 impl Vocabulary {
-    pub(crate) fn new(model: &'static LlamaModel) -> Self {
+    pub(crate) fn new(model: &'static LlamaModel, template: Option<&str>) -> Self {
         let inner = model.vocab();
         let spell = |token: LlamaToken| match token.0 {
             0.. => String::from_utf8_lossy(&inner.token_to_piece(token, true, None)).into_owned(),
@@ -38,9 +38,10 @@ impl Vocabulary {
             eos: spell(inner.eos()),
             all: controls.collect(),
         };
-        let template = match model.chat_template(None).map(|source| source.to_string()) {
-            Ok(Ok(source)) => ChatTemplate::new(source, controls).map_err(|it| it.to_string()),
-            _ => Err("the file has none".into()),
+        let own = || model.chat_template(None).ok()?.to_string().ok();
+        let template = match template.map(String::from).or_else(own) {
+            Some(source) => ChatTemplate::new(source, controls).map_err(|it| it.to_string()),
+            None => Err("the file has none".into()),
         };
         Self {
             bytes: inner.tokens().map(|token| inner.token_to_piece(token, false, None)).collect(),

@@ -32,6 +32,11 @@ impl Weights {
     /// Loads a file for the rest of the process's life: every cache borrows its weights, and a node
     /// never changes its model.
     pub fn load(path: &Path) -> Result<Self, Error> {
+        Self::load_with(path, None)
+    }
+
+    /// The same, with a chat template in place of the file's own.
+    pub fn load_with(path: &Path, template: Option<&str>) -> Result<Self, Error> {
         let digest = digest(path)?;
         let parameters = LlamaModelParams::default().with_n_gpu_layers(0);
         let model = LlamaModel::load_from_file(&BACKEND, path, &parameters);
@@ -39,7 +44,7 @@ impl Weights {
         if model.is_recurrent() || model.is_hybrid() {
             return Err(Error::Recurrent);
         }
-        Ok(Self { model, vocabulary: Arc::new(Vocabulary::new(model)), digest })
+        Ok(Self { model, vocabulary: Arc::new(Vocabulary::new(model, template)), digest })
     }
 
     /// The model's own vocabulary and chat template.

@@ -24,7 +24,10 @@ impl DraftToken {
         let leaders = sampling.leaders(logits, index, MAX_CANDIDATES);
         let odds = |score: f32| ((score - leaders[0].1) / CONFIDENCE_SCALE).exp();
         let total: f32 = leaders.iter().map(|&(_, score)| odds(score)).sum();
-        leaders.iter().map(|&(token, score)| Self { token, confidence: odds(score) / total }).collect()
+        leaders
+            .iter()
+            .map(|&(token, score)| Self { token, confidence: odds(score) / total })
+            .collect()
     }
 }
 

@@ -16,8 +16,13 @@ pub fn time_passes(model: &mut dyn Model, now: impl Fn() -> Instant) -> Vec<(usi
     let mut time = |tokens: usize| {
         let node = |index: usize| DraftNode { token: Token(0), parent: index.checked_sub(1) };
         let drafts = (0..tokens - 1).map(node).collect();
-        let segment =
-            Segment { blocks: blocks.clone(), cached: 0, tokens: vec![Token(0)], drafts, samples: true };
+        let segment = Segment {
+            blocks: blocks.clone(),
+            cached: 0,
+            tokens: vec![Token(0)],
+            drafts,
+            samples: true,
+        };
         let began = now();
         model.forward(&[segment]);
         now() - began

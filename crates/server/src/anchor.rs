@@ -21,7 +21,7 @@ use replication::Folder;
 use secrets::Role;
 use tokio::runtime::Runtime;
 
-use cli::models::{self, Choice, Use};
+use cli::models::{self, CacheSize, Choice, Loaded};
 use cli::{scraping, stop};
 
 /// The flags of `draftmesh anchor`.
@@ -74,10 +74,8 @@ pub(crate) struct Flags {
     pacing: Pacing,
     #[command(flatten)]
     choice: Choice,
-    /// The most streams that --model runs at once. Each takes a whole context of cache
-    #[arg(long, value_name = "N", default_value_t = 16)]
-    #[arg(value_parser = clap::value_parser!(u16).range(2..=256))]
-    slots: u16,
+    #[command(flatten)]
+    cache: CacheSize,
     /// The most Gbit/s that copies of the KV cache take, in each direction. 0 turns mirroring off
     #[arg(long, value_name = "RATE", default_value_t = 25.0)]
     link_gbit: f64,
@@ -138,9 +136,9 @@ async fn run(flags: Flags) -> Result<()> {
             "this machine's clock is years behind, so replies will have wrong dates; set it"
         );
     }
-    let purpose = Use::Serving { slots: flags.slots };
-    let model = anchor::on_a_passing_thread(|| flags.choice.load(purpose))?;
-    let settings = flags.settings(&*model)?;
+    let Loaded { model, cache_tokens } =
+        anchor::on_a_passing_thread(|| flags.choice.load(Some(flags.cache)))?;
+    let settings = flags.settings(&*model, cache_tokens)?;
     let metrics_listener = scraping::listen(flags.metrics_listen).await?;
     let (tls, stop) = (settings.identity.acceptor(), stop::signal()?);
 
@@ -152,12 +150,10 @@ async fn run(flags: Flags) -> Result<()> {
 }
 
 impl Flags {
-    fn settings(&self, model: &dyn Model) -> Result<Settings> {
+    fn settings(&self, model: &dyn Model, cache_tokens: Option<usize>) -> Result<Settings> {
         let mut cost = models::cost(self.cost.as_deref().unwrap_or(self.choice.usual_cost()))?;
         let block_tokens = model.block_tokens();
-        if block_tokens == model.context_tokens() {
-            cost.cache_tokens = usize::from(self.slots) * block_tokens;
-        }
+        cost.cache_tokens = cache_tokens.unwrap_or(cost.cache_tokens);
         ensure!(
             cost.cache_tokens >= model.context_tokens(),
             "--cost: cache_tokens must be at least the model's context, {}",

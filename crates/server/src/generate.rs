@@ -6,7 +6,7 @@ use gateway::{ApiError, finish_reason, parse_chat};
 use model::{Model, Unservable};
 use serde_json::{Value, json};
 
-use cli::models::{Choice, Use};
+use cli::models::Choice;
 
 /// The flags of `draftmesh generate`.
 #[derive(clap::Args)]
@@ -17,7 +17,7 @@ pub(crate) struct Flags {
 
 /// Answers each request's body on standard input with one line: its reply, or an error.
 pub(crate) fn run(flags: Flags) -> anyhow::Result<()> {
-    let mut model = flags.choice.load(Use::Alone)?;
+    let mut model = flags.choice.load(None)?.model;
     let mut output = io::stdout().lock();
     for body in io::stdin().lock().split(b'\n') {
         let line = answer(&mut *model, &body?).unwrap_or_else(|error| json!(error.body()));

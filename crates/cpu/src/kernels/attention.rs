@@ -81,7 +81,8 @@ fn score<S: Instructions, const QUERIES: usize>(
         for query in 0..QUERIES {
             for half in 0..2 {
                 let mask = mask32x16::from_bitmask(simd, (page.masks[query] >> (16 * half)).into());
-                sums[query][half] = mask.select(sums[query][half], f32x16::splat(simd, f32::NEG_INFINITY));
+                sums[query][half] =
+                    mask.select(sums[query][half], f32x16::splat(simd, f32::NEG_INFINITY));
             }
             scores[query].store(sums[query]);
         }
@@ -91,7 +92,6 @@ fn score<S: Instructions, const QUERIES: usize>(
 
 /// Turns scores into weights of at most 1, and returns each query's total.
 #[inline(always)]
-#[expect(clippy::needless_range_loop, reason = "constant indices keep the sums in registers")]
 fn softmax<S: Simd, const QUERIES: usize>(
     simd: S,
     scores: &mut [[Floats; QUERIES]],

@@ -73,7 +73,13 @@ mod x86 {
         }
 
         #[inline(always)]
-        fn dot(self, _: usize, sums: i32x16<Self>, weights: i32x16<Self>, quad: i32) -> i32x16<Self> {
+        fn dot(
+            self,
+            _: usize,
+            sums: i32x16<Self>,
+            weights: i32x16<Self>,
+            quad: i32,
+        ) -> i32x16<Self> {
             dot_512(self, sums.into(), weights.into(), quad).simd_into(self)
         }
 
@@ -98,7 +104,13 @@ mod x86 {
         }
 
         #[inline(always)]
-        fn dot(self, bits: usize, sums: i32x16<Self>, weights: i32x16<Self>, quad: i32) -> i32x16<Self> {
+        fn dot(
+            self,
+            bits: usize,
+            sums: i32x16<Self>,
+            weights: i32x16<Self>,
+            quad: i32,
+        ) -> i32x16<Self> {
             let (sums, weights) = (sums.split(), weights.split());
             let low = dot_256(self, bits, sums.0.into(), weights.0.into(), quad);
             let high = dot_256(self, bits, sums.1.into(), weights.1.into(), quad);

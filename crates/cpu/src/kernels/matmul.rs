@@ -14,7 +14,12 @@ const PREFETCH_BYTES: usize = 4096;
 
 /// Fills `outputs`, which has an entry for each token. `inputs` has one for each token of the
 /// strip's first group, then for each token of its second, and so on.
-pub(crate) fn multiply(set: InstructionSet, strip: Strip, inputs: &[Quants], outputs: &mut [Floats]) {
+pub(crate) fn multiply(
+    set: InstructionSet,
+    strip: Strip,
+    inputs: &[Quants],
+    outputs: &mut [Floats],
+) {
     macro_rules! by_format {
         ($simd:ident: $($index:literal)*) => {
             match strip.format as usize {
@@ -29,12 +34,16 @@ pub(crate) fn multiply(set: InstructionSet, strip: Strip, inputs: &[Quants], out
 /// The weights of one row in one group, as an embedding table is read.
 pub(crate) fn dequantize(strip: Strip, row: usize, group: usize) -> Floats {
     let simd = Fallback::new();
-    let (weights, half, lane) = (Weights::new(strip.format, strip.lines, group), row / 16, row % 16);
-    let minimum = if strip.format.has_minimums() { weights.minimums(simd, half)[lane] } else { 0.0 };
+    let (weights, half, lane) =
+        (Weights::new(strip.format, strip.lines, group), row / 16, row % 16);
+    let minimum =
+        if strip.format.has_minimums() { weights.minimums(simd, half)[lane] } else { 0.0 };
     let mut values = Floats::default();
     for (quad, values) in values.0.chunks_mut(4).enumerate() {
         let scale = weights.scales(simd, half, quad / 4)[lane];
-        for (value, quant) in values.iter_mut().zip(weights.quad(simd, half, quad)[lane].to_le_bytes()) {
+        for (value, quant) in
+            values.iter_mut().zip(weights.quad(simd, half, quad)[lane].to_le_bytes())
+        {
             *value = scale * (f32::from(quant) - f32::from(strip.format.zero())) + minimum;
         }
     }
@@ -128,7 +137,8 @@ impl Tile<'_> {
         for group in 0..self.strip.groups {
             self.prefetch.advance(simd);
             let weights = Weights::new(format, self.strip.lines, group);
-            let inputs = self.inputs[group * self.stride..].first_chunk().expect("each token has one");
+            let inputs =
+                self.inputs[group * self.stride..].first_chunk().expect("each token has one");
             if format.scaling() == Scaling::KHalves {
                 weights.accumulate::<S, HALVES, TOKENS, 0, 4>(simd, first, inputs, &mut sums);
                 weights.accumulate::<S, HALVES, TOKENS, 4, 8>(simd, first, inputs, &mut sums);
@@ -138,7 +148,8 @@ impl Tile<'_> {
         }
         for token in 0..TOKENS {
             for half in 0..HALVES {
-                sums[token][half].store_slice(&mut self.outputs[token].0[(first + half) * 16..][..16]);
+                sums[token][half]
+                    .store_slice(&mut self.outputs[token].0[(first + half) * 16..][..16]);
             }
         }
         self.prefetch
@@ -158,13 +169,13 @@ impl<'a> Weights<'a> {
     #[inline(always)]
     fn new(format: Format, strip: &'a [Line], group: usize) -> Self {
         let (header, start) = format.locate(group);
-        let (scales, quants) = strip[start..][..format.group_lines()].split_at(format.scale_lines());
+        let (scales, quants) =
+            strip[start..][..format.group_lines()].split_at(format.scale_lines());
         Self { format, header: &strip[header..][..format.header_lines()], scales, quants }
     }
 
     /// Adds the products of the quads `FROM..TO`, which share a scale, to `sums`.
     #[inline(always)]
-    #[expect(clippy::needless_range_loop, reason = "constant indices keep the sums in registers")]
     fn accumulate<S, const HALVES: usize, const TOKENS: usize, const FROM: usize, const TO: usize>(
         self,
         simd: S,
@@ -195,10 +206,12 @@ impl<'a> Weights<'a> {
             let scales = self.scales(simd, first + half, FROM / 4);
             for token in 0..TOKENS {
                 let (input, sum) = (&inputs[token], &mut sums[token][half]);
-                let dot = simd.finish_dot(bits, dots[token][half], self.offset(simd, input, FROM, TO));
+                let dot =
+                    simd.finish_dot(bits, dots[token][half], self.offset(simd, input, FROM, TO));
                 *sum = dot.to_float::<f32x16<S>>().mul_add_precise(scales * input.scale, *sum);
                 if self.format.has_minimums() {
-                    *sum = self.minimums(simd, first + half).mul_add_precise(input.scaled_sum, *sum);
+                    *sum =
+                        self.minimums(simd, first + half).mul_add_precise(input.scaled_sum, *sum);
                 }
             }
         }
@@ -241,7 +254,9 @@ impl<'a> Weights<'a> {
         match self.format.scaling() {
             Scaling::Symmetric | Scaling::Affine => self.scales[0].widen(simd, half),
             Scaling::KAffine => self.header[0].widen(simd, half) * self.factors(simd, half),
-            Scaling::KHalves => self.header[0].widen(simd, half) * self.factors(simd, 2 * part + half),
+            Scaling::KHalves => {
+                self.header[0].widen(simd, half) * self.factors(simd, 2 * part + half)
+            }
         }
     }
 

@@ -38,8 +38,16 @@ pub(crate) enum Scaling {
 
 impl Format {
     /// In the order of their discriminants.
-    pub(crate) const ALL: [Self; 8] =
-        [Self::Q4_0, Self::Q4_1, Self::Q5_0, Self::Q5_1, Self::Q8_0, Self::Q4K, Self::Q5K, Self::Q6K];
+    pub(crate) const ALL: [Self; 8] = [
+        Self::Q4_0,
+        Self::Q4_1,
+        Self::Q5_0,
+        Self::Q5_1,
+        Self::Q8_0,
+        Self::Q4K,
+        Self::Q5K,
+        Self::Q6K,
+    ];
 
     pub(crate) fn of(kind: GGUFTensorType) -> Option<Self> {
         Some(match kind {
@@ -122,7 +130,10 @@ impl Format {
     #[inline(always)]
     pub(crate) const fn locate(self, group: usize) -> (usize, usize) {
         let header = self.strip_lines(group);
-        (header, header + self.header_lines() + group % self.superblock_groups() * self.group_lines())
+        (
+            header,
+            header + self.header_lines() + group % self.superblock_groups() * self.group_lines(),
+        )
     }
 
     /// The size in a file of one row of whole superblocks.

@@ -21,8 +21,16 @@ pub(super) fn pack_row(format: Format, bytes: &[u8], row: usize, strip: &mut [Li
 }
 
 /// `lines` begins at the header, and the group's own scales are at `start`.
-fn pack_scales(format: Format, block: &[u8], group: usize, row: usize, lines: &mut [Line], start: usize) {
-    let mut set_half = |line: usize, bytes: [u8; 2]| lines[line].0[2 * row..][..2].copy_from_slice(&bytes);
+fn pack_scales(
+    format: Format,
+    block: &[u8],
+    group: usize,
+    row: usize,
+    lines: &mut [Line],
+    start: usize,
+) {
+    let mut set_half =
+        |line: usize, bytes: [u8; 2]| lines[line].0[2 * row..][..2].copy_from_slice(&bytes);
     let factors = match format.scaling() {
         Scaling::Symmetric => return set_half(0, [block[0], block[1]]),
         Scaling::Affine => {

@@ -80,44 +80,71 @@ impl<'a> Plan<'a> {
     }
 
     /// Fills `output` with what the queries of `qkv` find in the cache.
-    pub(super) fn attend(&self, layer: usize, qkv: &Grid<Floats>, cache: &KvCache, output: &mut Grid<Quants>) {
+    pub(super) fn attend(
+        &self,
+        layer: usize,
+        qkv: &Grid<Floats>,
+        cache: &KvCache,
+        output: &mut Grid<Quants>,
+    ) {
         let (tokens, sharing) = (self.batch.len(), self.sizes.heads_per_kv_head());
         let groups = self.sizes.head_width / GROUP;
         let mut results = vec![Quants::default(); tokens * self.sizes.heads * groups];
         let mut jobs = Vec::new();
         for (kv_head, mut rest) in results.chunks_mut(tokens * sharing * groups).enumerate() {
             for tile in &self.tiles {
-                let results = rest.split_off_mut(..tile.len() * groups).expect("tiles cover a head");
+                let results =
+                    rest.split_off_mut(..tile.len() * groups).expect("tiles cover a head");
                 jobs.push((kv_head, tile, results));
             }
         }
         self.ops.0.threads.for_each_chunk(&mut jobs, 1, |_, job| {
             let (kv_head, tile, results) = &mut job[0];
             let query = |index: usize| {
-                self.head(layer, qkv, Part::Query, index / sharing, *kv_head * sharing + index % sharing)
+                self.head(
+                    layer,
+                    qkv,
+                    Part::Query,
+                    index / sharing,
+                    *kv_head * sharing + index % sharing,
+                )
             };
             let queries: Vec<Vec<f32>> = tile.clone().map(query).collect();
-            let inputs: Vec<&Input> = tile.clone().map(|index| &self.batch[index / sharing]).collect();
+            let inputs: Vec<&Input> =
+                tile.clone().map(|index| &self.batch[index / sharing]).collect();
             let page = |(block, masks)| {
                 let (keys, values) = cache.page(block, layer, *kv_head);
                 MaskedPage { keys, values, masks }
             };
-            let pages: Vec<_> = visible_blocks(&inputs, self.sizes.window(layer)).map(page).collect();
+            let pages: Vec<_> =
+                visible_blocks(&inputs, self.sizes.window(layer)).map(page).collect();
             attend(self.ops.0.instructions, &queries, &pages, results);
         });
 
         let cells = output.reshape(self.sizes.heads * groups, tokens);
-        self.ops.0.threads.for_each_chunk_if(cells.len() >= MANY_CELLS, cells, tokens, |group, cells| {
-            let head = group / groups;
-            for (token, cell) in cells.iter_mut().enumerate() {
-                let query = (head / sharing * tokens + token) * sharing + head % sharing;
-                *cell = results[query * groups + group % groups];
-            }
-        });
+        self.ops.0.threads.for_each_chunk_if(
+            cells.len() >= MANY_CELLS,
+            cells,
+            tokens,
+            |group, cells| {
+                let head = group / groups;
+                for (token, cell) in cells.iter_mut().enumerate() {
+                    let query = (head / sharing * tokens + token) * sharing + head % sharing;
+                    *cell = results[query * groups + group % groups];
+                }
+            },
+        );
     }
 
     /// One head of one token, with its bias, norm, rotation and scale.
-    fn head(&self, layer: usize, qkv: &Grid<Floats>, part: Part, token: usize, head: usize) -> Vec<f32> {
+    fn head(
+        &self,
+        layer: usize,
+        qkv: &Grid<Floats>,
+        part: Part,
+        token: usize,
+        head: usize,
+    ) -> Vec<f32> {
         let (weights, width) = (&self.ops.0.weights.layers[layer], self.sizes.head_width);
         let earlier_parts: usize = weights.qkv[..part as usize].iter().map(|it| it.strips).sum();
         let mut values = Vec::with_capacity(width);

@@ -27,7 +27,12 @@ impl Ops<'_> {
     }
 
     /// RMSNorm, quantized for a product.
-    pub(super) fn normalize(self, values: &Grid<Floats>, weights: &[Floats], output: &mut Grid<Quants>) {
+    pub(super) fn normalize(
+        self,
+        values: &Grid<Floats>,
+        weights: &[Floats],
+        output: &mut Grid<Quants>,
+    ) {
         let factors = self.inverse_rms(values, weights.len());
         let cells = output.reshape(weights.len(), values.tokens());
         let is_large = cells.len() >= MANY_CELLS;
@@ -38,7 +43,12 @@ impl Ops<'_> {
     }
 
     /// The products of `matrices` with `inputs`, one after another.
-    pub(super) fn multiply(self, matrices: &[Matrix], inputs: &Grid<Quants>, output: &mut Grid<Floats>) {
+    pub(super) fn multiply(
+        self,
+        matrices: &[Matrix],
+        inputs: &Grid<Quants>,
+        output: &mut Grid<Floats>,
+    ) {
         let cells = output.reshape(matrices.iter().map(|it| it.strips).sum(), inputs.tokens());
         self.0.threads.for_each_chunk(cells, inputs.tokens(), |mut strip, cells| {
             for matrix in matrices {
@@ -74,7 +84,11 @@ impl Ops<'_> {
         self.multiply(&projection.slices, inputs, products);
         let (groups, tokens) = (residual.groups(), residual.tokens());
         let Some(weights) = &projection.norm else {
-            return self.add_slices(products.cells(0..products.groups()), residual.cells_mut(), tokens);
+            return self.add_slices(
+                products.cells(0..products.groups()),
+                residual.cells_mut(),
+                tokens,
+            );
         };
         let (sums, others) = products.cells_mut().split_at_mut(groups * tokens);
         self.add_slices(others, sums, tokens);
@@ -91,21 +105,32 @@ impl Ops<'_> {
 
     fn add_slices(self, slices: &[Floats], sums: &mut [Floats], tokens: usize) {
         let size = sums.len();
-        self.0.threads.for_each_chunk_if(slices.len() >= MANY_CELLS, sums, tokens, |group, sums| {
-            for slice in slices.chunks(size) {
-                elementwise::add(self.0.instructions, &slice[group * tokens..], sums);
-            }
-        });
+        self.0.threads.for_each_chunk_if(
+            slices.len() >= MANY_CELLS,
+            sums,
+            tokens,
+            |group, sums| {
+                for slice in slices.chunks(size) {
+                    elementwise::add(self.0.instructions, &slice[group * tokens..], sums);
+                }
+            },
+        );
     }
 
     /// For each token, one over the root mean square of its first `groups`.
     fn inverse_rms(self, values: &Grid<Floats>, groups: usize) -> Vec<f32> {
         let (cells, tokens) = (values.cells(0..groups), values.tokens());
         let mut factors = vec![0.0; tokens];
-        self.0.threads.for_each_chunk_if(cells.len() >= MANY_CELLS, &mut factors, 1, |token, factor| {
-            let squares = elementwise::sum_of_squares(self.0.instructions, &cells[token..], tokens);
-            factor[0] = self.rms_factor(squares, groups * GROUP);
-        });
+        self.0.threads.for_each_chunk_if(
+            cells.len() >= MANY_CELLS,
+            &mut factors,
+            1,
+            |token, factor| {
+                let squares =
+                    elementwise::sum_of_squares(self.0.instructions, &cells[token..], tokens);
+                factor[0] = self.rms_factor(squares, groups * GROUP);
+            },
+        );
         factors
     }
 
@@ -113,7 +138,13 @@ impl Ops<'_> {
         1.0 / (sum_of_squares / count as f32 + self.0.weights.architecture.norm_epsilon).sqrt()
     }
 
-    fn multiply_strip(self, matrix: &Matrix, strip: usize, inputs: &Grid<Quants>, cells: &mut [Floats]) {
+    fn multiply_strip(
+        self,
+        matrix: &Matrix,
+        strip: usize,
+        inputs: &Grid<Quants>,
+        cells: &mut [Floats],
+    ) {
         let strip = self.0.weights.arena.strip(matrix, strip);
         matmul::multiply(self.0.instructions, strip, inputs.cells(matrix.groups.clone()), cells);
     }

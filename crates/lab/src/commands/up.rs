@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use crate::cluster::{Cluster, Manifest, Role, SMALL_FLEET, Settings};
 use anyhow::{Context, Result, bail};
 
-use cli::models::{Choice, threads_each};
+use cli::models::{CacheSize, Choice, threads_each};
 
 #[derive(clap::Args)]
 pub(crate) struct Flags {
@@ -26,9 +26,8 @@ pub(crate) struct Flags {
     cost: Option<String>,
     #[command(flatten)]
     choice: Choice,
-    /// The most streams that each anchor runs at once with --model [default: 16].
-    #[arg(long, value_name = "N")]
-    slots: Option<u16>,
+    #[command(flatten)]
+    cache: CacheSize,
     /// The folder for ledgers, secrets, logs and cluster.json.
     #[arg(long, value_name = "DIR", default_value = "draftmesh-data")]
     data: PathBuf,
@@ -55,7 +54,16 @@ pub(crate) struct Flags {
 impl Flags {
     fn settings(self) -> Result<Settings> {
         let cost = self.cost.unwrap_or_else(|| self.choice.usual_cost().into());
-        let Choice { corpus, model, context_tokens, cache_type, threads } = self.choice;
+        let Choice {
+            corpus,
+            model,
+            context_tokens,
+            chat_template,
+            backend,
+            cache_type,
+            threads,
+            instructions,
+        } = self.choice;
         let threads = threads.unwrap_or_else(|| usual_threads(model.as_deref(), self.anchors));
         let if_real = |value: String| model.is_some().then_some(value);
         let fleet = match self.fleet.as_deref() {
@@ -70,14 +78,19 @@ impl Flags {
                     .with_context(|| format!("--fleet: cannot read {path}"))?,
             ),
         };
+        let chat_template = chat_template.map(std::path::absolute).transpose()?;
         let passed_on = [
             ("--pacing", self.pacing),
             ("--retention", self.retention),
             ("--grace", self.grace),
             ("--privacy", self.privacy),
             ("--policy", self.policy),
-            ("--slots", self.slots.map(|slots| slots.to_string())),
-            ("--context-tokens", if_real(context_tokens.to_string())),
+            ("--slots", self.cache.slots.map(|slots| slots.to_string())),
+            ("--cache-mib", if_real(self.cache.cache_mib.to_string())),
+            ("--context-tokens", context_tokens.map(|tokens| tokens.to_string())),
+            ("--chat-template", chat_template.map(|file| file.display().to_string())),
+            ("--instructions", instructions.map(|set| set.name().into())),
+            ("--backend", if_real(backend)),
             ("--cache-type", if_real(cache_type)),
             ("--threads", if_real(threads.to_string())),
         ];

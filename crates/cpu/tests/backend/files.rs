@@ -1,0 +1,189 @@
+//! GGUF files with random weights, in which every bit of every quant is random.
+
+use std::collections::BTreeMap;
+
+use gguf_rs_lib::builder::GGUFBuilder;
+use gguf_rs_lib::format::GGUFTensorType::{self, *};
+use gguf_rs_lib::format::{MetadataArray, MetadataValue};
+use half::f16;
+use model::noise;
+use tempfile::NamedTempFile;
+
+pub(crate) const FAMILIES: [&str; 4] = ["llama", "qwen2", "qwen3", "gemma3"];
+pub(crate) const FORMATS: [GGUFTensorType; 8] = [Q4_0, Q4_1, Q5_0, Q5_1, Q8_0, Q4_K, Q5_K, Q6_K];
+/// Not a whole number of strips.
+pub(crate) const VOCABULARY: usize = 300;
+const WIDTH: usize = 256;
+const HEADS: usize = 8;
+const KV_HEADS: usize = 2;
+
+/// A model that is yet to be written.
+pub(crate) struct Recipe {
+    pub(crate) metadata: BTreeMap<String, MetadataValue>,
+    /// Each one's shape, with its columns first, and its type.
+    pub(crate) tensors: BTreeMap<String, (Vec<usize>, GGUFTensorType)>,
+}
+
+impl Recipe {
+    /// Its matrices take their types from `formats` in turn.
+    pub(crate) fn new(family: &str, formats: &[GGUFTensorType]) -> Self {
+        let (layers, head) = match family {
+            "gemma3" => (6, 64),
+            "qwen3" => (2, 64),
+            _ => (2, WIDTH / HEADS),
+        };
+        let mut this = Self { metadata: tokenizer(), tensors: BTreeMap::new() };
+        this.metadata.insert("general.architecture".into(), MetadataValue::String(family.into()));
+        let mut set = |key: &str, value| this.metadata.insert(format!("{family}.{key}"), value);
+        // The Qwen models have a product that is long enough to be cut into slices.
+        let hidden = if family.starts_with("qwen") { 4352 } else { 512 };
+        for (key, size) in [
+            ("block_count", layers),
+            ("context_length", 16_384),
+            ("embedding_length", WIDTH),
+            ("feed_forward_length", hidden),
+            ("attention.head_count", HEADS),
+            ("attention.head_count_kv", KV_HEADS),
+            ("attention.key_length", head),
+            ("attention.value_length", head),
+        ] {
+            set(key, MetadataValue::U32(size as u32));
+        }
+        set("attention.layer_norm_rms_epsilon", MetadataValue::F32(1e-6));
+        set("rope.freq_base", MetadataValue::F32(500_000.0));
+        if family == "gemma3" {
+            set("attention.sliding_window", MetadataValue::U32(40));
+            set("rope.scaling.type", MetadataValue::String("linear".into()));
+            set("rope.scaling.factor", MetadataValue::F32(8.0));
+        }
+
+        let mut formats = formats.iter().copied().cycle();
+        for (name, shape) in shapes(family, layers, head, hidden) {
+            let kind = if shape.len() == 1 { F32 } else { formats.next().unwrap() };
+            this.tensors.insert(name, (shape, kind));
+        }
+        this
+    }
+
+    pub(crate) fn write(&self) -> NamedTempFile {
+        let mut builder = GGUFBuilder::new();
+        for (key, value) in &self.metadata {
+            builder = builder.add_metadata(key, value.clone());
+        }
+        for (seed, (name, (shape, kind))) in (0..).zip(&self.tensors) {
+            let data = random_tensor(seed, name, shape, *kind);
+            let shape = shape.iter().map(|&size| size as u64).collect();
+            builder = builder.add_tensor(name, shape, *kind, data).unwrap();
+        }
+        let file = NamedTempFile::new().unwrap();
+        builder.build_to_file(file.path()).unwrap();
+        file
+    }
+}
+
+fn shapes(family: &str, layers: usize, head: usize, hidden: usize) -> Vec<(String, Vec<usize>)> {
+    let (queries, keys) = (HEADS * head, KV_HEADS * head);
+    let mut layer = vec![
+        ("attn_norm.weight", vec![WIDTH]),
+        ("attn_q.weight", vec![WIDTH, queries]),
+        ("attn_k.weight", vec![WIDTH, keys]),
+        ("attn_v.weight", vec![WIDTH, keys]),
+        ("attn_output.weight", vec![queries, WIDTH]),
+        ("ffn_norm.weight", vec![WIDTH]),
+        ("ffn_gate.weight", vec![WIDTH, hidden]),
+        ("ffn_up.weight", vec![WIDTH, hidden]),
+        ("ffn_down.weight", vec![hidden, WIDTH]),
+    ];
+    let mut others =
+        vec![("token_embd.weight", vec![WIDTH, VOCABULARY]), ("output_norm.weight", vec![WIDTH])];
+    let head_norms = [("attn_q_norm.weight", vec![head]), ("attn_k_norm.weight", vec![head])];
+    match family {
+        "llama" => others.push(("rope_freqs.weight", vec![head / 2])),
+        "qwen2" => layer.extend([
+            ("attn_q.bias", vec![queries]),
+            ("attn_k.bias", vec![keys]),
+            ("attn_v.bias", vec![keys]),
+        ]),
+        "qwen3" => layer.extend(head_norms),
+        _ => {
+            layer.extend(head_norms);
+            layer.extend(
+                ["post_attention_norm.weight", "post_ffw_norm.weight"].map(|it| (it, vec![WIDTH])),
+            );
+        }
+    }
+    if family != "gemma3" {
+        others.push(("output.weight", vec![WIDTH, VOCABULARY]));
+    }
+    let in_layers = (0..layers).flat_map(|index| {
+        layer.iter().map(move |(name, shape)| (format!("blk.{index}.{name}"), shape.clone()))
+    });
+    others.into_iter().map(|(name, shape)| (name.into(), shape)).chain(in_layers).collect()
+}
+
+/// A matrix keeps the size of its input, roughly, and a vector's entries are near one.
+fn random_tensor(seed: u64, name: &str, shape: &[usize], kind: GGUFTensorType) -> Vec<u8> {
+    let bell = |index: usize| noise::bell(noise::hash(seed, index as u64));
+    let (count, deviation) = (shape.iter().product::<usize>(), (shape[0] as f32).sqrt().recip());
+    // A block's weights and bytes, where its scale is, the deviation of the integers that this
+    // multiplies, and the ratio to it of the minimum that centres them.
+    let (weights, bytes, scale_at, spread, minimum) = match kind {
+        F32 => {
+            let mean = if name.ends_with("bias") { 0.0 } else { 1.0 };
+            return (0..count)
+                .flat_map(|index| (mean + 0.25 * bell(index)).to_le_bytes())
+                .collect();
+        }
+        F16 => {
+            return (0..count)
+                .flat_map(|it| f16::from_f32(deviation * bell(it)).to_le_bytes())
+                .collect();
+        }
+        Q4_0 | IQ4_NL => (32, 18, 0, 4.6, None),
+        Q4_1 => (32, 20, 0, 4.6, Some(-7.5)),
+        Q5_0 => (32, 22, 0, 9.2, None),
+        Q5_1 => (32, 24, 0, 9.2, Some(-15.5)),
+        Q8_0 => (32, 34, 0, 74.0, None),
+        Q4_K => (256, 144, 0, 260.0, Some(7.5)),
+        Q5_K => (256, 176, 0, 520.0, Some(15.5)),
+        Q6_K => (256, 210, 208, 1370.0, None),
+        _ => unimplemented!("{kind:?}"),
+    };
+    let random = (0..).flat_map(|index| noise::hash(!seed, index).to_le_bytes());
+    let mut data: Vec<u8> = random.take(count / weights * bytes).collect();
+    for (index, block) in data.chunks_mut(bytes).enumerate() {
+        let scale = (deviation / spread * (1.0 + 0.2 * bell(index))).copysign(bell(index + count));
+        let halves = [scale].into_iter().chain(minimum.map(|ratio| ratio * scale));
+        let halves: Vec<u8> = halves.flat_map(|it| f16::from_f32(it).to_le_bytes()).collect();
+        block[scale_at..][..halves.len()].copy_from_slice(&halves);
+    }
+    data
+}
+
+/// SentencePiece, with three control tokens, the 256 bytes, and a few words.
+fn tokenizer() -> BTreeMap<String, MetadataValue> {
+    let controls = ["<unk>", "<s>", "</s>"].map(|spelling| (spelling.to_owned(), 3));
+    let bytes = (0..=255).map(|byte| (format!("<0x{byte:02X}>"), 6));
+    let words = ["▁", "e", "h", "t", "he", "th", "▁t", "▁the", "▁▁"].map(String::from);
+    let words = words.into_iter().chain((0..).map(|index| format!("x{index}"))).map(|it| (it, 1));
+    let (spellings, types): (Vec<_>, Vec<_>) =
+        controls.into_iter().chain(bytes).chain(words).take(VOCABULARY).unzip();
+    let array = |values: Vec<MetadataValue>| {
+        MetadataValue::Array(Box::new(MetadataArray::new(values[0].value_type(), values).unwrap()))
+    };
+    let template = "{% for it in messages %}{{ it.content + eos_token }}{% endfor %}";
+    [
+        ("ggml.model", MetadataValue::String("llama".into())),
+        ("ggml.tokens", array(spellings.into_iter().map(MetadataValue::String).collect())),
+        ("ggml.token_type", array(types.into_iter().map(MetadataValue::I32).collect())),
+        (
+            "ggml.scores",
+            array((0..VOCABULARY).map(|id| MetadataValue::F32(-(id as f32))).collect()),
+        ),
+        ("ggml.bos_token_id", MetadataValue::U32(1)),
+        ("ggml.eos_token_id", MetadataValue::U32(2)),
+        ("chat_template", MetadataValue::String(template.into())),
+    ]
+    .map(|(key, value)| (format!("tokenizer.{key}"), value))
+    .into()
+}

@@ -1,0 +1,129 @@
+//! Logits are a function of the text alone, to the last bit.
+
+use std::num::NonZero;
+
+use draftmesh_cpu::{CpuTarget, Hardware, InstructionSet, Settings};
+use model::{BlockId, DraftNode, Logits, Model, NotABlock, Segment, Token, block_table, noise};
+
+use crate::files::{FAMILIES, FORMATS, Recipe};
+use crate::{load, logits_after, random_text};
+
+/// The most tokens that a stream reaches here.
+const ROOM: usize = 512;
+
+fn bits(logits: &Logits) -> Vec<(Token, u32)> {
+    assert!(logits.iter().all(|(_, logit)| logit.is_finite()));
+    logits.iter().map(|&(token, logit)| (token, logit.to_bits())).collect()
+}
+
+/// Runs passes of random chunks and random trees for several streams. After each, it calls `check`
+/// with a few of the texts whose logits the pass computed.
+fn run_random_passes(model: &mut CpuTarget, seed: u64, mut check: impl FnMut(&[Token], &Logits)) {
+    let mut counter = 0;
+    let mut below = |limit: usize| {
+        counter += 1;
+        noise::hash(seed, counter) as usize % limit
+    };
+    let mut texts = vec![Vec::new(); 4];
+    for _ in 0..5 {
+        let streams: Vec<usize> = (0..4).filter(|&stream| stream == 0 || below(4) > 0).collect();
+        let mut batch = Vec::new();
+        for &stream in &streams {
+            let length = [1, 1, 1 + below(8), 1 + below(60)][below(4)];
+            let tokens = random_text(below(1000) as u64, length);
+            let nodes = [0, below(6), below(40)][below(3)];
+            let nodes = random_text(below(1000) as u64, nodes).into_iter().enumerate();
+            let drafts = nodes
+                .map(|(index, token)| DraftNode { token, parent: index.checked_sub(1 + below(5)) });
+            let (blocks, cached) = (block_table(model, stream, ROOM), texts[stream].len());
+            texts[stream].extend(&tokens);
+            batch.push(Segment { blocks, cached, tokens, drafts: drafts.collect(), samples: true });
+        }
+        model.forward(&batch);
+        for (index, (&stream, Segment { drafts, .. })) in streams.iter().zip(&batch).enumerate() {
+            check(&texts[stream], model.logits(index, None));
+            let leaf = below(drafts.len() + 1).checked_sub(1);
+            let mut path: Vec<usize> =
+                std::iter::successors(leaf, |&node| drafts[node].parent).collect();
+            path.reverse();
+            texts[stream].extend(path.iter().map(|&node| drafts[node].token));
+            check(&texts[stream], model.logits(index, leaf));
+            model.keep(index, &path);
+        }
+    }
+}
+
+#[test]
+fn any_batch_and_tree_gives_the_logits_of_the_text_run_alone() {
+    for (seed, family) in (0..).zip(FAMILIES) {
+        let file = Recipe::new(family, &FORMATS).write();
+        let mut alone = load(file.path());
+        run_random_passes(&mut load(file.path()), seed, |text, logits| {
+            assert_eq!(bits(logits), bits(&logits_after(&mut alone, text, 0)), "{family}");
+        });
+    }
+}
+
+#[test]
+fn every_instruction_set_and_number_of_threads_gives_the_same_bits() {
+    for (seed, family) in (10..).zip(FAMILIES) {
+        let file = Recipe::new(family, &FORMATS).write();
+        let run = |instructions, threads| {
+            let hardware = Hardware { threads: NonZero::new(threads).unwrap(), instructions };
+            let mut model = CpuTarget::load(file.path(), &Settings::default(), hardware).unwrap();
+            let mut seen = Vec::new();
+            run_random_passes(&mut model, seed, |_, logits| seen.push(bits(logits)));
+            (seen, model.export(BlockId(0)))
+        };
+        let expected = run(InstructionSet::best(), 1);
+        for (instructions, threads) in InstructionSet::available().into_iter().zip([3, 2, 1]) {
+            assert!(run(instructions, threads) == expected, "{family}, {instructions:?}");
+        }
+    }
+}
+
+/// Machines of every kind and releases of every age share a cluster only while this holds.
+#[test]
+fn the_logits_are_those_that_earlier_releases_computed() {
+    let mut digest = blake3::Hasher::new();
+    for family in FAMILIES {
+        let mut model = load(Recipe::new(family, &FORMATS).write().path());
+        for (_, logit) in logits_after(&mut model, &random_text(1, 100), 0) {
+            digest.update(&logit.to_le_bytes());
+        }
+    }
+    assert_eq!(&digest.finalize().to_hex()[..16], "525348e1f1a5526f");
+}
+
+#[test]
+fn streams_can_share_blocks_and_move_to_another_model_by_them() {
+    let file = Recipe::new("gemma3", &FORMATS).write();
+    let (mut first, mut second) = (load(file.path()), load(file.path()));
+    let text = random_text(2, 75);
+    let expected = logits_after(&mut first, &text, 0);
+
+    for (from, to) in [(0, 7), (1, 3)] {
+        let bytes = first.export(BlockId(from));
+        assert_eq!(second.import(BlockId(to), &bytes), Ok(()));
+        assert_eq!(second.import(BlockId(to), &bytes[1..]), Err(NotABlock));
+    }
+    let segment = |last_block, tokens| Segment {
+        blocks: [7, 3, last_block].map(BlockId).into(),
+        cached: 64,
+        tokens,
+        drafts: Vec::new(),
+        samples: true,
+    };
+    second.forward(&[segment(0, random_text(3, 20)), segment(1, text[64..].to_vec())]);
+    assert_eq!(bits(second.logits(1, None)), bits(&expected));
+}
+
+#[test]
+fn a_chat_of_more_than_8192_tokens_is_invariant_too() {
+    let file = Recipe::new("llama", &FORMATS).write();
+    let settings = Settings { context_tokens: Some(9000), ..Settings::default() };
+    let mut model = CpuTarget::load(file.path(), &settings, crate::one_thread()).unwrap();
+    let text = random_text(4, 8300);
+    let whole = logits_after(&mut model, &text, 0);
+    assert_eq!(bits(&logits_after(&mut model, &text, 8299)), bits(&whole));
+}

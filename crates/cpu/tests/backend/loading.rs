@@ -1,0 +1,82 @@
+//! A file that cannot be served gets an error that says why.
+
+use std::fs;
+
+use draftmesh_cpu::{CpuDraft, CpuTarget, Error, Settings};
+use gguf_rs_lib::format::GGUFTensorType::*;
+use gguf_rs_lib::format::MetadataValue;
+use model::{Chat, Message, Model, Role};
+
+use crate::files::Recipe;
+use crate::{load, one_thread};
+
+fn refusal(recipe: &Recipe) -> String {
+    let outcome = CpuTarget::load(recipe.write().path(), &Settings::default(), one_thread());
+    outcome.err().expect("it is refused").to_string()
+}
+
+#[test]
+fn a_missing_foreign_or_truncated_file_is_an_error() {
+    let file = Recipe::new("llama", &[Q4_0]).write();
+    let whole = fs::read(&file).unwrap();
+    let load = |bytes: &[u8]| {
+        fs::write(&file, bytes).unwrap();
+        CpuDraft::load(file.path(), one_thread()).err()
+    };
+    assert!(matches!(load(b"<html>Not found</html>"), Some(Error::NotGguf)));
+    for length in [4, 1000, 100_000, whole.len() - 1000] {
+        assert!(matches!(load(&whole[..length]), Some(Error::Damaged(_))), "cut at {length}");
+    }
+    assert!(matches!(CpuDraft::load("absent".as_ref(), one_thread()), Err(Error::Unreadable(_))));
+}
+
+#[test]
+fn whatever_is_not_supported_is_named() {
+    let text = |text: &str| MetadataValue::String(text.into());
+    for (key, value, named) in [
+        ("general.architecture", text("mamba"), "architecture mamba"),
+        ("tokenizer.ggml.model", text("bert"), "tokenizer bert"),
+        ("llama.rope.scaling.type", text("yarn"), "yarn"),
+        ("llama.expert_count", MetadataValue::U32(8), "mixture of experts"),
+        ("llama.rope.dimension_count", MetadataValue::U32(16), "part of a head"),
+        ("llama.block_count", MetadataValue::U32(3), "blk.2.attn_norm.weight is missing"),
+        ("llama.block_count", MetadataValue::U32(1), "the tensor blk.1."),
+        ("llama.feed_forward_length", MetadataValue::U32(64), "ffn_gate.weight has the shape"),
+        ("split.count", MetadataValue::U16(2), "several files"),
+    ] {
+        let mut recipe = Recipe::new("llama", &[Q4_0]);
+        recipe.metadata.insert(key.into(), value);
+        assert!(refusal(&recipe).contains(named), "{}", refusal(&recipe));
+    }
+    assert!(refusal(&Recipe::new("llama", &[Q4_0, IQ4_NL])).contains("IQ4_NL, of blk.0."));
+    assert!(refusal(&Recipe::new("llama", &[F16])).contains("F16, of blk.0."));
+}
+
+#[test]
+fn a_file_with_no_chat_template_drafts_as_it_is_and_serves_with_one_that_is_given() {
+    let mut recipe = Recipe::new("llama", &[Q4_0]);
+    recipe.metadata.remove("tokenizer.chat_template");
+    assert!(refusal(&recipe).contains("--chat-template"));
+    let file = recipe.write();
+    assert!(CpuDraft::load(file.path(), one_thread()).is_ok());
+
+    let with = |template: &str| {
+        let settings = Settings { chat_template: Some(template.into()), ..Settings::default() };
+        CpuTarget::load(file.path(), &settings, one_thread())
+    };
+    assert!(matches!(with("{% for"), Err(Error::Template(_))));
+    let model = with("Q: {{ messages[0].content }}").unwrap();
+    let (tokenizer, chat) =
+        (model.tokenizer(), Chat::new(vec![Message { role: Role::User, content: "the".into() }]));
+    assert_eq!(tokenizer.encode_chat(&chat.messages), tokenizer.encode_text("Q: the"));
+    assert_ne!(model.weights_fingerprint(), with("A").unwrap().weights_fingerprint());
+}
+
+#[test]
+fn the_context_is_8192_tokens_unless_another_that_the_model_has_is_asked_for() {
+    let file = Recipe::new("llama", &[Q4_0]).write();
+    assert_eq!(load(file.path()).context_tokens(), 8192);
+    let settings = Settings { context_tokens: Some(20_000), ..Settings::default() };
+    let error = CpuTarget::load(file.path(), &settings, one_thread()).err().unwrap();
+    assert!(error.to_string().contains("this model's 16384"), "{error}");
+}
