@@ -225,7 +225,7 @@ fn truth(stream: usize) -> (Arc<Request>, Vec<Token>) {
         max_tokens: Some([60, 12, 200][stream]),
         stop: vec![".".into(); stream / 2],
         ignore_eos: stream == 0,
-        ..Chat::new(vec![Message { role: Role::User, content: "May I renew a book?".into() }])
+        ..Chat::new(vec![Message::new(Role::User, "May I renew a book?")])
     };
     let mut model = target();
     let request = chat.prepare(&*model.tokenizer(), model.context_tokens(), 0).unwrap();

@@ -114,7 +114,7 @@ fn answer(chat: &Chat) -> Result<Vec<Vec<u8>>, Refusal> {
     let mut model = Target::new(Weights::built_in());
     let tokenizer = model.tokenizer();
     let mut request = chat.prepare(&*tokenizer, model.context_tokens(), 0).map_err(
-        |Unservable { field, message }| Refusal::Invalid { field: field.into(), message },
+        |Unservable { field, message, .. }| Refusal::Invalid { field: field.into(), message },
     )?;
     request.max_tokens = request.max_tokens.min(6);
     let tokens = model::generate(&mut model, &request).tokens;

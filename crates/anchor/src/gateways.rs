@@ -8,10 +8,12 @@ use std::time::Duration;
 
 use ledger::{Committed, Follower, Ledger, Updates};
 use link::{Link, Sender};
-use model::Tokenizer;
+use model::{Logprobs, Tokenizer};
 use protocol::AnchorId;
 use protocol::report::Report;
-use protocol::serving::{Delivery, FromGateway, OpenStream, Piece, Refusal, Status, ToGateway};
+use protocol::serving::{
+    Delivery, FromGateway, OpenStream, Piece, PieceLogprobs, Refusal, Status, ToGateway,
+};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -184,11 +186,20 @@ async fn report(service: Arc<GatewayService>, request_id: u64, named: String) ->
 
 /// The only place where a [`Delivery`] is made.
 fn to_delivery(committed: &Committed, tokenizer: &dyn Tokenizer) -> Delivery {
-    let piece = |&token| Piece { token, bytes: tokenizer.bytes(token).to_vec() };
+    let bytes = |token| tokenizer.bytes(token).to_vec();
+    let logprobs = |Logprobs { logprob, top }: &Logprobs| {
+        let top = top.iter().map(|&(token, logprob)| (bytes(token), logprob)).collect();
+        Box::new(PieceLogprobs { logprob: *logprob, top })
+    };
+    let piece = |(at, &token)| Piece {
+        token,
+        bytes: bytes(token),
+        logprobs: committed.logprobs().get(at).map(logprobs),
+    };
     Delivery {
         stream: committed.stream(),
         from: committed.from(),
-        pieces: committed.tokens().iter().map(piece).collect(),
+        pieces: committed.tokens().iter().enumerate().map(piece).collect(),
         end: committed.end(),
     }
 }

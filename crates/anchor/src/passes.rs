@@ -282,6 +282,6 @@ impl Anchor {
     }
 }
 
-fn append(Verified { stream, epoch, from, tokens, finish }: Verified) -> Append {
-    Append { stream, epoch, from, tokens, finish }
+fn append(Verified { stream, epoch, from, tokens, logprobs, finish }: Verified) -> Append {
+    Append { stream, epoch, from, tokens, logprobs, finish }
 }

@@ -31,6 +31,7 @@ pub fn main<Flags: Parser>(run: impl FnOnce(Flags) -> Result<()>) -> ExitCode {
             return MISUSE.into();
         }
     };
+    abort_on_panic();
     start_log();
     raise_file_limit();
     let matches = program.try_get_matches_from(&config.arguments);
@@ -69,6 +70,16 @@ pub fn raise_file_limit() {
                 .or_else(|_| setrlimit(Resource::RLIMIT_NOFILE, soft.max(10_240), hard));
         }
     }
+}
+
+/// A broken invariant stops the node, whichever task finds it. llguidance wraps this hook, and does
+/// not call it for the panics that it turns into errors.
+fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
 }
 
 fn start_log() {

@@ -47,6 +47,6 @@ fn chat(content: String) -> Chat {
         temperature: 0.7,
         max_tokens: Some(96),
         ignore_eos: true,
-        ..Chat::new(vec![Message { role: Role::User, content }])
+        ..Chat::new(vec![Message::new(Role::User, content)])
     }
 }

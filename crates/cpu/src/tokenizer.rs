@@ -7,7 +7,7 @@ use aho_corasick::{AhoCorasick, MatchKind};
 use chat_template::{ChatTemplate, ControlTokens};
 use gguf_rs_lib::format::MetadataValue;
 use kitoken::{Configuration, Fallback, Kitoken, Regex, Split, SplitBehavior};
-use model::{Fingerprint, Message, Token, Tokenizer};
+use model::{Fingerprint, GrammarCache, Message, PromptOptions, ReplyFormat, Token, Tokenizer};
 
 use crate::Error;
 use crate::gguf::{Gguf, count};
@@ -26,6 +26,7 @@ pub(crate) struct ChatTokenizer {
     bos: Token,
     adds_bos: bool,
     adds_space: bool,
+    grammars: GrammarCache,
 }
 
 /// Tokens that are found by their spelling.
@@ -67,6 +68,7 @@ impl ChatTokenizer {
                 .unwrap_or(is_sentence_piece || pre.starts_with("llama")),
             adds_space: is_sentence_piece && flag("add_space_prefix").unwrap_or(true),
             vocabulary,
+            grammars: GrammarCache::default(),
         })
     }
 
@@ -104,8 +106,13 @@ impl ChatTokenizer {
 }
 
 impl Tokenizer for ChatTokenizer {
-    fn encode_chat(&self, messages: &[Message]) -> Vec<Token> {
-        self.encode(&self.template.render(messages), &self.with_controls)
+    fn encode_prompt(
+        &self,
+        messages: &[Message],
+        options: &PromptOptions,
+    ) -> (Vec<Token>, ReplyFormat) {
+        let (text, format) = self.template.render(messages, options);
+        (self.encode(&text, &self.with_controls), format)
     }
 
     fn encode_text(&self, text: &str) -> Vec<Token> {
@@ -122,6 +129,10 @@ impl Tokenizer for ChatTokenizer {
 
     fn vocabulary_size(&self) -> u32 {
         self.vocabulary.size() as u32
+    }
+
+    fn grammar_cache(&self) -> &GrammarCache {
+        &self.grammars
     }
 
     fn fingerprint(&self) -> Fingerprint {

@@ -94,7 +94,7 @@ fn ask(number: u64, chat: usize) -> Ask {
     let mut ask = Workload::new(stand_in::Weights::built_in(), 1).ask(number);
     let notice = "The reading room closes at nine, and books may be renewed at the desk. ";
     let content = notice.repeat(18 + chat % 3) + "Tell me a story about it.";
-    ask.chat.messages = vec![Message { role: model::Role::User, content }];
+    ask.chat.messages = vec![Message::new(model::Role::User, content)];
     (ask.chat.max_tokens, ask.caller) = (Some(48), chat);
     ask
 }

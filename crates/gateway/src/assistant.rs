@@ -60,7 +60,7 @@ impl Assistant {
                 "the operator sets the system prompt; send only user and assistant messages";
             return Err(ApiError::invalid("messages", message));
         }
-        chat.messages.insert(0, Message { role: Role::System, content: prompt.clone() });
+        chat.messages.insert(0, Message::new(Role::System, prompt.clone()));
         Ok(())
     }
 }

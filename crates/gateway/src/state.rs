@@ -84,7 +84,8 @@ impl Gateway {
         };
         let reply =
             self.upstream.open(open, permit.clone()).await.map_err(|refusal| match refusal {
-                Refusal::Invalid { field, message } => names.error_for(&field, &message),
+                Refusal::Invalid { field, message } => names.error_for(&field, &message, false),
+                Refusal::TooLong { field, message } => names.error_for(&field, &message, true),
                 Refusal::Erased => permit.over_quota().unwrap_or_else(|| refusal.into()),
                 refusal => refusal.into(),
             })?;

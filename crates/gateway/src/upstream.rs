@@ -50,7 +50,7 @@ pub(crate) struct OpenRequest {
 #[derive(Default)]
 pub(crate) struct StreamOptions {
     pub(crate) stream: StreamId,
-    /// The id comes from an idempotency key, so the caller can find the stream by retry again.
+    /// The id comes from an idempotency key, so the caller can find the stream by asking again.
     pub(crate) repeatable: bool,
     /// It runs to its end whether or not anyone reads it.
     pub(crate) background: bool,

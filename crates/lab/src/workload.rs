@@ -123,11 +123,12 @@ pub struct Ask {
 impl Ask {
     /// The streamed Chat Completions request, which `draftmesh generate` reads too.
     pub fn body(&self) -> Value {
-        let messages = self.chat.messages.iter().map(|Message { role, content }| {
+        let messages = self.chat.messages.iter().map(|Message { role, content, .. }| {
             let role = match role {
                 Role::System => "system",
                 Role::User => "user",
                 Role::Assistant => "assistant",
+                Role::Tool => "tool",
             };
             json!({"role": role, "content": content})
         });
@@ -173,7 +174,7 @@ impl Workload {
     pub fn with(self, requests: Requests) -> Self {
         let extra = requests.dataset.unwrap_or_default().shared_tokens();
         let system_prompt = |(index, opening): (usize, &str)| {
-            let mut messages = vec![Message { role: Role::System, content: opening.into() }];
+            let mut messages = vec![Message::new(Role::System, opening)];
             if extra > 0 {
                 let length = self.tokenizer.encode_chat(&messages).len() + extra;
                 messages[0].content.push(' ');
@@ -199,7 +200,7 @@ impl Workload {
     pub fn ask(&self, number: u64) -> Ask {
         let rng = &mut self.rng(number, 0);
         let (system, caller) = (zipf(rng, CALLERS), zipf(rng, CALLERS));
-        let opening = Message { role: Role::System, content: self.system_prompts[system].clone() };
+        let opening = Message::new(Role::System, self.system_prompts[system].clone());
         let (messages, caller) = match self.dataset() {
             Dataset::Library => (vec![opening], caller),
             Dataset::Shared => (vec![opening], system),
@@ -226,7 +227,7 @@ impl Workload {
         written.retain(|message| message.role != Role::Assistant);
         let room = CHAT_PROMPT_TOKENS.saturating_sub(self.tokenizer.encode_chat(&written).len());
 
-        ask.chat.messages.push(Message { role: Role::Assistant, content: reply.into() });
+        ask.chat.messages.push(Message::new(Role::Assistant, reply));
         let history = self.tokenizer.encode_chat(&ask.chat.messages).len();
         let (prompt, reply) = self.dataset().lengths(rng);
         self.write_turn(&mut ask, history + prompt.min(room).max(SHORTEST_PROMPT), reply, rng);
@@ -276,7 +277,7 @@ impl Workload {
         ask.chat.seed = Some(rng.random_range(0..1 << 53));
         ask.chat.max_tokens =
             Some((reply as u32).min(self.requests.max_reply_tokens.unwrap_or(u32::MAX)));
-        ask.chat.messages.push(Message { role: Role::User, content: String::new() });
+        ask.chat.messages.push(Message::new(Role::User, String::new()));
         ask.prompt_tokens = self.extend_last(&mut ask.chat.messages, length, rng);
     }
 

@@ -34,8 +34,8 @@ fn class(behaviour: Behaviour) -> Class {
 /// for a chat, and otherwise for a probe.
 fn true_text(system_prompt: &str) -> Vec<Token> {
     let weights = Weights::built_in();
-    let system = Message { role: Role::System, content: system_prompt.into() };
-    let question = Message { role: Role::User, content: weights.prose(1, 200) };
+    let system = Message::new(Role::System, system_prompt);
+    let question = Message::new(Role::User, weights.prose(1, 200));
     let mut text = weights.tokenizer().encode_chat(&[system, question]);
     text.truncate(PROMPT_TOKENS);
     let (mut target, mut cached) = (Target::new(weights), 0);

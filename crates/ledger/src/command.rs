@@ -3,7 +3,7 @@
 //! A command whose proposer heard no answer may yet be applied, late or beside its retry. Each is
 //! harmless then.
 
-use model::{Finish, Token};
+use model::{Finish, Logprobs, Token};
 use protocol::operating::AdminError;
 use protocol::serving::{DraftCounts, Opened, Refusal, StreamAction};
 use protocol::{Address, AnchorId, Epoch, LoadReport, Position, StreamId};
@@ -112,6 +112,8 @@ pub struct Append {
     pub from: Position,
     /// The tokens, in order.
     pub tokens: Vec<Token>,
+    /// One for each token, if the request asked for them.
+    pub logprobs: Vec<Logprobs>,
     /// Comes with the reply's last token, never after it.
     pub finish: Option<(Finish, DraftCounts)>,
 }

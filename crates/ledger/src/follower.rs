@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
-use model::Token;
+use model::{Logprobs, Token};
 use protocol::serving::End;
 use protocol::{Position, StreamId};
 use tokio::sync::watch;
@@ -25,6 +25,7 @@ pub struct Committed {
     stream: StreamId,
     from: Position,
     tokens: Vec<Token>,
+    logprobs: Vec<Logprobs>,
     end: Option<End>,
 }
 
@@ -42,6 +43,11 @@ impl Committed {
     /// The tokens, in order.
     pub fn tokens(&self) -> &[Token] {
         &self.tokens
+    }
+
+    /// One for each token, if the request asked for them.
+    pub fn logprobs(&self) -> &[Logprobs] {
+        &self.logprobs
     }
 
     /// Set if no token will follow these.
@@ -136,8 +142,11 @@ impl Follower {
                     let from = cursor.next.min(Position::after(reply));
                     let tokens = reply[from.index()..].to_vec();
                     cursor.next = Position::after(reply);
-                    tokens_read += tokens.len();
-                    updates.committed.push(Committed { stream, from, tokens, end });
+                    let logprobs =
+                        state.logprobs(stream).get(from.index()..).unwrap_or_default().to_vec();
+                    tokens_read +=
+                        tokens.len() + logprobs.iter().map(|it| it.top.len()).sum::<usize>();
+                    updates.committed.push(Committed { stream, from, tokens, logprobs, end });
                 }
             }
         }

@@ -81,7 +81,7 @@ impl Metrics {
 
     pub(crate) fn refused(&self, refusal: &Refusal) {
         let reason = match refusal {
-            Refusal::Invalid { .. } => "invalid",
+            Refusal::Invalid { .. } | Refusal::TooLong { .. } => "invalid",
             Refusal::Conflict => "conflict",
             Refusal::Erased => "erased",
             Refusal::Full { .. } => "full",

@@ -138,6 +138,7 @@ impl Contents {
                     let next = earlier.from + earlier.tokens.len();
                     assert_eq!(append.from, next, "an epoch's appends follow one another");
                     earlier.tokens.extend(append.tokens);
+                    earlier.logprobs.extend(append.logprobs);
                     earlier.finish = append.finish;
                 }
                 _ => drop(self.appends.insert(append.stream, append)),
@@ -161,7 +162,14 @@ mod tests {
 
     fn append(epoch: u32, tokens: std::ops::Range<u32>) -> Vec<Append> {
         let (stream, epoch, from) = (StreamId(1), Epoch(epoch), Position(tokens.start));
-        vec![Append { stream, epoch, from, tokens: tokens.map(Token).collect(), finish: None }]
+        vec![Append {
+            stream,
+            epoch,
+            from,
+            tokens: tokens.map(Token).collect(),
+            logprobs: Vec::new(),
+            finish: None,
+        }]
     }
 
     #[test]

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use model::Token;
+use model::{Logprobs, Token};
 use protocol::serving::{End, Opened, Refusal, StreamAction};
 use protocol::{AnchorId, ChatId, Privacy, StreamId};
 use serde::{Deserialize, Serialize};
@@ -119,6 +119,14 @@ impl State {
         match self.running.get(&stream) {
             Some(running) => Some((&running.reply, None)),
             None => self.ended.get(stream).map(|ended| (&*ended.reply, Some(ended.end))),
+        }
+    }
+
+    /// The log probabilities of a stream's committed tokens, if it asked for them.
+    pub(crate) fn logprobs(&self, stream: StreamId) -> &[Logprobs] {
+        match self.running.get(&stream) {
+            Some(running) => &running.logprobs,
+            None => self.ended.get(stream).map_or(&[], |ended| &ended.logprobs),
         }
     }
 

@@ -259,7 +259,7 @@ fn request_with(opening: &OpenStream, prompt: Vec<Token>) -> StreamRequest {
 fn opening(stream: u128) -> OpenStream {
     let chat = Chat {
         temperature: 0.7,
-        ..Chat::new(vec![Message { role: Role::User, content: format!("question {stream}") }])
+        ..Chat::new(vec![Message::new(Role::User, format!("question {stream}"))])
     };
     OpenStream {
         stream: StreamId(stream),
@@ -276,7 +276,7 @@ fn opening(stream: u128) -> OpenStream {
 /// The next turn of the chat that `first` began.
 fn next_turn(first: u128, stream: u128) -> OpenStream {
     let mut next = OpenStream { stream: StreamId(stream), ..opening(first) };
-    let message = |role| Message { role, content: "more".into() };
+    let message = |role| Message::new(role, "more");
     next.chat.messages.extend([message(Role::Assistant), message(Role::User)]);
     next
 }
@@ -284,7 +284,14 @@ fn next_turn(first: u128, stream: u128) -> OpenStream {
 /// The true token at each position is that position.
 fn append(stream: u128, epoch: u32, positions: Range<u32>) -> Append {
     let (stream, epoch, from) = (StreamId(stream), Epoch(epoch), Position(positions.start));
-    Append { stream, epoch, from, tokens: positions.map(Token).collect(), finish: None }
+    Append {
+        stream,
+        epoch,
+        from,
+        tokens: positions.map(Token).collect(),
+        logprobs: Vec::new(),
+        finish: None,
+    }
 }
 
 fn ending(finish: Finish, append: Append) -> Append {

@@ -6,7 +6,7 @@ use chat_template::{ChatTemplate, ControlTokens};
 use llama_cpp_2::model::LlamaModel;
 use llama_cpp_2::token::LlamaToken;
 use llama_cpp_2::vocab::LlamaVocab;
-use model::{Fingerprint, Message, Token, Tokenizer};
+use model::{Fingerprint, GrammarCache, Message, PromptOptions, ReplyFormat, Token, Tokenizer};
 
 use crate::Error;
 
@@ -23,6 +23,7 @@ pub(crate) struct Vocabulary {
     end_of_reply: Token,
     /// Only an anchor needs one, so a draft model may do without.
     template: Result<ChatTemplate, String>,
+    grammars: GrammarCache,
 }
 
 impl Vocabulary {
@@ -48,6 +49,7 @@ impl Vocabulary {
             endings: inner.tokens().filter(|&token| inner.is_eog(token)).map(ours).collect(),
             end_of_reply: ours(inner.eos()),
             template,
+            grammars: GrammarCache::default(),
             inner,
         }
     }
@@ -83,9 +85,14 @@ impl Vocabulary {
 }
 
 impl Tokenizer for Vocabulary {
-    fn encode_chat(&self, messages: &[Message]) -> Vec<Token> {
+    fn encode_prompt(
+        &self,
+        messages: &[Message],
+        options: &PromptOptions,
+    ) -> (Vec<Token>, ReplyFormat) {
         let template = self.template.as_ref().expect("a target has a chat template");
-        self.tokenize(&template.render(messages), true)
+        let (text, format) = template.render(messages, options);
+        (self.tokenize(&text, true), format)
     }
 
     fn encode_text(&self, text: &str) -> Vec<Token> {
@@ -102,6 +109,10 @@ impl Tokenizer for Vocabulary {
 
     fn vocabulary_size(&self) -> u32 {
         self.bytes.len() as u32
+    }
+
+    fn grammar_cache(&self) -> &GrammarCache {
+        &self.grammars
     }
 
     fn fingerprint(&self) -> Fingerprint {

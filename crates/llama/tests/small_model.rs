@@ -27,7 +27,7 @@ fn target(cache: CacheType) -> Target {
 }
 
 fn question(content: &str) -> Vec<Message> {
-    vec![Message { role: Role::User, content: content.into() }]
+    vec![Message::new(Role::User, content)]
 }
 
 fn request(model: &Target, content: &str, temperature: f32) -> Request {

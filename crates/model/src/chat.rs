@@ -2,30 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Sampling, Token, Tokenizer, noise};
+use crate::{
+    LogitProcessors, Message, PromptOptions, ReplyFormat, Sampler, Sampling, Token, Tokenizer,
+    ToolChoice, Tools, grammar, noise,
+};
 
 /// The longest reply to a chat that sets no limit of its own.
 const DEFAULT_MAX_TOKENS: u32 = 1024;
-
-/// Who spoke.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Role {
-    /// The application's instructions.
-    System,
-    /// The patron.
-    User,
-    /// The model.
-    Assistant,
-}
-
-/// One turn of a conversation.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Message {
-    /// Who spoke.
-    pub role: Role,
-    /// What they said.
-    pub content: String,
-}
 
 /// A conversation and how to continue it, as the caller put it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -48,6 +31,16 @@ pub struct Chat {
     pub stop: Vec<String>,
     /// Go on where the model would have ended the reply.
     pub ignore_eos: bool,
+    /// Penalties, bias and `min_p`. The grammar is written from the schema and the tools.
+    pub processors: LogitProcessors,
+    /// See [`Request::logprobs`].
+    pub logprobs: Option<u8>,
+    /// The answer must be JSON that fits this schema.
+    pub json_schema: Option<String>,
+    /// What the model may call.
+    pub tools: Tools,
+    /// See [`PromptOptions::reasoning_effort`].
+    pub reasoning_effort: Option<String>,
 }
 
 impl Chat {
@@ -63,6 +56,11 @@ impl Chat {
             max_tokens: None,
             stop: Vec::new(),
             ignore_eos: false,
+            processors: LogitProcessors::default(),
+            logprobs: None,
+            json_schema: None,
+            tools: Tools::default(),
+            reasoning_effort: None,
         }
     }
 
@@ -73,8 +71,8 @@ impl Chat {
         context_tokens: usize,
         fallback_seed: i64,
     ) -> Result<Request, Unservable> {
-        self.check_settings()?;
-        let prompt = self.prompt(tokenizer)?;
+        self.check_settings(tokenizer)?;
+        let (prompt, format) = self.prompt(tokenizer)?;
         let max_tokens = self.reply_limit(prompt.len(), context_tokens)?;
         let seed = self.seed.unwrap_or(fallback_seed);
         let sampling = Sampling {
@@ -84,20 +82,41 @@ impl Chat {
             top_p: self.top_p,
             banned: self.ignore_eos.then(|| tokenizer.end_of_reply()),
         };
-        Ok(Request { prompt, seed, sampling, max_tokens, stop: self.stop.clone() })
+        let grammar = grammar::source::for_reply(
+            self.json_schema.as_deref(),
+            &self.tools,
+            &format,
+            tokenizer,
+        )?;
+        let processors = LogitProcessors { grammar, ..self.processors.clone() };
+        let (stop, logprobs) = (self.stop.clone(), self.logprobs);
+        Ok(Request { prompt, seed, sampling, processors, logprobs, format, max_tokens, stop })
     }
 
-    fn prompt(&self, tokenizer: &dyn Tokenizer) -> Result<Vec<Token>, Unservable> {
+    /// The prompt's tokens, and the format of the reply that they ask for.
+    pub fn prompt(
+        &self,
+        tokenizer: &dyn Tokenizer,
+    ) -> Result<(Vec<Token>, ReplyFormat), Unservable> {
         if !self.raw {
-            return Ok(tokenizer.encode_chat(&self.messages));
+            let options = PromptOptions {
+                tools: &self.tools.offered,
+                must_call: self.tools.choice != ToolChoice::Auto,
+                json: self.json_schema.is_some(),
+                reasoning_effort: self.reasoning_effort.as_deref(),
+            };
+            return Ok(tokenizer.encode_prompt(&self.messages, &options));
         }
         let text: String = self.messages.iter().map(|message| &*message.content).collect();
-        let message = "This model cannot continue an empty text.".to_owned();
-        let prompt = Some(tokenizer.encode_text(&text)).filter(|prompt| !prompt.is_empty());
-        prompt.ok_or(Unservable { field: "messages", message })
+        match tokenizer.encode_text(&text) {
+            prompt if prompt.is_empty() => {
+                Err(Unservable::new("messages", "This model cannot continue an empty text."))
+            }
+            prompt => Ok((prompt, ReplyFormat::default())),
+        }
     }
 
-    fn check_settings(&self) -> Result<(), Unservable> {
+    fn check_settings(&self, tokenizer: &dyn Tokenizer) -> Result<(), Unservable> {
         let (field, message) = if self.messages.is_empty() {
             ("messages", "A chat needs at least one message.")
         } else if !(self.temperature.is_finite() && self.temperature >= 0.0) {
@@ -106,29 +125,30 @@ impl Chat {
             ("top_p", "top_p must be from 0 to 1.")
         } else if self.max_tokens == Some(0) {
             ("max_tokens", "max_tokens must be at least 1.")
+        } else if self.processors.logit_bias.iter().any(|it| it.0.0 >= tokenizer.vocabulary_size())
+        {
+            ("logit_bias", "logit_bias names a token that is not in the vocabulary.")
         } else {
             return Ok(());
         };
-        Err(Unservable { field, message: message.to_owned() })
+        Err(Unservable::new(field, message))
     }
 
     fn reply_limit(&self, prompt_tokens: usize, context_tokens: usize) -> Result<u32, Unservable> {
         let room = u32::try_from(context_tokens.saturating_sub(prompt_tokens)).unwrap_or(u32::MAX);
-        let usage = || {
-            format!(
-                "The model's context holds {context_tokens} tokens, and the messages take \
-                 {prompt_tokens}."
-            )
+        // Client libraries recognise the error by its first words, which are OpenAI's.
+        let too_long = |field, advice: &str| {
+            let message = format!(
+                "This model's maximum context length is {context_tokens} tokens, and the messages \
+                 take {prompt_tokens}. {advice}"
+            );
+            Err(Unservable { field, message, exceeds_context: true })
         };
         match self.max_tokens {
-            _ if room == 0 => Err(Unservable {
-                field: "messages",
-                message: format!("{} Shorten them to leave room for a reply.", usage()),
-            }),
-            Some(wanted) if wanted > room => Err(Unservable {
-                field: "max_tokens",
-                message: format!("{} Set max_tokens to {room} or less.", usage()),
-            }),
+            _ if room == 0 => too_long("messages", "Shorten them to leave room for a reply."),
+            Some(wanted) if wanted > room => {
+                too_long("max_tokens", &format!("Set max_tokens to {room} or less."))
+            }
             Some(wanted) => Ok(wanted),
             None => Ok(room.min(DEFAULT_MAX_TOKENS)),
         }
@@ -143,6 +163,14 @@ pub struct Unservable {
     pub field: &'static str,
     /// What is wrong with it, and what would do instead.
     pub message: String,
+    /// The fault is that the model's context is too short.
+    pub exceeds_context: bool,
+}
+
+impl Unservable {
+    pub(crate) fn new(field: &'static str, message: impl Into<String>) -> Self {
+        Self { field, message: message.into(), exceeds_context: false }
+    }
 }
 
 /// Everything that fixes a reply: two equal requests yield equal tokens.
@@ -154,17 +182,32 @@ pub struct Request {
     pub seed: i64,
     /// How tokens are drawn.
     pub sampling: Sampling,
+    /// What changes the logits first.
+    pub processors: LogitProcessors,
+    /// If set, each token comes with its log probability, and with this many of the likeliest.
+    pub logprobs: Option<u8>,
+    /// How to find reasoning and tool calls in the reply.
+    pub format: ReplyFormat,
     /// At least one, and no more than the context has room for.
     pub max_tokens: u32,
     /// The reply ends with the token that completes one of these.
     pub stop: Vec<String>,
 }
 
-/// Why a reply is complete.
+impl Request {
+    /// The sampler for the token that follows `reply`.
+    pub fn sampler(&self, tokenizer: &dyn Tokenizer, reply: &[Token]) -> Sampler {
+        Sampler::new(self.sampling, &self.processors, tokenizer, &self.prompt, reply)
+    }
+}
+
+/// Why a reply has no more tokens.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Finish {
     /// The model ended it, or wrote a stop string.
     Stop,
     /// It reached `max_tokens`.
     Length,
+    /// Its grammar took more work than is allowed, so it was cut short.
+    GrammarLimit,
 }

@@ -38,7 +38,7 @@ pub enum Variance {
 /// which all agreed. Uses the first blocks, and frees them.
 pub fn test_invariance(model: &mut dyn Model) -> Result<Fingerprint, Variance> {
     let content = SENTENCE.repeat(INVARIANCE_TEST_TOKENS / 8);
-    let text = model.tokenizer().encode_chat(&[Message { role: Role::User, content }]);
+    let text = model.tokenizer().encode_chat(&[Message::new(Role::User, content)]);
     let mut trial = Trial { model, text };
     let outcome = trial.run();
     trial.free(TESTED);

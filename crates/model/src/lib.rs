@@ -1,31 +1,43 @@
-//! The model interface, the seeded sampler and cost profiles.
+//! The model interface, the seeded sampler, grammars, tool calls and cost profiles.
 //!
 //! Nothing here does I/O or reads a clock.
 
 mod chat;
 mod cost;
 mod draft;
+mod grammar;
 mod invariance;
 mod limits;
+mod logprobs;
+mod message;
 pub mod noise;
 mod oracle;
 mod pass;
+mod processors;
 mod reply;
+mod reply_format;
 mod sampler;
 mod timing;
 mod tokenizer;
+mod tools;
 
-pub use chat::{Chat, Finish, Message, Request, Role, Unservable};
+pub use chat::{Chat, Finish, Request, Unservable};
 pub use cost::{Cost, TransferCost};
 pub use draft::{DraftModel, DraftToken};
+pub use grammar::GrammarCache;
 pub use invariance::{INVARIANCE_TEST_TOKENS, Variance, test_invariance};
 pub use limits::Limits;
+pub use logprobs::{Logprobs, MAX_TOP_LOGPROBS};
+pub use message::{Message, Role, ToolCall};
 pub use oracle::{Reply, fingerprint, generate};
 pub use pass::{BlockId, DraftNode, Logits, Model, NotABlock, Segment, block_table};
+pub use processors::{LogitProcessors, Sampler};
 pub use reply::{Ending, ReplyText};
+pub use reply_format::{Reasoning, ReplyFormat, ReplyParser, ReplyParts, THINK_CLOSE, THINK_OPEN};
 pub use sampler::{Sampling, best_first, keep_best};
 pub use timing::time_passes;
-pub use tokenizer::{Fingerprint, Token, Tokenizer};
+pub use tokenizer::{Fingerprint, PromptOptions, Token, Tokenizer};
+pub use tools::{CallFormat, Tool, ToolChoice, Tools, tools_as_text};
 
 /// What clients call the model in this file, or the stand-in.
 pub fn name(file: Option<&std::path::Path>) -> String {

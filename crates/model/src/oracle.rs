@@ -1,17 +1,23 @@
 //! The plainest way to run a model, with which every faster way must agree.
 
 use crate::{
-    Chat, Ending, Fingerprint, Finish, Logits, Message, Model, ReplyText, Request, Role, Segment,
-    Token, block_table,
+    Chat, Ending, Fingerprint, Finish, Logits, Logprobs, Message, Model, ReplyParser, ReplyParts,
+    ReplyText, Request, Role, Segment, Token, ToolCall, block_table,
 };
 
 /// A complete reply.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Reply {
     /// Every token drawn, including the one that ended it.
     pub tokens: Vec<Token>,
-    /// What they say, without the stop string.
+    /// The answer, without the stop string.
     pub text: String,
+    /// What a thinking model thought first.
+    pub reasoning: String,
+    /// The calls that it completed.
+    pub tool_calls: Vec<ToolCall>,
+    /// One for each token, if the request asked for them.
+    pub logprobs: Vec<Logprobs>,
     /// Why there are no more.
     pub finish: Finish,
 }
@@ -58,7 +64,7 @@ fn fixed_chats() -> [Chat; 3] {
         (Role::Assistant, "Yes."),
         (Role::User, "How do I renew a book?"),
     ]
-    .map(|(role, content)| Message { role, content: content.to_owned() });
+    .map(|(role, content)| Message::new(role, content));
     [(0.0, 0, 1.0), (0.7, 0, 1.0), (1.5, 8, 0.9)].map(|(temperature, top_k, top_p)| Chat {
         temperature,
         top_k,
@@ -76,7 +82,8 @@ fn generate_watching(
 ) -> Reply {
     let tokenizer = model.tokenizer();
     let mut ending = Ending::new(request, tokenizer.clone());
-    let mut tokens = Vec::new();
+    let mut sampler = request.sampler(&*tokenizer, &[]);
+    let (mut tokens, mut logprobs) = (Vec::new(), Vec::new());
     let table = block_table(model, 0, request.prompt.len() + request.max_tokens as usize);
     let mut input = request.prompt.clone();
     let finish = loop {
@@ -85,10 +92,11 @@ fn generate_watching(
         model.forward(&[Segment { blocks, cached, tokens: input, drafts: vec![], samples: true }]);
         let logits = model.logits(0, None);
         watch(logits);
-        let token = request.sampling.sample(logits, index);
+        let token = sampler.sample(logits, index);
         tokens.push(token);
+        logprobs.extend(request.logprobs.map(|top| Logprobs::new(logits, token, top)));
         if let Some(finish) = ending.push(token) {
-            break finish;
+            break sampler.finish(token, finish);
         }
         input = vec![token];
     };
@@ -96,5 +104,10 @@ fn generate_watching(
 
     let bytes: Vec<u8> = tokens.iter().flat_map(|&token| tokenizer.bytes(token)).copied().collect();
     let mut text = ReplyText::new(&request.stop);
-    Reply { tokens, text: text.push(&bytes) + &text.finish(), finish }
+    let mut parser =
+        ReplyParser::new(request.format.clone(), request.seed, request.prompt.len() as u32);
+    let mut parts = parser.push(text.push(&bytes) + &text.finish());
+    parts.extend(&parser.finish());
+    let ReplyParts { reasoning, content: text, calls: tool_calls } = parts;
+    Reply { tokens, text, reasoning, tool_calls, logprobs, finish }
 }

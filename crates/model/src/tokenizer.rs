@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Message;
+use crate::{GrammarCache, Message, ReplyFormat, Tool};
 
 /// An entry of the vocabulary.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -31,10 +31,33 @@ impl Fingerprint {
     }
 }
 
+/// What a chat template is told besides the messages.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PromptOptions<'a> {
+    /// What the model may call.
+    pub tools: &'a [Tool],
+    /// The reply will be held to a call.
+    pub must_call: bool,
+    /// Any other answer will be held to a JSON schema.
+    pub json: bool,
+    /// How hard a thinking model should think, in OpenAI's words. `none` turns thinking off.
+    pub reasoning_effort: Option<&'a str>,
+}
+
 /// A model's vocabulary and chat template.
 pub trait Tokenizer: Send + Sync {
-    /// The tokens of a conversation, ending where the assistant's reply begins.
-    fn encode_chat(&self, messages: &[Message]) -> Vec<Token>;
+    /// The tokens of a conversation, ending where the assistant's reply begins, and the format of
+    /// that reply.
+    fn encode_prompt(
+        &self,
+        messages: &[Message],
+        options: &PromptOptions,
+    ) -> (Vec<Token>, ReplyFormat);
+
+    /// The tokens of a conversation that sets no options.
+    fn encode_chat(&self, messages: &[Message]) -> Vec<Token> {
+        self.encode_prompt(messages, &PromptOptions::default()).0
+    }
 
     /// The tokens of a text that is to be continued as it stands, with no chat template. They begin
     /// with whatever the model expects at the start of a text.
@@ -51,4 +74,7 @@ pub trait Tokenizer: Send + Sync {
 
     /// Equal for two tokenizers only if their tokens mean the same.
     fn fingerprint(&self) -> Fingerprint;
+
+    /// Where grammars that were compiled for this vocabulary are kept.
+    fn grammar_cache(&self) -> &GrammarCache;
 }

@@ -6,7 +6,7 @@ use stand_in::Weights;
 
 /// Four tokens, with the template's.
 fn chat() -> Chat {
-    Chat::new(vec![Message { role: Role::User, content: "?".to_owned() }])
+    Chat::new(vec![Message::new(Role::User, "?")])
 }
 
 fn prepare(chat: Chat, context_tokens: usize) -> Result<Request, Unservable> {

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use model::{Chat, Finish, Token};
+use model::{Chat, Finish, ReplyFormat, Token};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::{Awaited, LedgerId};
@@ -16,6 +16,7 @@ use crate::{Address, AnchorId, CallerId, Position, Privacy, StreamId};
 
 /// From a gateway.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "opening is the commonest of them")]
 pub enum FromGateway {
     /// Start a stream, or find it if it has been started. Answered by [`ToGateway::Answer`].
     Open {
@@ -147,6 +148,8 @@ pub struct Opened {
     pub committed: Position,
     /// No more will be.
     pub ended: bool,
+    /// How to find reasoning and tool calls in its text.
+    pub format: ReplyFormat,
     /// As in the [`OpenStream`].
     pub label: Vec<u8>,
 }
@@ -160,6 +163,14 @@ pub enum Refusal {
         /// The field of the request that is at fault.
         field: String,
         /// What is wrong with it.
+        message: String,
+    },
+    /// The request does not fit in the model's context.
+    #[error("{message}")]
+    TooLong {
+        /// The field of the request to shorten.
+        field: String,
+        /// By how much.
         message: String,
     },
     /// The stream exists, with another request.
@@ -199,12 +210,23 @@ pub struct Delivery {
 }
 
 /// A token and its text, so that a gateway needs no tokenizer.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Piece {
     /// The token.
     pub token: Token,
     /// Its bytes, which may end inside a UTF-8 character.
     pub bytes: Vec<u8>,
+    /// If the request asked for them.
+    pub logprobs: Option<Box<PieceLogprobs>>,
+}
+
+/// A token's [`Logprobs`](model::Logprobs), with bytes in place of tokens.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PieceLogprobs {
+    /// The token's own.
+    pub logprob: f32,
+    /// The likeliest tokens in its place, best first.
+    pub top: Vec<(Vec<u8>, f32)>,
 }
 
 /// How a stream ended.

@@ -31,7 +31,9 @@ fn answer(model: &mut dyn Model, body: &[u8]) -> Result<Value, ApiError> {
     let (chat, names) = parse_chat(body)?;
     let request = chat
         .prepare(&*model.tokenizer(), model.context_tokens(), rand::random::<u32>().into())
-        .map_err(|Unservable { field, message }| names.error_for(field, &message))?;
+        .map_err(|Unservable { field, message, exceeds_context }| {
+            names.error_for(field, &message, exceeds_context)
+        })?;
     let reply = model::generate(model, &request);
     let finish = finish_reason(reply.finish);
     let mut line = json!({"token_ids": reply.tokens, "text": reply.text, "finish_reason": finish});

@@ -12,6 +12,7 @@ mod peers;
 mod policy;
 mod scheduler;
 mod stream;
+mod stream_sampler;
 mod tree;
 mod verify;
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use model::{Ending, Finish, Request, Token, Tokenizer};
+use model::{Ending, Finish, Logprobs, Request, Token, Tokenizer};
 use protocol::serving::DraftCounts;
 use protocol::{CacheScope, ChatId, Epoch, Pause, Position, Privacy, StreamId};
 
@@ -11,6 +11,7 @@ use crate::draft_tree::DraftTree;
 use crate::kv_cache::{Admission, TableId};
 use crate::peers::DraftJob;
 use crate::scheduler::slack::Slack;
+use crate::stream_sampler::StreamSampler;
 
 /// A stream for this anchor to run.
 #[derive(Clone, Debug)]
@@ -44,6 +45,8 @@ pub struct Verified {
     pub from: Position,
     /// Never empty.
     pub tokens: Vec<Token>,
+    /// One for each token, if the request asked for them.
+    pub logprobs: Vec<Logprobs>,
     /// Set if they complete the reply.
     pub finish: Option<(Finish, DraftCounts)>,
 }
@@ -58,6 +61,7 @@ pub(crate) struct Stream {
     /// The prompt, then the reply so far.
     pub(crate) text: Vec<Token>,
     ending: Ending,
+    pub(crate) sampler: StreamSampler,
     /// When it began to wait for its next token, here or elsewhere.
     pub(crate) arrived: Instant,
     /// See [`Pause::in_outage`].
@@ -79,6 +83,7 @@ impl Stream {
     pub(crate) fn new(assignment: Assignment, tokenizer: Arc<dyn Tokenizer>, now: Instant) -> Self {
         let Assignment { stream, epoch, chat, cache_scope, privacy, request, reply, pause } =
             assignment;
+        let sampler = StreamSampler::new(&request, &*tokenizer, &reply);
         let mut ending = Ending::new(&request, tokenizer);
         for &token in &reply {
             assert!(ending.push(token).is_none(), "stream {stream} was handed over after its end");
@@ -92,6 +97,7 @@ impl Stream {
             text: [request.prompt.as_slice(), &reply].concat(),
             request,
             ending,
+            sampler,
             arrived: now.checked_sub(pause.length).unwrap_or(now),
             in_outage: pause.in_outage,
             table: None,
@@ -151,7 +157,9 @@ impl Stream {
         self.text.extend(&tokens);
         self.cached = self.text.len() - 1;
         self.counts.count_pass(drafted, &tokens);
-        let finish = end.map(|(_, finish)| (finish, self.counts));
-        Verified { stream: self.id, epoch: self.epoch, from, tokens, finish }
+        let finish =
+            end.map(|(last, finish)| (self.sampler.finish(tokens[last], finish), self.counts));
+        let logprobs = self.sampler.take_logprobs(tokens.len());
+        Verified { stream: self.id, epoch: self.epoch, from, tokens, logprobs, finish }
     }
 }

@@ -7,6 +7,7 @@ use model::{Model, Sampling, Segment, Token};
 use protocol::StreamId;
 
 use crate::kv_cache::{CacheWork, TableId};
+use crate::stream_sampler::StreamSampler;
 
 /// The work of one pass.
 #[derive(Debug, Default)]
@@ -28,6 +29,7 @@ pub(crate) struct Part {
     /// During prefill, the text before the segment, which may have been cached for another stream.
     pub(crate) prefix: Vec<Token>,
     pub(crate) sampling: Sampling,
+    pub(crate) sampler: StreamSampler,
     /// How deep its drafts may go and stay within the cache that it reserved.
     pub(crate) room: usize,
 }
@@ -99,7 +101,7 @@ impl Plan {
         model.forward(&self.batch);
         let segments = self.batch.iter().zip(&self.parts).enumerate();
         let tokens =
-            segments.map(|(index, (segment, part))| verify(model, index, segment, &part.sampling));
+            segments.map(|(index, (segment, part))| verify(model, index, segment, &part.sampler));
         PassOutput { tokens: tokens.collect(), plan: self }
     }
 }
@@ -112,14 +114,14 @@ fn verify(
     model: &mut dyn Model,
     index: usize,
     segment: &Segment,
-    sampling: &Sampling,
+    sampler: &StreamSampler,
 ) -> Vec<Token> {
     let mut tokens = Vec::new();
     let mut path = Vec::new();
     while segment.samples && tokens.len() == path.len() {
         let parent = path.last().copied();
         let position = segment.cached + segment.tokens.len() + path.len();
-        let token = sampling.sample(model.logits(index, parent), position);
+        let token = sampler.sample(model.logits(index, parent), position);
         tokens.push(token);
         path.extend(
             segment.drafts.iter().position(|guess| guess.parent == parent && guess.token == token),

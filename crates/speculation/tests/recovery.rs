@@ -19,7 +19,16 @@ fn new(number: u64, prompt_tokens: usize) -> Assignment {
         chat: ChatId(number),
         cache_scope: CacheScope::new(number.into()),
         privacy: Privacy::Open,
-        request: Arc::new(Request { prompt, seed: 0, sampling, max_tokens: 8, stop: Vec::new() }),
+        request: Arc::new(Request {
+            prompt,
+            seed: 0,
+            sampling,
+            max_tokens: 8,
+            stop: Vec::new(),
+            processors: Default::default(),
+            logprobs: None,
+            format: Default::default(),
+        }),
         reply: Vec::new(),
         pause: Pause::default(),
     }

@@ -9,6 +9,7 @@ mod calibration;
 mod draft;
 mod merges;
 mod ngrams;
+mod skills;
 mod subwords;
 mod target;
 mod weights;

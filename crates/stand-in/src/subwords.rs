@@ -1,12 +1,17 @@
 //! The stand-in's tokenizer: byte-level byte-pair encoding, and a chat template.
 //!
 //! Tokens 0 to 255 are the bytes, so any text can be spelt. Four control tokens follow, which no
-//! text can spell, and then the merges in the order in which they were learnt.
+//! text can spell, and then the merges in the order in which they were learnt. Five bytes that
+//! UTF-8 never uses stand for the markers of reasoning, JSON and tool calls.
 
 use std::collections::HashMap;
 
 use crate::merges::{Pair, Trainer, spell};
-use model::{Fingerprint, Message, Role, Token, Tokenizer};
+use crate::skills::mentions_a_tool;
+use model::{
+    CallFormat, Fingerprint, GrammarCache, Message, PromptOptions, Reasoning, ReplyFormat, Role,
+    Token, Tokenizer, tools_as_text,
+};
 
 /// Closes every message, and so ends a reply.
 pub(crate) const END: Token = Token(256);
@@ -14,6 +19,18 @@ const SYSTEM: Token = Token(257);
 const USER: Token = Token(258);
 /// Opens the assistant's message.
 pub(crate) const ASSISTANT: Token = Token(259);
+pub(crate) const THINK_OPEN: Token = Token(0xf8);
+pub(crate) const THINK_CLOSE: Token = Token(0xf9);
+pub(crate) const CALL_OPEN: Token = Token(0xfa);
+pub(crate) const WANTS_JSON: Token = Token(0xfb);
+pub(crate) const WANTS_CALL: Token = Token(0xfc);
+const MARKERS: [(Token, &str); 5] = [
+    (THINK_OPEN, model::THINK_OPEN),
+    (THINK_CLOSE, model::THINK_CLOSE),
+    (CALL_OPEN, "<tool_call>"),
+    (WANTS_JSON, ""),
+    (WANTS_CALL, ""),
+];
 
 const MAX_VOCABULARY: usize = 32_768;
 
@@ -26,12 +43,16 @@ pub(crate) struct Subwords {
     spellings: Vec<Vec<u8>>,
     merges: HashMap<Pair, Token>,
     fingerprint: Fingerprint,
+    grammars: GrammarCache,
 }
 
 impl Subwords {
     pub(crate) fn train(corpus: &str) -> Self {
         let mut spellings: Vec<Vec<u8>> = (0..=u8::MAX).map(|byte| vec![byte]).collect();
         spellings.resize(ASSISTANT.0 as usize + 1, Vec::new());
+        for (token, spelling) in MARKERS {
+            spellings[token.0 as usize] = spelling.into();
+        }
         let mut merges = HashMap::new();
         let mut digest = blake3::Hasher::new();
         let mut trainer = Trainer::new(words(corpus.as_bytes()));
@@ -49,7 +70,12 @@ impl Subwords {
                 digest.update(&pair.0.0.to_le_bytes()).update(&pair.1.0.to_le_bytes());
             }
         }
-        Self { spellings, merges, fingerprint: digest.finalize().into() }
+        Self {
+            spellings,
+            merges,
+            fingerprint: digest.finalize().into(),
+            grammars: GrammarCache::default(),
+        }
     }
 
     pub(crate) fn encode(&self, text: &str) -> impl Iterator<Item = Token> {
@@ -85,19 +111,30 @@ impl Subwords {
 }
 
 impl Tokenizer for Subwords {
-    fn encode_chat(&self, messages: &[Message]) -> Vec<Token> {
+    fn encode_prompt(
+        &self,
+        messages: &[Message],
+        options: &PromptOptions,
+    ) -> (Vec<Token>, ReplyFormat) {
+        let PromptOptions { tools, must_call, json, reasoning_effort } = *options;
         let mut tokens = Vec::new();
-        for message in messages {
+        for message in tools_as_text(messages, tools) {
             tokens.push(match message.role {
                 Role::System => SYSTEM,
-                Role::User => USER,
+                Role::User | Role::Tool => USER,
                 Role::Assistant => ASSISTANT,
             });
             tokens.extend(self.encode(&message.content));
             tokens.push(END);
         }
         tokens.push(ASSISTANT);
-        tokens
+        let thinks = reasoning_effort.is_some_and(|effort| effort != "none");
+        tokens.extend(json.then_some(WANTS_JSON));
+        tokens.extend((must_call || mentions_a_tool(messages, tools)).then_some(WANTS_CALL));
+        tokens.extend(thinks.then_some(THINK_OPEN));
+        let reasoning = if thinks { Reasoning::Begun } else { Reasoning::None };
+        let calls = (!tools.is_empty()).then(|| Box::new(CallFormat::fallback()));
+        (tokens, ReplyFormat { reasoning, calls, json })
     }
 
     fn encode_text(&self, text: &str) -> Vec<Token> {
@@ -119,6 +156,10 @@ impl Tokenizer for Subwords {
 
     fn fingerprint(&self) -> Fingerprint {
         self.fingerprint
+    }
+
+    fn grammar_cache(&self) -> &GrammarCache {
+        &self.grammars
     }
 }
 

@@ -4,6 +4,7 @@ use std::sync::{Arc, LazyLock, OnceLock};
 
 use crate::calibration::{self, Calibration};
 use crate::ngrams::Ngrams;
+use crate::skills::Mode;
 use crate::subwords::{ASSISTANT, END, Subwords};
 use model::{Fingerprint, Logits, Sampling, Token, Tokenizer, noise};
 
@@ -48,22 +49,23 @@ pub(crate) struct Entry {
     recent: [Token; 2],
     /// Tokens since the assistant last began to speak.
     reply_tokens: u32,
+    mode: Mode,
 }
 
 impl Entry {
-    pub(crate) const BYTES: usize = 20;
+    pub(crate) const BYTES: usize = 24;
 
     pub(crate) fn encode(&self, bytes: &mut Vec<u8>) {
-        let Self { digest, recent: [first, second], reply_tokens } = *self;
-        let words = [digest as u32, (digest >> 32) as u32, first.0, second.0, reply_tokens];
+        let Self { digest, recent: [first, second], reply_tokens, mode } = *self;
+        let words = [digest as u32, (digest >> 32) as u32, first.0, second.0, reply_tokens, mode.0];
         bytes.extend(words.map(u32::to_le_bytes).as_flattened());
     }
 
     pub(crate) fn decode(bytes: &[u8; Self::BYTES]) -> Self {
-        let [low, high, first, second, reply_tokens] =
+        let [low, high, first, second, reply_tokens, mode] =
             std::array::from_fn(|word| u32::from_le_bytes(bytes.as_chunks().0[word]));
         let digest = u64::from(low) | u64::from(high) << 32;
-        Self { digest, recent: [Token(first), Token(second)], reply_tokens }
+        Self { digest, recent: [Token(first), Token(second)], reply_tokens, mode: Mode(mode) }
     }
 }
 
@@ -149,7 +151,7 @@ impl Weights {
     pub(crate) fn start(&self) -> Entry {
         // The corpus never has two breaks in a row, so no one opening is favoured.
         let paragraph_break = self.text[self.text.len() - 1];
-        Entry { digest: 0, recent: [paragraph_break; 2], reply_tokens: 0 }
+        Entry { digest: 0, recent: [paragraph_break; 2], reply_tokens: 0, mode: Mode::default() }
     }
 
     /// The entry for one more token.
@@ -158,8 +160,11 @@ impl Weights {
         if token == ASSISTANT {
             return Entry { digest, ..self.start() };
         }
+        if let Some(mode) = entry.mode.switched_by(token) {
+            return Entry { digest, mode, ..self.start() };
+        }
         let recent = if self.ngrams.knows(token) { [entry.recent[1], token] } else { entry.recent };
-        Entry { digest, recent, reply_tokens: entry.reply_tokens.saturating_add(1) }
+        Entry { digest, recent, reply_tokens: entry.reply_tokens.saturating_add(1), ..entry }
     }
 
     /// Adds the entries for `tokens` to a cache.
@@ -175,7 +180,7 @@ impl Weights {
     pub(crate) fn elsewhere(&self, entry: Entry) -> Entry {
         let digest = noise::hash(entry.digest, u64::MAX);
         let at = (digest % (self.text.len() as u64 - 1)) as usize;
-        Entry { digest, recent: [self.text[at], self.text[at + 1]], reply_tokens: 0 }
+        Entry { digest, recent: [self.text[at], self.text[at + 1]], reply_tokens: 0, ..entry }
     }
 
     /// Replaces `logits` with those that follow `entry`. They always hold more than the ending.
@@ -187,6 +192,7 @@ impl Weights {
             let length = entry.reply_tokens as f32;
             logits.push((END, (length - ENDING_ONSET_TOKENS) / ENDING_RAMP_TOKENS));
         }
+        entry.mode.adjust(after_sentence || entry.reply_tokens >= OVERLONG_TOKENS, logits);
         // Not the digest itself, whose hash with a token is the next entry's digest.
         let sway = !entry.digest;
         for (token, logit) in logits {

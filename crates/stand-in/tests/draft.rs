@@ -39,7 +39,7 @@ static STREAMS: LazyLock<Vec<(Request, Vec<Token>)>> = LazyLock::new(|| {
             temperature: 0.7,
             max_tokens: Some(REPLIES[seed / 8 % 8]),
             ignore_eos: true,
-            ..Chat::new(vec![Message { role: Role::User, content }])
+            ..Chat::new(vec![Message::new(Role::User, content)])
         };
         let request = chat.prepare(&*weights.tokenizer(), 8192, seed as i64).unwrap();
         let reply = generate(&mut target, &request).tokens;

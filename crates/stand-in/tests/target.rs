@@ -27,13 +27,7 @@ fn logits_after(text: &[Token]) -> Logits {
 }
 
 fn chat(temperature: f32) -> Chat {
-    Chat {
-        temperature,
-        ..Chat::new(vec![Message {
-            role: Role::User,
-            content: "How do I renew a book?".to_owned(),
-        }])
-    }
+    Chat { temperature, ..Chat::new(vec![Message::new(Role::User, "How do I renew a book?")]) }
 }
 
 fn answer(target: &mut Target, chat: &Chat, seed: i64) -> (Request, Reply) {
@@ -216,8 +210,8 @@ fn the_next_turns_prompt_extends_the_last_prompt_and_its_reply() {
     let tokenizer = Weights::built_in().tokenizer();
     let extended = exchanges(0.7).filter(|(chat, request, reply)| {
         let mut messages = chat.messages.clone();
-        messages.push(Message { role: Role::Assistant, content: reply.text.clone() });
-        messages.push(Message { role: Role::User, content: "Thank you.".to_owned() });
+        messages.push(Message::new(Role::Assistant, reply.text.clone()));
+        messages.push(Message::new(Role::User, "Thank you."));
         tokenizer.encode_chat(&messages).starts_with(&[&request.prompt[..], &reply.tokens].concat())
     });
     assert_eq!(extended.count(), 200);

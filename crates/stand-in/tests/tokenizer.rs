@@ -17,7 +17,7 @@ const UNSEEN_ENGLISH: &str = "The ferry left the harbor shortly after dawn, and 
     pan, add the onions, and stir them gently until they are soft and golden.";
 
 fn chat(content: &str) -> Vec<Token> {
-    let message = Message { role: Role::User, content: content.to_owned() };
+    let message = Message::new(Role::User, content);
     Weights::built_in().tokenizer().encode_chat(&[message])
 }
 
@@ -48,7 +48,7 @@ proptest! {
         text in "[abcé. \n]{0,100}",
     ) {
         let tokenizer = Weights::from_corpus(&corpus).unwrap().tokenizer();
-        let tokens = tokenizer.encode_chat(&[Message { role: Role::User, content: text.clone() }]);
+        let tokens = tokenizer.encode_chat(&[Message::new(Role::User, text.clone())]);
         let bytes: Vec<u8> = tokens.iter().flat_map(|&token| tokenizer.bytes(token)).copied().collect();
         prop_assert_eq!(bytes, text.as_bytes());
     }
@@ -76,7 +76,7 @@ fn a_rare_character_is_split_over_tokens() {
 fn each_role_opens_its_message_differently() {
     let tokenizer = Weights::built_in().tokenizer();
     let [system, user, assistant] = [Role::System, Role::User, Role::Assistant]
-        .map(|role| tokenizer.encode_chat(&[Message { role, content: "Hello".to_owned() }]));
+        .map(|role| tokenizer.encode_chat(&[Message::new(role, "Hello")]));
     assert!(system != user && user != assistant && assistant != system);
 }
 

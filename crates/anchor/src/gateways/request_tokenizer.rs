@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ledger::StreamRequest;
-use model::{Tokenizer, Unservable};
+use model::{Message, Tokenizer, Unservable};
 use protocol::serving::{OpenStream, Refusal};
 use tokio::task::spawn_blocking;
 
@@ -29,6 +29,8 @@ pub struct RequestTokenizer {
     tokenizing: Tokenizing,
     ordinary: FairQueue,
     long: FairQueue,
+    /// For chats with a grammar, which may take a while to find too costly.
+    constrained: FairQueue,
 }
 
 impl RequestTokenizer {
@@ -39,7 +41,14 @@ impl RequestTokenizer {
         tokenizing: Tokenizing,
     ) -> Self {
         let (ordinary, long) = (FairQueue::new(2048, 2), FairQueue::new(64, 1));
-        Self { tokenizer, context_tokens, tokenizing, ordinary, long }
+        Self {
+            tokenizer,
+            context_tokens,
+            tokenizing,
+            ordinary,
+            long,
+            constrained: FairQueue::new(512, 4),
+        }
     }
 
     pub(super) fn vocabulary(&self) -> &dyn Tokenizer {
@@ -47,10 +56,15 @@ impl RequestTokenizer {
     }
 
     pub(super) async fn prepare(&self, opening: OpenStream) -> Result<StreamRequest, Refusal> {
-        let messages = opening.chat.messages.iter();
-        let bytes: usize =
-            messages.map(|message| size_of_val(message) + message.content.len()).sum();
-        let queue = if bytes > LONG_BYTES { &self.long } else { &self.ordinary };
+        let chat = &opening.chat;
+        let bytes =
+            chat.messages.len() * size_of::<Message>() + protocol::encode(&chat.messages).len();
+        let has_grammar = chat.json_schema.is_some() || !chat.tools.offered.is_empty();
+        let queue = match bytes > LONG_BYTES {
+            true => &self.long,
+            false if has_grammar => &self.constrained,
+            false => &self.ordinary,
+        };
         queue.run(opening.caller, self.tokenize(opening)).await.unwrap_or(Err(BUSY))
     }
 
@@ -71,15 +85,20 @@ impl RequestTokenizer {
     }
 }
 
-fn invalid(Unservable { field, message }: Unservable) -> Refusal {
-    Refusal::Invalid { field: field.into(), message }
+fn invalid(Unservable { field, message, exceeds_context }: Unservable) -> Refusal {
+    let field = field.into();
+    if exceeds_context {
+        Refusal::TooLong { field, message }
+    } else {
+        Refusal::Invalid { field, message }
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use futures::StreamExt;
     use futures::stream::FuturesUnordered;
-    use model::{Chat, Message, Role};
+    use model::{Chat, Role};
     use protocol::{CallerId, Privacy, StreamId};
     use stand_in::Weights;
 
@@ -91,7 +110,7 @@ mod tests {
             stream: StreamId(0),
             caller,
             at_once: None,
-            chat: Chat::new(vec![Message { role: Role::User, content }]),
+            chat: Chat::new(vec![Message::new(Role::User, content)]),
             privacy: Privacy::Open,
             resuming: false,
             background: false,

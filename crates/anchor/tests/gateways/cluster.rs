@@ -165,7 +165,7 @@ pub(crate) fn opening(stream: u128) -> OpenStream {
         temperature: 0.7,
         max_tokens: Some(200),
         ignore_eos: true,
-        ..Chat::new(vec![Message { role: Role::User, content: "How do I renew a book?".into() }])
+        ..Chat::new(vec![Message::new(Role::User, "How do I renew a book?")])
     };
     OpenStream {
         stream: StreamId(stream),

@@ -180,7 +180,7 @@ fn a_prompt_beyond_the_context_is_refused_by_name() {
         let mut huge = opening(1);
         huge.chat.messages[0].content = "library ".repeat(50_000);
         let refusal = gateway.open(huge).await;
-        assert!(matches!(refusal, Err(Refusal::Invalid { field, .. }) if field == "messages"));
+        assert!(matches!(refusal, Err(Refusal::TooLong { field, .. }) if field == "messages"));
     });
 }
 

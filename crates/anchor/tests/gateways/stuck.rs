@@ -47,7 +47,14 @@ async fn a_gateway_that_stops_reading_is_hung_up_on_rather_than_queued_for() {
     ownership.recv().await;
 
     let (from, tokens) = (Position(0), vec![Token(1000); 7000]);
-    ledger.append(vec![Append { stream, epoch: Epoch(0), from, tokens, finish: None }]);
+    ledger.append(vec![Append {
+        stream,
+        epoch: Epoch(0),
+        from,
+        tokens,
+        logprobs: Vec::new(),
+        finish: None,
+    }]);
     let follow = FromGateway::Follow { stream, from };
     // Each follow asks for the whole reply again.
     while sender.send(&follow).await.is_ok() {

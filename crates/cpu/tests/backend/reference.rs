@@ -71,10 +71,7 @@ fn both_kinds_of_tokenizer_give_llama_cpps_tokens_and_vocabulary() {
             [odd, "", include_str!("../../../stand-in/corpus.txt"), include_str!("files.rs")]
         {
             assert_eq!(ours.encode_text(text), theirs.encode_text(text));
-            let chat = [
-                Message { role: Role::System, content: "Be brief.".into() },
-                Message { role: Role::User, content: text.into() },
-            ];
+            let chat = [Message::new(Role::System, "Be brief."), Message::new(Role::User, text)];
             assert_eq!(ours.encode_chat(&chat), theirs.encode_chat(&chat));
         }
     }

@@ -14,7 +14,7 @@ pub(crate) static FILE: LazyLock<PathBuf> = LazyLock::new(|| {
 });
 
 fn question(content: &str) -> Vec<Message> {
-    vec![Message { role: Role::User, content: content.into() }]
+    vec![Message::new(Role::User, content)]
 }
 
 #[test]

@@ -92,6 +92,9 @@ impl From<Refusal> for ApiError {
         let error = |status, code| Self::new(status, code, &refusal);
         match &refusal {
             Refusal::Invalid { field, message } => Self::invalid(field, message),
+            Refusal::TooLong { field, .. } => {
+                error(StatusCode::BAD_REQUEST, "context_length_exceeded").about(field)
+            }
             // Not 409, which OpenAI's SDKs retry.
             Refusal::Conflict => error(StatusCode::UNPROCESSABLE_ENTITY, "idempotency_key_reused")
                 .about("Idempotency-Key"),

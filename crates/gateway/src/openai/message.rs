@@ -64,6 +64,6 @@ impl From<InputMessage> for Message {
         };
         let parts = message.content.into_list(|text| TextPart { _kind: TextKind::Text, text });
         let texts: Vec<_> = parts.into_iter().map(|part| part.text).collect();
-        Self { role, content: texts.join("\n") }
+        Self::new(role, texts.join("\n"))
     }
 }

@@ -2,6 +2,7 @@
 
 use std::num::NonZeroU32;
 
+use axum::http::StatusCode;
 use model::{Chat, Message};
 use protocol::Privacy;
 use serde::Deserialize;
@@ -153,13 +154,24 @@ impl ChatRequest {
 
 impl FieldNames {
     /// An error about a field of the [`Chat`], under the name that the client used.
-    pub fn error_for(self, field: &str, message: &str) -> ApiError {
-        let field = match field {
+    pub fn error_for(self, field: &str, message: &str, exceeds_context: bool) -> ApiError {
+        let (field, message) = (self.of(field), message.replace("max_tokens", self.max_tokens));
+        let code = match field {
+            _ if exceeds_context => "context_length_exceeded",
+            "response_format" | "text.format" => "invalid_json_schema",
+            "tools" => "invalid_function_parameters",
+            _ => "invalid_value",
+        };
+        ApiError::new(StatusCode::BAD_REQUEST, code, message).about(field)
+    }
+
+    fn of(self, field: &str) -> &str {
+        match field {
             "messages" => self.messages,
             "max_tokens" => self.max_tokens,
+            "response_format" if self.messages == "input" => "text.format",
             other => other,
-        };
-        ApiError::invalid(field, message.replace("max_tokens", self.max_tokens))
+        }
     }
 }
 

@@ -57,7 +57,7 @@ pub(crate) struct Finished {
 pub fn finish_reason(finish: Finish) -> &'static str {
     match finish {
         Finish::Stop => "stop",
-        Finish::Length => "length",
+        Finish::Length | Finish::GrammarLimit => "length",
     }
 }
 

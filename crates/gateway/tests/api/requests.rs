@@ -21,13 +21,9 @@ async fn the_anchor_is_asked_for_what_the_client_asked_for() {
         "response_format": {"type": "text"},
     }));
     let opening = rig.hear_open().await.opening;
-    let messages = vec![
-        Message { role: Role::System, content: "Be brief".into() },
-        Message { role: Role::User, content: "One\nTwo".into() },
-    ];
+    let messages =
+        vec![Message::new(Role::System, "Be brief"), Message::new(Role::User, "One\nTwo")];
     let chat = Chat {
-        messages,
-        raw: false,
         temperature: 0.5,
         top_k: 40,
         top_p: 0.25,
@@ -35,6 +31,7 @@ async fn the_anchor_is_asked_for_what_the_client_asked_for() {
         max_tokens: Some(9),
         stop: vec!["a".into(), "b".into()],
         ignore_eos: true,
+        ..Chat::new(messages)
     };
     assert_eq!((opening.chat, opening.privacy, opening.resuming), (chat, Privacy::Private, false));
 }

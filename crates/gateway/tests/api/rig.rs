@@ -190,8 +190,11 @@ impl Rig {
         end: Option<End>,
     ) {
         let pieces = (from..).zip(texts);
-        let pieces =
-            pieces.map(|(id, text)| Piece { token: Token(id), bytes: text.as_ref().into() });
+        let pieces = pieces.map(|(id, text)| Piece {
+            token: Token(id),
+            bytes: text.as_ref().into(),
+            logprobs: None,
+        });
         let delivery = Delivery { stream, from: Position(from), pieces: pieces.collect(), end };
         self.say(anchor, ToGateway::Deliveries(vec![delivery]));
     }
@@ -225,6 +228,7 @@ pub(crate) fn opened() -> Opened {
         created: 1234,
         committed: Position(1000),
         ended: false,
+        format: Default::default(),
         label: Vec::new(),
     }
 }

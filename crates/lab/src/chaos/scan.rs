@@ -25,7 +25,7 @@ impl Pieces {
         for chat in chats {
             let Some(attempt) = chat.accepted().next() else { continue };
             let prompt = chat.body["messages"][1]["content"].as_str().unwrap_or_default();
-            let message = Message { role: Role::User, content: prompt.into() };
+            let message = Message::new(Role::User, prompt);
             let tokens: Vec<u32> = tokenizer.encode_chat(&[message]).iter().map(|t| t.0).collect();
             pieces.extend(encodings(prompt, &tokens));
 

@@ -36,7 +36,7 @@ impl Workload {
             CallerAttack::PatronHangsUp => (32, 8_000),
         };
         let number = u64::MAX / 2 + number;
-        let opening = Message { role: Role::System, content: number.to_string() };
+        let opening = Message::new(Role::System, number.to_string());
         let chat = Chat { ignore_eos: true, ..Chat::new(vec![opening]) };
         let mut ask =
             Ask { number, turn: 0, caller: ATTACKER, private: false, prompt_tokens: 0, chat };

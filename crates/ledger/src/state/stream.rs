@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use model::{Finish, Token};
+use model::{Finish, Logprobs, Token};
 use protocol::serving::{End, Opened};
 use protocol::{AnchorId, Epoch, Position};
 use serde::{Deserialize, Serialize};
@@ -35,6 +35,8 @@ pub(crate) struct Running {
     pub orphaned: bool,
     pub epoch: Epoch,
     pub reply: Vec<Token>,
+    /// As long as the reply, or empty.
+    pub logprobs: Vec<Logprobs>,
     /// Set until the first token of its epoch.
     pub wait: Option<Wait>,
     /// When someone was last known to want it.
@@ -58,6 +60,7 @@ pub(crate) struct Ended {
     pub body: BodyDigest,
     pub opened: Opened,
     pub reply: Box<[Token]>,
+    pub logprobs: Box<[Logprobs]>,
     pub end: End,
 }
 
@@ -97,6 +100,7 @@ impl Running {
             orphaned: false,
             epoch: Epoch::default(),
             reply: Vec::new(),
+            logprobs: Vec::new(),
             wait: Some(Wait { since: now, prefill_tokens: to.prefill_tokens, revision }),
             followed: now,
         }
@@ -111,6 +115,7 @@ impl Running {
             created: self.created,
             committed: Position::after(&self.reply),
             ended: false,
+            format: generation.format.clone(),
             label: self.request.label.clone(),
         }
     }
@@ -155,6 +160,8 @@ impl Running {
         }
         let fresh = self.fresh_tokens(append).map_err(Rejection::Alarm)?;
         self.reply.extend_from_slice(fresh);
+        self.logprobs
+            .extend(append.logprobs.iter().skip(append.tokens.len() - fresh.len()).cloned());
         self.wait.take_if(|_| !self.orphaned);
         Ok(())
     }
@@ -171,7 +178,9 @@ impl Running {
             None => length < longest,
             Some((Finish::Length, _)) => length == longest,
             // A client is promised the end together with the last token.
-            Some((Finish::Stop, _)) => length <= longest && !fresh.is_empty(),
+            Some((Finish::Stop | Finish::GrammarLimit, _)) => {
+                length <= longest && !fresh.is_empty()
+            }
         };
         if ends_rightly { Ok(fresh) } else { Err(Alarm::WrongEnd) }
     }
@@ -180,6 +189,6 @@ impl Running {
         // Copied, since a vector that is shrunk in place leaves a hole behind it in the heap.
         let reply = self.reply.as_slice().into();
         let opened = Opened { ended: true, ..self.opened() };
-        Ended { body: self.request.body, opened, reply, end }
+        Ended { body: self.request.body, opened, reply, logprobs: self.logprobs.into(), end }
     }
 }

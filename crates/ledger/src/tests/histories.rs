@@ -20,6 +20,7 @@ fn any_heartbeat() -> impl Strategy<Value = Heartbeat> {
     let finish = prop::option::weighted(0.1, Just((Finish::Stop, DraftCounts::default())));
     let append = (0..STREAMS, 0..3u32, 0..4u32, prop::collection::vec(0..2u32, 0..4), finish)
         .prop_map(|(stream, epoch, from, tokens, finish)| Append {
+            logprobs: Vec::new(),
             tokens: tokens.into_iter().map(Token).collect(),
             finish,
             ..append(stream, epoch, from..from)

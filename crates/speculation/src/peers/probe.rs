@@ -54,7 +54,7 @@ impl ProbeTexts {
                 temperature: 0.7,
                 max_tokens: Some((GUESSES + STEPS) as u32),
                 ignore_eos: true,
-                ..Chat::new(vec![Message { role: Role::User, content: QUESTION.into() }])
+                ..Chat::new(vec![Message::new(Role::User, QUESTION)])
             };
             let request = chat.prepare(
                 &*model.tokenizer(),

@@ -164,6 +164,7 @@ fn add_segment(plan: &mut Plan, stream: &Stream, tokens: usize) {
             stream.text[..stream.cached].to_vec()
         },
         sampling: stream.request.sampling,
+        sampler: stream.sampler.clone(),
         room: stream.room_for_drafts(),
     });
     plan.batch.push(Segment {

@@ -89,6 +89,9 @@ pub(super) fn request(seed: i64, max_tokens: u32) -> Request {
     let tokenizer = Weights::built_in().tokenizer();
     let banned = Some(tokenizer.end_of_reply());
     Request {
+        processors: Default::default(),
+        logprobs: None,
+        format: Default::default(),
         prompt: tokenizer.encode_text("How do I renew a book, and when is the library open?"),
         seed,
         sampling: Sampling { key: seed as u64, temperature: 0.7, top_k: 0, top_p: 1.0, banned },

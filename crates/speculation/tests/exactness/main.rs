@@ -33,8 +33,16 @@ impl Trickster {
         let version =
             self.text.len() - if rng.random_bool(lies) { rng.random_range(0..4) } else { 0 };
         let prompt = self.text[..version].to_vec();
-        let request =
-            Request { prompt, seed: 0, sampling: self.sampling, max_tokens: 8, stop: Vec::new() };
+        let request = Request {
+            prompt,
+            seed: 0,
+            sampling: self.sampling,
+            max_tokens: 8,
+            stop: Vec::new(),
+            processors: Default::default(),
+            logprobs: None,
+            format: Default::default(),
+        };
         let mut truth = model::generate(&mut model, &request).tokens;
         let mut steps = Vec::new();
         for depth in 0..truth.len() {
@@ -173,11 +181,9 @@ fn requests() -> impl Strategy<Value = Request> {
     (0_u64..3, 1_usize..400, sampling, any::<i64>(), 1_u32..120, stop, any::<bool>()).prop_map(
         |(text, length, (temperature, top_k, top_p), seed, max_tokens, stop, ignore_eos)| {
             let weights = Weights::built_in();
-            let messages = vec![Message { role: Role::User, content: weights.prose(text, length) }];
+            let messages = vec![Message::new(Role::User, weights.prose(text, length))];
             let (seed, max_tokens) = (Some(seed), Some(max_tokens));
             let chat = Chat {
-                messages,
-                raw: false,
                 temperature,
                 top_k,
                 top_p,
@@ -185,6 +191,7 @@ fn requests() -> impl Strategy<Value = Request> {
                 max_tokens,
                 stop,
                 ignore_eos,
+                ..Chat::new(messages)
             };
             chat.prepare(&*weights.tokenizer(), 8192, 0).unwrap()
         },

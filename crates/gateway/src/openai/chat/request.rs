@@ -60,7 +60,7 @@ pub(crate) fn read_completion(body: &Value) -> Result<ChatRequest, ApiError> {
     let Ok(Ok([content])) = prompts.map(<[String; 1]>::try_from) else {
         return Err(must_be("prompt", "one string"));
     };
-    let messages = vec![Message { role: Role::User, content }];
+    let messages = vec![Message::new(Role::User, content)];
     let mut request = read(body, "prompt", messages, DEFAULT_COMPLETION_TOKENS)?;
     request.chat.raw = true;
     Ok(request)

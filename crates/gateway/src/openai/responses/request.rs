@@ -44,11 +44,11 @@ pub(crate) fn read(body: &Value) -> Result<(ChatRequest, StoredSettings), ApiErr
         return Err(must_be("store", "true for a background response"));
     }
     let mut messages = match params.input {
-        TextOr::Text(content) => vec![Message { role: Role::User, content }],
+        TextOr::Text(content) => vec![Message::new(Role::User, content)],
         TextOr::List(items) => items.into_iter().map(Message::from).collect(),
     };
     if let Some(content) = params.instructions.filter(|_| !messages.is_empty()) {
-        messages.insert(0, Message { role: Role::System, content });
+        messages.insert(0, Message::new(Role::System, content));
     }
     let request = ChatRequest::new(body, messages, params.max_output_tokens, NAMES)?;
     let settings = StoredSettings {

@@ -1,0 +1,194 @@
+//! Writing the grammar of a reply that must be JSON or may call tools, in llguidance's Lark syntax.
+//!
+//! Wherever [`ReplyParser`](crate::ReplyParser) finds a call, this grammar must have constrained it.
+
+use serde_json::{Map, Value, json};
+
+use super::try_out;
+use crate::{
+    CallFormat, Reasoning, ReplyFormat, THINK_CLOSE, THINK_OPEN, Tokenizer, Tool, ToolChoice,
+    Tools, Unservable,
+};
+
+/// Bounds the time that compiling takes, on whichever anchor comes to own the stream.
+const MAX_SOURCE_BYTES: usize = 64 << 10;
+/// That time is quadratic in the number of one object's optional properties.
+const MAX_PROPERTIES: usize = 200;
+
+/// The reply's grammar, if it needs one, provided that it is supported and not too costly.
+pub(crate) fn for_reply(
+    json_schema: Option<&str>,
+    tools: &Tools,
+    format: &ReplyFormat,
+    tokenizer: &dyn Tokenizer,
+) -> Result<Option<String>, Unservable> {
+    if json_schema.is_none() && format.calls.is_none() {
+        return Ok(None);
+    }
+    let error = |field, subject: &str, reason: String| {
+        Unservable::new(field, format!("{subject} is unsupported or too costly: {reason}"))
+    };
+    let of_tools = tools.offered.iter().map(|tool| ("tools", &*tool.parameters));
+    let mut schemas =
+        json_schema.map(|schema| ("response_format", schema)).into_iter().chain(of_tools);
+    if let Some((field, _)) = schemas.find(|(_, schema)| {
+        most_properties(&serde_json::from_str(schema).unwrap_or_default()) > MAX_PROPERTIES
+    }) {
+        return Err(error(
+            field,
+            "A schema",
+            format!("an object may have {MAX_PROPERTIES} properties"),
+        ));
+    }
+    let check = |source: &str| match source.len() {
+        ..=MAX_SOURCE_BYTES => try_out(source, tokenizer),
+        _ => Err(format!("a request's schemas may take {MAX_SOURCE_BYTES} bytes in all")),
+    };
+    let source = write(json_schema, tools, format);
+    let Err(reason) = check(&source) else { return Ok(Some(source)) };
+    let alone = |rule: String| check(&format!("start: {rule}")).err();
+    if let Some(reason) = json_schema.and_then(|schema| alone(json_rule(schema))) {
+        return Err(error("response_format", "The schema", reason));
+    }
+    for tool in &tools.offered {
+        if let Some(reason) = alone(arguments_rule(tool)) {
+            return Err(error("tools", &format!("The schema of `{}`", tool.name), reason));
+        }
+    }
+    let field = if tools.offered.is_empty() { "response_format" } else { "tools" };
+    Err(error(field, "The request's grammar", reason))
+}
+
+fn most_properties(schema: &Value) -> usize {
+    let own = schema["properties"].as_object().map_or(0, Map::len);
+    let members = schema.as_object().into_iter().flat_map(Map::values);
+    members
+        .chain(schema.as_array().into_iter().flatten())
+        .map(most_properties)
+        .fold(own, usize::max)
+}
+
+fn write(json_schema: Option<&str>, tools: &Tools, format: &ReplyFormat) -> String {
+    let (open, close) = (literal(THINK_OPEN), literal(THINK_CLOSE));
+    let mut rules = vec![r"ANY: /(?s:.*)/".to_owned(), r"BREAK: /\n{1,2}/".to_owned()];
+    // Free text must not begin as reasoning does, or the lexer could take a call inside it for one.
+    let (reasoning, thought, free) = match format.reasoning {
+        Reasoning::None => ("", String::new(), "ANY".to_owned()),
+        Reasoning::Possible => ("(thought BREAK?)?", open.clone(), format!("ANY & ~({open} ANY)")),
+        Reasoning::Begun => ("thought BREAK?", String::new(), "ANY".to_owned()),
+    };
+    rules.push(format!("thought[lazy]: {thought} ANY {close}"));
+    rules.push(format!("FREE: {free}"));
+
+    let must_call = format.calls.is_some() && tools.choice != ToolChoice::Auto;
+    let mut answers = Vec::new();
+    if let Some(calls) = &format.calls {
+        let is_free = !must_call && json_schema.is_none();
+        rules.extend(call_rules(tools, calls, is_free));
+        answers.push("calls");
+    }
+    if !must_call {
+        rules.push(format!("answer: {}", json_schema.map_or("FREE".to_owned(), json_rule)));
+        answers.push("answer");
+    }
+    format!("start: {reasoning} ({})\n{}\n", answers.join(" | "), rules.join("\n"))
+}
+
+/// Defines `calls`, which free text may precede.
+fn call_rules(tools: &Tools, format: &CallFormat, after_free_text: bool) -> Vec<String> {
+    let only = if let ToolChoice::Named(name) = &tools.choice { Some(name) } else { None };
+    let allowed = tools.offered.iter().filter(|tool| only.is_none_or(|name| *name == tool.name));
+    let (mut rules, mut calls) = (Vec::new(), Vec::new());
+    for (index, tool) in allowed.enumerate() {
+        rules.push(format!("arguments{index}: {}", arguments_rule(tool)));
+        calls.push(format!("{} arguments{index}", literal(&(tool.name.clone() + &format.middle))));
+    }
+    rules.push(format!("call: {}", calls.join(" | ")));
+
+    let open = if after_free_text {
+        rules.push(format!("trigger[lazy]: FREE {}", literal(format.trigger())));
+        format!("trigger {}", literal(&format.open[format.trigger().len()..]))
+    } else {
+        literal(&format.open)
+    };
+    let between = format.between.as_ref().filter(|_| tools.parallel && only.is_none());
+    let more = between.map(|between| format!("({} call)*", literal(between))).unwrap_or_default();
+    rules.push(format!("calls: {open} call {more} {}", literal(&format.close)));
+    rules
+}
+
+fn literal(text: &str) -> String {
+    if text.is_empty() { String::new() } else { Value::from(text).to_string() }
+}
+
+fn json_rule(schema: &str) -> String {
+    schema_rule(serde_json::from_str(schema).unwrap_or_default())
+}
+
+/// Arguments are an object, whatever their schema leaves unsaid.
+fn arguments_rule(tool: &Tool) -> String {
+    let mut schema: Map<_, _> = serde_json::from_str(&tool.parameters).unwrap_or_default();
+    schema.insert("type".into(), "object".into());
+    if schema.get("properties").is_some_and(|it| *it == json!({})) || schema.len() == 1 {
+        forbid_other_properties(&mut schema);
+    }
+    schema_rule(schema)
+}
+
+/// White space is fixed, so that a model cannot loop on it and more of the text is forced.
+fn schema_rule(mut schema: Map<String, Value>) -> String {
+    close_objects(&mut schema);
+    let style =
+        json!({"whitespace_flexible": false, "item_separator": ", ", "key_separator": ": "});
+    schema.insert("x-guidance".into(), style);
+    format!("%json {}", Value::Object(schema))
+}
+
+/// JSON Schema allows properties that it does not list, but applications do not expect them. A
+/// schema that combines others is left as it is, since closing one part could contradict the next.
+fn close_objects(root: &mut Map<String, Value>) {
+    let mut combines = false;
+    for_each_subschema(root, &mut |schema| {
+        let has = |keywords: &[&str]| keywords.iter().any(|keyword| schema.contains_key(*keyword));
+        let shapes = has(&["properties", "required", "minProperties"]);
+        combines |= has(&["allOf"]) || shapes && has(&["anyOf", "oneOf", "$ref"]);
+    });
+    for_each_subschema(root, &mut |schema| {
+        if !combines && schema.get("properties").is_some_and(|it| *it != json!({})) {
+            forbid_other_properties(schema);
+        }
+    });
+}
+
+fn forbid_other_properties(schema: &mut Map<String, Value>) {
+    let is_listed = |name: &Value| schema.get("properties")?.get(name.as_str()?);
+    let mut required = schema.get("required").and_then(Value::as_array).into_iter().flatten();
+    let may_need_more = ["minProperties", "allOf", "anyOf", "oneOf", "$ref"];
+    if required.all(|name| is_listed(name).is_some())
+        && !may_need_more.iter().any(|keyword| schema.contains_key(*keyword))
+    {
+        schema.entry("additionalProperties").or_insert(false.into());
+    }
+}
+
+fn for_each_subschema(
+    schema: &mut Map<String, Value>,
+    visit: &mut impl FnMut(&mut Map<String, Value>),
+) {
+    visit(schema);
+    for (keyword, value) in schema {
+        let children: Vec<&mut Value> = match (keyword.as_str(), value) {
+            ("properties" | "$defs" | "definitions", Value::Object(named)) => {
+                named.values_mut().collect()
+            }
+            ("anyOf" | "oneOf" | "prefixItems", Value::Array(listed)) => {
+                listed.iter_mut().collect()
+            }
+            ("items" | "additionalProperties", only) => vec![only],
+            _ => continue,
+        };
+        for child in children.into_iter().filter_map(Value::as_object_mut) {
+            for_each_subschema(child, visit);
+        }
+    }
+}

@@ -1,0 +1,224 @@
+//! The sampler of one reply: penalties, bias, grammar and `min_p`, and then the seeded draw.
+//!
+//! Its state is a function of the settings and the text, so a new owner, the oracle and a peer all
+//! rebuild the same one.
+
+use std::borrow::Cow;
+
+use serde::{Deserialize, Serialize};
+
+use crate::grammar::Grammar;
+use crate::{Finish, Logits, Sampling, Token, Tokenizer, noise};
+
+/// The logit, before its bias, of a token that a model with sparse logits does not list.
+const UNLISTED_LOGIT: f32 = -30.0;
+
+/// What changes the logits before the draw, in vLLM's order. The default changes nothing.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LogitProcessors {
+    /// Only tokens that continue this, in llguidance's Lark syntax, may be drawn.
+    pub grammar: Option<String>,
+    /// Added to these tokens' logits.
+    pub logit_bias: Vec<(Token, f32)>,
+    /// Scales down the logit of each token that is in the prompt or the reply.
+    pub repetition_penalty: f32,
+    /// Taken from a token's logit for each time that it is in the reply.
+    pub frequency_penalty: f32,
+    /// Taken from a token's logit if it is in the reply.
+    pub presence_penalty: f32,
+    /// Only tokens with this share of the likeliest one's probability may be drawn.
+    pub min_p: f32,
+}
+
+impl Default for LogitProcessors {
+    fn default() -> Self {
+        Self {
+            grammar: None,
+            logit_bias: Vec::new(),
+            repetition_penalty: 1.0,
+            frequency_penalty: 0.0,
+            presence_penalty: 0.0,
+            min_p: 0.0,
+        }
+    }
+}
+
+/// Draws the tokens of one reply, for an anchor or the oracle, or ranks a peer's candidates.
+pub struct Sampler {
+    sampling: Sampling,
+    /// `None` for a request with no processors, which then pays nothing for them.
+    state: Option<Box<State>>,
+}
+
+struct State {
+    settings: LogitProcessors,
+    vocabulary_size: usize,
+    end_of_reply: Token,
+    grammar: Option<Grammar>,
+    /// By token. Empty if there is no bias and no penalty.
+    tokens: Vec<TokenState>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct TokenState {
+    bias: f32,
+    in_prompt: bool,
+    in_reply: u16,
+}
+
+impl From<Sampling> for Sampler {
+    fn from(sampling: Sampling) -> Self {
+        Self { sampling, state: None }
+    }
+}
+
+impl Sampler {
+    /// For the token that follows `prompt` and `reply`.
+    pub fn new(
+        sampling: Sampling,
+        processors: &LogitProcessors,
+        tokenizer: &dyn Tokenizer,
+        prompt: &[Token],
+        reply: &[Token],
+    ) -> Self {
+        let is_used = *processors != LogitProcessors::default();
+        let state = is_used.then(|| Box::new(State::new(processors, tokenizer, prompt)));
+        let mut sampler = Self { sampling, state };
+        for &token in reply {
+            // Each mask is made again, so that the grammar's work is counted as it was at first.
+            sampler.grammar().map(|grammar| grammar.allowed(&[]));
+            sampler.extend(&[token]);
+        }
+        sampler
+    }
+
+    /// How it draws, once the logits have been processed.
+    pub fn sampling(&self) -> Sampling {
+        self.sampling
+    }
+
+    /// Adds tokens to the reply.
+    pub fn extend(&mut self, tokens: &[Token]) {
+        let Some(state) = &mut self.state else { return };
+        state.count(tokens, u16::wrapping_add);
+        if let Some(grammar) = &mut state.grammar {
+            grammar.consume(tokens);
+        }
+    }
+
+    /// Draws the token that follows `index` earlier ones, and adds it to the reply.
+    pub fn sample(&mut self, logits: &Logits, index: usize) -> Token {
+        let (sampling, logits) = self.process(&[], logits, index);
+        let token = sampling.sample(&logits, index);
+        self.extend(&[token]);
+        token
+    }
+
+    /// The logits that follow the reply and then `path`, processed, and how to draw from them.
+    pub fn process<'a>(
+        &mut self,
+        path: &[Token],
+        logits: &'a Logits,
+        index: usize,
+    ) -> (Sampling, Cow<'a, Logits>) {
+        let Some(state) = &mut self.state else { return (self.sampling, Cow::Borrowed(logits)) };
+        let mut logits = logits.clone();
+        state.list_biased(&mut logits);
+        logits.retain(|&(token, _)| Some(token) != self.sampling.banned);
+        state.mask(path, &mut logits, self.sampling, index);
+        state.penalise(path, &mut logits);
+        if state.settings.min_p > 0.0 {
+            let most = logits.iter().map(|&(_, logit)| logit).fold(f32::NEG_INFINITY, f32::max);
+            let least = most + self.sampling.temperature * libm::logf(state.settings.min_p);
+            logits.retain(|&(_, logit)| logit >= least);
+        }
+        (Sampling { banned: None, ..self.sampling }, Cow::Owned(logits))
+    }
+
+    /// The tokens that must follow the reply and then `path`, because the grammar allows no others.
+    pub fn forced(&mut self, path: &[Token]) -> Vec<Token> {
+        self.grammar().map_or_else(Vec::new, |grammar| grammar.forced(path))
+    }
+
+    fn grammar(&mut self) -> Option<&mut Grammar> {
+        self.state.as_mut()?.grammar.as_mut()
+    }
+
+    /// Why a reply ended with `last`: as `finish` says, unless its grammar hit a limit.
+    pub fn finish(&self, last: Token, finish: Finish) -> Finish {
+        let was_cut = |state: &State| {
+            last == state.end_of_reply && state.grammar.as_ref().is_some_and(Grammar::has_failed)
+        };
+        if self.state.as_deref().is_some_and(was_cut) { Finish::GrammarLimit } else { finish }
+    }
+}
+
+impl State {
+    fn new(settings: &LogitProcessors, tokenizer: &dyn Tokenizer, prompt: &[Token]) -> Self {
+        let vocabulary_size = tokenizer.vocabulary_size() as usize;
+        let grammar = settings.grammar.as_ref().map(|source| Grammar::new(source, tokenizer));
+        let settings = LogitProcessors { grammar: None, ..settings.clone() };
+        let only_min_p = LogitProcessors { min_p: settings.min_p, ..LogitProcessors::default() };
+        let length = if settings == only_min_p { 0 } else { vocabulary_size };
+        let mut tokens = vec![TokenState::default(); length];
+        for token in prompt.iter().filter(|token| (token.0 as usize) < length) {
+            tokens[token.0 as usize].in_prompt = true;
+        }
+        for (token, bias) in settings.logit_bias.iter().filter(|it| (it.0.0 as usize) < length) {
+            tokens[token.0 as usize].bias = *bias;
+        }
+        Self { settings, vocabulary_size, end_of_reply: tokenizer.end_of_reply(), grammar, tokens }
+    }
+
+    fn count(&mut self, tokens: &[Token], change: fn(u16, u16) -> u16) {
+        for token in tokens {
+            if let Some(state) = self.tokens.get_mut(token.0 as usize) {
+                state.in_reply = change(state.in_reply, 1);
+            }
+        }
+    }
+
+    /// Lets a large bias force a token that sparse logits leave out.
+    fn list_biased(&self, logits: &mut Logits) {
+        if logits.len() < self.vocabulary_size / 2 {
+            for &(token, bias) in &self.settings.logit_bias {
+                if bias > 0.0 && logits.iter().all(|&(listed, _)| listed != token) {
+                    logits.push((token, UNLISTED_LOGIT));
+                }
+            }
+        }
+    }
+
+    /// Leaves only what the grammar allows. If the model lists none of that, all of it is equally
+    /// likely, even at temperature zero. The end of a grammar ends a reply despite `ignore_eos`.
+    fn mask(&mut self, path: &[Token], logits: &mut Logits, sampling: Sampling, index: usize) {
+        let Some(grammar) = &mut self.grammar else { return };
+        let Some(allowed) = grammar.allowed(path) else {
+            return *logits = vec![(self.end_of_reply, 0.0)];
+        };
+        logits.retain(|&(token, _)| allowed.contains(token));
+        if logits.is_empty() {
+            let position = noise::hash(!sampling.key, index as u64);
+            let logit = |token: Token| (token, noise::bell(noise::hash(position, token.0.into())));
+            logits.extend(allowed.iter().map(logit));
+        }
+    }
+
+    fn penalise(&mut self, path: &[Token], logits: &mut Logits) {
+        self.count(path, u16::wrapping_add);
+        let LogitProcessors { repetition_penalty, frequency_penalty, presence_penalty, .. } =
+            self.settings;
+        for (token, logit) in logits {
+            let Some(state) = self.tokens.get(token.0 as usize) else { continue };
+            *logit += state.bias;
+            if state.in_prompt || state.in_reply > 0 {
+                let is_positive = *logit > 0.0;
+                *logit *= if is_positive { 1.0 / repetition_penalty } else { repetition_penalty };
+            }
+            if state.in_reply > 0 {
+                *logit -= frequency_penalty * f32::from(state.in_reply) + presence_penalty;
+            }
+        }
+        self.count(path, u16::wrapping_sub);
+    }
+}

@@ -1,0 +1,200 @@
+//! Splitting a reply's text into reasoning, content and tool calls, as it arrives.
+
+use std::mem;
+
+use serde::de::IgnoredAny;
+use serde::{Deserialize, Serialize};
+
+use crate::{CallFormat, ToolCall};
+
+/// Opens a thinking model's reasoning.
+pub const THINK_OPEN: &str = "<think>";
+/// Closes it.
+pub const THINK_CLOSE: &str = "</think>";
+
+/// What one reply may hold besides plain text. The chat template says, since it wrote the prompt.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplyFormat {
+    /// Whether it begins with reasoning.
+    pub reasoning: Reasoning,
+    /// Set if tools were offered.
+    pub calls: Option<Box<CallFormat>>,
+    /// The answer is either calls or JSON, so what looks like a call inside it is not one.
+    pub json: bool,
+}
+
+/// Whether a reply begins with reasoning.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reasoning {
+    /// It does not.
+    #[default]
+    None,
+    /// It does if it begins with [`THINK_OPEN`].
+    Possible,
+    /// The prompt ended with [`THINK_OPEN`].
+    Begun,
+}
+
+/// What some more text has settled.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ReplyParts {
+    /// The model's thinking.
+    pub reasoning: String,
+    /// Its answer.
+    pub content: String,
+    /// A call comes only once it is whole, so that its arguments always fit their schema.
+    pub calls: Vec<ToolCall>,
+}
+
+/// Reads one reply. What it finds does not depend on how the text was cut up.
+pub struct ReplyParser {
+    format: ReplyFormat,
+    section: Section,
+    /// Text that cannot be placed yet.
+    held: String,
+    /// Calls are named by a digest of the reply's seed, its prompt's length and the calls so far.
+    ids: Option<Box<blake3::Hasher>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Section {
+    MaybeReasoning,
+    Reasoning,
+    AfterReasoning,
+    MaybeCalls,
+    ContentOrCalls,
+    Content,
+    FirstCall,
+    LaterCall,
+}
+
+impl ReplyFormat {
+    /// The reply is all content.
+    pub fn is_plain(&self) -> bool {
+        self.reasoning == Reasoning::None && self.calls.is_none()
+    }
+}
+
+impl ReplyParts {
+    /// Adds what came next.
+    pub fn extend(&mut self, next: &Self) {
+        self.reasoning += &next.reasoning;
+        self.content += &next.content;
+        self.calls.extend_from_slice(&next.calls);
+    }
+}
+
+impl ReplyParser {
+    /// For a reply that has no text yet.
+    pub fn new(format: ReplyFormat, seed: i64, prompt_tokens: u32) -> Self {
+        let section = match format.reasoning {
+            Reasoning::None => answer_section(&format),
+            Reasoning::Possible => Section::MaybeReasoning,
+            Reasoning::Begun => Section::Reasoning,
+        };
+        let mut ids = format.calls.is_some().then(Box::<blake3::Hasher>::default);
+        if let Some(ids) = &mut ids {
+            ids.update(&seed.to_le_bytes()).update(&prompt_tokens.to_le_bytes());
+        }
+        Self { format, section, held: String::new(), ids }
+    }
+
+    /// Whether the next token is part of the reasoning.
+    pub fn is_reasoning(&self) -> bool {
+        self.section == Section::Reasoning
+    }
+
+    /// Takes more text.
+    pub fn push(&mut self, text: String) -> ReplyParts {
+        if self.section == Section::Content {
+            return ReplyParts { content: text, ..ReplyParts::default() };
+        }
+        self.held += &text;
+        let mut parts = ReplyParts::default();
+        while let Some(next) = self.read_section(&mut parts) {
+            self.section = next;
+        }
+        parts
+    }
+
+    /// The reply is over: returns what was held back. An unfinished call is dropped.
+    pub fn finish(&mut self) -> ReplyParts {
+        let (held, none) = (mem::take(&mut self.held), ReplyParts::default());
+        match self.section {
+            Section::Reasoning => ReplyParts { reasoning: held, ..none },
+            Section::FirstCall | Section::LaterCall => none,
+            _ => ReplyParts { content: held, ..none },
+        }
+    }
+
+    /// Places what it can of the held text. If that ends the section, says which follows.
+    fn read_section(&mut self, parts: &mut ReplyParts) -> Option<Section> {
+        let Self { format, held, ids, .. } = self;
+        let trigger = || format.calls.as_ref().map_or("", |calls| calls.trigger());
+        match self.section {
+            Section::MaybeReasoning if begins_with(held, THINK_OPEN)? => {
+                held.drain(..THINK_OPEN.len());
+                Some(Section::Reasoning)
+            }
+            Section::MaybeReasoning => Some(answer_section(format)),
+            Section::Reasoning => move_until(held, THINK_CLOSE, &mut parts.reasoning).then(|| {
+                held.drain(..THINK_CLOSE.len());
+                Section::AfterReasoning
+            }),
+            Section::AfterReasoning => {
+                *held = held.trim_start_matches('\n').to_owned();
+                (!held.is_empty()).then(|| answer_section(format))
+            }
+            Section::MaybeCalls if begins_with(held, trigger())? => Some(Section::FirstCall),
+            Section::MaybeCalls => Some(Section::Content),
+            Section::ContentOrCalls => {
+                move_until(held, trigger(), &mut parts.content).then_some(Section::FirstCall)
+            }
+            Section::Content => {
+                parts.content += &mem::take(held);
+                None
+            }
+            Section::FirstCall | Section::LaterCall => {
+                let CallFormat { open, middle, between, .. } = format.calls.as_deref()?;
+                let before =
+                    if self.section == Section::FirstCall { open } else { between.as_ref()? };
+                let (name, rest) = held.strip_prefix(before)?.split_once(middle)?;
+                let (arguments, rest) = rest.split_at(object_length(rest)?);
+                let digest =
+                    ids.as_mut()?.update(name.as_bytes()).update(arguments.as_bytes()).finalize();
+                let id = format!("call_{}", &digest.to_hex()[..24]);
+                parts.calls.push(ToolCall { id, name: name.into(), arguments: arguments.into() });
+                *held = rest.to_owned();
+                Some(Section::LaterCall)
+            }
+        }
+    }
+}
+
+fn answer_section(format: &ReplyFormat) -> Section {
+    match (&format.calls, format.json) {
+        (None, _) => Section::Content,
+        (Some(_), true) => Section::MaybeCalls,
+        (Some(_), false) => Section::ContentOrCalls,
+    }
+}
+
+/// `None` if it is too soon to say.
+fn begins_with(text: &str, marker: &str) -> Option<bool> {
+    (text.len() >= marker.len() || !marker.starts_with(text)).then(|| text.starts_with(marker))
+}
+
+/// Moves to `settled` what comes before `marker`, or before what may turn out to be it. Says
+/// whether `held` now begins with the whole marker.
+fn move_until(held: &mut String, marker: &str, settled: &mut String) -> bool {
+    let may_begin = |&at: &usize| begins_with(&held[at..], marker) != Some(false);
+    let start = held.char_indices().map(|(at, _)| at).find(may_begin);
+    settled.extend(held.drain(..start.unwrap_or(held.len())));
+    held.starts_with(marker)
+}
+
+/// The length of the JSON object with which `text` begins, if it is whole.
+fn object_length(text: &str) -> Option<usize> {
+    let mut values = serde_json::Deserializer::from_str(text).into_iter::<IgnoredAny>();
+    values.next()?.ok().map(|_| values.byte_offset())
+}

@@ -1,0 +1,116 @@
+//! Tools: what is offered, how a model spells a call, and the fallback for a model with no format.
+
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use crate::{Message, Role, ToolCall};
+
+/// A function that the model may call.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tool {
+    /// Holds nothing that JSON would escape.
+    pub name: String,
+    /// What it is for.
+    pub description: String,
+    /// The JSON schema of its arguments.
+    pub parameters: String,
+}
+
+/// The tools of a request.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tools {
+    /// Shown to the model.
+    pub offered: Vec<Tool>,
+    /// Whether one must be called.
+    pub choice: ToolChoice,
+    /// Whether a reply may hold several calls.
+    pub parallel: bool,
+}
+
+/// Whether a reply must call a tool.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToolChoice {
+    /// The model decides.
+    #[default]
+    Auto,
+    /// It must call some.
+    Required,
+    /// It must call this one, once.
+    Named(String),
+}
+
+/// How a model spells calls: `open NAME middle ARGUMENTS (between NAME middle ARGUMENTS)* close`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CallFormat {
+    /// Begins with something other than white space.
+    pub open: String,
+    /// Begins with something that no name holds.
+    pub middle: String,
+    /// `None` if the model makes only one call in a reply.
+    pub between: Option<String>,
+    /// Follows the last call's arguments.
+    pub close: String,
+}
+
+impl Tool {
+    /// As OpenAI's API and chat templates spell it.
+    pub fn to_json(&self) -> Value {
+        let parameters: Value = serde_json::from_str(&self.parameters).unwrap_or_default();
+        let function =
+            json!({"name": self.name, "description": self.description, "parameters": parameters});
+        json!({"type": "function", "function": function})
+    }
+}
+
+impl CallFormat {
+    /// The Hermes format, which more models have seen than any other.
+    pub fn fallback() -> Self {
+        let (open, close) = ("<tool_call>\n{\"name\": \"", "}\n</tool_call>");
+        let (middle, between) = ("\", \"arguments\": ".into(), Some(format!("{close}\n{open}")));
+        Self { open: open.into(), middle, between, close: close.into() }
+    }
+
+    /// The start of `open`. Once the model has written it, the grammar holds it to a valid call.
+    pub fn trigger(&self) -> &str {
+        self.open.split_whitespace().next().unwrap_or_default()
+    }
+
+    fn spell(&self, name: &str, arguments: &str) -> String {
+        format!("{}{name}{}{arguments}{}", self.open, self.middle, self.close)
+    }
+}
+
+/// The conversation with its tools, calls and results written into ordinary turns, in the
+/// [fallback](CallFormat::fallback) format. One that has none of them is unchanged.
+pub fn tools_as_text(messages: &[Message], tools: &[Tool]) -> Vec<Message> {
+    let format = CallFormat::fallback();
+    let mut turns = Vec::new();
+    for run in messages.chunk_by(|a, b| a.role == Role::Tool && b.role == Role::Tool) {
+        let Message { role, content, tool_calls, .. } = &run[0];
+        turns.push(if *role == Role::Tool {
+            let result =
+                |it: &Message| format!("<tool_response>\n{}\n</tool_response>", it.content);
+            Message::new(Role::User, lines(run.iter().map(result)))
+        } else {
+            let call = |it: &ToolCall| format.spell(&it.name, &it.arguments);
+            let text = Some(content.clone()).filter(|text| !text.is_empty());
+            Message::new(*role, lines(text.into_iter().chain(tool_calls.iter().map(call))))
+        });
+    }
+    if !tools.is_empty() {
+        let offer = format!(
+            "These functions are available:\n{}\nTo call one, write:\n{}",
+            lines(tools.iter().map(|tool| tool.to_json()["function"].to_string())),
+            format.spell("NAME", "{ARGUMENTS}"),
+        );
+        match turns.first_mut().filter(|first| first.role == Role::System) {
+            Some(system) => system.content += &format!("\n\n{offer}"),
+            None => turns.insert(0, Message::new(Role::System, offer)),
+        }
+    }
+    turns
+}
+
+fn lines(texts: impl Iterator<Item = String>) -> String {
+    texts.collect::<Vec<_>>().join("\n")
+}
