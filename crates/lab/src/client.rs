@@ -31,6 +31,8 @@ pub struct Client {
     pub http: Http,
     /// The clock of the history: the wall clock, unless it is changed.
     pub clock: fn() -> Millis,
+    /// Ask as patrons, with no API key. Each caller is then a branch, at a loopback address of its own.
+    pub as_patrons: bool,
     urls: Vec<String>,
     keys: Vec<String>,
     model: Option<String>,
@@ -59,7 +61,15 @@ impl Client {
     /// Chats are spread over the gateways at `urls`, and callers over the `keys`.
     pub fn new(urls: &[String], keys: &[String]) -> Self {
         let (urls, keys, epoch) = (urls.to_vec(), keys.to_vec(), Instant::now());
-        Self { http: Http::default(), clock: history::now, urls, keys, model: None, epoch }
+        Self {
+            http: Http::default(),
+            clock: history::now,
+            as_patrons: false,
+            urls,
+            keys,
+            model: None,
+            epoch,
+        }
     }
 
     pub(crate) fn gateways(&self) -> usize {
@@ -93,7 +103,8 @@ impl Client {
         on_event: impl FnMut(&Attempt),
     ) -> Result<Ending> {
         let receive_buffer_bytes = options.stall.and(Some(SLOW_BUFFER_BYTES));
-        let http = Http { receive_buffer_bytes, ..self.http.clone() };
+        let source = self.as_patrons.then(|| [127, 0, 1, 1 + chat.caller as u8].into());
+        let http = Http { receive_buffer_bytes, source, ..self.http.clone() };
         let response = timeout(options.timeout, http.send(self.request(chat, options)?)).await??;
         let number = |name| response.headers().get(name)?.to_str().ok()?.parse::<i64>().ok();
         seen.head = Some(Head {
@@ -117,12 +128,13 @@ impl Client {
     }
 
     fn request(&self, chat: &Chat, options: &Options) -> Result<Request<String>> {
+        let credential = match self.as_patrons {
+            true => format!("patron-{:032x}", chat.number),
+            false => self.keys[chat.caller % self.keys.len()].clone(),
+        };
         let mut request =
             Request::post(self.urls[options.gateway].clone() + "/v1/chat/completions")
-                .header(
-                    "authorization",
-                    format!("Bearer {}", self.keys[chat.caller % self.keys.len()]),
-                )
+                .header("authorization", format!("Bearer {credential}"))
                 .header("content-type", "application/json");
         if let Some(key) = &chat.key {
             request = request.header("idempotency-key", key);

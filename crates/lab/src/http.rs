@@ -1,5 +1,6 @@
 //! HTTP over any network, real or simulated, with a connection for each request.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,6 +27,8 @@ pub struct Http {
     pub tls: Option<Connector>,
     /// The size of a TCP socket's receive buffer, if not the usual.
     pub receive_buffer_bytes: Option<u32>,
+    /// The address of this machine's that TCP connections come from, if not the usual.
+    pub source: Option<IpAddr>,
 }
 
 impl Http {
@@ -62,6 +65,7 @@ impl Http {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_nodelay(true)?;
         self.receive_buffer_bytes.map_or(Ok(()), |bytes| socket.set_recv_buffer_size(bytes))?;
+        self.source.map_or(Ok(()), |source| socket.bind((source, 0).into()))?;
         Ok(Box::new(socket.connect(address).await?))
     }
 }

@@ -1,5 +1,7 @@
 //! Many clients at once, working through the workload's numbered requests.
 
+mod attacker;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -11,7 +13,7 @@ use tokio::time::{sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::client::{Client, Exchange};
-use crate::workload::{Ask, Workload, arrivals};
+use crate::workload::{Ask, CallerAttack, Workload, arrivals};
 
 /// Clients start this far apart: slowly enough that their first prompts do not queue.
 const STAGGER: Duration = Duration::from_millis(20);
@@ -51,12 +53,12 @@ impl Traffic {
 
 /// Running clients. They hang up when this is dropped.
 pub struct Load {
-    crowd: Arc<Crowd>,
+    shared: Arc<Clients>,
     ended: mpsc::Receiver<Exchange>,
 }
 
 /// What all the clients share.
-struct Crowd {
+struct Clients {
     client: Client,
     workload: Workload,
     chats_begun: AtomicU64,
@@ -65,26 +67,33 @@ struct Crowd {
 
 impl Load {
     /// Starts sending. Chats are begun in the order of their numbers, from zero.
-    pub fn start(client: Client, workload: Workload, traffic: Traffic) -> Self {
+    pub fn start(mut client: Client, workload: Workload, traffic: Traffic) -> Self {
+        client.as_patrons |= workload.attack().is_some_and(CallerAttack::is_among_patrons);
         let hang_up = CancellationToken::new();
-        let crowd = Arc::new(Crowd { client, workload, chats_begun: 0.into(), hang_up });
+        let shared = Arc::new(Clients { client, workload, chats_begun: 0.into(), hang_up });
+        if let Some(attack) = shared.workload.attack() {
+            let shared = shared.clone();
+            tokio::spawn(
+                async move { shared.hang_up.run_until_cancelled(shared.attack(attack)).await },
+            );
+        }
         let (report, ended) = mpsc::channel(4_096);
         match traffic {
             Traffic::Closed { clients, turns } => {
                 for place in 0..clients as u32 {
-                    tokio::spawn(crowd.clone().keep_asking(place, clients, turns, report.clone()));
+                    tokio::spawn(shared.clone().keep_asking(place, clients, turns, report.clone()));
                 }
             }
             Traffic::Open { per_second } => {
-                tokio::spawn(crowd.clone().keep_arriving(per_second, report));
+                tokio::spawn(shared.clone().keep_arriving(per_second, report));
             }
         }
-        Self { crowd, ended }
+        Self { shared, ended }
     }
 
     /// How many chats have been begun.
     pub fn chats_begun(&self) -> u64 {
-        self.crowd.chats_begun.load(Ordering::Relaxed)
+        self.shared.chats_begun.load(Ordering::Relaxed)
     }
 
     /// The next exchange to end. Cancel-safe.
@@ -94,7 +103,7 @@ impl Load {
 
     /// Hangs up, and returns every exchange that [`Self::next`] has not.
     pub async fn stop(mut self) -> Vec<Exchange> {
-        self.crowd.hang_up.cancel();
+        self.shared.hang_up.cancel();
         let mut rest = Vec::new();
         while let Some(exchange) = self.ended.recv().await {
             rest.push(exchange);
@@ -105,11 +114,11 @@ impl Load {
 
 impl Drop for Load {
     fn drop(&mut self) {
-        self.crowd.hang_up.cancel();
+        self.shared.hang_up.cancel();
     }
 }
 
-impl Crowd {
+impl Clients {
     async fn keep_asking(
         self: Arc<Self>,
         place: u32,
@@ -133,7 +142,8 @@ impl Crowd {
                 } else if exchange.ask.turn + 1 < turns {
                     pause = self.workload.think_time(&exchange.ask);
                     let (ask, reply) = (exchange.ask.clone(), exchange.text.clone());
-                    next = Some(self.write(move |workload| workload.follow_up(&ask, &reply)).await);
+                    next =
+                        Some(self.generate(move |workload| workload.follow_up(&ask, &reply)).await);
                 }
                 let _ = report.send(exchange).await;
                 if !pause.is_zero()
@@ -146,7 +156,7 @@ impl Crowd {
     }
 
     async fn keep_arriving(self: Arc<Self>, per_second: f64, report: mpsc::Sender<Exchange>) {
-        let mut clients = JoinSet::new();
+        let mut running = JoinSet::new();
         for arrival in arrivals(self.workload.seed(), per_second) {
             // Written before it is due, so that the writing is no part of the wait.
             let ask = self.begin_chat().await;
@@ -154,25 +164,25 @@ impl Crowd {
             if self.hang_up.run_until_cancelled(due).await.is_none() {
                 break;
             }
-            let (crowd, report) = (self.clone(), report.clone());
-            clients.spawn(async move {
-                let mut exchange = crowd.client.send(ask, &crowd.hang_up).await;
+            let (shared, report) = (self.clone(), report.clone());
+            running.spawn(async move {
+                let mut exchange = shared.client.send(ask, &shared.hang_up).await;
                 // If this generator runs late, the wait still counts from when the patron came.
                 exchange.sent = arrival;
                 let _ = report.send(exchange).await;
             });
-            while clients.try_join_next().is_some() {}
+            while running.try_join_next().is_some() {}
         }
-        clients.join_all().await;
+        running.join_all().await;
     }
 
     async fn begin_chat(&self) -> Ask {
         let number = self.chats_begun.fetch_add(1, Ordering::Relaxed);
-        self.write(move |workload| workload.ask(number)).await
+        self.generate(move |workload| workload.ask(number)).await
     }
 
     /// Writing a long prompt takes milliseconds, which must not delay anyone's timestamps.
-    async fn write(&self, ask: impl FnOnce(&Workload) -> Ask + Send + 'static) -> Ask {
+    async fn generate(&self, ask: impl FnOnce(&Workload) -> Ask + Send + 'static) -> Ask {
         let workload = self.workload.clone();
         match spawn_blocking(move || ask(&workload)).await {
             Ok(ask) => ask,

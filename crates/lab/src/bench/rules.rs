@@ -32,7 +32,10 @@ pub(super) fn check(point: &Point, arms: &BTreeMap<Arm, Figures>) -> Vec<Rule> {
     let mut rules = Vec::new();
     for (&arm, figures) in arms {
         let mut findings = service(point, figures);
-        findings.extend(accounts(point, arm, &figures.audit));
+        // An attacker's tokens are not recorded, so the anchors' counters cannot be checked.
+        if point.requests.attack.is_none() {
+            findings.extend(accounts(point, arm, &figures.audit));
+        }
         findings.extend(copies(point, figures));
         match (arm, arms.get(&Arm::NoPeers)) {
             (Arm::NoPeers, _) => findings.extend(fair_baseline(point, figures)),

@@ -2,6 +2,8 @@
 
 use std::fmt::{self, Display, Formatter};
 
+use protocol::Privacy;
+
 use super::figures::{Figures, Latencies};
 use super::report::{Comparison, Report};
 use super::scenario::{Arm, Point};
@@ -24,11 +26,15 @@ impl Display for Point {
             Traffic::Open { .. } if self.searches_rate => write!(out, "bursty arrivals")?,
             Traffic::Open { per_second } => write!(out, "{per_second} bursty arrivals a second")?,
         }
-        let Requests { dataset, max_reply_tokens, think_s, .. } = self.requests;
+        let Requests { dataset, max_reply_tokens, think_s, privacy, attack, .. } = self.requests;
         write!(out, ", the {:?} dataset", dataset.unwrap_or_default())?;
         max_reply_tokens
             .iter()
             .try_for_each(|most| write!(out, ", replies cut to {most} tokens"))?;
+        attack.iter().try_for_each(|attack| write!(out, ", under the {attack:?} attack"))?;
+        if privacy > Privacy::Open {
+            write!(out, ", all {privacy}")?;
+        }
         if think_s > 0 {
             write!(out, ", {think_s} s of think time")?;
         }

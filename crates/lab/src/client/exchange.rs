@@ -92,7 +92,8 @@ impl Client {
     /// Sends `ask`, and reads the reply until it ends or `hang_up` is cancelled. Like a stock
     /// client, it never retries or resumes.
     pub async fn send(&self, ask: Ask, hang_up: &CancellationToken) -> Exchange {
-        let mut chat = Chat { caller: ask.caller, body: ask.body(), ..Chat::default() };
+        let mut chat =
+            Chat { number: ask.number, caller: ask.caller, body: ask.body(), ..Chat::default() };
         if let Some(model) = &self.model {
             chat.body["model"] = model.as_str().into();
         }

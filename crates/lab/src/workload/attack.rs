@@ -22,6 +22,11 @@ pub enum CallerAttack {
 }
 
 impl CallerAttack {
+    /// Whether the attacker and the others are patrons.
+    pub fn is_among_patrons(self) -> bool {
+        self != Self::LongPrompts
+    }
+
     /// How many requests the attacker has open at once.
     pub fn connections(self) -> usize {
         if self == Self::PatronHangsUp { 1 } else { 64 }
@@ -29,11 +34,16 @@ impl CallerAttack {
 }
 
 impl Workload {
+    /// What the hostile caller does, if there is one.
+    pub fn attack(&self) -> Option<CallerAttack> {
+        self.requests.attack
+    }
+
     /// The attacker's request `number`, if there is an attack. No two share a prefix.
     pub fn hostile_ask(&self, number: u64) -> Option<Ask> {
         let (prompt, reply) = match self.requests.attack? {
             CallerAttack::LongPrompts | CallerAttack::PatronLongPrompts => (8_000, 2),
-            CallerAttack::PatronHangsUp => (32, 8_000),
+            CallerAttack::PatronHangsUp => (32, 640),
         };
         let number = u64::MAX / 2 + number;
         let opening = Message::new(Role::System, number.to_string());

@@ -1,0 +1,48 @@
+//! The hostile caller's clients. What they get is not measured.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::{Clients, PAUSE_AFTER_FAILURE};
+use crate::client::Options;
+use crate::history::Chat;
+use crate::workload::CallerAttack;
+
+/// The attack begins during the warm-up.
+const START: Duration = Duration::from_secs(10);
+/// The patrons of one address may make 1,200 requests a minute.
+const HANG_UP_EVERY: Duration = Duration::from_millis(50);
+
+impl Clients {
+    /// Attacks until it is dropped.
+    pub(super) async fn attack(&self, attack: CallerAttack) {
+        sleep(START).await;
+        let connections = attack.connections();
+        let connection = async |first: u64| {
+            for number in (first..).step_by(connections) {
+                let next = Instant::now() + HANG_UP_EVERY;
+                let ask = self
+                    .generate(move |it| it.hostile_ask(number).expect("there is an attack"))
+                    .await;
+                if attack == CallerAttack::PatronHangsUp {
+                    let key = Some(number.to_string());
+                    let chat = Chat {
+                        number: ask.number,
+                        caller: ask.caller,
+                        key,
+                        body: ask.body(),
+                        ..Chat::default()
+                    };
+                    let options = Options { timeout: HANG_UP_EVERY, ..Options::default() };
+                    timeout(HANG_UP_EVERY, self.client.attempt(&chat, &options, |_| ())).await.ok();
+                    sleep_until(next).await;
+                } else if !self.client.send(ask, &self.hang_up).await.is_finished() {
+                    sleep(PAUSE_AFTER_FAILURE).await;
+                }
+            }
+        };
+        join_all((0..connections as u64).map(connection)).await;
+    }
+}
