@@ -2,14 +2,13 @@
 
 mod patrons;
 
-use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use axum::extract::FromRequestParts;
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use protocol::{CallerId, Privacy};
-use secrets::{Grant, KeyLimits, Kind};
+use secrets::{Grant, Kind};
 
 use crate::ApiError;
 use crate::limits::connections::ClientConnection;
@@ -23,8 +22,6 @@ pub(crate) struct Caller {
     pub(crate) id: CallerId,
     /// The lowest privacy level that its streams get.
     pub(crate) privacy: Privacy,
-    /// The most streams that it may have running, through all gateways together.
-    pub(crate) at_once: Option<NonZeroU32>,
     pub(crate) permit: Arc<Permit>,
     /// Its chats open with the operator's system prompt: a patron's always, a key's if it asks.
     pub(crate) asks_assistant: bool,
@@ -40,27 +37,15 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
         let (client, kind) = (ClientConnection::of(request), RequestKind::of(request));
         if let Some(id) = patrons::caller(request).filter(|_| gateway.patrons) {
             let permit = client.admit_patron(id, kind)?;
-            return Ok(Self {
-                id,
-                privacy: Privacy::Open,
-                at_once: None,
-                permit,
-                asks_assistant: true,
-            });
+            return Ok(Self { id, privacy: Privacy::Open, permit, asks_assistant: true });
         }
         let grant = find_grant(request, gateway, Kind::ApiKey).ok_or_else(|| {
             let message = "send a valid API key, as `Authorization: Bearer KEY`";
             ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", message)
         })?;
-        let KeyLimits { privacy, at_once, .. } = grant.limits;
+        let privacy = grant.limits.privacy;
         let asks_assistant = request.headers.contains_key("x-draftmesh-assistant");
-        Ok(Self {
-            id: grant.caller(),
-            privacy,
-            at_once,
-            asks_assistant,
-            permit: client.admit(grant, kind)?,
-        })
+        Ok(Self { id: grant.caller(), privacy, asks_assistant, permit: client.admit(grant, kind)? })
     }
 }
 

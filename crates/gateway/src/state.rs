@@ -68,17 +68,22 @@ impl Gateway {
         request: ChatRequest,
         options: StreamOptions,
     ) -> Result<Reply, ApiError> {
-        let ChatRequest { mut chat, names, privacy, .. } = request;
+        let ChatRequest { mut chat, names, privacy, cache_salt, .. } = request;
         if caller.asks_assistant {
             self.assistant.introduce(&mut chat)?;
         }
-        let Caller { id, at_once, permit, .. } = caller;
+        let Caller { id, permit, .. } = caller;
+        let operator_prompt =
+            permit.account().is_patrons() && self.assistant.system_prompt.is_some();
         let (privacy, repeatable) = (privacy.max(caller.privacy), options.repeatable);
         let open = OpenRequest {
             caller: id,
-            at_once,
+            account: permit.account(),
+            at_once: permit.at_once(),
             may_start: permit.may_start(),
             chat,
+            cache_salt,
+            operator_prompt,
             privacy,
             options,
         };

@@ -18,7 +18,7 @@ use link::Links;
 use model::Chat;
 use protocol::cluster::Awaited;
 use protocol::serving::{FromGateway, OpenStream, Opened, Refusal, StreamAction};
-use protocol::{Address, CallerId, Position, Privacy, StreamId};
+use protocol::{AccountId, Address, CallerId, Position, Privacy, StreamId};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -38,10 +38,13 @@ const SWEEP_EVERY: Duration = Duration::from_millis(100);
 /// A caller's request for a stream, whichever API it came through.
 pub(crate) struct OpenRequest {
     pub(crate) caller: CallerId,
+    pub(crate) account: AccountId,
     pub(crate) at_once: Option<NonZeroU32>,
     /// If not, the stream must be there already.
     pub(crate) may_start: bool,
     pub(crate) chat: Chat,
+    pub(crate) cache_salt: Option<String>,
+    pub(crate) operator_prompt: bool,
     pub(crate) privacy: Privacy,
     pub(crate) options: StreamOptions,
 }
@@ -153,11 +156,32 @@ impl Upstream {
 
     async fn open_and_follow(self: Arc<Self>, request: OpenRequest) -> Result<Reply, Refusal> {
         let asked = Instant::now();
-        let OpenRequest { caller, at_once, may_start, chat, privacy, options } = request;
+        let OpenRequest {
+            caller,
+            account,
+            at_once,
+            may_start,
+            chat,
+            cache_salt,
+            operator_prompt,
+            privacy,
+            options,
+        } = request;
         let StreamOptions { stream, repeatable, background, unstored, label, seen } = options;
         let resuming = seen > Position(0) || !may_start;
-        let opening =
-            OpenStream { stream, caller, at_once, chat, privacy, resuming, background, label };
+        let opening = OpenStream {
+            stream,
+            caller,
+            account,
+            at_once,
+            chat,
+            cache_salt,
+            operator_prompt,
+            privacy,
+            resuming,
+            background,
+            label,
+        };
         let request = |request_id| FromGateway::Open { request_id, opening: opening.clone() };
         let opened = retry::ask(&self, request, self.round_robin()).await;
         if !repeatable && opened == Err(Refusal::Unavailable) {

@@ -30,20 +30,22 @@ pub struct StreamRequest {
 
 impl StreamRequest {
     /// `generation` is the request's chat, prepared with the stream's [`fallback_seed`].
-    pub fn new(opening: &OpenStream, generation: Request) -> Self {
+    /// `common_tokens` is as in [`CacheScope`].
+    pub fn new(opening: &OpenStream, generation: Request, common_tokens: u32) -> Self {
         let OpenStream {
             stream, caller, ref chat, privacy, resuming, background, ref label, ..
         } = *opening;
         let first_question = chat.messages.iter().position(|message| message.role == Role::User);
         let first_turn = &chat.messages[..first_question.map_or(0, |at| at + 1)];
-        let scope = u128::from_le_bytes(digest("draftmesh cache scope", &caller));
+        let salted = (caller, &opening.cache_salt);
+        let scope = u128::from_le_bytes(digest("draftmesh cache scope", &salted));
         Self {
             stream,
-            account: AccountId(caller.account().0),
+            account: opening.account,
             at_once: opening.at_once,
             body: BodyDigest(digest("draftmesh request body", &(caller, chat, privacy, label))),
             chat: ChatId(u64::from_le_bytes(digest("draftmesh chat", &(caller, first_turn)))),
-            cache_scope: CacheScope { id: scope, common_tokens: 0 },
+            cache_scope: CacheScope { id: scope, common_tokens },
             privacy,
             resuming,
             background,

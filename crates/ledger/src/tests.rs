@@ -151,7 +151,7 @@ impl Cluster {
 
     /// Opens streams for one caller, and counts those that were admitted.
     fn open_many(&mut self, caller: u64, streams: Range<u128>) -> usize {
-        let opening = |stream| OpenStream { caller: CallerId(caller), ..opening(stream) };
+        let opening = |stream| opening_by(CallerId(caller), stream);
         self.submit_all(streams.map(|stream| request(&opening(stream))))
     }
 
@@ -253,7 +253,7 @@ fn request_with(opening: &OpenStream, prompt: Vec<Token>) -> StreamRequest {
     });
     let seed = crate::fallback_seed(opening.stream);
     let max_tokens = opening.chat.max_tokens.unwrap_or(MAX_TOKENS);
-    StreamRequest::new(opening, Request { prompt, seed, max_tokens, ..TEMPLATE.clone() })
+    StreamRequest::new(opening, Request { prompt, seed, max_tokens, ..TEMPLATE.clone() }, 0)
 }
 
 fn opening(stream: u128) -> OpenStream {
@@ -261,16 +261,11 @@ fn opening(stream: u128) -> OpenStream {
         temperature: 0.7,
         ..Chat::new(vec![Message::new(Role::User, format!("question {stream}"))])
     };
-    OpenStream {
-        stream: StreamId(stream),
-        caller: CallerId(0),
-        at_once: None,
-        chat,
-        privacy: Privacy::Open,
-        resuming: false,
-        background: false,
-        label: Vec::new(),
-    }
+    OpenStream::new(StreamId(stream), CallerId(0), chat)
+}
+
+fn opening_by(caller: CallerId, stream: u128) -> OpenStream {
+    OpenStream::new(StreamId(stream), caller, opening(stream).chat)
 }
 
 /// The next turn of the chat that `first` began.

@@ -110,6 +110,12 @@ impl AccountId {
     }
 }
 
+impl From<CallerId> for AccountId {
+    fn from(caller: CallerId) -> Self {
+        Self(caller.account().0)
+    }
+}
+
 impl Position {
     /// The place just after `tokens`.
     pub fn after<T>(tokens: &[T]) -> Self {

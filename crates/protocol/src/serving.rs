@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cluster::{Awaited, LedgerId};
 use crate::report::{GatewayReport, Report};
-use crate::{Address, AnchorId, CallerId, Position, Privacy, StreamId};
+use crate::{AccountId, Address, AnchorId, CallerId, Position, Privacy, StreamId};
 
 /// From a gateway.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -77,10 +77,16 @@ pub struct OpenStream {
     pub stream: StreamId,
     /// Who asks.
     pub caller: CallerId,
-    /// The most streams that they may have running, this one included.
+    /// Whose fair share it uses.
+    pub account: AccountId,
+    /// The most streams that the account may have running, this one included.
     pub at_once: Option<NonZeroU32>,
     /// What they ask.
     pub chat: Chat,
+    /// It shares KV blocks only with the caller's other requests that have the same salt.
+    pub cache_salt: Option<String>,
+    /// The chat is a patron's, and its first message is the operator's system prompt.
+    pub operator_prompt: bool,
     /// Which peers may see it.
     pub privacy: Privacy,
     /// It must be found and never started: the caller has seen part of it, or may start no more.
@@ -89,6 +95,25 @@ pub struct OpenStream {
     pub background: bool,
     /// What a gateway will need to describe the stream later. The ledger keeps it unread.
     pub label: Vec<u8>,
+}
+
+impl OpenStream {
+    /// A key's request for a new stream, with no limits or options.
+    pub fn new(stream: StreamId, caller: CallerId, chat: Chat) -> Self {
+        Self {
+            stream,
+            caller,
+            account: caller.into(),
+            at_once: None,
+            chat,
+            cache_salt: None,
+            operator_prompt: false,
+            privacy: Privacy::Open,
+            resuming: false,
+            background: false,
+            label: Vec::new(),
+        }
+    }
 }
 
 /// To a gateway.
@@ -186,7 +211,7 @@ pub enum Refusal {
         retry_after: Duration,
     },
     /// The caller has as many streams running as it may.
-    #[error("this key may have {at_once} streams running at once; wait for one, or cancel it")]
+    #[error("you may have {at_once} streams running at once; wait for one, or cancel it")]
     OverQuota {
         /// As in the [`OpenStream`].
         at_once: NonZeroU32,

@@ -1,9 +1,9 @@
-//! A bounded queue in front of a few threads, which callers get in round-robin order.
+//! A bounded queue in front of a few threads, which accounts get in round-robin order.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use protocol::CallerId;
+use protocol::AccountId;
 use tokio::sync::Semaphore;
 
 pub(super) struct FairQueue {
@@ -16,12 +16,12 @@ pub(super) struct FairQueue {
 #[derive(Default)]
 struct Occupancy {
     taken: usize,
-    callers: BTreeMap<CallerId, Share>,
+    accounts: BTreeMap<AccountId, Share>,
 }
 
 struct Share {
     taken: usize,
-    /// Lets no more of a caller's work wait for the threads than could run on them, so that the
+    /// Lets no more of an account's work wait for the threads than could run on them, so that the
     /// rest of it stands in no one else's way.
     in_flight: Arc<Semaphore>,
 }
@@ -29,7 +29,7 @@ struct Share {
 /// Dropping it leaves the queue.
 struct Place<'a> {
     queue: &'a FairQueue,
-    caller: CallerId,
+    account: AccountId,
     in_flight: Arc<Semaphore>,
 }
 
@@ -39,31 +39,31 @@ impl FairQueue {
         Self { places, width, threads: Semaphore::new(width), occupancy: Mutex::default() }
     }
 
-    /// Does `work` when its turn comes. `None` if there is no place for this caller.
+    /// Does `work` when its turn comes. `None` if there is no place for this account.
     pub(super) async fn run<T>(
         &self,
-        caller: CallerId,
+        account: AccountId,
         work: impl Future<Output = T>,
     ) -> Option<T> {
-        let place = self.enter(caller.account())?;
+        let place = self.enter(account)?;
         let _turn = place.in_flight.acquire().await.expect("a semaphore is never closed");
         let _thread = self.threads.acquire().await.expect("a semaphore is never closed");
         Some(work.await)
     }
 
-    /// A caller may take as many places as it leaves free: half of them, if it is alone.
-    fn enter(&self, caller: CallerId) -> Option<Place<'_>> {
+    /// An account may take as many places as it leaves free: half of them, if it is alone.
+    fn enter(&self, account: AccountId) -> Option<Place<'_>> {
         let mut occupancy = self.occupancy();
-        if occupancy.callers.get(&caller).map_or(0, |share| share.taken)
+        if occupancy.accounts.get(&account).map_or(0, |share| share.taken)
             >= self.places - occupancy.taken
         {
             return None;
         }
         occupancy.taken += 1;
         let newcomer = || Share { taken: 0, in_flight: Arc::new(Semaphore::new(self.width)) };
-        let share = occupancy.callers.entry(caller).or_insert_with(newcomer);
+        let share = occupancy.accounts.entry(account).or_insert_with(newcomer);
         share.taken += 1;
-        Some(Place { queue: self, caller, in_flight: share.in_flight.clone() })
+        Some(Place { queue: self, account, in_flight: share.in_flight.clone() })
     }
 
     fn occupancy(&self) -> MutexGuard<'_, Occupancy> {
@@ -75,10 +75,10 @@ impl Drop for Place<'_> {
     fn drop(&mut self) {
         let mut occupancy = self.queue.occupancy();
         occupancy.taken -= 1;
-        let share = occupancy.callers.get_mut(&self.caller).expect("it has entered");
+        let share = occupancy.accounts.get_mut(&self.account).expect("it has entered");
         share.taken -= 1;
         if share.taken == 0 {
-            occupancy.callers.remove(&self.caller);
+            occupancy.accounts.remove(&self.account);
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ledger::StreamRequest;
-use model::{Message, Tokenizer, Unservable};
+use model::{Message, Role, Token, Tokenizer, Unservable};
 use protocol::serving::{OpenStream, Refusal};
 use tokio::task::spawn_blocking;
 
@@ -65,7 +65,7 @@ impl RequestTokenizer {
             false if has_grammar => &self.constrained,
             false => &self.ordinary,
         };
-        queue.run(opening.caller, self.tokenize(opening)).await.unwrap_or(Err(BUSY))
+        queue.run(opening.account, self.tokenize(opening)).await.unwrap_or(Err(BUSY))
     }
 
     async fn tokenize(&self, opening: OpenStream) -> Result<StreamRequest, Refusal> {
@@ -74,7 +74,8 @@ impl RequestTokenizer {
             let seed = ledger::fallback_seed(opening.stream);
             let request =
                 opening.chat.prepare(&*tokenizer, context_tokens, seed).map_err(invalid)?;
-            Ok(StreamRequest::new(&opening, request))
+            let common_tokens = common_tokens(&opening, &request.prompt, &*tokenizer);
+            Ok(StreamRequest::new(&opening, request, common_tokens))
         };
         match self.tokenizing {
             Tokenizing::Inline => work(),
@@ -83,6 +84,14 @@ impl RequestTokenizer {
             }
         }
     }
+}
+
+/// How many of the prompt's first tokens follow from the operator's system prompt alone.
+fn common_tokens(opening: &OpenStream, prompt: &[Token], tokenizer: &dyn Tokenizer) -> u32 {
+    let shares = opening.operator_prompt && opening.cache_salt.is_none();
+    let Some(system) = opening.chat.messages.first().filter(|_| shares) else { return 0 };
+    let bare = tokenizer.encode_chat(&[system.clone(), Message::new(Role::User, "")]);
+    bare.iter().zip(prompt).take_while(|(bare, token)| bare == token).count() as u32
 }
 
 fn invalid(Unservable { field, message, exceeds_context }: Unservable) -> Refusal {
@@ -98,24 +107,15 @@ fn invalid(Unservable { field, message, exceeds_context }: Unservable) -> Refusa
 mod tests {
     use futures::StreamExt;
     use futures::stream::FuturesUnordered;
-    use model::{Chat, Role};
-    use protocol::{CallerId, Privacy, StreamId};
+    use model::Chat;
+    use protocol::{CallerId, StreamId};
     use stand_in::Weights;
 
     use super::*;
 
     fn long_prompt(caller: CallerId) -> OpenStream {
         let content = "library ".repeat(LONG_BYTES / 8);
-        OpenStream {
-            stream: StreamId(0),
-            caller,
-            at_once: None,
-            chat: Chat::new(vec![Message::new(Role::User, content)]),
-            privacy: Privacy::Open,
-            resuming: false,
-            background: false,
-            label: Vec::new(),
-        }
+        OpenStream::new(StreamId(0), caller, Chat::new(vec![Message::new(Role::User, content)]))
     }
 
     /// How many of the `flood`'s prompts are tokenized before one that came after them all.
@@ -155,7 +155,24 @@ mod tests {
     }
 
     #[test]
-    fn patrons_have_one_share_of_the_queue_between_them() {
+    fn only_the_operators_system_prompt_is_common_and_a_salt_keeps_even_that_apart() {
+        let tokenizer = Weights::built_in().tokenizer();
+        let common = |question: &str, operator_prompt, cache_salt| {
+            let system = Message::new(Role::System, "We close at eight. ".repeat(9));
+            let chat = Chat::new(vec![system, Message::new(Role::User, question)]);
+            let prompt = tokenizer.encode_chat(&chat.messages);
+            let usual = OpenStream::new(StreamId(0), CallerId::of_patron(1), chat);
+            let opening = OpenStream { operator_prompt, cache_salt, ..usual };
+            prompt[..common_tokens(&opening, &prompt, &*tokenizer) as usize].to_vec()
+        };
+        let shared = common("Where is the atlas?", true, None);
+        assert!(shared.len() > 30 && shared == common("Who wrote Emma?", true, None));
+        assert_eq!(common("Who wrote Emma?", false, None), []);
+        assert_eq!(common("Who wrote Emma?", true, Some("salt".into())), []);
+    }
+
+    #[test]
+    fn an_accounts_patrons_have_one_share_of_the_queue_between_them() {
         assert_eq!(with_all_offered_first(served_first((0..200).map(CallerId::of_patron))), 1);
     }
 }

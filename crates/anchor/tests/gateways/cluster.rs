@@ -12,7 +12,7 @@ use model::{Chat, Cost, Message, Model, Role, Token};
 use prometheus_client::encoding::text::encode;
 use prometheus_client::registry::Registry;
 use protocol::serving::{End, FromGateway, OpenStream, Opened, Refusal, ToGateway};
-use protocol::{Address, AnchorId, CallerId, Position, Privacy, StreamId};
+use protocol::{Address, AnchorId, CallerId, Position, StreamId};
 use replication::MemoryDisk;
 use stand_in::{Target, Weights};
 use tokio::sync::Notify;
@@ -167,16 +167,7 @@ pub(crate) fn opening(stream: u128) -> OpenStream {
         ignore_eos: true,
         ..Chat::new(vec![Message::new(Role::User, "How do I renew a book?")])
     };
-    OpenStream {
-        stream: StreamId(stream),
-        caller: CallerId(1),
-        at_once: None,
-        chat,
-        privacy: Privacy::Open,
-        resuming: false,
-        background: false,
-        label: Vec::new(),
-    }
+    OpenStream::new(StreamId(stream), CallerId(1), chat)
 }
 
 /// What the oracle replies to [`opening`].

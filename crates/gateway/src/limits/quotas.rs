@@ -7,8 +7,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use axum::http::StatusCode;
-use protocol::CallerId;
 use protocol::serving::Refusal;
+use protocol::{AccountId, CallerId};
 use secrets::KeyLimits;
 use tokio::time::Instant;
 
@@ -151,6 +151,23 @@ impl Account {
 }
 
 impl Permit {
+    /// Whose share of the anchors the request uses.
+    pub(crate) fn account(&self) -> AccountId {
+        match self.owner {
+            QuotaOwner::Caller(caller) => caller.into(),
+            QuotaOwner::Origin(address) => {
+                let digest = blake3::derive_key("draftmesh address", &protocol::encode(&address));
+                AccountId::of_address(u64::from_le_bytes(std::array::from_fn(|at| digest[at])))
+            }
+        }
+    }
+
+    /// The most streams that the account may have running. The ledger counts them, since a stream
+    /// can outlive its request.
+    pub(crate) fn at_once(&self) -> Option<NonZeroU32> {
+        self.limits.at_once
+    }
+
     /// If not, the request can only find a stream.
     pub(crate) fn may_start(&self) -> bool {
         *self.charged_as() == RequestKind::New

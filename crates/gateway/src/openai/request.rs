@@ -89,6 +89,8 @@ pub(crate) struct CommonParams {
     /// Which peers may read this chat: any (`open`), those that the operator trusts (`trusted`), or
     /// none (`private`). The strictest of the request, its key, the cluster and earlier turns wins.
     privacy: Option<String>,
+    /// Share the prefix cache only with this key's other requests that have the same salt.
+    cache_salt: Option<String>,
 }
 
 /// What the client calls the parts of a [`Chat`] that can prove too long.
@@ -104,6 +106,7 @@ pub(crate) struct ChatRequest {
     pub(crate) chat: Chat,
     pub(crate) names: FieldNames,
     pub(crate) privacy: Privacy,
+    pub(crate) cache_salt: Option<String>,
     pub(crate) streamed: bool,
 }
 
@@ -148,7 +151,14 @@ impl ChatRequest {
             ..Chat::new(messages)
         };
         let privacy = if params.private { Privacy::Private } else { level };
-        Ok(Self { model: params.model, chat, names, privacy, streamed: params.stream })
+        Ok(Self {
+            model: params.model,
+            chat,
+            names,
+            privacy,
+            cache_salt: params.cache_salt,
+            streamed: params.stream,
+        })
     }
 }
 

@@ -39,8 +39,16 @@ async fn patrons_cannot_name_each_others_streams_and_share_no_account_with_a_key
     let [alice, bob, holder, alice_again] = &openings[..] else { unreachable!() };
     assert_eq!(alice.stream, alice_again.stream);
     assert_ne!(alice.stream, bob.stream);
-    assert_eq!(alice.caller.account(), bob.caller.account());
-    assert_ne!(alice.caller.account(), holder.caller.account());
+    assert!(alice.account == bob.account && alice.account.is_address());
+    assert!(!holder.account.is_patrons());
+    assert_eq!(alice.at_once, 128.try_into().ok(), "the ledger counts streams that are hung up on");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cache_salt_reaches_the_anchor() {
+    let mut rig = Rig::start().await;
+    rig.ask(&[], json!({"cache_salt": "branch 7"}));
+    assert_eq!(rig.hear_open().await.opening.cache_salt.as_deref(), Some("branch 7"));
 }
 
 #[tokio::test(start_paused = true)]

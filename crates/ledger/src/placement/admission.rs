@@ -36,10 +36,10 @@ impl Plan<'_> {
         }
         let prompt = self.prefixes.digests(request);
         let free = self.loads.capacity.saturating_sub(self.loads.reserved());
-        let held = self.held_room(request.account);
+        let needed_free = self.room_to_leave(request.account);
         let offers = self.loads.available().filter_map(|(id, anchor)| {
             let room = reservation - discount(self.prefixes.held_tokens(id, &prompt));
-            let fits = anchor.has_room(room) && self.is_fair(held, free.checked_sub(room)?);
+            let fits = anchor.has_room(room) && free >= room + needed_free;
             let prefill = request.prompt_tokens() - self.prefixes.cached_tokens(id, &prompt);
             (fits && self.starts_in_time(anchor, request.account))
                 .then(|| (self.pass_cost(anchor, prefill), id, prefill))
@@ -89,18 +89,18 @@ impl Plan<'_> {
         }
     }
 
-    /// Anyone can use many addresses, so all patrons have one key's share of the room between them.
-    fn held_room(&self, account: AccountId) -> u64 {
-        let accounts = self.loads.accounts.iter();
-        let same =
-            accounts.filter(|&(&it, _)| it == account || (it.is_patrons() && account.is_patrons()));
-        same.map(|(_, holding)| holding.reserved).sum()
-    }
-
-    fn is_fair(&self, held: u64, left_free: u64) -> bool {
+    /// How much room must stay free for others, if `account` is to take any more.
+    ///
+    /// An address leaves as much as it holds. Anyone can use many addresses, so all patrons together
+    /// also leave what one key would.
+    fn room_to_leave(&self, account: AccountId) -> u64 {
+        let own = self.loads.accounts.get(&account).map_or(0, |holding| holding.reserved);
+        let patrons = self.loads.accounts.iter().filter(|(account, _)| account.is_patrons());
+        let held =
+            if account.is_patrons() { patrons.map(|(_, it)| it.reserved).sum() } else { own };
         let modest = held < self.loads.capacity / 3;
         let share = if modest { MODEST_SHARE_OF_FREE_ROOM } else { SHARE_OF_FREE_ROOM };
-        held <= left_free.saturating_mul(share)
+        held.div_ceil(share).max(if account.is_address() { own } else { 0 })
     }
 
     /// Context and prefill lengthen everyone's passes, so one address is held to a share of each.
@@ -110,12 +110,13 @@ impl Plan<'_> {
         if !account.is_address() || active.all(|&other| other == account) {
             return true;
         }
-        let context = self.loads.accounts.get(&account).map_or(0, |holding| holding.context);
+        let holding = self.loads.accounts.get(&account).copied().unwrap_or_default();
         let own = demands().filter(|&(&it, _)| it == account);
         let prefill: u64 = own.map(|(_, demand)| demand.arrived.max(demand.waiting)).sum();
         let rate = self.loads.available().count() as f64 * self.loads.speeds.prefill_per_s;
         let share = self.policy.address_share;
-        context as f64 <= share * self.loads.capacity as f64
+        // Its context grows after admission, up to what it has reserved.
+        holding.context.max(holding.reserved / 3) as f64 <= share * self.loads.capacity as f64
             && prefill as f64 <= share * rate * ARRIVAL_WINDOW.as_secs_f64()
     }
 

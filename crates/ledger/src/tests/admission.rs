@@ -22,10 +22,7 @@ fn a_repeat_finds_its_stream_and_another_body_conflicts() {
 fn one_caller_gets_six_hundred_streams_and_still_leaves_room_for_others() {
     let mut cluster = Cluster::new();
     assert!(cluster.open_many(1, 0..2000) >= 600);
-    assert!(matches!(
-        cluster.open(&OpenStream { caller: CallerId(1), ..opening(2000) }),
-        Err(Refusal::Full { .. })
-    ));
+    assert!(matches!(cluster.open(&opening_by(CallerId(1), 2000)), Err(Refusal::Full { .. })));
     assert_eq!(cluster.open_many(2, 3000..3100), 100);
 }
 
@@ -45,7 +42,7 @@ fn a_caller_at_its_quota_can_find_its_streams_and_start_another_once_one_has_end
 #[test]
 fn patrons_have_one_share_between_them_however_many_sessions_they_make_up() {
     let mut cluster = Cluster::new();
-    let as_patron = |n: u64| OpenStream { caller: CallerId::of_patron(n), ..opening(n.into()) };
+    let as_patron = |n: u64| opening_by(CallerId::of_patron(n), n.into());
     let admitted = cluster.submit_all((0..2000).map(|n| request(&as_patron(n))));
     assert_eq!(admitted, Cluster::new().open_many(1, 0..2000));
     assert_eq!(cluster.open_many(2, 3000..3100), 100);
@@ -54,7 +51,7 @@ fn patrons_have_one_share_between_them_however_many_sessions_they_make_up() {
 #[test]
 fn two_anchors_can_hold_all_that_three_admit() {
     let mut cluster = Cluster::new();
-    let own_key = |n: u64| request(&OpenStream { caller: CallerId(n), ..opening(n.into()) });
+    let own_key = |n: u64| request(&opening_by(CallerId(n), n.into()));
     let admitted = cluster.submit_all((0..2000).map(own_key));
     assert_eq!(admitted as u64, 2 * CACHE_TOKENS / RESERVATION);
     cluster.run(Duration::from_secs(1), &[0, 1]);
@@ -68,7 +65,7 @@ fn two_anchors_can_hold_all_that_three_admit() {
 fn a_stream_that_fits_on_no_survivor_waits_until_one_has_room() {
     let mut cluster = Cluster::new();
     for stream in 0..3 {
-        let mut huge = OpenStream { caller: CallerId(stream as u64), ..opening(stream) };
+        let mut huge = opening_by(CallerId(stream as u64), stream);
         huge.chat.max_tokens = Some(250_000);
         cluster.open(&huge).unwrap();
     }
@@ -164,6 +161,18 @@ fn admission_believes_an_anchor_about_how_much_it_has_left_to_prefill() {
         Load { report: LoadReport { prefill_backlog_tokens: 100, ..MEASURED }, revision: 99 };
     cluster.send(2, |heartbeat| heartbeat.load = load);
     assert_eq!(cluster.submit(of_length(100, AccountId(1), 100)).unwrap().owner, AnchorId(2));
+}
+
+#[test]
+fn an_address_that_fills_its_share_with_abandoned_streams_leaves_room_for_other_patrons() {
+    let from = |address, stream| {
+        let mut opening = opening_by(CallerId::of_patron(stream as u64), stream);
+        opening.chat.max_tokens = Some(8192 - PROMPT_TOKENS as u32);
+        request(&OpenStream { account: AccountId::of_address(address), ..opening })
+    };
+    let mut cluster = Cluster::new();
+    assert_eq!(cluster.submit_all((0..1100).map(|n| from(10, n))), 49, "half of the room");
+    assert_eq!(cluster.submit_all((2000..2030).map(|n| from(n as u64 * 2, n))), 30);
 }
 
 #[test]

@@ -117,8 +117,7 @@ fn anchors_that_stop_together_are_waited_for_and_the_last_is_not_given_everythin
 }
 
 fn huge(stream: u128, max_tokens: u32) -> OpenStream {
-    let mut huge =
-        OpenStream { caller: CallerId(stream as u64), background: true, ..opening(stream) };
+    let mut huge = OpenStream { background: true, ..opening_by(CallerId(stream as u64), stream) };
     huge.chat.max_tokens = Some(max_tokens);
     huge
 }

@@ -5,7 +5,7 @@ use super::*;
 /// A system prompt of 1,024 tokens, and then text of the stream's own.
 fn with_prefix(stream: u128, caller: u64, prefix: u32) -> StreamRequest {
     let prompt = [vec![Token(1_000_000 + prefix); 1024], vec![Token(stream as u32); 300]].concat();
-    request_with(&OpenStream { caller: CallerId(caller), ..opening(stream) }, prompt)
+    request_with(&opening_by(CallerId(caller), stream), prompt)
 }
 
 /// Thirty streams, whose prefill is long past.
@@ -60,6 +60,23 @@ fn a_prefix_draws_no_request_from_another_scope() {
     settle(&mut cluster);
     assert_ne!(cluster.submit(with_prefix(101, 2, 0)).unwrap().owner, home);
     assert_eq!((expected_prefill(&cluster, 101), cluster.running(101).cached_at), (1324, None));
+}
+
+#[test]
+fn a_salt_starts_a_scope_of_its_own_and_the_operators_prompt_is_in_everyones() {
+    let mut cluster = steady();
+    let mut prefill = |stream, caller, salt: Option<&str>, common_tokens| {
+        let cache_salt = salt.map(String::from);
+        let opening = OpenStream { cache_salt, ..opening_by(CallerId(caller), stream) };
+        let generation = Request::clone(&with_prefix(stream, 0, 0).generation);
+        cluster.submit(StreamRequest::new(&opening, generation, common_tokens)).unwrap();
+        let expected = expected_prefill(&cluster, stream);
+        settle(&mut cluster);
+        expected
+    };
+    let salts = [(100, None), (101, Some("a")), (102, Some("b")), (103, Some("a"))];
+    assert_eq!(salts.map(|(stream, salt)| prefill(stream, 1, salt, 0)), [1324, 1324, 1324, 300]);
+    assert_eq!([2, 3].map(|caller| prefill(200 + caller, caller as u64, None, 512)), [1324, 812]);
 }
 
 #[test]
