@@ -149,6 +149,9 @@ impl Connection {
                 updates.committed.iter().map(|committed| to_delivery(committed, tokenizer));
             self.send(ToGateway::Deliveries(deliveries.collect())).await?;
         }
+        if !updates.migrated.is_empty() {
+            self.send(ToGateway::Migrated(updates.migrated)).await?;
+        }
         for stream in updates.gone {
             self.send(ToGateway::Gone(stream)).await?;
         }

@@ -2,7 +2,6 @@
 //!
 //! Only one round is in flight at a time, so each is planned from a state that includes the last.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,17 +16,18 @@ use crate::placement::Round;
 const IDLE_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(crate) async fn run(local: Arc<Local>, replica: Replica) {
-    let mut standing = replica.standing();
+    let (mut standing, mut crashed) = (replica.standing(), replica.crashed());
     let mut last_round = Instant::now();
     loop {
         let Standing { leader, term, serving, .. } = *standing.borrow_and_update();
         let leads = serving && leader == Some(local.anchor);
         let elapsed = std::mem::replace(&mut last_round, Instant::now()).elapsed();
+        let dead = crashed.borrow_and_update().clone();
         let decisions = {
             let (mut planner, state) = (local.planner(), local.state());
             // This also keeps a follower's planner ready to take over.
             local.metrics.observe(&state, planner.usage(&state));
-            let round = Round { term, elapsed, crashed: &BTreeSet::new() };
+            let round = Round { term, elapsed, crashed: &dead };
             leads.then(|| planner.plan(&state, round))
         };
         if let Some(decisions) = decisions {
@@ -37,6 +37,7 @@ pub(crate) async fn run(local: Arc<Local>, replica: Replica) {
         tokio::select! {
             biased;
             Ok(()) = standing.changed() => {}
+            Ok(()) = crashed.changed(), if leads => {}
             () = local.decision_needed.notified(), if leads => {}
             () = sleep_until(last_round + IDLE_INTERVAL) => {}
         }

@@ -8,7 +8,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
 use model::{Logprobs, Token};
 use protocol::serving::End;
-use protocol::{Position, StreamId};
+use protocol::{AnchorId, Epoch, Position, StreamId};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -61,6 +61,8 @@ impl Committed {
 pub struct Updates {
     /// New tokens and ends.
     pub committed: Vec<Committed>,
+    /// Streams that are in a new epoch, and their owners.
+    pub migrated: Vec<(StreamId, Epoch, AnchorId)>,
     /// Streams that the ledger does not hold.
     pub gone: Vec<StreamId>,
 }
@@ -79,6 +81,7 @@ pub struct Follower {
 
 struct Cursor {
     next: Position,
+    epoch: Epoch,
     /// The stream may have been opened elsewhere a moment ago. Its absence from this replica means
     /// something only after this many catch-ups, the last of which began after the follow did.
     certain_after: u64,
@@ -98,7 +101,8 @@ impl Follower {
     /// Follows a stream from a position in its reply, in place of any earlier follow.
     pub fn follow(&mut self, stream: StreamId, from: Position) {
         let certain_after = self.catch_ups_done + u64::from(self.catching_up.is_some()) + 1;
-        if self.cursors.insert(stream, Cursor { next: from, certain_after }).is_none() {
+        let cursor = Cursor { next: from, epoch: Epoch::default(), certain_after };
+        if self.cursors.insert(stream, cursor).is_none() {
             self.local.outbox.follow(stream);
         }
     }
@@ -133,6 +137,11 @@ impl Follower {
         let (mut updates, mut tokens_read, mut in_doubt) = (Updates::default(), 0, false);
         let state = self.local.state();
         for (&stream, cursor) in &mut self.cursors {
+            if let Some(running) = state.running().get(&stream).filter(|it| it.epoch > cursor.epoch)
+            {
+                cursor.epoch = running.epoch;
+                updates.migrated.push((stream, running.epoch, running.placement.owner));
+            }
             match state.reply(stream) {
                 None if cursor.certain_after <= self.catch_ups_done => updates.gone.push(stream),
                 None => in_doubt = true,

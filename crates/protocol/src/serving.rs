@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cluster::{Awaited, LedgerId};
 use crate::report::{GatewayReport, Report};
-use crate::{AccountId, Address, AnchorId, CallerId, Position, Privacy, StreamId};
+use crate::{AccountId, Address, AnchorId, CallerId, Epoch, Position, Privacy, StreamId};
 
 /// From a gateway.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -139,6 +139,9 @@ pub enum ToGateway {
         /// For the operator.
         report: Box<Report>,
     },
+    /// Followed streams have new owners. A gateway follows each on its owner, so that the death of
+    /// any other anchor does not pause it.
+    Migrated(Vec<(StreamId, Epoch, AnchorId)>),
     /// Every anchor of the cluster, from one that serves, and again whenever they change.
     Anchors(BTreeMap<AnchorId, Address>),
 }

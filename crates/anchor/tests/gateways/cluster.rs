@@ -263,7 +263,7 @@ impl Gateway {
             ToGateway::Answer { outcome, .. } => self.answer = Some(outcome),
             ToGateway::Report { .. } => panic!("no report was asked for"),
             ToGateway::Gone(stream) => self.replies.get_mut(&stream.0).unwrap().gone = true,
-            ToGateway::Anchors(_) => {}
+            ToGateway::Anchors(_) | ToGateway::Migrated(_) => {}
             ToGateway::Deliveries(deliveries) => {
                 for delivery in deliveries {
                     let reply = self.replies.get_mut(&delivery.stream.0).unwrap();

@@ -17,8 +17,8 @@ const RETRY_AFTER: Duration = Duration::from_millis(25);
 /// When it is the ledger that is slow, more attempts only slow it further.
 const MAX_UNANSWERED: usize = 3;
 
-/// Asks the anchors in round_robin, from the `first`, until one gives a definite answer or time runs out.
-/// `request` is given each attempt's request_id.
+/// Asks the anchors in turn, from the `first`, until one gives a definite answer or time runs out.
+/// `request` is given each attempt's id.
 pub(super) async fn ask(
     upstream: &Upstream,
     request: impl Fn(u64) -> FromGateway,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use protocol::cluster::{Awaited, LedgerId};
 use protocol::report::{GatewayReport, Report};
 use protocol::serving::{Delivery, FromGateway, Opened, Refusal, Status, ToGateway};
-use protocol::{Address, AnchorId, StreamId};
+use protocol::{Address, AnchorId, Epoch, StreamId};
 use tokio::sync::{mpsc, watch};
 
 use super::connection::{AnchorConnection, ConnectionId};
@@ -49,6 +49,8 @@ struct Follow {
     /// Whether a client who has left could come back.
     resumable: bool,
     owner: AnchorId,
+    /// The latest that an anchor has told of. One that lags may name an earlier owner.
+    epoch: Epoch,
     /// The connection that was last asked for its tokens, if that is still up.
     via: Option<ConnectionId>,
     /// The last delivery began beyond the end of the transcript.
@@ -146,6 +148,11 @@ impl AnchorRouter {
                 deliveries.into_iter().for_each(|delivery| self.deliver(delivery));
             }
             ToGateway::Anchors(listed) => self.handle_listing(listed),
+            ToGateway::Migrated(migrations) => {
+                migrations
+                    .into_iter()
+                    .for_each(|(stream, epoch, owner)| self.migrated(stream, epoch, owner));
+            }
             ToGateway::Gone(stream) => {
                 if self.follows.get(&stream).is_some_and(|follow| follow.via == Some(connection)) {
                     self.abort(stream, StreamError::Erased);
@@ -210,6 +217,7 @@ impl AnchorRouter {
             readers: 0,
             resumable,
             owner,
+            epoch: Epoch::default(),
             via: None,
             gap: false,
         });
@@ -293,6 +301,16 @@ impl AnchorRouter {
         self.discovered.send_if_modified(|old| std::mem::replace(old, discovered) != *old);
     }
 
+    fn migrated(&mut self, stream: StreamId, epoch: Epoch, owner: AnchorId) {
+        let Some(follow) = self.follows.get_mut(&stream).filter(|it| it.epoch < epoch) else {
+            return;
+        };
+        (follow.epoch, follow.owner) = (epoch, owner);
+        if let Some(to) = follow.to_owner(&self.connections).filter(|&to| follow.via != Some(to)) {
+            follow.switch(stream, to, &mut self.connections);
+        }
+    }
+
     fn reroute(&mut self) {
         self.metrics.anchors_serving.set(self.anchors_serving() as i64);
         for (&stream, follow) in &mut self.follows {
@@ -342,19 +360,21 @@ impl Follow {
         if self.via.is_some_and(|via| connections[via.0].serving().is_some()) {
             return false;
         }
-        let owner = connections
-            .iter()
-            .position(|connection| connection.serving() == Some(self.owner))
-            .map(ConnectionId);
-        let Some(connection) = owner.or_else(|| serving(connections, stream.0 as usize).next())
-        else {
-            return false;
-        };
+        let any = serving(connections, stream.0 as usize).next();
+        let Some(connection) = self.to_owner(connections).or(any) else { return false };
+        self.switch(stream, connection, connections);
+        true
+    }
+
+    fn to_owner(&self, connections: &[AnchorConnection]) -> Option<ConnectionId> {
+        connections.iter().position(|it| it.serving() == Some(self.owner)).map(ConnectionId)
+    }
+
+    fn switch(&mut self, stream: StreamId, to: ConnectionId, connections: &mut [AnchorConnection]) {
         if let Some(old) = self.via {
             connections[old.0].send(FromGateway::Unfollow(stream));
         }
-        self.ask(stream, connection, connections);
-        true
+        self.ask(stream, to, connections);
     }
 
     fn ask(

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use protocol::Position;
 use protocol::serving::{FromGateway, Refusal, ToGateway};
+use protocol::{AnchorId, Epoch, Position};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
@@ -44,6 +44,19 @@ async fn a_follow_leaves_an_anchor_that_stops_serving_and_no_longer_believes_it(
     settle().await;
     rig.deliver(2, stream, 0, &["a"], FINISHED);
     assert_eq!(tokens(&response.events().await), [(1, "a")]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follow_goes_with_its_stream_to_a_new_owner_and_not_back_on_older_news() {
+    let mut rig = Rig::start().await;
+    let (stream, _response) = rig.stream(&[]).await;
+    rig.say(OWNER, ToGateway::Migrated(vec![(stream, Epoch(2), AnchorId(2))]));
+    let mut heard = rig.all_heard().await;
+    heard.sort_by_key(|(anchor, _)| *anchor);
+    let follow = FromGateway::Follow { stream, from: Position(0) };
+    assert_eq!(heard, [(OWNER, FromGateway::Unfollow(stream)), (2, follow)]);
+    rig.say(2, ToGateway::Migrated(vec![(stream, Epoch(1), AnchorId(0))]));
+    assert_eq!(rig.all_heard().await, []);
 }
 
 #[tokio::test(start_paused = true)]

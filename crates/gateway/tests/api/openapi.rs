@@ -129,6 +129,7 @@ impl SpecChecker {
         let examples = json!({
             "model": "stand-in", "stream": false, "temperature": 0.5, "top_p": 0.9, "top_k": 3,
             "seed": 1, "stop": ["x"], "ignore_eos": true, "private": true, "privacy": "open",
+            "cache_salt": "salt",
             "messages": messages,
             "prompt": "Hi", "input": messages, "instructions": "Be brief.", "max_tokens": 2,
             "max_completion_tokens": 2, "max_output_tokens": 2, "return_token_ids": true,
