@@ -1,7 +1,5 @@
 //! Anchors that join and leave, and voters that are replaced.
 
-use std::panic::catch_unwind;
-
 use draftmesh_replication::{Error, MemoryDisk};
 use protocol::AnchorId;
 use rand::rngs::SmallRng;
@@ -9,6 +7,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
 use crate::cluster::{Action, Cluster, ms};
+use crate::random_faults::for_seeds;
 
 /// `founders` that serve, and switched-off anchors that know only the founders' addresses.
 pub(crate) fn founded(founders: usize, newcomers: usize, seed: u64) -> Cluster {
@@ -218,9 +217,5 @@ fn scenario(seed: u64) {
 
 #[test]
 fn nothing_acknowledged_is_lost_while_the_members_change_amid_faults() {
-    let seeds = std::env::var("SEEDS").unwrap_or("0..12".into());
-    let (from, to) = seeds.split_once("..").expect("SEEDS is from..to");
-    let seeds = from.parse().unwrap()..to.parse().unwrap();
-    let failed = Vec::from_iter(seeds.filter(|seed| catch_unwind(|| scenario(*seed)).is_err()));
-    assert!(failed.is_empty(), "these seeds failed: {failed:?}");
+    for_seeds("0..12", scenario);
 }
