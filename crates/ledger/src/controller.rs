@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use replication::Standing;
+use replication::Status;
 use tokio::time::{Instant, sleep_until};
 
 use crate::command::Command;
@@ -16,10 +16,10 @@ use crate::placement::Round;
 const IDLE_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(crate) async fn run(local: Arc<Local>, replica: Replica) {
-    let (mut standing, mut crashed) = (replica.standing(), replica.crashed());
+    let (mut status, mut crashed) = (replica.status(), replica.crashed());
     let mut last_round = Instant::now();
     loop {
-        let Standing { leader, term, serving, .. } = *standing.borrow_and_update();
+        let Status { leader, term, serving, .. } = *status.borrow_and_update();
         let leads = serving && leader == Some(local.anchor);
         let elapsed = std::mem::replace(&mut last_round, Instant::now()).elapsed();
         let dead = crashed.borrow_and_update().clone();
@@ -36,7 +36,7 @@ pub(crate) async fn run(local: Arc<Local>, replica: Replica) {
         }
         tokio::select! {
             biased;
-            Ok(()) = standing.changed() => {}
+            Ok(()) = status.changed() => {}
             Ok(()) = crashed.changed(), if leads => {}
             () = local.decision_needed.notified(), if leads => {}
             () = sleep_until(last_round + IDLE_INTERVAL) => {}

@@ -13,7 +13,7 @@ use prometheus_client::registry::Registry;
 use protocol::cluster::{Awaited, LedgerId};
 use protocol::report::{LedgerReport, Listed};
 use protocol::{AnchorId, LoadReport};
-use replication::{Disk, Listing, Standing};
+use replication::{Disk, Listing, Status};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
@@ -69,7 +69,7 @@ impl Ledger {
         tasks.spawn(controller::run(local.clone(), replica.clone()));
         tasks.spawn(track_serving(
             local.clone(),
-            replica.standing(),
+            replica.status(),
             departure.subscribe(),
             announce,
         ));
@@ -125,7 +125,7 @@ impl Ledger {
 
     /// The ledger as this replica has it, for the operator.
     pub fn report(&self) -> LedgerReport {
-        let Standing { leader, term, .. } = *self.replica.standing().borrow();
+        let Status { leader, term, .. } = *self.replica.status().borrow();
         let listings = self.listings().borrow().clone();
         let mut planner = self.local.planner();
         let state = self.local.state();
@@ -158,7 +158,7 @@ impl Ledger {
         if timeout(LEAVING_TIMEOUT, left).await.is_err() {
             tracing::warn!("no quorum took this anchor's streams; they will move when one forms");
         }
-        if timeout(LEAVING_TIMEOUT, self.replica.resign()).await.is_err() {
+        if timeout(LEAVING_TIMEOUT, self.replica.transfer_leadership()).await.is_err() {
             tracing::warn!("no anchor took the leadership over");
         }
     }
@@ -170,7 +170,7 @@ impl Ledger {
 
     /// Resolves once this anchor has no streams, or no one is left who could take them.
     async fn until_handed_over(&self) {
-        let (mut changes, mut standing) = (self.local.changes(), self.replica.standing());
+        let (mut changes, mut status) = (self.local.changes(), self.replica.status());
         let handed_over = async {
             while placement::is_handing_over(&self.local.state(), self.settings.id) {
                 changes.changed().await.expect("the sender is in `local`");
@@ -179,7 +179,7 @@ impl Ledger {
         tokio::select! {
             biased;
             () = handed_over => {}
-            _ = standing.wait_for(|standing| !standing.serving) => {}
+            _ = status.wait_for(|status| !status.serving) => {}
         }
     }
 
@@ -198,7 +198,7 @@ impl Ledger {
 
 async fn track_serving(
     local: Arc<Local>,
-    mut standing: watch::Receiver<Standing>,
+    mut status: watch::Receiver<Status>,
     mut departure: watch::Receiver<Departure>,
     announce: watch::Sender<bool>,
 ) {
@@ -207,7 +207,7 @@ async fn track_serving(
     loop {
         let staying = *departure.borrow_and_update() == Departure::Staying;
         let staying = !*draining.borrow_and_update() && staying;
-        let serving = staying && standing.borrow_and_update().serving;
+        let serving = staying && status.borrow_and_update().serving;
         local.metrics.serving.set(serving.into());
         if serving != *announce.borrow() {
             tracing::info!("{}", if serving { "serving" } else { "not serving" });
@@ -215,7 +215,7 @@ async fn track_serving(
         }
         tokio::select! {
             biased;
-            Ok(()) = standing.changed() => {}
+            Ok(()) = status.changed() => {}
             Ok(()) = departure.changed() => {}
             Ok(()) = draining.changed() => {}
             else => return,

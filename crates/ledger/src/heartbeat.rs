@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use replication::{Standing, Unavailable};
+use replication::{Status, Unavailable};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -31,7 +31,7 @@ pub(crate) struct Heartbeater {
     settings: Settings,
     local: Arc<Local>,
     replica: Replica,
-    standing: watch::Receiver<Standing>,
+    status: watch::Receiver<Status>,
     departure: watch::Sender<Departure>,
     last_heartbeat: Instant,
     last_report_of_followed: Instant,
@@ -44,13 +44,13 @@ impl Heartbeater {
         replica: Replica,
         departure: watch::Sender<Departure>,
     ) -> Self {
-        let (standing, now) = (replica.standing(), Instant::now());
+        let (status, now) = (replica.status(), Instant::now());
         let (last_heartbeat, last_report_of_followed) = (now, now);
         Self {
             settings,
             local,
             replica,
-            standing,
+            status,
             departure,
             last_heartbeat,
             last_report_of_followed,
@@ -61,7 +61,7 @@ impl Heartbeater {
         let mut session = None;
         while session.is_some() || self.intent() == Intent::Stay {
             // An anchor that can speak but not hear would stay alive and never learn of its streams.
-            if self.standing.wait_for(|standing| standing.serving).await.is_err() {
+            if self.status.wait_for(|status| status.serving).await.is_err() {
                 return;
             }
             let outcome = match session {
@@ -123,7 +123,7 @@ impl Heartbeater {
             () = self.local.outbox.urgent() => {}
             () = sleep_until(self.last_heartbeat + IDLE_INTERVAL) => {}
             // After an election, the old leader's lease is short.
-            _ = self.standing.changed() => {}
+            _ = self.status.changed() => {}
             _ = departure.wait_for(|&departure| departure == Departure::Leaving) => {}
         }
     }

@@ -36,17 +36,17 @@ struct Replay(State);
 impl replication::Machine for Replay {
     type Command = Command;
     type Outcome = Outcome;
-    type Image = State;
+    type Snapshot = State;
 
     fn apply(&mut self, command: Command) -> Outcome {
         self.0.apply(command, &mut Vec::new())
     }
 
-    fn image(&self) -> State {
+    fn snapshot(&self) -> State {
         self.0.clone()
     }
 
-    fn restore(&mut self, image: State) {
-        self.0 = image;
+    fn restore(&mut self, snapshot: State) {
+        self.0 = snapshot;
     }
 }

@@ -109,7 +109,7 @@ impl replication::Machine for Applier {
 
     type Command = Command;
     type Outcome = Outcome;
-    type Image = State;
+    type Snapshot = State;
 
     fn apply(&mut self, command: Command) -> Outcome {
         let mut events = Vec::new();
@@ -125,12 +125,12 @@ impl replication::Machine for Applier {
         outcome
     }
 
-    fn image(&self) -> State {
+    fn snapshot(&self) -> State {
         self.0.state().clone()
     }
 
-    fn restore(&mut self, image: State) {
+    fn restore(&mut self, snapshot: State) {
         // Freeing the old state takes a while, and readers need not wait for that.
-        drop(self.0.change(|state| std::mem::replace(state, image)));
+        drop(self.0.change(|state| std::mem::replace(state, snapshot)));
     }
 }

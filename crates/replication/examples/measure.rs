@@ -25,18 +25,18 @@ struct Streams(Vec<Arc<[u32]>>);
 impl Machine for Streams {
     type Command = Vec<Arc<[u32]>>;
     type Outcome = ();
-    type Image = Vec<Arc<[u32]>>;
+    type Snapshot = Vec<Arc<[u32]>>;
 
     fn apply(&mut self, command: Self::Command) {
         self.0.extend(command.into_iter().filter(|tokens| tokens.len() == STREAM_TOKENS));
     }
 
-    fn image(&self) -> Self::Image {
+    fn snapshot(&self) -> Self::Snapshot {
         self.0.clone()
     }
 
-    fn restore(&mut self, image: Self::Image) {
-        self.0 = image;
+    fn restore(&mut self, snapshot: Self::Snapshot) {
+        self.0 = snapshot;
     }
 }
 
@@ -100,7 +100,7 @@ impl Cluster {
 
     async fn serves(&self) {
         for replica in self.replicas() {
-            replica.standing().wait_for(|now| now.serving && now.leader.is_some()).await.unwrap();
+            replica.status().wait_for(|now| now.serving && now.leader.is_some()).await.unwrap();
         }
     }
 
@@ -109,7 +109,7 @@ impl Cluster {
     }
 
     fn leader(&self) -> AnchorId {
-        self.replicas().iter().find_map(|replica| replica.standing().borrow().leader).unwrap()
+        self.replicas().iter().find_map(|replica| replica.status().borrow().leader).unwrap()
     }
 
     async fn end(mut self) {
@@ -133,7 +133,7 @@ fn print_spread(what: &str, mut times: Vec<Duration>) {
 
 /// Proposes through each replica in turn, on a fixed schedule.
 async fn load(what: &str, replicas: Vec<Replica<Streams>>, per_second: u32, seconds: u32) {
-    let first_term = replicas[0].standing().borrow().term;
+    let first_term = replicas[0].status().borrow().term;
     let (mut ticks, mut proposals) =
         (interval(Duration::from_secs(1) / per_second), JoinSet::new());
     for replica in replicas.iter().cloned().cycle().take((per_second * seconds) as usize) {
@@ -145,7 +145,7 @@ async fn load(what: &str, replicas: Vec<Replica<Streams>>, per_second: u32, seco
     }
     let results = proposals.join_all().await;
     let failed = results.iter().filter(|result| result.is_err()).count();
-    let elections = replicas[0].standing().borrow().term - first_term;
+    let elections = replicas[0].status().borrow().term - first_term;
     let what = format!("{what}, {per_second}/s ({failed} failed, {elections} elections)");
     print_spread(&what, results.into_iter().flatten().collect());
 }
@@ -166,12 +166,12 @@ async fn failovers(cluster: &mut Cluster) {
     print_spread("from a leader's end to a commit through both others", times);
 }
 
-async fn large_images(parent: &Path) {
+async fn large_snapshots(parent: &Path) {
     let mut cluster = Cluster::new(parent, 3, Duration::from_secs(10)).await;
     for _ in 0..375 {
         _ = cluster.replicas()[0].propose(vec![tokens(STREAM_TOKENS); 100]).await;
     }
-    load("while storing images of 150 MB", cluster.replicas(), 450, 30).await;
+    load("while storing snapshots of 150 MB", cluster.replicas(), 450, 30).await;
     let follower = AnchorId((cluster.leader().0 + 1) % 3);
     cluster.stop(follower).await;
     let (unlocked, others) = (Folder::new(cluster.path(follower)), cluster.replicas());
@@ -214,5 +214,5 @@ async fn main() {
     let thirty = Cluster::new(&parent, 30, Duration::from_secs(300)).await;
     load("thirty replicas", thirty.replicas(), 1_500, 10).await;
     thirty.end().await;
-    large_images(&parent).await;
+    large_snapshots(&parent).await;
 }

@@ -11,7 +11,7 @@ use tokio::sync::{Notify, watch};
 
 use crate::error::FatalError;
 use crate::machine::{Encoder, ErasedMachine};
-use crate::raft::{Entry, Image, LogId, Members, Snapshot, SnapshotMeta, Types};
+use crate::raft::{Entry, LogId, Members, Snapshot, SnapshotData, SnapshotMeta, Types};
 use crate::storage::Snapshots;
 use crate::{Error, IoMode, lock};
 
@@ -89,16 +89,16 @@ impl Applier {
         }
     }
 
-    pub(crate) fn image(&self) -> (SnapshotMeta, Encoder) {
+    pub(crate) fn snapshot(&self) -> (SnapshotMeta, Encoder) {
         let applied = lock(&self.applied);
-        (applied.meta.clone(), applied.machine.image())
+        (applied.meta.clone(), applied.machine.snapshot())
     }
 
-    pub(crate) async fn restore(&self, meta: SnapshotMeta, image: Bytes) -> Result<(), Error> {
+    pub(crate) async fn restore(&self, meta: SnapshotMeta, snapshot: Bytes) -> Result<(), Error> {
         let (applied, count) = (self.applied.clone(), meta.last_log_id.next_index());
         let restore = move || {
             let mut applied = lock(&applied);
-            applied.machine.restore(&image).map(|()| applied.meta = meta)
+            applied.machine.restore(&snapshot).map(|()| applied.meta = meta)
         };
         self.io_mode.run(restore).await?;
         self.count.send_replace(count);
@@ -114,7 +114,7 @@ impl Applier {
         let mut outcome = Bytes::new();
         match entry.payload {
             EntryPayload::Blank => {
-                applied.checkpoint = Some((entry.log_id.index, applied.machine.image()));
+                applied.checkpoint = Some((entry.log_id.index, applied.machine.snapshot()));
                 applied.changed_since_checkpoint = false;
                 self.checkpointed.notify_one();
             }
@@ -132,13 +132,13 @@ impl Applier {
         Ok(outcome)
     }
 
-    async fn store(&self, meta: &SnapshotMeta, image: Encoder) -> io::Result<()> {
-        self.snapshots.store(meta.clone(), image).await.map_err(|error| self.fatal.raise(error))
+    async fn store(&self, meta: &SnapshotMeta, snapshot: Encoder) -> io::Result<()> {
+        self.snapshots.store(meta.clone(), snapshot).await.map_err(|error| self.fatal.raise(error))
     }
 }
 
 impl RaftStateMachine<Types> for Applier {
-    type SnapshotData = Image;
+    type SnapshotData = SnapshotData;
     type SnapshotBuilder = Builder;
 
     async fn applied_state(&mut self) -> io::Result<(Option<LogId>, Members)> {
@@ -167,37 +167,43 @@ impl RaftStateMachine<Types> for Applier {
     }
 
     async fn get_snapshot_builder(&mut self) -> Builder {
-        Builder { applier: self.clone(), taken: Mutex::new(Some(self.image())) }
+        Builder { applier: self.clone(), taken: Mutex::new(Some(self.snapshot())) }
     }
 
-    async fn install_snapshot(&mut self, meta: &SnapshotMeta, image: Image) -> io::Result<()> {
-        let Image::Received(image) = image else {
-            unreachable!("a replica's own image is never ahead of its machine");
+    async fn install_snapshot(
+        &mut self,
+        meta: &SnapshotMeta,
+        snapshot: SnapshotData,
+    ) -> io::Result<()> {
+        let SnapshotData::Received(snapshot) = snapshot else {
+            unreachable!("a replica's own snapshot is never ahead of its machine");
         };
-        self.restore(meta.clone(), image.clone()).await.map_err(|error| self.fatal.raise(error))?;
-        self.store(meta, Box::new(move |sink| sink.write_all(&image))).await
+        self.restore(meta.clone(), snapshot.clone())
+            .await
+            .map_err(|error| self.fatal.raise(error))?;
+        self.store(meta, Box::new(move |sink| sink.write_all(&snapshot))).await
     }
 
     /// The machine itself serves as the snapshot: it is newer than the stored one, needs no disk,
     /// and holds nothing that has been erased.
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
         let meta = self.meta();
-        Ok(meta.last_log_id.map(|_| Snapshot { meta, snapshot: Image::Live }))
+        Ok(meta.last_log_id.map(|_| Snapshot { meta, snapshot: SnapshotData::Live }))
     }
 }
 
-/// Stores an image that was taken between two commands, while later ones are applied.
+/// Stores a snapshot that was taken between two commands, while later ones are applied.
 pub(crate) struct Builder {
     applier: Applier,
     taken: Mutex<Option<(SnapshotMeta, Encoder)>>,
 }
 
 impl RaftSnapshotBuilder<Types> for Builder {
-    type SnapshotData = Image;
+    type SnapshotData = SnapshotData;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let (meta, image) = lock(&self.taken).take().expect("Raft uses a builder once");
-        self.applier.store(&meta, image).await?;
-        Ok(Snapshot { meta, snapshot: Image::Live })
+        let (meta, snapshot) = lock(&self.taken).take().expect("Raft uses a builder once");
+        self.applier.store(&meta, snapshot).await?;
+        Ok(Snapshot { meta, snapshot: SnapshotData::Live })
     }
 }

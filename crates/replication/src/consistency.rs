@@ -41,7 +41,7 @@ pub(crate) async fn log_checkpoints(node: &Node, raft: &Raft) -> Infallible {
     loop {
         let took = node.checkpoint.borrow().map_or(Duration::ZERO, |latest| latest.took);
         sleep(MIN_INTERVAL.max(took * INTERVAL_PER_DIGEST)).await;
-        let leads = node.standing.borrow().leader == Some(node.settings.id);
+        let leads = node.status.borrow().leader == Some(node.settings.id);
         if leads && node.applier.has_changed_since_checkpoint() {
             _ = raft.write_blank().await;
         }
@@ -60,7 +60,7 @@ pub(crate) async fn compare(node: &Node, raft: &Raft) -> Error {
         };
         node.checkpoint.send_replace(Some(Checkpoint { index, digest, took: started.elapsed() }));
 
-        let Some(leader) = node.standing.borrow().leader else { continue };
+        let Some(leader) = node.status.borrow().leader else { continue };
         let voters = raft.server_metrics().borrow_watched().membership_config.clone();
         let voters = Vec::from_iter(voters.voter_ids());
         // Agreeing with the leader is enough, and takes no more links.

@@ -74,7 +74,7 @@ pub enum Error {
     /// The disk may have had entries that a forced recovery gave up. It has been emptied.
     #[error("the ledger was forced to resume without this anchor, whose own copy is discarded")]
     Forked,
-    /// A command or an image is intact, and means nothing to this machine.
+    /// A command or a snapshot is intact, and means nothing to this machine.
     #[error("the ledger holds records of another release ({0}); run the release that wrote them")]
     Unreadable(String),
     /// One of Raft's own invariants broke.

@@ -21,7 +21,7 @@ use crate::node::Node;
 use crate::raft::{LEASE, MAX_LAG, TICK, Types};
 use crate::rpc::dispatch::{ask_member, through_leader};
 use crate::rpc::messages::{Reply, Request};
-use crate::{Error, Standing, lock};
+use crate::{Error, Status, lock};
 
 const PING_EVERY: Duration = Duration::from_millis(100);
 /// A replica serves for this long after it last had all that the leader had.
@@ -64,7 +64,7 @@ fn contact(metrics: &RaftMetrics<Types>) -> Option<Instant> {
     metrics.last_quorum_acked.map(|at| at.into_inner())
 }
 
-/// Keeps the standing up to date, until Raft stops. It ends service, and never begins it.
+/// Keeps the status up to date, until Raft stops. It ends service, and never begins it.
 pub(crate) async fn watch(node: &Node, raft: &Raft) -> Error {
     let within = |limit, at: Option<Instant>| at.is_some_and(|at| at.elapsed() < limit);
     let (metrics, mut heard, mut leadership) = (raft.metrics(), None, Leadership::new());
@@ -90,12 +90,12 @@ pub(crate) async fn watch(node: &Node, raft: &Raft) -> Error {
             Some(_) => Awaited::CatchUp,
         };
         drop(metrics);
-        node.change_standing(|old| Standing {
+        node.change_status(|old| Status {
             leader,
             term,
             serving: old.serving && unbroken && current,
         });
-        let serving = node.standing.borrow().serving;
+        let serving = node.status.borrow().serving;
         node.set_awaited((!serving).then_some(awaited));
         node.publish_crashed();
     }
@@ -156,7 +156,7 @@ pub(crate) async fn ping(node: &Node) -> Infallible {
     let mut unreached: Option<(Instant, u64)> = None;
     loop {
         sleep(PING_EVERY).await;
-        let (leader, asked) = (node.standing.borrow().leader, Instant::now());
+        let (leader, asked) = (node.status.borrow().leader, Instant::now());
         let Some(leader) = leader else { continue };
         let reply = timeout(MAX_STALENESS, ask_member(node, leader, Request::Ping)).await;
         let has_applied = |(_, count): &mut (Instant, u64)| node.applier.count() >= *count;
@@ -171,9 +171,9 @@ pub(crate) async fn ping(node: &Node) -> Infallible {
 
 /// Begins service whenever this replica has a leader and has caught up with it.
 pub(crate) async fn resume(node: &Node) -> Infallible {
-    let mut standing = node.standing.subscribe();
+    let mut status = node.status.subscribe();
     loop {
-        _ = standing.wait_for(|standing| standing.leader.is_some() && !standing.serving).await;
+        _ = status.wait_for(|status| status.leader.is_some() && !status.serving).await;
         let (asked, may_vote) = (Instant::now(), node.log.caught_up_in().is_some());
         if through_leader(node, Request::ReadIndex).await.is_err() {
             continue;
@@ -183,7 +183,7 @@ pub(crate) async fn resume(node: &Node) -> Infallible {
             continue;
         }
         node.health.confirm(asked);
-        node.change_standing(|old| Standing { serving: old.leader.is_some(), ..old });
+        node.change_status(|old| Status { serving: old.leader.is_some(), ..old });
     }
 }
 

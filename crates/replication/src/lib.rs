@@ -37,7 +37,7 @@ pub use machine::{Machine, Portable};
 pub use membership::policy::Listing;
 pub use replica::Replica;
 pub use settings::Settings;
-pub use status::Standing;
+pub use status::Status;
 pub use storage::disk::{Disk, Folder, IoMode};
 #[cfg(feature = "simulation")]
 pub use storage::memory_disk::{DiskCopy, MemoryDisk};

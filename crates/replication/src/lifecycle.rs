@@ -21,8 +21,8 @@ use crate::metrics::Metrics;
 use crate::node::Node;
 use crate::raft::{self, Runtime};
 use crate::rpc::connections::Connections;
-use crate::storage::{self, Recovered, StoredImage, Writer};
-use crate::{Disk, Error, Settings, Standing, consistency, elections, health, operator};
+use crate::storage::{self, Recovered, StoredSnapshot, Writer};
+use crate::{Disk, Error, Settings, Status, consistency, elections, health, operator};
 
 const LOG_WAITS_EVERY: Duration = Duration::from_secs(3);
 
@@ -36,7 +36,7 @@ pub(crate) async fn start(
     settings.check()?;
     let (settings, fatal, io_mode) =
         (Arc::new(settings), FatalError::default(), disk.io_mode().without_delay());
-    let Recovered { log, writer, snapshots, image } = storage::recover(disk.clone()).await?;
+    let Recovered { log, writer, snapshots, data } = storage::recover(disk.clone()).await?;
     if log.summary().ledger().zip(settings.cluster).is_some_and(|(its, ours)| its.cluster != ours) {
         return Err(Error::OtherCluster);
     }
@@ -68,30 +68,30 @@ pub(crate) async fn start(
         failure: FatalError::default(),
         raft: OnceLock::new(),
         floor: Floor::default(),
-        standing: watch::Sender::default(),
+        status: watch::Sender::default(),
         listings,
         metrics: Metrics::new(),
         fatal,
         stop,
         applier,
     });
-    tokio::spawn(Runtime::scope(node.settings.seed, run(node.clone(), disk, writer, image)));
+    tokio::spawn(Runtime::scope(node.settings.seed, run(node.clone(), disk, writer, data)));
     Ok(node)
 }
 
 /// After a fatal error the replica falls silent, so that the others go on without it.
-async fn run(node: Arc<Node>, disk: Arc<dyn Disk>, writer: Writer, image: Option<StoredImage>) {
+async fn run(node: Arc<Node>, disk: Arc<dyn Disk>, writer: Writer, data: Option<StoredSnapshot>) {
     let error = tokio::select! {
         biased;
         () = node.stop.cancelled() => None,
         error = writer.run(node.metrics.sync_seconds.clone()) => Some(error),
         error = node.fatal.raised() => Some(error),
-        Err(error) = take_part(&node, image) => Some(error),
+        Err(error) = take_part(&node, data) => Some(error),
         never = log_waits(&node) => match never {},
         never = found_if_asked(&node) => match never {},
     };
     node.stop.cancel();
-    node.change_standing(|old| Standing { term: old.term, ..Standing::default() });
+    node.change_status(|old| Status { term: old.term, ..Status::default() });
     if let Some(error) = error {
         let discarded = if error.voids_disk() { storage::discard(&disk).await } else { Ok(()) };
         node.failure.raise(discarded.map_or_else(Error::from, |()| error));
@@ -101,11 +101,11 @@ async fn run(node: Arc<Node>, disk: Arc<dyn Disk>, writer: Writer, image: Option
     }
 }
 
-async fn take_part(node: &Node, image: Option<StoredImage>) -> Result<Infallible, Error> {
+async fn take_part(node: &Node, data: Option<StoredSnapshot>) -> Result<Infallible, Error> {
     rejoin::prepare(node).await?;
     // Only now, so that the machine never holds the state of another cluster's disk.
-    if let Some((meta, image)) = image {
-        node.applier.restore(meta, image.into()).await?;
+    if let Some((meta, data)) = data {
+        node.applier.restore(meta, data.into()).await?;
     }
     let (connections, log, applier) =
         (node.connections.clone(), node.log.clone(), node.applier.clone());
@@ -154,7 +154,7 @@ async fn found_if_asked(node: &Node) -> Infallible {
     std::future::pending().await
 }
 
-/// The waits are random, so that the replicas do not all write their images at once. The first
+/// The waits are random, so that the replicas do not all write their snapshots at once. The first
 /// is short, since the previous run may have left one overdue.
 async fn compact(node: &Node, raft: &Raft, mut random: SmallRng) -> Infallible {
     let mut share = 0.1..0.4;

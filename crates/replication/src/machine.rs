@@ -7,7 +7,7 @@ use protocol::{Malformed, decode, encode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// An image goes to a disk or a link in pieces of this size.
+/// A snapshot goes to a disk or a link in pieces of this size.
 pub(crate) const CHUNK_BYTES: usize = 256 << 10;
 
 /// A value that can be stored, and sent to another replica.
@@ -17,7 +17,7 @@ impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> Portable for T {}
 
 /// A deterministic state machine. Every replica applies the same commands in the same order.
 pub trait Machine: Send + 'static {
-    /// Raised whenever the meaning of a command or an image changes. A ledger keeps the version
+    /// Raised whenever the meaning of a command or a snapshot changes. A ledger keeps the version
     /// that it was founded with, and a replica of any other refuses it.
     const VERSION: u32 = 0;
 
@@ -26,27 +26,27 @@ pub trait Machine: Send + 'static {
     /// What a command's proposer is told.
     type Outcome: Portable;
     /// The whole state at one moment. Equal states must encode to equal bytes on every replica.
-    type Image: Portable;
+    type Snapshot: Portable;
 
     /// Applies a committed command.
     fn apply(&mut self, command: Self::Command) -> Self::Outcome;
 
     /// The present state. Commands wait for this, so it must be cheap; it is encoded elsewhere.
-    fn image(&self) -> Self::Image;
+    fn snapshot(&self) -> Self::Snapshot;
 
     /// Replaces the whole state with a later one.
-    fn restore(&mut self, image: Self::Image);
+    fn restore(&mut self, snapshot: Self::Snapshot);
 }
 
-/// Writes out an image that was taken earlier, so that its bytes are never all in memory.
+/// Writes out a snapshot that was taken earlier, so that its bytes are never all in memory.
 pub(crate) type Encoder = Box<dyn FnOnce(&mut dyn Write) -> io::Result<()> + Send>;
 
 /// A machine seen as bytes, which is all that the rest of this crate needs to know of it.
 pub(crate) trait ErasedMachine: Send {
     fn version(&self) -> u32;
     fn apply(&mut self, command: &[u8]) -> Result<Bytes, Malformed>;
-    fn image(&self) -> Encoder;
-    fn restore(&mut self, image: &[u8]) -> Result<(), Malformed>;
+    fn snapshot(&self) -> Encoder;
+    fn restore(&mut self, snapshot: &[u8]) -> Result<(), Malformed>;
 }
 
 impl<M: Machine> ErasedMachine for M {
@@ -58,16 +58,16 @@ impl<M: Machine> ErasedMachine for M {
         Ok(encode(&Machine::apply(self, decode(command)?)).into())
     }
 
-    fn image(&self) -> Encoder {
-        let image = Machine::image(self);
+    fn snapshot(&self) -> Encoder {
+        let snapshot = Machine::snapshot(self);
         Box::new(move |sink| {
             let buffered = BufWriter::with_capacity(CHUNK_BYTES, sink);
-            postcard::to_io(&image, buffered).map_err(io::Error::other)?.flush()
+            postcard::to_io(&snapshot, buffered).map_err(io::Error::other)?.flush()
         })
     }
 
-    fn restore(&mut self, image: &[u8]) -> Result<(), Malformed> {
-        Machine::restore(self, decode(image)?);
+    fn restore(&mut self, snapshot: &[u8]) -> Result<(), Malformed> {
+        Machine::restore(self, decode(snapshot)?);
         Ok(())
     }
 }

@@ -23,7 +23,7 @@ use crate::rpc::connections::Connections;
 use crate::rpc::messages::Report;
 use crate::rpc::server::Callers;
 use crate::storage::Log;
-use crate::{Listing, Settings, Standing, raft};
+use crate::{Listing, Settings, Status, raft};
 
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -37,7 +37,7 @@ pub(crate) struct Node {
     /// Empty until `rejoin` has heard from the other voters.
     pub(crate) raft: OnceLock<Raft>,
     pub(crate) floor: Floor,
-    pub(crate) standing: watch::Sender<Standing>,
+    pub(crate) status: watch::Sender<Status>,
     pub(crate) health: Health,
     pub(crate) awaited: watch::Sender<Option<Awaited>>,
     pub(crate) crashed: watch::Sender<BTreeSet<AnchorId>>,
@@ -59,7 +59,7 @@ impl Node {
             id: self.settings.id,
             anchors: self.settings.anchors.clone(),
             cluster: self.settings.cluster,
-            serving: self.standing.borrow().serving,
+            serving: self.status.borrow().serving,
             boot_id: self.settings.seed,
             model: self.settings.model,
             summary: self.log.summary(),
@@ -84,23 +84,23 @@ impl Node {
         self.crashed.send_if_modified(|old| std::mem::replace(old, crashed) != *old);
     }
 
-    pub(crate) fn change_standing(&self, change: impl FnOnce(Standing) -> Standing) {
-        self.standing.send_if_modified(|standing| {
-            let old = std::mem::replace(standing, change(*standing));
-            if let Some(leader) = standing.leader.filter(|_| standing.leader != old.leader) {
-                tracing::info!(term = standing.term, "{leader} leads the ledger");
+    pub(crate) fn change_status(&self, change: impl FnOnce(Status) -> Status) {
+        self.status.send_if_modified(|status| {
+            let old = std::mem::replace(status, change(*status));
+            if let Some(leader) = status.leader.filter(|_| status.leader != old.leader) {
+                tracing::info!(term = status.term, "{leader} leads the ledger");
             }
-            self.metrics.leader.set((standing.leader == Some(self.settings.id)).into());
-            self.metrics.term.set(standing.term as i64);
-            *standing != old
+            self.metrics.leader.set((status.leader == Some(self.settings.id)).into());
+            self.metrics.term.set(status.term as i64);
+            *status != old
         });
     }
 
-    pub(crate) async fn resign(&self) {
+    pub(crate) async fn transfer_leadership(&self) {
         let Some((raft, successor)) = self.raft.get().zip(self.successor()) else { return };
         _ = raft.trigger().transfer_leader(successor).await;
-        let succeeded = |now: &Standing| now.leader.is_some_and(|id| id != self.settings.id);
-        _ = timeout(TRANSFER_TIMEOUT, self.standing.subscribe().wait_for(succeeded)).await;
+        let succeeded = |now: &Status| now.leader.is_some_and(|id| id != self.settings.id);
+        _ = timeout(TRANSFER_TIMEOUT, self.status.subscribe().wait_for(succeeded)).await;
     }
 
     /// Of the other voters that still answer, the one with the most entries that is not leaving.

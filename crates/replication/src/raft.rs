@@ -33,7 +33,7 @@ pub(crate) type Entry = alias::EntryOf<Types>;
 pub(crate) type LogId = alias::LogIdOf<Types>;
 pub(crate) type Members = alias::StoredMembershipOf<Types>;
 pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
-pub(crate) type Snapshot = alias::SnapshotOf<Types, Image>;
+pub(crate) type Snapshot = alias::SnapshotOf<Types, SnapshotData>;
 pub(crate) type Vote = alias::VoteOf<Types>;
 /// A term and a candidate in it. Ballots are totally ordered, and a replica's only rises.
 pub(crate) type Ballot = alias::LeaderIdOf<Types>;
@@ -55,7 +55,7 @@ impl fmt::Debug for Command {
 }
 
 /// The data of a snapshot, as it passes through Raft.
-pub(crate) enum Image {
+pub(crate) enum SnapshotData {
     /// To be taken from the machine, if and when someone is there to receive it.
     Live,
     /// Sent by the leader.

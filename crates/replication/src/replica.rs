@@ -16,7 +16,7 @@ use crate::raft::Command;
 use crate::rpc::dispatch::{ask_member, through_leader};
 use crate::rpc::messages::{Reply, Request};
 use crate::rpc::server;
-use crate::{Disk, Error, Listing, Machine, Settings, Standing, Unavailable, lifecycle};
+use crate::{Disk, Error, Listing, Machine, Settings, Status, Unavailable, lifecycle};
 
 /// A longer command might be logged and then fit no message, which would stop all replication.
 const MAX_COMMAND_BYTES: usize = MAX_MESSAGE_BYTES / 2;
@@ -74,9 +74,9 @@ impl<M: Machine> Replica<M> {
         through_leader(&self.node, Request::ReadIndex).await.map(drop)
     }
 
-    /// Follows this replica's standing.
-    pub fn standing(&self) -> watch::Receiver<Standing> {
-        self.node.standing.subscribe()
+    /// Follows this replica's status.
+    pub fn status(&self) -> watch::Receiver<Status> {
+        self.node.status.subscribe()
     }
 
     /// Follows what keeps this replica from serving, if anything does.
@@ -96,8 +96,8 @@ impl<M: Machine> Replica<M> {
     }
 
     /// If this replica leads, has another take over, and waits up to a second for that.
-    pub async fn resign(&self) {
-        self.node.resign().await;
+    pub async fn transfer_leadership(&self) {
+        self.node.transfer_leadership().await;
     }
 
     /// Follows the cluster's membership.
@@ -109,8 +109,8 @@ impl<M: Machine> Replica<M> {
     ///
     /// The leader first gives its vote to another. It then drops out of the listings, and fails
     /// with [`Error::Removed`].
-    pub async fn dismiss(&self, id: AnchorId) -> Result<bool, Unavailable> {
-        let leader = self.node.standing.borrow().leader.ok_or(Unavailable)?;
+    pub async fn remove(&self, id: AnchorId) -> Result<bool, Unavailable> {
+        let leader = self.node.status.borrow().leader.ok_or(Unavailable)?;
         match ask_member(&self.node, leader, Request::Remove(id)).await {
             Some(Reply::Removing(allowed)) => Ok(allowed),
             _ => Err(Unavailable),

@@ -4,7 +4,7 @@ use protocol::AnchorId;
 
 /// A replica's place in its cluster.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Standing {
+pub struct Status {
     /// Who leads. None unless that leader was heard from within the last 300 ms.
     pub leader: Option<AnchorId>,
     /// Grows with every election.

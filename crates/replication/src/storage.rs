@@ -44,19 +44,19 @@ impl From<io::Error> for Unread {
     }
 }
 
-pub(crate) type StoredImage = (SnapshotMeta, Vec<u8>);
+pub(crate) type StoredSnapshot = (SnapshotMeta, Vec<u8>);
 
 /// A disk's state when a replica starts.
 pub(crate) struct Recovered {
     pub(crate) log: Log,
     pub(crate) writer: Writer,
     pub(crate) snapshots: Snapshots,
-    pub(crate) image: Option<StoredImage>,
+    pub(crate) data: Option<StoredSnapshot>,
 }
 
 /// Reads a disk. A corrupt one is emptied, since the other replicas have all that it held.
 pub(crate) async fn recover(disk: Arc<dyn Disk>) -> Result<Recovered, Error> {
-    let (file, contents, image) = on_disk(&disk, |disk| match read(disk) {
+    let (file, contents, data) = on_disk(&disk, |disk| match read(disk) {
         Ok(Some(found)) => Ok(found),
         Ok(None) => Ok(start_afresh(disk)?),
         Err(Unread::Corrupt(reason)) => {
@@ -69,7 +69,7 @@ pub(crate) async fn recover(disk: Arc<dyn Disk>) -> Result<Recovered, Error> {
     let meta = contents.header.snapshot.as_ref().map(|snapshot| snapshot.meta.clone());
     let (log, writer) = Log::new(contents, file, disk.clone());
     let snapshots = Snapshots { disk, log: log.clone(), turn: Arc::default() };
-    Ok(Recovered { log, writer, snapshots, image: meta.zip(image) })
+    Ok(Recovered { log, writer, snapshots, data: meta.zip(data) })
 }
 
 /// Gives up all that a disk holds. The next start finds no log, and deletes the rest.
@@ -85,9 +85,9 @@ fn read(disk: &dyn Disk) -> Result<Option<Found>, Unread> {
     }
     let (file, contents) = LogFile::open(disk)?;
     let snapshot = contents.header.snapshot.as_ref();
-    let image = snapshot.map(|snapshot| snapshot.read(disk)).transpose()?;
+    let data = snapshot.map(|snapshot| snapshot.read(disk)).transpose()?;
     remove_all_but(snapshot, disk)?;
-    Ok(Some((file, contents, image)))
+    Ok(Some((file, contents, data)))
 }
 
 fn start_afresh(disk: &dyn Disk) -> io::Result<Found> {
@@ -124,13 +124,13 @@ impl Snapshots {
     }
 
     /// Returns once the snapshot is durable, and nothing older than it is left on the disk.
-    pub(crate) async fn store(&self, meta: SnapshotMeta, image: Encoder) -> io::Result<()> {
+    pub(crate) async fn store(&self, meta: SnapshotMeta, data: Encoder) -> io::Result<()> {
         let _turn = self.turn.lock().await;
         if self.covers(&meta) {
             return Ok(());
         }
         let (snapshot, fresh) = on_disk(&self.disk, |disk| {
-            io::Result::Ok((SnapshotFile::write(disk, meta, image)?, LogFile::create(disk)?))
+            io::Result::Ok((SnapshotFile::write(disk, meta, data)?, LogFile::create(disk)?))
         })
         .await?;
         let old = self.log.move_to(fresh, snapshot.clone()).await?;

@@ -17,13 +17,13 @@ struct Text(Arc<Mutex<String>>);
 impl Machine for Text {
     type Command = String;
     type Outcome = ();
-    type Image = String;
+    type Snapshot = String;
 
     fn apply(&mut self, text: String) {
         self.restore(text);
     }
 
-    fn image(&self) -> String {
+    fn snapshot(&self) -> String {
         self.0.lock().unwrap().clone()
     }
 
@@ -80,7 +80,7 @@ impl Running {
     async fn everyone_reads(&self, expected: &str) {
         for (replica, text) in &self.replicas {
             eventually(async || replica.catch_up().await.is_ok()).await;
-            assert!(text.image() == expected);
+            assert!(text.snapshot() == expected);
         }
     }
 }
@@ -140,16 +140,16 @@ async fn a_disk_of_another_format_is_refused_and_not_emptied() {
     assert!(holds(folder.path(), "log", "from the future"));
 }
 
-/// Its image takes until the test says so to encode.
+/// Its snapshot takes until the test says so to encode.
 struct Stalling(Arc<Barrier>);
 
 #[derive(serde::Deserialize)]
-struct StallingImage {
+struct StallingSnapshot {
     #[serde(skip)]
     barrier: Option<Arc<Barrier>>,
 }
 
-impl serde::Serialize for StallingImage {
+impl serde::Serialize for StallingSnapshot {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let barrier = self.barrier.as_ref().unwrap();
         barrier.wait();
@@ -161,19 +161,19 @@ impl serde::Serialize for StallingImage {
 impl Machine for Stalling {
     type Command = ();
     type Outcome = ();
-    type Image = StallingImage;
+    type Snapshot = StallingSnapshot;
 
     fn apply(&mut self, (): ()) {}
 
-    fn image(&self) -> StallingImage {
-        StallingImage { barrier: Some(self.0.clone()) }
+    fn snapshot(&self) -> StallingSnapshot {
+        StallingSnapshot { barrier: Some(self.0.clone()) }
     }
 
-    fn restore(&mut self, _: StallingImage) {}
+    fn restore(&mut self, _: StallingSnapshot) {}
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn storing_an_image_holds_up_neither_commits_nor_stopping() {
+async fn storing_a_snapshot_holds_up_neither_commits_nor_stopping() {
     let (folder, barrier) = (tempfile::tempdir().unwrap(), Arc::new(Barrier::new(2)));
     let anchors = BTreeMap::from([(AnchorId(0), "unused".into())]);
     let mut settings = Settings::new(AnchorId(0), anchors, Fingerprint([0; 16]));
@@ -183,9 +183,9 @@ async fn storing_an_image_holds_up_neither_commits_nor_stopping() {
     let replica = Replica::start(settings, Stalling(barrier.clone()), links, disk).await.unwrap();
     barrier.wait();
     eventually(async || replica.propose(()).await.is_ok()).await;
-    let mut standing = replica.standing();
+    let mut status = replica.status();
     drop(replica);
-    _ = standing.wait_for(|standing| standing.leader.is_none()).await;
+    _ = status.wait_for(|status| status.leader.is_none()).await;
     barrier.wait();
     eventually(async || Folder::new(folder.path()).list().is_ok()).await;
 }

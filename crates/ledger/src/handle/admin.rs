@@ -12,7 +12,7 @@ impl Ledger {
     /// Every anchor of the cluster, by id.
     pub fn anchors(&self) -> Vec<AnchorInfo> {
         let (listings, members) = (self.replica.listings().borrow().clone(), self.members());
-        let leader = self.replica.standing().borrow().leader;
+        let leader = self.replica.status().borrow().leader;
         let anchors = listings.into_iter().map(|(id, listing)| {
             let member = members.iter().find(|member| member.id == id);
             AnchorInfo {
@@ -60,7 +60,7 @@ impl Ledger {
             Some(info) if joined && (!info.draining || info.streams > 0) => {
                 self.change_anchor(anchor, AnchorChange::Drain).await
             }
-            Some(_) => match self.replica.dismiss(anchor).await.map_err(unavailable)? {
+            Some(_) => match self.replica.remove(anchor).await.map_err(unavailable)? {
                 true => Ok(()),
                 false => Err(AdminError::TooFew),
             },

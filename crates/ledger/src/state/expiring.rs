@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 /// A map whose entries are dropped in the order in which they were last written.
 ///
-/// Its clones share their memory, so that an image of the ledger costs the same however many
+/// Its clones share their memory, so that a snapshot of the ledger costs the same however many
 /// finished streams it holds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Expiring<K: Ord + Clone, V: Clone> {

@@ -44,7 +44,7 @@ pub(crate) async fn register(node: &Node, raft: &Raft, asker: Registration) -> O
 }
 
 /// Marks a replica as leaving, and says whether it may: two must stay, to stand by for each other.
-pub(crate) async fn dismiss(node: &Node, raft: &Raft, id: AnchorId) -> Option<bool> {
+pub(crate) async fn remove(node: &Node, raft: &Raft, id: AnchorId) -> Option<bool> {
     let members = node.log.summary().members;
     let Some(member) = members.get_node(&id).filter(|member| !member.leaving) else {
         return Some(true);
@@ -60,7 +60,7 @@ pub(crate) async fn run(node: &Node, raft: &Raft) -> Infallible {
     let mut led_since = Instant::now();
     loop {
         sleep(BETWEEN_CHANGES).await;
-        if node.standing.borrow().leader != Some(node.settings.id) {
+        if node.status.borrow().leader != Some(node.settings.id) {
             led_since = Instant::now();
             continue;
         }
@@ -104,8 +104,8 @@ async fn make(node: &Node, raft: &Raft, members: &Members, change: Change) -> bo
     let mut nodes: BTreeMap<_, _> = members.nodes().map(|(id, it)| (*id, it.clone())).collect();
     let mut voters: BTreeSet<_> = members.voter_ids().collect();
     match change {
-        Change::Resign => {
-            node.resign().await;
+        Change::TransferLeadership => {
+            node.transfer_leadership().await;
             return false;
         }
         Change::Consult(id) | Change::StopConsulting(id) => {

@@ -58,7 +58,7 @@ pub(crate) struct MemberState {
     pub(crate) health: Health,
 }
 
-/// One entry in the log, but for `Resign`.
+/// One entry in the log, but for `TransferLeadership`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Change {
     Consult(AnchorId),
@@ -68,7 +68,7 @@ pub(crate) enum Change {
     Remove(AnchorId),
     /// The leader is itself to be demoted, which its successor must see to: a leader that was no
     /// longer consulted could still be counting the acknowledgements of a voter that has restarted.
-    Resign,
+    TransferLeadership,
 }
 
 /// The next step towards three or five healthy voters and no one leaving.
@@ -92,7 +92,11 @@ pub(crate) fn next_change(replicas: &BTreeMap<AnchorId, MemberState>) -> Option<
     let demotion = |(&id, it): (&AnchorId, &MemberState)| {
         let healthy = those(|it| it.voter && it.health >= Health::Following);
         let keeps_quorum = 2 * healthy.filter(|(other, _)| **other != id).count() > voters - 1;
-        let change = if it.health == Health::Leading { Change::Resign } else { Change::Demote(id) };
+        let change = if it.health == Health::Leading {
+            Change::TransferLeadership
+        } else {
+            Change::Demote(id)
+        };
         (voters > 2 && keeps_quorum).then_some(change)
     };
     let promotion = |(&id, it): (&AnchorId, &MemberState)| match it.consulted {
@@ -134,7 +138,7 @@ mod tests {
                 }
                 Promote(id) | Demote(id) => replicas.get_mut(&id).unwrap().voter ^= true,
                 Remove(id) => drop(replicas.remove(&id)),
-                Resign => break,
+                TransferLeadership => break,
             }
             assert!(replicas.values().all(|it| it.consulted || !it.voter));
         }
@@ -157,7 +161,7 @@ mod tests {
         let replacement = [Consult(d), Promote(d)];
         let departure = [Demote(b), StopConsulting(b), Remove(b)];
         assert_eq!(changes("L Vx V -"), [&replacement[..], &departure].concat());
-        assert_eq!(changes("Lx V V -"), [&replacement[..], &[Resign]].concat());
+        assert_eq!(changes("Lx V V -"), [&replacement[..], &[TransferLeadership]].concat());
         assert_eq!(changes("-x L V V"), [Remove(a)]);
     }
 

@@ -88,11 +88,11 @@ async fn lower_floor(node: &Node) -> Error {
 
 /// Resolves if this replica is removed or superseded. No leader says so; it only stops calling.
 pub(crate) async fn await_removal(node: &Node) -> Error {
-    let mut standing = node.standing.subscribe();
+    let mut status = node.status.subscribe();
     loop {
-        _ = standing.wait_for(|standing| standing.leader.is_none()).await;
+        _ = status.wait_for(|status| status.leader.is_none()).await;
         sleep(LEADERLESS_FOR).await;
-        if standing.borrow().leader.is_none() {
+        if status.borrow().leader.is_none() {
             let mut survey = Survey::new(node);
             let asking = async {
                 survey.round().await?;

@@ -23,7 +23,7 @@ use super::connections::{Connection, Connections};
 use super::messages::{MAX_CALLS, Reply, Request};
 use crate::machine::CHUNK_BYTES;
 use crate::membership::policy::Member;
-use crate::raft::{Image, LEASE, Snapshot, Types, Vote};
+use crate::raft::{LEASE, Snapshot, SnapshotData, Types, Vote};
 use crate::{IoMode, Unavailable};
 
 /// A leader sends no entries to a follower that has answered nothing for this long. If it can be
@@ -103,11 +103,11 @@ impl Client {
         }
     }
 
-    /// Encodes the machine's image straight onto a link of its own.
-    async fn send_image(&self, vote: Vote) -> Result<Reply, Unavailable> {
+    /// Encodes the machine's snapshot straight onto a link of its own.
+    async fn send_snapshot(&self, vote: Vote) -> Result<Reply, Unavailable> {
         let channel = Channel::open(self.connection.route.clone());
         channel.call(Request::Chunk(Bytes::new())).await?;
-        let (meta, image) = self.connections.applier.image();
+        let (meta, snapshot) = self.connections.applier.snapshot();
         if meta.last_log_id.is_some_and(|last| last.leader_id > vote.leader_id) {
             // This replica has been deposed meanwhile, and has applied its successor's entries.
             return Err(Unavailable);
@@ -119,7 +119,7 @@ impl Client {
         let encoding = self
             .connections
             .io_mode
-            .run(move || image(&mut ChunkSink(sink)).map_err(|_| Unavailable));
+            .run(move || snapshot(&mut ChunkSink(sink)).map_err(|_| Unavailable));
         let sending = stream::poll_fn(move |context| chunks.poll_recv(context))
             .map(|chunk| channel.call(Request::Chunk(chunk)))
             .buffered(CHUNKS_IN_FLIGHT)
@@ -130,7 +130,7 @@ impl Client {
 }
 
 impl RaftNetworkV2<Types> for Client {
-    type SnapshotData = Image;
+    type SnapshotData = SnapshotData;
 
     async fn append_entries(
         &mut self,
@@ -201,7 +201,7 @@ impl RaftNetworkV2<Types> for Client {
         tokio::select! {
             biased;
             closed = cancelled => Err(closed.into()),
-            reply = self.send_image(vote) => match reply {
+            reply = self.send_snapshot(vote) => match reply {
                 Ok(Reply::Installed(response)) => Ok(response),
                 _ => Err(unreachable().into()),
             },

@@ -10,9 +10,9 @@ use tokio::time::{sleep, timeout};
 
 use crate::membership::controller;
 use crate::node::Node;
-use crate::raft::{Image, Snapshot};
+use crate::raft::{Snapshot, SnapshotData};
 use crate::rpc::messages::{Reply, Request};
-use crate::{Standing, Unavailable, consistency};
+use crate::{Status, Unavailable, consistency};
 
 /// A request made during an election waits this long for its result.
 const WAIT_FOR_LEADER: Duration = Duration::from_millis(250);
@@ -23,13 +23,13 @@ const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(10);
 
 /// Has the leader commit a proposal or confirm a read, and waits for the local machine to get there.
 pub(crate) async fn through_leader(node: &Node, request: Request) -> Result<Bytes, Unavailable> {
-    let mut standing = node.standing.subscribe();
-    let led = standing.wait_for(|standing| standing.leader.is_some());
+    let mut status = node.status.subscribe();
+    let led = status.wait_for(|status| status.leader.is_some());
     let led = timeout(WAIT_FOR_LEADER, led).await.ok().and_then(|led| led.ok().map(|led| *led));
-    let Some(Standing { leader: Some(leader), term, .. }) = led else {
+    let Some(Status { leader: Some(leader), term, .. }) = led else {
         return Err(Unavailable);
     };
-    let deposed = standing.wait_for(|now| (now.leader, now.term) != (Some(leader), term));
+    let deposed = status.wait_for(|now| (now.leader, now.term) != (Some(leader), term));
     let done = async {
         let Some(Reply::Committed { index, outcome }) = ask_member(node, leader, request).await
         else {
@@ -61,7 +61,7 @@ pub(crate) async fn ask_member(node: &Node, id: AnchorId, request: Request) -> O
 pub(crate) async fn ask_raft(
     node: &Node,
     request: Request,
-    image: Option<Vec<u8>>,
+    data: Option<Vec<u8>>,
 ) -> Option<Reply> {
     let raft = node.raft.get()?;
     let reply = match request {
@@ -71,13 +71,13 @@ pub(crate) async fn ask_raft(
         Request::Digest(index) => Reply::Digest(consistency::digest_at(node, index).await?),
         Request::Ping | Request::ReadIndex if node.health.is_stalled() => return None,
         Request::Ping => {
-            let leads = node.standing.borrow().leader == Some(node.settings.id);
+            let leads = node.status.borrow().leader == Some(node.settings.id);
             Reply::Applied(leads.then(|| node.applier.count())?)
         }
         Request::Register(asker) => {
             Reply::Registered(controller::register(node, raft, asker).await?)
         }
-        Request::Remove(id) => Reply::Removing(controller::dismiss(node, raft, id).await?),
+        Request::Remove(id) => Reply::Removing(controller::remove(node, raft, id).await?),
         Request::PreVote(_) if node.log.is_saving_ballot() => return None,
         Request::PreVote(request) if node.floor.admits(request.last_log_id) => {
             Reply::Voted(raft.pre_vote(request).await.ok()?)
@@ -93,7 +93,7 @@ pub(crate) async fn ask_raft(
             Reply::Appended(raft.append_entries(append).await.ok()?.map_err(Into::into))
         }
         Request::Install(vote, meta) => {
-            let snapshot = Snapshot { meta, snapshot: Image::Received(image?.into()) };
+            let snapshot = Snapshot { meta, snapshot: SnapshotData::Received(data?.into()) };
             Reply::Installed(raft.install_full_snapshot(vote, snapshot).await.ok()?)
         }
         Request::Propose(command) => {

@@ -54,9 +54,9 @@ pub(crate) enum Request {
     Vote(VoteRequest<Types>),
     Append(AppendEntriesRequest<Types>),
     TransferLeader(TransferLeaderRequest<Types>),
-    /// The next piece of an image.
+    /// The next piece of a snapshot.
     Chunk(Bytes),
-    /// The pieces sent on this link are a whole image.
+    /// The pieces sent on this link are a whole snapshot.
     Install(Vote, SnapshotMeta),
     Propose(Command),
     /// Asks the leader for an index that covers all that is committed.

@@ -66,7 +66,7 @@ async fn take_calls<'a>(
     calls: &mut Receiver<Call>,
     begun: mpsc::Sender<BoxFuture<'a, Answer>>,
 ) -> Result<Infallible, link::Error> {
-    let mut image = SnapshotChunks::default();
+    let mut snapshot = SnapshotChunks::default();
     let mut caller = None;
     loop {
         let mut call = calls.recv().await?;
@@ -75,7 +75,7 @@ async fn take_calls<'a>(
         caller.inspect(|id| node.callers.record(*id, address));
         let number = call.number;
         let mut answer =
-            reply(node, call, &mut image).map(move |reply| Answer { number, reply }).boxed();
+            reply(node, call, &mut snapshot).map(move |reply| Answer { number, reply }).boxed();
         // The first poll hands the request to Raft, which must get them in the order they came.
         if let Some(at_once) = unconstrained(&mut answer).now_or_never() {
             answer = ready(at_once).boxed();
@@ -84,16 +84,16 @@ async fn take_calls<'a>(
     }
 }
 
-/// The image that is arriving on one link.
+/// The snapshot that is arriving on one link.
 #[derive(Default)]
 struct SnapshotChunks(Option<Vec<u8>>);
 
 impl SnapshotChunks {
-    /// An empty piece begins an image, so the end of one begun on a lost link is never taken whole.
+    /// An empty piece begins a snapshot, so the end of one begun on a lost link is never taken whole.
     fn add(&mut self, piece: &[u8]) -> Option<Reply> {
-        let mut image = if piece.is_empty() { Vec::new() } else { self.0.take()? };
-        image.extend_from_slice(piece);
-        self.0 = Some(image).filter(|image| image.len() <= MAX_SNAPSHOT_BYTES);
+        let mut snapshot = if piece.is_empty() { Vec::new() } else { self.0.take()? };
+        snapshot.extend_from_slice(piece);
+        self.0 = Some(snapshot).filter(|snapshot| snapshot.len() <= MAX_SNAPSHOT_BYTES);
         Some(Reply::Received)
     }
 }
@@ -101,7 +101,7 @@ impl SnapshotChunks {
 fn reply<'a>(
     node: &'a Node,
     call: Call,
-    image: &mut SnapshotChunks,
+    snapshot: &mut SnapshotChunks,
 ) -> BoxFuture<'a, Option<Reply>> {
     let own = node.log.ledger();
     let ours = call.model == node.settings.model && call.ledger == own;
@@ -118,8 +118,8 @@ fn reply<'a>(
         _ if call.to != node.settings.id => None,
         Request::Report => Some(Reply::Report(Box::new(node.report()))),
         _ if !ours => None,
-        Request::Chunk(piece) => image.add(&piece),
-        request => return ask_raft(node, request, image.0.take()).boxed(),
+        Request::Chunk(piece) => snapshot.add(&piece),
+        request => return ask_raft(node, request, snapshot.0.take()).boxed(),
     };
     ready(at_once).boxed()
 }

@@ -17,18 +17,18 @@ impl DiskCopy {
             Unread::Corrupt(reason) => Error::Disk(reason),
             Unread::Failed(error) => error,
         })?;
-        let Some((_file, contents, image)) = found else { return Ok(None) };
+        let Some((_file, contents, data)) = found else { return Ok(None) };
         // Spares the database the work of closing cleanly.
         disk.fail_after(0);
-        if let Some(image) = &image {
-            ErasedMachine::restore(machine, image)?;
+        if let Some(data) = &data {
+            ErasedMachine::restore(machine, data)?;
         }
         for entry in &contents.entries {
             if let EntryPayload::Normal(command) = &entry.payload {
                 ErasedMachine::apply(machine, &command.0)?;
             }
         }
-        let is_empty = image.is_none() && contents.entries.is_empty();
+        let is_empty = data.is_none() && contents.entries.is_empty();
         Ok(contents.header.lineage.filter(|_| !is_empty).map(|lineage| lineage.id.cluster.0))
     }
 }

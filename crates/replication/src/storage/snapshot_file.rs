@@ -1,4 +1,4 @@
-//! A snapshot on disk: the bytes of an image, whose digest the log's file keeps.
+//! A snapshot on disk, whose digest the log's file keeps.
 
 use std::io::{self, Write};
 
@@ -13,7 +13,7 @@ use crate::raft::SnapshotMeta;
 
 pub(super) const PREFIX: &str = "snapshot-";
 
-/// One sync of a whole image would hold up the log's syncs for as long as it took.
+/// One sync of a whole snapshot would hold up the log's syncs for as long as it took.
 const SYNC_EVERY_BYTES: u64 = 2 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -28,22 +28,22 @@ impl SnapshotFile {
         name(&self.meta)
     }
 
-    pub(super) fn write(disk: &dyn Disk, meta: SnapshotMeta, image: Encoder) -> io::Result<Self> {
+    pub(super) fn write(disk: &dyn Disk, meta: SnapshotMeta, data: Encoder) -> io::Result<Self> {
         let file = disk.open(&name(&meta))?;
         let mut sink = Sink { file, hasher: blake3::Hasher::new(), synced: 0, error: None };
-        image(&mut sink).map_err(|error| sink.error.take().unwrap_or(error))?;
+        data(&mut sink).map_err(|error| sink.error.take().unwrap_or(error))?;
         sink.file.sync_data()?;
         Ok(Self { meta, length: sink.hasher.count(), digest: sink.hasher.finalize().into() })
     }
 
     pub(super) fn read(&self, disk: &dyn Disk) -> Result<Vec<u8>, Unread> {
         let file = disk.open(&self.name())?;
-        let mut image = vec![0; self.length as usize];
-        file.read(0, &mut image).map_err(io::Error::from)?;
-        if blake3::hash(&image) != self.digest {
+        let mut data = vec![0; self.length as usize];
+        file.read(0, &mut data).map_err(io::Error::from)?;
+        if blake3::hash(&data) != self.digest {
             return Err(Unread::Corrupt(format!("{} has the wrong digest", self.name())));
         }
-        Ok(image)
+        Ok(data)
     }
 }
 

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use draftmesh_replication::{Error, MemoryDisk, Replica, Settings, Standing};
+use draftmesh_replication::{Error, MemoryDisk, Replica, Settings, Status};
 use link::{Identity, Links, Simulated};
 use model::Fingerprint;
 use protocol::cluster::Awaited;
@@ -59,8 +59,8 @@ struct World {
 
 pub(crate) enum Action {
     Propose(Command),
-    Resign,
-    Dismiss(usize),
+    TransferLeadership,
+    Remove(usize),
 }
 
 pub(crate) struct Cluster {
@@ -144,9 +144,9 @@ impl Cluster {
         self.world.borrow().hosts[anchor].notes.state.lock().unwrap().clone()
     }
 
-    pub(crate) fn standing(&self, anchor: usize) -> Standing {
+    pub(crate) fn status(&self, anchor: usize) -> Status {
         let replica = self.world.borrow().hosts[anchor].replica.clone();
-        replica.map(|replica| *replica.standing().borrow()).unwrap_or_default()
+        replica.map(|replica| *replica.status().borrow()).unwrap_or_default()
     }
 
     /// The voters and the learners, as one anchor has them.
@@ -174,7 +174,7 @@ impl Cluster {
 
     /// The leader, and then the others.
     pub(crate) fn roles<const N: usize>(&self) -> [usize; N] {
-        let leader = self.anchors().find_map(|anchor| self.standing(anchor).leader);
+        let leader = self.anchors().find_map(|anchor| self.status(anchor).leader);
         let leader = leader.expect("there is a leader").0 as usize;
         std::array::from_fn(|place| (leader + place) % self.anchors().len())
     }
@@ -346,7 +346,7 @@ impl Cluster {
     pub(crate) fn until(&mut self, holds: impl Fn(&Self) -> bool) -> Duration {
         let start = self.now();
         while !holds(self) {
-            let seen = self.anchors().map(|n| (self.standing(n), self.failure(n)));
+            let seen = self.anchors().map(|n| (self.status(n), self.failure(n)));
             assert!(self.now() < start + TIMEOUT, "stuck at {:?}", Vec::from_iter(seen));
             self.step();
         }
@@ -373,7 +373,7 @@ impl Cluster {
     pub(crate) fn recovers_on(&mut self, anchors: &[usize]) {
         let acknowledged = self.acknowledged_since(Duration::ZERO);
         self.commits_through(anchors);
-        self.until(|cluster| anchors.iter().all(|&anchor| cluster.standing(anchor).serving));
+        self.until(|cluster| anchors.iter().all(|&anchor| cluster.status(anchor).serving));
         for notes in anchors.iter().map(|&anchor| self.state(anchor).notes) {
             assert!(acknowledged.iter().all(|ack| notes.get(ack.place) == Some(&ack.note)));
         }
@@ -424,12 +424,12 @@ async fn load(anchor: usize, replica: Replica<Notes>, notes: Notes, world: Rc<Re
                 Action::Propose(command) => {
                     while replica.propose(command.clone()).await.is_err() {}
                 }
-                Action::Dismiss(other) => {
-                    while replica.dismiss(AnchorId(other as u32)).await.is_err() {
+                Action::Remove(other) => {
+                    while replica.remove(AnchorId(other as u32)).await.is_err() {
                         sleep(ms(20)).await;
                     }
                 }
-                Action::Resign => replica.resign().await,
+                Action::TransferLeadership => replica.transfer_leadership().await,
             }
         }
         if !world.borrow().idle {

@@ -38,7 +38,7 @@ fn an_anchor_that_lost_its_vote_has_it_back_by_the_time_it_serves() {
     cluster.until(|cluster| cluster.members(leader)[1] == [dead]);
     cluster.run(ms(1_000));
     cluster.start(dead);
-    cluster.until(|cluster| cluster.standing(dead).serving);
+    cluster.until(|cluster| cluster.status(dead).serving);
     cluster.cut_power(leader);
     cluster.recovers_on(&[dead, other]);
 }

@@ -179,7 +179,7 @@ fn a_restarted_replica_serves_only_once_it_has_caught_up() {
     cluster.run(2 * COMPACT_EVERY);
     let committed = cluster.state(0).notes.len();
     cluster.restart_after(1, MemoryDisk::wipe);
-    cluster.until(|cluster| cluster.standing(1).serving);
+    cluster.until(|cluster| cluster.status(1).serving);
     assert!(cluster.state(1).notes.len() >= committed);
 }
 
@@ -207,9 +207,9 @@ fn a_vote_counts_only_once_it_is_synced() {
     cluster.run(ms(100));
     cluster.disk(slow).set_delay(ms(2_000));
     cluster.cut_power(leader);
-    cluster.until(|cluster| cluster.standing(fast).leader.is_none());
-    cluster.always(ms(1_900), |cluster| cluster.standing(fast).leader.is_none());
-    cluster.until(|cluster| cluster.standing(fast).leader.is_some());
+    cluster.until(|cluster| cluster.status(fast).leader.is_none());
+    cluster.always(ms(1_900), |cluster| cluster.status(fast).leader.is_none());
+    cluster.until(|cluster| cluster.status(fast).leader.is_some());
 }
 
 #[test]
@@ -221,7 +221,7 @@ fn a_forgotten_vote_does_not_bring_back_a_deposed_leader() {
         cluster.isolate(deposed);
         cluster.commits_through(&[first, second]);
         cluster.run(ms(1_100));
-        let leader = cluster.standing(first).leader.unwrap().0 as usize;
+        let leader = cluster.status(first).leader.unwrap().0 as usize;
         let forgetful = first + second - leader;
 
         cluster.cut_power(forgetful);
@@ -250,7 +250,7 @@ fn a_replica_comes_back_from_damage_to_any_byte_of_the_database_header() {
             log.read(offset, &mut byte).unwrap();
             log.write(offset, &[byte[0] ^ (0x81 << (offset % 7))]).unwrap();
         });
-        cluster.until(|cluster| cluster.standing(follower).serving);
+        cluster.until(|cluster| cluster.status(follower).serving);
     }
     cluster.set_idle(false);
     cluster.recovers();

@@ -13,7 +13,7 @@ fn fails_over(limit: Duration, harm: fn(&mut Cluster, usize)) {
         let [leader, first, second] = cluster.roles();
         harm(&mut cluster, leader);
         let time = cluster.commits_through(&[first, second]);
-        cluster.until(|cluster| !cluster.standing(leader).serving);
+        cluster.until(|cluster| !cluster.status(leader).serving);
         time
     });
     let mut times = Vec::from_iter(times);
@@ -40,7 +40,7 @@ fn the_leader_knows_a_dead_process_at_once_and_never_takes_a_stall_for_one() {
         assert!(cluster.until(|cluster| cluster.crashed(leader) == [victim]) < ms(30));
         cluster.always(ms(1_000), |cluster| cluster.crashed(leader) == [victim]);
         cluster.start(victim);
-        cluster.until(|cluster| cluster.standing(victim).serving);
+        cluster.until(|cluster| cluster.status(victim).serving);
         assert!(cluster.crashed(leader).is_empty());
     }
 }
@@ -74,9 +74,9 @@ fn a_leader_that_cannot_hear_is_replaced_within_half_a_second() {
 fn a_leader_that_resigns_is_replaced_at_once() {
     let mut cluster = Cluster::serving(3, 1);
     let [leader, follower] = cluster.roles();
-    cluster.tell(leader, Action::Resign);
+    cluster.tell(leader, Action::TransferLeadership);
     let replaced = |cluster: &Cluster| {
-        cluster.standing(follower).leader.is_some_and(|new| new.0 as usize != leader)
+        cluster.status(follower).leader.is_some_and(|new| new.0 as usize != leader)
     };
     assert!(cluster.until(replaced) < ms(100));
     cluster.recovers();
@@ -99,14 +99,14 @@ fn a_follower_that_cannot_reach_the_leader_disturbs_no_one() {
     for (inward, outward) in [(true, false), (false, true), (true, true)] {
         let mut cluster = Cluster::serving(3, 3);
         let [leader, stray, _] = cluster.roles();
-        let before = cluster.standing(leader);
+        let before = cluster.status(leader);
         inward.then(|| cluster.cut(leader, stray));
         outward.then(|| cluster.cut(stray, leader));
-        cluster.always(ms(3_000), |cluster| cluster.standing(leader) == before);
-        assert!(!cluster.standing(stray).serving);
+        cluster.always(ms(3_000), |cluster| cluster.status(leader) == before);
+        assert!(!cluster.status(stray).serving);
         cluster.heal();
         cluster.recovers();
-        assert_eq!(cluster.standing(leader), before);
+        assert_eq!(cluster.status(leader), before);
     }
 }
 
@@ -114,9 +114,9 @@ fn a_follower_that_cannot_reach_the_leader_disturbs_no_one() {
 fn a_restarted_follower_disturbs_no_one() {
     let mut cluster = Cluster::serving(3, 4);
     let [leader, follower] = cluster.roles();
-    let before = cluster.standing(leader);
+    let before = cluster.status(leader);
     cluster.restart_after(follower, |_| {});
-    cluster.always(ms(2_000), |cluster| cluster.standing(leader) == before);
+    cluster.always(ms(2_000), |cluster| cluster.status(leader) == before);
     cluster.recovers();
 }
 
@@ -124,12 +124,12 @@ fn a_restarted_follower_disturbs_no_one() {
 fn a_stall_of_a_fifth_of_a_second_causes_no_election() {
     let mut cluster = Cluster::serving(3, 5);
     let [leader] = cluster.roles();
-    let before = cluster.standing(leader);
+    let before = cluster.status(leader);
     for _ in 0..10 {
         cluster.hold(leader);
         cluster.run(ms(200));
         cluster.heal();
-        cluster.always(ms(307), |cluster| cluster.standing(leader) == before);
+        cluster.always(ms(307), |cluster| cluster.status(leader) == before);
     }
 }
 
@@ -140,7 +140,7 @@ fn without_a_quorum_nothing_is_acknowledged_and_no_one_serves() {
     cluster.cut_power(first);
     cluster.cut_power(second);
     let lost = cluster.now();
-    assert!(cluster.until(|cluster| !cluster.standing(leader).serving) < ms(350));
+    assert!(cluster.until(|cluster| !cluster.status(leader).serving) < ms(350));
     cluster.run(ms(3_000));
     assert_eq!(cluster.acknowledged_since(lost), []);
     cluster.start(first);

@@ -47,7 +47,7 @@ fn a_dead_voter_holds_up_no_erasure_and_is_never_sent_the_text() {
     cluster.run(2 * COMPACT_EVERY);
     assert!(!holds_secret(&cluster, leader) && !holds_secret(&cluster, other));
     cluster.restart_after(dead, MemoryDisk::wipe);
-    cluster.until(|cluster| cluster.standing(dead).serving);
+    cluster.until(|cluster| cluster.status(dead).serving);
     assert!(!holds_secret(&cluster, dead));
 }
 

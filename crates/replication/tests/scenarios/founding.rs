@@ -38,7 +38,7 @@ fn a_crash_at_any_moment_of_the_founding_leaves_one_cluster() {
 fn retired_founders_that_boot_on_empty_disks_found_no_second_cluster() {
     let mut cluster = replace_founders(&[0, 1, 2], 10);
     (0..3).for_each(|anchor| cluster.restart_after(anchor, MemoryDisk::wipe));
-    cluster.always(ms(5_000), |cluster| (0..3).all(|it| cluster.standing(it).leader.is_none()));
+    cluster.always(ms(5_000), |cluster| (0..3).all(|it| cluster.status(it).leader.is_none()));
     assert_eq!(cluster.awaited(0), Some(Awaited::Founding));
     cluster.recovers_on(&[3, 4, 5]);
 }
@@ -63,13 +63,13 @@ fn two_empty_disks_wait_for_the_third_and_take_its_log() {
 fn an_anchor_with_another_model_is_refused_and_the_others_go_on() {
     let mut cluster = Cluster::serving(3, 3);
     let [leader, stranger, other] = cluster.roles();
-    let before = cluster.standing(leader);
+    let before = cluster.status(leader);
     cluster.configure(stranger, |settings| settings.model = Fingerprint([1; 16]));
     cluster.restart_after(stranger, |_| {});
-    cluster.always(ms(3_000), |cluster| !cluster.standing(stranger).serving);
+    cluster.always(ms(3_000), |cluster| !cluster.status(stranger).serving);
     assert_eq!(cluster.failure(stranger), Some(Error::OtherModel));
     cluster.commits_through(&[leader, other]);
-    assert_eq!(cluster.standing(leader), before);
+    assert_eq!(cluster.status(leader), before);
 }
 
 #[test]

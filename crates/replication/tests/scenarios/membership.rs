@@ -34,14 +34,14 @@ pub(crate) fn founded(founders: usize, newcomers: usize, seed: u64) -> Cluster {
 fn a_fourth_anchor_learns_and_with_a_fifth_both_vote() {
     let mut cluster = founded(3, 2, 1);
     cluster.run(ms(5_000));
-    let term = cluster.standing(0).term;
+    let term = cluster.status(0).term;
     cluster.start(3);
     cluster.recovers_on(&[0, 1, 2, 3]);
     cluster.always(ms(1_000), |cluster| cluster.members(3) == [vec![0, 1, 2], vec![3]]);
     cluster.start(4);
     cluster.until(|cluster| cluster.members(4)[0] == [0, 1, 2, 3, 4]);
     cluster.recovers();
-    assert_eq!(cluster.standing(0).term, term);
+    assert_eq!(cluster.status(0).term, term);
     cluster.cut_power(0);
     cluster.cut_power(1);
     cluster.recovers_on(&[2, 3, 4]);
@@ -54,7 +54,7 @@ fn a_leader_that_is_removed_hands_over_its_vote_and_cannot_come_back_on_its_old_
     cluster.recovers();
     let [leader] = cluster.roles();
     let rest = Vec::from_iter(cluster.others(leader));
-    cluster.tell(3, Action::Dismiss(leader));
+    cluster.tell(3, Action::Remove(leader));
     cluster.until(|cluster| cluster.failure(leader) == Some(Error::Removed));
     cluster.until(|cluster| cluster.members(3) == [rest.clone(), vec![]]);
     for harm in [|_: &MemoryDisk| {}, MemoryDisk::wipe] {
@@ -86,9 +86,9 @@ fn a_voter_lost_for_good_is_replaced_and_no_restart_waits_for_it() {
 fn a_dead_voter_can_be_removed_before_its_replacement_has_come() {
     let mut cluster = founded(3, 1, 4);
     cluster.cut_power(0);
-    cluster.tell(1, Action::Dismiss(0));
+    cluster.tell(1, Action::Remove(0));
     cluster.until(|cluster| cluster.members(2) == [vec![1, 2], vec![]]);
-    cluster.tell(1, Action::Dismiss(2));
+    cluster.tell(1, Action::Remove(2));
     cluster.always(ms(1_000), |cluster| cluster.members(2)[0] == [1, 2]);
     cluster.start(3);
     cluster.until(|cluster| cluster.members(3)[0] == [1, 2, 3]);
@@ -102,7 +102,7 @@ fn a_promoted_learner_that_loses_its_disk_makes_no_quorum_with_one_that_missed_t
     cluster.start(3);
     cluster.recovers();
     let before_promotion = cluster.disk(3).copy();
-    cluster.tell(1, Action::Dismiss(0));
+    cluster.tell(1, Action::Remove(0));
     cluster.until(|cluster| cluster.failure(0) == Some(Error::Removed));
     cluster.isolate(1);
     cluster.commits_through(&[2, 3]);
@@ -135,7 +135,7 @@ fn a_newcomer_is_told_if_its_id_is_taken_or_the_cluster_is_a_lone_anchor() {
 #[test]
 fn an_anchor_that_is_removed_can_join_again_under_its_id_at_a_new_address() {
     let mut cluster = founded(3, 1, 8);
-    cluster.tell(0, Action::Dismiss(2));
+    cluster.tell(0, Action::Remove(2));
     cluster.until(|cluster| cluster.failure(2) == Some(Error::Removed));
     cluster.until(|cluster| cluster.members(0) == [vec![0, 1], vec![]]);
     cluster.configure(3, |settings| {
@@ -154,7 +154,7 @@ pub(crate) fn replace_founders(leavers: &[usize], seed: u64) -> Cluster {
     (3..6).for_each(|anchor| cluster.start(anchor));
     cluster.recovers();
     for &leaver in leavers {
-        cluster.tell(5, Action::Dismiss(leaver));
+        cluster.tell(5, Action::Remove(leaver));
         cluster.until(|cluster| cluster.failure(leaver) == Some(Error::Removed));
     }
     cluster.until(|cluster| cluster.members(5).concat().len() == 6 - leavers.len());
@@ -190,7 +190,7 @@ fn scenario(seed: u64) {
         cluster.start(newcomer);
         for _ in 0..8 {
             let anchor = *present.choose(&mut random).unwrap();
-            cluster.tell(anchor, Action::Dismiss(leaver));
+            cluster.tell(anchor, Action::Remove(leaver));
             cluster.run(ms(1 << random.random_range(5..10)));
             let anyone = if random.random_bool(0.3) { leaver } else { anchor };
             match random.random_range(0..9) {
@@ -199,13 +199,13 @@ fn scenario(seed: u64) {
                 2 | 3 => cluster.restart_after(anyone, |_| {}),
                 4 => cluster.mute(anyone),
                 5 => cluster.hold(anyone),
-                6 => cluster.tell(anyone, Action::Resign),
+                6 => cluster.tell(anyone, Action::TransferLeadership),
                 _ => cluster.heal(),
             }
         }
         cluster.heal();
         cluster.recovers_on(&present);
-        cluster.tell(newcomer, Action::Dismiss(leaver));
+        cluster.tell(newcomer, Action::Remove(leaver));
         cluster.until(|cluster| cluster.failure(leaver) == Some(Error::Removed));
         cluster.until(|cluster| {
             let [voters, learners] = cluster.members(newcomer);

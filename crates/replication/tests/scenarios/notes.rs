@@ -46,7 +46,7 @@ impl Machine for Notes {
     type Command = Command;
     /// The number of notes before the command.
     type Outcome = usize;
-    type Image = State;
+    type Snapshot = State;
 
     fn apply(&mut self, command: Command) -> usize {
         let mut state = self.state.lock().unwrap();
@@ -63,12 +63,12 @@ impl Machine for Notes {
         place
     }
 
-    fn image(&self) -> State {
+    fn snapshot(&self) -> State {
         self.state.lock().unwrap().clone()
     }
 
-    fn restore(&mut self, image: State) {
-        image.notes.iter().enumerate().for_each(|(place, note)| self.agreed.check(place, *note));
-        *self.state.lock().unwrap() = image;
+    fn restore(&mut self, snapshot: State) {
+        snapshot.notes.iter().enumerate().for_each(|(place, note)| self.agreed.check(place, *note));
+        *self.state.lock().unwrap() = snapshot;
     }
 }

@@ -20,7 +20,7 @@ fn costs_little(firewall: Firewall, bulk_bytes: usize, limit_ms: u64) {
         cluster.run(ms(2_000));
         for _ in 0..30 {
             assert!(cluster.commits_through(&sound) < ms(100));
-            cluster.always(ms(100), |cluster| !cluster.standing(broken).serving);
+            cluster.always(ms(100), |cluster| !cluster.status(broken).serving);
         }
         cluster.set_firewall(broken, Firewall::Open);
         cluster.recovers();
@@ -62,7 +62,7 @@ fn a_leader_whose_heartbeats_arrive_and_whose_entries_do_not_is_replaced() {
 fn no_one_serves_while_heartbeats_flow_and_nothing_commits() {
     let mut cluster = Cluster::serving(3, 8);
     cluster.anchors().for_each(|anchor| cluster.disk(anchor).set_delay(ms(10_000)));
-    let none_serves = |cluster: &Cluster| cluster.anchors().all(|it| !cluster.standing(it).serving);
+    let none_serves = |cluster: &Cluster| cluster.anchors().all(|it| !cluster.status(it).serving);
     assert!(cluster.until(none_serves) < ms(3_000));
     cluster.always(ms(5_000), none_serves);
     cluster.anchors().for_each(|anchor| cluster.disk(anchor).set_delay(ms(2)));

@@ -37,7 +37,7 @@ fn scenario(seed: u64) -> Vec<Acknowledged> {
                 7 => cluster.mute(anchor),
                 8 => cluster.deafen(anchor),
                 9 => cluster.hold(anchor),
-                10 => cluster.tell(anchor, Action::Resign),
+                10 => cluster.tell(anchor, Action::TransferLeadership),
                 _ => cluster.heal(),
             }
             cluster.run(ms(1 << random.random_range(2..11)));

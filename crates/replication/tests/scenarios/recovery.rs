@@ -23,7 +23,7 @@ fn id(anchor: usize) -> AnchorId {
 
 fn stays_down(cluster: &mut Cluster) {
     cluster.run(ms(500));
-    cluster.always(ms(4_000), |it| it.anchors().all(|anchor| !it.standing(anchor).serving));
+    cluster.always(ms(4_000), |it| it.anchors().all(|anchor| !it.status(anchor).serving));
 }
 
 #[test]
@@ -113,7 +113,7 @@ fn a_disk_copied_while_its_anchor_voted_alone_does_not_serve_alone_again() {
 
     cluster.isolate(0);
     cluster.restart_after(0, |disk| disk.roll_back(&alone));
-    cluster.always(ms(4_000), |cluster| !cluster.standing(0).serving);
+    cluster.always(ms(4_000), |cluster| !cluster.status(0).serving);
     cluster.heal();
     cluster.recovers();
 }
