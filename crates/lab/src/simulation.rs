@@ -5,6 +5,7 @@
 //! Meanwhile an `audit` compares what clients have with what the disks would keep.
 
 mod audit;
+mod bad_copies;
 mod cluster;
 mod injector;
 mod monitor;

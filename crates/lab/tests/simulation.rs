@@ -23,11 +23,21 @@ fn every_promise_holds_under_random_faults() {
     let seeds_with = |evidence| {
         outcomes.iter().filter(|outcome| outcome.evidence.get(evidence) > Some(&0)).count()
     };
-    for usual in ["drafted tokens accepted", "drafted tokens rejected", "resumes", "streams moved"]
-    {
+    for usual in [
+        "drafted tokens accepted",
+        "drafted tokens rejected",
+        "resumes",
+        "streams moved",
+        "KV tokens imported",
+    ] {
         assert!(seeds_with(usual) > outcomes.len() / 2, "too few runs had any {usual}");
     }
-    for rarer in ["requests turned away with 429", "replies seen to break", "faults: CorruptDisk"] {
+    for rarer in [
+        "requests turned away with 429",
+        "replies seen to break",
+        "faults: CorruptDisk",
+        "KV tokens rejected",
+    ] {
         assert!(seeds_with(rarer) > outcomes.len() / 20, "too few runs had any {rarer}");
     }
 }

@@ -19,6 +19,7 @@ use stand_in::{Target, Weights};
 use tokio_util::sync::CancellationToken;
 
 use super::audit;
+use super::bad_copies::BadCopies;
 use super::monitor::Monitor;
 use crate::faults::Host;
 use crate::fleet::{self, Behaviour, Class, Cover, Fleet, Shard};
@@ -108,6 +109,7 @@ pub(super) async fn anchor(
 ) -> anyhow::Result<()> {
     let (settings, mut registry) = (anchor_settings(setup, id, launch.seed), Registry::default());
     let model = Box::new(Target::new(Weights::built_in()));
+    let network = Arc::new(BadCopies(network, launch.seed));
     let anchor = Anchor::start(settings, model, network, Arc::new(disk), &mut registry).await?;
     launch.metrics.replace(registry);
     let ledger = anchor.ledger().clone();

@@ -22,6 +22,7 @@ const ONE_ANCHOR_HOLD: Millis = 1_050;
 /// Less than the grace period, after which a stream that is stuck would be abandoned.
 const RECOVERY: Millis = 20_000;
 const GRACE: Millis = 30_000;
+const RETENTION_TO_WAIT_OUT: Millis = 7_000;
 const POLL: Millis = 50;
 
 struct Scenario {
@@ -165,6 +166,12 @@ impl Scenario {
                     && left.iter().all(|name| metrics.sum(name) == 0.0)
             })
         })?;
+        if self.cluster.setup.retention <= RETENTION_TO_WAIT_OUT {
+            self.wait_for("every copy of a KV block to be erased", |cluster| {
+                let copies = |host| cluster.metrics(host).sum("draftmesh_kv_host_tokens");
+                cluster.anchors().map(copies).all(|tokens| tokens == 0.0)
+            })?;
+        }
         self.cluster.disks.audit();
         self.cluster.nodes().for_each(|host| self.cluster.kill(host));
         self.cluster.monitor.count("simulated milliseconds", now());
