@@ -4,6 +4,7 @@ mod caches;
 mod cluster;
 mod mirroring;
 mod stuck;
+mod timing;
 mod upgrade;
 
 use std::collections::BTreeMap;
