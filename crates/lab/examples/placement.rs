@@ -24,6 +24,8 @@ use replication::MemoryDisk;
 use secrets::{Keyring, Kind};
 use stand_in::{Target, Weights};
 use tokio::sync::Notify;
+use tracing_subscriber::fmt::format::Writer;
+use tracing_subscriber::fmt::time::FormatTime;
 
 const WARM_UP: Duration = Duration::from_secs(35);
 
@@ -59,6 +61,9 @@ struct Flags {
     /// Mirror each anchor to the next, and not by load
     #[arg(long)]
     fixed_standby: bool,
+    /// Print the nodes' logs at this level
+    #[arg(long)]
+    log: Option<String>,
     #[command(flatten)]
     requests: Requests,
 }
@@ -82,8 +87,20 @@ struct Cluster {
     anchors: Vec<(Rc<RefCell<Registry>>, Rc<Notify>)>,
 }
 
+struct SimulatedTime;
+
+impl FormatTime for SimulatedTime {
+    fn format_time(&self, out: &mut Writer<'_>) -> std::fmt::Result {
+        write!(out, "{:?}", turmoil::sim_elapsed().unwrap_or_default())
+    }
+}
+
 fn main() {
     let flags = Flags::parse();
+    if let Some(filter) = &flags.log {
+        let logger = tracing_subscriber::fmt().with_timer(SimulatedTime).with_ansi(false);
+        logger.with_env_filter(format!("openraft=off,turmoil=off,{filter}")).init();
+    }
     let mut cluster = Cluster::start(&flags);
     let exchanges = cluster.add_clients(&flags);
     cluster.wait(WARM_UP);

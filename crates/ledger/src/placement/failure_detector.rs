@@ -3,14 +3,15 @@
 //! A machine that refuses connections has lost its process, and is evicted at once. Silence proves
 //! less, so it is given a lease. The lease is on the ledger's clock, which moves only as the leader's
 //! rounds are committed: a stall of the leader or of the quorum uses none of it. And it grows on a
-//! network that has lately stalled, as an accrual failure detector's does.
+//! network that has lately stalled, as an accrual failure detector's does, but by no more than a
+//! wrong eviction would cost. An anchor with few streams is cheap to replace, and is not waited for.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use protocol::AnchorId;
 
-use super::loads::failures_to_survive;
+use super::loads::{Speeds, failures_to_survive};
 use crate::command::Session;
 use crate::decision::Decision;
 use crate::state::{Anchor, State};
@@ -22,6 +23,8 @@ pub(crate) const LONGEST_LEASE: Duration = Duration::from_secs(2);
 /// What the old leader is taken to have been silent for when an election ends. The ledger's clock
 /// stood still meanwhile.
 pub(crate) const ELECTION: Duration = Duration::from_millis(250);
+/// A wrong eviction moves an anchor's text this many times: away, to new standbys, and back.
+const COPIES_PER_EVICTION: f64 = 3.0;
 /// How long a stall is remembered.
 pub(crate) const STALL_MEMORY: Duration = Duration::from_secs(120);
 
@@ -66,9 +69,11 @@ impl FailureDetector {
         let overdue = alive().filter(|anchor| self.silence(anchor, now) >= LEASE / 2).count();
         // More failures than the cluster is built for are likelier a fault of the network.
         let spare = failures_to_survive(state.anchors().iter().count());
-        let lease = if overdue > spare { LONGEST_LEASE } else { self.lease() };
+        let lease =
+            |anchor| if overdue > spare { LONGEST_LEASE } else { self.lease(state, anchor) };
         let is_dead = |anchor: &&Anchor| {
-            crashed.contains(&anchor.member.id) || self.silence(anchor, now) >= lease
+            let (id, silence) = (anchor.member.id, self.silence(anchor, now));
+            crashed.contains(&id) || (silence >= LEASE && silence >= lease(id))
         };
         let evict =
             |it: &Anchor| Decision::Evict { anchor: it.member.id, heartbeats: it.heartbeats };
@@ -82,10 +87,14 @@ impl FailureDetector {
     }
 
     /// Half as much again as the second longest recent stall. One alone is no pattern.
-    fn lease(&self) -> Duration {
+    fn lease(&self, state: &State, anchor: AnchorId) -> Duration {
         let mut lengths: Vec<Duration> = self.stalls.iter().map(|&(_, length)| length).collect();
         lengths.sort_unstable();
         let second = lengths.iter().nth_back(1).copied().unwrap_or_default();
-        (second * 3 / 2).clamp(LEASE, LONGEST_LEASE)
+        let text: u64 = state.streams_of(anchor).map(|(_, stream)| stream.text_tokens()).sum();
+        let cost = COPIES_PER_EVICTION * text as f64 / Speeds::of(state).import_per_s;
+        let longest =
+            Duration::from_secs_f64((LEASE.as_secs_f64() + cost).min(LONGEST_LEASE.as_secs_f64()));
+        (second * 3 / 2).clamp(LEASE, longest)
     }
 }

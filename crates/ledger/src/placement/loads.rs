@@ -206,7 +206,7 @@ impl Holding {
 }
 
 impl Speeds {
-    fn of(state: &State) -> Self {
+    pub(super) fn of(state: &State) -> Self {
         let median = |measure: fn(&LoadReport) -> f32, unmeasured| {
             let reports = state.anchors().iter().map(|anchor| measure(&anchor.load.report));
             let mut known: Vec<f32> = reports.filter(|it| it.is_normal() && *it > 0.0).collect();

@@ -52,13 +52,30 @@ fn a_leader_that_hears_no_one_waits_for_longer() {
 }
 
 #[test]
-fn a_network_that_keeps_stalling_earns_a_longer_lease_for_a_while() {
+fn a_network_that_keeps_stalling_earns_a_busy_anchor_a_longer_lease_for_a_while() {
     let mut cluster = Cluster::new();
-    let evictions =
-        [800, 900, 1000, 700, 1200].map(|ms| stall(&mut cluster, Duration::from_millis(ms), false));
-    assert_eq!(evictions, [true, true, false, false, false]);
+    assert!([800, 900].iter().all(|&ms| stall(&mut cluster, Duration::from_millis(ms), false)));
+    load(&mut cluster);
+    assert!(![1000, 700, 1200].iter().any(|&ms| stall(
+        &mut cluster,
+        Duration::from_millis(ms),
+        false
+    )));
     cluster.run(STALL_MEMORY, &[0, 1, 2]);
     assert_eq!(time_to_evict(&mut cluster, &[0, 1]), LEASE);
+}
+
+#[test]
+fn an_anchor_that_is_cheap_to_replace_is_not_waited_for_even_then() {
+    let mut cluster = Cluster::new();
+    assert!((0..3).all(|_| stall(&mut cluster, SECOND, false)));
+    cluster.open_many(0, 0..12);
+    assert_eq!(time_to_evict(&mut cluster, &[0, 1]), LEASE + TICK);
+}
+
+/// Gives each anchor about as much text as it has at the peak.
+fn load(cluster: &mut Cluster) {
+    cluster.submit_all((0..660).map(|it| request(&OpenStream { background: true, ..opening(it) })));
 }
 
 #[test]
@@ -66,6 +83,7 @@ fn restarts_and_long_outages_do_not_lengthen_the_lease() {
     for (length, restarts) in [(SECOND, true), (3 * SECOND, false)] {
         let mut cluster = Cluster::new();
         assert!((0..3).all(|_| stall(&mut cluster, length, restarts)));
+        load(&mut cluster);
         assert_eq!(time_to_evict(&mut cluster, &[0, 1]), LEASE);
     }
 }
