@@ -86,3 +86,5 @@ Entries written for 0.1 keep its vocabulary. The code and the other documents us
 | `Saboteur`, `Sighting`, `Terms`, `Verdict` (chaos) | `Injector`, `Observation`, `Setup`, `Report` |
 | the faults `ambush`, `amnesia`, `estrange`, `deafen`, `mute`, `split` | `destroy-owner`, `stale-majority`, `cut-from-anchors`, `drop-inbound`, `drop-outbound`, `cut-link` |
 | the simulation's checks `StaysUp`, `Admission` | `Recovers`, `NoOverbooking` |
+| `Figures`, `Spread`, `Reading`, `Mix`, served well (benchmark) | `Results`, `Percentiles`, `Snapshot`, `TokenTotals`, meets the SLO |
+| `Mischief`; pace, gain, census, room (dashboard) | `Adversary` and `Forger`; speed, speed-up, peer counts, reserved KV cache |

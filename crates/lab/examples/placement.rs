@@ -294,8 +294,8 @@ fn report(exchanges: &[Exchange]) {
         let figures: Vec<_> = quantiles.iter().map(|it| format!("{:.1}", ms(it))).collect();
         print!("{name} {} ", figures.join("/"));
     };
-    show("TPOT", Exchange::per_token, &[0.5, 0.99]);
-    show("TTFT", Exchange::first_token, &[0.5, 0.9, 0.99, 1.0]);
+    show("TPOT", Exchange::tpot, &[0.5, 0.99]);
+    show("TTFT", Exchange::ttft, &[0.5, 0.9, 0.99, 1.0]);
     show("gap", |exchange| Some(exchange.longest_gap()), &[0.5, 0.9, 1.0]);
     let refused = |exchange: &&Exchange| matches!(exchange.outcome, Outcome::Refused(_));
     let (all, finished) =

@@ -6,15 +6,15 @@
 mod chart;
 mod counters;
 mod failover;
-mod figures;
 mod formula;
 mod goodput;
 mod page;
 mod progress;
 mod report;
+mod results;
 mod rules;
 mod scenario;
-mod standard;
+mod slo;
 mod statistics;
 mod text;
 mod timeline;
@@ -47,12 +47,12 @@ pub async fn run(
         for &arm in &options.arm {
             let cluster = options.cluster.as_deref();
             let trial = Trial { program, cluster, point: &point, arm, traffic: point.traffic };
-            let figures = match report.peerless_figures(&point, arm) {
+            let results = match report.peerless_results(&point, arm) {
                 Some(known) => known.clone(),
                 None if point.searches_rate => goodput::search(trial).await?,
                 None => trial.run().await?,
             };
-            comparison.arms.insert(arm, figures);
+            comparison.arms.insert(arm, results);
         }
         report.add(comparison);
         on_point(&report)?;

@@ -1,15 +1,28 @@
-//! Line and bar charts, as SVG. The page's style sheet gives their classes colours.
+//! Line and bar charts, as SVG, in colours that suit a light page and a dark one.
 
-const WIDTH: f64 = 560.0;
-const HEIGHT: f64 = 300.0;
-const LEFT: f64 = 64.0;
-const RIGHT: f64 = WIDTH - 20.0;
-const TOP: f64 = 22.0;
-const BOTTOM: f64 = HEIGHT - 44.0;
+use anyhow::Result;
+use plotters::coord::Shift;
+use plotters::prelude::*;
+
+const SIZE: (u32, u32) = (560, 300);
+const GREY: RGBColor = RGBColor(0x7a, 0x82, 0x8c);
+/// Indexed by arm, or by part of a bar.
+const COLOURS: [RGBColor; 8] = [
+    GREY,
+    RGBColor(0x1f, 0x74, 0xc4),
+    RGBColor(0xc7, 0x7c, 0x0a),
+    RGBColor(0x7e, 0x5b, 0xb5),
+    RGBColor(0x1b, 0x8a, 0x5a),
+    RGBColor(0xcc, 0x44, 0x39),
+    RGBColor(0x4a, 0x3f, 0x35),
+    RGBColor(0xaa, 0xb1, 0xb9),
+];
 
 pub(super) struct Line {
     pub(super) name: String,
-    pub(super) class: String,
+    pub(super) colour: usize,
+    /// It is drawn thinner, beside another of its colour.
+    pub(super) secondary: bool,
     pub(super) points: Vec<(f64, f64)>,
 }
 
@@ -19,154 +32,101 @@ pub(super) struct LineChart {
     pub(super) x_label: String,
     pub(super) y_label: &'static str,
     pub(super) lines: Vec<Line>,
-    /// Each point is a run of its own: give it a dot and a tick.
+    /// Each point is a run of its own, and gets a dot.
     pub(super) sweep: bool,
-    /// A level to draw across, such as break-even.
-    pub(super) level: Option<f64>,
-    /// Named moments to draw upright.
+    /// Named values of x, to be marked.
     pub(super) events: Vec<(f64, &'static str)>,
-}
-
-/// Maps values to a span of the picture.
-struct Scale {
-    values: (f64, f64),
-    pixels: (f64, f64),
-    logarithmic: bool,
-    ticks: Vec<f64>,
-}
-
-impl Scale {
-    /// From zero to a round number that covers `most`.
-    fn from_zero(most: f64, pixels: (f64, f64)) -> Self {
-        let rough = most.max(1e-3) / 6.0;
-        let decade = 10_f64.powf(rough.log10().floor());
-        let step = [1.0, 2.0, 5.0].map(|n| n * decade).into_iter().find(|&step| step >= rough);
-        let step = step.unwrap_or(10.0 * decade);
-        let steps = (most / step).ceil().max(1.0);
-        let ticks = (0..=steps as u32).map(|n| f64::from(n) * step).collect();
-        Self { values: (0.0, steps * step), pixels, logarithmic: false, ticks }
-    }
-
-    /// With a tick at each value; logarithmic if they span a factor of ten.
-    fn through(mut ticks: Vec<f64>, pixels: (f64, f64)) -> Self {
-        ticks.sort_by(f64::total_cmp);
-        ticks.dedup();
-        let values = match ticks[..] {
-            [least, .., most] => (least, most),
-            [only] => (only / 2.0, only * 1.5),
-            [] => (0.0, 1.0),
-        };
-        Self { values, pixels, logarithmic: values.0 > 0.0 && values.1 >= 10.0 * values.0, ticks }
-    }
-
-    fn at(&self, value: f64) -> f64 {
-        let warp = |value: f64| if self.logarithmic { value.ln() } else { value };
-        let share =
-            (warp(value) - warp(self.values.0)) / (warp(self.values.1) - warp(self.values.0));
-        self.pixels.0 + share * (self.pixels.1 - self.pixels.0)
-    }
 }
 
 impl LineChart {
     pub(super) fn draw(&self) -> String {
         let points = || self.lines.iter().flat_map(|line| &line.points);
-        let highest = points().map(|point| point.1).chain(self.level).fold(0.0, f64::max);
-        let y = Scale::from_zero(highest, (BOTTOM, TOP));
-        let xs = points().map(|point| point.0);
-        let x = if self.sweep {
-            Scale::through(xs.collect(), (LEFT + 12.0, RIGHT - 12.0))
-        } else {
-            Scale::from_zero(xs.fold(0.0, f64::max), (LEFT, RIGHT))
-        };
-
-        let mut svg = self.axes(&x, &y);
-        for Line { class, points, .. } in &self.lines {
-            let places = points.iter().map(|&(across, up)| (x.at(across), y.at(up)));
-            let path: String = places.clone().map(|(x, y)| format!("{x:.1},{y:.1} ")).collect();
-            svg += &format!(r#"<polyline class="{class}" points="{path}"/>"#);
-            for ((x, y), (_, value)) in places.zip(points).filter(|_| self.sweep) {
-                svg += &format!(r#"<circle class="{class}" cx="{x:.1}" cy="{y:.1}" r="3.5">"#);
-                svg += &format!("<title>{value:.2}</title></circle>");
+        let (right, top) = points().fold((1e-3, 1e-3), |(x, y), it| (it.0.max(x), it.1.max(y)));
+        figure(&self.title, |area| {
+            let mut chart = ChartBuilder::on(area)
+                .margin(12)
+                .x_label_area_size(36)
+                .y_label_area_size(56)
+                .build_cartesian_2d(0.0..1.04 * right, 0.0..1.2 * top)?;
+            let plain = |value: &f64| ((value * 1e4).round() / 1e4).to_string();
+            chart
+                .configure_mesh()
+                .max_light_lines(0)
+                .bold_line_style(GREY.mix(0.25))
+                .axis_style(GREY)
+                .label_style(font())
+                .x_label_formatter(&plain)
+                .y_label_formatter(&plain)
+                .x_desc(&self.x_label)
+                .y_desc(self.y_label)
+                .draw()?;
+            for &(x, name) in &self.events {
+                chart.draw_series(DashedLineSeries::new(
+                    [(x, 0.0), (x, 1.1 * top)],
+                    2,
+                    3,
+                    GREY.into(),
+                ))?;
+                chart.draw_series([Text::new(name, (x, 1.17 * top), font())])?;
             }
-        }
-        let legend = self.lines.iter().map(|line| (line.name.as_str(), line.class.as_str()));
-        figure(&self.title, HEIGHT, &svg, legend)
-    }
-
-    fn axes(&self, x: &Scale, y: &Scale) -> String {
-        let mut svg = String::new();
-        for &tick in &y.ticks {
-            svg += &rule("grid", (LEFT, y.at(tick)), (RIGHT, y.at(tick)));
-            svg += &text("end", LEFT - 6.0, y.at(tick) + 4.0, &number(tick));
-        }
-        for &tick in &x.ticks {
-            svg += &text("middle", x.at(tick), BOTTOM + 17.0, &number(tick));
-        }
-        if let Some(level) = self.level {
-            svg += &rule("mark", (LEFT, y.at(level)), (RIGHT, y.at(level)));
-        }
-        for &(moment, name) in &self.events {
-            svg += &rule("mark", (x.at(moment), TOP - 4.0), (x.at(moment), BOTTOM));
-            svg += &text("middle", x.at(moment), TOP - 9.0, name);
-        }
-        svg += &text("middle", (LEFT + RIGHT) / 2.0, HEIGHT - 8.0, &self.x_label);
-        let upright = text("middle", -(TOP + BOTTOM) / 2.0, 11.0, self.y_label);
-        svg + &format!(r#"<g transform="rotate(-90)">{upright}</g>"#)
+            for line in &self.lines {
+                let style =
+                    COLOURS[line.colour].filled().stroke_width(if line.secondary { 1 } else { 3 });
+                let series = LineSeries::new(line.points.clone(), style)
+                    .point_size(if self.sweep { 3 } else { 0 });
+                chart
+                    .draw_series(series)?
+                    .label(&line.name)
+                    .legend(move |(x, y)| PathElement::new([(x, y), (x + 18, y)], style));
+            }
+            Ok(chart
+                .configure_series_labels()
+                .position(SeriesLabelPosition::LowerRight)
+                .label_font(font())
+                .draw()?)
+        })
     }
 }
 
-/// A bar for each row, divided among `parts`, which are a name and a class. Shares are of one.
-pub(super) fn bars(title: &str, parts: &[(&str, &str)], rows: &[(String, Vec<f64>)]) -> String {
-    const LABELS: f64 = 132.0;
-    const PITCH: f64 = 34.0;
+/// A bar for each row, divided among `parts` by shares of one.
+pub(super) fn bars(title: &str, parts: &[&str], rows: &[(String, Vec<f64>)]) -> String {
+    figure(title, |area| {
+        let mut chart =
+            ChartBuilder::on(area).build_cartesian_2d(-0.45..1.6, rows.len() as f64..0.0)?;
+        let top = |row: usize| row as f64 + 0.1;
+        chart.draw_series(
+            rows.iter()
+                .enumerate()
+                .map(|(row, (name, _))| Text::new(name.clone(), (-0.45, top(row) + 0.3), font())),
+        )?;
+        for ((part, name), colour) in parts.iter().enumerate().zip(COLOURS) {
+            let bar = |(row, (_, shares)): (usize, &(String, Vec<f64>))| {
+                let [left, right] =
+                    [part, part + 1].map(|end| shares[..end].iter().map(|it| it.max(0.0)).sum());
+                Rectangle::new([(left, top(row)), (right, top(row) + 0.8)], colour.filled())
+            };
+            chart
+                .draw_series(rows.iter().enumerate().map(bar))?
+                .label(*name)
+                .legend(move |at| Circle::new(at, 5, colour.filled()));
+        }
+        Ok(chart
+            .configure_series_labels()
+            .legend_area_size(12)
+            .position(SeriesLabelPosition::MiddleRight)
+            .label_font(font())
+            .draw()?)
+    })
+}
+
+fn figure(title: &str, draw: impl FnOnce(&DrawingArea<SVGBackend, Shift>) -> Result<()>) -> String {
     let mut svg = String::new();
-    for (row, (name, shares)) in rows.iter().enumerate() {
-        let (mut left, top) = (LABELS, TOP + row as f64 * PITCH);
-        svg += &text("end", LABELS - 8.0, top + 17.0, name);
-        for ((part, class), share) in parts.iter().zip(shares) {
-            let (width, percent) = (share.max(0.0) * (RIGHT - LABELS), 100.0 * share);
-            svg += &format!(
-                r#"<rect class="{class}" x="{left:.1}" y="{top}" width="{width:.1}" height="26"><title>{part}: {percent:.1}%</title></rect>"#
-            );
-            if width > 26.0 {
-                svg += &text(
-                    "middle inverse",
-                    left + width / 2.0,
-                    top + 17.0,
-                    &format!("{percent:.0}%"),
-                );
-            }
-            left += width;
-        }
-    }
-    figure(title, TOP + rows.len() as f64 * PITCH, &svg, parts.iter().copied())
+    draw(&SVGBackend::with_string(&mut svg, SIZE).into_drawing_area()).expect("it draws in memory");
+    format!("<figure><figcaption>{}</figcaption>{svg}</figure>", escape(title))
 }
 
-fn figure<'a>(
-    title: &str,
-    height: f64,
-    svg: &str,
-    legend: impl Iterator<Item = (&'a str, &'a str)>,
-) -> String {
-    let key = |(name, class)| format!(r#"<span><i class="{class}"></i>{}</span>"#, escape(name));
-    format!(
-        r#"<figure><figcaption>{title}</figcaption><svg viewBox="0 0 {WIDTH} {height}" role="img" aria-label="{title}">{svg}</svg><p class="legend">{}</p></figure>"#,
-        legend.map(key).collect::<String>(),
-        title = escape(title),
-    )
-}
-
-fn rule(class: &str, (x1, y1): (f64, f64), (x2, y2): (f64, f64)) -> String {
-    format!(r#"<line class="{class}" x1="{x1:.1}" y1="{y1:.1}" x2="{x2:.1}" y2="{y2:.1}"/>"#)
-}
-
-fn text(class: &str, x: f64, y: f64, words: &str) -> String {
-    format!(r#"<text class="{class}" x="{x:.1}" y="{y:.1}">{}</text>"#, escape(words))
-}
-
-/// Without the noise that sums of floats leave.
-fn number(value: f64) -> String {
-    ((value * 1e4).round() / 1e4).to_string()
+fn font() -> TextStyle<'static> {
+    ("sans-serif", 14).into_font().color(&GREY)
 }
 
 pub(super) fn escape(text: &str) -> String {

@@ -9,7 +9,7 @@ use model::Cost;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::formula::Mix;
+use super::formula::TokenTotals;
 use super::statistics::ratio;
 use crate::client::Exchange;
 use crate::cluster::{Cluster, Node, Role};
@@ -24,12 +24,12 @@ const TICKS_PER_S: f64 = 100.0;
 
 /// Every node's counters at one moment.
 #[derive(Clone)]
-pub(super) struct Reading {
+pub(super) struct Snapshot {
     at: Instant,
     pub(super) nodes: BTreeMap<String, (Role, Metrics)>,
 }
 
-impl Reading {
+impl Snapshot {
     pub(super) async fn take(cluster: &Cluster) -> Result<Self> {
         let read = async |node: Node| {
             let thread = format!("{MODEL_THREAD_CPU} {}", model_thread_cpu_s(node.pid));
@@ -196,22 +196,24 @@ pub(super) struct Audit {
     #[serde(default)]
     pub(super) sent_prompt_tokens: f64,
     /// Prompt tokens that not even a perfect prefix cache could have held.
-    pub(super) fresh_prompt_tokens: f64,
+    #[serde(alias = "fresh_prompt_tokens")]
+    pub(super) needed_prefill_tokens: f64,
     pub(super) mean_context: f64,
 }
 
 impl Audit {
     pub(super) fn new(anchors: Passes, workload: &Workload, exchanges: &[Exchange]) -> Self {
         let answered = || exchanges.iter().filter(|each| !each.tokens.is_empty());
-        let mix = Mix::of(answered().map(|each| (each.ask.prompt_tokens, each.tokens.len())));
+        let totals =
+            TokenTotals::of(answered().map(|each| (each.ask.prompt_tokens, each.tokens.len())));
         let fresh = workload.needed_prefill(answered().map(|each| (&each.ask, &each.tokens[..])));
         Self {
             anchors,
-            streams: mix.streams,
-            received_tokens: mix.reply_tokens,
-            sent_prompt_tokens: mix.prompt_tokens,
-            fresh_prompt_tokens: fresh as f64,
-            mean_context: mix.mean_context(),
+            streams: totals.streams,
+            received_tokens: totals.reply_tokens,
+            sent_prompt_tokens: totals.prompt_tokens,
+            needed_prefill_tokens: fresh as f64,
+            mean_context: totals.mean_context(),
         }
     }
 

@@ -1,4 +1,4 @@
-//! Taking an anchor away in the middle of a trial, and what the streams felt.
+//! Taking an anchor away in the middle of a trial, and its effect on the streams.
 
 use std::fmt;
 use std::time::Duration;
@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use tokio::process::Command;
 use tokio::time::{Instant, sleep};
 
-use super::counters::Reading;
-use super::statistics::{Sample, Spread};
+use super::counters::Snapshot;
+use super::statistics::{Percentiles, Sample};
 use crate::client::Exchange;
 use crate::cluster::{Cluster, Role};
 use crate::scrape::Metrics;
@@ -59,9 +59,9 @@ pub(super) struct Failover {
     /// Streams that a victim had been given and had not finished.
     pub(super) moved: usize,
     /// Each stream's longest gap, over those that moved.
-    pub(super) moved_gap_ms: Spread,
+    pub(super) moved_gap_ms: Percentiles,
     /// The same over every other stream that ran after the kill.
-    pub(super) unmoved_gap_ms: Spread,
+    pub(super) unmoved_gap_ms: Percentiles,
 }
 
 /// A fault and a recovery that have happened.
@@ -69,7 +69,7 @@ pub(super) struct Outage {
     fault: Fault,
     victims: Vec<String>,
     /// For each anchor that was restarted, the counters just before it stopped.
-    pub(super) lost_counters: Vec<(String, Reading)>,
+    pub(super) lost_counters: Vec<(String, Snapshot)>,
     led_the_ledger: bool,
     killed: Duration,
     gone: Duration,
@@ -79,7 +79,7 @@ pub(super) struct Outage {
 impl Outage {
     pub(super) async fn cause(cluster: &Cluster, fault: Fault, epoch: Instant) -> Result<Self> {
         sleep(BEFORE_FAULT).await;
-        let before = Reading::take(cluster).await?;
+        let before = Snapshot::take(cluster).await?;
         let anchors = before.nodes.iter().filter(|(_, (role, _))| *role == Role::Anchor);
         let leading = |(name, (_, it)): (&String, &(Role, Metrics))| {
             (it.sum("draftmesh_ledger_leader") > 0.0, name.clone())
@@ -111,7 +111,7 @@ impl Outage {
         for (_, next) in anchors.into_iter().take(3).skip(1).filter(|_| fault == Fault::ThreeKills)
         {
             cluster.until_serving().await;
-            lost_counters.push((next.clone(), Reading::take(cluster).await?));
+            lost_counters.push((next.clone(), Snapshot::take(cluster).await?));
             cluster.kill(&next).await?;
             cluster.restart(&next)?;
             victims.push(next);
@@ -132,7 +132,7 @@ impl Outage {
                 anchor.is_some_and(|it| self.victims.contains(&it)) && each.sent < self.restarted
             });
         let gaps = |streams: &[&Exchange]| {
-            Sample::of(streams.iter().map(|each| each.longest_gap())).spread()
+            Sample::of(streams.iter().map(|each| each.longest_gap())).percentiles()
         };
         Failover {
             fault: self.fault,

@@ -5,7 +5,7 @@ use model::Cost;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-use super::standard::GOOD_PER_TOKEN;
+use super::slo::TPOT_SLO;
 use super::statistics::milliseconds;
 use crate::workload::Dataset;
 
@@ -14,7 +14,7 @@ pub(super) const ANCHORS: usize = 3;
 
 /// Totals over some streams.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Mix {
+pub(super) struct TokenTotals {
     pub(super) streams: f64,
     pub(super) prompt_tokens: f64,
     pub(super) reply_tokens: f64,
@@ -22,18 +22,18 @@ pub(super) struct Mix {
     context_tokens: f64,
 }
 
-impl Mix {
+impl TokenTotals {
     /// From each stream's prompt and reply lengths.
     pub(super) fn of(lengths: impl IntoIterator<Item = (usize, usize)>) -> Self {
-        let mut mix = Self::default();
+        let mut totals = Self::default();
         for (prompt, reply) in lengths {
             let (prompt, reply) = (prompt as f64, reply as f64);
-            mix.streams += 1.0;
-            mix.prompt_tokens += prompt;
-            mix.reply_tokens += reply;
-            mix.context_tokens += reply * (prompt + reply / 2.0);
+            totals.streams += 1.0;
+            totals.prompt_tokens += prompt;
+            totals.reply_tokens += reply;
+            totals.context_tokens += reply * (prompt + reply / 2.0);
         }
-        mix
+        totals
     }
 
     /// A dataset's long-run mix.
@@ -53,7 +53,7 @@ impl Mix {
     }
 
     /// The time per token with `clients` streams spread evenly.
-    pub(super) fn per_token_ms(&self, cost: &Cost, clients: usize) -> f64 {
+    pub(super) fn tpot_ms(&self, cost: &Cost, clients: usize) -> f64 {
         cost.pass_ms + (clients as f64 / ANCHORS as f64).max(1.0) * self.per_stream_ms(cost)
     }
 
@@ -66,16 +66,16 @@ impl Mix {
 
 /// About how many streams `clients` finish in `seconds`.
 pub(super) fn streams_in(seconds: f64, cost: &Cost, clients: usize) -> usize {
-    let mix = Mix::of_dataset(Dataset::Library);
-    let lifetime_s = mix.reply_tokens / mix.streams * mix.per_token_ms(cost, clients) / 1e3;
+    let totals = TokenTotals::of_dataset(Dataset::Library);
+    let lifetime_s = totals.reply_tokens / totals.streams * totals.tpot_ms(cost, clients) / 1e3;
     (clients as f64 * seconds / lifetime_s) as usize
 }
 
-/// Nine tenths of the arrival rate at which the *mean* stream would just be served well.
+/// Nine tenths of the arrival rate at which the *mean* stream would just meet the SLO.
 pub(super) fn likely_goodput(cost: &Cost, dataset: Dataset) -> Result<f64> {
-    let (mix, limit_ms) = (Mix::of_dataset(dataset), milliseconds(GOOD_PER_TOKEN));
-    let running = ANCHORS as f64 * (limit_ms - cost.pass_ms) / mix.per_stream_ms(cost);
-    let lifetime_s = mix.reply_tokens / mix.streams * limit_ms / 1e3;
+    let (totals, limit_ms) = (TokenTotals::of_dataset(dataset), milliseconds(TPOT_SLO));
+    let running = ANCHORS as f64 * (limit_ms - cost.pass_ms) / totals.per_stream_ms(cost);
+    let lifetime_s = totals.reply_tokens / totals.streams * limit_ms / 1e3;
     ensure!(
         running.is_finite() && running > 0.0,
         "--cost: goodput needs a pass under {limit_ms} ms, and tokens that cost something"
@@ -90,8 +90,8 @@ mod tests {
     #[test]
     fn the_reference_cost_gives_45_ms_at_peak_and_22_when_quiet() {
         let predict = |clients| {
-            Mix::of_dataset(Dataset::Library)
-                .per_token_ms(&Cost::named("reference").unwrap(), clients)
+            TokenTotals::of_dataset(Dataset::Library)
+                .tpot_ms(&Cost::named("reference").unwrap(), clients)
         };
         assert_eq!((predict(400).round(), predict(12).round()), (45.0, 22.0));
     }

@@ -1,13 +1,13 @@
-//! The search for the highest arrival rate that is served well.
+//! The search for the highest arrival rate that meets the SLO.
 //!
 //! Each rate takes a trial of a minute or more, so the search starts from the formula's estimate,
 //! and a trial stops at the miss that fails it.
 
 use anyhow::Result;
 
-use super::figures::{Attempt, Figures};
+use super::results::{Attempt, Results};
 use super::scenario::Arm;
-use super::standard::allowed_misses;
+use super::slo::allowed_misses;
 use super::trial::Trial;
 use crate::load::Traffic;
 
@@ -16,28 +16,29 @@ const STRIDE: f64 = 1.2;
 /// The search ends when those two are this close, which takes two halvings of a stride.
 const PRECISION: f64 = 1.05;
 /// Drafts are expected to help by about this much, so their search starts there.
-const HEAD_START: f64 = 1.4;
+const EXPECTED_GAIN: f64 = 1.4;
 const MOST_ATTEMPTS: usize = 10;
 
 /// Returns the figures of the best rate that passed, or of the lowest if none did.
-pub(super) async fn search(trial: Trial<'_>) -> Result<Figures> {
+pub(super) async fn search(trial: Trial<'_>) -> Result<Results> {
     let Traffic::Open { per_second: estimate } = trial.traffic else { return trial.run().await };
-    let mut next = Some(if trial.arm == Arm::NoPeers { estimate } else { HEAD_START * estimate });
-    let (mut best, mut search) = (Figures::default(), Vec::<Attempt>::new());
+    let mut next =
+        Some(if trial.arm == Arm::NoPeers { estimate } else { EXPECTED_GAIN * estimate });
+    let (mut best, mut search) = (Results::default(), Vec::<Attempt>::new());
     let (mut mismatches, mut broken) = (Vec::new(), Vec::new());
     while let Some(per_second) = next {
-        let mut figures = Trial { traffic: Traffic::Open { per_second }, ..trial }.run().await?;
+        let mut results = Trial { traffic: Traffic::Open { per_second }, ..trial }.run().await?;
         // A wrong or broken reply voids the run at whatever rate it came.
-        mismatches.append(&mut figures.mismatches);
-        broken.append(&mut figures.broken);
-        let passed = figures.misses <= allowed_misses(trial.point.streams);
+        mismatches.append(&mut results.mismatches);
+        broken.append(&mut results.broken);
+        let passed = results.misses <= allowed_misses(trial.point.streams);
         if passed || !search.iter().any(|attempt| attempt.passed) {
-            best = figures;
+            best = results;
         }
         search.push(Attempt { per_second, passed });
         next = next_rate(&search);
     }
-    Ok(Figures { search, mismatches, broken, ..best })
+    Ok(Results { search, mismatches, broken, ..best })
 }
 
 fn next_rate(attempts: &[Attempt]) -> Option<f64> {
@@ -63,7 +64,7 @@ mod tests {
                 next = next_rate(&attempts);
             }
             assert!(attempts.len() <= 5);
-            let found = Figures { search: attempts, ..Figures::default() }.goodput().unwrap();
+            let found = Results { search: attempts, ..Results::default() }.goodput().unwrap();
             assert!(found <= limit && limit <= found * PRECISION, "{found} for {limit}");
         }
     }

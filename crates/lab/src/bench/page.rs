@@ -1,22 +1,22 @@
 //! A report as one web page, which needs no other file and no network.
 
 use super::chart::{Line, LineChart, bars, escape};
-use super::figures::Figures;
 use super::report::{Comparison, Report};
+use super::results::Results;
 use super::scenario::Arm;
 use super::statistics::ratio;
 use super::timeline::SLICE_S;
 
 /// The formula's terms, in the order of `Passes::charges_s`, and then what it does not explain.
-const TIME_PARTS: [(&str, &str); 8] = [
-    ("a pass's fixed cost", "fixed"),
-    ("context", "context"),
-    ("prompts", "prompt"),
-    ("decoding", "decode"),
-    ("accepted drafts", "accepted"),
-    ("rejected drafts", "rejected"),
-    ("in passes, beyond the formula", "overrun"),
-    ("between passes", "idle"),
+const TIME_PARTS: [&str; 8] = [
+    "fixed cost",
+    "context",
+    "prefill",
+    "decode",
+    "accepted drafts",
+    "rejected drafts",
+    "beyond the formula",
+    "between passes",
 ];
 
 impl Report {
@@ -34,13 +34,13 @@ impl Report {
 
 fn summary(points: &[Comparison]) -> String {
     let mut table = String::from(
-        "<tr><th>point<th>arm<th>ms a token<br>p50<th>p99<th>speed-up<br>p50<th>p99<th>from the send<br>p50<th>p99\
-         <th>first token, ms<br>p50<th>p99<th>longest<br>gap, ms<th>mismatches<th>counts",
+        "<tr><th>point<th>arm<th>TPOT, ms<br>p50<th>p99<th>speed-up<br>p50<th>p99<th>from the send<br>p50<th>p99\
+         <th>TTFT, ms<br>p50<th>p99<th>longest<br>gap, ms<th>mismatches<th>counts",
     );
     for comparison in points {
-        for (place, (arm, figures)) in comparison.arms.iter().enumerate() {
-            let Figures { all, mismatches, .. } = figures;
-            let (time, first) = (all.per_token_ms, all.first_token_ms);
+        for (place, (arm, results)) in comparison.arms.iter().enumerate() {
+            let Results { all, mismatches, .. } = results;
+            let (time, first) = (all.tpot_ms, all.ttft_ms);
             let speedup = comparison.speedups.get(arm).map_or("<td>".repeat(4), |it| {
                 let from_send = format!("<td>{:.2}<td>{:.2}", it.from_send_p50, it.from_send_p99);
                 format!("<td><b>{:.2}</b><td><b>{:.2}</b>{from_send}", it.p50, it.p99)
@@ -56,7 +56,7 @@ fn summary(points: &[Comparison]) -> String {
                 "<td>{:.0}<td>{:.0}<td>{:.0}",
                 first.p50,
                 first.p99,
-                figures.longest_gap_ms()
+                results.longest_gap_ms()
             );
             table += &format!("<td>{}<td>{counts}", mismatches.len());
         }
@@ -94,12 +94,14 @@ fn sweep(axis: &str, cost: &str, members: &[&Comparison]) -> String {
         let mut runs: Vec<_> = runs.collect();
         runs.sort_by(|a, b| a.0.total_cmp(&b.0));
         let (p50, p99) = runs.iter().map(|&(x, it)| ((x, it.p50), (x, it.p99))).unzip();
-        lines.push(Line { name: format!("{arm}, p50"), class: arm.to_string(), points: p50 });
-        lines.push(Line {
-            name: format!("{arm}, p99"),
-            class: format!("{arm} dashed"),
-            points: p99,
-        });
+        for (at, secondary, points) in [("p50", false, p50), ("p99", true, p99)] {
+            lines.push(Line {
+                name: format!("{arm}, {at}"),
+                colour: arm as usize,
+                secondary,
+                points,
+            });
+        }
     }
     lines.retain(|line| !line.points.is_empty());
     LineChart {
@@ -108,7 +110,6 @@ fn sweep(axis: &str, cost: &str, members: &[&Comparison]) -> String {
         y_label: "speed-up over no peers",
         lines,
         sweep: true,
-        level: Some(1.0),
         events: Vec::new(),
     }
     .draw()
@@ -132,17 +133,18 @@ fn section(comparison: &Comparison) -> String {
         Some(_) => ("", charts.as_str()),
         None => (charts.as_str(), ""),
     };
-    let figures = escape(&comparison.to_string());
+    let results = escape(&comparison.to_string());
     format!(
-        "{html}{shown}<details><summary>Every figure and rule</summary>{folded}<pre>{figures}</pre></details>"
+        "{html}{shown}<details><summary>Every figure and rule</summary>{folded}<pre>{results}</pre></details>"
     )
 }
 
-fn lines(comparison: &Comparison, points: impl Fn(&Figures) -> Vec<(f64, f64)>) -> Vec<Line> {
-    let line = |(arm, figures): (&Arm, _)| Line {
+fn lines(comparison: &Comparison, points: impl Fn(&Results) -> Vec<(f64, f64)>) -> Vec<Line> {
+    let line = |(arm, results): (&Arm, _)| Line {
         name: arm.to_string(),
-        class: arm.to_string(),
-        points: points(figures),
+        colour: *arm as usize,
+        secondary: false,
+        points: points(results),
     };
     comparison.arms.iter().map(line).collect()
 }
@@ -153,15 +155,20 @@ fn spaced(from: f64, step: f64, values: impl IntoIterator<Item = f64>) -> Vec<(f
 }
 
 fn spread(comparison: &Comparison) -> String {
-    let mut lines = lines(comparison, |it| spaced(0.0, 1.0, it.all.per_token_curve_ms.clone()));
-    lines.extend(comparison.arms.iter().filter_map(|(arm, figures)| {
-        let points = spaced(0.0, 1.0, figures.private.as_ref()?.per_token_curve_ms.clone());
-        Some(Line { name: format!("{arm}, private only"), class: format!("{arm} dashed"), points })
+    let mut lines = lines(comparison, |it| spaced(0.0, 1.0, it.all.tpot_curve_ms.clone()));
+    lines.extend(comparison.arms.iter().filter_map(|(arm, results)| {
+        let points = spaced(0.0, 1.0, results.private.as_ref()?.tpot_curve_ms.clone());
+        Some(Line {
+            name: format!("{arm}, private only"),
+            colour: *arm as usize,
+            secondary: true,
+            points,
+        })
     }));
     LineChart {
         title: "The spread over streams".into(),
         x_label: "streams from fastest to slowest, in percent".into(),
-        y_label: "ms a token",
+        y_label: "TPOT, ms",
         lines,
         events: vec![(50.0, "p50"), (99.0, "p99")],
         ..LineChart::default()
@@ -171,8 +178,8 @@ fn spread(comparison: &Comparison) -> String {
 
 fn time_spent(comparison: &Comparison) -> String {
     let mut rows = Vec::new();
-    for (arm, figures) in &comparison.arms {
-        for node in &figures.nodes {
+    for (arm, results) in &comparison.arms {
+        for node in &results.nodes {
             let Some(passes) = node.passes else { continue };
             let rest = [passes.seconds - passes.formula_seconds, node.wall_s - passes.seconds];
             let seconds = passes.charges_s(&comparison.point.cost).into_iter().chain(rest);
@@ -186,10 +193,10 @@ fn time_spent(comparison: &Comparison) -> String {
 /// The arms of a failover are killed at different times, so they are lined up by the kill.
 fn throughput(comparison: &Comparison) -> String {
     const LEAD_S: f64 = 10.0;
-    let failover = comparison.arms.values().find_map(|figures| figures.failover.as_ref());
-    let rates = |figures: &Figures| {
-        let origin = figures.failover.as_ref().map_or(0.0, |it| it.killed_s - LEAD_S);
-        let rates = figures.timeline.tokens.iter().map(|&tokens| f64::from(tokens) / SLICE_S);
+    let failover = comparison.arms.values().find_map(|results| results.failover.as_ref());
+    let rates = |results: &Results| {
+        let origin = results.failover.as_ref().map_or(0.0, |it| it.killed_s - LEAD_S);
+        let rates = results.timeline.tokens.iter().map(|&tokens| f64::from(tokens) / SLICE_S);
         let mut points = spaced(SLICE_S / 2.0 - origin, SLICE_S, rates);
         points.retain(|&(at, _)| at >= 0.0 && (failover.is_none() || at <= 50.0));
         points
@@ -208,14 +215,14 @@ fn throughput(comparison: &Comparison) -> String {
 }
 
 fn windows(comparison: &Comparison) -> String {
-    let steps = |figures: &Figures| {
-        let windows = spaced(0.0, 10.0, figures.timeline.windows_ms());
+    let steps = |results: &Results| {
+        let windows = spaced(0.0, 10.0, results.timeline.windows_ms());
         windows.into_iter().flat_map(|(start, ms)| [(start, ms), (start + 10.0, ms)]).collect()
     };
     LineChart {
         title: "The mean of each 10 s window".into(),
         x_label: "seconds of load, warm-up included".into(),
-        y_label: "ms a token",
+        y_label: "TPOT, ms",
         lines: lines(comparison, steps),
         ..LineChart::default()
     }
@@ -239,7 +246,7 @@ mod tests {
         }
         let page = report.page();
         assert_eq!(page.matches("<figcaption>Speed-up against load").count(), 1);
-        assert_eq!(page.matches("<title>2.00</title></circle>").count(), 3);
+        assert_eq!(page.split("</figure>").next().unwrap().matches(r#" r="3" "#).count(), 6);
         assert!(!page.contains("NaN") && !page.contains("<script"));
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::figures::{Figures, Speedup};
+use super::results::{Results, Speedup};
 use super::rules::{self, Rule};
 use super::scenario::{Arm, Point};
 
@@ -19,12 +19,12 @@ pub struct Report {
 pub(super) struct Comparison {
     #[serde(flatten)]
     pub(super) point: Point,
-    /// Whether every rule holds for the no-peer arm and the arm that speaks for this point.
+    /// Whether every rule holds for the no-peer arm and the main arm.
     pub(super) counts: bool,
     /// Over the no-peer arm.
     pub(super) speedups: BTreeMap<Arm, Speedup>,
     pub(super) rules: Vec<Rule>,
-    pub(super) arms: BTreeMap<Arm, Figures>,
+    pub(super) arms: BTreeMap<Arm, Results>,
 }
 
 impl Comparison {
@@ -33,18 +33,18 @@ impl Comparison {
         Self { point, counts: false, speedups, rules, arms }
     }
 
-    /// The arm that speaks for this point: the mesh, if it ran.
-    fn subject(&self) -> Option<(&Arm, &Figures)> {
+    /// The arm that the last line gives: the mesh, if it ran.
+    fn main_arm(&self) -> Option<(&Arm, &Results)> {
         self.arms.get_key_value(&Arm::Mesh).or(self.arms.last_key_value())
     }
 
     fn speedup(&self) -> Option<Speedup> {
-        self.speedups.get(self.subject()?.0).copied()
+        self.speedups.get(self.main_arm()?.0).copied()
     }
 
     fn judge(&mut self) {
         self.rules = rules::check(&self.point, &self.arms);
-        let judged = [Some(Arm::NoPeers), self.subject().map(|(&arm, _)| arm)];
+        let judged = [Some(Arm::NoPeers), self.main_arm().map(|(&arm, _)| arm)];
         self.counts = self.rules.iter().all(|rule| rule.holds || !judged.contains(&Some(rule.arm)));
         let base = self.arms.get(&Arm::NoPeers);
         let others = self.arms.iter().filter(|(arm, _)| **arm != Arm::NoPeers);
@@ -62,7 +62,7 @@ impl Report {
     /// How many outputs differed from the oracle's.
     pub fn mismatches(&self) -> usize {
         let arms = self.points.iter().flat_map(|comparison| comparison.arms.values());
-        arms.map(|figures| figures.mismatches.len()).sum()
+        arms.map(|results| results.mismatches.len()).sum()
     }
 
     /// The line that tools read. Of several points, it gives the one with the least p99 speed-up.
@@ -75,10 +75,7 @@ impl Report {
             from_send_p99: f64::NAN,
         };
         let lines = self.points.iter().filter_map(|comparison| {
-            Some((
-                comparison.subject()?.1.all.per_token_ms,
-                comparison.speedup().unwrap_or(unknown),
-            ))
+            Some((comparison.main_arm()?.1.all.tpot_ms, comparison.speedup().unwrap_or(unknown)))
         });
         let worst = lines.min_by(|(_, a), (_, b)| a.p99.total_cmp(&b.p99));
         let (times, speedup) = worst.unwrap_or((Default::default(), unknown));
@@ -105,7 +102,7 @@ impl Report {
     }
 
     /// An arm without peers need not run again for a point that differs only in its fleet.
-    pub(super) fn peerless_figures(&self, point: &Point, arm: Arm) -> Option<&Figures> {
+    pub(super) fn peerless_results(&self, point: &Point, arm: Arm) -> Option<&Results> {
         let same = |known: &&Comparison| {
             (known.point.traffic, known.point.cost) == (point.traffic, point.cost)
         };

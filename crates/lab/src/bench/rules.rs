@@ -6,7 +6,7 @@ use model::{Cost, TransferCost};
 use serde::{Deserialize, Serialize};
 
 use super::counters::{Audit, Copies};
-use super::figures::Figures;
+use super::results::Results;
 use super::scenario::{Arm, PEAK, Point, QUIET, Scenario};
 use super::statistics::ratio;
 use crate::workload::Dataset;
@@ -28,22 +28,22 @@ pub(super) struct Rule {
 /// A rule's name, whether it holds, and the figures that say so.
 type Finding = (&'static str, bool, String);
 
-pub(super) fn check(point: &Point, arms: &BTreeMap<Arm, Figures>) -> Vec<Rule> {
+pub(super) fn check(point: &Point, arms: &BTreeMap<Arm, Results>) -> Vec<Rule> {
     let mut rules = Vec::new();
-    for (&arm, figures) in arms {
-        let mut findings = service(point, figures);
+    for (&arm, results) in arms {
+        let mut findings = service(point, results);
         // An attacker's tokens are not recorded, so the anchors' counters cannot be checked.
         if point.requests.attack.is_none() {
-            findings.extend(accounts(point, arm, &figures.audit));
+            findings.extend(audit(point, arm, &results.audit));
         }
-        findings.extend(copies(point, figures));
+        findings.extend(copies(point, results));
         match (arm, arms.get(&Arm::NoPeers)) {
-            (Arm::NoPeers, _) => findings.extend(fair_baseline(point, figures)),
+            (Arm::NoPeers, _) => findings.extend(fair_baseline(point, results)),
             // The arms of a search end at different rates, so their waits do not compare.
             (_, Some(base)) if !point.searches_rate => {
-                findings.extend(first_tokens(figures, base));
+                findings.extend(ttft(results, base));
                 if point.scenario == Scenario::AllBad {
-                    findings.extend(bounded_harm(point, figures, base));
+                    findings.extend(bounded_harm(point, results, base));
                 }
             }
             _ => {}
@@ -54,8 +54,8 @@ pub(super) fn check(point: &Point, arms: &BTreeMap<Arm, Figures>) -> Vec<Rule> {
     rules
 }
 
-fn service(point: &Point, figures: &Figures) -> Vec<Finding> {
-    let Figures { mismatches, broken, refusals, requests, .. } = figures;
+fn service(point: &Point, results: &Results) -> Vec<Finding> {
+    let Results { mismatches, broken, refusals, requests, .. } = results;
     let none = |name, faults: &[String]| {
         let example = faults.first().map(|fault| format!(", such as {fault}")).unwrap_or_default();
         (name, faults.is_empty(), format!("{} of {requests}{example}", faults.len()))
@@ -63,8 +63,8 @@ fn service(point: &Point, figures: &Figures) -> Vec<Finding> {
     let mut findings =
         vec![none("no output differs", mismatches), none("no stream breaks", broken)];
     if point.searches_rate {
-        let rate = figures.goodput().unwrap_or(0.0);
-        findings.push(("some rate is served well", rate > 0.0, format!("{rate:.1} a second")));
+        let rate = results.goodput().unwrap_or(0.0);
+        findings.push(("some rate meets the SLO", rate > 0.0, format!("{rate:.1} a second")));
     } else {
         findings.push(("nothing is refused", *refusals == 0, format!("{refusals} of {requests}")));
     }
@@ -79,19 +79,19 @@ pub fn ttft_limits_ms([p50, p90, p99]: [f64; 3]) -> [f64; 3] {
     [(p50 + 75.0).max(1.5 * p50), (p90 + 300.0).max(1.5 * p90), (1.2 * p99).max(1_500.0)]
 }
 
-fn first_tokens(figures: &Figures, base: &Figures) -> [Finding; 3] {
-    let (waits, base) = (figures.all.first_token_ms, base.all.first_token_ms);
+fn ttft(results: &Results, base: &Results) -> [Finding; 3] {
+    let (waits, base) = (results.all.ttft_ms, base.all.ttft_ms);
     let [p50, p90, p99] = ttft_limits_ms([base.p50, base.p90, base.p99]);
     [
-        at_most_ms("first token at p50", waits.p50, p50),
-        at_most_ms("first token at p90", waits.p90, p90),
-        at_most_ms("first token at p99", waits.p99, p99),
+        at_most_ms("TTFT at p50", waits.p50, p50),
+        at_most_ms("TTFT at p90", waits.p90, p90),
+        at_most_ms("TTFT at p99", waits.p99, p99),
     ]
 }
 
 /// A speed-up over a slow baseline means nothing.
-fn fair_baseline(point: &Point, figures: &Figures) -> Vec<Finding> {
-    let times = figures.all.per_token_ms;
+fn fair_baseline(point: &Point, results: &Results) -> Vec<Finding> {
+    let times = results.all.tpot_ms;
     let limit = match point.steady_clients() {
         Some(PEAK) => Some(52.0),
         Some(QUIET) => Some(25.0),
@@ -99,19 +99,19 @@ fn fair_baseline(point: &Point, figures: &Figures) -> Vec<Finding> {
     };
     let usual = point.requests.dataset.unwrap_or_default() == Dataset::Library;
     let limit = limit.filter(|_| usual && Some(point.cost) == Cost::named("reference"));
-    let prediction = figures.predicted_ms.filter(|&ms| ms > 0.0).map(|predicted| {
+    let prediction = results.predicted_ms.filter(|&ms| ms > 0.0).map(|predicted| {
         let found = format!("{:.1} ms, within a tenth of {predicted:.1}", times.p50);
         ("as fast as predicted at p50", (times.p50 / predicted - 1.0).abs() <= 0.1, found)
     });
-    let limit = limit.map(|limit| at_most_ms("time per token at p99", times.p99, limit));
+    let limit = limit.map(|limit| at_most_ms("TPOT at p99", times.p99, limit));
     limit.into_iter().chain(prediction).collect()
 }
 
-/// Everything that the clients got was paid for.
+/// The anchors were charged for everything that the clients got.
 ///
 /// The counters are read just after the clients hang up, and a draft may be accepted beyond the end
 /// of a reply, so the anchors may count a little more than the clients did, but hardly less.
-fn accounts(point: &Point, arm: Arm, audit: &Audit) -> Vec<Finding> {
+fn audit(point: &Point, arm: Arm, audit: &Audit) -> Vec<Finding> {
     let anchors = &audit.anchors;
     let covers = |name, counted: f64, due: f64, share: f64| {
         (name, counted >= share * due, format!("{counted:.0} for {due:.0}"))
@@ -129,12 +129,17 @@ fn accounts(point: &Point, arm: Arm, audit: &Audit) -> Vec<Finding> {
             format!("{seconds:.1} s for {formula:.1}"),
         ),
         ("reply tokens are charged", balanced, format!("{produced:.0} for {received:.0} received")),
-        covers("prompt tokens are charged", anchors.prompt_tokens, audit.fresh_prompt_tokens, 0.99),
+        covers(
+            "prompt tokens are charged",
+            anchors.prompt_tokens,
+            audit.needed_prefill_tokens,
+            0.99,
+        ),
         // Drafts carry some streams through in fewer passes than others, which shifts the mean.
         covers("context is charged", context, audit.mean_context, 0.85),
     ];
     if point.scenario == Scenario::Shared {
-        let (computed, needed) = (anchors.prompt_tokens, audit.fresh_prompt_tokens);
+        let (computed, needed) = (anchors.prompt_tokens, audit.needed_prefill_tokens);
         let found = format!(
             "{computed:.0} computed for {needed:.0} needed: {:.2} times",
             ratio(computed, needed)
@@ -143,15 +148,15 @@ fn accounts(point: &Point, arm: Arm, audit: &Audit) -> Vec<Finding> {
     }
     if arm == Arm::NoPeers {
         let drafted = anchors.drafted_tokens();
-        findings.push(("nothing is guessed", drafted == 0.0, format!("{drafted} drafts")));
+        findings.push(("nothing is drafted", drafted == 0.0, format!("{drafted} drafts")));
     }
     findings
 }
 
 /// Copies of the KV cache took the model's time, and no more than the link's rate.
-fn copies(point: &Point, figures: &Figures) -> [Finding; 2] {
+fn copies(point: &Point, results: &Results) -> [Finding; 2] {
     let cost = TransferCost::beside(&point.cost);
-    let sum = |of: fn(&Copies) -> f64| figures.nodes.iter().map(|it| of(&it.copies)).sum::<f64>();
+    let sum = |of: fn(&Copies) -> f64| results.nodes.iter().map(|it| of(&it.copies)).sum::<f64>();
     let (exported, imported) = (sum(|it| it.exported), sum(|it| it.imported));
     let (seconds, due) = (sum(|it| it.seconds), cost.copy(exported as usize, imported as usize));
     let due = due.as_secs_f64();
@@ -160,7 +165,7 @@ fn copies(point: &Point, figures: &Figures) -> [Finding; 2] {
 
     let gbit = |tokens: f64| tokens * cost.bytes_per_token as f64 * 8.0 / 1e9;
     let rates =
-        figures.nodes.iter().map(|it| gbit(it.copies.sent.max(it.copies.received)) / it.wall_s);
+        results.nodes.iter().map(|it| gbit(it.copies.sent.max(it.copies.received)) / it.wall_s);
     let (busiest, limit) = (rates.fold(0.0, f64::max), point.link_gbit);
     [
         ("copies take their cost", seconds >= 0.995 * due, found),
@@ -173,16 +178,16 @@ fn copies(point: &Point, figures: &Figures) -> [Finding; 2] {
     ]
 }
 
-fn bounded_harm(point: &Point, figures: &Figures, base: &Figures) -> Vec<Finding> {
+fn bounded_harm(point: &Point, results: &Results, base: &Results) -> Vec<Finding> {
     let within = |name, slowdown: f64| {
         (name, slowdown <= WORST_SLOWDOWN, format!("{slowdown:.3} times, at most {WORST_SLOWDOWN}"))
     };
-    let slowdown = base.all.speedup_over(&figures.all);
+    let slowdown = base.all.speedup_over(&results.all);
     let mut findings =
         vec![within("slowdown at p50", slowdown.p50), within("slowdown at p99", slowdown.p99)];
     // With a dozen streams, a window mostly shows which of them happened to be running.
     if point.steady_clients() == Some(PEAK) {
-        let worst = figures.timeline.worst_window_over(&base.timeline);
+        let worst = results.timeline.worst_window_over(&base.timeline);
         findings.extend(worst.map(|worst| within("slowdown in the worst window", worst)));
     }
     findings
@@ -197,17 +202,17 @@ pub(super) mod tests {
     use super::*;
     use crate::bench::counters::{Passes, Usage};
     use crate::bench::scenario::tests::points;
-    use crate::bench::statistics::Spread;
+    use crate::bench::statistics::Percentiles;
 
     /// A point and arms that break no rule, with the mesh at half the time per token.
-    pub(in crate::bench) fn sound(scenario: Scenario) -> (Point, BTreeMap<Arm, Figures>) {
+    pub(in crate::bench) fn sound(scenario: Scenario) -> (Point, BTreeMap<Arm, Results>) {
         let arm = |ms: f64, accepted_tokens: f64| {
-            let mut figures = Figures { predicted_ms: Some(45.0), ..Figures::default() };
-            figures.all.streams = 1_000;
-            figures.all.per_token_ms = Spread { p50: ms, p90: ms, p99: ms + 3.0, max: 60.0 };
-            figures.all.first_token_ms = Spread { p50: 60.0, p90: 90.0, p99: 350.0, max: 400.0 };
+            let mut results = Results { predicted_ms: Some(45.0), ..Results::default() };
+            results.all.streams = 1_000;
+            results.all.tpot_ms = Percentiles { p50: ms, p90: ms, p99: ms + 3.0, max: 60.0 };
+            results.all.ttft_ms = Percentiles { p50: 60.0, p90: 90.0, p99: 350.0, max: 400.0 };
             let decode_tokens = 990.0 - accepted_tokens;
-            figures.audit = Audit {
+            results.audit = Audit {
                 anchors: Passes {
                     count: 100.0,
                     seconds: 4.5,
@@ -221,17 +226,17 @@ pub(super) mod tests {
                 streams: 10.0,
                 received_tokens: 1_000.0,
                 sent_prompt_tokens: 3_000.0,
-                fresh_prompt_tokens: 2_800.0,
+                needed_prefill_tokens: 2_800.0,
                 mean_context: 500.0,
             };
-            figures
+            results
         };
         let arms = [(Arm::NoPeers, arm(45.0, 0.0)), (Arm::Mesh, arm(22.5, 500.0))].into();
         (points(scenario, &[]).remove(0), arms)
     }
 
     #[track_caller]
-    fn breaks(scenario: Scenario, arm: Arm, rule: &str, spoil: fn(&mut Figures)) {
+    fn breaks(scenario: Scenario, arm: Arm, rule: &str, spoil: fn(&mut Results)) {
         let (point, mut arms) = sound(scenario);
         assert!(check(&point, &arms).iter().all(|rule| rule.holds));
         spoil(arms.get_mut(&arm).unwrap());
@@ -240,14 +245,14 @@ pub(super) mod tests {
     }
 
     #[test]
-    fn each_way_of_flattering_the_mesh_breaks_a_rule() {
+    fn each_way_of_favouring_the_mesh_breaks_a_rule() {
         let mesh = |rule, spoil| breaks(Scenario::Peak, Arm::Mesh, rule, spoil);
         mesh("no output differs", |it| it.mismatches.push("token 3".into()));
         mesh("no stream breaks", |it| it.broken.push("reset".into()));
         mesh("nothing is refused", |it| it.refusals = 1);
-        mesh("first token at p50", |it| it.all.first_token_ms.p50 = 136.0);
-        mesh("first token at p90", |it| it.all.first_token_ms.p90 = 391.0);
-        mesh("first token at p99", |it| it.all.first_token_ms.p99 = 1_501.0);
+        mesh("TTFT at p50", |it| it.all.ttft_ms.p50 = 136.0);
+        mesh("TTFT at p90", |it| it.all.ttft_ms.p90 = 391.0);
+        mesh("TTFT at p99", |it| it.all.ttft_ms.p99 = 1_501.0);
         mesh("passes take their cost", |it| it.audit.anchors.seconds = 4.4);
         mesh("reply tokens are charged", |it| it.audit.anchors.accepted_tokens = 450.0);
         mesh("prompt tokens are charged", |it| it.audit.anchors.prompt_tokens = 2_000.0);
@@ -274,7 +279,7 @@ pub(super) mod tests {
 
     #[test]
     fn prefilling_a_shared_prefix_again_breaks_a_rule() {
-        let spoil = |it: &mut Figures| it.audit.anchors.prompt_tokens = 3_100.0;
+        let spoil = |it: &mut Results| it.audit.anchors.prompt_tokens = 3_100.0;
         breaks(Scenario::Shared, Arm::Mesh, "prefixes are shared", spoil);
     }
 
@@ -290,15 +295,15 @@ pub(super) mod tests {
     #[test]
     fn a_weak_no_peer_arm_breaks_a_rule() {
         let base = |rule, spoil| breaks(Scenario::Peak, Arm::NoPeers, rule, spoil);
-        base("time per token at p99", |it| it.all.per_token_ms.p99 = 52.1);
-        base("as fast as predicted at p50", |it| it.all.per_token_ms.p50 = 50.0);
-        base("nothing is guessed", |it| it.audit.anchors.rejected_tokens = 1.0);
+        base("TPOT at p99", |it| it.all.tpot_ms.p99 = 52.1);
+        base("as fast as predicted at p50", |it| it.all.tpot_ms.p50 = 50.0);
+        base("nothing is drafted", |it| it.audit.anchors.rejected_tokens = 1.0);
     }
 
     #[test]
     fn bad_peers_may_cost_a_fifth_and_no_more() {
         let mesh = |rule, spoil| breaks(Scenario::AllBad, Arm::Mesh, rule, spoil);
-        mesh("slowdown at p50", |it| it.all.per_token_ms.p50 = 54.1);
-        mesh("slowdown at p99", |it| it.all.per_token_ms.p99 = 57.7);
+        mesh("slowdown at p50", |it| it.all.tpot_ms.p50 = 54.1);
+        mesh("slowdown at p99", |it| it.all.tpot_ms.p99 = 57.7);
     }
 }

@@ -43,7 +43,7 @@ pub enum Scenario {
     AllBad,
     /// As peak, but an anchor is killed, and restarted 20 s later.
     Failover,
-    /// The highest rate of bursty arrivals at which 99% of requests are served well.
+    /// The highest rate of bursty arrivals at which 99% of requests meet the SLO.
     Goodput,
     /// Bursty arrivals at 5 and at 14 a second, with a production service's lengths.
     Trace,

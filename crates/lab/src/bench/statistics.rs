@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Spread {
+pub(super) struct Percentiles {
     pub(super) p50: f64,
     pub(super) p90: f64,
     pub(super) p99: f64,
@@ -22,9 +22,9 @@ impl Sample {
         Self(times)
     }
 
-    pub(super) fn spread(&self) -> Spread {
+    pub(super) fn percentiles(&self) -> Percentiles {
         let [p50, p90, p99, max] = [50, 90, 99, 100].map(|percent| self.percentile(percent));
-        Spread { p50, p90, p99, max }
+        Percentiles { p50, p90, p99, max }
     }
 
     /// By nearest rank, so that it is a time that some stream really had. In milliseconds.
@@ -49,7 +49,7 @@ mod tests {
 
     #[test]
     fn the_p99_of_a_thousand_streams_has_ten_above_it() {
-        let spread = Sample::of((1..=1_000).rev().map(Duration::from_millis)).spread();
-        assert_eq!(spread, Spread { p50: 500.0, p90: 900.0, p99: 990.0, max: 1_000.0 });
+        let spread = Sample::of((1..=1_000).rev().map(Duration::from_millis)).percentiles();
+        assert_eq!(spread, Percentiles { p50: 500.0, p90: 900.0, p99: 990.0, max: 1_000.0 });
     }
 }

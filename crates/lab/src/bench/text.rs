@@ -4,10 +4,10 @@ use std::fmt::{self, Display, Formatter};
 
 use protocol::Privacy;
 
-use super::figures::{Figures, Latencies};
 use super::report::{Comparison, Report};
+use super::results::{Latencies, Results};
 use super::scenario::{Arm, Point};
-use super::statistics::{Spread, ratio};
+use super::statistics::{Percentiles, ratio};
 use crate::load::Traffic;
 use crate::workload::Requests;
 
@@ -50,7 +50,7 @@ impl Display for Point {
     }
 }
 
-impl Display for Spread {
+impl Display for Percentiles {
     fn fmt(&self, out: &mut Formatter) -> fmt::Result {
         write!(out, "{:9.1}{:9.1}{:9.1}{:9.1}", self.p50, self.p90, self.p99, self.max)
     }
@@ -59,10 +59,10 @@ impl Display for Spread {
 impl Display for Comparison {
     fn fmt(&self, out: &mut Formatter) -> fmt::Result {
         writeln!(out, "== {}: {}", self.point.name, self.point)?;
-        for (arm, figures) in &self.arms {
+        for (arm, results) in &self.arms {
             writeln!(out, "\n-- {arm}")?;
-            streams(out, figures)?;
-            nodes(out, figures)?;
+            streams(out, results)?;
+            nodes(out, results)?;
         }
         writeln!(out, "\n-- rules")?;
         for rule in &self.rules {
@@ -96,11 +96,11 @@ impl Comparison {
     }
 }
 
-fn streams(out: &mut Formatter, figures: &Figures) -> fmt::Result {
-    latencies(out, "streams", &figures.all)?;
-    figures.private.iter().try_for_each(|group| latencies(out, "private streams", group))?;
-    figures.others.iter().try_for_each(|group| latencies(out, "other streams", group))?;
-    if let Some(it) = &figures.failover {
+fn streams(out: &mut Formatter, results: &Results) -> fmt::Result {
+    latencies(out, "streams", &results.all)?;
+    results.private.iter().try_for_each(|group| latencies(out, "private streams", group))?;
+    results.others.iter().try_for_each(|group| latencies(out, "other streams", group))?;
+    if let Some(it) = &results.failover {
         let role = if it.led_the_ledger { ", the ledger's leader," } else { "" };
         let (killed, restarted) = (it.killed_s, it.restarted_s);
         writeln!(
@@ -118,7 +118,7 @@ fn streams(out: &mut Formatter, figures: &Figures) -> fmt::Result {
         )?;
         writeln!(out, "  {:<34}{}", "longest gap, all others", it.unmoved_gap_ms)?;
         let from = (2.0 * killed) as usize - 2;
-        let rates = figures.timeline.tokens.iter().skip(from).take(16).map(|&n| f64::from(2 * n));
+        let rates = results.timeline.tokens.iter().skip(from).take(16).map(|&n| f64::from(2 * n));
         writeln!(
             out,
             "tokens a second, by half seconds from {} s:{}",
@@ -126,8 +126,8 @@ fn streams(out: &mut Formatter, figures: &Figures) -> fmt::Result {
             row(rates, 0)
         )?;
     }
-    if let Some(goodput) = figures.goodput() {
-        let tried = figures.search.iter().map(|attempt| {
+    if let Some(goodput) = results.goodput() {
+        let tried = results.search.iter().map(|attempt| {
             format!(
                 "{:.1} {}",
                 attempt.per_second,
@@ -136,17 +136,17 @@ fn streams(out: &mut Formatter, figures: &Figures) -> fmt::Result {
         });
         writeln!(out, "goodput: {goodput:.1} a second ({})", tried.collect::<Vec<_>>().join(", "))?;
     }
-    if !figures.chats_read.is_empty() {
-        let classes = figures.chats_read.iter().map(|(class, chats)| format!("{class} {chats}"));
+    if !results.chats_read.is_empty() {
+        let classes = results.chats_read.iter().map(|(class, chats)| format!("{class} {chats}"));
         writeln!(out, "chats read, by class: {}", classes.collect::<Vec<_>>().join(", "))?;
     }
-    let (from, to) = figures.measured_s;
-    writeln!(out, "ms a token in each 10 s:{}", row(figures.timeline.windows_ms(), 1))?;
+    let (from, to) = results.measured_s;
+    writeln!(out, "TPOT in each 10 s:{}", row(results.timeline.windows_ms(), 1))?;
     writeln!(
         out,
         "measured from {from:.0} s to {to:.0} s; {} requests in all, {} refused; \
          the clients' clock ran up to {:.1} ms late at p99",
-        figures.requests, figures.refusals, figures.generator_lag_ms.p99
+        results.requests, results.refusals, results.generator_lag_ms.p99
     )
 }
 
@@ -154,18 +154,18 @@ fn latencies(out: &mut Formatter, group: &str, it: &Latencies) -> fmt::Result {
     let title = format!("{} {group}, in ms", it.streams);
     writeln!(out, "{title:<36}{:>9}{:>9}{:>9}{:>9}", "p50", "p90", "p99", "max")?;
     [
-        ("time per token", it.per_token_ms),
-        ("the same, counted from the request", it.per_token_overall_ms),
-        ("first token", it.first_token_ms),
+        ("TPOT", it.tpot_ms),
+        ("the same, counted from the request", it.from_send_ms),
+        ("TTFT", it.ttft_ms),
         ("longest gap", it.longest_gap_ms),
     ]
     .iter()
     .try_for_each(|(name, spread)| writeln!(out, "  {name:<34}{spread}"))
 }
 
-fn nodes(out: &mut Formatter, figures: &Figures) -> fmt::Result {
+fn nodes(out: &mut Formatter, results: &Results) -> fmt::Result {
     writeln!(out, "node       cores* in passes  ms/pass   prompt   decode accepted rejected")?;
-    for node in &figures.nodes {
+    for node in &results.nodes {
         write!(out, "{:<11}{:>5.2}", node.name, node.other_cores())?;
         if let Some(it) = node.passes {
             let (busy, pass_ms) =
@@ -185,8 +185,8 @@ fn nodes(out: &mut Formatter, figures: &Figures) -> fmt::Result {
     writeln!(out, "* beyond an anchor's model thread")
 }
 
-fn gains(out: &mut Formatter, arm: Arm, figures: &Figures, base: &Figures) -> fmt::Result {
-    if let Some((rate, base)) = figures.goodput().zip(base.goodput()) {
+fn gains(out: &mut Formatter, arm: Arm, results: &Results, base: &Results) -> fmt::Result {
+    if let Some((rate, base)) = results.goodput().zip(base.goodput()) {
         let gain = ratio(rate, base);
         return writeln!(
             out,
@@ -194,9 +194,9 @@ fn gains(out: &mut Formatter, arm: Arm, figures: &Figures, base: &Figures) -> fm
         );
     }
     let groups = [
-        ("all", Some((&figures.all, &base.all))),
-        ("private", figures.private.as_ref().zip(base.private.as_ref())),
-        ("other", figures.others.as_ref().zip(base.others.as_ref())),
+        ("all", Some((&results.all, &base.all))),
+        ("private", results.private.as_ref().zip(base.private.as_ref())),
+        ("other", results.others.as_ref().zip(base.others.as_ref())),
     ];
     for (group, pair) in groups {
         if let Some(speedup) = pair.map(|(these, base)| these.speedup_over(base)) {
@@ -207,12 +207,12 @@ fn gains(out: &mut Formatter, arm: Arm, figures: &Figures, base: &Figures) -> fm
             )?;
         }
     }
-    if let Some(failover) = &figures.failover {
-        let (all, unmoved) = (figures.longest_gap_ms(), failover.unmoved_gap_ms.max);
+    if let Some(failover) = &results.failover {
+        let (all, unmoved) = (results.longest_gap_ms(), failover.unmoved_gap_ms.max);
         // No windows are compared, since the arms' kills fall in different ones.
         return writeln!(out, "{arm}: longest gap {all:.0} ms, or {unmoved:.0} ms without a move");
     }
-    let worst = figures.timeline.worst_window_over(&base.timeline);
+    let worst = results.timeline.worst_window_over(&base.timeline);
     worst.iter().try_for_each(|worst| {
         writeln!(out, "{arm}, worst 10 s window: {worst:.3} times the no-peer time per token")
     })

@@ -9,14 +9,14 @@ use stand_in::Weights;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::counters::{Audit, Reading};
+use super::counters::{Audit, Snapshot};
 use super::failover::Outage;
-use super::figures::{Figures, Latencies, measured_chats};
-use super::formula::Mix;
+use super::formula::TokenTotals;
 use super::progress::Progress;
+use super::results::{Latencies, Results, measured_chats};
 use super::scenario::{Arm, Point, Scenario};
-use super::standard::{allowed_misses, was_served_well};
-use super::statistics::{Sample, Spread, ratio};
+use super::slo::{allowed_misses, meets_slo};
+use super::statistics::{Percentiles, Sample, ratio};
 use super::timeline::Timeline;
 use crate::client::{Client, Exchange, Outcome};
 use crate::cluster::{Cluster, Role, Settings};
@@ -39,11 +39,11 @@ pub(super) struct Trial<'a> {
 }
 
 impl Trial<'_> {
-    pub(super) async fn run(&self) -> Result<Figures> {
+    pub(super) async fn run(&self) -> Result<Results> {
         let folder = tempfile::Builder::new().prefix("draftmesh-bench-").tempdir_in(real_disk())?;
         match self.run_in(folder.path()).await {
-            Ok(figures) if figures.mismatches.is_empty() && figures.broken.is_empty() => {
-                Ok(figures)
+            Ok(results) if results.mismatches.is_empty() && results.broken.is_empty() => {
+                Ok(results)
             }
             trouble => {
                 eprintln!(
@@ -55,7 +55,7 @@ impl Trial<'_> {
         }
     }
 
-    async fn run_in(&self, folder: &Path) -> Result<Figures> {
+    async fn run_in(&self, folder: &Path) -> Result<Results> {
         let mut progress = Progress::new(self.title());
         progress.show("starting", 0, 1);
         let cluster = match self.cluster {
@@ -63,27 +63,27 @@ impl Trial<'_> {
             None => Cluster::start(&self.settings(folder)).await?,
         };
         let _ = timeout(PROBE_WAIT, until_probed(&cluster)).await;
-        let (figures, exchanges) = self.measure(&cluster, &mut progress).await?;
+        let (results, exchanges) = self.measure(&cluster, &mut progress).await?;
         drop(cluster);
 
         progress.show("checking outputs", 0, exchanges.len() as u64);
         let mismatches = oracle::mismatches(self.program, &exchanges).await?;
-        let Spread { p50, p99, .. } = figures.all.per_token_ms;
-        progress.finish(&match self.is_lost(figures.misses) {
+        let Percentiles { p50, p99, .. } = results.all.tpot_ms;
+        progress.finish(&match self.has_failed(results.misses) {
             true => "too many misses".into(),
             false => format!("{p50:.1} ms a token at p50, {p99:.1} at p99"),
         });
-        Ok(Figures { mismatches, ..figures })
+        Ok(Results { mismatches, ..results })
     }
 
     async fn measure(
         &self,
         cluster: &Cluster,
         progress: &mut Progress,
-    ) -> Result<(Figures, Vec<Exchange>)> {
+    ) -> Result<(Results, Vec<Exchange>)> {
         let Point { seed, requests, cost, scenario, .. } = self.point;
         let workload = Workload::new(Weights::built_in(), *seed).with(*requests);
-        let at_rest = Reading::take(cluster).await?;
+        let at_rest = Snapshot::take(cluster).await?;
         let manifest = cluster.manifest();
         let client = Client::new(&manifest.urls, &manifest.api_keys);
         let epoch = client.epoch();
@@ -91,7 +91,7 @@ impl Trial<'_> {
         let mut run = Run { trial: self, cluster, progress, load, exchanges: Vec::new() };
 
         run.warm_up().await?;
-        let warm = Reading::take(cluster).await?;
+        let warm = Snapshot::take(cluster).await?;
         let over = CancellationToken::new();
         let lag = tokio::spawn(timer_lag(over.clone()));
         let stop_timing = over.drop_guard();
@@ -110,13 +110,13 @@ impl Trial<'_> {
         let mut exchanges = run.exchanges;
         exchanges.extend(run.load.stop().await);
         exchanges.sort_by_key(|each| (each.ask.number, each.ask.turn));
-        let mut end = Reading::take(cluster).await?;
+        let mut end = Snapshot::take(cluster).await?;
         let lost = outage.iter().flat_map(|outage| &outage.lost_counters);
         lost.for_each(|(victim, counters)| end.carry(victim, counters));
         let audit = Audit::new(end.passes_since(&at_rest, cost), &workload, &exchanges);
         let classes = self.point.fleet["peers"].as_array().filter(|_| self.arm.has_peers());
         let classes = classes.into_iter().flatten().filter_map(|class| class["name"].as_str());
-        let figures = Figures {
+        let results = Results {
             chats_read: classes.map(|name| (name.into(), end.chats_read_by(name))).collect(),
             misses,
             nodes: end.usage_since(&warm, cost),
@@ -124,39 +124,38 @@ impl Trial<'_> {
             failover: outage.map(|outage| outage.effect_on(&exchanges)),
             ..self.clients_view(&exchanges, audit, end_s)
         };
-        Ok((figures, exchanges))
+        Ok((results, exchanges))
     }
 
-    fn clients_view(&self, exchanges: &[Exchange], audit: Audit, end_s: f64) -> Figures {
+    fn clients_view(&self, exchanges: &[Exchange], audit: Audit, end_s: f64) -> Results {
         let chats = self.measured();
         let measured = || exchanges.iter().filter(|each| chats.contains(&each.ask.number));
         let apart = |private: bool| {
             let group = measured().filter(|each| each.ask.private == private);
             (self.point.requests.private_share > 0.0).then(|| Latencies::of(group))
         };
-        let mix = Mix::of(measured().map(|each| (each.ask.prompt_tokens, each.tokens.len())));
-        let mix = mix.prefilling(ratio(audit.fresh_prompt_tokens, audit.sent_prompt_tokens));
+        let totals =
+            TokenTotals::of(measured().map(|each| (each.ask.prompt_tokens, each.tokens.len())));
+        let totals =
+            totals.prefilling(ratio(audit.needed_prefill_tokens, audit.sent_prompt_tokens));
         let outcomes = || exchanges.iter().map(|each| &each.outcome);
         let broken = exchanges.iter().filter_map(|each| match &each.outcome {
             Outcome::Broken(why) => Some(format!("chat {}: {why}", each.ask.number)),
             _ => None,
         });
         let first_sent = measured().map(|each| each.sent).min().unwrap_or_default();
-        Figures {
+        Results {
             all: Latencies::of(measured()),
             private: apart(true),
             others: apart(false),
-            predicted_ms: self
-                .point
-                .steady_clients()
-                .map(|n| mix.per_token_ms(&self.point.cost, n)),
+            predicted_ms: self.point.steady_clients().map(|n| totals.tpot_ms(&self.point.cost, n)),
             requests: exchanges.len(),
             refusals: outcomes().filter(|outcome| matches!(outcome, Outcome::Refused(_))).count(),
             broken: broken.collect(),
             measured_s: (first_sent.as_secs_f64(), end_s),
             timeline: Timeline::of(exchanges, end_s),
             audit,
-            ..Figures::default()
+            ..Results::default()
         }
     }
 
@@ -194,7 +193,7 @@ impl Trial<'_> {
     }
 
     /// A rate that has already failed needs no more time.
-    fn is_lost(&self, misses: usize) -> bool {
+    fn has_failed(&self, misses: usize) -> bool {
         self.point.searches_rate && misses > allowed_misses(self.point.streams)
     }
 
@@ -234,7 +233,7 @@ impl Run<'_> {
         let chats = self.trial.measured();
         let turns = self.trial.traffic.turns();
         let (mut seen, mut ended, mut misses) = (0, 0, 0);
-        while ended < chats.end - chats.start && !self.trial.is_lost(misses) {
+        while ended < chats.end - chats.start && !self.trial.has_failed(misses) {
             // A measured request can end, by a refusal, before the warm-up is seen to be over.
             if seen == self.exchanges.len() {
                 self.progress.show("measuring", ended, chats.end - chats.start);
@@ -243,7 +242,7 @@ impl Run<'_> {
             let exchange = &self.exchanges[seen];
             seen += 1;
             if chats.contains(&exchange.ask.number) {
-                misses += usize::from(!was_served_well(exchange));
+                misses += usize::from(!meets_slo(exchange));
                 ended += u64::from(exchange.ask.turn + 1 == turns || !exchange.is_finished());
             }
         }
@@ -275,14 +274,14 @@ async fn until_probed(cluster: &Cluster) {
 }
 
 /// How late this process wakes, until `over`. A token's timestamp can be as late.
-async fn timer_lag(over: CancellationToken) -> Spread {
+async fn timer_lag(over: CancellationToken) -> Percentiles {
     let mut lags = Vec::new();
     while !over.is_cancelled() {
         let due = Instant::now() + POLL / 5;
         tokio::time::sleep_until(due).await;
         lags.push(due.elapsed());
     }
-    Sample::of(lags).spread()
+    Sample::of(lags).percentiles()
 }
 
 /// `/tmp` is often memory, where a sync costs nothing.

@@ -57,18 +57,18 @@ impl Exchange {
     }
 
     /// The wait for the first token.
-    pub fn first_token(&self) -> Option<Duration> {
+    pub fn ttft(&self) -> Option<Duration> {
         Some(*self.arrivals.first()? - self.sent)
     }
 
     /// (last token - first token) / (tokens - 1).
-    pub fn per_token(&self) -> Option<Duration> {
+    pub fn tpot(&self) -> Option<Duration> {
         let span = *self.arrivals.last()? - *self.arrivals.first()?;
         span.checked_div(self.arrivals.len() as u32 - 1)
     }
 
     /// (last token - request sent) / tokens, which holding tokens back cannot improve.
-    pub fn per_token_overall(&self) -> Option<Duration> {
+    pub fn time_from_send(&self) -> Option<Duration> {
         (*self.arrivals.last()? - self.sent).checked_div(self.arrivals.len() as u32)
     }
 
@@ -181,9 +181,9 @@ data: [DONE]
     #[test]
     fn time_per_token_leaves_out_the_wait_for_the_first() {
         let exchange = timed(100, [500, 510, 580, 620]);
-        assert_eq!(exchange.first_token(), Some(Duration::from_millis(400)));
-        assert_eq!(exchange.per_token(), Some(Duration::from_millis(40)));
-        assert_eq!(exchange.per_token_overall(), Some(Duration::from_millis(130)));
+        assert_eq!(exchange.ttft(), Some(Duration::from_millis(400)));
+        assert_eq!(exchange.tpot(), Some(Duration::from_millis(40)));
+        assert_eq!(exchange.time_from_send(), Some(Duration::from_millis(130)));
         assert_eq!(exchange.longest_gap(), Duration::from_millis(70));
     }
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::counters::{Audit, Usage};
 use super::failover::Failover;
-use super::statistics::{Sample, Spread, ratio};
+use super::statistics::{Percentiles, Sample, ratio};
 use super::timeline::Timeline;
 use crate::client::Exchange;
 use crate::load::Traffic;
@@ -16,7 +16,7 @@ use crate::load::Traffic;
 const OPEN_WARM_UP_S: f64 = 30.0;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Figures {
+pub(super) struct Results {
     /// Of the measured streams.
     pub(super) all: Latencies,
     /// Of those that were private, if any were.
@@ -25,7 +25,7 @@ pub(super) struct Figures {
     pub(super) others: Option<Latencies>,
     /// What the cost formula says that time per token would be with no drafts.
     pub(super) predicted_ms: Option<f64>,
-    /// Measured requests that were not served well, by goodput's standard.
+    /// Measured requests that missed goodput's SLO.
     pub(super) misses: usize,
 
     /// Every request of the trial, measured or not, counts for this and the next three.
@@ -41,7 +41,7 @@ pub(super) struct Figures {
     pub(super) nodes: Vec<Usage>,
     pub(super) audit: Audit,
     /// How late the load generator's own timers fired, which bounds its timestamps' error.
-    pub(super) generator_lag_ms: Spread,
+    pub(super) generator_lag_ms: Percentiles,
 
     /// By class of peers. A chat counts once for each fleet process that saw it.
     #[serde(default)]
@@ -51,11 +51,11 @@ pub(super) struct Figures {
     pub(super) search: Vec<Attempt>,
 }
 
-impl Figures {
+impl Results {
     /// A failover's worst may fall on a stream that was not among the measured ones.
     pub(super) fn longest_gap_ms(&self) -> f64 {
-        let felt = self.failover.iter().flat_map(|it| [it.moved_gap_ms.max, it.unmoved_gap_ms.max]);
-        felt.fold(self.all.longest_gap_ms.max, f64::max)
+        let gaps = self.failover.iter().flat_map(|it| [it.moved_gap_ms.max, it.unmoved_gap_ms.max]);
+        gaps.fold(self.all.longest_gap_ms.max, f64::max)
     }
 
     /// The highest rate that passed, in requests a second.
@@ -72,16 +72,21 @@ pub(super) struct Attempt {
     pub(super) passed: bool,
 }
 
-/// What the patrons of some finished streams waited for.
+/// The latencies of some finished streams. In JSON they keep their names from the first release, so
+/// that any two can be compared.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Latencies {
     pub(super) streams: usize,
-    pub(super) per_token_ms: Spread,
-    pub(super) per_token_overall_ms: Spread,
-    pub(super) first_token_ms: Spread,
-    pub(super) longest_gap_ms: Spread,
-    /// `per_token_ms` at each percentile from 0 to 100.
-    pub(super) per_token_curve_ms: Vec<f64>,
+    #[serde(rename = "per_token_ms")]
+    pub(super) tpot_ms: Percentiles,
+    #[serde(rename = "per_token_overall_ms")]
+    pub(super) from_send_ms: Percentiles,
+    #[serde(rename = "first_token_ms")]
+    pub(super) ttft_ms: Percentiles,
+    pub(super) longest_gap_ms: Percentiles,
+    /// `tpot_ms` at each percentile from 0 to 100.
+    #[serde(rename = "per_token_curve_ms")]
+    pub(super) tpot_curve_ms: Vec<f64>,
 }
 
 impl Latencies {
@@ -90,21 +95,21 @@ impl Latencies {
         let sample = |time: fn(&Exchange) -> Option<Duration>| {
             Sample::of(finished.iter().filter_map(|each| time(each)))
         };
-        let per_token = sample(Exchange::per_token);
+        let tpot = sample(Exchange::tpot);
         Self {
             streams: finished.len(),
-            per_token_ms: per_token.spread(),
-            per_token_overall_ms: sample(Exchange::per_token_overall).spread(),
-            first_token_ms: sample(Exchange::first_token).spread(),
-            longest_gap_ms: sample(|each| Some(each.longest_gap())).spread(),
-            per_token_curve_ms: (0..=100).map(|percent| per_token.percentile(percent)).collect(),
+            tpot_ms: tpot.percentiles(),
+            from_send_ms: sample(Exchange::time_from_send).percentiles(),
+            ttft_ms: sample(Exchange::ttft).percentiles(),
+            longest_gap_ms: sample(|each| Some(each.longest_gap())).percentiles(),
+            tpot_curve_ms: (0..=100).map(|percent| tpot.percentile(percent)).collect(),
         }
     }
 
     /// How many times faster than `base` these were, at p50 and p99.
     pub(super) fn speedup_over(&self, base: &Self) -> Speedup {
-        let (these, those) = (&self.per_token_ms, &base.per_token_ms);
-        let (from_send, those_from_send) = (&self.per_token_overall_ms, &base.per_token_overall_ms);
+        let (these, those) = (&self.tpot_ms, &base.tpot_ms);
+        let (from_send, those_from_send) = (&self.from_send_ms, &base.from_send_ms);
         Speedup {
             p50: ratio(those.p50, these.p50),
             p99: ratio(those.p99, these.p99),
