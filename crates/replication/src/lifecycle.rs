@@ -42,7 +42,7 @@ pub(crate) async fn start(
     }
     let machine_version = machine.version();
     let applier = Applier::new(machine, snapshots, io_mode, fatal.clone());
-    let listings = watch::Sender::default();
+    let members = watch::Sender::default();
     let connections = Connections {
         settings: settings.clone(),
         links,
@@ -50,7 +50,7 @@ pub(crate) async fn start(
         applier: applier.clone(),
         io_mode,
         stop: stop.clone(),
-        listings: listings.subscribe(),
+        members: members.subscribe(),
         known: Arc::default(),
         muted_until: Arc::default(),
     };
@@ -69,7 +69,8 @@ pub(crate) async fn start(
         raft: OnceLock::new(),
         floor: Floor::default(),
         status: watch::Sender::default(),
-        listings,
+        members,
+        listings: Default::default(),
         metrics: Metrics::new(),
         fatal,
         stop,
@@ -169,7 +170,7 @@ async fn follow_membership(node: &Node, raft: &Raft) -> Infallible {
     let mut metrics = raft.server_metrics();
     loop {
         let members = metrics.borrow_watched().membership_config.clone();
-        node.set_listings(&members);
+        node.set_members(&members);
         if metrics.changed().await.is_err() {
             return std::future::pending().await;
         }

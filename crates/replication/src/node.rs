@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use openraft::Instant;
 use openraft::async_runtime::WatchReceiver;
+use openraft::{Instant, Membership};
 use protocol::AnchorId;
 use protocol::cluster::Awaited;
 use tokio::sync::watch;
@@ -18,6 +18,7 @@ use crate::error::FatalError;
 use crate::health::Health;
 use crate::membership::bootstrap::Bootstrap;
 use crate::membership::floor::Floor;
+use crate::membership::policy::Member;
 use crate::metrics::Metrics;
 use crate::rpc::connections::Connections;
 use crate::rpc::messages::Report;
@@ -43,6 +44,8 @@ pub(crate) struct Node {
     pub(crate) crashed: watch::Sender<BTreeSet<AnchorId>>,
     pub(crate) checkpoint: watch::Sender<Option<Checkpoint>>,
     /// The membership as of the last entry in the log. Until Raft runs, as the others report it.
+    pub(crate) members: watch::Sender<Membership<AnchorId, Member>>,
+    /// The same, for other crates.
     pub(crate) listings: watch::Sender<BTreeMap<AnchorId, Listing>>,
     pub(crate) metrics: Metrics,
     /// Any part raises this to stop the replica.
@@ -70,7 +73,9 @@ impl Node {
         self.awaited.send_if_modified(|old| std::mem::replace(old, awaited) != *old);
     }
 
-    pub(crate) fn set_listings(&self, members: &raft::Members) {
+    pub(crate) fn set_members(&self, members: &raft::Members) {
+        let new = members.membership();
+        self.members.send_if_modified(|old| std::mem::replace(old, new.clone()) != *new);
         let listings = members.nodes().map(|(id, member)| {
             let voter = members.voter_ids().any(|voter| voter == *id);
             (*id, Listing { address: member.address.clone(), voter })

@@ -135,7 +135,7 @@ async fn seek_admission(node: &Node) -> Result<Admission, Error> {
         };
         if awaited.is_some() && node.raft.get().is_none() {
             node.set_awaited(awaited);
-            node.set_listings(&survey.best().members);
+            node.set_members(&survey.best().members);
         }
         sleep(pause).await;
     }

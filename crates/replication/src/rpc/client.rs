@@ -13,7 +13,7 @@ use openraft::raft::{
     AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
-use openraft::{RaftNetworkFactory, RaftNetworkV2};
+use openraft::{EntryPayload, Membership, RaftNetworkFactory, RaftNetworkV2};
 use protocol::AnchorId;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep, timeout};
@@ -23,7 +23,7 @@ use super::connections::{Connection, Connections};
 use super::messages::{MAX_CALLS, Reply, Request};
 use crate::machine::CHUNK_BYTES;
 use crate::membership::policy::Member;
-use crate::raft::{LEASE, Snapshot, SnapshotData, Types, Vote};
+use crate::raft::{Entry, LEASE, Snapshot, SnapshotData, Types, Vote};
 use crate::{IoMode, Unavailable};
 
 /// A leader sends no entries to a follower that has answered nothing for this long. If it can be
@@ -67,9 +67,36 @@ impl Client {
 
     /// The time to leave after a message of entries, if any. Commits wait for voters.
     fn pause(&self) -> Option<Duration> {
-        let listings = self.connections.listings.borrow();
-        let learns = listings.get(&self.connection.route.to).is_some_and(|listing| !listing.voter);
-        (learns && !self.heartbeats).then(|| PAUSE_PER_REPLICA * listings.len() as u32)
+        let members = self.connections.members.borrow();
+        let learns = members.non_write_voter_ids().any(|id| id == self.connection.route.to);
+        (learns && !self.heartbeats).then(|| PAUSE_PER_REPLICA * members.nodes().count() as u32)
+    }
+
+    /// A replica that is consulted and has no vote is sent only what is committed. Its log sets the
+    /// floor of voters that restart, and if it alone had an entry, no one could be elected.
+    async fn withhold_uncommitted(&self, entries: &[Entry]) {
+        let to = self.connection.route.to;
+        let is_in_transition = |members: &Membership<AnchorId, Member>| {
+            members.get_node(&to).is_some_and(|it| it.consulted)
+                && members.voter_ids().all(|voter| voter != to)
+        };
+        let newest = entries.iter().rev().find_map(|entry| match &entry.payload {
+            EntryPayload::Membership(members) => Some(members),
+            _ => None,
+        });
+        let withholds =
+            |now: &Membership<_, _>| newest.map_or(is_in_transition(now), is_in_transition);
+        let (Some(last), mut members) = (entries.last(), self.connections.members.clone()) else {
+            return;
+        };
+        if withholds(&members.borrow_and_update()) {
+            // Its promotion may need its own acknowledgement of these very entries.
+            tokio::select! {
+                biased;
+                () = self.connections.applier.reaches(last.log_id.index) => {}
+                _ = members.wait_for(|now| now.voter_ids().any(|voter| voter == to)) => {}
+            }
+        }
     }
 
     /// Resolves once the request is queued, to a future of its result.
@@ -81,6 +108,7 @@ impl Client {
         let channel = if self.heartbeats {
             &self.connection.control
         } else {
+            self.withhold_uncommitted(&append.entries).await;
             let mut heard = self.connection.route.heard.subscribe();
             let lately =
                 |heard: &Option<Instant>| heard.is_some_and(|at| at.elapsed() < DEAF_AFTER);
@@ -96,7 +124,13 @@ impl Client {
 
     async fn request_vote(&self, request: Request) -> Called<VoteResponse<Types>> {
         self.may_speak()?;
-        self.connection.route.log.ballot_durable().await.map_err(|_| unreachable())?;
+        // Raft lets a demoted voter campaign until it knows that its demotion is committed. By then
+        // it may no longer be consulted, and a restarted voter would not hear of its ballot.
+        let (id, log) = (self.connections.settings.id, &self.connections.log);
+        if log.summary().members.voter_ids().all(|voter| voter != id) {
+            return Err(unreachable().into());
+        }
+        log.ballot_durable().await.map_err(|_| unreachable())?;
         match self.connection.control.call(request).await {
             Ok(Reply::Voted(response)) => Ok(response),
             _ => Err(unreachable().into()),

@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use link::Links;
+use openraft::Membership;
 use protocol::AnchorId;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -14,7 +15,7 @@ use super::channel::{Channel, Route};
 use crate::applier::Applier;
 use crate::membership::policy::Member;
 use crate::storage::Log;
-use crate::{IoMode, Listing, Settings, lock};
+use crate::{IoMode, Settings, lock};
 
 /// How long a refused connection counts. Whoever needs the replica dials it again well before.
 const REFUSAL_COUNTS_FOR: Duration = Duration::from_millis(250);
@@ -28,7 +29,7 @@ pub(crate) struct Connections {
     pub(crate) applier: Applier,
     pub(crate) io_mode: IoMode,
     pub(crate) stop: CancellationToken,
-    pub(crate) listings: watch::Receiver<BTreeMap<AnchorId, Listing>>,
+    pub(crate) members: watch::Receiver<Membership<AnchorId, Member>>,
     pub(crate) known: Arc<Mutex<BTreeMap<AnchorId, Connection>>>,
     pub(crate) muted_until: Arc<Mutex<Option<Instant>>>,
 }

@@ -94,7 +94,9 @@ pub(crate) async fn ask_raft(
         }
         Request::Install(vote, meta) => {
             let snapshot = Snapshot { meta, snapshot: SnapshotData::Received(data?.into()) };
-            Reply::Installed(raft.install_full_snapshot(vote, snapshot).await.ok()?)
+            let raft = raft.clone();
+            let install = async move { raft.install_full_snapshot(vote, snapshot).await };
+            Reply::Installed(tokio::spawn(node.log.clone().installing(install)).await.ok()?.ok()?)
         }
         Request::Propose(command) => {
             let written = raft.client_write(command).await.ok()?;

@@ -76,6 +76,10 @@ struct Memory {
     purged: Option<LogId>,
     entries: VecDeque<Entry>,
     unwritten: Unwritten,
+    /// How many snapshots from a leader are being installed. See [`Log::installing`].
+    installs: usize,
+    /// The index from which Raft has meanwhile asked for the log to be cleared.
+    truncate_from: Option<u64>,
 }
 
 #[derive(Default)]
@@ -107,7 +111,15 @@ impl Memory {
         *from = index.min(*from);
     }
 
+    fn finish_truncation(&mut self) {
+        if let Some(index) = self.truncate_from.take() {
+            self.entries.truncate(self.place(index));
+            self.rewrite_from(index);
+        }
+    }
+
     fn push(&mut self, entry: Entry) {
+        self.finish_truncation();
         assert_eq!(entry.log_id.index, self.last().next_index(), "the log has no gaps");
         self.rewrite_from(entry.log_id.index);
         self.entries.push_back(entry);
@@ -131,8 +143,14 @@ impl Log {
         let Contents { header, entries } = contents;
         let (written, durable_ballot) = watch::channel(header.ballot);
         let (purged, entries) = (header.snapshot_end(), entries.into());
-        let memory =
-            Mutex::new(Memory { header, purged, entries, unwritten: Unwritten::default() });
+        let memory = Mutex::new(Memory {
+            header,
+            purged,
+            entries,
+            unwritten: Unwritten::default(),
+            installs: 0,
+            truncate_from: None,
+        });
         let log = Self(Arc::new(Shared { memory, changed: Notify::new(), durable_ballot }));
         (log.clone(), Writer { log, file, disk, durable_ballot: written })
     }
@@ -224,6 +242,23 @@ impl Log {
         ballot > *self.0.durable_ballot.borrow()
     }
 
+    /// Runs the installation of a leader's snapshot, which must not be cancelled.
+    ///
+    /// If the log conflicts with it, Raft first clears all that it does not know to be committed,
+    /// and after a restart that includes entries that were acknowledged. So the log keeps them
+    /// until the snapshot takes their place, in one commit.
+    pub(crate) async fn installing<T>(self, install: impl Future<Output = T>) -> T {
+        self.change(|memory| memory.installs += 1);
+        let outcome = install.await;
+        self.change(|memory| {
+            memory.installs -= 1;
+            if memory.installs == 0 {
+                memory.finish_truncation();
+            }
+        });
+        outcome
+    }
+
     /// Goes on in `fresh`, with only the entries after `snapshot`. Returns the file left behind.
     pub(super) async fn move_to(
         &self,
@@ -232,6 +267,9 @@ impl Log {
     ) -> io::Result<LogFile> {
         let (moved, old) = oneshot::channel();
         self.change(|memory| {
+            if memory.truncate_from < Some(snapshot.meta.last_log_id.next_index()) {
+                memory.finish_truncation();
+            }
             memory.header.snapshot = Some(snapshot);
             memory.unwritten.header = true;
             memory.unwritten.fresh = Some((fresh, moved));
@@ -345,6 +383,14 @@ impl RaftLogStorage<Types> for Log {
         Ok(LogState { last_purged_log_id: memory.purged, last_log_id: memory.last() })
     }
 
+    /// A membership is logged only once the one before it is committed. Raft takes that for granted
+    /// of the memberships, and would otherwise not know it of the entries before them.
+    async fn read_committed(&mut self) -> io::Result<Option<LogId>> {
+        let memory = lock(&self.0.memory);
+        let is_membership = |entry: &&Entry| matches!(entry.payload, EntryPayload::Membership(_));
+        Ok(memory.entries.iter().rev().filter(is_membership).nth(1).map(|entry| entry.log_id))
+    }
+
     async fn get_log_reader(&mut self) -> Self {
         self.clone()
     }
@@ -368,8 +414,11 @@ impl RaftLogStorage<Types> for Log {
 
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
         self.change(|memory| {
-            memory.entries.truncate(memory.place(last.next_index()));
-            memory.rewrite_from(last.next_index());
+            let from = memory.truncate_from.get_or_insert(u64::MAX);
+            *from = last.next_index().min(*from);
+            if memory.installs == 0 {
+                memory.finish_truncation();
+            }
         });
         Ok(())
     }

@@ -98,6 +98,8 @@ struct Rule {
     learners_register: bool,
     /// Whether a leader leaves its own demotion to a successor.
     leaders_resign: bool,
+    /// Whether a voter that has the entry that demotes it may still campaign, as in openraft.
+    demoted_campaign: bool,
     campaigns: u8,
     restarts: u8,
 }
@@ -107,6 +109,7 @@ const PROMOTION: Rule = Rule {
     stages: &[(0b0111, 0b0111), (0b0111, 0b1111), (0b1111, 0b1111)],
     learners_register: true,
     leaders_resign: true,
+    demoted_campaign: false,
     campaigns: 2,
     restarts: 1,
 };
@@ -156,7 +159,9 @@ impl Rule {
         let willing = those(cluster, |it| it.role != Role::Starting && it.ballot <= own.ballot);
         let willing = (0..self.replicas).filter(|&id| id != me && has(willing, id));
         let eligible = own.role != Role::Starting && own.floor == 0 && !own.unsynced;
-        if eligible && has(self.voters(own.log), me) && cluster.campaigns < self.campaigns {
+        let voted_before = has(self.stages[own.log.stage().saturating_sub(1) as usize].0, me);
+        let may_lead = has(self.voters(own.log), me) || (voted_before && self.demoted_campaign);
+        if eligible && may_lead && cluster.campaigns < self.campaigns {
             events.push(Event::Campaign(me));
         }
         match own.role {
@@ -354,7 +359,7 @@ fn a_voter_that_is_taken_for_dead_loses_its_vote_and_regains_it_with_nothing_los
 }
 
 #[test]
-#[ignore = "takes minutes and gigabytes; journal/dead-voters.md has the result"]
+#[ignore = "five million states; journal/dead-voters.md has the result"]
 fn a_voter_that_is_taken_for_dead_loses_nothing_over_two_campaigns_and_two_restarts() {
     is_safe(Rule { restarts: 2, ..DEAD_AND_BACK });
 }
@@ -396,4 +401,9 @@ fn believing_any_report_that_one_is_a_learner_loses_a_commit() {
 #[test]
 fn a_leader_that_demotes_itself_loses_a_commit() {
     is_caught(Rule { leaders_resign: false, ..DEMOTION });
+}
+
+#[test]
+fn a_demoted_voter_that_campaigns_loses_a_commit() {
+    is_caught(Rule { demoted_campaign: true, campaigns: 1, ..DEMOTION });
 }

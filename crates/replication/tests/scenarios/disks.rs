@@ -3,7 +3,7 @@
 use draftmesh_replication::{Disk, DiskCopy, Error, MemoryDisk};
 
 use crate::cluster::{Action, COMPACT_EVERY, Cluster, ms};
-use crate::notes::Command;
+use crate::notes::{Command, Notes};
 
 #[test]
 fn one_slow_disk_slows_no_proposal_on_any_replica() {
@@ -254,4 +254,26 @@ fn a_replica_comes_back_from_damage_to_any_byte_of_the_database_header() {
     }
     cluster.set_idle(false);
     cluster.recovers();
+}
+
+/// Raft clears a log that conflicts with a snapshot before the snapshot is stored.
+#[test]
+fn a_disk_keeps_what_it_acknowledged_until_the_snapshot_that_replaces_it_is_durable() {
+    let mut cluster = Cluster::serving(3, 15);
+    let [deposed] = cluster.roles();
+    cluster.run(ms(200));
+    let acknowledged = cluster.state(deposed).notes.len();
+    cluster.isolate(deposed);
+    cluster.run(ms(250));
+    cluster.set_idle(true);
+    cluster.cut_power(deposed);
+    cluster.run(2 * COMPACT_EVERY);
+    cluster.heal();
+    cluster.restart_after(deposed, |disk| disk.set_delay(ms(20)));
+    cluster.always(ms(400), |cluster| {
+        let mut on_disk = Notes::default();
+        cluster.disk(deposed).copy().replay(&mut on_disk).unwrap();
+        on_disk.state.lock().unwrap().notes.len() >= acknowledged
+    });
+    assert!(cluster.status(deposed).serving);
 }
