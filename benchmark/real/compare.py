@@ -3,7 +3,8 @@
 
 Each load is a wave: that many requests are sent at once, and all are read to their end. A load of
 one sends four, one after another, and the replies to those are compared with the same requests'
-replies under every other load. Prints one line of JSON for each wave. Linux only.
+replies under every other load. A load of 0 is one long prompt, timed to its first token. The arm
+`control` is `no-peers` again, to show the noise. Prints one line of JSON for each wave. Linux only.
 """
 
 import argparse
@@ -19,8 +20,8 @@ from pathlib import Path
 from urllib.request import Request, urlopen
 
 SOLO_REQUESTS = 4
-# Shorter under load, where one token of every stream takes most of a second.
-REPLY_TOKENS = {1: 96, 4: 96, 16: 48, 64: 24}
+REPLY_TOKENS = 96
+PREFILL_SENTENCES = 30  # About 500 tokens.
 TOPICS = """libraries volcanoes bread chess bees railways maps glass tides comets printing tea
 bridges forests clocks music""".split()
 ASKS = ["Explain the history of", "Write a story about", "Teach a child about", "List facts on"]
@@ -39,20 +40,24 @@ def parse_flags():
     parser.add_argument("--drafter", required=True, help="a GGUF file")
     parser.add_argument("--draftmesh", default="target/release/draftmesh")
     parser.add_argument("--server", default="llama-server")
-    parser.add_argument("--arms", default="mesh,no-peers,server,server-draft")
-    parser.add_argument("--cores", default="0,1,2,3", help="for the target")
-    parser.add_argument("--peer-cores", default="4,5,6,7")
-    parser.add_argument("--loads", default="1,4,16,64")
+    parser.add_argument("--arms", default="no-peers,mesh,server,control,server-draft")
+    parser.add_argument("--cores", default="0-15", help="for the target")
+    parser.add_argument("--peer-cores", default="16-31")
+    parser.add_argument("--peer-threads", type=int, default=4, help="the most for one peer")
+    parser.add_argument("--loads", default="0,1,4,8,16")
     parser.add_argument("--rounds", default="0,1,2", help="each has its own prompts and seeds")
     parser.add_argument("--padding", type=int, default=0, help="sentences to add to each prompt")
     parser.add_argument("--up-flags", default="--anchors 1", help="more for `draftmesh up`")
     parser.add_argument("--server-flags", default="", help="more for the server")
     flags = parser.parse_args()
     flags.arms = flags.arms.split(",")
-    for name in ("cores", "peer_cores", "loads", "rounds"):
+    for name in ("cores", "peer_cores"):
+        first, last = map(int, getattr(flags, name).split("-"))
+        setattr(flags, name, list(range(first, last + 1)))
+    for name in ("loads", "rounds"):
         setattr(flags, name, [int(item) for item in getattr(flags, name).split(",")])
     flags.slots = max(2, *flags.loads)
-    flags.context = 512 + 256 * (flags.padding // 16)
+    flags.context = 768 + 256 * (flags.padding // 16)
     return flags
 
 
@@ -80,10 +85,10 @@ def wait_for(process, condition):
     raise SystemExit(f"this has stopped: {' '.join(process.args)}")
 
 
-def body(flags, round_, number):
+def body(sentences, round_, number):
     question = f"{ASKS[number // 16 % 4]} {TOPICS[(number + 5 * round_) % 16]}."
     padding = "The reading room closes at nine, and books may be renewed at the desk. "
-    system = f"Desk {round_}. " + padding * flags.padding + "Be helpful."
+    system = f"Desk {round_}. " + padding * sentences + "Be helpful."
     return {
         "messages": [{"role": "system", "content": system}, {"role": "user", "content": question}],
         "seed": 1000 * round_ + number,
@@ -118,16 +123,19 @@ class Waves:
         self.solo, self.sent = {}, 0
 
     def send(self, arm, round_, load):
-        tokens, count = REPLY_TOKENS[load], max(load, SOLO_REQUESTS)
+        tokens, count = REPLY_TOKENS, max(load, SOLO_REQUESTS)
         self.sent += 1
 
-        def one(number):
-            # Another caller each time, so that no prompt is found in a cache.
-            key = self.keys[(number + self.sent) % len(self.keys)]
-            request = body(self.flags, round_, number) | self.extras | {"max_tokens": tokens}
-            return ask(self.url, key, request)
+        def one(number, sentences=self.flags.padding, tokens=tokens):
+            key = self.keys[number % len(self.keys)]
+            # Another salt each time, so that no prompt is found in a cache.
+            extras = self.extras | {"max_tokens": tokens, "cache_salt": f"{self.sent}-{number}"}
+            return ask(self.url, key, body(sentences, round_, number) | extras)
 
         began = time.monotonic()
+        if load == 0:
+            one(0, PREFILL_SENTENCES, tokens=1)
+            return {"arm": arm, "round": round_, "load": 0, "ms": round(1e3 * (time.monotonic() - began))}
         with ThreadPoolExecutor(load) as clients:
             texts, arrivals = zip(*clients.map(one, range(count)))
         seconds = time.monotonic() - began
@@ -137,8 +145,8 @@ class Waves:
             "arm": arm,
             "round": round_,
             "load": load,
-            "ms_a_token": round(1e3 * between, 1),
-            "ms_a_token_with_prompts": round(1e3 * seconds * load / (count * tokens), 1),
+            "ms": round(1e3 * between, 1),
+            "ms_with_prompts": round(1e3 * seconds * load / (count * tokens), 1),
             "compared": len(solo),
             "changed": sum(not alone.startswith(text) for alone, text in zip(solo, texts)),
         }
@@ -153,15 +161,16 @@ def metric(anchors, prefix):
 @contextmanager
 def peers(flags, cluster, anchors, load):
     """One for each stream, as far as the cores go."""
-    count = min(load, len(flags.peer_cores))
+    count = min(max(load, 1), len(flags.peer_cores))
     command = anchors[0]["command"]
     door = command[command.index("--peer-listen") + 1]
     with ExitStack() as stack:
         for number in range(count):
-            cores = flags.peer_cores[number::count]
+            share = len(flags.peer_cores) // count
+            cores = flags.peer_cores[number * share :][: min(share, flags.peer_threads)]
             join = ["--join", door, "--join-token", cluster["join_token"]]
             model = ["--model", flags.drafter, "--threads", len(cores)]
-            peer = stack.enter_context(running(cores, flags.draftmesh, "peer", *join, *model))
+            peer = stack.enter_context(running(cores, f"{flags.draftmesh}-peer", *join, *model))
         wait_for(peer, lambda: metric(anchors, 'draftmesh_peers{state="idle"}') >= count)
         yield
 

@@ -34,10 +34,10 @@ mod instructions;
 pub(crate) mod matmul;
 
 use bytemuck::{Pod, Zeroable};
+use fearless_simd::f32x16;
 use fearless_simd::prelude::*;
-use fearless_simd::{Fallback, f32x16};
 
-use self::instructions::Instructions;
+use self::instructions::{Instructions, Portable, portable};
 
 /// The values that share a scale. Every dimension of a model is a multiple of this.
 pub(crate) const GROUP: usize = 32;
@@ -77,7 +77,7 @@ enum Level {
     Avx512(fearless_simd::Avx512),
     #[cfg(target_arch = "x86_64")]
     Avx2(fearless_simd::Avx2),
-    Portable(Fallback),
+    Portable(Portable),
 }
 
 impl InstructionSet {
@@ -88,7 +88,7 @@ impl InstructionSet {
             fearless_simd::Level::new().as_avx512().map(Level::Avx512),
             #[cfg(target_arch = "x86_64")]
             fearless_simd::Level::new().as_avx2().map(Level::Avx2),
-            Some(Level::Portable(Fallback::new())),
+            Some(Level::Portable(portable())),
         ];
         levels.into_iter().flatten().map(Self).collect()
     }

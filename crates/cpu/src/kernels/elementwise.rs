@@ -118,14 +118,12 @@ pub(super) fn exp<S: Simd>(x: f32x16<S>) -> f32x16<S> {
 
 #[cfg(test)]
 mod tests {
-    use fearless_simd::Fallback;
-
     use super::*;
 
     #[test]
     fn exp_is_right_to_six_digits() {
         for x in (-6000..=6000).map(|step| step as f32 / 100.0) {
-            let found = exp(f32x16::splat(Fallback::new(), x))[0];
+            let found = exp(f32x16::splat(crate::kernels::portable(), x))[0];
             assert!((f64::from(found) / f64::from(x).exp() - 1.0).abs() < 1e-6, "{x}: {found}");
         }
     }

@@ -1,7 +1,8 @@
 //! The few operations that differ between instruction sets. All of them are exact.
 
 use fearless_simd::prelude::*;
-use fearless_simd::{Fallback, f32x16, i32x16};
+use fearless_simd::{f32x16, i16x32, i32x16};
+use half::slice::HalfFloatSliceExt;
 
 pub(super) trait Instructions: Simd {
     /// Whether there are registers for both halves of a strip of weights at once.
@@ -31,9 +32,27 @@ pub(super) trait Instructions: Simd {
     fn prefetch(self, _address: *const u8) {}
 }
 
-impl Instructions for Fallback {
+/// What every machine of its kind has.
+#[cfg(target_arch = "x86_64")]
+pub(super) type Portable = fearless_simd::Sse2;
+#[cfg(target_arch = "aarch64")]
+pub(super) type Portable = fearless_simd::Neon;
+#[cfg(not(any(target_arch = "x86_64", target_arch = "aarch64")))]
+pub(super) type Portable = fearless_simd::Fallback;
+
+pub(super) fn portable() -> Portable {
+    #[cfg(target_arch = "x86_64")]
+    let token = fearless_simd::Level::baseline().as_sse2();
+    #[cfg(target_arch = "aarch64")]
+    let token = fearless_simd::Level::baseline().as_neon();
+    #[cfg(not(any(target_arch = "x86_64", target_arch = "aarch64")))]
+    let token = Some(Portable::new());
+    token.expect("the architecture requires these instructions")
+}
+
+impl Instructions for Portable {
     const IS_WIDE: bool = false;
-    const TILE_TOKENS: usize = 2;
+    const TILE_TOKENS: usize = 1;
     const TILE_QUERIES: usize = 1;
 
     fn name(self) -> &'static str {
@@ -42,16 +61,18 @@ impl Instructions for Fallback {
 
     #[inline(always)]
     fn dot(self, _: usize, sums: i32x16<Self>, weights: i32x16<Self>, quad: i32) -> i32x16<Self> {
-        let [a, b, c, d] = quad.to_le_bytes().map(|byte| i32::from(byte.cast_signed()));
-        sums + i32x16::from_fn(self, |lane| {
-            let [w, x, y, z] = weights[lane].to_le_bytes().map(i32::from);
-            a * w + b * x + c * y + d * z
-        })
+        // Bytes 0 and 2 of each word, and then bytes 1 and 3, as pairs of 16-bit numbers.
+        let quad: i16x32<Self> = i32x16::splat(self, quad).bitcast();
+        let even: i16x32<Self> = (weights & 0x00ff_00ff).bitcast();
+        let odd: i16x32<Self> = ((weights >> 8) & 0x00ff_00ff).bitcast();
+        sums + even.pairwise_dot_product((quad << 8) >> 8) + odd.pairwise_dot_product(quad >> 8)
     }
 
     #[inline(always)]
     fn widen_f16(self, halves: &[u16; 16]) -> f32x16<Self> {
-        f32x16::from_fn(self, |lane| half::f16::from_bits(halves[lane]).to_f32_const())
+        let mut floats = [0.0; 16];
+        bytemuck::cast_slice::<u16, half::f16>(halves).convert_to_f32_slice(&mut floats);
+        floats.simd_into(self)
     }
 }
 

@@ -4,7 +4,7 @@
 //! multiply-add for each group, from the first to the last.
 
 use fearless_simd::prelude::*;
-use fearless_simd::{Fallback, f32x16, i32x16};
+use fearless_simd::{f32x16, i32x16};
 
 use super::{Floats, GROUP, InstructionSet, Instructions, Line, Quants, even_ranges};
 use crate::matrix::{Format, Scaling, Strip};
@@ -33,7 +33,7 @@ pub(crate) fn multiply(
 
 /// The weights of one row in one group, as an embedding table is read.
 pub(crate) fn dequantize(strip: Strip, row: usize, group: usize) -> Floats {
-    let simd = Fallback::new();
+    let simd = super::portable();
     let (weights, half, lane) =
         (Weights::new(strip.format, strip.lines, group), row / 16, row % 16);
     let minimum =
