@@ -2,30 +2,59 @@
 //! changes no result.
 
 use std::num::NonZero;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::Mutex;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use rayon::prelude::*;
-use rayon::{ThreadPool, ThreadPoolBuilder};
+use rayon::{ThreadPool, ThreadPoolBuilder, Yield};
 
-/// A step is cut into this many jobs for each thread, so that the others can help a slow one.
-const JOBS_PER_THREAD: usize = 8;
+/// A step is cut into about this many jobs for each thread, so that the others can help a slow one.
+const JOBS_PER_THREAD: usize = 64;
 
-pub(crate) struct Threads(Option<ThreadPool>);
+pub(crate) struct Threads {
+    count: usize,
+    /// Held for a whole pass. A lone thread needs no pool.
+    pool: Option<Mutex<ThreadPool>>,
+}
 
 impl Threads {
     pub(crate) fn new(count: NonZero<u16>) -> Self {
+        let count = count.get().into();
         let builder = ThreadPoolBuilder::new()
-            .num_threads(count.get().into())
+            .num_threads(count)
             .thread_name(|index| format!("model-{index}"));
-        Self((count.get() > 1).then(|| builder.build().expect("the model's threads can start")))
+        let pool = (count > 1).then(|| builder.build().expect("the model's threads can start"));
+        Self { count, pool: pool.map(Mutex::new) }
     }
 
-    /// Runs `work`, in which alone [`Self::for_each_chunk`] may be called. A pass has hundreds of
-    /// short steps, so between them the threads spin instead of sleeping.
+    /// Runs `work`, in which alone [`Self::for_each_chunk`] may be called.
+    ///
+    /// A pass has hundreds of short steps, so the other threads poll for jobs instead of sleeping.
+    /// There is no barrier: a step ends when its jobs do, even if some thread has lost its core.
     pub(crate) fn run<R: Send>(&self, work: impl FnOnce() -> R + Send) -> R {
-        match &self.0 {
-            Some(pool) => pool.install(|| spindle::with_lock(pool.current_num_threads(), work)),
-            None => work(),
-        }
+        let Some(pool) = &self.pool else { return work() };
+        let (work, polling, is_done) =
+            (Mutex::new(Some(work)), AtomicUsize::new(0), AtomicBool::new(false));
+        let results = pool.lock().expect("no pass has failed").broadcast(|_| {
+            // The last to arrive leads. A thread that began to poll in the middle of a job would
+            // never finish that job.
+            if polling.fetch_add(1, Relaxed) + 1 < self.count {
+                while !is_done.load(Relaxed) {
+                    if rayon::yield_now() == Some(Yield::Idle) {
+                        std::thread::yield_now();
+                    }
+                }
+                return None;
+            }
+            let work = work.lock().expect("one thread leads").take().expect("one thread leads");
+            let result = catch_unwind(AssertUnwindSafe(work));
+            is_done.store(true, Relaxed);
+            Some(result)
+        });
+        let result = results.into_iter().flatten().next().expect("one thread leads");
+        result.unwrap_or_else(|panic| resume_unwind(panic))
     }
 
     /// Calls `work` with the index and the items of each chunk.
@@ -47,12 +76,12 @@ impl Threads {
         work: impl Fn(usize, &mut [T]) + Sync,
     ) {
         let work = |(index, chunk): (usize, &mut [T])| work(index, chunk);
-        match &self.0 {
-            Some(pool) if is_large && items.len() > size => {
-                let jobs = pool.current_num_threads() * JOBS_PER_THREAD;
-                spindle::for_each(jobs, items.par_chunks_mut(size).enumerate(), work);
-            }
-            _ => items.chunks_mut(size).enumerate().for_each(work),
+        if is_large && self.count > 1 {
+            let each = items.len().div_ceil(size * self.count * JOBS_PER_THREAD).max(1);
+            let chunks = items.par_chunks_mut(size).enumerate();
+            chunks.with_min_len(each).with_max_len(each).for_each(work);
+        } else {
+            items.chunks_mut(size).enumerate().for_each(work);
         }
     }
 }

@@ -57,18 +57,22 @@ pub(crate) fn scale_and_quantize(
     }));
 }
 
-/// Quantizes `activation(gate) * up`.
+/// Quantizes `activation(gate) * up`, and overwrites `gates`.
 pub(crate) fn gate_and_quantize(
     set: InstructionSet,
     activation: Activation,
-    gates: &[Floats],
+    gates: &mut [Floats],
     ups: &[Floats],
     quants: &mut [Quants],
 ) {
     dispatch!(set, simd => vectorize!(simd, {
-        for ((gate, up), quants) in gates.iter().zip(ups).zip(quants) {
-            let (gate, up) = (gate.load(simd), up.load(simd));
-            *quants = round([activation.apply(gate[0]) * up[0], activation.apply(gate[1]) * up[1]]);
+        // In two loops, since each is one long chain, and short ones overlap better.
+        for (cell, up) in gates.iter_mut().zip(ups) {
+            let (gate, up) = (cell.load(simd), up.load(simd));
+            cell.store([activation.apply(gate[0]) * up[0], activation.apply(gate[1]) * up[1]]);
+        }
+        for (cell, quants) in gates.iter().zip(quants) {
+            *quants = round(cell.load(simd));
         }
     }));
 }
