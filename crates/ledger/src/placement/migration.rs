@@ -138,7 +138,9 @@ impl Plan<'_> {
             return;
         };
         for stream in streams_of(fullest).filter(|it| it.mirrored && it.wait.is_none()) {
-            let Some(standby) = stream.placement.standby else { continue };
+            // It may have stopped, or left the cluster, since it was chosen.
+            let is_available = |id: &AnchorId| self.loads.available().any(|(it, _)| it == *id);
+            let Some(standby) = stream.placement.standby.filter(is_available) else { continue };
             let (most, less, holding) =
                 (cost(self, fullest), cost(self, standby), self.loads.holding(stream));
             let tolerated = self.policy.imbalance * (most + less) / 2.0 + NEGLIGIBLE_COST;

@@ -145,3 +145,13 @@ fn a_stream_that_is_too_large_for_every_anchor_that_is_left_ends_with_an_error()
     assert_eq!(cluster.progress(0), Some((0, Some(End::NoRoom))));
     assert!(!cluster.running(1).orphaned);
 }
+
+#[test]
+fn no_stream_is_moved_to_a_standby_that_has_left_the_cluster() {
+    let mut cluster = busy(30, true);
+    let its_own: Vec<u128> = cluster.state.streams_of(AnchorId(2)).map(|(id, _)| id.0).collect();
+    its_own.into_iter().for_each(|stream| cluster.finish(stream));
+    cluster.change(2, AnchorChange::Forget);
+    cluster.run(SECOND, &[0, 1]);
+    assert_eq!(cluster.loads(), [10, 10]);
+}
