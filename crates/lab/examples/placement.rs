@@ -82,9 +82,17 @@ enum Fault {
     Stalls,
 }
 
+/// What can be seen of an anchor, and done to it, from outside.
+#[derive(Default)]
+struct Process {
+    metrics: RefCell<Registry>,
+    sigterm: Notify,
+    sigkill: Notify,
+}
+
 struct Cluster {
     sim: turmoil::Sim<'static>,
-    anchors: Vec<(Rc<RefCell<Registry>>, Rc<Notify>)>,
+    anchors: Vec<Rc<Process>>,
 }
 
 struct SimulatedTime;
@@ -103,7 +111,7 @@ fn main() {
     }
     let mut cluster = Cluster::start(&flags);
     let exchanges = cluster.add_clients(&flags);
-    cluster.wait(WARM_UP);
+    cluster.wait(WARM_UP - cluster.sim.elapsed());
     let watched = ["ledger_evictions_total", "ledger_moved_streams_total"];
     let leader = cluster.leader();
     let witness = (leader + 2) % flags.anchors;
@@ -126,12 +134,12 @@ impl Cluster {
             .build();
         let mut anchors = Vec::new();
         for id in 0..flags.anchors {
-            let (metrics, stop) = <(Rc<RefCell<Registry>>, Rc<Notify>)>::default();
-            anchors.push((metrics.clone(), stop.clone()));
+            let process = Rc::<Process>::default();
+            anchors.push(process.clone());
             let (flags, disk, lives) = (flags.clone(), MemoryDisk::new(), RefCell::new(0..));
             sim.host(host(id), move || {
                 let settings = settings(&flags, id, lives.borrow_mut().next().unwrap_or(0));
-                let (metrics, stop, disk) = (metrics.clone(), stop.clone(), Arc::new(disk.clone()));
+                let (process, disk) = (process.clone(), Arc::new(disk.clone()));
                 async move {
                     let (model, mut registry) =
                         (Target::new(Weights::built_in()), Registry::default());
@@ -143,8 +151,13 @@ impl Cluster {
                         &mut registry,
                     )
                     .await?;
-                    metrics.replace(registry);
-                    Ok(anchor.run(stop.notified()).await?)
+                    process.metrics.replace(registry);
+                    tokio::select! {
+                    ended = anchor.run(process.sigterm.notified()) => return Ok(ended?),
+                    () = process.sigkill.notified() => drop(process.metrics.take()),
+                    }
+                    // Its machine is still there, to refuse connections.
+                    std::future::pending().await
                 }
             });
         }
@@ -210,7 +223,7 @@ impl Cluster {
         match flags.fault {
             Fault::None => {}
             Fault::Kill => {
-                self.sim.crash(host(victim));
+                self.anchors[victim as usize].sigkill.notify_one();
                 self.wait(Duration::from_secs(20));
                 self.sim.bounce(host(victim));
             }
@@ -218,7 +231,7 @@ impl Cluster {
                 self.others(victim).iter().for_each(|it| self.sim.partition(host(victim), &**it))
             }
             Fault::Sigterm => {
-                self.anchors[victim as usize].1.notify_one();
+                self.anchors[victim as usize].sigterm.notify_one();
                 let asked = self.sim.elapsed();
                 while self.sim.is_host_running(host(victim)) {
                     self.wait(Duration::from_millis(10));
@@ -227,8 +240,7 @@ impl Cluster {
             }
             Fault::ThreeKills => {
                 for id in (victim..victim + 3).map(|id| id % flags.anchors) {
-                    self.sim.crash(host(id));
-                    self.anchors[id as usize].0.take();
+                    self.anchors[id as usize].sigkill.notify_one();
                     self.wait(Duration::from_secs(1));
                     self.sim.bounce(host(id));
                     while self.metric(id, "serving") == 0.0 {
@@ -276,7 +288,7 @@ impl Cluster {
 
     fn metric(&self, anchor: u32, name: &str) -> f64 {
         let mut page = String::new();
-        encode(&mut page, &self.anchors[anchor as usize].0.borrow())
+        encode(&mut page, &self.anchors[anchor as usize].metrics.borrow())
             .expect("a string takes anything");
         let value =
             |line: &str| line.strip_prefix("draftmesh_")?.strip_prefix(name)?.trim().parse().ok();
