@@ -60,6 +60,7 @@ Entries written for 0.1 keep its vocabulary. The code and the other documents us
 | `Hall`, `Door`, `Parting` | `PeerServer`, `JoinRules`, `CloseReason` |
 | `Drafter`, `Guesser`; its `read` and `guess` | `DraftModel` (`StandInDraft`, `LlamaDraft`); `prefill` and `draft` |
 | `Guess` | `DraftToken` |
+| lane, witness (llama) | branch, tested logits |
 | a segment's trunk and branches | its `tokens` and `drafts` (`DraftNode`) |
 | `Switchboard`, `Line`, `Streams` (gateway) | `AnchorRouter`, `AnchorConnection`, `Upstream` |
 | `Wish`, `Terms` (gateway), `Broken` | `OpenRequest`, `StreamOptions`, `StreamError` |

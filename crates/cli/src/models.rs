@@ -123,8 +123,10 @@ fn llama_target(
     let context_tokens = settings.context_tokens.unwrap_or(2048);
     let slots = serving.map_or(1, |size| size.slots.unwrap_or(16).into());
     let weights = llama::Weights::load_with(path, settings.chat_template.as_deref())?;
-    let model =
-        llama::Target::new(weights, llama::Settings { context_tokens, slots, cache, threads })?;
+    let model = llama::LlamaTarget::new(
+        weights,
+        llama::Settings { context_tokens, slots, cache, threads },
+    )?;
     let model = if serving.is_some() { model.tested()? } else { model };
     Ok(Loaded { model: Box::new(model), cache_tokens: Some(slots * context_tokens) })
 }

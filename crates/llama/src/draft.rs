@@ -1,7 +1,7 @@
 //! The real draft model that peers run.
 //!
 //! Its drafts need not be exact, so it uses llama.cpp's unified cache, in which sequences share
-//! what they have in common at no cost. Each branch of the tree that is being grown is a *lane*.
+//! what they have in common at no cost. Each branch of the draft tree is one sequence.
 
 use std::num::NonZero;
 
@@ -11,7 +11,7 @@ use model::{DraftModel, DraftToken, Logits, Sampling, Token, Tokenizer};
 use crate::session::{Input, Session};
 use crate::{Error, Weights};
 
-const LANES: usize = 16;
+const BRANCHES: usize = 16;
 /// It makes no draft at the end of a longer path...
 const MAX_PATH: usize = 64;
 /// ...or of a longer text.
@@ -26,10 +26,10 @@ pub struct LlamaDraft {
     max_context: usize,
     context: Vec<Token>,
     /// Most recently used last. Each holds a prefix of the context, or all of it and a path.
-    lanes: Vec<Lane>,
+    branches: Vec<Branch>,
 }
 
-struct Lane {
+struct Branch {
     sequence: usize,
     text: Vec<Token>,
 }
@@ -39,19 +39,19 @@ impl LlamaDraft {
     pub fn new(weights: &Weights, threads: NonZero<u16>) -> Result<Self, Error> {
         let max_context = weights.context_tokens().min(MAX_CONTEXT);
         let layout =
-            LlamaContextParams::default().with_kv_unified(true).with_n_seq_max(LANES as u32);
-        // Lanes that grow in one step each read the latest tokens for themselves.
-        let cache_tokens = max_context + 4 * LANES * MAX_PATH;
+            LlamaContextParams::default().with_kv_unified(true).with_n_seq_max(BRANCHES as u32);
+        // Branches that grow in one step each prefill the latest tokens for themselves.
+        let cache_tokens = max_context + 4 * BRANCHES * MAX_PATH;
         Ok(Self {
             session: Session::new(weights, layout, cache_tokens, threads)?,
             vocabulary_size: weights.vocabulary.vocabulary_size(),
             max_context,
             context: Vec::new(),
-            lanes: (0..LANES).map(|sequence| Lane { sequence, text: Vec::new() }).collect(),
+            branches: (0..BRANCHES).map(|sequence| Branch { sequence, text: Vec::new() }).collect(),
         })
     }
 
-    /// Whether the model can read `tokens`, which came over the network.
+    /// Whether the model can run `tokens`, which came over the network.
     fn knows(&self, tokens: &[Token]) -> bool {
         tokens.iter().all(|token| token.0 < self.vocabulary_size)
     }
@@ -60,62 +60,63 @@ impl LlamaDraft {
         self.context.len() <= self.max_context && self.knows(&self.context)
     }
 
-    /// Cuts from every lane what the context has contradicted, and empties those that another
-    /// outdoes, so that the cache holds the context only once.
+    /// Cuts from every branch what the context has contradicted, and empties those that another
+    /// covers, so that the cache holds the context only once.
     fn prune(&mut self) {
-        let agreed = |lane: &Lane| shared_length(&lane.text, &self.context);
-        let best = self.lanes.iter().max_by_key(|lane| agreed(lane)).map(|lane| lane.sequence);
-        for lane in &mut self.lanes {
-            let keep = match agreed(lane) {
+        let agreed = |branch: &Branch| shared_length(&branch.text, &self.context);
+        let best =
+            self.branches.iter().max_by_key(|branch| agreed(branch)).map(|branch| branch.sequence);
+        for branch in &mut self.branches {
+            let keep = match agreed(branch) {
                 0 => 0,
-                all if all == self.context.len() => lane.text.len().min(all + MAX_PATH),
-                some if Some(lane.sequence) == best => some,
+                all if all == self.context.len() => branch.text.len().min(all + MAX_PATH),
+                some if Some(branch.sequence) == best => some,
                 _ => 0,
             };
-            if keep < lane.text.len() {
-                lane.text.truncate(keep);
-                self.session.truncate(lane.sequence, keep);
+            if keep < branch.text.len() {
+                branch.text.truncate(keep);
+                self.session.truncate(branch.sequence, keep);
             }
         }
     }
 
-    /// Puts each text in a lane, prefilling only what no lane holds yet, in one pass.
+    /// Puts each text in a branch, prefilling only what no branch holds yet, in one pass.
     fn run(&mut self, texts: Vec<Vec<Token>>, wants_logits: bool) -> Vec<Logits> {
         let mut inputs = Vec::new();
         let mut growing = Vec::new();
         for text in texts {
-            let lane = self.lane_for(&text[..text.len() - 1], growing.len());
-            inputs.extend((lane.text.len()..text.len()).map(|position| Input {
-                sequence: lane.sequence,
+            let branch = self.branch_for(&text[..text.len() - 1], growing.len());
+            inputs.extend((branch.text.len()..text.len()).map(|position| Input {
+                sequence: branch.sequence,
                 position,
                 token: text[position],
                 wants_logits: wants_logits && position + 1 == text.len(),
             }));
-            self.lanes.push(lane);
+            self.branches.push(branch);
             growing.push(text);
         }
-        let grown = self.lanes[LANES - growing.len()..].iter_mut();
-        grown.zip(growing).for_each(|(lane, text)| lane.text = text);
+        let grown = self.branches[BRANCHES - growing.len()..].iter_mut();
+        grown.zip(growing).for_each(|(branch, text)| branch.text = text);
         self.session.run(&inputs)
     }
 
-    /// Takes out a lane that holds as much of `text` as any does, and nothing else. The last `busy`
-    /// lanes are spoken for.
-    fn lane_for(&mut self, text: &[Token], busy: usize) -> Lane {
-        let holdings = self.lanes.iter().map(|it| (shared_length(&it.text, text), it.sequence));
-        let (shared, source) = holdings.max().expect("there are lanes");
-        let free = &self.lanes[..LANES - busy];
-        let exact = free.iter().position(|lane| lane.text == text[..shared]);
-        let empty = || free.iter().position(|lane| lane.text.is_empty());
-        let mut lane = self.lanes.remove(exact.or_else(empty).unwrap_or(0));
-        if lane.sequence == source || exact.is_some() {
-            self.session.truncate(lane.sequence, shared);
+    /// Takes out a branch that holds as much of `text` as any does, and nothing else. The last `busy`
+    /// branches are in use.
+    fn branch_for(&mut self, text: &[Token], busy: usize) -> Branch {
+        let holdings = self.branches.iter().map(|it| (shared_length(&it.text, text), it.sequence));
+        let (shared, source) = holdings.max().expect("there are branches");
+        let free = &self.branches[..BRANCHES - busy];
+        let exact = free.iter().position(|branch| branch.text == text[..shared]);
+        let empty = || free.iter().position(|branch| branch.text.is_empty());
+        let mut branch = self.branches.remove(exact.or_else(empty).unwrap_or(0));
+        if branch.sequence == source || exact.is_some() {
+            self.session.truncate(branch.sequence, shared);
         } else {
-            self.session.truncate(lane.sequence, 0);
-            self.session.share(source, lane.sequence, shared);
+            self.session.truncate(branch.sequence, 0);
+            self.session.share(source, branch.sequence, shared);
         }
-        lane.text = text[..shared].to_vec();
-        lane
+        branch.text = text[..shared].to_vec();
+        branch
     }
 }
 
@@ -124,7 +125,7 @@ impl DraftModel for LlamaDraft {
         self.context.truncate(keep);
         self.context.extend(tokens);
         self.prune();
-        let held = self.lanes.iter().map(|lane| lane.text.len()).max().unwrap_or(0);
+        let held = self.branches.iter().map(|branch| branch.text.len()).max().unwrap_or(0);
         if held + DEFERRED_PREFILL < self.context.len() && self.can_prefill() {
             self.run(vec![self.context.clone()], false);
         }
@@ -132,7 +133,7 @@ impl DraftModel for LlamaDraft {
 
     fn draft(&mut self, paths: &[Vec<Token>], sampling: &Sampling) -> Vec<Vec<DraftToken>> {
         let is_fit = |path: &Vec<Token>| path.len() <= MAX_PATH && self.knows(path);
-        if paths.len() > LANES || !paths.iter().all(is_fit) || !self.can_prefill() {
+        if paths.len() > BRANCHES || !paths.iter().all(is_fit) || !self.can_prefill() {
             return vec![Vec::new(); paths.len()];
         }
         let texts = paths.iter().map(|path| [self.context.as_slice(), path].concat()).collect();

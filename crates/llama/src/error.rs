@@ -19,7 +19,7 @@ pub enum Error {
          fetch it again, or run with DRAFTMESH_LOG=debug for llama.cpp's own account"
     )]
     Damaged,
-    /// Its state cannot be wound back past a wrong guess.
+    /// Its state cannot be wound back past a rejected draft token.
     #[error("it is a recurrent model, which cannot forget a wrong draft; use a transformer")]
     Recurrent,
     /// It has no chat template, or one that fails.

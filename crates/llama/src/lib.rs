@@ -1,4 +1,4 @@
-//! Real models, from GGUF files, through llama.cpp: a [`Target`] for anchors and a [`LlamaDraft`] for
+//! Real models, from GGUF files, through llama.cpp: a [`LlamaTarget`] for anchors and a [`LlamaDraft`] for
 //! peers.
 //!
 //! Without the feature `llama` this crate is empty, so that the default build needs no C++ toolchain.
@@ -14,5 +14,5 @@ mod weights;
 
 pub use draft::LlamaDraft;
 pub use error::Error;
-pub use target::{CacheType, Settings, Target};
+pub use target::{CacheType, LlamaTarget, Settings};
 pub use weights::Weights;

@@ -14,13 +14,13 @@ use crate::session::Session;
 
 pub(crate) struct Rows {
     holders: Vec<Option<BlockId>>,
-    /// Caches that were moved out to make way.
-    parked: BTreeMap<BlockId, SeqState>,
+    /// Caches that were moved out to free a row.
+    swapped_out: BTreeMap<BlockId, SeqState>,
 }
 
 impl Rows {
     pub(crate) fn new(count: usize) -> Self {
-        Self { holders: vec![None; count], parked: BTreeMap::new() }
+        Self { holders: vec![None; count], swapped_out: BTreeMap::new() }
     }
 
     /// Brings `blocks` into as many lowest rows, and says which each is in.
@@ -29,7 +29,7 @@ impl Rows {
         for row in 0..self.holders.len() {
             let is_misplaced = |block: &mut BlockId| blocks.contains(block) != (row < blocks.len());
             if let Some(block) = self.holders[row].take_if(is_misplaced) {
-                self.parked.insert(block, session.take(row));
+                self.swapped_out.insert(block, session.take(row));
             }
         }
         blocks
@@ -39,7 +39,7 @@ impl Rows {
     }
 
     pub(crate) fn release(&mut self, block: BlockId, session: &mut Session) {
-        self.parked.remove(&block);
+        self.swapped_out.remove(&block);
         if let Some(row) = self.row(block) {
             self.holders[row] = None;
             session.truncate(row, 0);
@@ -51,9 +51,9 @@ impl Rows {
     }
 
     fn place(&mut self, block: BlockId, session: &mut Session) -> usize {
-        let row = self.holders.iter().position(Option::is_none).expect("way was made");
+        let row = self.holders.iter().position(Option::is_none).expect("a row was emptied");
         self.holders[row] = Some(block);
-        if let Some(state) = self.parked.remove(&block) {
+        if let Some(state) = self.swapped_out.remove(&block) {
             session.put(row, &state);
         }
         row

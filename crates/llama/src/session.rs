@@ -23,7 +23,7 @@ const BATCH_TOKENS: usize = 512;
 /// llama.cpp's `LLAMA_FLASH_ATTN_TYPE_ENABLED`. Its other attention rounds by the size of the batch.
 const FLASH_ATTENTION: i32 = 1;
 
-/// One token for the model to read.
+/// One token of a batch.
 pub(crate) struct Input {
     pub(crate) sequence: usize,
     pub(crate) position: usize,

@@ -39,7 +39,7 @@ pub enum CacheType {
 }
 
 /// A GGUF model on the CPU, set up so that its logits should not depend on the batch.
-pub struct Target {
+pub struct LlamaTarget {
     weights: Weights,
     settings: Settings,
     session: Session,
@@ -58,7 +58,7 @@ struct Output {
     logits: Vec<Logits>,
 }
 
-impl Target {
+impl LlamaTarget {
     /// A model with an empty cache.
     pub fn new(weights: Weights, settings: Settings) -> Result<Self, Error> {
         weights.vocabulary.check_template()?;
@@ -94,7 +94,7 @@ impl Target {
     }
 }
 
-impl Model for Target {
+impl Model for LlamaTarget {
     fn tokenizer(&self) -> Arc<dyn Tokenizer> {
         self.weights.tokenizer()
     }

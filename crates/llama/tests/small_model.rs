@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::sync::LazyLock;
 
-use draftmesh_llama::{CacheType, Error, LlamaDraft, Settings, Target, Weights};
+use draftmesh_llama::{CacheType, Error, LlamaDraft, LlamaTarget, Settings, Weights};
 use model::{Chat, DraftModel, Finish, Message, Model, Request, Role, Token};
 
 const ONE: NonZero<u16> = NonZero::<u16>::MIN;
@@ -22,15 +22,16 @@ fn weights() -> Weights {
     Weights::load(&FILE).unwrap()
 }
 
-fn target(cache: CacheType) -> Target {
-    Target::new(weights(), Settings { context_tokens: 512, slots: 2, cache, threads: ONE }).unwrap()
+fn target(cache: CacheType) -> LlamaTarget {
+    LlamaTarget::new(weights(), Settings { context_tokens: 512, slots: 2, cache, threads: ONE })
+        .unwrap()
 }
 
 fn question(content: &str) -> Vec<Message> {
     vec![Message::new(Role::User, content)]
 }
 
-fn request(model: &Target, content: &str, temperature: f32) -> Request {
+fn request(model: &LlamaTarget, content: &str, temperature: f32) -> Request {
     let chat = Chat {
         temperature,
         seed: Some(1),
@@ -120,7 +121,7 @@ fn a_draft_model_with_the_targets_weights_foresees_it_along_every_branch() {
 }
 
 #[test]
-fn a_draft_model_passes_on_a_text_that_it_cannot_read() {
+fn a_draft_model_passes_on_a_text_that_it_cannot_run() {
     let sampling = request(&target(CacheType::Q8_0), "Hello", 0.7).sampling;
     let mut draft_model = LlamaDraft::new(&weights(), ONE).unwrap();
     for text in [vec![Token(u32::MAX); 20], vec![Token(500); 10_000]] {

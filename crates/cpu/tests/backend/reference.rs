@@ -5,7 +5,7 @@ use std::num::NonZero;
 use std::path::Path;
 
 use gguf_rs_lib::format::GGUFTensorType::{F16, Q8_0};
-use llama::{CacheType, Settings, Target, Weights};
+use llama::{CacheType, LlamaTarget, Settings, Weights};
 use model::{Message, Model, Role};
 
 use crate::files::{FAMILIES, FORMATS, Recipe};
@@ -15,14 +15,14 @@ use crate::{load, logits_after, random_text};
 /// Both round activations to 8 bits, at different points. Logits here have a deviation of about 1.
 const TOLERANCE: f32 = 0.06;
 
-fn reference(path: &Path) -> Target {
+fn reference(path: &Path) -> LlamaTarget {
     let settings = Settings {
         context_tokens: 512,
         slots: 1,
         cache: CacheType::F16,
         threads: NonZero::<u16>::MIN,
     };
-    Target::new(Weights::load(path).unwrap(), settings).unwrap()
+    LlamaTarget::new(Weights::load(path).unwrap(), settings).unwrap()
 }
 
 /// The root mean square of the differences between the two backends' logits, at a few positions.
