@@ -6,7 +6,7 @@
 target.gguf is the small model in Q4_0, with its feed-forward layers TIMES as wide: the rows of gate
 and up are repeated, and down is padded with zeros. So it says what the small model says, and at the
 default of 96 it has the 7.6B weights, and the matrix products, of a large one. Its attention stays
-small. drafter.gguf is the small model with three layers in four rounded as the target's are. The
+small. drafter.gguf is the small model with two layers in three rounded as the target's are. The
 example `agreement`, in crates/cpu, says how often it is right.
 """
 
@@ -55,7 +55,7 @@ def main(source, folder, times="96"):
     original = {it.name: (it.data, it.tensor_type) for it in small.tensors}
     target = {it.name: rounded(it) for it in small.tensors}
     in_layers = (name for name in target if name.startswith("blk."))
-    shared = {name: target[name] for name in in_layers if int(name.split(".")[1]) % 4 != 0}
+    shared = {name: target[name] for name in in_layers if int(name.split(".")[1]) % 3 != 0}
     write(folder / "drafter.gguf", small, original | shared)
     write(folder / "target.gguf", small, target, int(times))
 
