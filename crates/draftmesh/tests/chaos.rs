@@ -25,7 +25,7 @@ async fn no_promise_breaks_while_nodes_links_and_disks_fail() -> anyhow::Result<
         erasure_wait: None,
     };
     let history = [chaos::run(settings).await?];
-    let report = chaos::check_files(program.as_ref(), &history).await?;
+    let report = chaos::check_files(program.as_ref(), None, &history).await?;
 
     let safe = report.violations.iter().all(|violation| violation.rule.is_timed());
     data.disable_cleanup(!safe);

@@ -59,7 +59,7 @@ pub async fn run(settings: Settings) -> Result<PathBuf> {
 
     let (path, manifest) = (layout.data.join("history.jsonl"), cluster.manifest());
     let recorder = Arc::new(Mutex::new(File::create(&path)?));
-    let client = Client::new(&manifest.urls, &manifest.api_keys);
+    let client = Client::new(&manifest.urls, &manifest.api_keys).asking_for(&manifest.model);
     let users = Arc::new(Users::new(client, setup, recorder.clone()));
     let mut injector = Injector::new(&cluster, &relays, &*recorder);
     let stop = CancellationToken::new();
@@ -114,11 +114,20 @@ async fn watch_erasure(
     }
 }
 
-/// Checks the history in some files, with `program generate` as the oracle.
-pub async fn check_files(program: &Path, paths: &[PathBuf]) -> Result<Report> {
+/// Checks the history in some files, with `program generate` as the oracle, on `model` or else the
+/// stand-in.
+pub async fn check_files(
+    program: &Path,
+    model: Option<&Path>,
+    paths: &[PathBuf],
+) -> Result<Report> {
     let history = History::read(paths)?;
     let seeded = history.chats.iter().filter_map(|chat| Some((chat.number, chat.seeded_body()?)));
     let (numbers, bodies): (Vec<_>, Vec<_>) = seeded.unzip();
-    let replies = oracle::replies(program, &bodies).await?;
+    let model = model.map(Path::to_string_lossy);
+    // Several oracles run side by side.
+    let flags: Vec<&str> =
+        model.iter().flat_map(|file| ["--model", file, "--threads", "1"]).collect();
+    let replies = oracle::replies_with(program, &flags, &bodies).await?;
     Ok(check(&history, &numbers.into_iter().zip(replies).collect()))
 }

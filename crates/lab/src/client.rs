@@ -35,7 +35,7 @@ pub struct Client {
     pub as_patrons: bool,
     urls: Vec<String>,
     keys: Vec<String>,
-    model: Option<String>,
+    pub(crate) model: Option<String>,
     epoch: Instant,
 }
 

@@ -47,7 +47,12 @@ pub async fn replies(program: &Path, bodies: &[Value]) -> Result<Vec<Reply>> {
     replies_with(program, &[], bodies).await
 }
 
-async fn replies_with(program: &Path, flags: &[&str], bodies: &[Value]) -> Result<Vec<Reply>> {
+/// The same, with `flags` that choose the oracle's model.
+pub(crate) async fn replies_with(
+    program: &Path,
+    flags: &[&str],
+    bodies: &[Value],
+) -> Result<Vec<Reply>> {
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get).min(8);
     let shares = bodies.chunks(bodies.len().div_ceil(cores).max(1));
     let replies = try_join_all(shares.map(|share| generate(program, flags, share))).await?;

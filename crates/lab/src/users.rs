@@ -200,7 +200,11 @@ impl Users {
     fn chat(&self, number: u64, behaviour: Behaviour) -> Chat {
         let ask = self.workload.ask(number);
         let key = (behaviour != Stock).then(|| format!("chaos-{}-{number}", self.began));
-        Chat { number, behaviour, caller: ask.caller, key, body: ask.body(), ..Chat::default() }
+        let mut body = ask.body();
+        if let Some(model) = &self.client.model {
+            body["model"] = model.as_str().into();
+        }
+        Chat { number, behaviour, caller: ask.caller, key, body, ..Chat::default() }
     }
 
     fn rng(&self, number: u64) -> StdRng {

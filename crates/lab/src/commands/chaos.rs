@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
+use cli::models::threads_each;
 use link::Connector;
 use tokio_util::sync::CancellationToken;
 
@@ -37,6 +38,9 @@ enum Part {
         /// A history, and any files of faults that belong with it (see docs/promises.md).
         #[arg(required = true, value_name = "FILE")]
         files: Vec<PathBuf>,
+        /// The real model that the cluster served, if any.
+        #[arg(long, value_name = "FILE.gguf")]
+        model: Option<PathBuf>,
     },
 }
 
@@ -60,6 +64,9 @@ struct Local {
     /// The simulated peers [default: the benchmark's 600].
     #[arg(long, value_name = "FILE")]
     fleet: Option<PathBuf>,
+    /// Serve this real model, with no simulated peers. Real ones may join, by cluster.json.
+    #[arg(long, value_name = "FILE.gguf", conflicts_with = "fleet")]
+    model: Option<PathBuf>,
     /// Whether anchors spin or sleep through the cost of a pass.
     #[arg(long, default_value = "spin", value_parser = ["spin", "sleep"])]
     pacing: String,
@@ -79,6 +86,9 @@ struct Remote {
     /// A file of API keys, one a line. Twenty give each caller its own.
     #[arg(long, value_name = "FILE")]
     api_keys: PathBuf,
+    /// The model to ask for.
+    #[arg(long, value_name = "NAME", default_value = "stand-in")]
+    model_name: String,
     /// Where to write the history.
     #[arg(long, value_name = "FILE")]
     history: PathBuf,
@@ -103,12 +113,12 @@ struct Remote {
 }
 
 pub(crate) async fn run(flags: Flags) -> Result<()> {
-    let files = match flags.part {
+    let (model, files) = match flags.part {
         Some(Part::Load(remote)) => return send_load(remote).await,
-        Some(Part::Check { files }) => files,
-        None => vec![chaos::run(flags.local.settings()?).await?],
+        Some(Part::Check { model, files }) => (model, files),
+        None => (flags.local.model.clone(), vec![chaos::run(flags.local.settings()?).await?]),
     };
-    let report = chaos::check_files(&cli::sibling("draftmesh")?, &files).await?;
+    let report = chaos::check_files(&cli::sibling("draftmesh")?, model.as_deref(), &files).await?;
     println!("{report}");
     ensure!(report.violations.is_empty(), "promises were broken; see {}", files[0].display());
     Ok(())
@@ -123,15 +133,22 @@ impl Local {
         eprintln!("Seed {seed}, in {}", data.display());
         let fleet = self.fleet.map_or(Ok(FLEET.into()), fs::read_to_string);
         let kinds = if self.faults.is_empty() { Kind::value_variants() } else { &self.faults };
+        let mut cluster = cluster::Settings {
+            seed,
+            fleet: Some(fleet.context("--fleet")?),
+            anchor_flags: vec!["--pacing".into(), self.pacing],
+            ..cluster::Settings::new(cli::sibling("draftmesh")?, data)
+        };
+        let mut faults = kinds.repeat(self.rounds);
+        if let Some(model) = self.model {
+            cluster.anchor_flags.push(format!("--threads={}", threads_each(4)));
+            (cluster.model, cluster.fleet, cluster.cost) = (Some(model), None, "free".into());
+            faults.retain(|kind| !matches!(kind, Kind::LosePeers | Kind::PausePeers));
+        }
         Ok(chaos::Settings {
-            cluster: cluster::Settings {
-                seed,
-                fleet: Some(fleet.context("--fleet")?),
-                anchor_flags: vec!["--pacing".into(), self.pacing],
-                ..cluster::Settings::new(cli::sibling("draftmesh")?, data)
-            },
+            cluster,
             load: self.load,
-            faults: kinds.repeat(self.rounds),
+            faults,
             erasure_wait: Some(self.erasure_wait).filter(|wait| !wait.is_zero()),
         })
     }
@@ -152,7 +169,7 @@ async fn send_load(remote: Remote) -> Result<()> {
     let api_keys: Vec<String> = api_keys.split_whitespace().map(Into::into).collect();
     ensure!(!api_keys.is_empty(), "--api-keys: the file holds no key");
     let (grace, retention) = (grace.as_millis() as u64, retention.as_millis() as u64);
-    let mut client = Client::new(&urls, &api_keys);
+    let mut client = Client::new(&urls, &api_keys).asking_for(&remote.model_name);
     client.http.tls = tls;
     let recorder = Arc::new(Mutex::new(File::create(history).context("--history")?));
     let users = Users::new(client, Setup { seed, load, anchors, grace, retention }, recorder);
