@@ -58,7 +58,7 @@ async fn converse(request: &[u8]) {
         let one = NonZeroU32::new(1);
         let scant = KeyLimits { at_once: one, per_minute: one, ..KeyLimits::default() };
         let keys = [("key", KeyLimits::default()), ("scant", scant)];
-        settings.keys.replace(keys.map(|(key, limits)| Grant::new(key, Kind::ApiKey, limits, key)));
+        settings.keys.merge(keys.map(|(key, limits)| Grant::new(key, Kind::ApiKey, limits, key).committed()));
         settings.patrons = true;
     })
     .await;

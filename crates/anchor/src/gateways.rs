@@ -83,10 +83,18 @@ impl Connection {
         serving.mark_changed();
         let mut listings = self.service.ledger.listings();
         listings.mark_changed();
+        let mut grants = self.service.ledger.grants();
+        grants.mark_changed();
         let (mut awaited, mut is_serving) = (self.service.ledger.awaited(), false);
         loop {
             tokio::select! {
                 biased;
+                Ok(()) = grants.changed() => {
+                    let grants: Vec<_> = grants.borrow_and_update().iter().cloned().collect();
+                    if !grants.is_empty() {
+                        self.send(ToGateway::Grants(grants)).await?;
+                    }
+                }
                 Ok(()) = serving.changed() => {
                     is_serving = *serving.borrow_and_update();
                     self.send_status(is_serving).await?;
@@ -136,6 +144,13 @@ impl Connection {
                 self.reports.spawn(report(self.service.clone(), request_id, named));
             }
             FromGateway::Publish(report) => self.service.status_client.publish(report),
+            FromGateway::Grants(grants) => {
+                let ledger = self.service.ledger.clone();
+                self.reports.spawn(async move {
+                    ledger.record_grants(grants).await;
+                    None
+                });
+            }
             FromGateway::Unfollow(stream) => self.follower.unfollow(stream),
             FromGateway::Cancel(stream) => self.service.ledger.cancel(stream),
         }

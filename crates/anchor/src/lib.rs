@@ -5,7 +5,9 @@
 //! committed, [`gateways`] delivers it. This file only wires those parts together.
 
 pub mod gateways;
+mod keys;
 mod kv_transfer;
+mod maintenance;
 mod operators;
 pub mod passes;
 pub mod peers;
@@ -28,9 +30,10 @@ use tokio::time::sleep;
 
 use self::gateways::{GatewayService, RequestTokenizer, Tokenizing};
 use self::kv_transfer::{KvTransfer, Receiving};
+use self::maintenance::Maintenance;
 pub use self::passes::Pacing;
 use self::passes::{PassSettings, StatusClient};
-use self::peers::{DraftModelFile, JoinRules};
+use self::peers::{DraftModelFile, JoinRules, TerminalLimits};
 
 /// Room for every peer's drafts during a long pass.
 const PEER_EVENTS: usize = 4096;
@@ -50,6 +53,8 @@ pub struct Settings {
     pub identity: Identity,
     /// The join tokens.
     pub keyring: Keyring,
+    /// Where an operator's new certificates are put. Without it they are refused.
+    pub secrets: Option<secrets::Folder>,
     /// The most peers joined at once.
     pub max_peers: usize,
     /// What peers may fetch.
@@ -150,6 +155,14 @@ impl Anchor {
         let tokenizer =
             RequestTokenizer::new(model.tokenizer(), model.context_tokens(), tokenizing);
         let (status_client, books) = StatusClient::new(policy.privacy);
+        let maintenance = Arc::new(Maintenance {
+            id,
+            ledger: ledger.clone(),
+            model: fingerprint,
+            vocabulary: model.tokenizer().fingerprint(),
+            secrets: settings.secrets,
+            draft_model: draft_model.clone(),
+        });
         let service = GatewayService {
             anchor: id,
             model_name,
@@ -157,9 +170,11 @@ impl Anchor {
             tokenizer,
             status_client,
         };
+        let terminal_limits = Arc::<TerminalLimits>::default();
         let door = JoinRules {
             tls,
-            keyring,
+            keyring: keyring.clone(),
+            terminal_limits: terminal_limits.clone(),
             vocabulary: model.tokenizer().fingerprint(),
             max_peers,
             draft_model,
@@ -177,7 +192,9 @@ impl Anchor {
         let (events, peer_events) = mpsc::channel(PEER_EVENTS);
 
         let mut parts = JoinSet::new();
-        parts.spawn(take_links(incoming, receiving, Arc::new(service)));
+        parts.spawn(take_links(incoming, receiving, Arc::new(service), maintenance));
+        parts.spawn(keys::synchronize(keyring, ledger.clone()).map(|()| Error::Broken));
+        parts.spawn(terminal_limits.enforce(ledger.clone()).map(|()| Error::Broken));
         parts.spawn(peers::serve(peer_listener, door, events, registry).map(|()| Error::Broken));
         parts.spawn(passes::start(
             pass_settings,
@@ -243,6 +260,7 @@ async fn take_links(
     mut incoming: Incoming,
     receiving: Receiving,
     service: Arc<GatewayService>,
+    maintenance: Arc<Maintenance>,
 ) -> Error {
     let mut connections = JoinSet::new();
     loop {
@@ -251,6 +269,9 @@ async fn take_links(
             (Purpose::KvTransfer, link) => drop(connections.spawn(receiving.clone().serve(link))),
             (Purpose::Operator, link) => {
                 drop(connections.spawn(operators::serve(service.ledger.clone(), link)))
+            }
+            (Purpose::Maintenance, link) => {
+                drop(connections.spawn(maintenance.clone().serve(link)))
             }
             (Purpose::Gateway, link) => {
                 drop(connections.spawn(gateways::serve(service.clone(), link)))

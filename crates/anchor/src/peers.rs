@@ -6,6 +6,7 @@
 mod connection;
 mod download;
 mod handshake;
+mod terminal_limits;
 mod throttle;
 
 use std::net::IpAddr;
@@ -28,6 +29,7 @@ use tokio_tungstenite::{WebSocketStream, tungstenite};
 
 pub use self::download::DraftModelFile;
 use self::handshake::{Accepted, Admitted};
+pub use self::terminal_limits::TerminalLimits;
 use self::throttle::{Commons, Throttled};
 
 /// Connections that have yet to say Hello. At [`ACCEPT_PRICE`], no flood can replace them all in
@@ -50,6 +52,8 @@ pub struct JoinRules {
     pub tls: Acceptor,
     /// The join tokens.
     pub keyring: Keyring,
+    /// How many peers hold each of those that has a limit.
+    pub terminal_limits: Arc<TerminalLimits>,
     /// The fingerprint of the anchor's tokenizer.
     pub vocabulary: Fingerprint,
     /// The most peers joined at once.
@@ -98,6 +102,8 @@ enum CloseReason {
     Refused,
     /// Its join token was revoked.
     Revoked,
+    /// Its join token has as many terminals as it may.
+    OverLimit,
     SlowHandshake,
     Malformed,
     /// It answered no ping, or read nothing.
@@ -113,6 +119,7 @@ impl CloseReason {
         match self {
             Self::Refused => "refused",
             Self::Revoked => "revoked",
+            Self::OverLimit => "over_limit",
             Self::SlowHandshake => "slow_handshake",
             Self::Malformed => "malformed",
             Self::Unresponsive => "unresponsive",
@@ -214,7 +221,13 @@ impl PeerServer {
     }
 
     async fn host(&self, peer: PeerId, address: IpAddr, admitted: Admitted) {
-        let Admitted { socket, unexplained, name, grant, seat } = admitted;
+        let Admitted { mut socket, unexplained, name, grant, seat } = admitted;
+        let mut place = self.rules.terminal_limits.claim(&grant);
+        if let Err(reason) = place.until_granted().await {
+            let refusal = ToPeer::Refused { reason, lasting: false };
+            timeout(HANDSHAKE_TIMEOUT, handshake::refuse(&mut socket, &refusal)).await.ok();
+            return self.count(peer, CloseReason::OverLimit);
+        }
         let (outbox, outgoing) = mpsc::channel(OUTBOX_MESSAGES);
         let clearance = if grant.limits.trusted { Privacy::Trusted } else { Privacy::Open };
         let token = grant.token_id();
@@ -225,6 +238,7 @@ impl PeerServer {
         let reason = tokio::select! {
             biased;
             () = self.rules.keyring.until_revoked(&grant) => CloseReason::Revoked,
+            () = place.until_lost() => CloseReason::OverLimit,
             reason = connection::hold(socket, unexplained, peer, outgoing, self) => reason,
         };
         self.count(peer, reason);

@@ -36,6 +36,7 @@ async fn anchor(file: &Path) -> Address {
         keyring: Keyring::default().with(Kind::JoinToken, "token"),
         vocabulary: Fingerprint([0; 16]),
         max_peers: 100,
+        terminal_limits: Default::default(),
         draft_model: Some(Arc::new(model)),
     };
     let (events, _) = tokio::sync::mpsc::channel(1);

@@ -90,6 +90,7 @@ fn serve(listener: Box<dyn Listener>, max_peers: usize) -> mpsc::Receiver<PeerEv
         keyring,
         vocabulary: hello().vocabulary,
         max_peers,
+        terminal_limits: Default::default(),
         draft_model: None,
     };
     let (sender, events) = mpsc::channel(8);

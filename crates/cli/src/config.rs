@@ -16,6 +16,18 @@ use toml::{Spanned, Value};
 
 type Tables = BTreeMap<String, BTreeMap<String, Spanned<Value>>>;
 
+/// Where `draftmesh init` puts the file.
+const INSTALLED: &str = "/etc/draftmesh/draftmesh.toml";
+/// The commands that an operator types on a server. They read that file if no other is named, and
+/// take from this second table what their own leaves out.
+const OPERATORS_COMMANDS: [(&str, &str); 5] = [
+    ("anchors", "anchors"),
+    ("doctor", "anchor"),
+    ("draft-model", "anchors"),
+    ("secrets", "anchors"),
+    ("status", "status"),
+];
+
 /// The flag that names the file.
 pub(crate) fn flag() -> Arg {
     Arg::new("config")
@@ -52,7 +64,13 @@ impl Config {
             (command, typed) = (subcommand, inner);
         }
         let path = typed.try_get_one::<PathBuf>("config").ok().flatten();
-        let file = path.map(|path| File::read(path, program)).transpose()?;
+        let shared = OPERATORS_COMMANDS.iter().find(|it| it.0 == role).map(|it| it.1);
+        let installed = Some(Path::new(INSTALLED)).filter(|path| shared.is_some() && path.exists());
+        let file = path
+            .map(PathBuf::as_path)
+            .or(installed)
+            .map(|path| File::read(path, program))
+            .transpose()?;
 
         let (mut given, mut open) = (Vec::new(), Vec::new());
         for flag in command.get_arguments().chain(inherited) {
@@ -75,7 +93,9 @@ impl Config {
         for (flag, name) in open {
             // One machine may say --join, say, where the file that all of them share says --anchors.
             if !given.iter().any(|other| conflict(command, flag, other))
-                && let Some((value, origin)) = file.as_ref().and_then(|file| file.get(role, name))
+                && let Some(file) = &file
+                && let Some((value, origin)) =
+                    file.get(role, name).or_else(|| file.get(shared?, name))
             {
                 config.add(flag, name, value, origin)?;
             }

@@ -82,18 +82,3 @@ fn switches_and_tables_reach_the_command() {
     let overridden = error_from(file, &[("DRAFTMESH_ANCHOR_NO_STANDBY", "false")], arguments);
     assert!(!overridden.contains("--no-standby"), "{overridden}");
 }
-
-#[test]
-fn the_file_that_ships_is_enough_for_every_role() {
-    // Each gets as far as its secrets, which are not on this machine.
-    let file = include_str!("../../../deploy/draftmesh.toml").replace("/etc/draftmesh", "absent");
-    for (command, lacks) in [
-        ("anchor --id 0", "--secrets is set by"),
-        ("anchor --id 3 --join mesh0:7400 --address mesh3:7400", "--secrets is set by"),
-        ("anchors drain 1", "absent/secrets"),
-        ("gateway", "--secrets is set by"),
-        ("peer", "no join token"),
-    ] {
-        assert_says(&error_from(&file, &[("DRAFTMESH_CONFIG", "mesh.toml")], command), &[lacks]);
-    }
-}

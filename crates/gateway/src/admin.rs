@@ -2,6 +2,7 @@
 
 mod events;
 mod history;
+pub(crate) mod keys;
 pub(crate) mod monitor;
 pub mod overview;
 pub(crate) mod usage;

@@ -111,8 +111,9 @@ pub fn run<Stop: Future<Output = ()>>(
         tracing::info!(address = listener.address()?, "the gateway is listening");
         let upstream = Arc::new(Upstream::new(&settings, metrics.clone()));
         let tls = settings.certificate.clone().unwrap_or_else(|| identity.acceptor());
+        let authority = identity.authority().to_vec();
         let _connections = upstream.connect(&Links::new(network, identity), &settings.anchors);
-        let (gateway, mut monitor) = (Gateway::new(upstream, &settings), JoinSet::new());
+        let (gateway, mut monitor) = (Gateway::new(upstream, &settings, authority), JoinSet::new());
         if let Some(name) = settings.name.clone() {
             monitor.spawn(admin::monitor::run(gateway.clone(), name));
         }

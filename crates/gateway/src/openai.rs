@@ -4,7 +4,7 @@ pub(crate) mod chat;
 mod draft_metrics;
 pub(crate) mod error;
 pub(crate) mod headers;
-mod json;
+pub(crate) mod json;
 mod message;
 pub(crate) mod models;
 pub(crate) mod request;

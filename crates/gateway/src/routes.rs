@@ -6,7 +6,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::middleware::{from_fn, from_fn_with_state, map_response_with_state};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{MethodRouter, get, post};
+use axum::routing::{MethodRouter, delete, get, post};
 use axum::{Json, Router};
 use serde_json::{Value, json};
 use utoipa::OpenApi;
@@ -40,6 +40,8 @@ pub(crate) fn router(gateway: Arc<Gateway>, metrics: Arc<Metrics>) -> Router {
         .fold(Router::new(), route)
         .route("/operator/status", get(admin::status))
         .route("/operator/history", get(admin::history))
+        .route("/operator/keys", get(admin::keys::list).post(admin::keys::add))
+        .route("/operator/keys/{name}", delete(admin::keys::revoke))
         .merge(pages::router())
         // Or it would pass for a response's id, and clients that probe for it would get 405.
         .route("/v1/responses/compact", post(unknown_path))

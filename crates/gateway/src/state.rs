@@ -20,6 +20,8 @@ const ANY_MODEL: &str = "default";
 pub(crate) struct Gateway {
     pub(crate) upstream: Arc<Upstream>,
     pub(crate) keys: Keyring,
+    /// The certificate that goes into a join token.
+    pub(crate) authority: Vec<u8>,
     /// Whether patrons may do without a key.
     pub(crate) patrons: bool,
     pub(crate) assistant: Assistant,
@@ -27,10 +29,15 @@ pub(crate) struct Gateway {
 }
 
 impl Gateway {
-    pub(crate) fn new(upstream: Arc<Upstream>, settings: &Settings) -> Arc<Self> {
+    pub(crate) fn new(
+        upstream: Arc<Upstream>,
+        settings: &Settings,
+        authority: Vec<u8>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             upstream,
             keys: settings.keys.clone(),
+            authority,
             patrons: settings.patrons,
             assistant: settings.assistant.clone(),
             monitor: Mutex::default(),

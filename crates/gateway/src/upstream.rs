@@ -19,6 +19,7 @@ use model::Chat;
 use protocol::cluster::Awaited;
 use protocol::serving::{FromGateway, OpenStream, Opened, Refusal, StreamAction};
 use protocol::{AccountId, Address, CallerId, Position, Privacy, StreamId};
+use secrets::Keyring;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -68,6 +69,7 @@ pub(crate) struct StreamOptions {
 /// The cluster's streams, as this gateway can reach them.
 pub(crate) struct Upstream {
     router: Mutex<AnchorRouter>,
+    keys: Keyring,
     seed: u64,
     ids_made: AtomicU64,
     requests_sent: AtomicUsize,
@@ -80,6 +82,7 @@ impl Upstream {
     pub(crate) fn new(settings: &Settings, metrics: Arc<Metrics>) -> Self {
         Self {
             router: Mutex::new(AnchorRouter::new(settings, metrics.clone())),
+            keys: settings.keys.clone(),
             seed: settings.seed,
             ids_made: AtomicU64::new(0),
             requests_sent: AtomicUsize::new(0),

@@ -54,7 +54,14 @@ async fn main() -> anyhow::Result<()> {
     secrets.create(&[])?;
     println!("{}", secrets.add("example", Kind::JoinToken, KeyLimits::default())?);
     let (tls, keyring) = (secrets.identity(Role::Anchor)?.acceptor(), secrets.keyring()?);
-    let rules = JoinRules { tls, keyring, vocabulary, max_peers: 10_000, draft_model: None };
+    let rules = JoinRules {
+        tls,
+        keyring,
+        vocabulary,
+        max_peers: 10_000,
+        terminal_limits: Default::default(),
+        draft_model: None,
+    };
     let (sender, mut events) = mpsc::channel(4096);
     tokio::spawn(peers::serve(listener, rules, sender, &mut Registry::default()));
 

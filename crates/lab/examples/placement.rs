@@ -350,6 +350,7 @@ fn settings(flags: &Flags, id: u32, life: u64) -> anchor::Settings {
         identity: Identity::unchecked(),
         keyring: keyring(),
         max_peers: 10_000,
+        secrets: None,
         draft_model: None,
         model_name: "stand-in".into(),
         cost,

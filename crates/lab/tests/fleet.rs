@@ -43,6 +43,7 @@ impl Mesh {
                 keyring,
                 vocabulary,
                 max_peers: 1000,
+                terminal_limits: Default::default(),
                 draft_model: None,
             };
             let (sender, receiver) = mpsc::channel(1024);

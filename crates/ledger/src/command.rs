@@ -4,6 +4,7 @@
 //! harmless then.
 
 use model::{Finish, Logprobs, Token};
+use protocol::keys::Grant;
 use protocol::operating::AdminError;
 use protocol::serving::{DraftCounts, Opened, Refusal, StreamAction};
 use protocol::{Address, AnchorId, Epoch, LoadReport, Position, StreamId};
@@ -11,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::StreamRequest;
 use crate::decision::Decisions;
+use crate::state::{TerminalClaim, TerminalCounts};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
@@ -21,11 +23,17 @@ pub(crate) enum Command {
     Decide(Decisions),
     Act(StreamId, StreamAction),
     ChangeAnchor(AnchorId, AnchorChange),
+    /// Adds and revokes keys and join tokens.
+    RecordGrants(Vec<Grant>),
+    /// Replaces all of an anchor's earlier claims.
+    ClaimTerminals(AnchorId, Vec<TerminalClaim>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Outcome {
     Recorded,
+    /// What the anchor now holds of what it claimed.
+    Terminals(TerminalCounts),
     /// The proposer is alive, in this session.
     Alive(Session),
     /// The proposer's session is over. It owns nothing until it joins again.

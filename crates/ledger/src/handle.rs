@@ -1,6 +1,7 @@
 //! What the rest of an anchor holds.
 
 mod admin;
+mod keys;
 mod streams;
 
 use std::collections::BTreeMap;

@@ -38,8 +38,8 @@ pub use ownership::{OwnershipChange, OwnershipChanges};
 pub use placement::{Policy, StandbyChoice};
 pub use request::{StreamRequest, fallback_seed};
 pub use settings::Settings;
-pub use state::{Member, Placement};
+pub use state::{Member, Placement, TerminalClaim, TerminalCounts};
 
 /// The version of the commands, of the state, and of what each command does to the state. Replicas
 /// of different versions cannot share a ledger. `scripts/record-ledger` raises it.
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;

@@ -3,6 +3,7 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use protocol::AnchorId;
+use protocol::keys::Grants;
 use tokio::sync::{Notify, watch};
 
 use crate::Settings;
@@ -19,6 +20,7 @@ pub(crate) struct Local {
     pub outbox: Outbox,
     pub metrics: Metrics,
     pub draining: watch::Sender<bool>,
+    pub grants: watch::Sender<Arc<Grants>>,
     /// Changes when the streams that this anchor is to run may have.
     pub revision: watch::Sender<(Option<Session>, u64)>,
     /// Notified when a client is waiting for the leader to decide something.
@@ -40,6 +42,7 @@ impl Local {
             outbox,
             metrics,
             draining,
+            grants: watch::Sender::default(),
             revision,
             decision_needed,
             planner,
@@ -76,6 +79,10 @@ impl Local {
         let (anchors, anchor) = (state.anchors(), self.anchor);
         announce(&self.draining, anchors.is_draining(anchor));
         announce(&self.revision, (anchors.session(anchor), anchors.revision(anchor)));
+        // This holds a reference, so the state copies its grants before it changes them.
+        if !Arc::ptr_eq(&self.grants.borrow(), &state.grants) {
+            self.grants.send_replace(state.grants.clone());
+        }
         drop(state);
         self.session.send_modify(|_| {});
         result

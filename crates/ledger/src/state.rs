@@ -8,12 +8,14 @@ mod anchors;
 mod decisions;
 mod expiring;
 mod stream;
+mod terminals;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use model::{Logprobs, Token};
+use protocol::keys::{Grant, Grants};
 use protocol::serving::{End, Opened, Refusal, StreamAction};
 use protocol::{AnchorId, ChatId, Privacy, StreamId};
 use serde::{Deserialize, Serialize};
@@ -24,6 +26,8 @@ use self::expiring::Expiring;
 pub use self::stream::Placement;
 pub(crate) use self::stream::{Alarm, Running};
 use self::stream::{Ended, Rejection};
+use self::terminals::TerminalTable;
+pub use self::terminals::{TerminalClaim, TerminalCounts};
 use crate::command::{Command, Heartbeat, Intent, Join, Outcome, Submission};
 use crate::decision::Records;
 use crate::{Append, StreamRequest};
@@ -45,6 +49,8 @@ pub(crate) struct State {
     tombstones: Expiring<StreamId, ()>,
     /// The strictest that each chat has been, unless it has always been open.
     private_chats: Expiring<ChatId, Privacy>,
+    pub(crate) grants: Arc<Grants>,
+    pub(crate) terminals: TerminalTable,
 }
 
 /// Something that an operator would want to know of.
@@ -159,6 +165,14 @@ impl State {
             Command::Submit(submission) => self.submit(submission),
             Command::Decide(round) => self.decide(round, events),
             Command::Act(stream, action) => Outcome::Answer(self.act(stream, action)),
+            Command::RecordGrants(grants) => {
+                Arc::make_mut(&mut self.grants).merge(grants.iter().map(Grant::committed));
+                Outcome::Recorded
+            }
+            Command::ClaimTerminals(anchor, claims) => match self.anchors.session(anchor) {
+                Some(_) => Outcome::Terminals(self.terminals.claim(anchor, &claims)),
+                None => Outcome::SessionEnded,
+            },
             Command::ChangeAnchor(anchor, change) => {
                 Outcome::AnchorChanged(self.anchors.change(anchor, change))
             }
@@ -175,6 +189,7 @@ impl State {
     /// The anchor's streams become orphans, and the copies that it held are taken to be lost.
     fn end_session(&mut self, anchor: AnchorId) {
         self.anchors.end_session(anchor);
+        self.terminals.claim(anchor, &[]);
         for stream in self.running.values_mut() {
             if stream.placement.owner == anchor {
                 stream.orphan(self.now);

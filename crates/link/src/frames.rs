@@ -49,7 +49,9 @@ impl Link {
             // Raft notices a silent leader by itself. But one that is back at once may lead again,
             // and until its old links are given up, the others' proposals go nowhere.
             Purpose::Replication => Duration::from_millis(500),
-            Purpose::Operator | Purpose::KvTransfer => Duration::from_secs(1),
+            Purpose::Operator | Purpose::Maintenance | Purpose::KvTransfer => {
+                Duration::from_secs(1)
+            }
         };
         let (reader, writer) = tokio::io::split(io);
         let (queue, queued) = mpsc::channel(QUEUED_MESSAGES);

@@ -14,7 +14,7 @@ use crate::{Error, Identity, Io, Link, Purpose};
 
 const MAGIC: [u8; 9] = *b"draftmesh";
 /// Raised whenever anything that travels over a link changes.
-const VERSION: u8 = 6;
+const VERSION: u8 = 7;
 
 pub(crate) async fn as_dialler(
     io: Box<dyn Io>,
@@ -39,7 +39,8 @@ pub(crate) async fn as_listener(
         1 if is_anchor => Purpose::Replication,
         2 if is_anchor => Purpose::Operator,
         3 if is_anchor => Purpose::KvTransfer,
-        1..=3 => return Err(Error::Untrusted),
+        4 if is_anchor => Purpose::Maintenance,
+        1..=4 => return Err(Error::Untrusted),
         _ => return Err(Error::Stranger),
     };
     if version == VERSION {

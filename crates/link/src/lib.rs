@@ -5,6 +5,7 @@
 //! second that the other has gone.
 
 mod frames;
+mod generation;
 mod handshake;
 mod links;
 mod network;
@@ -16,6 +17,7 @@ mod simulation;
 mod tls;
 
 pub use frames::{Link, MAX_MESSAGE_BYTES, Receiver, Sender};
+pub use generation::Generation;
 pub use links::{Incoming, Links};
 pub use network::{Io, Listener, Network, Tcp};
 pub use pending::{PendingConnection, PendingConnections, origin};

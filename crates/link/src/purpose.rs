@@ -11,4 +11,6 @@ pub enum Purpose {
     Operator = 2,
     /// The messages of [`protocol::kv_transfer`], which are for anchors alone.
     KvTransfer = 3,
+    /// The messages of [`protocol::maintenance`]. A gateway may not send them either.
+    Maintenance = 4,
 }

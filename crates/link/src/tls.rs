@@ -1,6 +1,6 @@
 //! TLS: who a node is, and whom it believes.
 
-use std::sync::Arc;
+use std::sync::{Arc, RwLock};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use std::{fmt, io};
 
@@ -14,11 +14,12 @@ use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ParsedCertificate, VerifierBuilderError, WebPkiClientVerifier};
 use rustls::time_provider::TimeProvider;
 use rustls::version::TLS13;
-use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
+use rustls::{ClientConfig, CommonState, ConfigBuilder, RootCertStore, ServerConfig};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::{Io, Listener, Network};
+use crate::generation::Floor;
+use crate::{Generation, Io, Listener, Network};
 
 /// The name in every anchor's certificate, whatever its address. No gateway's has it.
 pub const ANCHOR_NAME: &str = "anchor.draftmesh.internal";
@@ -68,9 +69,30 @@ pub fn certificate_in(pem: &str) -> Result<Vec<u8>, BadCertificate> {
 pub struct Identity(Option<Arc<Member>>);
 
 struct Member {
-    dialling: TlsConnector,
-    listening: TlsAcceptor,
-    public: Acceptor,
+    authority: Vec<u8>,
+    clock: Clock,
+    floor: Floor,
+    /// For dialling other nodes, and for answering them.
+    mutual: RwLock<(TlsConnector, TlsAcceptor)>,
+    public: Arc<RwLock<TlsAcceptor>>,
+}
+
+fn mutual(
+    authority: &[u8],
+    node: &str,
+    clock: Clock,
+) -> Result<(TlsConnector, TlsAcceptor), BadCertificate> {
+    let (chain, key) = chain_and_key(node)?;
+    let client = client(roots(authority.into())?, clock)?.with_client_auth_cert(chain, key)?;
+    Ok((connector(client), acceptor(node, verifier(authority)?, clock)?))
+}
+
+fn verifier(authority: &[u8]) -> Result<Arc<dyn ClientCertVerifier>, BadCertificate> {
+    Ok(WebPkiClientVerifier::builder_with_provider(roots(authority.into())?, ciphers()).build()?)
+}
+
+fn read<T: Clone>(lock: &RwLock<T>) -> T {
+    lock.read().expect("no holder panics").clone()
 }
 
 impl Identity {
@@ -85,18 +107,39 @@ impl Identity {
         node: &str,
         now: fn() -> SystemTime,
     ) -> Result<Self, BadCertificate> {
-        let roots = roots(certificate_in(authority)?)?;
-        let (chain, key) = chain_and_key(node)?;
-        let client = client(roots.clone(), Clock(now))?;
-        Ok(Self(Some(Arc::new(Member {
-            dialling: connector(client.with_client_auth_cert(chain, key)?),
-            listening: acceptor(
-                node,
-                WebPkiClientVerifier::builder_with_provider(roots, ciphers()).build()?,
-                Clock(now),
-            )?,
-            public: Acceptor::new(node)?,
-        }))))
+        let (authority, clock, floor) = (certificate_in(authority)?, Clock(now), Floor::default());
+        let mutual = RwLock::new(mutual(&authority, node, clock)?);
+        let public = Arc::new(RwLock::new(public_acceptor(node)?));
+        floor.raise(Generation::of(&certificate_in(node)?));
+        Ok(Self(Some(Arc::new(Member { authority, clock, floor, mutual, public }))))
+    }
+
+    /// The generation of `node`, if it is a certificate of this cluster, with its key.
+    pub fn verify(&self, node: &str) -> Result<Generation, BadCertificate> {
+        let certificate = CertificateDer::from(certificate_in(node)?);
+        if let Some(member) = &self.0 {
+            let now = member.clock.current_time().unwrap_or_else(UnixTime::now);
+            verifier(&member.authority)?.verify_client_cert(&certificate, &[], now)?;
+            public_acceptor(node)?;
+        }
+        Ok(Generation::of(&certificate))
+    }
+
+    /// Shows `node` from now on, as do all clones and their acceptors. Connections to nodes whose
+    /// certificates it revokes fail at their next read.
+    pub fn replace(&self, node: &str) -> Result<(), BadCertificate> {
+        let (Some(member), generation) = (&self.0, self.verify(node)?) else { return Ok(()) };
+        let (mutual, public) =
+            (mutual(&member.authority, node, member.clock)?, public_acceptor(node)?);
+        *member.mutual.write().expect("no holder panics") = mutual;
+        *member.public.write().expect("no holder panics") = public;
+        member.floor.raise(generation);
+        Ok(())
+    }
+
+    /// The certificate of the cluster's authority, in DER.
+    pub fn authority(&self) -> &[u8] {
+        self.0.as_ref().map_or(&[], |member| &member.authority)
     }
 
     /// No TLS, and no checks. For a simulation, which TLS's randomness would keep from repeating.
@@ -106,41 +149,43 @@ impl Identity {
 
     /// Shows its certificate to peers or clients, who have none of their own.
     pub fn acceptor(&self) -> Acceptor {
-        self.0.as_ref().map_or(Acceptor(None), |member| member.public.clone())
+        Acceptor(self.0.as_ref().map(|member| member.public.clone()))
     }
 
     /// Succeeds only if the other end is an anchor of this cluster.
     pub(crate) async fn dial(&self, io: Box<dyn Io>) -> io::Result<Box<dyn Io>> {
         let Some(member) = &self.0 else { return Ok(io) };
-        Ok(Box::new(member.dialling.connect(anchor_name(), io).await?))
+        let io = read(&member.mutual).0.connect(anchor_name(), io).await?;
+        member.floor.guard(shown(io.get_ref().1), io)
     }
 
     /// Succeeds only if the other end is of this cluster, and says whether it is an anchor.
     pub(crate) async fn answer(&self, io: Box<dyn Io>) -> io::Result<(Box<dyn Io>, bool)> {
         let Some(member) = &self.0 else { return Ok((io, true)) };
-        let io = member.listening.accept(io).await?;
+        let io = read(&member.mutual).1.accept(io).await?;
+        let generation = shown(io.get_ref().1);
         let shown = io.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let shown = shown.and_then(|certificate| ParsedCertificate::try_from(certificate).ok());
         let is_anchor =
             shown.is_some_and(|shown| verify_server_name(&shown, &anchor_name()).is_ok());
-        Ok((Box::new(io), is_anchor))
+        Ok((member.floor.guard(generation, io)?, is_anchor))
     }
 }
 
 /// The server's side of TLS, for those who show no certificate.
 #[derive(Clone)]
-pub struct Acceptor(Option<TlsAcceptor>);
+pub struct Acceptor(Option<Arc<RwLock<TlsAcceptor>>>);
 
 impl Acceptor {
     /// Shows the chain of certificates in `pem`, which also holds their key.
     pub fn new(pem: &str) -> Result<Self, BadCertificate> {
-        Ok(Self(Some(acceptor(pem, WebPkiClientVerifier::no_client_auth(), SYSTEM_CLOCK)?)))
+        Ok(Self(Some(Arc::new(RwLock::new(public_acceptor(pem)?)))))
     }
 
     /// Shakes hands, for however long the other end takes.
     pub async fn accept(&self, io: impl Io) -> io::Result<Box<dyn Io>> {
         match &self.0 {
-            Some(tls) => Ok(Box::new(tls.accept(io).await?)),
+            Some(tls) => Ok(Box::new(read(tls).accept(io).await?)),
             None => Ok(Box::new(io)),
         }
     }
@@ -185,13 +230,14 @@ impl Connector {
 pub struct ToAnchors {
     network: Arc<dyn Network>,
     tls: TlsConnector,
+    floor: Floor,
 }
 
 impl ToAnchors {
     /// TLS over `network`, to the anchors of `authority`, which is in DER.
     pub fn new(network: Arc<dyn Network>, authority: Vec<u8>) -> Result<Self, BadCertificate> {
         let client = client(roots(authority)?, SYSTEM_CLOCK)?;
-        Ok(Self { network, tls: connector(client.with_no_client_auth()) })
+        Ok(Self { network, tls: connector(client.with_no_client_auth()), floor: Floor::default() })
     }
 }
 
@@ -204,7 +250,7 @@ impl Network for ToAnchors {
     async fn connect(&self, address: &Address) -> io::Result<Box<dyn Io>> {
         let io = self.network.connect(address).await?;
         match self.tls.connect(anchor_name(), io).await {
-            Ok(io) => Ok(Box::new(io)),
+            Ok(io) => self.floor.guard(shown(io.get_ref().1), io),
             Err(error) if is_distrust(&error) => Err(io::Error::other(format!(
                 "this is no anchor of the join token's cluster ({error}); check the address and \
                  the token, and that no proxy inspects TLS"
@@ -221,6 +267,16 @@ pub(crate) fn is_distrust(error: &io::Error) -> bool {
         error.get_ref().and_then(|cause| cause.downcast_ref()),
         Some(AlertReceived(_) | InvalidCertificate(_) | NoCertificatesPresented)
     )
+}
+
+/// The generation of the other end's certificate.
+fn shown(connection: &CommonState) -> Generation {
+    let certificate = connection.peer_certificates().and_then(<[_]>::first);
+    certificate.map(|certificate| Generation::of(certificate)).unwrap_or_default()
+}
+
+fn public_acceptor(pem: &str) -> Result<TlsAcceptor, BadCertificate> {
+    acceptor(pem, WebPkiClientVerifier::no_client_auth(), SYSTEM_CLOCK)
 }
 
 fn anchor_name() -> ServerName<'static> {

@@ -11,6 +11,7 @@ use model::{Chat, Finish, ReplyFormat, Token};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::{Awaited, LedgerId};
+use crate::keys::Grant;
 use crate::report::{GatewayReport, Report};
 use crate::{AccountId, Address, AnchorId, CallerId, Epoch, Position, Privacy, StreamId};
 
@@ -57,6 +58,8 @@ pub enum FromGateway {
     },
     /// Put this in your reports, so that the other gateways see it.
     Publish(GatewayReport),
+    /// Commit these changes to keys. They are repeated until [`ToGateway::Grants`] shows them.
+    Grants(Vec<Grant>),
 }
 
 /// What a caller can have done about a stream that it opened earlier.
@@ -144,6 +147,8 @@ pub enum ToGateway {
     Migrated(Vec<(StreamId, Epoch, AnchorId)>),
     /// Every anchor of the cluster, from one that serves, and again whenever they change.
     Anchors(BTreeMap<AnchorId, Address>),
+    /// Every key that the ledger has, before it says that it serves, and again whenever they change.
+    Grants(Vec<Grant>),
 }
 
 /// How an anchor is doing.

@@ -6,19 +6,18 @@ use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::Duration;
 
-use link::Identity;
+use link::{Generation, Identity};
 use protocol::ClusterId;
 
-use crate::{Certificates, Error, Grant, KeyLimits, Keyring, Kind, Role, join_token};
+use crate::{Authority, Error, Grant, Grants, KeyLimits, Keyring, Kind, Role, new_secret};
 
 const AUTHORITY: &str = "authority.pem";
 const CLUSTER: &str = "cluster-id";
 const GRANTS: &str = "grants.json";
-const REREAD_EVERY: Duration = Duration::from_secs(1);
+const REREAD_EVERY: Duration = Duration::from_millis(200);
 
 const OWNER_ONLY: u32 = 0o600;
-/// For files with no secret in them. A node must still be able to read the grants once another
-/// user, such as root, has rewritten them.
+/// For files with no secret in them.
 const EVERYONE: u32 = 0o644;
 
 /// One cluster's secrets, on disk.
@@ -37,16 +36,77 @@ impl Folder {
     }
 
     /// Makes a new cluster's certificates, and no keys yet. Gateways will answer to `hosts`.
-    pub fn create(&self, hosts: &[String]) -> Result<(), Error> {
+    pub fn create(&self, hosts: &[String]) -> Result<Authority, Error> {
         if self.exists() {
             return Err(Error::Exists(self.0.clone()));
         }
-        let Certificates { authority, anchor, gateway } = Certificates::new(hosts)?;
+        let authority = Authority::new(hosts)?;
+        let certificates = authority.issue(Generation::default())?;
         fs::create_dir_all(&self.0).map_err(|reason| Error::Write(self.0.clone(), reason))?;
-        self.write(certificate_file(Role::Anchor), &anchor, OWNER_ONLY)?;
-        self.write(certificate_file(Role::Gateway), &gateway, OWNER_ONLY)?;
-        self.write_grants(&[])?;
-        self.write(AUTHORITY, &authority, EVERYONE)
+        self.write(certificate_file(Role::Anchor), &certificates.anchor, OWNER_ONLY)?;
+        self.write(certificate_file(Role::Gateway), &certificates.gateway, OWNER_ONLY)?;
+        self.write_grants(&Grants::default())?;
+        self.write(AUTHORITY, &certificates.authority, EVERYONE).map(|()| authority)
+    }
+
+    /// Where the authority's key is usually kept: beside the folder, so that no copy of it has it.
+    pub fn authority_path(&self) -> PathBuf {
+        let folder = self.0.canonicalize().unwrap_or_else(|_| self.0.clone());
+        folder.with_added_extension("authority-key")
+    }
+
+    /// The name and text of every file, for a new server.
+    pub fn files(&self) -> Result<Vec<(String, String)>, Error> {
+        let names =
+            [certificate_file(Role::Anchor), certificate_file(Role::Gateway), GRANTS, CLUSTER];
+        let present = names.into_iter().filter(|name| self.0.join(name).exists());
+        present.chain([AUTHORITY]).map(|name| Ok((name.into(), self.read(name)?))).collect()
+    }
+
+    /// Becomes a copy of the folder whose [`files`](Self::files) these are.
+    pub fn fill(&self, files: &[(String, String)]) -> Result<(), Error> {
+        fs::create_dir_all(&self.0).map_err(|reason| Error::Write(self.0.clone(), reason))?;
+        files.iter().try_for_each(|(name, text)| {
+            let is_public = [AUTHORITY, GRANTS, CLUSTER].contains(&name.as_str());
+            self.write(name, text, if is_public { EVERYONE } else { OWNER_ONLY })
+        })
+    }
+
+    /// The generation of its certificates.
+    pub fn generation(&self) -> Result<Generation, Error> {
+        let (name, identity) = (certificate_file(Role::Anchor), self.identity(Role::Anchor)?);
+        identity.verify(&self.read(name)?).map_err(|reason| self.damaged(name, reason))
+    }
+
+    /// Takes new certificates, if they are this cluster's and no older than those it has.
+    pub fn install(&self, anchor: &str, gateway: &str) -> Result<(), Error> {
+        let _turn = self.lock()?;
+        let (identity, current) = (self.identity(Role::Anchor)?, self.generation()?);
+        for node in [anchor, gateway] {
+            let new = identity.verify(node).map_err(|reason| Error::Refused(reason.to_string()))?;
+            if new < current {
+                return Err(Error::Refused("later ones are installed already".into()));
+            }
+        }
+        self.write(certificate_file(Role::Gateway), gateway, OWNER_ONLY)?;
+        self.write(certificate_file(Role::Anchor), anchor, OWNER_ONLY)
+    }
+
+    /// An identity that follows this folder's certificates for as long as the process lives.
+    pub fn followed_identity(&self, role: Role) -> Result<Identity, Error> {
+        let name = certificate_file(role);
+        let (mut shown, identity) = (self.read(name)?, self.identity(role)?);
+        let followed = identity.clone();
+        self.poll("cannot take new certificates", move |folder| {
+            let node = folder.read(name)?;
+            if node != shown {
+                followed.replace(&node).map_err(|reason| folder.damaged(name, reason))?;
+                tracing::info!("now using a new certificate");
+                shown = node;
+            }
+            Ok(())
+        });
+        Ok(identity)
     }
 
     /// What a node of this `role` shows to others, and checks them against.
@@ -70,57 +130,76 @@ impl Folder {
         self.write(CLUSTER, &format!("{cluster}\n"), EVERYONE)
     }
 
-    /// Every key and token.
-    pub fn grants(&self) -> Result<Vec<Grant>, Error> {
+    /// Every key and token that this folder has heard of.
+    pub fn grants(&self) -> Result<Grants, Error> {
         serde_json::from_str(&self.read(GRANTS)?).map_err(|reason| self.damaged(GRANTS, reason))
     }
 
     /// Makes a key or token. It cannot be had again, for only its digest is kept.
     pub fn add(&self, name: &str, kind: Kind, limits: KeyLimits) -> Result<String, Error> {
-        let random = |prefix| format!("{prefix}-{:032x}", rand::random::<u128>());
-        let secret = match kind {
-            Kind::ApiKey => random("sk"),
-            Kind::OperatorKey => random("operator"),
-            Kind::JoinToken => {
-                let authority = link::certificate_in(&self.read(AUTHORITY)?);
-                let authority = authority.map_err(|reason| self.damaged(AUTHORITY, reason))?;
-                join_token::compose(&random("join"), &authority)
-            }
-        };
-        let _turn = self.lock()?;
-        let mut grants = self.grants()?;
-        if grants.iter().any(|grant| grant.name == name) {
-            return Err(Error::NameTaken(name.into()));
-        }
-        grants.push(Grant::new(name, kind, limits, &secret));
-        self.write_grants(&grants).map(|()| secret)
+        let secret = new_secret(kind, self.authority()?.as_slice());
+        self.change_grants(|grants| match grants.named(name).next() {
+            Some(_) => Err(Error::NameTaken(name.into())),
+            None => Ok(vec![Grant::new(name, kind, limits, &secret)]),
+        })?;
+        Ok(secret)
     }
 
-    /// Forgets a key or token.
+    /// Revokes a key or token.
     pub fn revoke(&self, name: &str) -> Result<(), Error> {
+        self.change_grants(|grants| {
+            let revoked: Vec<_> = grants.named(name).map(Grant::revoked).collect();
+            if revoked.is_empty() { Err(Error::NoSuchName(name.into())) } else { Ok(revoked) }
+        })
+    }
+
+    /// A keyring that is kept in step with this folder, both ways, for as long as the process lives.
+    pub fn keyring(&self) -> Result<Keyring, Error> {
+        let keyring = Keyring::default();
+        keyring.merge(Vec::from(self.grants()?));
+        let followed = keyring.clone();
+        self.poll("cannot keep the folder's keys up to date", move |folder| {
+            let stored = folder.grants()?;
+            followed.merge(stored.iter().cloned());
+            let known = followed.all();
+            if known == stored { Ok(()) } else { folder.change_grants(|_| Ok(known.into())) }
+        });
+        Ok(keyring)
+    }
+
+    fn authority(&self) -> Result<Vec<u8>, Error> {
+        link::certificate_in(&self.read(AUTHORITY)?)
+            .map_err(|reason| self.damaged(AUTHORITY, reason))
+    }
+
+    fn change_grants(
+        &self,
+        changes: impl FnOnce(&Grants) -> Result<Vec<Grant>, Error>,
+    ) -> Result<(), Error> {
         let _turn = self.lock()?;
         let mut grants = self.grants()?;
-        let index = grants.iter().position(|grant| grant.name == name);
-        grants.remove(index.ok_or_else(|| Error::NoSuchName(name.into()))?);
+        grants.merge(changes(&grants)?);
         self.write_grants(&grants)
     }
 
-    /// A keyring that follows this folder for as long as the process lives.
-    pub fn keyring(&self) -> Result<Keyring, Error> {
-        let keyring = Keyring::default();
-        keyring.replace(self.grants()?);
-        let (folder, followed) = (self.clone(), keyring.clone());
+    /// Runs `step` for ever, on a thread of its own. A failure, such as a file that is half copied,
+    /// changes nothing and is logged once.
+    fn poll(
+        &self,
+        failure: &'static str,
+        mut step: impl FnMut(&Self) -> Result<(), Error> + Send + 'static,
+    ) {
+        let (folder, mut is_failing) = (self.clone(), false);
         thread::spawn(move || {
             loop {
                 thread::sleep(REREAD_EVERY);
-                // A file that is half copied must not shut everyone out.
-                match folder.grants() {
-                    Ok(grants) => followed.replace(grants),
-                    Err(error) => tracing::warn!(%error, "keeping the keys and tokens last read"),
+                let error = step(&folder).err();
+                if let Some(error) = error.as_ref().filter(|_| !is_failing) {
+                    tracing::warn!(%error, "{failure}");
                 }
+                is_failing = error.is_some();
             }
         });
-        Ok(keyring)
     }
 
     /// Without this, a key added at the moment of a revocation could undo it.
@@ -130,7 +209,7 @@ impl Folder {
         locked.map_err(|reason| Error::Read(path, reason))
     }
 
-    fn write_grants(&self, grants: &[Grant]) -> Result<(), Error> {
+    fn write_grants(&self, grants: &Grants) -> Result<(), Error> {
         let json = serde_json::to_string_pretty(grants).expect("grants are plain data");
         self.write(GRANTS, &(json + "\n"), EVERYONE)
     }
@@ -157,11 +236,33 @@ fn certificate_file(role: Role) -> &'static str {
     }
 }
 
+impl Authority {
+    /// Reads what [`save`](Self::save) wrote.
+    pub fn load(path: &Path) -> Result<Self, Error> {
+        let text =
+            fs::read_to_string(path).map_err(|reason| Error::NoAuthority(path.into(), reason))?;
+        serde_json::from_str(&text)
+            .map_err(|reason| Error::Damaged(path.into(), reason.to_string()))
+    }
+
+    /// Writes it to a file that only its owner can read.
+    pub fn save(&self, path: &Path) -> Result<(), Error> {
+        let json = serde_json::to_string_pretty(self).expect("it is plain data");
+        write_private(path, &json)
+    }
+}
+
+/// Writes a file that only its owner can read.
+pub fn write_private(path: &Path, text: &str) -> Result<(), Error> {
+    replace(path, text, OWNER_ONLY).map_err(|reason| Error::Write(path.into(), reason))
+}
+
 /// A reader sees the old file or the new one, and never a part of either.
 fn replace(path: &Path, text: &str, mode: u32) -> io::Result<()> {
     let draft = path.with_extension("new");
-    let mut file =
-        create(OpenOptions::new().write(true).create(true).truncate(true), &draft, mode)?;
+    // Root must not follow a link that the folder's owner has left under that name.
+    fs::remove_file(&draft).ok();
+    let mut file = create(OpenOptions::new().write(true).create_new(true), &draft, mode)?;
     file.write_all(text.as_bytes())?;
     file.sync_all()?;
     fs::rename(draft, path)?;
@@ -173,8 +274,11 @@ fn replace(path: &Path, text: &str, mode: u32) -> io::Result<()> {
 
 #[cfg(unix)]
 fn create(options: &mut OpenOptions, path: &Path, mode: u32) -> io::Result<File> {
-    use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+    use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
     let file = options.mode(mode).open(path)?;
+    // When root writes here, the nodes' own user must still be able to read it.
+    let folder = path.with_file_name(".").metadata()?;
+    fchown(&file, Some(folder.uid()), None).ok();
     // The user's mask may have taken away too much.
     file.set_permissions(fs::Permissions::from_mode(mode)).map(|()| file)
 }

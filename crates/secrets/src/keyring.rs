@@ -1,55 +1,72 @@
 //! The keys and tokens that a running node accepts.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, RwLock};
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{Stream, stream};
+use tokio::sync::watch;
 use tokio::time::sleep;
 
-use crate::grant::digest;
-use crate::{Grant, KeyLimits, Kind};
+use crate::{Grant, Grants, KeyLimits, Kind};
 
 /// Thousands of connections wait to be revoked, and a timer costs them less than a shared signal.
-const CHECK_EVERY: Duration = Duration::from_secs(1);
+const CHECK_EVERY: Duration = Duration::from_millis(500);
+const REPEAT_EVERY: Duration = Duration::from_millis(250);
 
 /// The keys and tokens that a running node accepts. Clones change together.
-///
-/// It holds them by digest, so the time that a look-up takes says nothing about a secret.
 #[derive(Clone, Debug, Default)]
-pub struct Keyring(Arc<RwLock<BTreeMap<String, Arc<Grant>>>>);
+pub struct Keyring(watch::Sender<Grants>);
 
 impl Keyring {
-    /// Also accepts `secret`, on no conditions.
+    /// Also accepts `secret`, with no limits.
     pub fn with(self, kind: Kind, secret: &str) -> Self {
-        let grant = Grant::new("unnamed", kind, KeyLimits::default(), secret);
-        self.0.write().expect("no holder panics").insert(grant.digest.clone(), grant.into());
+        self.merge([Grant::new("unnamed", kind, KeyLimits::default(), secret).committed()]);
         self
     }
 
-    /// Accepts these from now on, and no others.
-    pub fn replace(&self, grants: impl IntoIterator<Item = Grant>) {
-        let grants = grants.into_iter().map(|grant| (grant.digest.clone(), grant.into())).collect();
-        *self.0.write().expect("no holder panics") = grants;
+    /// Takes whatever is new or later in `grants`.
+    pub fn merge(&self, grants: impl IntoIterator<Item = Grant>) {
+        self.0.send_if_modified(|known| known.merge(grants));
+    }
+
+    /// All that it knows of, revoked ones included.
+    pub fn all(&self) -> Grants {
+        self.0.borrow().clone()
+    }
+
+    /// Those in force, by kind and name.
+    pub fn grants(&self) -> Vec<Grant> {
+        self.0.borrow().in_force()
+    }
+
+    /// Follows it.
+    pub fn subscribe(&self) -> watch::Receiver<Grants> {
+        self.0.subscribe()
     }
 
     /// What `secret` is granted, if it is of this `kind`.
     pub fn find(&self, kind: Kind, secret: &str) -> Option<Arc<Grant>> {
-        self.get(&digest(secret)).filter(|grant| grant.kind == kind)
+        self.0.borrow().find(secret).filter(|grant| grant.kind == kind).cloned().map(Arc::new)
     }
 
-    /// Everything that it accepts.
-    pub fn grants(&self) -> Vec<Grant> {
-        self.0.read().expect("no holder panics").values().map(|grant| (**grant).clone()).collect()
-    }
-
-    /// Returns within a second of the grant's being revoked, or given other limits.
+    /// Returns within half a second of the grant's being revoked.
     pub async fn until_revoked(&self, grant: &Grant) {
-        while self.get(&grant.digest).as_deref() == Some(grant) {
+        while self.0.borrow().latest(grant).is_some_and(Grant::is_in_force) {
             sleep(CHECK_EVERY).await;
         }
     }
 
-    fn get(&self, digest: &str) -> Option<Arc<Grant>> {
-        self.0.read().expect("no holder panics").get(digest).cloned()
+    /// The changes that the ledger has yet to commit: at once, and again and again until it has.
+    pub fn uncommitted(&self) -> impl Stream<Item = Vec<Grant>> + use<> {
+        stream::unfold((self.subscribe(), Duration::ZERO), async |(mut grants, pause)| {
+            if !pause.is_zero() {
+                sleep(pause).await;
+            }
+            let known =
+                grants.wait_for(|all| all.iter().any(|it| !it.is_committed())).await.ok()?;
+            let changes = known.iter().filter(|grant| !grant.is_committed()).cloned().collect();
+            drop(known);
+            Some((changes, (grants, REPEAT_EVERY)))
+        })
     }
 }

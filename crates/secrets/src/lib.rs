@@ -1,21 +1,21 @@
 //! A cluster's certificates, API keys and join tokens.
 //!
 //! A [`Folder`] holds the certificates, and a [`Grant`] for each key and token. Of those it keeps
-//! only digests. A running node looks them up in a [`Keyring`], which follows the folder.
+//! only digests. A running node looks them up in a [`Keyring`], which it keeps in
+//! step with both the folder and the ledger.
 
 mod certificates;
 mod folder;
-mod grant;
-mod join_token;
 mod keyring;
+mod secret;
 
 use std::path::PathBuf;
 
-pub use certificates::{Certificates, Role};
-pub use folder::Folder;
-pub use grant::{Grant, KeyLimits, Kind};
-pub use join_token::authority_in;
+pub use certificates::{Authority, Certificates, Role};
+pub use folder::{Folder, write_private};
 pub use keyring::Keyring;
+pub use protocol::keys::{Grant, Grants, KeyLimits, Kind};
+pub use secret::{authority_in, new_secret};
 
 /// Why a secrets folder cannot be made, read or changed.
 #[derive(Debug, thiserror::Error)]
@@ -35,6 +35,15 @@ pub enum Error {
     /// A host's name cannot go in a certificate.
     #[error("cannot make a certificate: {0}; give --host only DNS names and IP addresses")]
     Certificate(#[from] rcgen::Error),
+    /// The file is elsewhere, or the cluster was made by release 0.1, which kept none.
+    #[error(
+        "cannot read the authority's key at {0}: {1}; run this where the secrets were made, or \
+         give --authority-key"
+    )]
+    NoAuthority(PathBuf, std::io::Error),
+    /// They are another cluster's, or old.
+    #[error("these certificates cannot be installed: {0}")]
+    Refused(String),
     /// Names tell keys and tokens apart.
     #[error("a key or token is already named `{0}`; choose another name, or revoke it first")]
     NameTaken(String),

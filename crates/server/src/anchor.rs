@@ -29,7 +29,7 @@ use cli::{scraping, stop};
 pub(crate) struct Flags {
     /// This anchor's number, which no other has
     #[arg(long, value_name = "N")]
-    id: u32,
+    pub id: u32,
     /// The cluster's first anchors, this one included, and where each one's --listen is reached.
     /// They serve once `draftmesh anchors found` has been run
     #[arg(
@@ -39,32 +39,32 @@ pub(crate) struct Flags {
         value_name = "N=HOST:PORT,.."
     )]
     #[arg(value_parser = numbered_address)]
-    anchors: Vec<(AnchorId, Address)>,
+    pub anchors: Vec<(AnchorId, Address)>,
     /// Instead of --anchors: join the running cluster that has an anchor at one of these
     #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,..")]
     #[arg(conflicts_with_all = ["anchors", "no_standby"], requires = "address")]
-    join: Vec<Address>,
+    pub join: Vec<Address>,
     /// With --join: where the others reach this anchor's --listen
     #[arg(long, value_name = "HOST:PORT", requires = "join")]
-    address: Option<Address>,
+    pub address: Option<Address>,
     /// Where to listen for gateways and other anchors
     #[arg(long, value_name = "ADDR")]
-    listen: SocketAddr,
+    pub listen: SocketAddr,
     /// Where to listen for peers
     #[arg(long, value_name = "ADDR")]
-    peer_listen: SocketAddr,
+    pub peer_listen: SocketAddr,
     /// Where peers reach --peer-listen [default: that port on this anchor's host in --anchors]
     #[arg(long, value_name = "HOST:PORT")]
     peer_address: Option<Address>,
     /// Where to serve Prometheus metrics
     #[arg(long, value_name = "ADDR")]
-    metrics_listen: SocketAddr,
+    pub metrics_listen: SocketAddr,
     /// The folder for this anchor's replica of the ledger
     #[arg(long, value_name = "DIR")]
-    data: PathBuf,
+    pub data: PathBuf,
     /// A copy of the folder that `draftmesh secrets init` made
     #[arg(long, value_name = "DIR")]
-    secrets: PathBuf,
+    pub secrets: PathBuf,
     /// What a pass is charged: reference, fast, compute-bound, free, or a JSON file
     /// [default: reference; with --model, nothing beyond what it takes]
     #[arg(long, value_name = "NAME|FILE")]
@@ -73,12 +73,12 @@ pub(crate) struct Flags {
     #[arg(long, default_value = "spin", value_parser = pacing())]
     pacing: Pacing,
     #[command(flatten)]
-    choice: Choice,
+    pub choice: Choice,
     #[command(flatten)]
     cache: CacheSize,
     /// The most Gbit/s that copies of the KV cache take, in each direction. 0 turns mirroring off
     #[arg(long, value_name = "RATE", default_value_t = 25.0)]
-    link_gbit: f64,
+    pub link_gbit: f64,
     /// The most tokens of KV cache kept in host memory, for failovers [default: 2.5 times the model's cache]
     #[arg(long, value_name = "N")]
     host_cache_tokens: Option<usize>,
@@ -93,7 +93,7 @@ pub(crate) struct Flags {
     max_peers: usize,
     /// The draft model for peers to fetch. They follow when the file is replaced
     #[arg(long, value_name = "FILE.gguf")]
-    draft_model: Option<PathBuf>,
+    pub draft_model: Option<PathBuf>,
     /// The most that all their downloads together may take of this anchor's network
     #[arg(long, default_value = "200", value_name = "MBIT/S")]
     download_rate: NonZeroU32,
@@ -171,8 +171,9 @@ impl Flags {
             ledger: self.ledger(cost.cache_tokens as u64, block_tokens as u64)?,
             listen: self.listen.to_string(),
             peer_listen: self.peer_listen.to_string(),
-            identity: secrets.identity(Role::Anchor).context("cannot use --secrets")?,
+            identity: secrets.followed_identity(Role::Anchor).context("cannot use --secrets")?,
             keyring: secrets.keyring().context("cannot use --secrets")?,
+            secrets: Some(secrets),
             max_peers: self.max_peers,
             draft_model: (self.draft_model.clone())
                 .map(|path| Arc::new(DraftModelFile::new(path, self.download_rate))),

@@ -56,7 +56,7 @@ pub(crate) struct Flags {
 /// Serves until SIGTERM or SIGINT, and then lets running replies finish.
 pub(crate) async fn run(flags: Flags) -> Result<()> {
     let secrets = Folder::at(&flags.secrets);
-    let identity = secrets.identity(Role::Gateway).context("cannot use --secrets")?;
+    let identity = secrets.followed_identity(Role::Gateway).context("cannot use --secrets")?;
     let settings = Settings {
         name: Some(format!("{}:{}", gethostname::gethostname().display(), flags.listen.port())),
         certificate: flags.certificate()?,

@@ -3,9 +3,13 @@
 mod anchor;
 mod anchors;
 mod assistant;
+mod doctor;
+mod draft_model;
 mod gateway;
 mod generate;
+mod maintenance;
 mod secrets;
+mod setup;
 mod status;
 
 use std::ffi::OsString;
@@ -20,6 +24,16 @@ use tokio::runtime::Runtime;
 #[derive(Parser)]
 #[command(name = "draftmesh", version)]
 enum Command {
+    /// Set up this server, and found a cluster with the others
+    Init(setup::Init),
+    /// Set up this server, with an invitation from `init` or `invite`
+    Join(setup::Join),
+    /// Let one more server join
+    Invite(setup::Invite),
+    /// Check ports, clocks, the disk, the model and the links between servers, and name each fix
+    Doctor(Box<doctor::Flags>),
+    /// Give terminals a new draft model
+    DraftModel(draft_model::Flags),
     /// Run the model, and a replica of the ledger
     Anchor(Box<anchor::Flags>),
     /// Serve the OpenAI API to clients, in front of the anchors
@@ -28,7 +42,7 @@ enum Command {
     Status(status::Flags),
     /// Found or recover a cluster, and list, drain or remove its anchors
     Anchors(anchors::Flags),
-    /// Make a cluster's certificates, and add, list or revoke its keys and join tokens
+    /// Add, list or revoke keys and join tokens, and make or rotate certificates
     Secrets(secrets::Flags),
     /// Answer one request a line, with no cluster: the text that every cluster must match
     Generate(generate::Flags),
@@ -61,7 +75,12 @@ pub fn main() -> ExitCode {
         Command::Gateway(flags) => Runtime::new()?.block_on(gateway::run(flags)),
         Command::Status(flags) => Runtime::new()?.block_on(status::run(flags)),
         Command::Anchors(flags) => Runtime::new()?.block_on(anchors::run(flags)),
-        Command::Secrets(flags) => secrets::run(flags),
+        Command::Secrets(flags) => Runtime::new()?.block_on(secrets::run(flags)),
+        Command::Init(flags) => Runtime::new()?.block_on(setup::init(flags)),
+        Command::Join(flags) => Runtime::new()?.block_on(setup::join(flags)),
+        Command::Invite(flags) => Runtime::new()?.block_on(setup::invite(flags)),
+        Command::Doctor(flags) => Runtime::new()?.block_on(doctor::run(*flags)),
+        Command::DraftModel(flags) => Runtime::new()?.block_on(draft_model::run(flags)),
         Command::Generate(flags) => generate::run(flags),
         Command::Peer(_) => {
             // That program has no subcommands.

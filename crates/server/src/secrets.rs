@@ -1,16 +1,22 @@
 //! `draftmesh secrets`: a cluster's certificates, keys and join tokens.
 
+mod rotate;
+
 use std::num::NonZeroU32;
 use std::path::PathBuf;
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Subcommand;
 use protocol::Privacy;
 use secrets::{Folder, Grant, KeyLimits, Kind};
+use tokio::time::{Instant, sleep};
 
 /// Enough for one busy application, and an eighth of a gateway's connections.
 const AT_ONCE: u32 = 1024;
 const PER_MINUTE: u32 = 12_000;
+/// Several elections' worth.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The flags of `draftmesh secrets`.
 #[derive(clap::Args)]
@@ -29,7 +35,7 @@ enum Action {
         #[arg(long, value_delimiter = ',', value_name = "NAME,..")]
         host: Vec<String>,
     },
-    /// Make a key or a join token, and print it. Only its digest is kept
+    /// Make a key or a join token, for the whole cluster, and print it. Only its digest is kept
     Add {
         /// The secrets folder
         dir: PathBuf,
@@ -41,13 +47,15 @@ enum Action {
         /// The secrets folder
         dir: PathBuf,
     },
-    /// Withdraw a key or a join token, and disconnect whoever is using it
+    /// Withdraw a key or a join token everywhere, and disconnect whoever is using it
     Revoke {
         /// The secrets folder
         dir: PathBuf,
         /// As `list` shows it
         name: String,
     },
+    /// Issue new certificates to the running nodes, for more names if need be
+    Rotate(rotate::Flags),
 }
 
 #[derive(Subcommand)]
@@ -66,13 +74,16 @@ enum New {
         #[arg(long, default_value_t = PER_MINUTE, value_name = "N")]
         per_minute: u32,
     },
-    /// For peers. Any number of them can share one
+    /// For peers. Give each branch its own
     JoinToken {
         /// What to call it
         name: String,
         /// Its peers may also see the streams that are limited to trusted peers
         #[arg(long)]
         trusted: bool,
+        /// The most peers that may be joined with it at once, in the whole cluster [default: any number]
+        #[arg(long, value_name = "N")]
+        terminals: Option<NonZeroU32>,
     },
     /// For the dashboard and `draftmesh status`
     OperatorKey {
@@ -82,35 +93,49 @@ enum New {
 }
 
 /// Prints secrets, and nothing else, on standard output.
-pub(crate) fn run(Flags { action }: Flags) -> Result<()> {
+pub(crate) async fn run(Flags { action }: Flags) -> Result<()> {
     match action {
         Action::Init { dir, host } => init(&Folder::at(dir), &host)?,
         Action::Add { dir, new } => {
-            let (name, kind, limits) = new.parts();
-            println!("{}", Folder::at(dir).add(&name, kind, limits)?);
-            remind();
+            let (folder, (name, kind, limits)) = (Folder::at(dir), new.parts());
+            println!("{}", folder.add(&name, kind, limits)?);
+            // The key exists either way, so this is no failure.
+            if !until_committed(&folder).await? {
+                eprintln!("It works once a serving anchor or a gateway has read this folder.");
+            }
         }
-        Action::List { dir } => Folder::at(dir).grants()?.iter().for_each(describe),
+        Action::List { dir } => Folder::at(dir).grants()?.in_force().iter().for_each(describe),
         Action::Revoke { dir, name } => {
-            Folder::at(dir).revoke(&name)?;
-            remind();
+            let folder = Folder::at(dir);
+            folder.revoke(&name)?;
+            ensure!(
+                until_committed(&folder).await? || !is_in_use(&folder)?,
+                "the ledger does not have this yet, so other servers may still accept it. It will \
+                 once a node that uses this folder can reach a quorum. To revoke it now, use another \
+                 server or the dashboard"
+            );
         }
+        Action::Rotate(flags) => rotate::run(flags).await?,
     }
     Ok(())
 }
 
 fn init(folder: &Folder, hosts: &[String]) -> Result<()> {
-    folder.create(hosts)?;
+    folder.create(hosts)?.save(&folder.authority_path())?;
     let privacy = Privacy::Open;
     for new in [
         New::OperatorKey { name: "operator".into() },
         New::ApiKey { name: "first".into(), privacy, at_once: AT_ONCE, per_minute: PER_MINUTE },
-        New::JoinToken { name: "terminals".into(), trusted: false },
+        New::JoinToken { name: "terminals".into(), trusted: false, terminals: None },
     ] {
         let (name, kind, limits) = new.parts();
         println!("{kind} {}", folder.add(&name, kind, limits)?);
     }
     eprintln!("Keep these now: the folder holds only their digests.");
+    eprintln!(
+        "Keep {} off the servers. Only `secrets rotate` needs it.",
+        folder.authority_path().display()
+    );
     Ok(())
 }
 
@@ -122,8 +147,8 @@ impl New {
                 let [at_once, per_minute] = [at_once, per_minute].map(NonZeroU32::new);
                 (name, Kind::ApiKey, KeyLimits { privacy, at_once, per_minute, ..none })
             }
-            Self::JoinToken { name, trusted } => {
-                (name, Kind::JoinToken, KeyLimits { trusted, ..none })
+            Self::JoinToken { name, trusted, terminals } => {
+                (name, Kind::JoinToken, KeyLimits { trusted, terminals, ..none })
             }
             Self::OperatorKey { name } => (name, Kind::OperatorKey, none),
         }
@@ -134,6 +159,7 @@ fn describe(Grant { name, kind, limits, .. }: &Grant) {
     let conditions = [
         limits.trusted.then(|| "trusted".into()),
         (limits.privacy != Privacy::Open).then(|| format!("privacy {}", limits.privacy)),
+        limits.terminals.map(|most| format!("{most} terminals")),
         limits.at_once.map(|most| format!("{most} at once")),
         limits.per_minute.map(|most| format!("{most} a minute")),
     ];
@@ -141,6 +167,19 @@ fn describe(Grant { name, kind, limits, .. }: &Grant) {
     println!("{}", format!("{kind:13} {name:20} {}", conditions.join(", ")).trim_end());
 }
 
-fn remind() {
-    eprintln!("Nodes that use this folder notice within seconds. Copy grants.json to any others.");
+/// Whether a cluster has ever run with this folder.
+fn is_in_use(folder: &Folder) -> Result<bool> {
+    Ok(folder.grants()?.iter().any(Grant::is_committed) || folder.cluster()?.is_some())
+}
+
+/// Waits for a node that uses `folder` to commit its changes, and says whether one did.
+async fn until_committed(folder: &Folder) -> Result<bool> {
+    let deadline = Instant::now() + COMMIT_TIMEOUT;
+    while is_in_use(folder)? && Instant::now() < deadline {
+        if folder.grants()?.iter().all(Grant::is_committed) {
+            return Ok(true);
+        }
+        sleep(Duration::from_millis(50)).await;
+    }
+    Ok(false)
 }

@@ -74,9 +74,13 @@ pub(super) async fn admit(
         }
         (Err(reason), _) => ToPeer::Refused { reason, lasting: true },
     };
-    socket.feed(Message::binary(protocol::encode(&refusal))).await?;
-    socket.close(None).await?;
+    refuse(&mut socket, &refusal).await?;
     Err(CloseReason::Refused)
+}
+
+pub(super) async fn refuse(socket: &mut Socket, refusal: &ToPeer) -> tungstenite::Result<()> {
+    socket.feed(Message::binary(protocol::encode(refusal))).await?;
+    socket.close(None).await
 }
 
 /// The name in a Hello and what its token grants, or the reason to refuse it.

@@ -150,6 +150,7 @@ fn settings(id: u32, seed: u64) -> Settings {
         identity: Identity::unchecked(),
         keyring: Default::default(),
         max_peers: 1,
+        secrets: None,
         draft_model: None,
         model_name: "stand-in".into(),
         cost,
@@ -259,6 +260,7 @@ impl Gateway {
 
     async fn hear(&mut self) {
         match self.receiver.recv().await.unwrap() {
+            ToGateway::Grants(_) => {}
             ToGateway::Status(status) => self.serving = status.serving,
             ToGateway::Answer { outcome, .. } => self.answer = Some(outcome),
             ToGateway::Report { .. } => panic!("no report was asked for"),

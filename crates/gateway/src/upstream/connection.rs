@@ -1,8 +1,10 @@
 //! The connection to one anchor, dialled again whenever it breaks.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use link::{Error, Link, Links, Purpose};
 use protocol::cluster::LedgerId;
 use protocol::serving::{FromGateway, Status, ToGateway};
@@ -91,13 +93,19 @@ async fn pump(
     let receiving = async {
         loop {
             match receiver.recv().await {
+                Ok(ToGateway::Grants(grants)) => upstream.keys.merge(grants),
                 Ok(message) => upstream.router().handle(connection, message),
                 Err(failure) => return failure,
             }
         }
     };
     let sending = async {
-        while let Some(message) = queued.recv().await {
+        let mut key_changes = pin!(upstream.keys.uncommitted().map(FromGateway::Grants));
+        while let Some(message) = tokio::select! {
+            biased;
+            changes = key_changes.next() => changes,
+            message = queued.recv() => message,
+        } {
             let sent = timeout(SEND_TIME_LIMIT, sender.send(&message)).await;
             if let Err(failure) = sent.unwrap_or(Err(Error::Silent)) {
                 return failure;

@@ -153,6 +153,7 @@ impl AnchorRouter {
                     .into_iter()
                     .for_each(|(stream, epoch, owner)| self.migrated(stream, epoch, owner));
             }
+            ToGateway::Grants(_) => unreachable!("a connection gives these to the keyring"),
             ToGateway::Gone(stream) => {
                 if self.follows.get(&stream).is_some_and(|follow| follow.via == Some(connection)) {
                     self.abort(stream, StreamError::Erased);

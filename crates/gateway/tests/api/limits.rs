@@ -15,13 +15,13 @@ const OTHER_KEY: (&str, &str) = ("authorization", "Bearer other-key");
 const SECOND: Duration = Duration::from_secs(1);
 
 fn grant(secret: &str, limits: KeyLimits) -> Grant {
-    Grant::new(secret, Kind::ApiKey, limits, secret)
+    Grant::new(secret, Kind::ApiKey, limits, secret).committed()
 }
 
 /// A gateway at which `key` has these limits, and `other-key` has none.
 pub(crate) async fn with_limits(limits: KeyLimits) -> (Rig, Keyring) {
     let keys = Keyring::default();
-    keys.replace([grant("key", limits), grant("other-key", KeyLimits::default())]);
+    keys.merge([grant("key", limits), grant("other-key", KeyLimits::default())]);
     (Rig::with(|settings| settings.keys = keys.clone()).await, keys)
 }
 
@@ -51,7 +51,7 @@ async fn revoking_a_key_cuts_its_replies_and_no_others() {
     let (mut rig, keys) = with_limits(KeyLimits::default()).await;
     let (_, mut revoked) = rig.stream(&[]).await;
     let (stream, mut kept) = rig.stream(&[OTHER_KEY]).await;
-    keys.replace([grant("other-key", KeyLimits::default())]);
+    keys.merge([grant("key", KeyLimits::default()).revoked().committed()]);
     assert_eq!(timeout(2 * SECOND, revoked.events()).await.unwrap(), [Event::Aborted]);
     assert_eq!(status(&rig, &[]).await, 401);
     sleep(2 * SECOND).await;

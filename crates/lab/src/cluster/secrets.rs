@@ -30,7 +30,7 @@ pub(super) fn ensure(data: &Path, host: IpAddr) -> Result<Issued> {
     let (folder, issued) = (Folder::at(data.join("secrets")), data.join("issued"));
     if !folder.exists() {
         let _ = fs::remove_dir_all(&issued);
-        folder.create(&[host.to_string()])?;
+        folder.create(&[host.to_string()])?.save(&folder.authority_path())?;
     }
     // If the ledgers have been deleted since the last run, this one is to found another cluster.
     let _ = fs::remove_file(data.join("secrets/cluster-id"));

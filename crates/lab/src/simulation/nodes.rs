@@ -80,6 +80,7 @@ fn anchor_settings(setup: Setup, id: u32, seed: u64) -> anchor::Settings {
         identity: Identity::unchecked(),
         keyring: keyring(),
         max_peers: 64,
+        secrets: None,
         draft_model: None,
         model_name: "stand-in".into(),
         cost: Cost { cache_tokens: CACHE_TOKENS, ..reference },

@@ -4,13 +4,14 @@
 //! an outcome or the state has changed its encoding or its meaning, or if there is a new kind of
 //! command. It does not run the planner, whose policies are free to change.
 
+use protocol::keys::{Grant, KeyLimits, Kind};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::*;
-use crate::VERSION;
 use crate::decision::Decision;
 use crate::request::digest;
+use crate::{TerminalClaim, VERSION};
 
 const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/src/tests/recorded_log.bin");
 const ADVICE: &str = "releases with and without this change cannot share a ledger; \
@@ -106,6 +107,15 @@ fn history() -> Vec<Command> {
         _ = cluster.act(stream, action);
     }
     cluster.send(1, |it| (it.followed, it.cancelled) = (vec![StreamId(8)], vec![StreamId(9)]));
+
+    let grant = Grant::new("branch", Kind::JoinToken, KeyLimits::default(), "secret");
+    let claim = TerminalClaim { token: grant.token_id(), wanted: 3, limit: 4 };
+    for change in [grant.clone(), grant.revoked()] {
+        cluster.apply(Command::RecordGrants(vec![change]));
+    }
+    for anchor in [2, 1] {
+        cluster.apply(Command::ClaimTerminals(AnchorId(anchor), vec![claim]));
+    }
 
     cluster.run(LEASE, &[0, 1]);
     cluster.send(2, |_| {});

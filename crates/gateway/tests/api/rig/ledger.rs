@@ -61,6 +61,7 @@ impl Ledger {
 
     fn handle(&mut self, rig: &Rig, anchor: usize, message: FromGateway) {
         match message {
+            FromGateway::Grants(_) => {}
             FromGateway::Open { request_id, opening } => {
                 let starts = !opening.resuming && !self.streams.contains_key(&opening.stream);
                 if starts {

@@ -1,0 +1,107 @@
+//! Holds each join token to its number of terminals, in the whole cluster.
+//!
+//! An anchor claims in the ledger as many places as it has peers with a limited token, and welcomes
+//! them once that is committed. One claim covers all of them, so peers cannot flood the ledger.
+
+use std::collections::BTreeMap;
+use std::future::pending;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use ledger::{Ledger, TerminalClaim};
+use protocol::JoinTokenId;
+use secrets::Grant;
+use tokio::sync::{Notify, watch};
+use tokio::time::{sleep, timeout};
+
+const CLAIM_EVERY: Duration = Duration::from_millis(100);
+/// Less than a peer waits for its welcome.
+const DECISION_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The peers of one anchor whose tokens are limited.
+#[derive(Default)]
+pub struct TerminalLimits {
+    tokens: Mutex<BTreeMap<JoinTokenId, Holders>>,
+    arrival: Notify,
+}
+
+struct Holders {
+    limit: u32,
+    /// In the order of their claims. Each is sent `true` once it has a place, and is dropped if not.
+    peers: Vec<watch::Sender<bool>>,
+}
+
+/// One peer's place, or its wait for one. Dropping this gives it up.
+pub(super) struct Place(Option<(u32, watch::Receiver<bool>)>);
+
+impl TerminalLimits {
+    pub(super) fn claim(&self, grant: &Grant) -> Place {
+        Place(grant.limits.terminals.map(|limit| {
+            let (limit, (decision, decided)) = (limit.get(), watch::channel(false));
+            let mut tokens = self.tokens();
+            let holders =
+                tokens.entry(grant.token_id()).or_insert(Holders { limit, peers: vec![] });
+            holders.peers.push(decision);
+            self.arrival.notify_one();
+            (limit, decided)
+        }))
+    }
+
+    /// Keeps this anchor's claims in the ledger up to date, for ever.
+    pub(crate) async fn enforce(self: Arc<Self>, ledger: Ledger) {
+        self.arrival.notified().await;
+        loop {
+            let claims = self.claims();
+            if let Some(granted) = ledger.claim_terminals(&claims).await {
+                let mut tokens = self.tokens();
+                for TerminalClaim { token, wanted, .. } in &claims {
+                    let granted = granted.get(token).map_or(0, |&places| places as usize);
+                    let peers =
+                        &mut tokens.get_mut(token).expect("only this task removes any").peers;
+                    // Any beyond `wanted` have come since, and are in the next claim.
+                    peers.drain(granted..*wanted as usize);
+                    peers[..granted].iter().for_each(|peer| {
+                        peer.send_if_modified(|has_place| !std::mem::replace(has_place, true));
+                    });
+                }
+            }
+            sleep(CLAIM_EVERY).await;
+        }
+    }
+
+    fn claims(&self) -> Vec<TerminalClaim> {
+        let mut tokens = self.tokens();
+        tokens.values_mut().for_each(|holders| holders.peers.retain(|it| !it.is_closed()));
+        tokens.retain(|_, holders| !holders.peers.is_empty());
+        let claim = |(&token, holders): (_, &Holders)| TerminalClaim {
+            token,
+            wanted: holders.peers.len() as u32,
+            limit: holders.limit,
+        };
+        tokens.iter().map(claim).collect()
+    }
+
+    fn tokens(&self) -> MutexGuard<'_, BTreeMap<JoinTokenId, Holders>> {
+        self.tokens.lock().expect("no holder panics")
+    }
+}
+
+impl Place {
+    /// Fails with the reason to give the peer.
+    pub(super) async fn until_granted(&mut self) -> Result<(), String> {
+        let Some((limit, decided)) = &mut self.0 else { return Ok(()) };
+        match timeout(DECISION_TIMEOUT, decided.wait_for(|&has_place| has_place)).await {
+            Ok(Ok(_)) => Ok(()),
+            Ok(Err(_)) => Err(format!("this join token is in use by all of its {limit} terminals")),
+            Err(_) => {
+                Err("this anchor cannot count a join token's terminals without a quorum".into())
+            }
+        }
+    }
+
+    /// An anchor that was taken for dead may find that its places have gone to others.
+    pub(super) async fn until_lost(&mut self) {
+        let Some((_, decided)) = &mut self.0 else { return pending().await };
+        while decided.changed().await.is_ok() {}
+    }
+}

@@ -1,0 +1,168 @@
+//! Servers that are set up by `init` and `join`, each with its own files and loopback address.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::path::PathBuf;
+use std::process::{Output, Stdio};
+use std::time::Duration;
+
+use serde_json::Value;
+use tempfile::TempDir;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::{Child, Command};
+use tokio::time::{sleep, timeout};
+
+pub(crate) const PROGRAM: &str = env!("CARGO_BIN_EXE_draftmesh");
+/// Only a hang takes this long.
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(300);
+
+pub(crate) struct Server {
+    pub(crate) name: String,
+    pub(crate) root: TempDir,
+    pub(crate) anchor: Option<Child>,
+    pub(crate) gateway: Option<Child>,
+}
+
+impl Server {
+    pub(crate) fn bare() -> Self {
+        let [a, b, c] = [(); 3].map(|()| rand::random_range(1..255));
+        let root = tempfile::tempdir().unwrap();
+        // The test runs the services itself.
+        symlink("/bin/true", root.path().join("systemctl")).unwrap();
+        Self { name: format!("127.{a}.{b}.{c}"), root, anchor: None, gateway: None }
+    }
+
+    pub(crate) fn path(&self, absolute: &str) -> PathBuf {
+        self.root.path().join(&absolute[1..])
+    }
+
+    pub(crate) fn read(&self, name: &str) -> String {
+        fs::read_to_string(self.path("/etc/draftmesh").join(name)).unwrap()
+    }
+
+    /// `draftmesh ARGUMENTS`, with DIR standing for the secrets folder.
+    pub(crate) fn command(&self, arguments: &str) -> Command {
+        let secrets = self.path("/etc/draftmesh/secrets");
+        let mut command = Command::new(PROGRAM);
+        command.args(arguments.replace("DIR", secrets.to_str().unwrap()).split_whitespace());
+        command.env_clear().env("PATH", self.root.path()).kill_on_drop(true);
+        let config = self.root.path().join("here.toml");
+        command.envs(config.exists().then_some(("DRAFTMESH_CONFIG", config)));
+        command
+    }
+
+    pub(crate) async fn try_run(&self, arguments: &str) -> Output {
+        timeout(TIMEOUT, self.command(arguments).output()).await.unwrap().unwrap()
+    }
+
+    pub(crate) async fn run(&self, arguments: &str) -> String {
+        let output = self.try_run(arguments).await;
+        assert!(output.status.success(), "{arguments}: {output:?}");
+        String::from_utf8(output.stdout).unwrap().trim().into()
+    }
+
+    /// Does what systemd would, with the settings' paths and addresses moved to this server's.
+    pub(crate) fn start(&mut self) {
+        let root = self.root.path().display();
+        let settings = (self.read("draftmesh.toml"))
+            .replace("\"/", &format!("\"{root}/"))
+            .replace("0.0.0.0", &self.name)
+            .replace("localhost", &self.name)
+            .replace("[anchor]\n", "[anchor]\npacing = 'sleep'\nthreads = 1\n");
+        fs::write(self.root.path().join("here.toml"), settings).unwrap();
+        self.anchor = self.command("anchor").spawn().ok();
+        self.gateway = self.command("gateway").spawn().ok();
+    }
+
+    pub(crate) async fn stop(&mut self) {
+        for node in [&mut self.anchor, &mut self.gateway] {
+            node.take().unwrap().kill().await.unwrap();
+        }
+    }
+
+    /// Runs `init` or `invite`, and on each of `others` the command that it prints for it.
+    pub(crate) async fn invite(&mut self, arguments: &str, others: &mut [Server]) {
+        let (name, root) = (&self.name, self.root.path().display());
+        let mut inviting = self.command(&format!("{arguments} --root {root} --listen {name}:7404"));
+        let mut inviting = inviting.stdout(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(inviting.stdout.take().unwrap()).lines();
+        let mut others = others.iter_mut().peekable();
+        while others.peek().is_some() {
+            let line = timeout(TIMEOUT, lines.next_line()).await.unwrap().unwrap().unwrap();
+            let Some(join) = line.strip_prefix("  draftmesh ") else { continue };
+            let (other, thief) = (others.next().unwrap(), Server::bare());
+            let forged = join.replacen("server-", "server-0", 1);
+            let at =
+                |server: &Server, join| format!("{join} --root {}", server.root.path().display());
+            assert!(!thief.try_run(&at(&thief, &*forged)).await.status.success());
+            other.run(&at(other, join)).await;
+            assert!(!thief.try_run(&at(&thief, join)).await.status.success());
+            assert!(!thief.path("/etc/draftmesh/secrets").exists());
+            other.start();
+        }
+        if self.anchor.is_none() {
+            self.start();
+        }
+        assert!(timeout(TIMEOUT, inviting.wait()).await.unwrap().unwrap().success());
+    }
+
+    /// The status and the body of this gateway's answer, over HTTPS.
+    pub(crate) async fn http(&self, request: &str, key: &str, body: &str) -> (u16, Value) {
+        let (method, path) = request.split_once(' ').unwrap();
+        let mut curl = Command::new("curl");
+        curl.args(["-s", "--noproxy", "*", "-w", "%{http_code}", "-X", method, "--cacert"]);
+        curl.arg(self.path("/etc/draftmesh/secrets/authority.pem"));
+        curl.args(["-H", &format!("Authorization: Bearer {key}"), "--data", body]);
+        let output = curl.arg(format!("https://{}:8443{path}", self.name)).output().await.unwrap();
+        let (body, status) = output.stdout.split_at(output.stdout.len() - 3);
+        (
+            str::from_utf8(status).unwrap().parse().unwrap(),
+            serde_json::from_slice(body).unwrap_or_default(),
+        )
+    }
+
+    pub(crate) async fn answers(&self, key: &str) -> u16 {
+        self.http("GET /v1/models", key, "").await.0
+    }
+
+    /// The sum of one of this anchor's metrics.
+    pub(crate) async fn metric(&self, name: &str) -> f64 {
+        let url = format!("http://{}:7402/metrics", self.name);
+        let page =
+            Command::new("curl").args(["-s", "--noproxy", "*", &url]).output().await.unwrap();
+        lab::scrape::Metrics::parse(&String::from_utf8(page.stdout).unwrap()).sum(name)
+    }
+
+    /// A terminal that knows only this server's address and a join token.
+    pub(crate) fn terminal(&self, token: &str, flags: &str) -> Child {
+        let cache = self.root.path().join("cache");
+        let (name, cache) = (&self.name, cache.display());
+        let peer = format!("peer --join {name}:7401 --join-token {token} --cache {cache} {flags}");
+        self.command(&peer).spawn().unwrap()
+    }
+}
+
+/// Three servers, after `init` with `flags`, once each serves.
+pub(crate) async fn cluster(flags: &str) -> [Server; 3] {
+    let mut servers = [(); 3].map(|()| Server::bare());
+    let names = servers.each_ref().map(|server| server.name.clone()).join(" ");
+    let [first, others @ ..] = &mut servers;
+    first.invite(&format!("init {names} {flags}"), others).await;
+    for server in &servers {
+        until(async || server.http("GET /health", "", "").await.1["anchors_serving"] == 3).await;
+    }
+    servers
+}
+
+pub(crate) async fn until(mut condition: impl AsyncFnMut() -> bool) {
+    let waiting = async {
+        while !condition().await {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(TIMEOUT, waiting).await.unwrap();
+}
+
+pub(crate) async fn sum(servers: &[Server], metric: &str) -> f64 {
+    futures::future::join_all(servers.iter().map(|server| server.metric(metric))).await.iter().sum()
+}

@@ -1,0 +1,48 @@
+//! The ledger's keys and join tokens, and its count of each token's terminals.
+
+use std::sync::Arc;
+
+use protocol::keys::{Grant, Grants};
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use super::{Ledger, OPEN_TIMEOUT};
+use crate::command::{Command, Outcome};
+use crate::{TerminalClaim, TerminalCounts};
+
+impl Ledger {
+    /// Follows every key and token, revoked ones included.
+    pub fn grants(&self) -> watch::Receiver<Arc<Grants>> {
+        self.local.grants.subscribe()
+    }
+
+    /// Tries once to commit these additions and revocations. [`Self::grants`] shows whether it did.
+    pub async fn record_grants(&self, mut grants: Vec<Grant>) {
+        let recorded = self.local.grants.borrow().clone();
+        grants.retain(|grant| !recorded.covers(grant));
+        if !grants.is_empty() {
+            timeout(OPEN_TIMEOUT, self.replica.propose(Command::RecordGrants(grants))).await.ok();
+        }
+    }
+
+    /// Replaces this anchor's claims, and returns what it then holds. `None` if that is not known.
+    pub async fn claim_terminals(&self, claims: &[TerminalClaim]) -> Option<TerminalCounts> {
+        let anchor = self.settings.id;
+        // Without a quorum, this anchor may have been evicted and its places given to others.
+        if !self.has_joined() || !self.replica.status().borrow().serving {
+            return None;
+        }
+        {
+            let terminals = &self.local.state().terminals;
+            let held = terminals.held_by(anchor);
+            if terminals.available(anchor, claims) == held {
+                return Some(held);
+            }
+        }
+        let claiming = self.replica.propose(Command::ClaimTerminals(anchor, claims.into()));
+        match timeout(OPEN_TIMEOUT, claiming).await {
+            Ok(Ok(Outcome::Terminals(granted))) => Some(granted),
+            _ => None,
+        }
+    }
+}

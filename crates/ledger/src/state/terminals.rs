@@ -1,0 +1,46 @@
+//! How many peers each anchor has with each join token that is limited to a number of terminals.
+
+use std::collections::BTreeMap;
+
+use protocol::{AnchorId, JoinTokenId};
+use serde::{Deserialize, Serialize};
+
+/// The places that one anchor wants for one token's peers, those that it holds included.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TerminalClaim {
+    /// The token.
+    pub token: JoinTokenId,
+    /// How many places.
+    pub wanted: u32,
+    /// The most that all anchors together may hold.
+    pub limit: u32,
+}
+
+/// The places that one anchor holds. A token with none is left out.
+pub type TerminalCounts = BTreeMap<JoinTokenId, u32>;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct TerminalTable(BTreeMap<AnchorId, TerminalCounts>);
+
+impl TerminalTable {
+    pub(crate) fn held_by(&self, anchor: AnchorId) -> TerminalCounts {
+        self.0.get(&anchor).cloned().unwrap_or_default()
+    }
+
+    /// What `anchor` would get: for each token, no more than the other anchors have left.
+    pub(crate) fn available(&self, anchor: AnchorId, claims: &[TerminalClaim]) -> TerminalCounts {
+        let granted = claims.iter().map(|claim| {
+            let others = self.0.iter().filter(|&(&other, _)| other != anchor);
+            let taken = others.filter_map(|(_, held)| held.get(&claim.token)).sum();
+            (claim.token, claim.wanted.min(claim.limit.saturating_sub(taken)))
+        });
+        granted.filter(|&(_, places)| places > 0).collect()
+    }
+
+    pub(super) fn claim(&mut self, anchor: AnchorId, claims: &[TerminalClaim]) -> TerminalCounts {
+        let granted = self.available(anchor, claims);
+        self.0.insert(anchor, granted.clone());
+        self.0.retain(|_, held| !held.is_empty());
+        granted
+    }
+}

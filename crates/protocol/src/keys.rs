@@ -1,0 +1,195 @@
+//! API keys, operator keys and join tokens, as a cluster knows them.
+//!
+//! The ledger, each node's memory and each secrets folder hold a [`Grants`]. Nothing is ever removed
+//! from one, and a grant's [`Status`] only advances. So copies can be merged in any order, and no
+//! old copy can bring back a revoked key.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::num::NonZeroU32;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{CallerId, JoinTokenId, Privacy};
+
+/// What a secret is for. None serves two purposes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Kind {
+    /// The API.
+    ApiKey,
+    /// Drafting.
+    JoinToken,
+    /// The operator's pages.
+    OperatorKey,
+}
+
+impl fmt::Display for Kind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(match self {
+            Self::ApiKey => "api-key",
+            Self::JoinToken => "join-token",
+            Self::OperatorKey => "operator-key",
+        })
+    }
+}
+
+/// The limits on a secret. The default is none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct KeyLimits {
+    /// For an API key: the least privacy that its streams have.
+    pub privacy: Privacy,
+    /// For an API key: the most streams that it may have running, and requests at one gateway.
+    pub at_once: Option<NonZeroU32>,
+    /// For an API key: the most requests that one gateway takes from it in a minute.
+    pub per_minute: Option<NonZeroU32>,
+    /// For a join token: its peers may see streams that are limited to trusted peers.
+    pub trusted: bool,
+    /// For a join token: the most peers that may be joined with it, in the whole cluster.
+    pub terminals: Option<NonZeroU32>,
+}
+
+/// Whether a grant is in force, and whether the ledger has committed that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Status {
+    /// In force wherever it is known, which may not be everywhere yet.
+    #[default]
+    Adding,
+    /// In force, and in the ledger.
+    Active,
+    /// Refused wherever that is known.
+    Revoking,
+    /// Revoked, in the ledger too.
+    Revoked,
+}
+
+/// All that a cluster keeps of one key or token.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Grant {
+    /// First, so that of two copies the later compares as greater.
+    #[serde(default)]
+    pub status: Status,
+    /// What the operator calls it.
+    pub name: String,
+    /// What it is for.
+    pub kind: Kind,
+    /// Its limits.
+    #[serde(alias = "terms")]
+    pub limits: KeyLimits,
+    digest: String,
+}
+
+impl Grant {
+    /// The grant that `secret` will be known by.
+    pub fn new(name: &str, kind: Kind, limits: KeyLimits, secret: &str) -> Self {
+        Self { status: Status::Adding, name: name.into(), kind, limits, digest: digest(secret) }
+    }
+
+    /// Whether its secret is accepted.
+    pub fn is_in_force(&self) -> bool {
+        self.status <= Status::Active
+    }
+
+    /// Whether the ledger is known to have it as it is here.
+    pub fn is_committed(&self) -> bool {
+        matches!(self.status, Status::Active | Status::Revoked)
+    }
+
+    /// The same grant, as the ledger records it.
+    pub fn committed(&self) -> Self {
+        let status = if self.is_in_force() { Status::Active } else { Status::Revoked };
+        Self { status, ..self.clone() }
+    }
+
+    /// The change that revokes it.
+    pub fn revoked(&self) -> Self {
+        Self { status: Status::Revoking, ..self.clone() }
+    }
+
+    /// Its holder, who has the same id on every gateway.
+    pub fn caller(&self) -> CallerId {
+        let id = blake3::derive_key("draftmesh caller", self.digest.as_bytes());
+        CallerId::of_key(u64::from_le_bytes(*id.first_chunk().expect("a digest has 32 bytes")))
+    }
+
+    /// The same id, for a join token.
+    pub fn token_id(&self) -> JoinTokenId {
+        JoinTokenId(self.caller().0)
+    }
+}
+
+/// Every grant that one place knows of, revoked ones included.
+///
+/// It holds them by digest, so the time that a look-up takes says nothing about a secret.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<Grant>", into = "Vec<Grant>")]
+pub struct Grants(BTreeMap<String, Grant>);
+
+impl Grants {
+    /// Takes whatever is new or later in `grants`, and says whether anything was.
+    pub fn merge(&mut self, grants: impl IntoIterator<Item = Grant>) -> bool {
+        let mut changed = false;
+        for grant in grants {
+            if !self.covers(&grant) {
+                self.0.insert(grant.digest.clone(), grant);
+                changed = true;
+            }
+        }
+        changed
+    }
+
+    /// Whether this has `grant`, or a later copy of it.
+    pub fn covers(&self, grant: &Grant) -> bool {
+        self.latest(grant) >= Some(grant)
+    }
+
+    /// This set's copy of `grant`.
+    pub fn latest(&self, grant: &Grant) -> Option<&Grant> {
+        self.0.get(&grant.digest)
+    }
+
+    /// What `secret` is granted now.
+    pub fn find(&self, secret: &str) -> Option<&Grant> {
+        self.0.get(&digest(secret)).filter(|grant| grant.is_in_force())
+    }
+
+    /// All of them.
+    pub fn iter(&self) -> impl Iterator<Item = &Grant> {
+        self.0.values()
+    }
+
+    /// Those in force, by kind and name.
+    pub fn in_force(&self) -> Vec<Grant> {
+        let mut grants: Vec<_> = self.iter().filter(|grant| grant.is_in_force()).cloned().collect();
+        grants.sort_by_key(|grant| (grant.kind, grant.name.clone()));
+        grants
+    }
+
+    /// Those in force under `name`. There are two only if two servers took the name at once.
+    pub fn named(&self, name: &str) -> impl Iterator<Item = &Grant> {
+        self.iter().filter(move |grant| grant.is_in_force() && grant.name == name)
+    }
+}
+
+impl From<Vec<Grant>> for Grants {
+    fn from(list: Vec<Grant>) -> Self {
+        let mut grants = Self::default();
+        grants.merge(list);
+        grants
+    }
+}
+
+impl From<Grants> for Vec<Grant> {
+    fn from(grants: Grants) -> Self {
+        grants.0.into_values().collect()
+    }
+}
+
+/// Every secret holds 128 random bits, so a slow hash would add nothing.
+fn digest(secret: &str) -> String {
+    let mut hasher = blake3::Hasher::new_derive_key("draftmesh secret");
+    hasher.update(secret.as_bytes()).finalize().to_string()
+}

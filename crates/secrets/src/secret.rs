@@ -1,0 +1,27 @@
+//! The text of a key or a join token.
+//!
+//! A join token is a secret, a dot, and the certificate of the cluster's authority. With the whole
+//! certificate, rather than its fingerprint, any TLS library's ordinary checks tell an anchor from an
+//! impostor, and they do so before the token is sent.
+
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+
+use crate::Kind;
+
+/// A new secret for the cluster whose `authority` this is, in DER.
+pub fn new_secret(kind: Kind, authority: &[u8]) -> String {
+    let random = rand::random::<u128>();
+    match kind {
+        Kind::ApiKey => format!("sk-{random:032x}"),
+        Kind::OperatorKey => format!("operator-{random:032x}"),
+        Kind::JoinToken => {
+            format!("join-{random:032x}.{}", BASE64_URL_SAFE_NO_PAD.encode(authority))
+        }
+    }
+}
+
+/// The certificate that a join token carries, in DER.
+pub fn authority_in(join_token: &str) -> Option<Vec<u8>> {
+    BASE64_URL_SAFE_NO_PAD.decode(join_token.split_once('.')?.1).ok()
+}

@@ -1,0 +1,180 @@
+//! `draftmesh doctor`: checks this server, and what it can see of the others. Each fault comes with its fix.
+//!
+//! It takes the anchor's own flags, so it checks the settings that the anchor would run with.
+
+mod disk;
+mod links;
+
+use std::fmt::Display;
+use std::net::TcpListener;
+
+use anyhow::{Result, ensure};
+use futures::future::join_all;
+use model::Fingerprint;
+use protocol::{Address, AnchorId};
+
+use crate::anchor;
+use crate::maintenance::{self, Session};
+
+/// The flags of `draftmesh doctor`.
+#[derive(clap::Args)]
+#[group(id = "doctor")]
+pub(crate) struct Flags {
+    /// The port at which every server's gateway listens
+    #[arg(long, default_value_t = crate::setup::GATEWAY_PORT, value_name = "PORT")]
+    gateway_port: u16,
+    #[command(flatten)]
+    anchor: anchor::Flags,
+}
+
+/// Prints each finding as it is made, and counts the faults.
+#[derive(Default)]
+struct Findings {
+    faults: usize,
+}
+
+impl Findings {
+    fn ok(&self, topic: &str, finding: impl Display) {
+        println!("ok    {topic:6} {finding}");
+    }
+
+    /// The cluster works, but not as well as it should.
+    fn warn_if(&self, is_poor: bool, topic: &str, finding: impl Display, fix: impl Display) {
+        match is_poor {
+            true => println!("warn  {topic:6} {finding}\n             fix: {fix}"),
+            false => self.ok(topic, finding),
+        }
+    }
+
+    fn fail(&mut self, topic: &str, finding: impl Display, fix: impl Display) {
+        println!("FAIL  {topic:6} {finding}\n             fix: {fix}");
+        self.faults += 1;
+    }
+}
+
+pub(crate) async fn run(Flags { gateway_port, anchor: flags }: Flags) -> Result<()> {
+    let mut findings = Findings::default();
+    let mut sessions = reach_anchors(&flags, &mut findings).await?;
+    let id = AnchorId(flags.id);
+    let own = sessions.iter().find(|session| session.found.id == id).map(|it| it.found.clone());
+    if own.is_none() {
+        check_ports_are_free(&flags, &mut findings);
+    }
+    for session in &mut sessions {
+        links::check(session, session.found.id == id, gateway_port, flags.link_gbit, &mut findings)
+            .await;
+    }
+    disk::check(&flags.data, &mut findings);
+    let running = own.map(|own| (own.model, own.vocabulary));
+    check_models(&flags, running, &sessions, &mut findings);
+    ensure!(findings.faults == 0, "checks that failed: {}", findings.faults);
+    Ok(())
+}
+
+/// Those that the ledger lists, or if no anchor has a ledger, those in the settings.
+async fn reach_anchors(flags: &anchor::Flags, findings: &mut Findings) -> Result<Vec<Session>> {
+    let links = maintenance::links(&flags.secrets)?;
+    let open = async |addresses: &[Address]| {
+        join_all(addresses.iter().map(|address| Session::open(&links, address))).await
+    };
+    let founders = flags.anchors.iter().map(|(_, address)| address);
+    let mut addresses: Vec<_> =
+        founders.chain(&flags.address).chain(&flags.join).cloned().collect();
+    let answers = open(&addresses).await;
+    if let Some(serving) = answers.iter().flatten().find(|session| session.found.serving) {
+        addresses = serving.found.anchors.values().cloned().collect();
+    }
+    let mut sessions = Vec::new();
+    for (address, answer) in addresses.iter().zip(open(&addresses).await) {
+        match answer {
+            Ok(session) => sessions.push(session),
+            Err(error) => findings.fail(
+                "ports",
+                format!("{error:#}"),
+                format!(
+                    "on that server, `systemctl start draftmesh-anchor` and `draftmesh doctor`; if it \
+                     runs, check that the name resolves, and open {address} to the other servers"
+                ),
+            ),
+        }
+    }
+    Ok(sessions)
+}
+
+fn check_ports_are_free(flags: &anchor::Flags, findings: &mut Findings) {
+    for (setting, address) in [
+        ("listen", flags.listen),
+        ("peer-listen", flags.peer_listen),
+        ("metrics-listen", flags.metrics_listen),
+    ] {
+        match TcpListener::bind(address) {
+            Ok(_) => findings.ok("ports", format!("{address} is free for this anchor")),
+            Err(error) => findings.fail(
+                "ports",
+                format!("this anchor cannot listen at {address}: {error}"),
+                format!("stop the program that `ss -ltnp` shows there, or change `{setting}`"),
+            ),
+        }
+    }
+}
+
+/// `running` has the fingerprints of the model and the vocabulary that this anchor runs, if it does.
+fn check_models(
+    flags: &anchor::Flags,
+    running: Option<(Fingerprint, Fingerprint)>,
+    sessions: &[Session],
+    findings: &mut Findings,
+) {
+    const COPY: &str = "copy it again from another server";
+    // A running anchor has tested its model, and there may be no memory for a second copy.
+    let loaded = match (running, &flags.choice.model) {
+        (Some(_), Some(path)) if !path.is_file() => {
+            Err(anyhow::anyhow!("{} is gone", path.display()))
+        }
+        (Some(running), _) => Ok(running),
+        (None, _) => (flags.choice.load(None).map(|loaded| loaded.model))
+            .map(|mut model| (model::fingerprint(&mut *model), model.tokenizer().fingerprint())),
+    };
+    let (model, vocabulary) = match loaded {
+        Ok(fingerprints) => fingerprints,
+        Err(error) => {
+            return findings.fail(
+                "model",
+                format!("{error:#}"),
+                format!("{COPY}, or change `model`"),
+            );
+        }
+    };
+    let name = model::name(flags.choice.model.as_deref());
+    let is_stand_in = flags.choice.model.is_none();
+    findings.warn_if(is_stand_in, "model", name, "set `model` to a real one, for real answers");
+    for Session { address, found, .. } in sessions {
+        if found.model != model {
+            let fix = "give every server the same model file and the same settings for it";
+            findings.fail(
+                "model",
+                format!("{address} computes other tokens than this server"),
+                fix,
+            );
+        }
+    }
+
+    const CHOOSE: &str =
+        "run `draftmesh draft-model FILE.gguf`, with a smaller model of the same family";
+    let digests: Vec<_> =
+        sessions.iter().map(|it| it.found.draft_model.map(|it| it.digest)).collect();
+    match flags.draft_model.as_deref().filter(|path| path.exists()) {
+        None if is_stand_in => {}
+        None => findings.warn_if(true, "model", "terminals have no draft model to fetch", CHOOSE),
+        Some(path) => match cli::models::drafter(path, None) {
+            Err(error) => findings.fail("model", format!("{error:#}"), CHOOSE),
+            Ok((_, drafts)) if drafts != vocabulary => {
+                findings.fail("model", "the draft model has another vocabulary", CHOOSE);
+            }
+            Ok(_) if digests.windows(2).any(|pair| pair[0] != pair[1]) => {
+                findings.fail("model", "the anchors offer different draft models", CHOOSE);
+            }
+            Ok(_) => findings.ok("model", "the draft model fits it"),
+        },
+    }
+}

@@ -1,0 +1,51 @@
+//! Whether the ledger's disk has room, and syncs quickly.
+
+use std::io::{self, Write};
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use super::Findings;
+
+const SYNCS: usize = 25;
+/// Every token waits for a sync. A solid-state disk takes a millisecond or two.
+const SLOW_SYNC: Duration = Duration::from_millis(10);
+const MIN_FREE_BYTES: u64 = 1 << 30;
+
+pub(super) fn check(data: &Path, findings: &mut Findings) {
+    // The folder is made at the anchor's first start.
+    let folder = data.ancestors().find(|folder| folder.exists()).unwrap_or(".".as_ref());
+    let name = data.display();
+    if let Ok(disk) = rustix::fs::statvfs(folder) {
+        let free = disk.f_bavail * disk.f_frsize;
+        let finding = format!("{name} has {:.1} GB free", free as f64 / 1e9);
+        match free < MIN_FREE_BYTES {
+            true => {
+                findings.fail("disk", finding, "free at least 1 GB: a full disk stops the anchor")
+            }
+            false => findings.ok("disk", finding),
+        }
+    }
+    match median_sync(folder) {
+        Ok(time) => findings.warn_if(
+            time > SLOW_SYNC,
+            "disk",
+            format!("a sync takes {time:.1?}"),
+            "put `data` on a solid-state disk that nothing else writes much to",
+        ),
+        Err(error) => findings.fail(
+            "disk",
+            format!("cannot write in {name}: {error}"),
+            "run this as root; if you did, free some space, or repair or replace the disk",
+        ),
+    }
+}
+
+fn median_sync(folder: &Path) -> io::Result<Duration> {
+    let mut file = tempfile::tempfile_in(folder)?;
+    let sync = |_| {
+        let began = Instant::now();
+        file.write_all(&[0; 4096]).and_then(|()| file.sync_data()).map(|()| began.elapsed())
+    };
+    let mut times = (0..SYNCS).map(sync).collect::<io::Result<Vec<_>>>()?;
+    Ok(*times.select_nth_unstable(SYNCS / 2).1)
+}

@@ -1,0 +1,208 @@
+//! `draftmesh init`, `invite` and `join`: from bare servers to a running cluster.
+
+mod installation;
+mod invitation;
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use protocol::maintenance::Request;
+use protocol::{Address, AnchorId};
+use secrets::{KeyLimits, Kind, write_private};
+
+pub(crate) use self::installation::GATEWAY_PORT;
+use self::installation::{
+    DRAFT_MODEL, Installation, JOIN_TOKEN, LINK_PORT, OPERATOR_KEY, PEER_PORT, addresses,
+};
+use self::invitation::Invitation;
+use crate::maintenance::{Session, links};
+
+/// A large model takes minutes to load and to test itself.
+const START_TIMEOUT: Duration = Duration::from_secs(1800);
+
+/// The flags of `draftmesh init`.
+#[derive(clap::Args)]
+pub(crate) struct Init {
+    /// Every server, this one first, by names that servers and terminals can all resolve
+    #[arg(required = true, num_args = 2.., value_name = "SERVER")]
+    servers: Vec<String>,
+    /// The model that answers. docs/real-models.md says which ones work
+    #[arg(long, required_unless_present = "stand_in", value_name = "FILE.gguf")]
+    model: Option<PathBuf>,
+    /// Run the stand-in model instead, whose answers are nonsense
+    #[arg(long, conflicts_with_all = ["model", "draft_model"])]
+    stand_in: bool,
+    /// A smaller model of the same family, for terminals to draft with
+    #[arg(long, value_name = "FILE.gguf")]
+    draft_model: Option<PathBuf>,
+    /// More names at which patrons will reach the chat page
+    #[arg(long, value_delimiter = ',', value_name = "NAME,..")]
+    host: Vec<String>,
+    /// Have the chat page ask for an API key. Otherwise anyone who can reach it may use it
+    #[arg(long)]
+    no_patrons: bool,
+    #[command(flatten)]
+    inviting: Inviting,
+}
+
+/// The flags of `draftmesh invite`.
+#[derive(clap::Args)]
+pub(crate) struct Invite {
+    /// A new server's name, or that of one which is to be set up again
+    server: String,
+    #[command(flatten)]
+    inviting: Inviting,
+}
+
+#[derive(clap::Args)]
+struct Inviting {
+    /// Where `draftmesh join` reaches this command, while it runs
+    #[arg(long, default_value = "0.0.0.0:7404", value_name = "ADDR")]
+    listen: SocketAddr,
+    #[command(flatten)]
+    installation: Installation,
+}
+
+/// The flags of `draftmesh join`.
+#[derive(clap::Args)]
+pub(crate) struct Join {
+    /// Where `draftmesh init` or `invite` is waiting
+    #[arg(value_name = "HOST:PORT")]
+    address: Address,
+    /// The invitation that it printed for this server
+    invitation: String,
+    #[command(flatten)]
+    installation: Installation,
+}
+
+/// Sets up this server, waits for the others to join, and founds the cluster. If it is interrupted
+/// before that, it can be run again.
+pub(crate) async fn init(flags: Init) -> Result<()> {
+    let Inviting { listen, installation: here } = &flags.inviting;
+    let (servers, secrets) = (&flags.servers, here.secrets());
+    ensure!(
+        secrets.cluster()?.is_none(),
+        "this server is in a cluster already; `draftmesh invite` adds another"
+    );
+    flags.check()?;
+    here.make_folders()?;
+    let model = flags.model.as_ref().map(|file| here.add_model(file, None)).transpose()?;
+    if let Some(file) = &flags.draft_model {
+        here.add_model(file, Some(DRAFT_MODEL))?;
+    }
+    if !secrets.exists() {
+        secrets.create(&[&servers[..], &flags.host].concat())?.save(&secrets.authority_path())?;
+        for (file, name, kind) in [
+            (OPERATOR_KEY, "operator", Kind::OperatorKey),
+            (JOIN_TOKEN, "terminals", Kind::JoinToken),
+        ] {
+            write_private(&here.file(file), &secrets.add(name, kind, KeyLimits::default())?)?;
+        }
+    }
+    let settings = installation::first_settings(servers, model.as_deref(), !flags.no_patrons);
+    here.write_settings(&settings)?;
+    here.start()?;
+    let others = (1..).zip(&servers[1..]).map(|(id, server)| {
+        let settings = installation::settings_for(&settings, server, AnchorId(id));
+        Invitation { server: server.clone(), settings }
+    });
+    invitation::hand_out(here, *listen, &servers[0], others.collect()).await?;
+
+    println!(
+        "Waiting for the anchors to load the model. `journalctl -u draftmesh-anchor` shows how far they are."
+    );
+    let (links, anchors) = (links(&here.secrets_path())?, addresses(servers, LINK_PORT));
+    let cluster = replication::operator::found(&links, &anchors, START_TIMEOUT).await?;
+    for anchor in &anchors {
+        Session::open(&links, anchor).await?.ask(&Request::RecordCluster(cluster)).await?;
+    }
+    flags.announce()
+}
+
+impl Init {
+    /// Before anything is written, since a bad model would otherwise show only in the services' logs.
+    fn check(&self) -> Result<()> {
+        let mut names = self.servers.clone();
+        names.sort();
+        names.dedup();
+        ensure!(names.len() == self.servers.len(), "a server is named twice");
+        ensure!(
+            names.iter().all(|name| !name.contains([':', ','])),
+            "name the servers without ports, and with spaces between them"
+        );
+        let load = |file: &PathBuf| anyhow::Ok(cli::models::drafter(file, None)?.1);
+        let vocabulary = self.model.as_ref().map(load).transpose()?;
+        let drafts = self.draft_model.as_ref().map(load).transpose()?;
+        ensure!(
+            drafts.is_none() || drafts == vocabulary,
+            "--draft-model has another vocabulary than --model; choose one of the same family"
+        );
+        Ok(())
+    }
+
+    fn announce(&self) -> Result<()> {
+        let here = &self.inviting.installation;
+        let read = |name| fs::read_to_string(here.file(name)).context(name);
+        let (key, token) = (read(OPERATOR_KEY)?, read(JOIN_TOKEN)?);
+        let url =
+            format!("https://{}:{GATEWAY_PORT}", self.host.first().unwrap_or(&self.servers[0]));
+        let properties =
+            format!("ADDRESS={} TOKEN={token}", addresses(&self.servers, PEER_PORT).join(","));
+        let version = env!("CARGO_PKG_VERSION");
+        println!(
+            "\nThe cluster is serving.\n\n\
+             Chat page:  {url}/\n\
+             Dashboard:  {url}/operator (sign in with {key})\n\n\
+             Have browsers trust {authority}, or give the gateways a certificate that they know.\n\
+             Move {authority_key} somewhere safe, off the servers. Only `secrets rotate` needs it.\n\n\
+             On each Windows terminal:\n  msiexec /i draftmesh-peer-{version}-x64.msi /qn {properties}\n\
+             On each Debian terminal:\n  {properties} apt-get install ./draftmesh-peer_{version}_amd64.deb\n",
+            authority = here.secrets_path().join("authority.pem").display(),
+            authority_key = here.secrets().authority_path().display(),
+        );
+        if self.model.is_some() && self.draft_model.is_none() {
+            println!("Terminals can help only once you have run: draftmesh draft-model FILE.gguf");
+        }
+        Ok(())
+    }
+}
+
+/// Hands this server's settings, secrets and models to one more.
+pub(crate) async fn invite(Invite { server, inviting }: Invite) -> Result<()> {
+    let here = inviting.installation;
+    let own = here.read_settings()?;
+    let name = installation::own_name(&own).context("the settings do not name this server")?;
+    let session =
+        Session::open(&links(&here.secrets_path())?, &format!("{name}:{LINK_PORT}")).await;
+    let listed = session?.found.anchors;
+    ensure!(!listed.is_empty(), "this anchor has no ledger yet; run this on another server");
+    let known = listed.iter().find(|(_, address)| **address == format!("{server}:{LINK_PORT}"));
+    let fresh = || AnchorId(listed.keys().last().map_or(0, |last| last.0 + 1));
+    let id = known.map_or_else(fresh, |(id, _)| *id);
+    let settings = installation::settings_for(&own, &server, id);
+    invitation::hand_out(
+        &here,
+        inviting.listen,
+        &name,
+        vec![Invitation { server: server.clone(), settings }],
+    )
+    .await?;
+    if known.is_none() {
+        println!(
+            "It will be {id}. Add it to the lists of anchors in every server's draftmesh.toml but for \
+             [anchor]'s, and run `draftmesh secrets rotate {} --host {server}`.",
+            here.secrets_path().display()
+        );
+    }
+    Ok(())
+}
+
+/// Fetches this server's settings, secrets and models, and starts its services.
+pub(crate) async fn join(Join { address, invitation, installation }: Join) -> Result<()> {
+    invitation::accept(&installation, &address, &invitation).await?;
+    println!("This server is set up, and its services have started.");
+    Ok(())
+}

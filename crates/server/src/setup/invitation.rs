@@ -1,0 +1,163 @@
+//! How a new server gets its settings, secrets and models from one that has them.
+//!
+//! An invitation has the form of a join token, so the new server checks the other's certificate
+//! before it says anything. It is good for one server, and only while the command that printed it runs.
+//!
+//! ```text
+//! new server: the invitation's digest
+//! inviter:    a length, a Bundle, and then each model's bytes
+//! new server: one byte, once its services have started
+//! ```
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use link::{Acceptor, Io, Network, Tcp, ToAnchors};
+use protocol::Address;
+use secrets::{Kind, Role, write_private};
+use serde::{Deserialize, Serialize};
+use tokio::fs::File;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, copy_buf};
+use tokio::time::timeout;
+use toml::Table;
+
+use super::installation::{Installation, OPERATOR_KEY};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+const BUFFER_BYTES: usize = 1 << 20;
+
+pub(super) struct Invitation {
+    pub server: String,
+    pub settings: Table,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Bundle {
+    settings: String,
+    secrets: Vec<(String, String)>,
+    operator_key: Option<String>,
+    /// The name and length of each.
+    models: Vec<(String, u64)>,
+}
+
+/// Prints a command for each of `invitations`, and returns once all have been run.
+pub(super) async fn hand_out(
+    here: &Installation,
+    listen: SocketAddr,
+    own_name: &str,
+    invitations: Vec<Invitation>,
+) -> Result<()> {
+    let identity = here.secrets().identity(Role::Anchor)?;
+    let listener = Tcp.listen(&listen.to_string()).await;
+    let mut listener = listener.with_context(|| format!("cannot listen at --listen {listen}"))?;
+    let mut open = BTreeMap::new();
+    for invitation in invitations {
+        let text = secrets::new_secret(Kind::JoinToken, identity.authority())
+            .replacen("join", "server", 1);
+        println!(
+            "On {}, run:\n  draftmesh join {own_name}:{} {text}\n",
+            invitation.server,
+            listen.port()
+        );
+        open.insert(*blake3::hash(text.as_bytes()).as_bytes(), invitation);
+    }
+    println!("Waiting for them.");
+    let (mut handshakes, mut transfers) = (FuturesUnordered::new(), FuturesUnordered::new());
+    while !open.is_empty() || !transfers.is_empty() {
+        tokio::select! {
+            Ok(io) = listener.accept() => {
+                handshakes.push(timeout(HANDSHAKE_TIMEOUT, read_digest(identity.acceptor(), io)));
+            }
+            Some(greeted) = handshakes.next() => {
+                if let Ok(Ok((io, digest))) = greeted && let Some(invitation) = open.remove(&digest) {
+                    transfers.push(async move { (send(here, &invitation, io).await, digest, invitation) });
+                }
+            }
+            Some((sent, digest, invitation)) = transfers.next() => match sent {
+                Ok(()) => println!("{} has joined.", invitation.server),
+                Err(error) => {
+                    println!("{} failed ({error:#}). Run its command again.", invitation.server);
+                    open.insert(digest, invitation);
+                }
+            },
+        }
+    }
+    Ok(())
+}
+
+async fn read_digest(tls: Acceptor, io: Box<dyn Io>) -> Result<(Box<dyn Io>, [u8; 32])> {
+    let (mut io, mut digest) = (tls.accept(io).await?, [0; 32]);
+    io.read_exact(&mut digest).await?;
+    Ok((io, digest))
+}
+
+async fn send(here: &Installation, invitation: &Invitation, mut io: Box<dyn Io>) -> Result<()> {
+    let (mut models, mut files) = (Vec::new(), Vec::new());
+    for name in here.models(&invitation.settings) {
+        let file = File::open(here.model(&name)).await?;
+        models.push((name, file.metadata().await?.len()));
+        files.push(file);
+    }
+    let bundle = protocol::encode(&Bundle {
+        settings: invitation.settings.to_string(),
+        secrets: here.secrets().files()?,
+        operator_key: std::fs::read_to_string(here.file(OPERATOR_KEY)).ok(),
+        models,
+    });
+    io.write_u32(bundle.len().try_into()?).await?;
+    io.write_all(&bundle).await?;
+    for file in files {
+        copy_buf(&mut BufReader::with_capacity(BUFFER_BYTES, file), &mut io).await?;
+    }
+    io.flush().await?;
+    Ok(io.read_u8().await.map(drop)?)
+}
+
+/// Becomes the server that `invitation` is for.
+pub(super) async fn accept(here: &Installation, inviter: &Address, invitation: &str) -> Result<()> {
+    here.make_folders()?;
+    let damaged = "the invitation is damaged; copy the whole of it, some 500 characters";
+    let authority = secrets::authority_in(invitation).context(damaged)?;
+    if let Ok(own) = here.secrets().identity(Role::Anchor) {
+        let path = here.secrets_path();
+        ensure!(
+            own.authority() == authority,
+            "this server is in another cluster; to leave that, delete {} and /var/lib/draftmesh",
+            path.display()
+        );
+    }
+    let network = ToAnchors::new(Arc::new(Tcp), authority).context(damaged)?;
+    let mut io = network.connect(inviter).await.with_context(|| {
+        format!("cannot reach {inviter}; is `draftmesh init` still waiting, and is that port open?")
+    })?;
+    io.write_all(blake3::hash(invitation.as_bytes()).as_bytes()).await?;
+    io.flush().await?;
+    let length = io.read_u32().await.ok().context("that invitation is wrong, or has been used")?;
+    let mut bundle = vec![0; length as usize];
+    io.read_exact(&mut bundle).await?;
+    let bundle: Bundle = protocol::decode(&bundle).context("install the same release on both")?;
+
+    let mut io = BufReader::with_capacity(BUFFER_BYTES, io);
+    for (name, bytes) in &bundle.models {
+        println!("Fetching {name}, {} MB.", bytes / 1_000_000);
+        let part = here.model(name).with_added_extension("new");
+        let mut file = File::create(&part).await?;
+        let copied = copy_buf(&mut (&mut io).take(*bytes), &mut file).await?;
+        ensure!(copied == *bytes, "the connection broke; run this again");
+        file.sync_all().await?;
+        std::fs::rename(part, here.model(name))?;
+    }
+    here.secrets().fill(&bundle.secrets)?;
+    if let Some(key) = &bundle.operator_key {
+        write_private(&here.file(OPERATOR_KEY), key)?;
+    }
+    here.write_settings(&bundle.settings.parse()?)?;
+    here.start()?;
+    io.write_u8(0).await?;
+    Ok(io.shutdown().await?)
+}
