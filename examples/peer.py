@@ -25,7 +25,7 @@ import time
 from websockets.exceptions import WebSocketException
 from websockets.sync.client import connect
 
-VERSION = 1
+VERSION = 2
 MAX_PATH = 32
 MAX_STEPS = 64
 SILENCE = 3
@@ -113,6 +113,9 @@ class Job:
     def __init__(self, start):
         self.id, self.sampling = start.integer(), start.sampling()
         self.text, self.chain = start.sequence(start.integer), []
+        # This model has no cache to reuse, and no prefill for a window to spare it.
+        _reuse, _window = start.integer(), start.integer() and start.integer()
+        self.shape = None
 
     def renew(self, renewal):
         _version, tokens = renewal.integer(), renewal.sequence(renewal.integer)
@@ -121,9 +124,9 @@ class Job:
 
     def draft(self, orders, model):
         """This model is so quick that its whole draft is ready before any is due."""
-        branch, _shape, allowed = orders.sequence(orders.integer), orders.integer(), orders.integer()
-        if self.chain[: len(branch)] != branch:
-            self.chain = branch
+        branch, shape, allowed = orders.sequence(orders.integer), orders.integer(), orders.integer()
+        if self.chain[: len(branch)] != branch or shape != self.shape:
+            self.chain, self.shape = branch, shape
         steps = []
         while len(steps) < min(allowed, MAX_STEPS) and len(self.chain) <= MAX_PATH:
             token, confidence = model.guess(self.text + self.chain, self.sampling)

@@ -13,13 +13,13 @@ use arbitrary::Arbitrary;
 use stand_in::{StandInDraft, Target, Weights};
 use model::{Chat, Cost, Message, Model, Request, Role, Token};
 use protocol::drafting::{Draft, FromPeer, Job};
-use protocol::{CacheScope, ChatId, Epoch, JobId, Pause, Position, Privacy, StreamId};
-use speculation::{Assignment, Drafting, Engine, KvCache, PeerId, Plan, Policy, ProbeTexts};
+use protocol::{CacheScope, AccountId, Epoch, JobId, Pause, Position, Privacy, StreamId};
+use speculation::{Assignment, Credentials, Drafting, Engine, KvCache, PeerId, Plan, Policy, ProbeText};
 
 const STREAMS: usize = 3;
 const PEERS: usize = 3;
 
-static SCRIPTS: LazyLock<ProbeTexts> = LazyLock::new(|| ProbeTexts::write(&mut target(), 0));
+static PROBE_TEXT: LazyLock<ProbeText> = LazyLock::new(|| ProbeText::new(&mut target(), 0));
 /// Each stream's request, and its true reply.
 static TRUTHS: LazyLock<[(Arc<Request>, Vec<Token>); STREAMS]> =
     LazyLock::new(|| std::array::from_fn(truth));
@@ -83,7 +83,7 @@ impl Anchor {
     fn with_a_trusted_peer() -> Self {
         let model = target();
         let mut anchor = Self {
-            engine: Engine::new(Policy::default(), model.tokenizer(), KvCache::new(model.weights_fingerprint(), model.block_tokens(), 10_000), SCRIPTS.clone()),
+            engine: Engine::new(Policy::default(), (model.tokenizer(), model.limits()), KvCache::new(model.weights_fingerprint(), model.block_tokens(), 10_000), PROBE_TEXT.clone()),
             model,
             running: None,
             replies: Default::default(),
@@ -158,7 +158,7 @@ impl Anchor {
         let assignment = Assignment {
             stream: StreamId(stream as u128),
             epoch: Epoch(0),
-            chat: ChatId(0),
+            account: AccountId(0),
             cache_scope: CacheScope::default(),
             privacy: Privacy::Open,
             request: TRUTHS[stream].0.clone(),
@@ -176,7 +176,7 @@ impl Anchor {
         if let Some(old) = self.peers.insert(place, peer) {
             self.engine.peer_left(old.id);
         }
-        self.engine.peer_joined(id, Privacy::Open, self.now);
+        self.engine.peer_joined(id, Credentials::default(), self.now);
     }
 
     fn send(&mut self, place: u8, write: impl FnOnce(&mut Peer, Instant) -> Option<Draft>) {

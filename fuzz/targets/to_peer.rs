@@ -23,6 +23,8 @@ enum Event {
     /// A sound job, for later messages to upset.
     Start {
         text: Vec<u8>,
+        reuse: u8,
+        window: Option<u8>,
         tree: bool,
         steps: u16,
     },
@@ -52,12 +54,13 @@ libfuzzer_sys::fuzz_target!(|events: Vec<Event>| {
                     drafting.handle(job, now);
                 }
             }
-            Event::Start { text, tree, steps } => {
+            Event::Start { text, reuse, window, tree, steps } => {
                 let sampling =
                     Sampling { key: 0, temperature: 0.7, top_k: 0, top_p: 1.0, banned: None };
                 let (text, orders) = (to_tokens(text), orders(Vec::new(), tree, steps));
                 version = Position::after(&text);
-                drafting.handle(Job::Start { id: JobId(0), sampling, text, orders }, now);
+                let (id, reuse, window) = (JobId(0), reuse.into(), window.map(u32::from));
+                drafting.handle(Job::Start { id, sampling, text, reuse, window, orders }, now);
             }
             Event::Renew { confirmed, tokens, branch, tree, steps } => {
                 let confirmed = path.drain(..path.len().min(confirmed.into()));
@@ -97,7 +100,7 @@ fn check(draft: Draft) {
 }
 
 fn orders(branch: Vec<Token>, tree: bool, steps: u16) -> Orders {
-    Orders { branch, shape: if tree { Shape::Tree } else { Shape::Chain }, steps, due_in: None }
+    Orders { branch, shape: if tree { Shape::Tree } else { Shape::Chain }, steps, due_in: Duration::ZERO, interval: Duration::ZERO }
 }
 
 fn to_tokens(ids: Vec<impl Into<u32>>) -> Vec<Token> {

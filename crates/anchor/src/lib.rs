@@ -23,7 +23,7 @@ use prometheus_client::registry::Registry;
 use protocol::Address;
 use replication::Disk;
 use secrets::Keyring;
-use speculation::{Policy, ProbeTexts};
+use speculation::{Policy, ProbeText};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -131,7 +131,7 @@ impl Anchor {
             ..
         } = settings;
         let (id, seed) = (settings.ledger.id, settings.ledger.seed);
-        let (fingerprint, scripts) = warm_up(&mut *model, seed, pacing);
+        let (fingerprint, probe_text, timed_passes) = warm_up(&mut *model, seed, cost, pacing);
         let link_listener = listen(&*network, "--listen", settings.listen).await?;
         let peer_listener = listen(&*network, "--peer-listen", settings.peer_listen).await?;
         let tls = settings.identity.acceptor();
@@ -187,7 +187,8 @@ impl Anchor {
             kv_transfer,
             pacing,
             policy,
-            scripts,
+            probe_text,
+            timed_passes,
         };
         let (events, peer_events) = mpsc::channel(PEER_EVENTS);
 
@@ -237,8 +238,19 @@ impl Anchor {
 
 /// All that the model must do before it serves. That can take a while, so it comes before the ledger
 /// is told that this anchor wants streams.
-fn warm_up(model: &mut dyn Model, seed: u64, pacing: Pacing) -> (Fingerprint, ProbeTexts) {
-    let mut work = || (model::fingerprint(model), ProbeTexts::write(model, seed));
+fn warm_up(
+    model: &mut dyn Model,
+    seed: u64,
+    cost: Cost,
+    pacing: Pacing,
+) -> (Fingerprint, ProbeText, Vec<(usize, Duration)>) {
+    // A stand-in's passes take the time that they are charged, and that is paid only once it serves.
+    let is_timed = pacing != Pacing::Simulated && cost.pass(1, 0).is_zero();
+    let mut work = || {
+        let (fingerprint, probe_text) = (model::fingerprint(model), ProbeText::new(model, seed));
+        let timed = is_timed.then(|| model::time_passes(model, std::time::Instant::now));
+        (fingerprint, probe_text, timed.unwrap_or_default())
+    };
     if pacing == Pacing::Simulated { work() } else { on_a_passing_thread(work) }
 }
 

@@ -1,7 +1,7 @@
 //! The anchor's loop: plan a pass, run it, and give what it verified to the ledger.
 
 mod metrics;
-mod peer_balancing;
+mod redirects;
 mod runner;
 mod status;
 mod watchdog;
@@ -13,15 +13,16 @@ use std::time::Duration;
 use ledger::{Append, Ledger, OwnershipChange, OwnershipChanges};
 use model::{Cost, Fingerprint, Model, TransferCost};
 use prometheus_client::registry::Registry;
-use protocol::AnchorId;
 use protocol::drafting::ToPeer;
-use protocol::report::TimeUse;
-use speculation::{Assignment, Engine, KvCache, PeerId, Policy, ProbeTexts, SelfDrafter, Verified};
+use protocol::{AnchorId, LoadReport};
+use speculation::{
+    Assignment, Credentials, Engine, KvCache, PeerId, Policy, ProbeText, SelfDrafter, Verified,
+};
 use tokio::sync::mpsc;
 use tokio::time::{Interval, MissedTickBehavior, interval};
 
 use self::metrics::PassMetrics;
-use self::peer_balancing::PeerBalancer;
+use self::redirects::Redirects;
 pub use self::runner::Pacing;
 use self::runner::{Models, Runner};
 pub use self::status::{StatusClient, StatusRecorder};
@@ -55,8 +56,10 @@ pub struct PassSettings {
     pub pacing: Pacing,
     /// How to speculate.
     pub policy: Policy,
-    /// The probes' texts.
-    pub scripts: ProbeTexts,
+    /// What peers are probed on.
+    pub probe_text: ProbeText,
+    /// The tokens and times of passes that were run at start-up.
+    pub timed_passes: Vec<(usize, Duration)>,
 }
 
 /// Sets up the loop, which runs for as long as the returned future does. That ends only in failure.
@@ -69,19 +72,29 @@ pub fn start(
     status: StatusRecorder,
     registry: &mut Registry,
 ) -> impl Future<Output = Error> + use<> {
-    let PassSettings { id, fingerprint, cost, transfer_cost, kv_transfer, pacing, policy, scripts } =
-        settings;
+    let PassSettings {
+        id,
+        fingerprint,
+        cost,
+        transfer_cost,
+        kv_transfer,
+        pacing,
+        policy,
+        probe_text,
+        timed_passes,
+    } = settings;
     let own = policy.self_draft.then(|| SelfDrafter::new(cost));
     let cache = KvCache::new(fingerprint, model.block_tokens(), cost.cache_tokens)
         .with_host_memory(transfer_cost.host_tokens);
-    let engine = Engine::new(policy, model.tokenizer(), cache, scripts).within(model.limits());
+    let mut engine = Engine::new(policy, (model.tokenizer(), model.limits()), cache, probe_text);
+    timed_passes.into_iter().for_each(|(tokens, time)| engine.calibrate(tokens, time));
     let runner = Runner::new(Models { target: model, own, cost, transfer_cost }, pacing);
     let mut chores = interval(CHORES);
     chores.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (outboxes, metrics) = (BTreeMap::new(), PassMetrics::register(registry));
-    let balancer = PeerBalancer::new(id, now());
+    let redirects = Redirects::new(id, now());
     Anchor {
-        balancer,
+        redirects,
         engine,
         kv_transfer,
         ledger,
@@ -96,7 +109,7 @@ pub fn start(
 }
 
 struct Anchor {
-    balancer: PeerBalancer,
+    redirects: Redirects,
     engine: Engine,
     kv_transfer: KvTransfer,
     ledger: Ledger,
@@ -131,9 +144,10 @@ impl Anchor {
                 Err(hung) => return hung,
             };
             let progress = self.engine.advance(output, time.pass, now());
-            self.metrics.count_pass(&progress.tally, time);
-            let own_drafts = time.self_draft.as_secs_f64();
-            self.status.count_pass(TimeUse { own_drafts, ..progress.spending });
+            self.metrics.count_pass(&progress.counts, time);
+            self.status.count_pass(progress.time_use);
+            let import_tokens_per_s = self.kv_transfer.import_tokens_per_s();
+            self.ledger.report_load(LoadReport { import_tokens_per_s, ..self.engine.load() });
             // Clients see these tokens only once a standby has them. The next pass does not wait.
             self.ledger.append(progress.verified.into_iter().map(append).collect());
         }
@@ -196,7 +210,7 @@ impl Anchor {
             OwnershipChange::Take {
                 stream,
                 epoch,
-                chat,
+                account,
                 cache_scope,
                 privacy,
                 request,
@@ -206,8 +220,16 @@ impl Anchor {
                 cached_at,
                 ..
             } => {
-                let assignment =
-                    Assignment { stream, epoch, chat, cache_scope, privacy, request, reply, pause };
+                let assignment = Assignment {
+                    stream,
+                    epoch,
+                    account,
+                    cache_scope,
+                    privacy,
+                    request,
+                    reply,
+                    pause,
+                };
                 self.engine.take(assignment, now());
                 self.kv_transfer.set_standby(stream, standby);
                 self.kv_transfer.fetch(stream, cached_at, self.engine.kv_cache());
@@ -224,12 +246,13 @@ impl Anchor {
 
     fn on_peer(&mut self, event: PeerEvent) {
         match event {
-            PeerEvent::Joined { peer, clearance, name, outbox, .. } => {
-                let welcome = ToPeer::Welcome { anchors: self.balancer.welcome() };
-                if outbox.try_send(welcome).is_ok() && !self.balancer.is_crowded() {
+            PeerEvent::Joined { peer, clearance, name, outbox, token, .. } => {
+                let welcome = ToPeer::Welcome { anchors: self.redirects.welcome() };
+                if outbox.try_send(welcome).is_ok() && !self.redirects.is_crowded() {
                     self.status.peer_joined(peer, name);
                     self.outboxes.insert(peer, outbox);
-                    self.engine.peer_joined(peer, clearance, now());
+                    let credentials = Credentials { clearance, join_token: token };
+                    self.engine.peer_joined(peer, credentials, now());
                 }
             }
             PeerEvent::Drafted { peer, draft } => self.engine.peer_drafted(peer, &draft, now()),
@@ -248,24 +271,20 @@ impl Anchor {
 
     /// Says what this anchor's peers are worth, and sends a few to any anchor that is much poorer.
     fn share_peers(&mut self) {
-        let (own, serving) = (self.engine.supply(), *self.ledger.serving().borrow());
-        if self.balancer.review(self.ledger.members(), own, serving, now()) {
+        let own = self.engine.supply(self.redirects.anchor);
+        self.ledger.advertise(own.drafting_power, own.peers);
+        let serving = *self.ledger.serving().borrow();
+        if self.redirects.review(self.ledger.members(), own, serving, now()) {
             let peers: Vec<PeerId> = self.outboxes.keys().copied().collect();
             peers.into_iter().for_each(|peer| self.hang_up(peer));
         }
-        let (takers, mut supplies) = self.balancer.draw_takers();
         for _ in 0..MOVES_AT_ONCE {
-            let Some((peer, taker)) = self.engine.give_peer(&mut supplies) else { break };
-            self.send(peer, ToPeer::Move { anchor: takers[taker].clone() });
+            let Some((peer, to)) = self.engine.give_peer(&mut self.redirects.balancer) else {
+                break;
+            };
+            self.send(peer, ToPeer::Move { anchor: self.redirects.address(to) });
             self.hang_up(peer);
         }
-        for _ in 0..MOVES_AT_ONCE {
-            let Some(anchor) = self.balancer.draw_emptier(self.outboxes.len()) else { break };
-            let Some(peer) = self.engine.worst_peer() else { break };
-            self.send(peer, ToPeer::Move { anchor });
-            self.hang_up(peer);
-        }
-        self.ledger.advertise(self.engine.supply().drafting_power, self.outboxes.len() as u32);
     }
 
     /// A peer that does not keep up with what it is sent is of no use, and is never waited for.

@@ -28,6 +28,7 @@ pub struct CpuDraft {
     vocabulary: Arc<Vocabulary>,
     table: Vec<BlockId>,
     context: Vec<Token>,
+    skipped: usize,
     /// How much of the context is in the table.
     cached: usize,
     /// By scratch slot. Those below `root` follow the cached tokens, and the others are dead.
@@ -58,6 +59,7 @@ impl CpuDraft {
             vocabulary,
             table: (0..tokens.div_ceil(BLOCK_TOKENS) as u32).map(BlockId).collect(),
             context: Vec::new(),
+            skipped: 0,
             cached: 0,
             nodes: Vec::new(),
             root: None,
@@ -125,6 +127,7 @@ impl CpuDraft {
 
 impl DraftModel for CpuDraft {
     fn prefill(&mut self, keep: usize, tokens: &[Token]) {
+        self.skipped = if keep == 0 { 0 } else { self.skipped };
         self.context.truncate(keep);
         self.context.extend(tokens);
         if keep < self.cached {
@@ -152,6 +155,10 @@ impl DraftModel for CpuDraft {
         }
     }
 
+    fn skip(&mut self, tokens: &[Token], _: usize) {
+        self.skipped = tokens.len();
+    }
+
     fn draft(&mut self, paths: &[Vec<Token>], sampling: &Sampling) -> Vec<Vec<DraftToken>> {
         let is_small = paths.iter().map(Vec::len).sum::<usize>() <= MAX_NODES;
         if !is_small || !paths.iter().all(|path| self.knows(path)) || !self.can_run_context() {
@@ -160,7 +167,11 @@ impl DraftModel for CpuDraft {
         let places = self.run(paths);
         let candidates = paths.iter().zip(places).map(|(path, place)| {
             self.vocabulary.list(self.transformer.logits(place), &mut self.logits);
-            DraftToken::candidates(&self.logits, sampling, self.context.len() + path.len())
+            DraftToken::candidates(
+                &self.logits,
+                sampling,
+                self.skipped + self.context.len() + path.len(),
+            )
         });
         candidates.collect()
     }

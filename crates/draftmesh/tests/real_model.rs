@@ -37,13 +37,20 @@ const PATIENCE: Duration = Duration::from_secs(900);
 struct Liar {
     honest: CpuDraft,
     context_tokens: usize,
+    skipped: usize,
     lies: Arc<AtomicUsize>,
 }
 
 impl DraftModel for Liar {
     fn prefill(&mut self, keep: usize, tokens: &[Token]) {
-        self.context_tokens = keep + tokens.len();
+        self.skipped = if keep == 0 { 0 } else { self.skipped };
+        self.context_tokens = self.skipped + keep + tokens.len();
         self.honest.prefill(keep, tokens);
+    }
+
+    fn skip(&mut self, tokens: &[Token], window: usize) {
+        self.skipped = tokens.len();
+        self.honest.skip(tokens, window);
     }
 
     fn draft(&mut self, paths: &[Vec<Token>], sampling: &Sampling) -> Vec<Vec<DraftToken>> {
@@ -79,7 +86,7 @@ fn start_liar(cluster: &Cluster, anchor: usize, file: &Path) -> (AbortHandle, Ar
     let honest = CpuDraft::load(file, Hardware::new(NonZero::<u16>::MIN)).unwrap();
     let vocabulary = honest.vocabulary_fingerprint();
     let lies = Arc::<AtomicUsize>::default();
-    let liar = Box::new(Liar { honest, context_tokens: 0, lies: lies.clone() });
+    let liar = Box::new(Liar { honest, context_tokens: 0, skipped: 0, lies: lies.clone() });
     let join_token = cluster.manifest().join_token;
     let network = ToAnchors::new(Arc::new(Tcp), secrets::authority_in(&join_token).unwrap());
     let hello = Hello { version: VERSION, join_token, vocabulary, name: "liar".into() };

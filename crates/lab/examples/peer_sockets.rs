@@ -65,7 +65,13 @@ async fn main() -> anyhow::Result<()> {
     let (sender, mut events) = mpsc::channel(4096);
     tokio::spawn(peers::serve(listener, rules, sender, &mut Registry::default()));
 
-    let orders = Orders { branch: Vec::new(), shape: Shape::Chain, steps, due_in: None };
+    let orders = Orders {
+        branch: Vec::new(),
+        shape: Shape::Chain,
+        steps,
+        due_in: Duration::ZERO,
+        interval: Duration::ZERO,
+    };
     let (mut passes, mut reports) = (interval(PASS), interval(REPORT_EVERY));
     let (mut guests, mut tally, mut cpu_s) = (BTreeMap::new(), TokenCounts::default(), 0.0);
     loop {
@@ -96,7 +102,8 @@ async fn main() -> anyhow::Result<()> {
 impl Guest {
     fn welcome(outbox: mpsc::Sender<ToPeer>, orders: &Orders) -> Self {
         let (text, orders) = (vec![SURPRISE], orders.clone());
-        let start = Job::Start { id: JobId(1), sampling: SAMPLING, text, orders };
+        let start =
+            Job::Start { id: JobId(1), sampling: SAMPLING, text, reuse: 0, window: None, orders };
         outbox.try_send(ToPeer::Welcome { anchors: Vec::new() }).ok();
         outbox.try_send(ToPeer::Job(start)).ok();
         Self { outbox, version: Position(1), renewed: Instant::now(), answers: 0 }

@@ -11,7 +11,9 @@ mod patrons;
 use std::time::{Duration, Instant};
 
 use model::{Cost, Model};
-use speculation::{Engine, KvCache, PassOutput, Policy, ProbeTexts, SelfDrafter, TokenCounts};
+use speculation::{
+    Engine, KvCache, PassOutput, PeerBalancer, Policy, ProbeText, SelfDrafter, TokenCounts,
+};
 use stand_in::{Target, Weights};
 
 use self::agenda::{Agenda, Event};
@@ -67,6 +69,7 @@ pub struct Outcome {
 
 struct Anchor {
     engine: Engine,
+    balancer: PeerBalancer,
     model: Target,
     own: Option<SelfDrafter>,
     pass: Option<(PassOutput, Duration)>,
@@ -112,13 +115,14 @@ impl Rehearsal {
 
     fn anchor(&self) -> Anchor {
         let mut model = Target::new(Weights::built_in());
-        let scripts = ProbeTexts::write(&mut model, self.seed);
+        let scripts = ProbeText::new(&mut model, self.seed);
         let cache =
             KvCache::new(model.weights_fingerprint(), model.block_tokens(), self.cost.cache_tokens);
         let policy = Policy { privacy: self.requests.privacy, ..self.policy.clone() };
-        let engine = Engine::new(policy, model.tokenizer(), cache, scripts);
+        let engine = Engine::new(policy, (model.tokenizer(), model.limits()), cache, scripts);
         Anchor {
             engine,
+            balancer: PeerBalancer::default(),
             model,
             own: self.policy.self_draft.then(|| SelfDrafter::new(self.cost)),
             pass: None,
@@ -177,7 +181,7 @@ impl Stage {
         let (output, elapsed) = anchor.pass.take().expect("a pass ends once");
         let progress = anchor.engine.advance(output, elapsed, now);
         self.outcome.passes += 1;
-        self.outcome.tally += progress.tally;
+        self.outcome.tally += progress.counts;
         for verified in progress.verified {
             self.patrons.receive(verified, &mut self.agenda, now);
         }

@@ -88,8 +88,21 @@ impl Mesh {
             PeerEvent::Joined { peer, name, outbox, .. } => {
                 let sampling =
                     Sampling { key: 1, temperature: 0.7, top_k: 0, top_p: 1.0, banned: None };
-                let orders = Orders { branch: vec![], shape: Shape::Chain, steps: 1, due_in: None };
-                let job = Job::Start { id: JobId(1), sampling, text: vec![Token(97); 21], orders };
+                let orders = Orders {
+                    branch: vec![],
+                    shape: Shape::Chain,
+                    steps: 1,
+                    due_in: Duration::ZERO,
+                    interval: Duration::ZERO,
+                };
+                let job = Job::Start {
+                    id: JobId(1),
+                    sampling,
+                    text: vec![Token(97); 21],
+                    reuse: 0,
+                    window: None,
+                    orders,
+                };
                 let sent = Instant::now();
                 for message in [ToPeer::Welcome { anchors: vec![] }, ToPeer::Job(job)] {
                     outbox.try_send(message).ok();

@@ -56,9 +56,16 @@ fn useless_peers_hardly_slow_a_quiet_hour() {
 }
 
 #[test]
-fn peers_that_cannot_outrun_a_fast_anchor_cost_it_nothing() {
-    let quiet = Rehearsal { cost: Cost::named("fast").unwrap(), ..alone(12, 60) };
+fn peers_that_cannot_outrun_an_anchor_cost_it_nothing() {
+    let quiet = Rehearsal { cost: Cost::named("compute-bound").unwrap(), ..alone(12, 60) };
     assert_eq!(assert_promise_4("all-bad", &quiet), 0);
+}
+
+#[test]
+fn useless_peers_that_can_only_just_outrun_a_fast_anchor_cost_it_next_to_nothing() {
+    let quiet = Rehearsal { cost: Cost::named("fast").unwrap(), ..alone(12, 60) };
+    let speed_ups = speed_ups(&quiet.run(), &with_fleet("all-bad", &quiet).run());
+    assert!(speed_ups.iter().all(|&speed_up| speed_up > 0.99), "{speed_ups:?}");
 }
 
 #[test]
@@ -83,11 +90,11 @@ fn the_slowest_streams_gain_nearly_as_much_as_the_median() {
 }
 
 #[test]
-fn a_crew_is_faster_than_one_peer() {
-    let crews = with_fleet("600", &alone(12, 40));
-    let single = Rehearsal { policy: Policy { crew: 1, ..Policy::default() }, ..crews.clone() };
-    let [median, _] = speed_ups(&single.run(), &crews.run());
-    assert!(median > 1.25, "{median}");
+fn a_team_is_faster_than_any_one_peer_could_be() {
+    let quiet = alone(12, 40);
+    // The best of these peers, alone on a stream, gives 1.96.
+    let [median, _] = speed_ups(&quiet.run(), &with_fleet("600", &quiet).run());
+    assert!(median > 2.45, "{median}");
 }
 
 #[test]

@@ -57,6 +57,8 @@ struct Trial {
     text: Vec<Token>,
     told: usize,
     orders: Orders,
+    reuse: u32,
+    window: Option<u32>,
 }
 
 impl Trial {
@@ -67,14 +69,36 @@ impl Trial {
     fn in_cohort(class: Class, cohort: &Cohort) -> Self {
         let now = Instant::now();
         let peer = SimulatedPeer::new(&class, cohort, &Weights::built_in(), 3, now);
-        let orders = Orders { branch: Vec::new(), shape: Shape::Chain, steps: 3, due_in: None };
-        Self { peer, start: now, now, text: true_text(""), told: 0, orders }
+        let orders = Orders {
+            branch: Vec::new(),
+            shape: Shape::Chain,
+            steps: 3,
+            due_in: Duration::ZERO,
+            interval: Duration::ZERO,
+        };
+        Self {
+            peer,
+            start: now,
+            now,
+            text: true_text(""),
+            told: 0,
+            orders,
+            reuse: u32::MAX,
+            window: None,
+        }
     }
 
     fn start_job(&mut self) -> &mut Self {
         self.told = PROMPT_TOKENS;
         let (text, orders) = (self.text[..self.told].to_vec(), self.orders.clone());
-        self.tell(Job::Start { id: JobId(7), sampling: SAMPLING, text, orders })
+        self.tell(Job::Start {
+            id: JobId(7),
+            sampling: SAMPLING,
+            text,
+            reuse: self.reuse,
+            window: self.window,
+            orders,
+        })
     }
 
     fn start_chat(&mut self) -> &mut Self {
@@ -165,9 +189,38 @@ fn a_peer_pays_for_the_trip_the_text_each_step_and_the_trip_back() {
 }
 
 #[test]
+fn a_peer_with_a_window_pays_for_its_head_and_that_window_alone() {
+    let mut trial = Trial::new(class(Behaviour::Honest));
+    trial.window = Some(64);
+    assert_eq!(trial.start_job().times(1000), [102, 107, 112]);
+    // What it holds is then no prefix of the text, and spares the next job nothing.
+    trial.window = None;
+    assert_eq!(trial.start_job().times(1000), [1107, 1112, 1117]);
+}
+
+#[test]
+fn a_window_costs_a_peer_the_share_of_its_agreement_that_the_benchmark_says() {
+    let drafts = |agreement, window| {
+        let mut trial = Trial::new(Class { agreement, ..class(Behaviour::Honest) });
+        trial.window = window;
+        trial.start_job().drafts(200)
+    };
+    assert_eq!(drafts(0.5, Some(64)), drafts(0.5 * 0.84, None));
+    assert_ne!(drafts(0.5, Some(64)), drafts(0.5, None));
+}
+
+#[test]
+fn a_peer_reuses_no_more_of_its_cache_than_it_is_told_that_it_may() {
+    let mut trial = Trial::new(class(Behaviour::Honest));
+    trial.start_job().times(1000);
+    trial.reuse = 64;
+    assert_eq!(trial.start_job().times(1000), [1043, 1048, 1053]);
+}
+
+#[test]
 fn a_draft_with_a_deadline_holds_only_the_steps_that_had_ended_by_then() {
     let mut trial = Trial::new(class(Behaviour::Honest));
-    trial.orders.due_in = Some(112 * MS);
+    trial.orders.due_in = 112 * MS;
     let outputs = trial.start_job().outputs(1000);
     let [(114, Output::Draft(held)), (117, Output::Draft(last))] = &outputs[..] else {
         panic!("{outputs:?}")

@@ -25,6 +25,7 @@ pub struct LlamaDraft {
     vocabulary_size: u32,
     max_context: usize,
     context: Vec<Token>,
+    skipped: usize,
     /// Most recently used last. Each holds a prefix of the context, or all of it and a path.
     branches: Vec<Branch>,
 }
@@ -48,6 +49,7 @@ impl LlamaDraft {
             max_context,
             context: Vec::new(),
             branches: (0..BRANCHES).map(|sequence| Branch { sequence, text: Vec::new() }).collect(),
+            skipped: 0,
         })
     }
 
@@ -122,6 +124,7 @@ impl LlamaDraft {
 
 impl DraftModel for LlamaDraft {
     fn prefill(&mut self, keep: usize, tokens: &[Token]) {
+        self.skipped = if keep == 0 { 0 } else { self.skipped };
         self.context.truncate(keep);
         self.context.extend(tokens);
         self.prune();
@@ -129,6 +132,10 @@ impl DraftModel for LlamaDraft {
         if held + DEFERRED_PREFILL < self.context.len() && self.can_prefill() {
             self.run(vec![self.context.clone()], false);
         }
+    }
+
+    fn skip(&mut self, tokens: &[Token], _: usize) {
+        self.skipped = tokens.len();
     }
 
     fn draft(&mut self, paths: &[Vec<Token>], sampling: &Sampling) -> Vec<Vec<DraftToken>> {
@@ -139,7 +146,7 @@ impl DraftModel for LlamaDraft {
         let texts = paths.iter().map(|path| [self.context.as_slice(), path].concat()).collect();
         let logits = self.run(texts, true);
         let drafts = paths.iter().zip(&logits).map(|(path, logits)| {
-            DraftToken::candidates(logits, sampling, self.context.len() + path.len())
+            DraftToken::candidates(logits, sampling, self.skipped + self.context.len() + path.len())
         });
         drafts.collect()
     }

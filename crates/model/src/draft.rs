@@ -36,6 +36,10 @@ pub trait DraftModel: Send {
     /// Cuts the context to its first `keep` tokens, then prefills `tokens`.
     fn prefill(&mut self, keep: usize, tokens: &[Token]);
 
+    /// Passes over `tokens`, of which `window` more will follow before the first draft. They count for
+    /// the position whose noise is drawn, and for nothing else. Cutting the context to nothing undoes it.
+    fn skip(&mut self, tokens: &[Token], window: usize);
+
     /// One step: for each path, up to four candidates for the token after the context and that path,
     /// best first. The context is not empty; a path may be.
     fn draft(&mut self, paths: &[Vec<Token>], sampling: &Sampling) -> Vec<Vec<DraftToken>>;

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Address, JobId, Position};
 
 /// Raised whenever a message here changes.
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 /// The largest message that a peer may send.
 pub const MAX_MESSAGE_BYTES: usize = 16 * 1024;
 /// The most steps in one draft.
@@ -21,6 +21,8 @@ pub const MAX_STEPS: usize = 64;
 pub const MAX_GUESSES: usize = 4;
 /// The longest path that a step may follow.
 pub const MAX_DEPTH: usize = 32;
+/// How many of a text's first tokens a peer prefills before it skips to its window.
+pub const WINDOW_HEAD: usize = 32;
 
 /// From a peer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -99,6 +101,11 @@ pub enum Job {
         sampling: Sampling,
         /// The text so far.
         text: Vec<Token>,
+        /// Reuse at most this many tokens of the last job's KV cache. To reuse more would let one
+        /// caller learn, from the speed of its reply, how another's text began.
+        reuse: u32,
+        /// Prefill only the first [`WINDOW_HEAD`] tokens, this many at the end, and all that follows.
+        window: Option<u32>,
         /// What to draft.
         orders: Orders,
     },
@@ -125,8 +132,10 @@ pub struct Orders {
     /// Rest after guessing at this many places.
     pub steps: u16,
     /// Hold steps back until this long after the orders arrive, which is shortly before the next
-    /// pass, and send them as one draft. From then on, and if this is `None`, send every step at once.
-    pub due_in: Option<Duration>,
+    /// pass, and send them as one draft.
+    pub due_in: Duration,
+    /// From then on, leave this long between drafts. If it is zero, send every step at once.
+    pub interval: Duration,
 }
 
 /// How a peer chooses the next place to guess at.

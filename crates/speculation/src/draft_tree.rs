@@ -1,4 +1,8 @@
-//! All that peers have guessed about one text, merged into one tree.
+//! The draft tokens that are still alive for one text, merged into one tree.
+
+use std::iter::successors;
+use std::ops::AddAssign;
+use std::time::{Duration, Instant};
 
 use model::Token;
 use protocol::drafting::{Draft, MAX_DEPTH, MAX_GUESSES, Step};
@@ -15,119 +19,181 @@ pub struct StepCounts {
     pub merged: u64,
     /// Their place had been passed, or their path contradicted the verified text.
     pub late: u64,
-    /// They were unasked for, impossible or already guessed.
+    /// They were unasked for, impossible or already drafted.
     pub unwanted: u64,
 }
 
-/// A node of the tree: one guess.
-#[derive(Debug, Default)]
-pub(crate) struct Guessed {
-    /// Who guessed this token, and how sure they said they were.
-    by: Option<(PeerId, Claim)>,
-    /// The chance that it is right if its parent is, going by that peer's record.
-    pub(crate) chance: f32,
+impl AddAssign for StepCounts {
+    fn add_assign(&mut self, other: Self) {
+        self.merged += other.merged;
+        self.late += other.late;
+        self.unwanted += other.unwanted;
+    }
 }
 
-/// The guesses that are still alive for one text.
-#[derive(Debug, Default)]
+/// One draft token.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Node {
+    /// Who drafted it, and how sure they said they were.
+    by: Option<(PeerId, Claim)>,
+    /// The chance that it is right if its parent is, by that peer's reputation.
+    pub(crate) chance: f32,
+    /// The member of a team that is to extend this leaf, and since when.
+    pub(crate) holder: Option<(PeerId, Instant)>,
+    /// The holder that extended it, and how long that took.
+    extended_by: Option<(PeerId, Duration)>,
+    /// A holder that did not, and how long it was waited for.
+    stalled_by: Option<(PeerId, Duration)>,
+}
+
+#[derive(Clone, Debug, Default)]
 pub(crate) struct DraftTree {
-    tree: Tree<Guessed>,
+    tree: Tree<Node>,
+    /// How many nodes it had when the running pass was planned. Later ones came too late for it.
+    planned: usize,
 }
 
 /// Who sent a draft, and what they may add.
 pub(crate) struct Author<'a> {
     pub(crate) peer: PeerId,
-    pub(crate) record: &'a Reputation,
+    pub(crate) reputation: &'a Reputation,
     /// How many more of their steps will be looked at.
     pub(crate) allowance: &'a mut usize,
     pub(crate) vocabulary_size: u32,
+    pub(crate) now: Instant,
+}
+
+/// What verified tokens show of a peer's work.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Outcome {
+    /// One of its draft tokens is now known to be right or wrong.
+    Token { claim: Claim, right: bool, in_time: bool, depth: usize },
+    /// It held a place of the true text for this long, and then drafted the next token or did not.
+    Held { time: Duration, delivered: bool },
 }
 
 impl DraftTree {
-    pub(crate) fn tree(&self) -> &Tree<Guessed> {
+    pub(crate) fn tree(&self) -> &Tree<Node> {
         &self.tree
     }
 
-    /// Adds whatever in `draft` still continues `text`. A late draft keeps the tail that follows
-    /// the tokens verified since its version; the rest is dropped here, by comparison alone.
-    pub(crate) fn merge(
-        &mut self,
-        text: &[Token],
-        draft: &Draft,
-        author: Author,
-        fate: &mut StepCounts,
-    ) {
-        let allowed = draft.steps.len().min(*author.allowance);
-        *author.allowance -= allowed;
-        fate.unwanted += (draft.steps.len() - allowed) as u64;
-        let verified_since = text.get(draft.version.index()..);
-        for step in &draft.steps[..allowed] {
-            match verified_since.map(|tokens| step.path.strip_prefix(tokens)) {
-                Some(Some(path)) if self.graft(path, step, &author) => fate.merged += 1,
-                Some(None) => fate.late += 1,
-                _ => fate.unwanted += 1,
-            }
-        }
-    }
-
-    /// The first peer to guess at a place has it: a second opinion is worth next to nothing.
-    fn graft(&mut self, path: &[Token], step: &Step, author: &Author) -> bool {
-        let Some(place) = self.tree.find(path) else { return false };
-        let possible = (1..=MAX_GUESSES).contains(&step.guesses.len())
-            && step.guesses.iter().all(|guess| guess.token.0 < author.vocabulary_size);
-        let room = path.len() <= MAX_DEPTH && self.tree.len() + MAX_GUESSES <= MAX_NODES;
-        if !possible || !room || self.is_extended(place) {
-            return false;
-        }
-        let mut unspoken_for = 1.0_f32;
-        for (rank, guess) in step.guesses.iter().enumerate() {
-            let node = self.tree.grow(place, guess.token);
-            if self.tree[node].by.is_none() {
-                let claim = Claim::new(rank, guess.confidence);
-                let chance = author.record.chance(claim).min(unspoken_for);
-                unspoken_for -= chance;
-                self.tree[node] = Guessed { by: Some((author.peer, claim)), chance };
-            }
-        }
-        true
+    /// For each node, the chance that it and all its ancestors are right.
+    pub(crate) fn chances(&self) -> Vec<f32> {
+        self.tree.products(NodeId::ROOT, |node| node.chance)
     }
 
     pub(crate) fn is_extended(&self, node: NodeId) -> bool {
         self.tree.children(node).next().is_some()
     }
 
-    /// The leaf that is reached by going down `path`, and then by first choices.
-    pub(crate) fn end_of_chain(&self, path: &[Token]) -> Option<NodeId> {
-        let is_first_choice =
-            |&node: &NodeId| self.tree[node].by.is_some_and(|(_, claim)| claim.is_first_choice());
-        let next =
-            |&node: &NodeId| self.tree.children(node).map(|(child, _)| child).find(is_first_choice);
-        std::iter::successors(self.tree.find(path), next)
-            .last()
-            .filter(|&leaf| !self.is_extended(leaf))
+    /// Adds whatever in `draft` still continues `text`. A late draft keeps the tail that follows
+    /// the tokens verified since its version; the rest is dropped here, by comparison alone.
+    pub(crate) fn merge(&mut self, text: &[Token], draft: &Draft, author: Author) -> StepCounts {
+        let allowed = draft.steps.len().min(*author.allowance);
+        *author.allowance -= allowed;
+        let mut counts = StepCounts::default();
+        counts.unwanted += (draft.steps.len() - allowed) as u64;
+        let verified_since = text.get(draft.version.index()..);
+        for step in &draft.steps[..allowed] {
+            match verified_since.map(|tokens| step.path.strip_prefix(tokens)) {
+                Some(Some(path)) if self.graft(path, step, &author) => counts.merged += 1,
+                Some(None) => counts.late += 1,
+                _ => counts.unwanted += 1,
+            }
+        }
+        counts
     }
 
-    /// The text has grown by `tokens`. Calls `score` with each guess that they prove right or
-    /// wrong, whether or not it was in a pass, then moves the root.
-    ///
-    /// No peer has heard of these tokens yet, so every guess scored here was a real one.
-    pub(crate) fn reveal(&mut self, tokens: &[Token], mut score: impl FnMut(PeerId, Claim, bool)) {
-        let mut place = NodeId::ROOT;
-        for &truth in tokens {
+    /// The first step at a place is kept: a second opinion is worth next to nothing. If it is the
+    /// holder's, the holder goes on to its first choice.
+    fn graft(&mut self, path: &[Token], step: &Step, author: &Author) -> bool {
+        let Some(place) = self.tree.find(path) else { return false };
+        let possible = (1..=MAX_GUESSES).contains(&step.guesses.len())
+            && step.guesses.iter().all(|choice| choice.token.0 < author.vocabulary_size);
+        let room = path.len() <= MAX_DEPTH && self.tree.len() + MAX_GUESSES <= MAX_NODES;
+        if !possible || !room || self.is_extended(place) {
+            return false;
+        }
+        let mut unclaimed = 1.0_f32;
+        for (rank, choice) in step.guesses.iter().enumerate() {
+            let node = self.tree.grow(place, choice.token);
+            if self.tree[node].by.is_none() {
+                let claim = Claim::new(rank, choice.confidence);
+                let chance = author.reputation.chance(claim).min(unclaimed);
+                unclaimed -= chance;
+                self.tree[node] =
+                    Node { by: Some((author.peer, claim)), chance, ..Node::default() };
+            }
+        }
+        if let Some((peer, since)) = self.tree[place].holder.take()
+            && peer == author.peer
+        {
+            self.tree[place].extended_by = Some((peer, author.now - since));
+            let first_choice = self.tree.grow(place, step.guesses[0].token);
+            let goes_on = path.len() < MAX_DEPTH;
+            self.tree[first_choice].holder = goes_on.then_some((peer, author.now));
+        }
+        true
+    }
+
+    pub(crate) fn set_holder(&mut self, leaf: NodeId, holder: Option<(PeerId, Instant)>) {
+        self.tree[leaf].holder = holder;
+    }
+
+    /// Takes a leaf from its holder, who will answer for the time if the leaf proves right.
+    pub(crate) fn give_up_on(&mut self, leaf: NodeId, now: Instant) {
+        let node = &mut self.tree[leaf];
+        node.stalled_by = node.holder.take().map(|(peer, since)| (peer, now - since));
+    }
+
+    /// A pass is being planned, from the tree as it is now.
+    pub(crate) fn mark_planned(&mut self) {
+        self.planned = self.tree.len();
+    }
+
+    /// Whether it held `path` when the running pass was planned.
+    pub(crate) fn was_planned(&self, path: &[Token]) -> bool {
+        self.tree.find(path).is_some_and(|node| node.index() < self.planned)
+    }
+
+    /// Who drafted each token of `path`.
+    pub(crate) fn authors(&self, path: &[Token]) -> impl Iterator<Item = PeerId> {
+        let nodes = successors(self.tree.find(path), |&node| Some(self.tree.edge(node)?.0));
+        nodes.take(path.len()).filter_map(|node| Some(self.tree[node].by?.0))
+    }
+
+    /// The text has grown by `tokens`. Reports all that they show, whether or not it was in a pass,
+    /// then moves the root. No peer has heard of them yet, so none of it can have been copied.
+    pub(crate) fn reveal(&mut self, tokens: &[Token], mut report: impl FnMut(PeerId, Outcome)) {
+        let (mut place, mut overtaken) = (NodeId::ROOT, None);
+        for (depth, &truth) in tokens.iter().enumerate() {
             for (node, token) in self.tree.children(place) {
                 if let Some((peer, claim)) = self.tree[node].by {
-                    score(peer, claim, token == truth);
+                    let (right, in_time) = (token == truth, node.index() < self.planned);
+                    report(peer, Outcome::Token { claim, right, in_time, depth });
                 }
             }
-            let Some(next) = self.tree.child(place, truth) else { break };
+            let (next, node) = (self.tree.child(place, truth), &self.tree[place]);
+            for (held, delivered) in [(node.stalled_by, false), (node.extended_by, next.is_some())]
+            {
+                held.inspect(|&(peer, time)| report(peer, Outcome::Held { time, delivered }));
+            }
+            overtaken = node.holder;
+            let Some(next) = next else { break };
             place = next;
         }
         self.tree.advance(tokens);
+        self.planned = 0;
+        // A holder whose leaf was right has a step on its way, and is best placed to go on.
+        if overtaken.is_some() {
+            self.tree[NodeId::ROOT].holder = overtaken;
+        }
     }
 
-    /// Drops a peer's guesses, and all that hangs on them.
+    /// Drops a peer's draft tokens, and all that follows them.
     pub(crate) fn forget(&mut self, peer: PeerId) {
-        self.tree.keep(NodeId::ROOT, |guess| guess.by.is_none_or(|(author, _)| author != peer));
+        self.tree.keep(NodeId::ROOT, |node| node.by.is_none_or(|(author, _)| author != peer));
+        self.planned = 0;
     }
 }
 
@@ -163,13 +229,12 @@ mod tests {
         };
         let author = Author {
             peer: PeerId(0),
-            record: &Reputation::default(),
+            reputation: &Reputation::default(),
+            now: Instant::now(),
             allowance: &mut 8,
             vocabulary_size: 123,
         };
-        let mut fate = StepCounts::default();
-        drafts.merge(&tokens(text), &draft, author, &mut fate);
-        fate
+        drafts.merge(&tokens(text), &draft, author)
     }
 
     fn paths(drafts: &DraftTree) -> Vec<String> {
@@ -181,24 +246,24 @@ mod tests {
     #[test]
     fn a_late_draft_keeps_the_tail_that_still_fits() {
         let mut drafts = DraftTree::default();
-        let fate =
+        let counts =
             merge(&mut drafts, "abc", 2, &[("", "cx"), ("c", "d"), ("x", "y"), ("cd", "ef")]);
         assert_eq!(paths(&drafts), ["d", "de", "df"]);
-        assert_eq!(fate, StepCounts { merged: 2, late: 2, unwanted: 0 });
+        assert_eq!(counts, StepCounts { merged: 2, late: 2, unwanted: 0 });
     }
 
     #[test]
     fn nothing_that_contradicts_the_text_is_left_for_a_pass() {
         let mut drafts = DraftTree::default();
         merge(&mut drafts, "ab", 2, &[("", "cx"), ("c", "d"), ("x", "y")]);
-        drafts.reveal(&tokens("x"), |_, _, _| {});
+        drafts.reveal(&tokens("x"), |_, _| {});
         assert_eq!(paths(&drafts), ["y"]);
-        drafts.reveal(&tokens("z"), |_, _, _| {});
+        drafts.reveal(&tokens("z"), |_, _| {});
         assert!(paths(&drafts).is_empty());
     }
 
     #[test]
-    fn only_guesses_made_before_their_answer_are_scored() {
+    fn only_tokens_drafted_before_their_answer_are_scored() {
         let mut drafts = DraftTree::default();
         merge(
             &mut drafts,
@@ -206,9 +271,27 @@ mod tests {
             1,
             &[("", "b"), ("b", "c"), ("bc", "d"), ("bcd", "x"), ("bcdx", "f")],
         );
+        assert_eq!(scores(&mut drafts, "def"), [(true, false), (false, false)]);
+    }
+
+    /// For each draft token that `text` decides: whether it was right, and whether it was in time.
+    fn scores(drafts: &mut DraftTree, text: &str) -> Vec<(bool, bool)> {
         let mut scores = Vec::new();
-        drafts.reveal(&tokens("def"), |_, _, right| scores.push(right));
-        assert_eq!(scores, [true, false]);
+        drafts.reveal(&tokens(text), |_, outcome| {
+            if let Outcome::Token { right, in_time, .. } = outcome {
+                scores.push((right, in_time));
+            }
+        });
+        scores
+    }
+
+    #[test]
+    fn a_token_that_came_after_its_pass_was_planned_was_not_in_time() {
+        let mut drafts = DraftTree::default();
+        merge(&mut drafts, "ab", 2, &[("", "c")]);
+        drafts.mark_planned();
+        merge(&mut drafts, "ab", 2, &[("c", "d")]);
+        assert_eq!(scores(&mut drafts, "cd"), [(true, true), (true, false)]);
     }
 
     #[test]

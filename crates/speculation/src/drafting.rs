@@ -1,9 +1,10 @@
 //! A peer's side of a job: which place in the tree to guess at next, and when to report.
 
-use std::time::Instant;
+use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use model::{DraftModel, Sampling, Token};
-use protocol::drafting::{Draft, Job, MAX_DEPTH, MAX_STEPS, Orders, Shape, Step};
+use protocol::drafting::{Draft, Job, MAX_DEPTH, MAX_STEPS, Orders, Shape, Step, WINDOW_HEAD};
 use protocol::{JobId, Position};
 
 use crate::tree::{NodeId, Tree};
@@ -22,6 +23,8 @@ const NEGLIGIBLE: f32 = 0.02;
 /// A crew has, so a peer that follows a chain reports all but these.
 const NEGLIGIBLE_TO_A_CREW: f32 = 0.004;
 const MAX_NODES: usize = 1024;
+/// No orders keep a draft back for longer.
+const LONGEST_HOLD: Duration = Duration::from_secs(10);
 
 /// What one step asked of the draft model.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,11 +35,13 @@ pub struct Work {
     pub extended: usize,
 }
 
-/// A peer's mind: jobs go in, and drafts come out.
+/// What a peer decides: jobs go in, and drafts come out.
 pub struct Drafting {
     drafter: Box<dyn DraftModel>,
     /// Outlives its job, since a chat's next turn begins with the same text.
     text: Vec<Token>,
+    /// The part of it that the job's window leaves out.
+    gap: Range<usize>,
     /// How much of the text the drafter has been given.
     given: usize,
     /// How much of the text it has done the work for, as text or as its own guesses.
@@ -47,8 +52,9 @@ pub struct Drafting {
 struct Task {
     id: JobId,
     sampling: Sampling,
+    window: usize,
     orders: Orders,
-    due: Option<Instant>,
+    due: Instant,
     tree: Tree<Place>,
     /// Steps that the drafter is still busy with.
     running: Vec<Step>,
@@ -67,38 +73,47 @@ struct Place {
 impl Drafting {
     /// A peer with no job.
     pub fn new(drafter: Box<dyn DraftModel>) -> Self {
-        Self { drafter, text: Vec::new(), given: 0, known: 0, task: None }
+        Self { drafter, text: Vec::new(), gap: 0..0, given: 0, known: 0, task: None }
     }
 
     /// Takes in what the anchor said. A message that makes no sense ends the job.
     pub fn handle(&mut self, job: Job, now: Instant) {
         self.task = match (job, self.task.take()) {
-            (Job::Start { id, sampling, text, orders }, _) if !text.is_empty() => {
-                let shared =
-                    self.text.iter().zip(&text).take_while(|(old, new)| old == new).count();
-                self.given = self.given.min(shared);
-                self.known = self.known.min(shared);
+            (Job::Start { id, sampling, text, reuse, window, orders }, _) if !text.is_empty() => {
+                let start =
+                    window.map_or(0, |window| text.len().saturating_sub(window.max(1) as usize));
+                let gap = if start > WINDOW_HEAD { WINDOW_HEAD..start } else { 0..0 };
+                let reuse = if gap.is_empty() && self.gap.is_empty() { reuse as usize } else { 0 };
+                let shared = self.text.iter().zip(&text).take_while(|(old, new)| old == new);
+                self.given = self.given.min(shared.take(reuse).count());
+                (self.known, self.gap) = (self.given, gap);
                 self.text = text;
                 let (tree, running, unreported) = Default::default();
-                Some(Task { id, sampling, orders, due: None, tree, running, unreported })
+                let window = self.text.len() - self.gap.end;
+                Some(Task { id, sampling, window, orders, due: now, tree, running, unreported })
             }
             (Job::Renew { version, tokens, orders }, Some(mut task))
                 if version.index() == self.text.len() + tokens.len() =>
             {
                 self.advance(&mut task, &tokens);
+                // It has joined or left a team, and adds to another of the anchor's trees from now on.
+                if orders.shape != task.orders.shape {
+                    task.tree.nodes().for_each(|node| task.tree[node].extended = false);
+                    task.unreported.clear();
+                }
                 Some(Task { orders, ..task })
             }
             _ => None,
         };
         if let Some(task) = &mut self.task {
-            task.due = task.orders.due_in.and_then(|due_in| now.checked_add(due_in));
+            task.due = now + task.orders.due_in.min(LONGEST_HOLD);
         }
     }
 
     /// Ends the job, and drops the text from here and from the drafter.
     pub fn forget(&mut self) {
         self.drafter.prefill(0, &[]);
-        (self.text, self.given, self.known, self.task) = (Vec::new(), 0, 0, None);
+        (self.text, self.gap, self.given, self.known, self.task) = Default::default();
     }
 
     fn advance(&mut self, task: &mut Task, tokens: &[Token]) {
@@ -120,6 +135,12 @@ impl Drafting {
     /// Runs the drafter once, or returns `None` if there is nothing to do until the next message.
     pub fn begin_step(&mut self) -> Option<Work> {
         let task = self.task.as_mut()?;
+        if self.given < self.gap.end {
+            self.drafter.prefill(0, &self.text[..self.gap.start]);
+            self.drafter.skip(&self.text[self.gap.clone()], task.window);
+            (self.given, self.known) = (self.gap.end, self.gap.end);
+            return Some(Work { read: self.gap.start, extended: 0 });
+        }
         // The text's last token is the tree's root, and is worked on as part of the tree.
         let unread = (self.text.len() - 1).saturating_sub(self.known);
         let mut read = unread.min(READ_TOKENS);
@@ -131,7 +152,7 @@ impl Drafting {
         }
         // Even with nothing to add, the drafter may hold the tail of a longer text, to be cut off.
         if self.given < self.known || !leaves.is_empty() {
-            self.drafter.prefill(self.given, &self.text[self.given..self.known]);
+            self.drafter.prefill(self.given - self.gap.len(), &self.text[self.given..self.known]);
             self.given = self.known;
         }
         if leaves.is_empty() {
@@ -168,15 +189,17 @@ impl Drafting {
     /// When the steps that are being held are to be sent.
     pub fn due(&self) -> Option<Instant> {
         let task = self.task.as_ref()?;
-        task.due.filter(|_| !task.unreported.is_empty())
+        (!task.unreported.is_empty()).then_some(task.due)
     }
 
     /// A draft to send now, if there is one.
     pub fn poll_draft(&mut self, now: Instant) -> Option<Draft> {
         let task = self.task.as_mut()?;
-        let wanted = task.orders.due_in.is_none() || task.due.is_some_and(|due| due <= now);
-        if !wanted || task.unreported.is_empty() {
+        if now < task.due || task.unreported.is_empty() {
             return None;
+        }
+        if !task.orders.interval.is_zero() {
+            task.due = now + task.orders.interval.min(LONGEST_HOLD);
         }
         let steps = task.unreported.drain(..task.unreported.len().min(MAX_STEPS)).collect();
         Some(Draft { job: task.id, version: Position::after(&self.text), steps })

@@ -1,4 +1,4 @@
-//! An anchor's mind: its streams, its peers, and the passes that join them.
+//! One anchor's state: its streams, its peers, and the passes that join them.
 
 mod dispatch;
 
@@ -7,15 +7,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use model::{Limits, Segment, Token, Tokenizer};
-use protocol::StreamId;
-use protocol::report::{PeerStats, TimeUse};
+use protocol::report::TimeUse;
+use protocol::{LoadReport, Privacy, StreamId};
 
-use self::dispatch::judge_crew;
 use crate::Policy;
 use crate::draft_tree::StepCounts;
 use crate::kv_cache::KvCache;
-use crate::peers::{PeerCounts, PeerId, Pool, ProbeTexts};
-use crate::scheduler::{Scheduler, spending};
+use crate::peers::{Pool, ProbeText};
+use crate::scheduler::{PassTime, Scheduler};
 use crate::stream::{Assignment, Stream, Verified};
 use crate::verify::{Part, PassOutput, Plan, TokenCounts};
 
@@ -25,67 +24,72 @@ pub struct Progress {
     /// For the ledger.
     pub verified: Vec<Verified>,
     /// For the metrics.
-    pub tally: TokenCounts,
+    pub counts: TokenCounts,
     /// For the operator.
-    pub spending: TimeUse,
+    pub time_use: TimeUse,
 }
 
 /// Call [`plan`](Self::plan), start the pass, call [`dispatch`](Self::dispatch), and hand the
 /// pass's output to [`advance`](Self::advance). Streams, peers and drafts may come and go at any
 /// point; nothing here ever waits for them.
 pub struct Engine {
-    policy: Policy,
+    /// The least privacy that any stream has here.
+    privacy: Privacy,
     tokenizer: Arc<dyn Tokenizer>,
     streams: BTreeMap<StreamId, Stream>,
     cache: KvCache,
-    planner: Scheduler,
+    scheduler: Scheduler,
     pool: Pool,
     /// When the latest pass should end.
     pass_ends: Option<Instant>,
-    fate: StepCounts,
+    steps: StepCounts,
 }
 
 impl Engine {
-    /// An anchor with no streams and no peers.
+    /// An anchor with no streams and no peers, for a model that has this tokenizer and these limits.
     pub fn new(
         policy: Policy,
-        tokenizer: Arc<dyn Tokenizer>,
+        (tokenizer, limits): (Arc<dyn Tokenizer>, Limits),
         cache: KvCache,
-        scripts: ProbeTexts,
+        probe_text: ProbeText,
     ) -> Self {
         Self {
-            policy,
+            privacy: policy.privacy,
             tokenizer,
             streams: BTreeMap::new(),
             cache,
-            planner: Scheduler::new(Limits::default()),
-            pool: Pool::new(scripts),
+            scheduler: Scheduler::new(policy, limits),
+            pool: Pool::new(probe_text),
             pass_ends: None,
-            fate: StepCounts::default(),
+            steps: StepCounts::default(),
         }
     }
 
-    /// The same anchor, for a model that has `limits`. Call it before the first stream.
-    pub fn within(self, limits: Limits) -> Self {
-        Self { planner: Scheduler::new(limits), ..self }
+    /// Takes in how long a pass of so many tokens took at start-up, as a first estimate of costs.
+    pub fn calibrate(&mut self, tokens: usize, elapsed: Duration) {
+        self.scheduler.calibrate(tokens, elapsed);
     }
 
     /// Starts a stream, or goes on with one that began elsewhere.
     pub fn take(&mut self, mut assignment: Assignment, now: Instant) {
-        assignment.privacy = assignment.privacy.max(self.policy.privacy);
+        assignment.privacy = assignment.privacy.max(self.privacy);
         self.release(assignment.stream, now);
-        let stream = Stream::new(assignment, Arc::clone(&self.tokenizer), now);
-        let id = stream.id;
-        self.streams.insert(id, stream);
-        self.admit();
-        // Its peers have more reading to do than the model has, so they start at once.
-        self.dispatch_to(|stream| stream.id == id, now);
+        let mut stream = Stream::new(assignment, Arc::clone(&self.tokenizer), now);
+        stream.drafters.open_to_trials = self.pool.opens_to_trials(stream.privacy);
+        let is_moved = stream.is_recovering();
+        self.streams.insert(stream.id, stream);
+        // A peer's prefill takes longer than the model's, so it starts at once. Moved streams come
+        // by the hundred, and wait for the next pass.
+        if !is_moved {
+            self.admit(now);
+            self.assign_peers(now);
+        }
     }
 
     /// Drops a stream, if it is here.
     pub fn release(&mut self, stream: StreamId, now: Instant) {
-        let Some(stream) = self.streams.remove(&stream) else { return };
-        stream.crew.iter().for_each(|seat| self.pool.unseat(seat.peer, &stream));
+        let Some(mut stream) = self.streams.remove(&stream) else { return };
+        stream.end_jobs(&mut self.pool);
         if let Some(table) = stream.table {
             self.cache.release(table, &stream.text, now);
         }
@@ -93,7 +97,7 @@ impl Engine {
 
     /// Gives waiting streams their block tables. In order of arrival, or small streams could keep a large
     /// one out for ever. One that could never fit is passed over, until the ledger moves it.
-    fn admit(&mut self) {
+    fn admit(&mut self, now: Instant) {
         let mut waiting: Vec<_> =
             self.streams.values_mut().filter(|stream| stream.table.is_none()).collect();
         waiting.sort_by_key(|stream| stream.arrived);
@@ -101,16 +105,19 @@ impl Engine {
             stream.table = self.cache.admit(stream.admission());
             stream.table.is_some() || self.cache.is_too_small(stream.reservation())
         });
+        self.scheduler.begin_prefills(&mut self.streams, &mut self.cache, now);
     }
 
     /// The next pass, with whatever drafts have arrived. `None` if there is nothing to do.
     pub fn plan(&mut self, now: Instant) -> Option<Plan> {
-        self.admit();
-        for stream in self.streams.values_mut().filter(|stream| !stream.is_decoding()) {
-            let cached = stream.table.and_then(|table| self.cache.resume(table));
-            (stream.cached, stream.blocked) = (cached.unwrap_or(stream.cached), cached.is_none());
+        self.admit(now);
+        for stream in self.streams.values_mut() {
+            if stream.is_prefilling() {
+                stream.resume(&mut self.cache);
+            }
+            stream.drafters.mark_planned();
         }
-        let mut plan = self.planner.plan(self.streams.values(), &self.policy, now);
+        let mut plan = self.scheduler.plan(&self.streams, now);
         if plan.batch.is_empty() {
             return None;
         }
@@ -124,8 +131,7 @@ impl Engine {
 
     /// Looks after probes. Call it a few times a second.
     pub fn tidy(&mut self, now: Instant) {
-        self.pool.shortest_pass = self.planner.shortest_pass();
-        self.pool.hold_probes(now);
+        self.pool.run_probes(self.scheduler.shortest_pass(), now);
     }
 
     /// The KV cache, for erasure and for its work when there is no next plan.
@@ -136,26 +142,21 @@ impl Engine {
     /// Moves every stream on by what a pass, which took `elapsed`, has verified.
     pub fn advance(&mut self, output: PassOutput, elapsed: Duration, now: Instant) -> Progress {
         let PassOutput { plan, tokens } = output;
-        let mut progress = Progress::default();
+        let (mut verified, mut counts) = (Vec::new(), TokenCounts::default());
         for ((segment, part), tokens) in plan.batch.iter().zip(&plan.parts).zip(tokens) {
-            let verified = self.advance_stream(part, segment, tokens, now);
-            progress
-                .tally
-                .add(segment, verified.as_ref().map_or(0, |verified| verified.tokens.len()));
-            progress.verified.extend(verified);
+            let gained = self.advance_stream(part, segment, tokens, now);
+            counts.add(segment, gained.as_ref().map_or(0, |gained| gained.tokens.len()));
+            verified.extend(gained);
         }
-        let par = self.planner.settle(&progress.tally, elapsed);
-        progress.spending = spending(&progress.tally, par, self.planner.token_seconds(), elapsed);
-        for verified in progress.verified.iter().filter(|verified| verified.from.0 > 0) {
-            if let Some(stream) = self.streams.get_mut(&verified.stream) {
-                stream.pace.record(
-                    verified.tokens.len(),
-                    par,
-                    self.policy.tolerance(stream.privacy),
-                );
-            }
+        let (time, time_use) = self.scheduler.settle(&counts, elapsed, plan.own_drafts);
+        verified.iter().for_each(|verified| self.record(verified, time, now));
+        Progress { verified, counts, time_use }
+    }
+
+    fn record(&mut self, verified: &Verified, time: PassTime, now: Instant) {
+        if let Some(stream) = self.streams.get_mut(&verified.stream) {
+            stream.slack.record(verified.tokens.len(), time, now);
         }
-        progress
     }
 
     fn advance_stream(
@@ -175,7 +176,7 @@ impl Engine {
         }
         let verified = stream.extend(tokens, segment.drafts.len());
         self.cache.grew(part.table, &stream.text, stream.cached);
-        judge_crew(stream, &verified.tokens, &mut self.pool, now);
+        stream.score_drafters(&verified.tokens, self.scheduler.conditions(), &mut self.pool, now);
         if verified.finish.is_some() {
             self.release(part.stream, now);
         }
@@ -188,23 +189,13 @@ impl Engine {
         (running, self.streams.len() - running)
     }
 
+    /// Its backlog and its measured speeds, but for that of imports, which it does not time.
+    pub fn load(&self) -> LoadReport {
+        self.scheduler.load(&self.streams)
+    }
+
     /// The share of the cache that is reserved.
     pub fn cache_usage(&self) -> f64 {
         self.cache.usage()
-    }
-
-    /// Where the peers stand.
-    pub fn census(&self) -> PeerCounts {
-        self.pool.census()
-    }
-
-    /// What is known of each peer.
-    pub fn appraisals(&self) -> impl Iterator<Item = (PeerId, PeerStats)> {
-        self.pool.iter().map(|(id, peer)| (id, peer.appraise(self.planner.usual_pass())))
-    }
-
-    /// What has become of peers' steps since this was last asked.
-    pub fn take_fate(&mut self) -> StepCounts {
-        std::mem::take(&mut self.fate)
     }
 }

@@ -1,6 +1,6 @@
 //! Everything that an anchor or a peer decides, with no I/O and no clock.
 //!
-//! The [`Engine`] is an anchor's mind: events go in, and plans and jobs come out. [`Drafting`] is a
+//! The [`Engine`] is an anchor's side: events go in, and plans and jobs come out. [`Drafting`] is a
 //! peer's. Both take the time as an argument, so the same code runs in a server, in a unit test and
 //! in a simulated evening.
 
@@ -20,7 +20,7 @@ pub use draft_tree::StepCounts;
 pub use drafting::{Drafting, Work};
 pub use engine::{Engine, Progress};
 pub use kv_cache::{CacheWork, CopiedTokens, KvCache, Mirror, Offload, Offloaded};
-pub use peers::{PeerCounts, PeerId, ProbeTexts, Supply};
+pub use peers::{AnchorSupply, Credentials, PeerBalancer, PeerCounts, PeerId, ProbeText};
 pub use policy::Policy;
 pub use scheduler::SelfDrafter;
 pub use stream::{Assignment, Verified};

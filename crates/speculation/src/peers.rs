@@ -1,22 +1,25 @@
-//! Who the peers are, how far each is trusted, and which stream each drafts for.
+//! Who the peers are, what each is worth, and which stream each drafts for.
 
-mod appraisal;
 mod assignment;
-mod balance;
-mod crew;
+mod balancing;
+mod drafters;
 mod id;
 mod job;
+mod newcomers;
 mod pool;
+mod prefixes;
 mod probe;
 mod reputation;
-mod speed;
+mod team;
+mod yields;
 
-pub(crate) use assignment::Matching;
-pub use balance::Supply;
-pub(crate) use crew::{SMALLEST_CREW, steer};
+pub(crate) use assignment::{Demand, assign};
+pub use balancing::{AnchorSupply, PeerBalancer};
+pub(crate) use drafters::Drafters;
 pub use id::PeerId;
-pub(crate) use job::{DraftJob, Task};
-pub use pool::PeerCounts;
-pub(crate) use pool::{Pool, Post};
-pub use probe::ProbeTexts;
+pub(crate) use pool::Pool;
+pub use pool::{Credentials, PeerCounts};
+pub(crate) use prefixes::Prefixes;
+pub use probe::ProbeText;
 pub(crate) use reputation::{Claim, Reputation};
+pub(crate) use yields::Conditions;

@@ -5,12 +5,11 @@ use std::time::Instant;
 
 use model::{Ending, Finish, Logprobs, Request, Token, Tokenizer};
 use protocol::serving::DraftCounts;
-use protocol::{CacheScope, ChatId, Epoch, Pause, Position, Privacy, StreamId};
+use protocol::{AccountId, CacheScope, Epoch, Pause, Position, Privacy, StreamId};
 
-use crate::draft_tree::DraftTree;
-use crate::kv_cache::{Admission, TableId};
-use crate::peers::DraftJob;
-use crate::scheduler::slack::Slack;
+use crate::kv_cache::{Admission, KvCache, TableId};
+use crate::peers::{Drafters, Prefixes};
+use crate::scheduler::{Slack, Turn};
 use crate::stream_sampler::StreamSampler;
 
 /// A stream for this anchor to run.
@@ -20,8 +19,8 @@ pub struct Assignment {
     pub stream: StreamId,
     /// Goes on everything verified for it.
     pub epoch: Epoch,
-    /// The conversation that it is a turn of.
-    pub chat: ChatId,
+    /// Whose share of the anchor it uses.
+    pub account: AccountId,
     /// Whose KV blocks it may share.
     pub cache_scope: CacheScope,
     /// Which peers may see it.
@@ -54,8 +53,8 @@ pub struct Verified {
 pub(crate) struct Stream {
     pub(crate) id: StreamId,
     epoch: Epoch,
-    pub(crate) chat: ChatId,
-    cache_scope: CacheScope,
+    pub(crate) account: AccountId,
+    pub(crate) cache_scope: CacheScope,
     pub(crate) privacy: Privacy,
     pub(crate) request: Arc<Request>,
     /// The prompt, then the reply so far.
@@ -64,55 +63,66 @@ pub(crate) struct Stream {
     pub(crate) sampler: StreamSampler,
     /// When it began to wait for its next token, here or elsewhere.
     pub(crate) arrived: Instant,
-    /// See [`Pause::in_outage`].
-    pub(crate) in_outage: bool,
     /// `None` while it waits for room in the cache.
     pub(crate) table: Option<TableId>,
     /// Its next block is being computed for another stream, or imported, so no pass may take it yet.
     pub(crate) blocked: bool,
-    /// How much of the text the model has read. Never all: the last token starts the next pass.
+    /// How much of the text the model has cached. Never all: the last token starts the next pass.
     pub(crate) cached: usize,
-    pub(crate) drafts: DraftTree,
-    /// The peers that draft for it.
-    pub(crate) crew: Vec<DraftJob>,
-    pub(crate) pace: Slack,
+    /// Set once its prefill may begin.
+    pub(crate) turn: Option<Turn>,
+    /// Its prefill waits, because its caller has had more than its share.
+    pub(crate) deferred: bool,
+    /// Of its text as it arrived.
+    pub(crate) prefixes: Prefixes,
+    pub(crate) drafters: Drafters,
+    pub(crate) slack: Slack,
     counts: DraftCounts,
 }
 
 impl Stream {
     pub(crate) fn new(assignment: Assignment, tokenizer: Arc<dyn Tokenizer>, now: Instant) -> Self {
-        let Assignment { stream, epoch, chat, cache_scope, privacy, request, reply, pause } =
+        let Assignment { stream, epoch, account, cache_scope, privacy, request, reply, pause } =
             assignment;
         let sampler = StreamSampler::new(&request, &*tokenizer, &reply);
         let mut ending = Ending::new(&request, tokenizer);
         for &token in &reply {
             assert!(ending.push(token).is_none(), "stream {stream} was handed over after its end");
         }
+        let text = [request.prompt.as_slice(), &reply].concat();
         Self {
             id: stream,
             epoch,
-            chat,
+            account,
             cache_scope,
             privacy,
-            text: [request.prompt.as_slice(), &reply].concat(),
+            prefixes: Prefixes::of(&text[..text.len() - 1], cache_scope),
+            text,
             request,
             ending,
             sampler,
             arrived: now.checked_sub(pause.length).unwrap_or(now),
-            in_outage: pause.in_outage,
             table: None,
             blocked: false,
             cached: 0,
-            drafts: DraftTree::default(),
-            crew: Vec::new(),
-            pace: Slack::default(),
+            turn: None,
+            deferred: false,
+            drafters: Drafters::default(),
+            slack: Slack::default(),
             counts: DraftCounts::default(),
         }
     }
 
-    /// No peer may see it.
-    pub(crate) fn is_private(&self) -> bool {
-        self.privacy == Privacy::Private
+    /// It is running or about to, and some peers may see it.
+    pub(crate) fn wants_peers(&self) -> bool {
+        self.privacy != Privacy::Private && self.table.is_some() && !self.deferred
+    }
+
+    /// Skips whatever the cache has come to hold of its text. Says whether its prefill can go on.
+    pub(crate) fn resume(&mut self, cache: &mut KvCache) -> bool {
+        let cached = self.table.and_then(|table| cache.resume(table));
+        (self.cached, self.blocked) = (cached.unwrap_or(self.cached), cached.is_none());
+        !self.blocked
     }
 
     /// The most cache that it can come to need.
@@ -131,7 +141,7 @@ impl Stream {
         self.reservation() - self.text.len() - 1
     }
 
-    /// What the model must read before it can give the next token.
+    /// What the model must prefill before it can give the next token.
     pub(crate) fn unread(&self) -> &[Token] {
         &self.text[self.cached..]
     }
@@ -139,6 +149,10 @@ impl Stream {
     /// It has had its first token here, so every pass gives it at least one more.
     pub(crate) fn is_decoding(&self) -> bool {
         self.counts.passes > 0
+    }
+
+    pub(crate) fn is_prefilling(&self) -> bool {
+        self.turn.is_some() && !self.is_decoding()
     }
 
     /// It began elsewhere, and its client has heard nothing since.

@@ -19,12 +19,12 @@ impl NodeId {
 }
 
 /// Possible continuations of a text, with a `T` on each node. Parents come before their children.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Tree<T> {
     nodes: Vec<Node<T>>,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 struct Node<T> {
     /// The parent, and the token that leads here from it. Only the root has none.
     edge: Option<(NodeId, Token)>,

@@ -3,10 +3,11 @@
 use std::ops::AddAssign;
 use std::time::Duration;
 
-use model::{Model, Sampling, Segment, Token};
+use model::{DraftNode, Model, Sampling, Segment, Token};
 use protocol::StreamId;
 
 use crate::kv_cache::{CacheWork, TableId};
+use crate::stream::Stream;
 use crate::stream_sampler::StreamSampler;
 
 /// The work of one pass.
@@ -17,8 +18,10 @@ pub struct Plan {
     pub(crate) batch: Vec<Segment>,
     /// One for each segment.
     pub(crate) parts: Vec<Part>,
-    /// How long the planner thinks that it will take.
+    /// How long the scheduler thinks that it will take.
     pub(crate) expected: Duration,
+    /// What the anchor's own draft model took beforehand.
+    pub(crate) own_drafts: Duration,
 }
 
 /// Whose a segment is.
@@ -32,33 +35,37 @@ pub(crate) struct Part {
     pub(crate) sampler: StreamSampler,
     /// How deep its drafts may go and stay within the cache that it reserved.
     pub(crate) room: usize,
+    /// What a token is worth to its stream.
+    pub(crate) weight: f32,
+    /// For each draft token, the chance that it is accepted.
+    pub(crate) chances: Vec<f32>,
 }
 
 /// A pass that has run.
 #[derive(Debug)]
 pub struct PassOutput {
     pub(crate) plan: Plan,
-    /// The tokens that follow each segment's trunk: none for an unfinished prompt.
+    /// The tokens that follow each segment: none for an unfinished prompt.
     pub(crate) tokens: Vec<Vec<Token>>,
 }
 
 /// What a pass was spent on, in tokens.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct TokenCounts {
-    /// Prompts, and text read again after a failover.
+    /// Prompts, and text prefilled again after a failover.
     pub prompt: usize,
     /// One for each stream that got a token without anyone's help.
     pub decode: usize,
-    /// Guesses that were right, each of which gave its stream one more token.
+    /// Draft tokens that were right, each of which gave its stream one more token.
     pub draft_accepted: usize,
-    /// Guesses that gave nothing.
+    /// Draft tokens that gave nothing.
     pub draft_rejected: usize,
     /// Tokens already cached for the streams in the pass.
     pub context: usize,
 }
 
 impl TokenCounts {
-    /// Guesses, right or wrong.
+    /// Draft tokens, right or wrong.
     pub(crate) fn drafts(&self) -> usize {
         self.draft_accepted + self.draft_rejected
     }
@@ -85,6 +92,35 @@ impl AddAssign for TokenCounts {
 }
 
 impl Plan {
+    /// Adds a segment that takes a stream's next `tokens`. The engine fills in its blocks.
+    pub(crate) fn add(&mut self, stream: &Stream, tokens: usize, weight: f32) {
+        let reused = if stream.is_decoding() { 0 } else { stream.cached };
+        self.parts.push(Part {
+            stream: stream.id,
+            table: stream.table.expect("only admitted streams are planned"),
+            prefix: stream.text[..reused].to_vec(),
+            sampling: stream.request.sampling,
+            sampler: stream.sampler.clone(),
+            room: stream.room_for_drafts(),
+            weight,
+            chances: Vec::new(),
+        });
+        self.batch.push(Segment {
+            blocks: Vec::new(),
+            cached: stream.cached,
+            tokens: stream.unread()[..tokens].to_vec(),
+            drafts: Vec::new(),
+            samples: tokens == stream.unread().len(),
+        });
+    }
+
+    /// Adds a draft token to a segment's tree, and returns its index there.
+    pub(crate) fn add_draft(&mut self, segment: usize, draft: DraftNode, chance: f32) -> usize {
+        self.parts[segment].chances.push(chance);
+        self.batch[segment].drafts.push(draft);
+        self.batch[segment].drafts.len() - 1
+    }
+
     /// The tokens that the model must process.
     pub fn tokens(&self) -> usize {
         self.batch.iter().map(|segment| segment.tokens.len() + segment.drafts.len()).sum()
@@ -109,7 +145,7 @@ impl Plan {
 /// Samples token after token, for as long as the pass holds logits for the text so far.
 ///
 /// Every token comes from the anchor's own sampler. A draft cannot change one: all that a right
-/// guess does is to have the *next* token's logits ready in the same pass.
+/// one does is to have the *next* token's logits ready in the same pass.
 fn verify(
     model: &mut dyn Model,
     index: usize,
@@ -124,7 +160,7 @@ fn verify(
         let token = sampler.sample(model.logits(index, parent), position);
         tokens.push(token);
         path.extend(
-            segment.drafts.iter().position(|guess| guess.parent == parent && guess.token == token),
+            segment.drafts.iter().position(|draft| draft.parent == parent && draft.token == token),
         );
     }
     if !segment.drafts.is_empty() {

@@ -15,15 +15,22 @@ const CONFIDENCE_SCALE: f32 = 0.88;
 /// The odds of each choice after the second, against the one before, for each unit of disagreement.
 const FALLOFF: f32 = 1.6;
 
+/// The least that a window may be, and what the benchmark multiplies agreement by for each.
+const WINDOWS: [(usize, f32); 4] = [(512, 0.94), (256, 0.90), (128, 0.88), (64, 0.84)];
+
 /// A draft model: the target's logits with errors added, put through the target's sampler.
 ///
 /// The errors are a function of the context and the agreement, so two draft models of one agreement
 /// are the same model and draft alike.
 pub struct StandInDraft {
     weights: Arc<Weights>,
+    /// With the whole text, and with the present window.
+    full_agreement: f32,
     agreement: f32,
     handicap: Handicap,
+    /// It covers the skipped tokens too, since the target's logits depend on them.
     context: Vec<Entry>,
+    skipped: usize,
     logits: Logits,
 }
 
@@ -35,10 +42,17 @@ impl StandInDraft {
         Self {
             handicap: weights.calibration().handicap(agreement),
             weights,
+            full_agreement: agreement,
             agreement,
             context: Vec::new(),
+            skipped: 0,
             logits: Logits::new(),
         }
+    }
+
+    fn set_window(&mut self, skipped: usize, agreement_kept: f32) {
+        (self.skipped, self.agreement) = (skipped, self.full_agreement * agreement_kept);
+        self.handicap = self.weights.calibration().handicap(self.agreement);
     }
 
     fn draft_after(&mut self, path: &[Token], sampling: &Sampling) -> Vec<DraftToken> {
@@ -83,7 +97,16 @@ impl StandInDraft {
 
 impl DraftModel for StandInDraft {
     fn prefill(&mut self, keep: usize, tokens: &[Token]) {
-        self.context.truncate(keep);
+        if keep == 0 && self.skipped > 0 {
+            self.set_window(0, 1.0);
+        }
+        self.context.truncate(keep + self.skipped);
+        self.weights.extend(&mut self.context, tokens);
+    }
+
+    fn skip(&mut self, tokens: &[Token], window: usize) {
+        let kept = WINDOWS.iter().find(|&&(least, _)| window >= least);
+        self.set_window(tokens.len(), kept.map_or(0.0, |&(_, kept)| kept));
         self.weights.extend(&mut self.context, tokens);
     }
 

@@ -91,13 +91,13 @@ impl PassMetrics {
     }
 
     pub(super) fn read(&self, engine: &mut Engine) {
-        let fate = engine.take_fate();
+        let fate = engine.take_step_counts();
         for (fate, steps) in
             [("merged", fate.merged), ("late", fate.late), ("unwanted", fate.unwanted)]
         {
             self.steps.get_or_create(&[("fate", fate)]).inc_by(steps);
         }
-        let census = engine.census();
+        let census = engine.peer_counts();
         let states = [
             ("probing", census.probing),
             ("quarantined", census.quarantined),

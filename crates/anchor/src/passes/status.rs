@@ -108,7 +108,7 @@ impl StatusRecorder {
     fn report(&self, engine: &Engine, named: &str, now: Instant) -> WorkReport {
         let mut spending = TimeUse::default();
         self.rounds.iter().for_each(|&(_, round)| spending += round);
-        let peers = engine.appraisals();
+        let peers = engine.peer_stats();
         let peers = peers.filter_map(|(id, peer)| Some((self.names.get(&id)?.as_str(), peer)));
         let (standings, peers) = roll(peers, named);
         let (running, waiting) = engine.stream_counts();
@@ -120,7 +120,7 @@ impl StatusRecorder {
             spending,
             standings: standings.into_iter().collect(),
             peers,
-            join_tokens: BTreeMap::new(),
+            join_tokens: engine.join_tokens().clone(),
         }
     }
 }

@@ -100,6 +100,7 @@ fn figures(outcome: &Outcome, fleet: &Fleet) -> Value {
         },
         "requests": outcome.chats,
         "refusals": 0,
+        "messages_per_second": outcome.messages_per_second,
         "chats_read": Value::from_iter(classes.zip(outcome.chats_read.iter().copied())),
     })
 }

@@ -91,7 +91,7 @@ impl Adversary {
         match (self.behaviour(now), job) {
             (Behaviour::Replay, Job::Renew { .. }) => self.memorise_from(known),
             (Behaviour::DeepLiar, Job::Start { orders, .. } | Job::Renew { orders, .. }) => {
-                (orders.steps, orders.due_in) = (1, None);
+                (orders.steps, orders.due_in) = (1, Duration::ZERO);
             }
             _ => {}
         }

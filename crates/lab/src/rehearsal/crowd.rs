@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use protocol::Privacy;
+use protocol::AnchorId;
 use protocol::drafting::{Job, ToPeer};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use speculation::PeerId;
+use speculation::{Credentials, PeerId};
 use stand_in::Weights;
 
 use super::agenda::{Agenda, Event, PeerEvent};
@@ -98,7 +98,7 @@ impl Crowd {
     ) {
         self.connections += 1;
         let id = PeerId(self.connections);
-        anchors[member.anchor].engine.peer_joined(id, Privacy::Open, now);
+        anchors[member.anchor].engine.peer_joined(id, Credentials::default(), now);
         self.members.insert(id, member);
         self.set_alarm(id, agenda, now);
         let minutes = -self.rng.random::<f64>().ln() / self.churn_per_minute;
@@ -110,13 +110,22 @@ impl Crowd {
 
     /// Each anchor may give one peer to another.
     pub(super) fn balance(&mut self, anchors: &mut [Anchor], agenda: &mut Agenda, now: Instant) {
-        let mut supplies: Vec<_> = anchors.iter().map(|anchor| anchor.engine.supply()).collect();
+        let supply = |(id, anchor): (u32, &Anchor)| anchor.engine.supply(AnchorId(id));
+        let supplies: Vec<_> = (0..).zip(&*anchors).map(supply).collect();
         for giver in 0..ANCHORS {
-            if let Some((id, anchor)) = anchors[giver].engine.give_peer(&mut supplies)
+            let Anchor { engine, balancer, .. } = &mut anchors[giver];
+            let mut others = supplies.clone();
+            balancer.review(others.remove(giver), others);
+            if let Some((id, AnchorId(anchor))) = engine.give_peer(balancer)
                 && let Some(mut member) = self.members.remove(&id)
             {
                 member.peer.reconnect(now);
-                self.connect(Member { anchor, wakes: None, ..member }, anchors, agenda, now);
+                self.connect(
+                    Member { anchor: anchor as usize, wakes: None, ..member },
+                    anchors,
+                    agenda,
+                    now,
+                );
             }
         }
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use model::{Model, Token};
-use protocol::{CacheScope, ChatId, Epoch, Pause, Privacy, StreamId};
+use protocol::{AccountId, CacheScope, Epoch, Pause, Privacy, StreamId};
 use speculation::{Assignment, Verified};
 use stand_in::{Target, Weights};
 
@@ -144,7 +144,7 @@ impl Patrons {
         let assignment = Assignment {
             stream: StreamId(seat as u128),
             epoch: Epoch::default(),
-            chat: ChatId(ask.number),
+            account: AccountId(ask.caller as u64),
             cache_scope: CacheScope::new(ask.caller as u128),
             privacy: if ask.private { Privacy::Private } else { Privacy::Open },
             request: Arc::new(request.expect("the workload fits the context")),

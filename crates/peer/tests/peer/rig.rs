@@ -27,6 +27,8 @@ pub(crate) struct Counter {
 }
 
 impl DraftModel for Counter {
+    fn skip(&mut self, _: &[Token], _: usize) {}
+
     fn prefill(&mut self, keep: usize, tokens: &[Token]) {
         self.length.send_replace(keep + tokens.len());
     }
@@ -107,9 +109,23 @@ impl PeerSocket {
 
     pub(crate) async fn start_job(&mut self, id: u64, length: usize, due_in: Option<Duration>) {
         let sampling = Sampling { key: 1, temperature: 0.7, top_k: 0, top_p: 1.0, banned: None };
-        let orders = Orders { branch: Vec::new(), shape: Shape::Chain, steps: 1, due_in };
+        let orders = Orders {
+            branch: Vec::new(),
+            shape: Shape::Chain,
+            steps: 1,
+            due_in: due_in.unwrap_or_default(),
+            interval: Duration::ZERO,
+        };
         let text = vec![Token(0); length];
-        self.say(ToPeer::Job(Job::Start { id: JobId(id), sampling, text, orders })).await;
+        self.say(ToPeer::Job(Job::Start {
+            id: JobId(id),
+            sampling,
+            text,
+            reuse: 0,
+            window: None,
+            orders,
+        }))
+        .await;
     }
 
     pub(crate) async fn expect_draft(&mut self, id: u64, length: u32) {

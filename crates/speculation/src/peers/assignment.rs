@@ -1,178 +1,285 @@
-//! Which peers draft for which stream.
+//! Which peers draft for which stream, and how much of its text each prefills.
 //!
-//! Reading a text takes a peer far longer than a pass, so peers move seldom, and a peer's value to
-//! a stream counts the reading that it would have to do first.
+//! One rule decides all of it. A set of jobs is worth the speed-up that it is expected to give its
+//! stream, from when each peer is ready until the reply ends, times the stream's weight. A job begins,
+//! moves or ends when that changes the total by more than its messages cost. So a new stream starts
+//! with narrow windows while other peers prefill the whole, a stream that is behind takes a peer from
+//! one that is ahead, and teams form only while peers are plentiful and passes are short.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use super::speed::MIN_WORTH;
-use super::{PeerId, Pool, SMALLEST_CREW};
-use crate::Policy;
+use super::drafters::TEAM_PREMIUM;
+use super::yields::{self, MIN_YIELD, Window, Yield};
+use super::{Conditions, PeerId, Pool};
 use crate::stream::Stream;
 
-/// How far ahead a peer's reading is weighed against its worth: about as long as a short reply.
-const HORIZON: Duration = Duration::from_millis(1500);
-/// A crew takes no one worth less than this share of the best peer in the pool. A slow hand on a
-/// likely branch holds everyone up.
-const CREW_STANDARD: f32 = 0.5;
-/// The most streams that get more or better peers in one round, which bounds its work.
-const REINFORCEMENTS: usize = 8;
-/// The most peers that are taken from one stream for another in one round.
-const TAKINGS: usize = 2;
+/// About what a message to or from a peer takes from the passes, in seconds.
+const MESSAGE_SECONDS: f32 = 1.5e-6;
+/// Estimates are noisy, so a change must promise this many times what it gives up.
+const HYSTERESIS: f32 = 1.5;
+/// The most changes weighed in one round, and the most jobs that each may take. These bound its work.
+const BIDS: usize = 64;
+const DONORS: usize = 3;
+/// The most newcomers on trial at once, on one stream and on all, and the longest trial in passes.
+const TRIALS_A_STREAM: usize = 16;
+const TRIALS: usize = 64;
+const TRIAL_PASSES: u32 = 200;
 
-/// A stream gives up its peer only if that is this many times better than the best idle one...
-const WORTH_TAKING: f32 = 1.5;
-/// ...and only if, were both streams set back by about what a change of peer costs...
-const SETBACK_TOKENS: f32 = 30.0;
-/// ...the giver would still be this many times faster than the taker.
-const DONORS_LEAD: f32 = 1.25;
-/// An idle peer replaces a seated one if it is this many times better.
-const WORTH_REPLACING: f32 = 1.2;
-/// An open stream uses up a peer that is cleared for more only if it is this many times better.
-const WORTH_A_CLEARANCE: f32 = 2.0;
+/// What the scheduler says of a stream's need for drafts.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Demand {
+    /// Its share of all streams' weight.
+    pub(crate) weight: f32,
+    /// Seconds until its first token, which are free for a peer's prefill.
+    pub(crate) starts_in: f32,
+    /// The seconds after that in which it is as likely as not to end.
+    pub(crate) horizon: f32,
+}
 
-/// One round of matching.
-pub(crate) struct Matching<'a> {
+/// What one job promises.
+#[derive(Clone, Copy)]
+struct Offer {
+    ready_in: f32,
+    tokens: Yield,
+}
+
+impl Demand {
+    /// The chance that the reply is still running when a peer is ready.
+    fn outlasts(self, ready_in: f32) -> f32 {
+        self.horizon / (self.horizon + (ready_in - self.starts_in).max(0.0))
+    }
+
+    /// The logarithm of the speed-up that `offers` give, over the rest of the reply, weighted.
+    fn value(self, offers: impl Iterator<Item = Offer>) -> f32 {
+        let mut offers: Vec<Offer> = offers.collect();
+        offers.sort_unstable_by(|a, b| b.tokens.team.total_cmp(&a.tokens.team));
+        let (mut value, mut earlier, mut time) = (0.0, 0.0, self.starts_in);
+        while time.is_finite() {
+            let ready = || offers.iter().filter(|it| it.ready_in <= time).map(|it| it.tokens);
+            let team = yields::of_team(ready().map(|tokens| tokens.team)) / TEAM_PREMIUM;
+            let speed_up = ready().map(|tokens| tokens.alone).fold(team, f32::max).ln_1p();
+            value += (speed_up - std::mem::replace(&mut earlier, speed_up)) * self.outlasts(time);
+            let later = offers.iter().map(|offer| offer.ready_in).filter(|&it| it > time);
+            time = later.fold(f32::INFINITY, f32::min);
+        }
+        self.weight * value
+    }
+}
+
+struct Bidder<'a> {
+    stream: &'a mut Stream,
+    demand: Demand,
+    /// What its jobs are worth together, and what each adds to the others.
+    value: f32,
+    margins: Vec<f32>,
+    /// No change pays.
+    satisfied: bool,
+}
+
+/// A job that could begin, and what that would gain.
+#[derive(Clone, Copy)]
+struct Bid {
+    peer: PeerId,
+    window: Window,
+    gain: f32,
+    /// The bidder and the job that the peer would leave.
+    from: Option<(usize, usize)>,
+}
+
+struct Round<'a> {
+    bidders: Vec<Bidder<'a>>,
     pool: &'a mut Pool,
-    /// How long a pass usually takes.
-    pass: Duration,
-    /// The idle peers that are of any use, with their worth.
-    idle: Vec<(PeerId, f32)>,
+    conditions: Conditions,
     now: Instant,
 }
 
-impl<'a> Matching<'a> {
-    pub(crate) fn new(pool: &'a mut Pool, pass: Duration, now: Instant) -> Self {
-        let idle = pool.idle().map(|(id, peer)| (id, peer.worth(pass)));
-        Self { idle: idle.filter(|&(_, worth)| worth >= MIN_WORTH).collect(), pool, pass, now }
+/// Ends the jobs that no longer pay, and makes the changes that do. The neediest streams choose first.
+pub(crate) fn assign<'a>(
+    streams: impl Iterator<Item = (&'a mut Stream, Demand)>,
+    pool: &'a mut Pool,
+    conditions: Conditions,
+    now: Instant,
+) {
+    let bidder = |(stream, demand)| Bidder {
+        stream,
+        demand,
+        value: 0.0,
+        margins: Vec::new(),
+        satisfied: false,
+    };
+    let mut round = Round { bidders: streams.map(bidder).collect(), pool, conditions, now };
+    (0..round.bidders.len()).for_each(|index| round.prune(index));
+    let mut donors = round.donors();
+    for _ in 0..BIDS {
+        let Some(index) = round.neediest() else { break };
+        match round.best_bid(index, &donors) {
+            Some(bid) => {
+                round.accept(index, bid);
+                donors = round.donors();
+            }
+            None => round.bidders[index].satisfied = true,
+        }
+    }
+    round.begin_trials();
+}
+
+impl Round<'_> {
+    /// The offers of a bidder's jobs, but for one.
+    fn offers(&self, bidder: usize, except: Option<usize>) -> impl Iterator<Item = Offer> + Clone {
+        let jobs = self.bidders[bidder].stream.drafters.jobs.iter().enumerate();
+        jobs.filter(move |&(index, _)| Some(index) != except)
+            .map(|(_, job)| Offer { ready_in: job.ready_in(self.now), tokens: job.worth })
     }
 
-    /// Seats and moves peers, and returns how many each stream should have. Streams that are
-    /// furthest behind choose first.
-    pub(crate) fn assign(mut self, mut streams: Vec<&mut Stream>, policy: &Policy) -> usize {
-        let (crew_size, standard) = self.crews(&streams, policy);
-        streams.sort_by(|a, b| b.pace.lag().total_cmp(&a.pace.lag()));
-        streams.iter_mut().for_each(|stream| self.trim(stream, crew_size));
+    /// What the messages of a job beyond a stream's first cost, in the units of [`Demand::value`].
+    fn price(&self, peer: PeerId, demand: Demand, ready_in: f32) -> f32 {
+        let Conditions { pass, break_even } = self.conditions;
+        let messages = pass.recip() + demand.outlasts(ready_in) / self.pool.peer(peer).speed.step;
+        MESSAGE_SECONDS * messages / (1.0 - break_even).max(f32::EPSILON)
+    }
 
-        let mut takings = 0;
-        for index in 0..streams.len() {
-            if !streams[index].crew.is_empty() {
-                continue;
-            }
-            let best_idle = self.best_idle(streams[index]);
-            let on_offer = best_idle.map_or(MIN_WORTH, |(_, value)| value);
-            if takings < TAKINGS && self.take_from_another(&mut streams, index, on_offer) {
-                takings += 1;
-            } else if let Some((choice, _)) = best_idle {
-                self.seat_idle(choice, streams[index]);
-            }
+    /// Brings a bidder's figures up to date. A peer on trial counts for nothing.
+    fn appraise(&mut self, index: usize) {
+        for job in &mut self.bidders[index].stream.drafters.jobs {
+            let is_proven = f32::from(!self.pool.is_on_trial(job.peer));
+            let worth = self.pool.worth(job.peer, job.window, self.conditions);
+            job.worth = worth.times(is_proven * (1.0 - job.lateness(self.conditions)).powi(2));
         }
+        let demand = self.bidders[index].demand;
+        let value = demand.value(self.offers(index, None));
+        let jobs = 0..self.bidders[index].stream.drafters.jobs.len();
+        let margins = jobs.map(|job| value - demand.value(self.offers(index, Some(job)))).collect();
+        (self.bidders[index].value, self.bidders[index].margins) = (value, margins);
+    }
 
-        streams.retain(|stream| (1..=crew_size).contains(&stream.crew.len()));
-        let need = |stream: &Stream| {
-            stream.pace.lag().powi(4) / (least_worth(stream) * stream.crew.len() as f32)
+    fn prune(&mut self, index: usize) {
+        loop {
+            self.appraise(index);
+            let Bidder { stream, demand, margins, .. } = &self.bidders[index];
+            let jobs = &stream.drafters.jobs;
+            let surplus = jobs.iter().zip(margins).map(|(job, margin)| {
+                let potential = self.pool.peer(job.peer).predict(job.window, self.conditions);
+                // A peer that has gone quiet stays until it answers or is quarantined.
+                if job.lateness(self.conditions) > 0.0 {
+                    0.0
+                } else if potential.net(self.conditions) < MIN_YIELD / HYSTERESIS {
+                    -1.0
+                } else if self.pool.is_on_trial(job.peer) {
+                    TRIAL_PASSES as f32 - job.passes as f32
+                } else if jobs.iter().filter(|job| job.worth.best() > 0.0).count() <= 1 {
+                    0.0
+                } else {
+                    margin - self.price(job.peer, *demand, job.ready_in(self.now)) / HYSTERESIS
+                }
+            });
+            let worst = surplus.enumerate().min_by(|a, b| a.1.total_cmp(&b.1));
+            let Some((job, _)) = worst.filter(|&(_, surplus)| surplus < 0.0) else { return };
+            self.bidders[index].stream.end_job(job, self.pool);
+        }
+    }
+
+    /// The bidder that is furthest from what the best of all peers at work would give it.
+    fn neediest(&self) -> Option<usize> {
+        let jobs = self.bidders.iter().flat_map(|bidder| &bidder.stream.drafters.jobs);
+        let best = jobs.map(|job| job.worth.best()).fold(MIN_YIELD, f32::max).ln_1p();
+        let open = self.bidders.iter().enumerate().filter(|(_, bidder)| !bidder.satisfied);
+        let needs = open.map(|(index, it)| (index, it.demand.weight * best - it.value));
+        needs.max_by(|a, b| a.1.total_cmp(&b.1)).map(|(index, _)| index)
+    }
+
+    /// The jobs whose peers are the cheapest to take, with what taking each would lose.
+    fn donors(&self) -> Vec<((usize, usize), f32)> {
+        let jobs = self.bidders.iter().enumerate().flat_map(|(index, bidder)| {
+            let jobs = bidder.stream.drafters.jobs.iter().zip(&bidder.margins).enumerate();
+            jobs.filter(|(_, (job, _))| job.worth.best() > 0.0 && job.passes > 0)
+                .map(move |(at, (job, margin))| ((index, at), margin / job.worth.best().powi(2)))
+        });
+        let mut jobs: Vec<_> = jobs.collect();
+        jobs.sort_unstable_by(|a, b| a.1.total_cmp(&b.1));
+        let loss = |((index, job), _): ((usize, usize), f32)| {
+            let replacement = self.best_idle(index, Some(job)).map_or(0.0, |bid| bid.gain);
+            let margin = self.bidders[index].margins[job];
+            ((index, job), HYSTERESIS * margin - replacement.max(0.0).min(margin))
         };
-        streams.sort_by(|a, b| need(b).total_cmp(&need(a)));
-        for stream in streams.into_iter().take(REINFORCEMENTS) {
-            self.reinforce(stream, crew_size, standard);
+        jobs.into_iter().take(DONORS).map(loss).collect()
+    }
+
+    /// What a peer would add to a bidder's jobs, but for one, with the window that suits it best.
+    fn bid(&self, index: usize, except: Option<usize>, peer: PeerId) -> Option<Bid> {
+        let Bidder { stream, demand, value, margins, .. } = &self.bidders[index];
+        let others = self.offers(index, except);
+        let without = value - except.map_or(0.0, |job| margins[job]);
+        let is_first = others.clone().all(|offer| offer.tokens.best() == 0.0);
+        let unread = stream.unread_by(peer, self.pool);
+        let bids = Window::choices(unread).filter_map(|window| {
+            let tokens = self.pool.worth(peer, window, self.conditions);
+            let ready_in = self.pool.peer(peer).speed.latency(window.tokens(unread)).as_secs_f32();
+            let with = demand.value(others.clone().chain([Offer { ready_in, tokens }]));
+            let price = if is_first { 0.0 } else { self.price(peer, *demand, ready_in) };
+            let bid = Bid { peer, window, gain: with - without - price, from: None };
+            (tokens.net(self.conditions) >= MIN_YIELD).then_some(bid)
+        });
+        best(bids)
+    }
+
+    fn best_idle(&self, index: usize, except: Option<usize>) -> Option<Bid> {
+        let stream = &self.bidders[index].stream;
+        let peers = self.pool.candidates(stream.privacy, &stream.prefixes);
+        best(peers.filter_map(|peer| self.bid(index, except, peer)))
+    }
+
+    /// The best of an idle peer, another stream's, and one of its own with another window.
+    fn best_bid(&self, index: usize, donors: &[((usize, usize), f32)]) -> Option<Bid> {
+        let Bidder { stream, margins, .. } = &self.bidders[index];
+        let jobs = stream.drafters.jobs.iter().enumerate();
+        let narrow = jobs.filter(|(_, job)| job.window != Window::WHOLE && job.is_ready());
+        let own = narrow.min_by(|a, b| margins[a.0].total_cmp(&margins[b.0]));
+        let own = own.map(|(job, _)| ((index, job), margins[job]));
+        let others = donors.iter().copied().filter(|&((donor, _), _)| donor != index);
+        let taken = others.chain(own).filter_map(|((donor, job), loss)| {
+            let peer = self.bidders[donor].stream.drafters.jobs[job].peer;
+            let may_move =
+                self.pool.peer(peer).may_see(stream.privacy) && !self.pool.is_on_trial(peer);
+            let bid =
+                self.bid(index, (donor == index).then_some(job), may_move.then_some(peer)?)?;
+            Some(Bid { gain: bid.gain - loss, from: Some((donor, job)), ..bid })
+        });
+        best(taken.chain(self.best_idle(index, None))).filter(|bid| bid.gain > 0.0)
+    }
+
+    fn accept(&mut self, index: usize, bid: Bid) {
+        if let Some((donor, job)) = bid.from {
+            self.bidders[donor].stream.drafters.jobs.remove(job);
+            self.bidders[donor].satisfied = false;
+            self.appraise(donor);
         }
-        crew_size
+        self.bidders[index].stream.begin_job(bid.peer, bid.window, self.pool, self.now);
+        self.appraise(index);
     }
 
-    /// How large a crew the good peers allow each stream, with one crew kept in hand for the next
-    /// stream to arrive; and the worth that makes a peer good.
-    fn crews(&self, streams: &[&mut Stream], policy: &Policy) -> (usize, f32) {
-        let seated = streams
-            .iter()
-            .flat_map(|stream| &stream.crew)
-            .map(|seat| self.pool.worth(seat.peer, self.pass));
-        let worths: Vec<f32> = seated.chain(self.idle.iter().map(|&(_, worth)| worth)).collect();
-        let standard = CREW_STANDARD * worths.iter().copied().fold(0.0, f32::max);
-        let good = worths.iter().filter(|&&worth| worth >= standard).count();
-        let size = good / (streams.len() + 1);
-        let size = size.min(policy.crew_seats / streams.len().max(1)).min(policy.crew);
-        (if size < SMALLEST_CREW { 1 } else { size }, standard)
-    }
-
-    /// Lets the worst of too large a crew go, once the others are ready to do without it.
-    fn trim(&mut self, stream: &mut Stream, crew_size: usize) {
-        // A stream's only peer stays until its replacement is ready too.
-        while stream.crew.len() > crew_size
-            && stream.crew.iter().filter(|seat| seat.is_ready(self.now)).count()
-                >= crew_size + usize::from(crew_size == 1)
-        {
-            stream.crew.sort_by(|a, b| b.worth.total_cmp(&a.worth));
-            let seat = stream.crew.pop().expect("the crew is too large");
-            self.pool.unseat(seat.peer, stream);
-        }
-    }
-
-    /// Fills a crew, or adds a clearly better peer, which will replace the worst once it is warm.
-    fn reinforce(&mut self, stream: &mut Stream, crew_size: usize, standard: f32) {
-        while stream.crew.len() <= crew_size
-            && let Some((choice, _)) = self.best_idle(stream)
-        {
-            let bar = if stream.crew.len() < crew_size {
-                standard
+    /// Gives waiting newcomers trials, on the streams open to them that have fewest jobs.
+    fn begin_trials(&mut self) {
+        let mut hosts: Vec<_> = self.bidders.iter_mut().collect();
+        hosts.retain(|host| host.stream.drafters.open_to_trials);
+        for _ in self.pool.on_trial..TRIALS {
+            let pool = &*self.pool;
+            let offers = hosts.iter_mut().filter_map(|host| {
+                let jobs = &host.stream.drafters.jobs;
+                let trials = jobs.iter().filter(|job| pool.is_on_trial(job.peer)).count();
+                let peer = pool.next_newcomer(host.stream.privacy)?;
+                (trials < TRIALS_A_STREAM).then_some((jobs.len(), peer, host))
+            });
+            let Some((_, peer, host)) = offers.min_by_key(|&(jobs, ..)| jobs) else { return };
+            let window = Window::choices(host.stream.text.len()).take(2).last().unwrap_or_default();
+            if pool.peer(peer).predict(window, self.conditions).net(self.conditions) >= MIN_YIELD {
+                host.stream.begin_job(peer, window, self.pool, self.now);
             } else {
-                WORTH_REPLACING * least_worth(stream)
-            };
-            if self.idle[choice].1 < bar {
-                return;
+                self.pool.requeue(peer);
             }
-            self.seat_idle(choice, stream);
         }
-    }
-
-    /// Moves a peer to `streams[needy]` from a stream that can better afford to go without, if it
-    /// is much better than what is `on_offer`.
-    fn take_from_another(
-        &mut self,
-        streams: &mut [&mut Stream],
-        needy: usize,
-        on_offer: f32,
-    ) -> bool {
-        let bearable = streams[needy].pace.lag_after_losing(SETBACK_TOKENS) / DONORS_LEAD;
-        let donors = streams.iter().enumerate().filter_map(|(index, stream)| {
-            let [seat] = stream.crew.as_slice() else { return None };
-            let lag = stream.pace.lag_after_losing(SETBACK_TOKENS);
-            let is_better = || {
-                self.value(seat.peer, seat.worth, streams[needy])
-                    .is_some_and(|value| value > WORTH_TAKING * on_offer)
-            };
-            (lag < bearable && seat.is_ready(self.now) && is_better()).then_some((index, lag))
-        });
-        let Some((donor, _)) = donors.min_by(|a, b| a.1.total_cmp(&b.1)) else { return false };
-        let seat = streams[donor].crew.pop().expect("a donor has a peer");
-        self.pool.unseat(seat.peer, streams[donor]);
-        self.pool.seat(seat.peer, streams[needy], self.pass, self.now);
-        true
-    }
-
-    /// The index of the idle peer that is of most value to a stream, and that value.
-    fn best_idle(&self, stream: &Stream) -> Option<(usize, f32)> {
-        let offers = self.idle.iter().enumerate().filter_map(|(index, &(peer, worth))| {
-            let value = self.value(peer, worth, stream)?;
-            let is_wasted = self.pool.get(peer)?.clearance > stream.privacy;
-            Some((index, value, if is_wasted { value / WORTH_A_CLEARANCE } else { value }))
-        });
-        offers.max_by(|a, b| a.2.total_cmp(&b.2)).map(|(index, value, _)| (index, value))
-    }
-
-    /// A peer's worth to this stream, less the time that it would spend reading. `None` if it may
-    /// not see the stream.
-    fn value(&self, id: PeerId, worth: f32, stream: &Stream) -> Option<f32> {
-        let peer = self.pool.get(id).expect("only known peers are weighed");
-        let reading = peer.speed.warm_up(peer.unread(stream));
-        peer.may_see(stream).then(|| worth * HORIZON.div_duration_f32(HORIZON + reading))
-    }
-
-    fn seat_idle(&mut self, choice: usize, stream: &mut Stream) {
-        let (peer, _) = self.idle.swap_remove(choice);
-        self.pool.seat(peer, stream, self.pass, self.now);
     }
 }
 
-fn least_worth(stream: &Stream) -> f32 {
-    stream.crew.iter().map(|seat| seat.worth).fold(f32::INFINITY, f32::min)
+fn best(bids: impl Iterator<Item = Bid>) -> Option<Bid> {
+    bids.max_by(|a, b| a.gain.total_cmp(&b.gain))
 }

@@ -6,162 +6,157 @@ use model::{Sampling, Token};
 use protocol::drafting::{Job, Orders, Shape};
 use protocol::{JobId, Position};
 
-use super::PeerId;
-use super::speed::Speed;
+use super::yields::{Speed, Window, Yield};
+use super::{Conditions, PeerId};
 use crate::draft_tree::DraftTree;
 
-/// The most places that one set of orders lets a peer guess at.
-const STEPS: usize = 24;
+/// The most steps that one set of orders asks for.
+const STEPS: u16 = 24;
 /// A peer holds its steps until this long before they are needed, and sends later ones singly. So a
 /// delay in the network loses a pass one step, and not the whole draft.
-const LAST_CALL: Duration = Duration::from_millis(14);
-/// What networks and timers may add to a message.
-const JITTER: Duration = Duration::from_millis(3);
-/// A peer is given up on once it has sent nothing of use for this many passes...
-const PATIENCE_PASSES: u32 = 5;
-/// ...and for this long, so that a hiccup of the network does not empty the pool.
-const PATIENCE: Duration = Duration::from_millis(250);
+const MARGIN: Duration = Duration::from_millis(14);
+/// A peer that is more than a pass away sends this many drafts a pass.
+const DRAFTS_FROM_AFAR: f32 = 6.0;
+/// A peer is given up on after this many passes of silence...
+const TIMEOUT_PASSES: f32 = 4.0;
+/// ...and this many seconds, so that a stall of the network does not empty the pool.
+const TIMEOUT_SECONDS: f32 = 0.25;
 
-/// What a seated peer is to do.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) enum Task {
-    /// Keep up with the text, and be ready.
-    Wait,
-    /// Draft the whole tree, and send it in time for the next pass.
-    Cover(Shape),
-    /// Follow first choices from the end of this path, and send each at once.
-    Follow(Vec<Token>),
-}
-
-pub(crate) struct DraftJob {
-    pub(crate) peer: PeerId,
-    pub(crate) job: JobId,
+pub(super) struct DraftJob {
+    pub(super) peer: PeerId,
+    pub(super) id: JobId,
+    pub(super) window: Window,
     pub(super) speed: Speed,
-    /// See [`Speed::worth`]. As it was when the peer sat down.
-    pub(super) worth: f32,
-    pub(crate) task: Task,
-    /// While the peer is in shadow its guesses go here, to be scored but never used.
-    pub(crate) shadow: Option<DraftTree>,
+    /// What the peer is expected to add once it is ready. Renewed for each pass.
+    pub(super) worth: Yield,
+    /// The tree that it drafts by itself. A member of a team has none, and adds to the team's.
+    pub(super) own: Option<DraftTree>,
+    /// Set until its first draft has come.
+    pub(super) prefill: Option<Prefill>,
+    /// How many more of its steps will be looked at before the next pass.
+    pub(super) allowance: usize,
+    pub(super) passes: u32,
     /// How much of the text the peer has been sent.
     told: usize,
-    /// How many more of its steps will be looked at before the next pass.
-    pub(crate) allowance: usize,
-    /// When it should have read the text.
-    pub(super) warm_at: Instant,
-    /// When it last sent a draft, or was last given a task after having none.
-    heard_at: Instant,
-    /// When it last sent something of use, or had nothing to do.
-    useful_at: Instant,
-    passes_since_useful: u32,
+    /// The passes, in seconds, for which it has owed a draft.
+    silence: f32,
+    /// It left its team, and has not been heard from since.
+    stalled: bool,
+}
+
+/// A peer's work before its first draft.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Prefill {
+    pub(super) began: Instant,
+    /// How much of the text it skips, or has cached.
+    pub(super) spared: usize,
+    pub(super) expected: Duration,
 }
 
 impl DraftJob {
     pub(super) fn new(
         peer: PeerId,
-        job: JobId,
+        id: JobId,
+        window: Window,
         speed: Speed,
-        worth: f32,
-        unread: usize,
-        now: Instant,
+        prefill: Prefill,
     ) -> Self {
-        let reading = speed.read * unread as u32;
+        let (worth, allowance, passes, told, silence, stalled) = Default::default();
+        let (own, prefill) = (Some(DraftTree::default()), Some(prefill));
         Self {
             peer,
-            job,
+            id,
+            window,
             speed,
             worth,
-            task: Task::Wait,
-            shadow: None,
-            told: 0,
-            allowance: 0,
-            warm_at: now + reading,
-            heard_at: now + reading,
-            useful_at: now + reading.mul_f32(1.5),
-            passes_since_useful: 0,
+            own,
+            prefill,
+            allowance,
+            passes,
+            told,
+            silence,
+            stalled,
         }
     }
 
-    /// The message that brings the peer up to date with the text and with its task. With no
-    /// `pass_left`, it is to send each step as soon as it is made.
-    pub(crate) fn renew(
-        &mut self,
-        text: &[Token],
-        sampling: Sampling,
+    /// The first message. The peer may `reuse` this many tokens of its cache.
+    pub(super) fn start(&mut self, text: &[Token], sampling: Sampling, reuse: usize) -> Job {
+        self.told = text.len();
+        self.allowance = STEPS.into();
+        let (text, orders) = (text.to_vec(), self.orders_alone(None, Conditions::default()));
+        Job::Start {
+            id: self.id,
+            sampling,
+            text,
+            reuse: reuse as u32,
+            window: self.window.0,
+            orders,
+        }
+    }
+
+    /// The message that brings the peer up to date with the text.
+    pub(super) fn renew(&mut self, text: &[Token], orders: Orders) -> Job {
+        let tokens = text[std::mem::replace(&mut self.told, text.len())..].to_vec();
+        // Steps made under the last orders may still be on their way.
+        self.allowance = (self.allowance + usize::from(orders.steps)).min(2 * usize::from(STEPS));
+        Job::Renew { version: Position::after(text), tokens, orders }
+    }
+
+    /// Draft a tree, and send it in time for the next pass. A peer that is too far away for that
+    /// cannot know which pass it is drafting for, and sends what it has several times a pass.
+    pub(super) fn orders_alone(
+        &self,
         pass_left: Option<Duration>,
-    ) -> Job {
-        let steps = STEPS as u16;
-        let orders = match &self.task {
-            Task::Wait => {
-                Orders { branch: Vec::new(), shape: Shape::Chain, steps: 0, due_in: None }
-            }
-            Task::Follow(path) => {
-                Orders { branch: path.clone(), shape: Shape::Chain, steps, due_in: None }
-            }
-            Task::Cover(shape) => {
-                let due_in =
-                    pass_left.map(|left| left.saturating_sub(self.speed.round_trip + LAST_CALL));
-                Orders { branch: Vec::new(), shape: *shape, steps, due_in }
-            }
-        };
-        match std::mem::replace(&mut self.told, text.len()) {
-            0 => Job::Start { id: self.job, sampling, text: text.to_vec(), orders },
-            told => {
-                Job::Renew { version: Position::after(text), tokens: text[told..].to_vec(), orders }
-            }
+        conditions: Conditions,
+    ) -> Orders {
+        let round_trip = Duration::from_secs_f32(self.speed.round_trip);
+        let pass_left = pass_left.filter(|_| self.is_ready());
+        let due_in = pass_left.unwrap_or_default().saturating_sub(round_trip + MARGIN);
+        let is_far = pass_left.is_some_and(|left| left < round_trip);
+        let interval =
+            Duration::from_secs_f32(if is_far { conditions.pass / DRAFTS_FROM_AFAR } else { 0.0 });
+        Orders { branch: Vec::new(), shape: Shape::Tree, steps: STEPS, due_in, interval }
+    }
+
+    /// Follow first choices from the end of `branch` and send each at once, or rest if there is none.
+    pub(super) fn orders_in_team(branch: Option<Vec<Token>>) -> Orders {
+        let steps = if branch.is_some() { STEPS } else { 0 };
+        let (due_in, interval) = Default::default();
+        Orders { branch: branch.unwrap_or_default(), shape: Shape::Chain, steps, due_in, interval }
+    }
+
+    /// Seconds until its first draft. One that is overdue is expected to take as long again.
+    pub(super) fn ready_in(&self, now: Instant) -> f32 {
+        let to_go = |prefill: Prefill| (now - prefill.began).abs_diff(prefill.expected);
+        self.prefill.map_or(0.0, |prefill| to_go(prefill).as_secs_f32())
+    }
+
+    pub(super) fn heard(&mut self) {
+        (self.silence, self.prefill, self.stalled) = (0.0, None, false);
+    }
+
+    /// It has prefilled the text, and keeps up with it.
+    pub(super) fn is_ready(&self) -> bool {
+        self.prefill.is_none() && !self.stalled
+    }
+
+    pub(super) fn leave_team(&mut self) {
+        (self.own, self.stalled) = (Some(DraftTree::default()), true);
+    }
+
+    /// A pass has added to the text. Silence is counted in passes, since a peer is not to blame for
+    /// time in which the anchor was paused.
+    pub(super) fn count_pass(&mut self, conditions: Conditions, now: Instant) {
+        let is_due = |prefill: Prefill| now > prefill.began + prefill.expected.mul_f32(1.5);
+        if self.prefill.is_none_or(is_due) {
+            self.passes += 1;
+            self.silence += if self.own.is_some() { conditions.pass } else { 0.0 };
         }
     }
 
-    /// Once a pass. Steps made under the last orders may still be on their way.
-    pub(crate) fn top_up(&mut self) {
-        self.allowance = 2 * STEPS;
-    }
-
-    /// The peer has sent a draft, which was `useful` if any of it joined the tree.
-    pub(crate) fn heard(&mut self, useful: bool, now: Instant) {
-        (self.heard_at, self.warm_at) = (now, self.warm_at.min(now));
-        if useful {
-            (self.useful_at, self.passes_since_useful) = (now, 0);
-        }
-    }
-
-    /// A pass has added `tokens` to the text.
-    pub(crate) fn advance(&mut self, tokens: &[Token], now: Instant) {
-        match &mut self.task {
-            Task::Wait => (self.useful_at, self.passes_since_useful) = (self.useful_at.max(now), 0),
-            _ => self.passes_since_useful += u32::from(now > self.useful_at),
-        }
-        if let Task::Follow(path) = &mut self.task {
-            if path.starts_with(tokens) {
-                path.drain(..tokens.len());
-            } else if tokens.starts_with(path) {
-                path.clear();
-            } else {
-                self.task = Task::Wait;
-            }
-        }
-    }
-
-    /// Has it follow first choices from the end of `path`.
-    pub(super) fn send_to(&mut self, path: Vec<Token>, now: Instant) {
-        if self.task == Task::Wait {
-            self.heard_at = self.heard_at.max(now);
-        }
-        self.task = Task::Follow(path);
-    }
-
-    /// It owes a step that is well overdue, so its leaf is better given to another.
-    pub(super) fn is_stalled(&self, now: Instant) -> bool {
-        matches!(self.task, Task::Follow(_))
-            && now > self.heard_at + 2 * (self.speed.warm_up(8) + JITTER)
-    }
-
-    /// It has read the text, and its drafts are used.
-    pub(super) fn is_ready(&self, now: Instant) -> bool {
-        self.warm_at <= now && self.shadow.is_none()
-    }
-
-    /// It has gone quiet, or is always too late.
-    pub(crate) fn has_lapsed(&self, now: Instant) -> bool {
-        self.passes_since_useful >= PATIENCE_PASSES && now > self.useful_at + PATIENCE
+    /// From 0, if it drafted during the last pass, to 1, when it is to be given up on.
+    pub(super) fn lateness(&self, conditions: Conditions) -> f32 {
+        let timeout = TIMEOUT_SECONDS.max(TIMEOUT_PASSES * conditions.pass);
+        ((self.silence - conditions.pass - self.speed.round_trip) / timeout).clamp(0.0, 1.0)
     }
 }

@@ -1,263 +1,454 @@
-//! Every peer of one anchor, and where each stands: quarantined, probing, idle or seated.
+//! Every peer of one anchor, and what each is doing. Nothing here takes longer with more peers than
+//! a look-up in an ordered index does.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use protocol::drafting::{Draft, Job};
-use protocol::report::PeerState;
-use protocol::{ChatId, JobId, Privacy, StreamId};
+use protocol::report::{JoinTokenUse, PeerState, PeerStats};
+use protocol::{JobId, JoinTokenId, Privacy, StreamId};
 
-use super::probe::{Probe, Turn};
-use super::speed::{MIN_WORTH, Speed};
-use super::{Claim, DraftJob, PeerId, ProbeTexts, Reputation};
-use crate::stream::Stream;
+use super::newcomers::Newcomers;
+use super::prefixes::PrefixIndex;
+use super::probe::{Probe, Progress};
+use super::reputation::Failure;
+use super::yields::{Ability, MIN_YIELD, Speed, Window, Yield};
+use super::{Conditions, PeerId, Prefixes, ProbeText, Reputation};
+use crate::draft_tree::Outcome;
 
-/// Auditions are chatty, so only this many run at once.
+/// Probes take many messages, so only this many run at once.
 const MAX_PROBES: usize = 96;
-/// A peer's first spell on the bench. Each further one is four times as long.
-const BENCH_TIME: Duration = Duration::from_millis(500);
+/// A peer's first quarantine. Each further one is four times as long.
+const QUARANTINE: Duration = Duration::from_millis(500);
 const MAX_STRIKES: u32 = 5;
-/// This many right guesses wipe out one strike.
-const GUESSES_TO_FORGIVE: u32 = 1000;
+/// This many right tokens wipe out one strike.
+const TOKENS_TO_FORGIVE: u32 = 1000;
+/// Idle peers are ranked, and anchors compare their pools, as if under these conditions.
+const STANDARD: Conditions = Conditions { pass: 0.04, break_even: 0.05 };
+/// The clearances that a peer can have.
+const CLEARANCES: [Privacy; 2] = [Privacy::Open, Privacy::Trusted];
 
-/// Anchors compare their peers as if their passes all took this long.
-const STANDARD_PASS: Duration = Duration::from_millis(50);
+/// What a peer's join token says of it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Credentials {
+    /// The most private stream that it may see. No reputation raises this.
+    pub clearance: Privacy,
+    /// Which token it was.
+    pub join_token: JoinTokenId,
+}
 
-/// How many peers stand where.
+/// How many peers are doing what.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct PeerCounts {
     /// New, and in or waiting for their first probe.
     pub probing: usize,
-    /// Failed or lapsed, and in or waiting for another probe.
+    /// Failed, and in or waiting for another probe.
     pub quarantined: usize,
-    /// Trusted, with no job.
+    /// Past their probes, with no job.
     pub idle: usize,
-    /// Trusted, and drafting for a stream.
+    /// Drafting for a stream.
     pub drafting: usize,
 }
 
-/// Where a trusted peer works.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Post {
-    Idle,
-    Seated(StreamId),
+enum Place {
+    /// It may be probed from then on.
+    Waiting(Instant),
+    Probing,
+    /// It waits for a trial, with this number in the queue.
+    Newcomer(u64),
+    /// It waits for a job, with this rank.
+    Idle(u32),
+    OnTrial(StreamId),
+    Drafting(StreamId, u32),
 }
 
-#[derive(Default)]
-pub(crate) struct Peer {
-    /// The most private stream that the operator lets it see. No record raises this.
-    pub(super) clearance: Privacy,
-    pub(crate) record: Reputation,
+pub(super) struct Peer {
+    credentials: Credentials,
+    place: Place,
+    pub(super) reputation: Reputation,
     pub(super) speed: Speed,
-    /// `None` until it has passed a probe.
-    pub(crate) post: Option<Post>,
-    memory: Option<Memory>,
-    /// Why it was last quarantined.
-    pub(super) quarantined: Option<Benching>,
-    pub(super) strikes: u32,
-    right_since_strike: u32,
-}
-
-/// What was known of a peer as it went to the bench, which wipes its record.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Benching {
-    pub(super) standing: PeerState,
-    pub(super) accuracy: Option<f32>,
-}
-
-/// The text that a peer last worked on, which it still has in its cache.
-struct Memory {
-    chat: ChatId,
-    tokens: usize,
+    /// What it was told to prefill for its latest job.
+    pub(super) window: Window,
+    /// What its KV cache holds while it is idle.
+    pub(super) cached: Prefixes,
+    /// The jobs that it has had since its trial.
+    jobs: u32,
+    strikes: u32,
+    /// Why it was last quarantined, and its accuracy then.
+    failure: Option<(PeerState, Option<f32>)>,
 }
 
 impl Peer {
-    pub(super) fn may_see(&self, stream: &Stream) -> bool {
-        !stream.is_private() && stream.privacy <= self.clearance
+    pub(super) fn may_see(&self, privacy: Privacy) -> bool {
+        privacy != Privacy::Private && privacy <= self.credentials.clearance
     }
 
-    /// How much of a stream's text it would have to read.
-    pub(super) fn unread(&self, stream: &Stream) -> usize {
-        // The anchor's own cache shows how far this turn repeats the last.
-        let memory = self.memory.as_ref().filter(|memory| memory.chat == stream.chat);
-        stream.text.len() - memory.map_or(0, |memory| memory.tokens.min(stream.cached))
+    pub(super) fn ability(&self, window: Window) -> Ability {
+        Ability { speed: self.speed, accuracy: self.reputation.accuracy() * window.accuracy_kept() }
     }
 
-    /// The tokens that it could add to a hundred passes. A newcomer is taken to be middling, so
-    /// that peers which have just been sent here are not sent for again.
-    fn drafting_power(&self) -> f32 {
-        match self.post {
-            Some(_) => 100.0 * self.worth(STANDARD_PASS),
-            None if self.strikes == 0 => 100.0,
-            None => 0.0,
-        }
-    }
-
-    pub(super) fn worth(&self, pass: Duration) -> f32 {
-        self.speed.worth(self.record.accuracy(), pass)
+    /// What it should deliver, unless it fails.
+    pub(super) fn predict(&self, window: Window, conditions: Conditions) -> Yield {
+        self.ability(window).predict(self.reputation.delivery(), conditions)
     }
 }
 
 pub(crate) struct Pool {
     peers: BTreeMap<PeerId, Peer>,
-    /// Peers that wait for a probe, by when they may have it.
-    bench: BTreeSet<(Instant, PeerId)>,
+    waiting: BTreeSet<(Instant, PeerId)>,
     probes: BTreeMap<PeerId, Probe>,
-    scripts: ProbeTexts,
-    jobs_started: u64,
-    /// How long the model takes over a single token, as far as is known.
-    pub(crate) shortest_pass: Duration,
+    /// By clearance, then first come first served.
+    queue: [BTreeSet<(u64, PeerId)>; 2],
+    /// By clearance, then by rank.
+    idle: [BTreeSet<(u32, PeerId)>; 2],
+    holders: PrefixIndex,
+    newcomers: Newcomers,
+    probe_text: ProbeText,
+    counts: PeerCounts,
+    pub(super) on_trial: usize,
+    /// The ranks of all proven peers, added up.
+    ranks: u64,
+    /// Numbers both jobs and places in the queue.
+    sequence: u64,
+    join_tokens: BTreeMap<JoinTokenId, JoinTokenUse>,
     pub(crate) outbox: VecDeque<(PeerId, Job)>,
 }
 
 impl Pool {
-    pub(crate) fn new(scripts: ProbeTexts) -> Self {
-        let (peers, bench, probes, shortest_pass, outbox) = Default::default();
-        Self { peers, bench, probes, scripts, jobs_started: 0, shortest_pass, outbox }
-    }
-
-    pub(crate) fn get(&self, peer: PeerId) -> Option<&Peer> {
-        self.peers.get(&peer)
-    }
-
-    pub(super) fn worth(&self, peer: PeerId, pass: Duration) -> f32 {
-        self.peers[&peer].worth(pass)
-    }
-
-    pub(crate) fn iter(&self) -> impl Iterator<Item = (PeerId, &Peer)> {
-        self.peers.iter().map(|(&id, peer)| (id, peer))
-    }
-
-    pub(super) fn idle(&self) -> impl Iterator<Item = (PeerId, &Peer)> {
-        self.iter().filter(|(_, peer)| peer.post == Some(Post::Idle))
-    }
-
-    pub(crate) fn drafting_power(&self) -> f32 {
-        self.peers.values().map(Peer::drafting_power).sum()
-    }
-
-    /// An idle peer that another anchor could use, and its drafting power.
-    pub(crate) fn spare(&self) -> Option<(PeerId, f32)> {
-        let mut powers = self.idle().map(|(id, peer)| (id, peer.drafting_power()));
-        powers.find(|&(_, power)| power >= 100.0 * MIN_WORTH)
-    }
-
-    /// Of the peers that have failed, the one with longest to wait for another probe.
-    pub(crate) fn worst(&self) -> Option<PeerId> {
-        self.bench.last().map(|&(_, id)| id).filter(|id| self.peers[id].strikes > 0)
-    }
-
-    pub(crate) fn join(&mut self, peer: PeerId, clearance: Privacy, now: Instant) {
-        self.peers.insert(peer, Peer { clearance, ..Peer::default() });
-        self.bench.insert((now, peer));
-    }
-
-    /// Forgets a peer, and says where it worked.
-    pub(crate) fn leave(&mut self, id: PeerId) -> Option<Post> {
-        let post = self.peers.remove(&id)?.post;
-        if post.is_none() && self.probes.remove(&id).is_none() {
-            self.bench.retain(|&(_, waiting)| waiting != id);
+    pub(crate) fn new(probe_text: ProbeText) -> Self {
+        let (peers, waiting, probes, queue, idle, holders, newcomers) = Default::default();
+        let (counts, on_trial, ranks, sequence, join_tokens, outbox) = Default::default();
+        Self {
+            peers,
+            waiting,
+            probes,
+            queue,
+            idle,
+            holders,
+            newcomers,
+            probe_text,
+            counts,
+            on_trial,
+            ranks,
+            sequence,
+            join_tokens,
+            outbox,
         }
-        post
+    }
+
+    pub(super) fn peer(&self, id: PeerId) -> &Peer {
+        &self.peers[&id]
+    }
+
+    pub(super) fn peer_mut(&mut self, id: PeerId) -> &mut Peer {
+        self.peers.get_mut(&id).expect("a job ends when its peer leaves")
+    }
+
+    /// The stream that a peer drafts for.
+    pub(crate) fn stream_of(&self, id: PeerId) -> Option<StreamId> {
+        match self.peers.get(&id)?.place {
+            Place::OnTrial(stream) | Place::Drafting(stream, _) => Some(stream),
+            _ => None,
+        }
+    }
+
+    /// What a peer is expected to deliver, given the chance that it has failed or soon will.
+    pub(super) fn worth(&self, id: PeerId, window: Window, conditions: Conditions) -> Yield {
+        let peer = self.peer(id);
+        let trust = self.newcomers.trust(peer.reputation.served) * peer.reputation.soundness();
+        peer.predict(window, conditions).times(trust)
+    }
+
+    /// Hundredths of a token a pass.
+    fn rank(&self, id: PeerId) -> u32 {
+        (100.0 * self.worth(id, Window::WHOLE, STANDARD).best()) as u32
+    }
+
+    fn move_to(&mut self, id: PeerId, place: Place) {
+        self.index(id, false);
+        self.peer_mut(id).place = place;
+        self.index(id, true);
+    }
+
+    /// Enters a peer in the indexes and totals for its place, or takes it out of them.
+    fn index(&mut self, id: PeerId, enter: bool) {
+        fn toggle<T: Ord>(set: &mut BTreeSet<T>, key: T, enter: bool) {
+            _ = if enter { set.insert(key) } else { set.remove(&key) };
+        }
+        let peer = &self.peers[&id];
+        let cleared = usize::from(peer.credentials.clearance > Privacy::Open);
+        let change = if enter { 1 } else { -1 };
+        match peer.place {
+            Place::Waiting(from) => toggle(&mut self.waiting, (from, id), enter),
+            Place::Probing if !enter => _ = self.probes.remove(&id),
+            Place::Newcomer(number) => toggle(&mut self.queue[cleared], (number, id), enter),
+            Place::Idle(rank) => {
+                toggle(&mut self.idle[cleared], (rank, id), enter);
+                let update = if enter { PrefixIndex::insert } else { PrefixIndex::remove };
+                update(&mut self.holders, &peer.cached, rank, id);
+            }
+            Place::OnTrial(_) => self.on_trial = self.on_trial.strict_add_signed(change),
+            Place::Probing | Place::Drafting(..) => {}
+        }
+        if let Place::Idle(rank) | Place::Drafting(_, rank) = peer.place {
+            self.ranks = self.ranks.strict_add_signed(change as i64 * i64::from(rank));
+        }
+        let count = match peer.place {
+            Place::Waiting(_) | Place::Probing if peer.strikes == 0 => &mut self.counts.probing,
+            Place::Waiting(_) | Place::Probing => &mut self.counts.quarantined,
+            Place::Newcomer(_) | Place::Idle(_) => &mut self.counts.idle,
+            Place::OnTrial(_) | Place::Drafting(..) => &mut self.counts.drafting,
+        };
+        *count = count.strict_add_signed(change);
+        let token = self.join_tokens.entry(peer.credentials.join_token).or_default();
+        token.peers = token.peers.strict_add_signed(change as i32);
+    }
+
+    pub(crate) fn join(&mut self, id: PeerId, credentials: Credentials, now: Instant) {
+        let (reputation, speed, window, cached, jobs, strikes, failure) = Default::default();
+        let place = Place::Waiting(now);
+        let peer =
+            Peer { credentials, place, reputation, speed, window, cached, jobs, strikes, failure };
+        self.peers.insert(id, peer);
+        self.index(id, true);
+    }
+
+    /// Forgets a peer. To leave in the middle of a job, or under suspicion, is to fail.
+    pub(crate) fn leave(&mut self, id: PeerId) {
+        let Some(peer) = self.peers.get(&id) else { return };
+        if self.stream_of(id).is_some() || peer.reputation.soundness() < 0.9 {
+            self.newcomers.failed(peer.reputation.served, peer.jobs);
+        }
+        self.index(id, false);
+        self.peers.remove(&id);
     }
 
     /// Fails the probes that have run out of time, and begins those for which there is room.
-    pub(crate) fn hold_probes(&mut self, now: Instant) {
-        let overdue =
-            self.probes.iter().filter(|(_, probe)| probe.is_overdue(self.shortest_pass, now));
-        for peer in overdue.map(|(&peer, _)| peer).collect::<Vec<_>>() {
-            self.send_to_bench(peer, now);
+    pub(crate) fn run_probes(&mut self, shortest_pass: Duration, now: Instant) {
+        let overdue = self.probes.iter().filter(|(_, probe)| probe.is_overdue(shortest_pass, now));
+        for id in overdue.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.quarantine(id, Failure::Unresponsive, now);
         }
+        self.begin_probes(now);
+    }
+
+    pub(crate) fn begin_probes(&mut self, now: Instant) {
         while self.probes.len() < MAX_PROBES
-            && let Some(&(from, peer)) = self.bench.first()
+            && let Some(&(from, id)) = self.waiting.first()
             && from <= now
         {
-            self.bench.pop_first();
-            let (probe, start) = Probe::begin(self.next_job(), &self.scripts, now);
-            self.probes.insert(peer, probe);
-            self.outbox.push_back((peer, start));
+            self.move_to(id, Place::Probing);
+            let (probe, start) = Probe::begin(JobId(self.next()), self.probe_text.clone(), now);
+            self.probes.insert(id, probe);
+            self.outbox.push_back((id, start));
         }
     }
 
-    /// Takes a draft from a peer that has no seat.
+    /// Takes a draft from a peer that has no stream.
     pub(crate) fn hear_probe(&mut self, id: PeerId, draft: &Draft, now: Instant) {
         let (Some(probe), Some(peer)) = (self.probes.get_mut(&id), self.peers.get_mut(&id)) else {
             return;
         };
-        match probe.hear(id, draft, &mut peer.record, now) {
-            Turn::Waiting => {}
-            Turn::Next(renewal) => self.outbox.push_back((id, renewal)),
-            Turn::Failed => self.send_to_bench(id, now),
-            Turn::Passed(speed) => {
+        match probe.hear(draft, &mut peer.reputation, now) {
+            Progress::Waiting => return,
+            Progress::Next(renewal) => return self.outbox.push_back((id, renewal)),
+            Progress::Failed => self.quarantine(id, Failure::Inaccurate, now),
+            Progress::Passed(speed) => {
                 peer.speed = speed;
-                peer.record.enter_shadow();
-                peer.post = Some(Post::Idle);
-                self.probes.remove(&id);
-                self.outbox.push_back((id, Job::Stop));
+                self.end_job(id, Prefixes::default());
             }
         }
+        self.begin_probes(now);
     }
 
-    pub(crate) fn score(&mut self, peer: PeerId, claim: Claim, right: bool) {
-        let Some(peer) = self.peers.get_mut(&peer) else { return };
-        peer.record.score(claim, right);
-        peer.right_since_strike += u32::from(right);
-        if peer.right_since_strike >= GUESSES_TO_FORGIVE {
-            (peer.strikes, peer.right_since_strike) = (peer.strikes.saturating_sub(1), 0);
-        }
-    }
-
-    /// Gives a trusted peer a job on a stream.
-    pub(super) fn seat(&mut self, id: PeerId, stream: &mut Stream, pass: Duration, now: Instant) {
-        let job = self.next_job();
-        let peer = self.peers.get_mut(&id).expect("only known peers are seated");
-        assert!(peer.post.is_some(), "a patron's text is only for peers that have probed");
-        assert!(peer.may_see(stream), "a stream is only for peers that are cleared to see it");
-        peer.post = Some(Post::Seated(stream.id));
-        let mut seat =
-            DraftJob::new(id, job, peer.speed, peer.worth(pass), peer.unread(stream), now);
-        seat.shadow = peer.record.in_shadow().then(Default::default);
-        stream.crew.push(seat);
-    }
-
-    /// Ends a peer's job on a stream, with no blame.
-    pub(crate) fn unseat(&mut self, id: PeerId, stream: &Stream) {
-        let peer = self.peers.get_mut(&id).expect("a seat ends when its peer leaves");
-        peer.post = Some(Post::Idle);
-        peer.memory = Some(Memory { chat: stream.chat, tokens: stream.text.len() });
-        self.outbox.push_back((id, Job::Stop));
-    }
-
-    /// Ends a peer's job and all trust in it. It may probe again after a while.
-    pub(crate) fn send_to_bench(&mut self, id: PeerId, now: Instant) {
-        let Some(peer) = self.peers.get_mut(&id) else { return };
-        self.bench.insert((now + BENCH_TIME * 4_u32.pow(peer.strikes), id));
-        let quarantined = Some(peer.benching());
-        *peer = Peer {
-            clearance: peer.clearance,
-            quarantined,
-            strikes: MAX_STRIKES.min(peer.strikes + 1),
-            ..Peer::default()
+    /// A stream has arrived. Says whether newcomers may be tried on it.
+    pub(crate) fn opens_to_trials(&mut self, privacy: Privacy) -> bool {
+        let newcomers = self.queue.iter().map(BTreeSet::len).sum::<usize>() + self.on_trial;
+        // With no peers yet, any that come will be newcomers.
+        let share = match self.counts.idle + self.counts.drafting {
+            0 => 1.0,
+            pool => newcomers as f32 / pool as f32,
         };
-        self.probes.remove(&id);
+        self.newcomers.opens_to_trials(share, privacy != Privacy::Private)
+    }
+
+    /// The newcomer that has waited longest, of those that may see such a stream.
+    pub(super) fn next_newcomer(&self, privacy: Privacy) -> Option<PeerId> {
+        cleared_for(privacy).filter_map(|index| self.queue[index].first()).min().map(|&(_, id)| id)
+    }
+
+    pub(super) fn requeue(&mut self, id: PeerId) {
+        let number = self.next();
+        self.move_to(id, Place::Newcomer(number));
+    }
+
+    /// The idle peers that a stream should consider: the best of each clearance, and the best of
+    /// those that hold the start of its text.
+    pub(super) fn candidates(
+        &self,
+        privacy: Privacy,
+        text: &Prefixes,
+    ) -> impl Iterator<Item = PeerId> {
+        let best = cleared_for(privacy).filter_map(|index| self.idle[index].last());
+        let holder = self.holders.find(text).filter(|&id| self.peer(id).may_see(privacy));
+        best.map(|&(_, id)| id).chain(holder)
+    }
+
+    pub(super) fn is_on_trial(&self, id: PeerId) -> bool {
+        matches!(self.peer(id).place, Place::OnTrial(_))
+    }
+
+    pub(super) fn begin_job(&mut self, id: PeerId, stream: StreamId, privacy: Privacy) -> JobId {
+        assert!(self.peer(id).may_see(privacy), "a stream is only for peers cleared to see it");
+        let place = match self.peer(id).place {
+            Place::Newcomer(_) => Place::OnTrial(stream),
+            Place::Idle(_) | Place::Drafting(..) => Place::Drafting(stream, self.rank(id)),
+            place => panic!("a peer that is {place:?} may not be shown a patron's text"),
+        };
+        if self.stream_of(id) != Some(stream) {
+            let peer = self.peers.get_mut(&id).expect("it was just looked up");
+            peer.jobs += u32::from(place != Place::OnTrial(stream));
+            self.join_tokens.entry(peer.credentials.join_token).or_default().chats_read += 1;
+        }
+        self.move_to(id, place);
+        JobId(self.next())
+    }
+
+    /// Ends a peer's job, with no blame.
+    pub(super) fn end_job(&mut self, id: PeerId, cached: Prefixes) {
+        self.peer_mut(id).cached = cached;
+        if self.newcomers.is_proven(self.peer(id).reputation.served) {
+            self.move_to(id, Place::Idle(self.rank(id)));
+        } else {
+            self.requeue(id);
+        }
         self.outbox.push_back((id, Job::Stop));
     }
 
-    fn next_job(&mut self) -> JobId {
-        self.jobs_started += 1;
-        JobId(self.jobs_started)
+    /// Credits or blames a peer for what verified tokens have shown.
+    pub(super) fn score(&mut self, id: PeerId, outcome: Outcome, conditions: Conditions) {
+        // A draft token may outlast its author's job, and so be scored while that peer is probed.
+        let is_scored =
+            |peer: &&mut Peer| !matches!(peer.place, Place::Waiting(_) | Place::Probing);
+        let Some(peer) = self.peers.get_mut(&id).filter(is_scored) else { return };
+        match outcome {
+            Outcome::Token { claim, right, in_time, depth } => {
+                peer.reputation.score(claim, right, in_time, peer.window.accuracy_kept());
+                if right && (in_time || depth > 0) {
+                    peer.reputation.served += 1;
+                    self.newcomers.served(peer.reputation.served);
+                }
+            }
+            Outcome::Held { time, delivered } => {
+                // Where no choice was right, the stream gains its next token only by a pass.
+                let seconds = time.as_secs_f32().min(conditions.pass)
+                    + if delivered { 0.0 } else { conditions.pass };
+                let predicted = seconds / peer.ability(peer.window).team_seconds(conditions);
+                peer.reputation.deliver(delivered.into(), predicted);
+            }
+        }
+        if let Place::OnTrial(stream) = peer.place
+            && self.newcomers.is_proven(peer.reputation.served)
+        {
+            self.move_to(id, Place::Drafting(stream, self.rank(id)));
+        }
     }
 
-    pub(crate) fn census(&self) -> PeerCounts {
-        let mut census = PeerCounts::default();
-        for peer in self.peers.values() {
-            *match peer.post {
-                None if peer.strikes == 0 => &mut census.probing,
-                None => &mut census.quarantined,
-                Some(Post::Idle) => &mut census.idle,
-                Some(Post::Seated(_)) => &mut census.drafting,
-            } += 1;
+    /// A pass has accepted one of a peer's draft tokens.
+    pub(super) fn count_accepted(&mut self, id: PeerId) {
+        if let Some(peer) = self.peers.get(&id) {
+            self.join_tokens.entry(peer.credentials.join_token).or_default().accepted_tokens += 1;
         }
-        census
+    }
+
+    /// Ends a peer's job and its reputation. It is probed again after a while.
+    pub(super) fn quarantine(&mut self, id: PeerId, failure: Failure, now: Instant) {
+        self.index(id, false);
+        let peer = self.peers.get_mut(&id).expect("it was just looked up");
+        let reputation = std::mem::take(&mut peer.reputation);
+        let state = match (peer.place, failure) {
+            (Place::Probing, Failure::Inaccurate) => PeerState::ProbeWrong,
+            (Place::Probing, Failure::Unresponsive) => PeerState::ProbeLate,
+            (_, Failure::Inaccurate) => PeerState::Inaccurate,
+            (_, Failure::Unresponsive) => PeerState::Unresponsive,
+        };
+        self.newcomers.failed(reputation.served, std::mem::take(&mut peer.jobs));
+        let strikes = peer.strikes.saturating_sub(reputation.served / TOKENS_TO_FORGIVE);
+        peer.place = Place::Waiting(now + QUARANTINE * 4_u32.pow(strikes));
+        peer.strikes = MAX_STRIKES.min(strikes + 1);
+        peer.failure = Some((state, reputation.measured_accuracy()));
+        self.index(id, true);
+        self.outbox.push_back((id, Job::Stop));
+    }
+
+    fn next(&mut self) -> u64 {
+        self.sequence += 1;
+        self.sequence
+    }
+
+    /// The ranks of its proven peers, added up, and how many peers have yet to be judged.
+    pub(super) fn supply(&self) -> (u64, usize) {
+        let newcomers = self.queue.iter().map(BTreeSet::len).sum::<usize>() + self.on_trial;
+        (self.ranks, self.counts.probing + newcomers)
+    }
+
+    /// An idle peer that another anchor could use, and its rank.
+    pub(super) fn spare(&self) -> Option<(PeerId, u32)> {
+        let useful = ((100.0 * MIN_YIELD) as u32, PeerId(0))..;
+        let best = self.idle.iter().filter_map(|idle| idle.range(useful.clone()).next_back());
+        best.max().map(|&(rank, id)| (id, rank))
+    }
+
+    /// The peer with longest to wait for a probe, or else for a trial.
+    pub(super) fn least_wanted(&self) -> Option<PeerId> {
+        let newest = self.queue.iter().filter_map(BTreeSet::last).max().map(|&(_, id)| id);
+        self.waiting.last().map(|&(_, id)| id).or(newest)
+    }
+
+    pub(crate) fn counts(&self) -> PeerCounts {
+        self.counts
+    }
+
+    pub(crate) fn join_tokens(&self) -> &BTreeMap<JoinTokenId, JoinTokenUse> {
+        &self.join_tokens
+    }
+
+    /// What is known of each peer, for the operator.
+    pub(crate) fn stats(&self, now: Conditions) -> impl Iterator<Item = (PeerId, PeerStats)> {
+        self.peers.iter().map(move |(&id, peer)| (id, peer.stats(now)))
+    }
+}
+
+/// The indexes of the clearances that may see such a stream.
+fn cleared_for(privacy: Privacy) -> impl Iterator<Item = usize> {
+    (0..CLEARANCES.len()).filter(move |&index| privacy <= CLEARANCES[index])
+}
+
+impl Peer {
+    fn stats(&self, conditions: Conditions) -> PeerStats {
+        let accuracy = self.reputation.measured_accuracy();
+        let is_too_slow = || {
+            conditions.pass > 0.0
+                && self.predict(Window::WHOLE, conditions).net(conditions) < MIN_YIELD
+        };
+        let (standing, accuracy) = match self.place {
+            Place::Waiting(_) | Place::Probing => {
+                self.failure.unwrap_or((PeerState::Probing, accuracy))
+            }
+            Place::OnTrial(_) => (PeerState::Shadow, accuracy),
+            Place::Drafting(..) => (PeerState::Drafting, accuracy),
+            Place::Newcomer(_) | Place::Idle(_) if is_too_slow() => (PeerState::TooSlow, accuracy),
+            Place::Newcomer(_) | Place::Idle(_) => (PeerState::Ready, accuracy),
+        };
+        let is_timed = !matches!(self.place, Place::Waiting(_) | Place::Probing);
+        PeerStats {
+            standing,
+            accuracy,
+            guesses_per_second: is_timed.then(|| self.speed.step.recip()),
+            round_trip_ms: is_timed.then_some(1e3 * self.speed.round_trip),
+            clearance: self.credentials.clearance,
+            strikes: self.strikes,
+        }
     }
 }

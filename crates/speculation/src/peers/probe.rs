@@ -1,92 +1,100 @@
-//! A newcomer's trial, on text that belongs to no patron. It costs the model nothing, and tells
-//! the anchor how well and how fast the peer guesses.
+//! A newcomer's first job, on a text that belongs to no patron. It shows the anchor how fast the peer
+//! drafts and whether it has a model at all, and costs the anchor's model nothing.
+//!
+//! The text is fixed, and the anchor keeps its logits along it. Each probe has a fresh noise key, so
+//! its right answers are its own. They are never revealed: the job goes on with the fixed text, and a
+//! peer is asked only where that differs from the answer. So no probe helps with another.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use model::{Chat, Limits, Message, Model, Role, Sampling, Token};
+use model::{Chat, Logits, Message, Model, Role, Sampling, Segment, Token};
 use protocol::drafting::{Draft, Job, Orders, Shape};
 use protocol::{JobId, Position};
 
-use super::speed::Speed;
-use super::{PeerId, Reputation};
-use crate::draft_tree::{Author, DraftTree, StepCounts};
-use crate::tree::NodeId;
+use super::yields::Speed;
+use super::{Claim, Reputation};
 
-const SCRIPTS: u64 = 8;
-/// A real model takes seconds over each, and its anchor cannot serve until they are written.
-const SCRIPTS_OF_A_REAL_MODEL: u64 = 2;
 const QUESTION: &str = "Good evening. I have just moved to the town and would like to join the library. \
-    What should I bring with me, how many status may I borrow at a time, and for how long? My daughter needs a \
+    What should I bring with me, how many books may I borrow at a time, and for how long? My daughter needs a \
     quiet place to study after school, and my father would like help with the computers and the printer. I \
-    would also like to know whether you can order a book from another branch, and what happens if I am late \
-    in bringing one back.";
-/// The tokens that a peer must guess at.
-const GUESSES: usize = 48;
-/// The steps asked for at once. Their spacing shows the peer's speed apart from its distance.
-const STEPS: usize = 4;
-/// A peer that takes longer than this over the prompt or over a round is too slow to be of use.
+    would also like to know whether you can order a book from another branch.";
+const REPLY: &str = "Welcome! Bring something that shows where you live, and we will make your card while \
+    you wait. Most books go out for three weeks. The upstairs room stays quiet until closing, and on \
+    Tuesdays a volunteer sits by the computers to help anyone who asks.";
+/// A probe's sampler keeps only this many tokens, so the anchor need keep no other logits.
+const TOP_K: usize = 40;
+/// The most places at which a peer is asked, and the share at which it must be right.
+const ROUNDS: usize = 24;
+const PASS_MARK: f32 = 0.4;
+/// The first rounds ask for several steps. Their spacing shows the peer's speed apart from its distance.
+const TIMED_ROUNDS: usize = 4;
+const TIMED_STEPS: usize = 6;
+/// No step is taken to be quicker. Steps that arrive together were not made in no time.
+const SHORTEST_STEP: Duration = Duration::from_millis(1);
+/// A peer that takes longer than this over a round, or over all of them, is too slow to be of use.
 const ROUND_TIME: Duration = Duration::from_secs(2);
 const TOTAL_TIME: Duration = Duration::from_secs(10);
 /// Those times are for a model whose shortest pass is no longer than this. A slower one can use
 /// slower peers, so they grow in proportion.
 const QUICK_PASS: Duration = Duration::from_millis(50);
 
-/// Texts whose continuation the anchor has already worked out.
+/// The text that peers are probed on.
 #[derive(Clone, Debug)]
-pub struct ProbeTexts(Vec<Arc<Script>>);
+pub struct ProbeText(Arc<Text>);
 
 #[derive(Debug)]
-struct Script {
+struct Text {
+    seed: u64,
     sampling: Sampling,
-    text: Vec<Token>,
-    prompt_tokens: usize,
+    tokens: Vec<Token>,
+    /// For each of the text's last tokens, the logits that it would be drawn from.
+    logits: Vec<Logits>,
 }
 
-impl ProbeTexts {
-    /// Has the model write them, once, before it serves. With a secret `seed`, no peer can know
-    /// them beforehand.
-    pub fn write(model: &mut dyn Model, seed: u64) -> Self {
-        let is_real = model.limits() != Limits::default();
-        let count = if is_real { SCRIPTS_OF_A_REAL_MODEL } else { SCRIPTS };
-        let script = |number| {
-            let chat = Chat {
-                temperature: 0.7,
-                max_tokens: Some((GUESSES + STEPS) as u32),
-                ignore_eos: true,
-                ..Chat::new(vec![Message::new(Role::User, QUESTION)])
-            };
-            let request = chat.prepare(
-                &*model.tokenizer(),
-                model.context_tokens(),
-                seed.wrapping_add(number) as i64,
-            );
-            let request = request.expect("every model has room for a probe");
-            let text = [request.prompt.clone(), model::generate(model, &request).tokens].concat();
-            Arc::new(Script {
-                sampling: request.sampling,
-                text,
-                prompt_tokens: request.prompt.len(),
-            })
-        };
-        Self((0..count).map(script).collect())
+impl ProbeText {
+    /// Runs the model along it, once, before it serves. Uses the first blocks, and frees them.
+    pub fn new(model: &mut dyn Model, seed: u64) -> Self {
+        let question = Message::new(Role::User, QUESTION);
+        let chat = Chat { temperature: 0.7, top_k: TOP_K as u32, ..Chat::new(vec![question]) };
+        let request = chat.prepare(&*model.tokenizer(), model.context_tokens(), 0);
+        let request = request.expect("every model has room for a probe");
+        let tokens = [request.prompt.clone(), model.tokenizer().encode_text(REPLY)].concat();
+        let table = model::block_table(model, 0, tokens.len());
+        let mut cached = 0;
+        let logits = (request.prompt.len()..tokens.len()).map(|known| {
+            let new = tokens[cached..known].to_vec();
+            let (blocks, drafts) = (table.clone(), Vec::new());
+            model.forward(&[Segment { blocks, cached, tokens: new, drafts, samples: true }]);
+            cached = known;
+            let mut logits = model.logits(0, None).clone();
+            model::keep_best(&mut logits, TOP_K);
+            logits.shrink_to_fit();
+            logits
+        });
+        let logits = logits.collect();
+        table.into_iter().for_each(|block| model.free(block));
+        Self(Arc::new(Text { seed, sampling: request.sampling, tokens, logits }))
     }
 }
 
-pub(crate) struct Probe {
+pub(super) struct Probe {
     job: JobId,
-    script: Arc<Script>,
-    revealed: usize,
-    drafts: DraftTree,
+    text: ProbeText,
+    /// The places still to be asked at, last first, with their answers.
+    questions: Vec<(usize, Token)>,
+    right: usize,
     began: Instant,
     round_began: Instant,
-    steps_left: usize,
+    /// How many steps this round has had.
+    steps: usize,
     /// For each round, how long its first step took to arrive, and how long all of them.
     rounds: Vec<(Duration, Duration)>,
 }
 
 /// Where a probe stands.
-pub(crate) enum Turn {
+pub(super) enum Progress {
     Waiting,
     Next(Job),
     Passed(Speed),
@@ -94,101 +102,90 @@ pub(crate) enum Turn {
 }
 
 impl Probe {
-    pub(crate) fn begin(job: JobId, scripts: &ProbeTexts, now: Instant) -> (Self, Job) {
-        let script = Arc::clone(&scripts.0[job.0 as usize % scripts.0.len()]);
-        let revealed = script.prompt_tokens;
-        let text = script.text[..revealed].to_vec();
-        let start = Job::Start { id: job, sampling: script.sampling, text, orders: orders() };
-        let (drafts, rounds) = Default::default();
-        (
-            Self {
-                job,
-                script,
-                revealed,
-                drafts,
-                began: now,
-                round_began: now,
-                steps_left: STEPS,
-                rounds,
-            },
-            start,
-        )
+    pub(super) fn begin(job: JobId, text: ProbeText, now: Instant) -> (Self, Job) {
+        let Text { seed, sampling, tokens, logits } = &*text.0;
+        let mut key = DefaultHasher::new();
+        (seed, job).hash(&mut key);
+        let sampling = Sampling { key: key.finish(), ..*sampling };
+        let places = (tokens.len() - logits.len()..).zip(logits);
+        let answers = places.map(|(place, logits)| (place, sampling.sample(logits, place)));
+        let mut questions: Vec<_> =
+            answers.filter(|&(place, answer)| answer != tokens[place]).take(ROUNDS).collect();
+        questions.reverse();
+        let first = questions.last().map_or(tokens.len(), |&(place, _)| place);
+        let (known, orders) = (tokens[..first].to_vec(), orders(0));
+        let start = Job::Start { id: job, sampling, text: known, reuse: 0, window: None, orders };
+        let (right, steps, rounds) = Default::default();
+        (Self { job, text, questions, right, began: now, round_began: now, steps, rounds }, start)
     }
 
-    pub(crate) fn is_overdue(&self, shortest_pass: Duration, now: Instant) -> bool {
+    pub(super) fn is_overdue(&self, shortest_pass: Duration, now: Instant) -> bool {
         let stretch = shortest_pass.div_duration_f64(QUICK_PASS).max(1.0);
         now > self.round_began + ROUND_TIME.mul_f64(stretch)
             || now > self.began + TOTAL_TIME.mul_f64(stretch)
     }
 
-    pub(crate) fn hear(
+    pub(super) fn hear(
         &mut self,
-        peer: PeerId,
         draft: &Draft,
-        record: &mut Reputation,
+        reputation: &mut Reputation,
         now: Instant,
-    ) -> Turn {
-        if draft.job != self.job || draft.steps.is_empty() {
-            return Turn::Waiting;
-        }
-        let waited = now.saturating_duration_since(self.round_began);
-        match self.rounds.last_mut() {
-            Some((_, all)) if self.steps_left < STEPS => *all = waited,
-            _ => self.rounds.push((waited, waited)),
-        }
-        // These guesses will never reach the model, so any token will do.
-        let author =
-            Author { peer, record, allowance: &mut self.steps_left, vocabulary_size: u32::MAX };
-        self.drafts.merge(
-            &self.script.text[..self.revealed],
-            draft,
-            author,
-            &mut StepCounts::default(),
-        );
-        if self.steps_left > 0 {
-            return Turn::Waiting;
-        }
-        self.end_round(record, now)
-    }
-
-    fn end_round(&mut self, record: &mut Reputation, now: Instant) -> Turn {
-        let truth = &self.script.text[self.revealed..][..STEPS];
-        let was_guessed_at = |&depth: &usize| {
-            self.drafts
-                .tree()
-                .find(&truth[..depth])
-                .is_some_and(|node| self.drafts.is_extended(node))
+    ) -> Progress {
+        let Some(&(place, answer)) = self.questions.last() else { return Progress::Failed };
+        let Some(step) = draft.steps.first().filter(|_| draft.job == self.job) else {
+            return Progress::Waiting;
         };
-        let tokens = truth[..(0..STEPS).take_while(was_guessed_at).count()].to_vec();
-        let answered = self.drafts.is_extended(NodeId::ROOT);
-        self.drafts.reveal(&tokens, |_, claim, right| record.score(claim, right));
-        self.revealed += tokens.len();
-        (self.round_began, self.steps_left) = (now, STEPS);
-        if !answered || record.is_discredited() {
-            Turn::Failed
-        } else if self.revealed >= self.script.prompt_tokens + GUESSES {
-            Turn::Passed(self.speed())
-        } else {
-            Turn::Next(Job::Renew {
-                version: Position::default() + self.revealed,
-                tokens,
-                orders: orders(),
-            })
+        let waited = now - self.round_began;
+        if self.steps == 0 {
+            let is_answer = draft.version.index() == place && step.path.is_empty();
+            for (rank, choice) in step.guesses.iter().enumerate().filter(|_| is_answer) {
+                let right = choice.token == answer;
+                reputation.score(Claim::new(rank, choice.confidence), right, false, 1.0);
+                self.right += usize::from(right && rank == 0);
+            }
+            self.rounds.push((waited, waited));
+        }
+        let round = self.rounds.len() - 1;
+        self.rounds[round].1 = waited;
+        self.steps += draft.steps.len();
+        if self.steps < orders(round).steps.into() {
+            return Progress::Waiting;
+        }
+        self.questions.pop();
+        (self.round_began, self.steps) = (now, 0);
+        let at_best = (self.right + self.questions.len()) as f32;
+        match self.questions.last() {
+            _ if at_best < PASS_MARK * (round + 1 + self.questions.len()) as f32 => {
+                Progress::Failed
+            }
+            Some(&(next, _)) => Progress::Next(Job::Renew {
+                version: Position::default() + next,
+                tokens: self.text.0.tokens[place..next].to_vec(),
+                orders: orders(round + 1),
+            }),
+            None => Progress::Passed(self.speed()),
         }
     }
 
-    /// From the quickest rounds. Auditions are often held in a crowd, which only ever adds time.
+    /// From the quickest rounds. Probes are often held in a crowd, which only ever adds time.
     fn speed(&self) -> Speed {
         let (opening, later) = self.rounds.split_first().expect("a probe has rounds");
         let answer = later.iter().map(|&(first, _)| first).min().unwrap_or_default();
-        let round = later.iter().map(|&(_, all)| all).min().unwrap_or_default();
-        // Steps that arrive in a bunch were not made in no time.
-        let step = (round.saturating_sub(answer) / (STEPS as u32 - 1)).max(round / 12);
-        let read = opening.0.saturating_sub(answer) / self.script.prompt_tokens as u32;
-        Speed { round_trip: answer.saturating_sub(step), step, read }
+        let mut spans: Vec<_> =
+            self.rounds.iter().take(TIMED_ROUNDS).map(|&(first, all)| all - first).collect();
+        spans.sort_unstable();
+        let step = (spans[(spans.len() - 1) / 2] / (TIMED_STEPS as u32 - 1)).max(SHORTEST_STEP);
+        let prompt = self.text.0.tokens.len() - self.text.0.logits.len();
+        Speed {
+            round_trip: answer.saturating_sub(step).as_secs_f32(),
+            step: step.as_secs_f32(),
+            prefill: opening.0.saturating_sub(answer).as_secs_f32() / prompt as f32,
+        }
     }
 }
 
-fn orders() -> Orders {
-    Orders { branch: Vec::new(), shape: Shape::Chain, steps: STEPS as u16, due_in: None }
+fn orders(round: usize) -> Orders {
+    let steps = if round < TIMED_ROUNDS { TIMED_STEPS as u16 } else { 1 };
+    let (branch, due_in, interval) = Default::default();
+    Orders { branch, shape: Shape::Chain, steps, due_in, interval }
 }

@@ -1,22 +1,27 @@
-//! A peer's record of right and wrong guesses, and what its word is therefore worth.
+//! What a peer has delivered, and so what its next draft token and its next job are worth.
+//!
+//! Means over hundreds of tokens make a reputation slow to gain. CUSUM tests beside them, which
+//! watch for a sudden change, make it quick to lose.
 
-/// Stated confidences are judged in bands, which end at these values.
+/// Stated confidences are calibrated in bands, which end at these values.
 const BANDS: [f32; 6] = [0.1, 0.25, 0.45, 0.65, 0.85, 0.95];
-/// About how many guesses a tally remembers.
+/// About how many observations a mean remembers.
 const MEMORY: f32 = 300.0;
-/// No guess is taken for certain.
+/// A prior counts as this many observations.
+const PRIOR_WEIGHT: f32 = 20.0;
+/// The accuracy of a middling draft model, which is the prior.
+const USUAL_ACCURACY: f32 = 0.65;
+/// No draft token is taken for certain.
 const MAX_CHANCE: f32 = 0.99;
-/// How often a peer that has turned is supposed to be right.
-const TURNED_ACCURACY: f32 = 0.05;
-/// The evidence, in nats, on which a peer is taken to have turned: four sure guesses wrong in a
-/// row. An honest peer amasses it once in some hundred thousand guesses.
-const TURNED_EVIDENCE: f32 = 11.0;
-/// A peer that is right less often than this is of no use.
-const MIN_ACCURACY: f32 = 0.42;
-/// Right guesses at a patron's text before a peer's drafts may enter a pass.
-const SHADOW_GUESSES: u32 = 3;
+/// The CUSUM tests suppose that a peer which has failed does this share of what it did before.
+const AFTER_FAILURE: f32 = 0.1;
+/// The evidence, in nats, on which a peer is quarantined. An honest one amasses it once in some
+/// hundred thousand tokens.
+const CONCLUSIVE: f32 = 11.0;
+/// On this much, it is as likely as not to have failed, and its stream looks for another.
+const DOUBTFUL: f32 = 7.5;
 
-/// What a peer said of one guess.
+/// What a peer said of one draft token.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Claim {
     first_choice: bool,
@@ -29,94 +34,124 @@ impl Claim {
         Self { first_choice: rank == 0, confidence: confidence.clamp(0.01, 1.0) }
     }
 
-    pub(crate) fn is_first_choice(self) -> bool {
-        self.first_choice
-    }
-
     fn band(self) -> usize {
         BANDS.partition_point(|&end| end < self.confidence)
     }
 }
 
-/// Recent guesses: how many were right, against how many the peer said would be.
+/// What happened against what was expected, with old observations fading.
 #[derive(Clone, Copy, Debug, Default)]
-struct Score {
-    guesses: f32,
-    promised: f32,
-    right: f32,
+struct Ratio {
+    actual: f32,
+    expected: f32,
 }
 
-impl Score {
-    fn add(&mut self, claim: Claim, right: bool) {
+impl Ratio {
+    fn add(&mut self, actual: f32, expected: f32) {
         let fade = 1.0 - 1.0 / MEMORY;
-        self.guesses = fade * self.guesses + 1.0;
-        self.promised = fade * self.promised + claim.confidence;
-        self.right = fade * self.right + f32::from(right);
+        self.actual = fade * self.actual + actual;
+        self.expected = fade * self.expected + expected;
     }
 
-    /// The share of promises kept, starting from `prior` as if `weight` promises had shown it.
-    fn kept(self, prior: f32, weight: f32) -> f32 {
-        (self.right + prior * weight) / (self.promised + weight)
+    fn estimate(self, prior: f32, weight: f32) -> f32 {
+        (self.actual + prior * weight) / (self.expected + weight)
     }
 }
 
-/// Trust is slow to gain, since it takes many guesses to move a mean, and quick to lose, since a
-/// separate test watches for a run of surprises.
-#[derive(Debug, Default)]
+/// Page's cumulative sum: the evidence, in nats, that something has lately changed.
+#[derive(Clone, Copy, Debug, Default)]
+struct Cusum(f32);
+
+impl Cusum {
+    fn add(&mut self, evidence: f32) {
+        self.0 = (self.0 + evidence).max(0.0);
+    }
+}
+
+/// How a peer failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Failure {
+    /// Its draft tokens were wrong.
+    Inaccurate,
+    /// They were late, or never came.
+    Unresponsive,
+}
+
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Reputation {
-    first_choices: Score,
-    /// By whether the guess was a first choice, then by band.
-    bands: [[Score; BANDS.len() + 1]; 2],
-    /// Page's cumulative sum: the evidence that the peer has lately turned to guessing at random.
-    suspicion: f32,
-    shadow_guesses_left: u32,
+    /// Right first choices, against those that a perfect model would have had with its windows.
+    accuracy: Ratio,
+    /// Right first choices, against its own confidence.
+    honesty: Ratio,
+    /// The same, by whether the token was a first choice and then by band.
+    bands: [[Ratio; BANDS.len() + 1]; 2],
+    /// Tokens that were right and in time, against what its speed and accuracy predicted.
+    delivery: Ratio,
+    /// Apart for tokens that were in time for a pass, lest right ones that are of no use hide them.
+    errors: [Cusum; 2],
+    shortfall: Cusum,
+    /// Right tokens of patrons' texts that did more than anticipate the running pass.
+    pub(super) served: u32,
 }
 
 impl Reputation {
-    /// How likely a guess really is, given what this peer's like claims were worth.
+    /// How likely a draft token really is, given what this peer's like claims were worth.
     pub(crate) fn chance(&self, claim: Claim) -> f32 {
-        let honesty = self.first_choices.kept(0.0, 1.0).min(1.0);
+        let honesty = self.honesty.estimate(0.0, 1.0).min(1.0);
         let band = self.bands[usize::from(claim.first_choice)][claim.band()];
-        (claim.confidence * band.kept(honesty, 8.0)).min(MAX_CHANCE)
+        (claim.confidence * band.estimate(honesty, PRIOR_WEIGHT / 2.0)).min(MAX_CHANCE)
     }
 
-    pub(crate) fn score(&mut self, claim: Claim, right: bool) {
+    /// Takes in a draft token that was made with a window which leaves `accuracy_kept`.
+    pub(crate) fn score(&mut self, claim: Claim, right: bool, in_time: bool, accuracy_kept: f32) {
         if claim.first_choice {
-            let expected = self.chance(claim).clamp(0.45, 0.95);
-            let (if_turned, if_not) = if right {
-                (TURNED_ACCURACY, expected)
-            } else {
-                (1.0 - TURNED_ACCURACY, 1.0 - expected)
-            };
-            self.suspicion = (self.suspicion + (if_turned / if_not).ln()).max(0.0);
-            self.first_choices.add(claim, right);
-            self.shadow_guesses_left = self.shadow_guesses_left.saturating_sub(u32::from(right));
+            let usual = self.chance(claim).clamp(0.45, 0.95);
+            let failed = AFTER_FAILURE * USUAL_ACCURACY;
+            let odds = if right { failed / usual } else { (1.0 - failed) / (1.0 - usual) };
+            self.errors[usize::from(in_time)].add(odds.ln());
+            self.accuracy.add(right.into(), accuracy_kept);
+            self.honesty.add(right.into(), claim.confidence);
         }
-        self.bands[usize::from(claim.first_choice)][claim.band()].add(claim, right);
+        self.bands[usize::from(claim.first_choice)][claim.band()]
+            .add(right.into(), claim.confidence);
     }
 
-    /// How often its first choice is right, shaded towards the middling while little is known.
-    pub(crate) fn accuracy(&self) -> f32 {
-        (self.first_choices.right + 0.6 * 10.0) / (self.first_choices.guesses + 10.0)
+    /// It delivered `tokens` where its speed and accuracy predicted `predicted`. Runs of right
+    /// tokens are about geometric in length, which gives the evidence.
+    pub(super) fn deliver(&mut self, tokens: usize, predicted: f32) {
+        let (tokens, mean) = (tokens as f32, predicted * self.delivery());
+        let spread = ((1.0 + mean) / (1.0 + AFTER_FAILURE * mean)).ln();
+        self.shortfall.add(tokens * AFTER_FAILURE.ln() + (tokens + 1.0) * spread);
+        self.delivery.add(tokens, predicted);
     }
 
-    /// The same, unshaded, if it has guessed at all.
-    pub(crate) fn measured_accuracy(&self) -> Option<f32> {
-        let Score { guesses, right, .. } = self.first_choices;
-        (guesses > 0.0).then(|| right / guesses)
+    /// How often its first choice is right, when it has the whole text.
+    pub(super) fn accuracy(&self) -> f32 {
+        self.accuracy.estimate(USUAL_ACCURACY, PRIOR_WEIGHT).min(0.95)
     }
 
-    pub(crate) fn is_discredited(&self) -> bool {
-        self.suspicion > TURNED_EVIDENCE || self.accuracy() < MIN_ACCURACY
+    /// The same with no prior, if it has drafted at all.
+    pub(super) fn measured_accuracy(&self) -> Option<f32> {
+        (self.accuracy.expected > 0.0).then(|| self.accuracy.estimate(0.0, 0.0).min(1.0))
     }
 
-    /// Its next few guesses will be scored, but not used.
-    pub(crate) fn enter_shadow(&mut self) {
-        self.shadow_guesses_left = SHADOW_GUESSES;
+    /// What it delivers, as a multiple of what is predicted.
+    pub(super) fn delivery(&self) -> f32 {
+        self.delivery.estimate(1.0, 2.0 * PRIOR_WEIGHT)
     }
 
-    pub(crate) fn in_shadow(&self) -> bool {
-        self.shadow_guesses_left > 0
+    /// The chance that it has not just failed.
+    pub(super) fn soundness(&self) -> f32 {
+        let evidence = self.errors[0].0.max(self.errors[1].0).max(self.shortfall.0);
+        1.0 / (1.0 + (evidence - DOUBTFUL).exp())
+    }
+
+    pub(super) fn failure(&self) -> Option<Failure> {
+        if self.errors.iter().any(|errors| errors.0 > CONCLUSIVE) {
+            Some(Failure::Inaccurate)
+        } else {
+            (self.shortfall.0 > CONCLUSIVE).then_some(Failure::Unresponsive)
+        }
     }
 }
 
@@ -124,12 +159,12 @@ impl Reputation {
 mod tests {
     use super::*;
 
-    fn after(guesses: usize, confidence: f32, right_in_ten: usize) -> Reputation {
-        let mut record = Reputation::default();
-        (0..guesses).for_each(|guess| {
-            record.score(Claim::new(0, confidence), guess * 3 % 10 < right_in_ten)
-        });
-        record
+    fn after(tokens: usize, confidence: f32, right_in_ten: usize) -> Reputation {
+        let mut reputation = Reputation::default();
+        for token in 0..tokens {
+            reputation.score(Claim::new(0, confidence), token * 3 % 10 < right_in_ten, true, 1.0);
+        }
+        reputation
     }
 
     #[test]
@@ -142,23 +177,33 @@ mod tests {
         let boastful = after(500, 1.0, 6).chance(Claim::new(0, 1.0));
         let modest = after(500, 0.3, 8).chance(Claim::new(0, 0.3));
         assert!((boastful - 0.6).abs() < 0.03, "{boastful}");
-        assert!((modest - 0.8).abs() < 0.06, "{modest}");
+        assert!((modest - 0.8).abs() < 0.08, "{modest}");
     }
 
     #[test]
-    fn a_long_good_record_is_lost_in_four_confident_lies() {
-        let mut record = after(10_000, 0.99, 10);
+    fn a_long_good_record_is_lost_in_four_confident_lies_among_right_tokens_that_are_of_no_use() {
+        let mut reputation = after(10_000, 0.99, 10);
         for _ in 0..4 {
-            assert!(!record.is_discredited());
-            record.score(Claim::new(0, 0.99), false);
+            assert_eq!(reputation.failure(), None);
+            reputation.score(Claim::new(0, 0.99), true, false, 1.0);
+            reputation.score(Claim::new(0, 0.99), false, true, 1.0);
         }
-        assert!(record.is_discredited());
+        assert_eq!(reputation.failure(), Some(Failure::Inaccurate));
     }
 
     #[test]
-    fn lying_timidly_only_delays_the_verdict() {
-        let mut record = after(10_000, 0.8, 8);
-        (0..21).for_each(|_| record.score(Claim::new(0, 0.0), false));
-        assert!(record.is_discredited());
+    fn lying_timidly_only_delays_the_quarantine() {
+        let mut reputation = after(10_000, 0.8, 8);
+        (0..21).for_each(|_| reputation.score(Claim::new(0, 0.0), false, true, 1.0));
+        assert_eq!(reputation.failure(), Some(Failure::Inaccurate));
+    }
+
+    #[test]
+    fn a_peer_that_is_always_right_and_delivers_nothing_fails() {
+        let mut reputation = after(10_000, 0.99, 10);
+        (0..1000).for_each(|pass| reputation.deliver(pass % 4, 1.5));
+        assert!(reputation.soundness() > 0.99);
+        (0..15).for_each(|_| reputation.deliver(0, 1.5));
+        assert_eq!(reputation.failure(), Some(Failure::Unresponsive));
     }
 }

@@ -1,49 +1,118 @@
-//! What a pass costs, learned by timing passes. Nobody tells the planner.
+//! What a pass costs, learned by timing passes. Nobody tells the scheduler.
+//!
+//! The model is a line in the pass's tokens and its context, which may bend at each power of two: a
+//! CPU does eight tokens in the time of one, and pays for each only after that. It is fitted by ridge
+//! regression, so it stays straight wherever the passes seen do not show a bend.
+
+use crate::verify::{Plan, TokenCounts};
 
 /// How much of its weight an old pass keeps when a new one is timed.
 const MEMORY: f64 = 0.998;
-/// Tokens and context are counted in these units, so that the three terms are of like size.
-const UNITS: [f64; 3] = [1.0, 100.0, 50_000.0];
-/// Holds a term where it was while the passes seen say nothing about it.
+/// The line may bend at 2, 4, and so on, this many times.
+const BENDS: usize = 8;
+/// A constant, tokens and context; then prefill's difference from other tokens, and the bends.
+const LINE_TERMS: usize = 3;
+const TERMS: usize = LINE_TERMS + 1 + BENDS;
+/// Tokens and context are counted in these units, so that the terms are of like size.
+const TOKEN_UNIT: f64 = 100.0;
+const CONTEXT_UNIT: f64 = 50_000.0;
+/// Holds a term of the line where it was while the passes seen say nothing about it.
 const INERTIA: f64 = 1e-4;
-/// Until this many passes have been timed, the fit is not believed.
+/// Any other term is drawn towards zero, as if by this many passes.
+const RIDGE: f64 = 2.0;
+/// Until this many passes have been timed, no draft is priced by the fit.
 const SETTLED_AFTER: u32 = 8;
+/// No token is taken to cost less, in seconds.
+const CHEAPEST_TOKEN: f32 = 1e-7;
 
-/// A least-squares fit of `seconds = a + b * tokens + c * context` to recent passes.
-#[derive(Debug, Default)]
-pub(crate) struct PassCost {
-    moments: [[f64; 3]; 3],
-    targets: [f64; 3],
-    terms: [f64; 3],
-    passes: u32,
+/// What a pass's cost depends on.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct PassShape {
+    pub(super) tokens: usize,
+    /// How many of them need no logits.
+    pub(super) prefill: usize,
+    pub(super) context: usize,
 }
 
-impl PassCost {
-    pub(crate) fn seconds(&self, tokens: usize, context: usize) -> f64 {
-        features(tokens, context)
-            .iter()
-            .zip(self.terms)
-            .map(|(x, term)| x * term)
-            .sum::<f64>()
-            .max(0.0)
+impl PassShape {
+    pub(super) const ONE_TOKEN: Self = Self { tokens: 1, prefill: 0, context: 0 };
+
+    pub(super) fn of(plan: &Plan) -> Self {
+        let prefill = plan.batch.iter().map(|it| it.tokens.len() - usize::from(it.samples)).sum();
+        Self { tokens: plan.tokens(), prefill, context: plan.context_tokens() }
     }
 
-    /// What one more token adds to a pass, once that is known.
-    pub(crate) fn token_seconds(&self) -> Option<f64> {
-        (self.passes >= SETTLED_AFTER).then(|| (self.terms[1] / UNITS[1]).max(1e-7))
+    pub(super) fn counted(counts: &TokenCounts) -> Self {
+        let tokens = counts.prompt + counts.decode + counts.drafts();
+        Self { tokens, prefill: counts.prompt, context: counts.context }
     }
 
-    pub(crate) fn observe(&mut self, tokens: usize, context: usize, mut seconds: f64) {
-        if self.passes >= SETTLED_AFTER {
+    fn features(self) -> [f64; TERMS] {
+        let tokens = self.tokens as f64;
+        std::array::from_fn(|term| match term {
+            0 => 1.0,
+            1 => tokens / TOKEN_UNIT,
+            2 => self.context as f64 / CONTEXT_UNIT,
+            3 => self.prefill as f64 / TOKEN_UNIT,
+            _ => (tokens / f64::from(1 << (term - 4)) - 1.0).clamp(0.0, 1.0),
+        })
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct CostModel {
+    moments: [[f64; TERMS]; TERMS],
+    targets: [f64; TERMS],
+    terms: [f64; TERMS],
+    passes: u32,
+    largest_pass: usize,
+}
+
+impl CostModel {
+    pub(super) fn is_settled(&self) -> bool {
+        self.passes >= SETTLED_AFTER
+    }
+
+    /// The fit is not believed far beyond the passes that it has seen, so that a cold anchor with a
+    /// slow model never stalls its streams.
+    pub(super) fn largest_safe_pass(&self) -> usize {
+        4 * self.largest_pass.max(16)
+    }
+
+    pub(super) fn seconds(&self, shape: PassShape) -> f32 {
+        let terms = shape.features().into_iter().zip(self.terms);
+        terms.map(|(feature, term)| feature * term).sum::<f64>().max(0.0) as f32
+    }
+
+    /// What one more draft token adds to a pass of `tokens`.
+    pub(super) fn further_token(&self, tokens: usize) -> f32 {
+        let bend = tokens.max(1).ilog2() as usize;
+        let bent = self.terms.get(4 + bend).map_or(0.0, |term| term / f64::from(1 << bend));
+        ((self.terms[1] / TOKEN_UNIT + bent) as f32).max(CHEAPEST_TOKEN)
+    }
+
+    /// What a token of a long prompt costs.
+    pub(super) fn prefill_token(&self) -> f32 {
+        (((self.terms[1] + self.terms[3]) / TOKEN_UNIT) as f32).max(CHEAPEST_TOKEN)
+    }
+
+    /// What a cached token adds to a pass.
+    pub(super) fn context_token(&self) -> f32 {
+        (self.terms[2] / CONTEXT_UNIT).max(0.0) as f32
+    }
+
+    pub(super) fn observe(&mut self, shape: PassShape, mut seconds: f32) {
+        if self.is_settled() && shape.tokens <= self.largest_pass {
             // A pass during which the process was stopped says little about the model.
-            seconds = seconds.min(1.5 * self.seconds(tokens, context) + 0.001);
+            seconds = seconds.min(1.5 * self.seconds(shape) + 0.001);
         }
         self.passes = self.passes.saturating_add(1);
-        let x = features(tokens, context);
-        for row in 0..3 {
-            self.targets[row] = MEMORY * self.targets[row] + x[row] * seconds;
-            for column in 0..3 {
-                self.moments[row][column] = MEMORY * self.moments[row][column] + x[row] * x[column];
+        self.largest_pass = self.largest_pass.max(shape.tokens);
+        let features = shape.features();
+        for (row, feature) in features.into_iter().enumerate() {
+            self.targets[row] = MEMORY * self.targets[row] + feature * f64::from(seconds);
+            for (moment, other) in self.moments[row].iter_mut().zip(features) {
+                *moment = MEMORY * *moment + feature * other;
             }
         }
         self.solve();
@@ -52,12 +121,12 @@ impl PassCost {
     /// Gauss-Jordan elimination. The matrix is positive definite, so it needs no pivoting.
     fn solve(&mut self) {
         let (mut matrix, mut targets) = (self.moments, self.targets);
-        for row in 0..3 {
-            matrix[row][row] += INERTIA;
-            targets[row] += INERTIA * self.terms[row];
+        for row in 0..TERMS {
+            matrix[row][row] += if row < LINE_TERMS { INERTIA } else { RIDGE };
+            targets[row] += if row < LINE_TERMS { INERTIA * self.terms[row] } else { 0.0 };
         }
-        for pivot in 0..3 {
-            for row in (0..3).filter(|&row| row != pivot) {
+        for pivot in 0..TERMS {
+            for row in (0..TERMS).filter(|&row| row != pivot) {
                 let ratio = matrix[row][pivot] / matrix[pivot][pivot];
                 matrix[row] = std::array::from_fn(|column| {
                     matrix[row][column] - ratio * matrix[pivot][column]
@@ -69,23 +138,37 @@ impl PassCost {
     }
 }
 
-fn features(tokens: usize, context: usize) -> [f64; 3] {
-    [1.0, tokens as f64 / UNITS[1], context as f64 / UNITS[2]]
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn fitted(shapes: impl Fn(usize) -> PassShape, truth: impl Fn(PassShape) -> f32) -> CostModel {
+        let mut cost = CostModel::default();
+        for (pass, shape) in (0..400).map(shapes).enumerate() {
+            cost.observe(shape, if pass == 200 { 30.0 } else { truth(shape) });
+        }
+        cost
+    }
+
     #[test]
     fn the_cost_of_a_token_is_learned_despite_a_pause() {
-        let truth = |tokens, context| 0.021 + 63e-6 * tokens as f64 + 117e-9 * context as f64;
-        let mut cost = PassCost::default();
-        for pass in 0..400 {
-            let (tokens, context) = (133 + pass * 37 % 500, 70_000 + pass * 53 % 4_000);
-            cost.observe(tokens, context, if pass == 200 { 30.0 } else { truth(tokens, context) });
-        }
-        assert!((cost.token_seconds().unwrap() / 63e-6 - 1.0).abs() < 0.05);
-        assert!((cost.seconds(400, 72_000) / truth(400, 72_000) - 1.0).abs() < 0.01);
+        let truth = |it: PassShape| 0.021 + 63e-6 * it.tokens as f32 + 117e-9 * it.context as f32;
+        let shape = |pass| PassShape {
+            tokens: 133 + pass * 37 % 500,
+            prefill: pass * 37 % 500 * (pass % 2),
+            context: 70_000 + pass * 53 % 4_000,
+        };
+        let cost = fitted(shape, truth);
+        assert!((cost.further_token(400) / 63e-6 - 1.0).abs() < 0.05);
+        assert!((cost.prefill_token() / 63e-6 - 1.0).abs() < 0.05);
+        assert!((cost.seconds(shape(7)) / truth(shape(7)) - 1.0).abs() < 0.01);
+    }
+
+    #[test]
+    fn tokens_that_a_memory_bound_pass_takes_for_nothing_are_priced_so() {
+        let truth = |it: PassShape| 0.038_f32.max(0.0024 * it.tokens as f32);
+        let cost =
+            fitted(|pass| PassShape { tokens: 1 + pass * 7 % 64, ..PassShape::ONE_TOKEN }, truth);
+        assert!(cost.further_token(10) < 0.0006 && cost.further_token(40) > 0.002);
     }
 }

@@ -1,81 +1,93 @@
-//! Which unread texts a pass reads, and how much of each.
+//! Chunked prefill: how many prompt tokens a pass takes, and whose.
+//!
+//! Callers share prefill time by the virtual clock algorithm. Each prompt moves its caller's clock on
+//! by its cost over the caller's share, and may begin only while that clock is not far ahead of the
+//! real one. Prompts that have begun are served by earliest deadline, which puts short ones first and
+//! lets no long one starve.
 
-use std::ops::Range;
-use std::time::Instant;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
-use crate::Policy;
+use protocol::{AccountId, StreamId};
+
+use crate::kv_cache::KvCache;
 use crate::stream::Stream;
 
-/// A prompt that has waited a second counts as this much shorter, so that none waits for ever.
-const AGEING_TOKENS_PER_SECOND: f64 = 2000.0;
-/// Bounds a pass, even if tokens have so far seemed to cost nothing.
-const MOST_TOKENS: f64 = 16_384.0;
-/// However dear tokens are, a pass may read this many.
-const LEAST_TOKENS: f64 = 32.0;
-/// A failover that needs this many seconds of reading is close to the longest pause that is promised.
-/// The usual one needs fewer, and one that needs more cannot be saved by hurrying.
-const CLOSE_RUN: Range<f64> = 3.0..5.0;
+/// The share of an anchor's time that one caller's prompts may take from other callers' streams.
+const SHARE: f32 = 0.25;
+/// A caller's clock may run ahead by this many tokens: about one prompt of the greatest length.
+const BURST_TOKENS: f32 = 8192.0;
+/// A stream that has moved here is silent in mid-reply, which counts this many times a wait for a
+/// first token.
+const MOVED_WEIGHT: f32 = 4.0;
 
-/// How much of each reader's text a pass takes, given what a token costs if that is known.
-///
-/// The clients of streams that have been moved here are waiting in mid-sentence, and every
-/// further pass adds its fixed cost to that. So those get long passes, of which new prompts keep
-/// their usual part unless it is a close run.
-pub(crate) fn share<'a>(
-    readers: Vec<&'a Stream>,
-    token_seconds: Option<f64>,
-    policy: &Policy,
-    now: Instant,
-) -> Vec<(&'a Stream, usize)> {
-    let (moved, new): (Vec<_>, Vec<_>) =
-        readers.into_iter().partition(|stream| stream.is_recovering());
-    let (of_outage, of_failover): (Vec<_>, Vec<_>) =
-        moved.iter().partition(|stream| stream.in_outage);
+/// A stream's place among those that are being prefilled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Turn(Instant);
 
-    // A failover would have to wait out a pass that reads only an outage's text.
-    let is_patient = of_failover.is_empty() && !of_outage.is_empty();
-    let seconds = f64::from(policy.recovery_ms) / 1e3 * if is_patient { 0.5 } else { 1.0 };
-    let longest = token_seconds.map_or(2 * policy.prompt_tokens, |token_seconds| {
-        (seconds / token_seconds).clamp(LEAST_TOKENS, MOST_TOKENS) as usize
-    });
-    let spare = if moved.is_empty() {
-        longest
-    } else if CLOSE_RUN.contains(&seconds_to_recover(&of_failover, token_seconds, now)) {
-        0
-    } else {
-        longest / 2
-    };
+#[derive(Debug, Default)]
+pub(super) struct PrefillQueue {
+    /// Only those that are ahead of the real one.
+    clocks: BTreeMap<AccountId, Instant>,
+}
 
-    let mut shares = shortest_first(new, policy.prompt_tokens.min(spare), now);
-    for readers in [of_failover, of_outage] {
-        let taken: usize = shares.iter().map(|&(_, tokens)| tokens).sum();
-        shares.extend(shortest_first(readers, longest - taken, now));
+impl PrefillQueue {
+    /// Gives turns to the streams whose callers are within their shares, and defers the others.
+    pub(super) fn begin(
+        &mut self,
+        streams: &mut BTreeMap<StreamId, Stream>,
+        cache: &mut KvCache,
+        token_seconds: f32,
+        now: Instant,
+    ) {
+        self.clocks.retain(|_, clock| *clock > now);
+        let admitted = streams.values_mut().filter(|stream| stream.table.is_some());
+        let (begun, mut waiting): (Vec<_>, Vec<_>) = admitted.partition(|it| it.turn.is_some());
+        waiting.sort_by_key(|stream| stream.arrived);
+        let mut is_idle = begun.is_empty();
+        let decoding: Vec<_> = begun.into_iter().filter(|stream| stream.is_decoding()).collect();
+        let burst = Duration::from_secs_f32(token_seconds * BURST_TOKENS / SHARE);
+        for stream in waiting {
+            let clock = self.clocks.get(&stream.account).copied().unwrap_or(now);
+            let is_free = is_idle || stream.is_recovering();
+            stream.deferred = !is_free && clock > now + burst;
+            if stream.deferred || !stream.resume(cache) {
+                continue;
+            }
+            // Time that is taken from a caller's own streams is its own affair.
+            let own = decoding.iter().filter(|other| other.account == stream.account).count();
+            let share = SHARE + (1.0 - SHARE) * own as f32 / decoding.len().max(1) as f32;
+            let cost = Duration::from_secs_f32(token_seconds * stream.unread().len() as f32);
+            let allowed = if stream.is_recovering() { Duration::ZERO } else { cost.div_f32(SHARE) };
+            let since = if stream.is_recovering() { stream.arrived } else { now };
+            stream.turn = Some(Turn(since + allowed));
+            if !is_free {
+                self.clocks.insert(stream.account, clock + cost.div_f32(share));
+            }
+            is_idle = false;
+        }
     }
-    shares
 }
 
-/// From when the first of these streams fell silent until all could have been read.
-fn seconds_to_recover(streams: &[&Stream], token_seconds: Option<f64>, now: Instant) -> f64 {
-    let since = streams.iter().map(|stream| stream.arrived).min().unwrap_or(now);
-    let unread: usize = streams.iter().map(|stream| stream.unread().len()).sum();
-    (now - since).as_secs_f64() + unread as f64 * token_seconds.unwrap_or(0.0)
+/// How many tokens a pass prefills, if the rest of it costs as much as `overhead` of them.
+///
+/// Small chunks make waiting streams pay that overhead many times, and large ones stall the streams
+/// that are decoding. As with any batch size, the sum is least at the geometric mean. The chunk grows
+/// with the backlog, so prefill keeps up with any arrivals that the anchor can bear, and it grows with
+/// the overhead, so drafts cannot crowd it out.
+pub(super) fn chunk(waiting: &[&Stream], overhead: f32) -> usize {
+    let weight = |stream: &Stream| if stream.is_recovering() { MOVED_WEIGHT } else { 1.0 };
+    let backlog: f32 = waiting.iter().map(|it| weight(it) * it.unread().len() as f32).sum();
+    (backlog * overhead).sqrt().max(overhead).ceil().max(1.0) as usize
 }
 
-/// Shares `budget` tokens in the order that makes the mean wait least.
-fn shortest_first(
-    mut readers: Vec<&Stream>,
-    mut budget: usize,
-    now: Instant,
-) -> Vec<(&Stream, usize)> {
-    let rank = |stream: &Stream| {
-        let waited = now.saturating_duration_since(stream.arrived).as_secs_f64();
-        stream.unread().len() as f64 - AGEING_TOKENS_PER_SECOND * waited
-    };
-    readers.sort_by(|a, b| rank(a).total_cmp(&rank(b)));
-    let shares = readers.into_iter().map_while(|stream| {
-        let tokens = stream.unread().len().min(budget);
-        budget -= tokens;
-        (tokens > 0).then_some((stream, tokens))
+/// Shares `tokens` by earliest deadline.
+pub(super) fn share(mut waiting: Vec<&Stream>, mut tokens: usize) -> Vec<(&Stream, usize)> {
+    waiting.sort_by_key(|stream| stream.turn);
+    let shares = waiting.into_iter().map_while(|stream| {
+        let share = stream.unread().len().min(tokens);
+        tokens -= share;
+        (share > 0).then_some((stream, share))
     });
     shares.collect()
 }

@@ -1,134 +1,151 @@
-//! An anchor that drafts for itself: what an operator would choose instead of a mesh.
+//! An anchor that drafts for itself: what an operator would choose instead of a mesh, or beside it.
 //!
-//! Its guesses are never late and never lies, but the model must wait while they are made.
+//! Its draft tokens are never late and never lies, but the target model must wait while they are made.
+//! It grows each segment's tree from its leaves, a level at a time. So it drafts a whole tree for a
+//! stream that no peer is ready for, and goes on from where a peer's tree ends.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use model::{Cost, DraftModel, DraftNode, DraftToken, Model, Segment, Token};
+use model::{Cost, DraftModel, DraftNode, Model, Token};
 
-use super::{Part, PassOutput, Plan};
 use crate::kv_cache::{CacheWork, TableId};
+use crate::verify::{PassOutput, Plan};
 
 /// What a pass of the draft model costs, as a share of the same pass of the target.
-const SHARE_OF_COST: f64 = 0.15;
-/// How often a guess that has yet to be made is expected to be right.
-const AGREEMENT: f64 = 0.8;
-const MAX_DEPTH: usize = 12;
+const SHARE_OF_COST: f32 = 0.15;
+/// How often a first choice that has yet to be made is expected to be right, and any choice.
+const AGREEMENT: f32 = 0.8;
+const COVERAGE: f32 = 0.97;
+/// A new stream waits out about a pass and a half for its first token. The benchmark lets drafts add
+/// 75 ms to that wait, so they may add this much to a pass.
+const MAX_ADDED_MS: f32 = 30.0;
 
 /// A draft model beside the target, with a cache for each of the target's block tables.
 pub struct SelfDrafter {
     cost: Cost,
-    drafters: BTreeMap<TableId, Box<dyn DraftModel>>,
-    /// Tokens a millisecond, as the last plan expected. Time spent on a guess must beat this.
-    rate: f64,
+    models: BTreeMap<TableId, Box<dyn DraftModel>>,
+    /// Milliseconds of a pass, and of its drafting, for each token that it gives the average stream.
+    token_ms: f32,
 }
 
-/// The end of one segment's chain of first choices.
-struct Tip {
+/// A place where a segment's tree could grow.
+struct Leaf {
     segment: usize,
     path: Vec<Token>,
-    branch: Option<usize>,
-    chance: f64,
+    node: Option<usize>,
+    chance: f32,
 }
 
 impl SelfDrafter {
     /// For a target that is charged `cost`.
     pub fn new(cost: Cost) -> Self {
-        Self { cost, drafters: BTreeMap::new(), rate: 0.0 }
+        Self { cost, models: BTreeMap::new(), token_ms: cost.pass_ms as f32 }
     }
 
     /// Frees the draft model's caches for the streams that have left.
     pub fn release(&mut self, work: &CacheWork) {
-        work.ended.iter().for_each(|table| _ = self.drafters.remove(table));
+        work.ended.iter().for_each(|table| _ = self.models.remove(table));
     }
 
-    /// Adds guesses to the streams that no peer has drafted for, as deep as they pay, and returns
-    /// what the draft model's passes cost.
-    pub fn draft(&mut self, plan: &mut Plan, model: &dyn Model) -> Duration {
+    /// Adds draft tokens for as long as they pay, and returns what the draft model's passes cost.
+    pub fn draft(&mut self, plan: &mut Plan, target: &dyn Model) -> Duration {
         self.release(&plan.cache_work);
         for (segment, part) in plan.batch.iter().zip(&plan.parts) {
-            let drafter = self.drafters.entry(part.table).or_insert_with(|| model.draft_model());
+            let model = self.models.entry(part.table).or_insert_with(|| target.draft_model());
             if !part.prefix.is_empty() {
-                drafter.prefill(0, &part.prefix);
+                model.prefill(0, &part.prefix);
             }
-            drafter.prefill(segment.cached, &segment.tokens);
+            model.prefill(segment.cached, &segment.tokens);
         }
-        let decoders = plan.batch.iter().filter(|segment| segment.samples).count();
-        let context = plan.context_tokens();
-        let bare =
-            plan.batch.iter().enumerate().filter(|(_, it)| it.samples && it.drafts.is_empty());
-        let mut tips: Vec<Tip> = bare
-            .map(|(segment, _)| Tip { segment, path: Vec::new(), branch: None, chance: 1.0 })
-            .collect();
+        let sampling = || (0..plan.batch.len()).filter(|&segment| plan.batch[segment].samples);
+        let streams = sampling().count();
+        let weight: f32 = sampling().map(|segment| plan.parts[segment].weight).sum();
+        let mut leaves: Vec<Leaf> = sampling().flat_map(|segment| leaves(plan, segment)).collect();
+        // The weighted tokens that one millisecond must earn, and that one draft token must.
+        let rate = weight / self.token_ms.max(f32::EPSILON);
+        let bar = rate * self.cost.token_ms as f32;
 
-        // The draft model's first pass reads every trunk, prompts included.
-        let mut price =
-            self.cost.pass(plan.batch.iter().map(|segment| segment.tokens.len()).sum(), context);
-        let mut drafting = self.cost.pass(decoders, context);
-        let mut expected = decoders as f64;
-        for _ in 0..MAX_DEPTH {
-            tips.retain_mut(|tip| {
-                let (segment, part) = (&mut plan.batch[tip.segment], &plan.parts[tip.segment]);
-                tip.path.len() < part.room && self.extend(tip, segment, part, &mut expected)
-            });
-            let next_pass = self
-                .cost
-                .pass(tips.len(), tips.iter().map(|tip| plan.batch[tip.segment].cached).sum());
-            let gain: f64 = tips
-                .iter()
-                .map(|tip| tip.chance * AGREEMENT - self.rate * self.cost.token_ms)
-                .sum();
-            if gain <= self.rate * SHARE_OF_COST * milliseconds(next_pass) {
+        // The draft model's first pass takes all that the target's will, prompts and peers' drafts too.
+        let mut price = self.cost.pass(plan.tokens(), plan.context_tokens());
+        let prefill: usize = plan.batch.iter().map(|segment| segment.tokens.len() - 1).sum();
+        let prefill_ms = prefill as f32 * self.cost.token_ms as f32;
+        let undrafted = self.cost.pass(plan.tokens(), plan.context_tokens());
+        loop {
+            leaves = leaves.iter().flat_map(|leaf| self.extend(leaf, plan, bar)).collect();
+            let gain = |leaf: &Leaf| {
+                let value = leaf.chance * plan.parts[leaf.segment].weight;
+                (AGREEMENT * value - bar).max(COVERAGE * value - 3.0 * bar)
+            };
+            leaves.retain(|leaf| gain(leaf) > SHARE_OF_COST * bar);
+            let segments = leaves.chunk_by(|a, b| a.segment == b.segment);
+            let context = segments.map(|leaves| plan.batch[leaves[0].segment].cached).sum();
+            let next_pass = self.cost.pass(leaves.len(), context);
+            let pays = leaves.iter().map(gain).sum::<f32>() > rate * SHARE_OF_COST * ms(next_pass);
+            let verifying = self.cost.pass(plan.tokens() + leaves.len(), plan.context_tokens());
+            let added = SHARE_OF_COST * ms(price + next_pass) + ms(verifying - undrafted);
+            if !pays || added - SHARE_OF_COST * prefill_ms > MAX_ADDED_MS {
                 break;
             }
-            (price, drafting) = (price + next_pass, drafting + next_pass);
+            price += next_pass;
         }
-        let guesses: usize = plan.batch.iter().map(|segment| segment.drafts.len()).sum();
-        let target = milliseconds(self.cost.pass(decoders + guesses, context));
-        self.rate += 0.2
-            * (expected / (target + SHARE_OF_COST * milliseconds(drafting)).max(1e-3) - self.rate);
-        price.mul_f64(SHARE_OF_COST)
+
+        if streams > 0 {
+            let drafted: f32 = plan.parts.iter().flat_map(|part| &part.chances).sum();
+            let pass = ms(self.cost.pass(plan.tokens() - prefill, plan.context_tokens()));
+            let drafting = SHARE_OF_COST * (ms(price) - prefill_ms);
+            let token_ms = (pass + drafting) / (1.0 + drafted / streams as f32);
+            self.token_ms += 0.05 * (token_ms - self.token_ms);
+        }
+        plan.own_drafts = price.mul_f32(SHARE_OF_COST);
+        plan.own_drafts
     }
 
-    /// Guesses once at the tip, and says whether the chain is worth taking further.
-    fn extend(
-        &mut self,
-        tip: &mut Tip,
-        segment: &mut Segment,
-        part: &Part,
-        expected: &mut f64,
-    ) -> bool {
-        let drafter = self.drafters.get_mut(&part.table).expect("every segment was prefilled");
-        let guesses = drafter.draft(std::slice::from_ref(&tip.path), &part.sampling).swap_remove(0);
-        let (parent, above, first) = (tip.branch, tip.chance, segment.drafts.len());
-        let bar = self.rate * self.cost.token_ms;
-        let chance = |guess: &DraftToken| above * f64::from(guess.confidence);
-        for guess in guesses.iter().take_while(|guess| chance(guess) > bar) {
-            segment.drafts.push(DraftNode { token: guess.token, parent });
-            *expected += chance(guess);
+    /// Drafts at a leaf, and returns the choices that were worth adding to the pass.
+    fn extend(&mut self, leaf: &Leaf, plan: &mut Plan, bar: f32) -> Vec<Leaf> {
+        let part = &plan.parts[leaf.segment];
+        if leaf.path.len() >= part.room {
+            return Vec::new();
         }
-        if segment.drafts.len() == first {
-            return false;
-        }
-        tip.path.push(guesses[0].token);
-        (tip.branch, tip.chance) = (Some(first), chance(&guesses[0]));
-        tip.chance * AGREEMENT > bar + self.rate * SHARE_OF_COST * self.cost.token_ms
+        let model = self.models.get_mut(&part.table).expect("every segment was prefilled");
+        let choices = model.draft(std::slice::from_ref(&leaf.path), &part.sampling).swap_remove(0);
+        let least = bar / part.weight;
+        let chances = choices.iter().map(|choice| (choice.token, leaf.chance * choice.confidence));
+        let children = chances.filter(|&(_, chance)| chance > least).map(|(token, chance)| {
+            let node = plan.add_draft(leaf.segment, DraftNode { token, parent: leaf.node }, chance);
+            let path = [leaf.path.as_slice(), &[token]].concat();
+            Leaf { segment: leaf.segment, path, node: Some(node), chance }
+        });
+        children.collect()
     }
 
     /// Brings the draft model's caches up to the target's.
     pub fn follow(&mut self, output: &PassOutput) {
         let segments = output.plan.batch.iter().zip(&output.plan.parts);
         for ((segment, part), tokens) in segments.zip(&output.tokens) {
-            if let (Some(drafter), Some((_, accepted))) =
-                (self.drafters.get_mut(&part.table), tokens.split_last())
+            if let (Some(model), Some((_, accepted))) =
+                (self.models.get_mut(&part.table), tokens.split_last())
             {
-                drafter.prefill(segment.cached + segment.tokens.len(), accepted);
+                model.prefill(segment.cached + segment.tokens.len(), accepted);
             }
         }
     }
 }
 
-fn milliseconds(duration: Duration) -> f64 {
-    1e3 * duration.as_secs_f64()
+/// The draft tokens of a segment that nothing follows, or its root if it has none.
+fn leaves(plan: &Plan, segment: usize) -> Vec<Leaf> {
+    let (drafts, chances) = (&plan.batch[segment].drafts, &plan.parts[segment].chances);
+    let nodes = [None].into_iter().chain((0..drafts.len()).map(Some));
+    let leaves =
+        nodes.filter(|&node| drafts.iter().all(|draft| draft.parent != node)).map(|node| {
+            let ancestors = std::iter::successors(node, |&node| drafts[node].parent);
+            let mut path: Vec<Token> = ancestors.map(|node| drafts[node].token).collect();
+            path.reverse();
+            Leaf { segment, path, node, chance: node.map_or(1.0, |node| chances[node]) }
+        });
+    leaves.collect()
+}
+
+fn ms(duration: Duration) -> f32 {
+    1e3 * duration.as_secs_f32()
 }

@@ -105,7 +105,7 @@ fn depths(streams: i64, slots: usize, lies: f64, price_ms: fn(usize) -> usize) -
     run(streams, slots, lies, price_ms).0
 }
 
-/// Also returns the share of the peers' orders that told them to rest.
+/// Also returns the share of the time in which the peers were not told to draft.
 fn run(streams: i64, slots: usize, lies: f64, price_ms: fn(usize) -> usize) -> (Vec<usize>, f64) {
     let mut runner = proptest::test_runner::TestRunner::deterministic();
     let request = |seed| request(seed, 800 / streams.min(8) as u32);
@@ -114,8 +114,9 @@ fn run(streams: i64, slots: usize, lies: f64, price_ms: fn(usize) -> usize) -> (
     anchor.price = Box::new(move |plan| Duration::from_millis(price_ms(plan.tokens()) as u64));
     depths.lock().unwrap().clear();
     assert_eq!(serve(&requests, &mut anchor, runner.rng(), lies).0, oracle(&requests));
-    let resting = share(&anchor.steps_ordered, |steps| steps == 0);
-    (std::mem::take(&mut depths.lock().unwrap()), resting)
+    let depths = std::mem::take(&mut *depths.lock().unwrap());
+    let resting = 1.0 - anchor.renewals as f64 / (slots * depths.len()) as f64;
+    (depths, resting)
 }
 
 fn share(depths: &[usize], wanted: impl Fn(usize) -> bool) -> f64 {
@@ -129,7 +130,7 @@ fn streams_and_retained_chats_keep_within_the_slots() {
 }
 
 #[test]
-fn drafts_are_used_even_if_one_token_costs_more_than_the_policys_whole_budget() {
+fn drafts_are_used_however_dear_a_token_is() {
     let depths = depths(1, 1, 0.0, |tokens| 400 + 60 * tokens);
     assert!(share(&depths, |depth| depth > 1) > 0.3, "{depths:?}");
 }
@@ -139,15 +140,4 @@ fn speculation_fades_out_when_a_batch_leaves_it_nothing_to_gain() {
     let (depths, resting) = run(16, 16, 0.2, |tokens| 20 + 10 * tokens);
     assert!(resting > 0.5, "peers rested for only {resting} of the time");
     assert!(share(&depths, |depth| depth > 0) < 0.1, "{depths:?}");
-}
-
-#[test]
-fn the_planner_finds_the_shapes_that_the_kernels_favour() {
-    let depths = depths(1, 1, 0.0, |tokens| 100 + 20 * (tokens / 4) + 30 * (tokens % 4));
-    let later = &depths[depths.len() / 2..];
-    assert!(
-        share(later, |depth| depth % 4 == 3) > 4.0 * share(later, |it| it % 4 == 2),
-        "{depths:?}"
-    );
-    assert!(share(later, |depth| depth % 4 == 3) > 0.3, "{depths:?}");
 }

@@ -9,14 +9,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use draftmesh_speculation::{
-    Assignment, Engine, KvCache, PeerId, Plan, Policy, ProbeTexts, TokenCounts,
+    Assignment, Credentials, Engine, KvCache, PeerId, Plan, Policy, ProbeText, TokenCounts,
 };
 use model::{Chat, Cost, DraftToken, Message, Model, Request, Role, Sampling, Token};
 use proptest::prelude::*;
 use proptest::strategy::ValueTree;
 use proptest::test_runner::{RngAlgorithm, TestRng};
 use protocol::drafting::{Draft, Job, Step};
-use protocol::{CacheScope, ChatId, Epoch, JobId, Pause, Position, Privacy, StreamId};
+use protocol::{AccountId, CacheScope, Epoch, JobId, Pause, Position, Privacy, StreamId};
 use stand_in::{Target, Weights};
 
 /// A peer that knows every answer, so that it is trusted and its lies reach the passes.
@@ -71,7 +71,8 @@ struct Anchor {
     model: Box<dyn Model>,
     price: Box<dyn Fn(&Plan) -> Duration>,
     peers: BTreeMap<PeerId, Trickster>,
-    steps_ordered: Vec<usize>,
+    /// How many times a peer was told to draft for a stream.
+    renewals: usize,
     /// Streams take these in turn.
     privacies: Vec<Privacy>,
     /// The text that each job began with.
@@ -85,20 +86,20 @@ impl Anchor {
     }
 
     fn of(mut model: Box<dyn Model>, policy: Policy, cache_tokens: usize, peers: u64) -> Self {
-        let scripts = ProbeTexts::write(&mut *model, 0);
+        let probe_text = ProbeText::new(&mut *model, 0);
         let cache = KvCache::new(model.weights_fingerprint(), model.block_tokens(), cache_tokens);
         let mut engine =
-            Engine::new(policy, model.tokenizer(), cache, scripts).within(model.limits());
+            Engine::new(policy, (model.tokenizer(), model.limits()), cache, probe_text);
         let cost = Cost::named("reference").unwrap();
         let price = Box::new(move |plan: &Plan| cost.pass(plan.tokens(), plan.context_tokens()));
         let now = Instant::now();
-        (0..peers).for_each(|peer| engine.peer_joined(PeerId(peer), Privacy::Open, now));
+        (0..peers).for_each(|peer| engine.peer_joined(PeerId(peer), Credentials::default(), now));
         Self {
             engine,
             model,
             price,
             peers: BTreeMap::new(),
-            steps_ordered: Vec::new(),
+            renewals: 0,
             privacies: vec![Privacy::Open],
             shown: Vec::new(),
             now,
@@ -115,8 +116,10 @@ impl Anchor {
                     self.peers.insert(peer, Trickster { job: id, sampling, text });
                 }
                 Job::Renew { tokens, orders, .. } => {
-                    self.steps_ordered.push(orders.steps.into());
-                    self.peers.get_mut(&peer).unwrap().text.extend(tokens);
+                    let trickster = self.peers.get_mut(&peer).unwrap();
+                    let is_probe = trickster.sampling.top_k == 40;
+                    self.renewals += usize::from(orders.steps > 0 && !is_probe);
+                    trickster.text.extend(tokens);
                 }
                 Job::Stop => continue,
             }
@@ -146,7 +149,7 @@ fn serve(
                 let assignment = Assignment {
                     stream: StreamId(index as u128),
                     epoch: Epoch(0),
-                    chat: ChatId(index as u64 % 2),
+                    account: AccountId(index as u64 % 2),
                     cache_scope: CacheScope::new(index as u128 % 2),
                     privacy: anchor.privacies[index % anchor.privacies.len()],
                     request: Arc::new(requests[index].clone()),
@@ -161,7 +164,7 @@ fn serve(
         let Some(plan) = plan else { continue };
         let elapsed = (anchor.price)(&plan);
         let progress = anchor.engine.advance(plan.run(&mut *anchor.model), elapsed, anchor.now);
-        total += progress.tally;
+        total += progress.counts;
         for verified in progress.verified {
             let index = verified.stream.0 as usize;
             assert_eq!(verified.from, Position::after(&replies[index]));
@@ -207,13 +210,13 @@ proptest! {
     #[test]
     fn output_equals_generate_for_any_drafts_batches_and_chunks(
         requests in prop::collection::vec(requests(), 1..10),
-        prompt_tokens in prop_oneof![8_usize..40, 40_usize..1000],
+        prefill_tokens in prop_oneof![8_usize..40, 40_usize..1000],
         cache_tokens in 1_000_usize..6_000,
         peers in 0_u64..16,
         lies in 0.0..0.5,
         seed in any::<[u8; 32]>(),
     ) {
-        let mut anchor = Anchor::new(Policy { prompt_tokens, ..Policy::default() }, cache_tokens, peers);
+        let mut anchor = Anchor::new(Policy { prefill_tokens, ..Policy::default() }, cache_tokens, peers);
         let rng = &mut TestRng::from_seed(RngAlgorithm::ChaCha, &seed);
         prop_assert_eq!(serve(&requests, &mut anchor, rng, lies).0, oracle(&requests));
     }
@@ -230,7 +233,7 @@ fn the_tricksters_truths_and_lies_do_reach_the_passes() {
     assert!(tally.draft_accepted > 100 && tally.draft_rejected > 100, "{tally:?}");
 }
 
-/// With few peers they are taken from one stream for another, and with many they form crews.
+/// With few peers they are taken from one stream for another, and with many they form teams.
 #[test]
 fn however_peers_are_shared_out_none_is_shown_a_text_beyond_its_clearance() {
     use Privacy::{Open, Private, Trusted};
@@ -244,7 +247,8 @@ fn however_peers_are_shared_out_none_is_shown_a_text_beyond_its_clearance() {
         let mut anchor = Anchor::new(Policy::default(), 100_000, 0);
         anchor.privacies = vec![Open, Trusted, Private];
         for peer in (0..peers).map(PeerId) {
-            anchor.engine.peer_joined(peer, clearance(peer), anchor.now);
+            let credentials = Credentials { clearance: clearance(peer), ..Credentials::default() };
+            anchor.engine.peer_joined(peer, credentials, anchor.now);
         }
         assert_eq!(serve(&requests, &mut anchor, runner.rng(), 0.1).0, oracle(&requests));
         for (peer, text) in &anchor.shown {

@@ -46,7 +46,7 @@ impl Rehearsal {
             let elapsed = Duration::from_secs_f64(usual * rng.random_range(0.85..1.15));
             anchor.now += elapsed;
             let progress = anchor.engine.advance(plan.run(&mut *anchor.model), elapsed, anchor.now);
-            seconds += if progress.tally.prompt == 0 { usual } else { 0.0 };
+            seconds += if progress.counts.prompt == 0 { usual } else { 0.0 };
         }
         seconds / (f64::from(self.reply_tokens - 1) * price(streams as usize))
     }
@@ -56,7 +56,7 @@ impl Rehearsal {
         let assignment = Assignment {
             stream: StreamId(self.streams_begun.into()),
             epoch: Epoch(0),
-            chat: ChatId(self.streams_begun.into()),
+            account: AccountId(self.streams_begun.into()),
             cache_scope: CacheScope::default(),
             privacy: Privacy::Open,
             request: Arc::new(request(self.streams_begun.into(), self.reply_tokens)),

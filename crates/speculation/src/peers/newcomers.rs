@@ -1,0 +1,92 @@
+//! What peers that have yet to prove themselves may read, and how far they are believed.
+//!
+//! A peer has no lasting identity, and hostile ones may share an address and a join token with
+//! honest ones. So newcomers answer for each other. Together they are shown only their share of the
+//! chats; what one read before it failed is taken from that share; and the more of them fail, the
+//! longer the next must serve. A peer that reconnects to escape its debts finds them waiting.
+
+/// The right tokens that a newcomer must draft on trial, however few others have failed.
+const LEAST_SERVED: u32 = 8;
+/// After this many right tokens, a peer is half as likely to fail soon as a newcomer is.
+const HALF_PROVEN: f32 = 100.0;
+/// After this many, its failure says nothing about newcomers.
+const VETERAN: f32 = 4.0 * HALF_PROVEN;
+/// How far one peer's fate moves the failure rate.
+const LEARNING_RATE: f32 = 0.05;
+/// The most chats that newcomers can be owed, or owe.
+const MAX_BALANCE: f32 = 32.0;
+
+#[derive(Debug, Default)]
+pub(super) struct Newcomers {
+    /// How many more chats may be opened to trials.
+    balance: f32,
+    /// The share of peers that lately failed soon after their trials.
+    failure_rate: f32,
+}
+
+impl Newcomers {
+    /// A stream has arrived while newcomers are `share` of the pool. Says whether they may read it.
+    pub(super) fn opens_to_trials(&mut self, share: f32, could_be: bool) -> bool {
+        self.balance = (self.balance + share).min(MAX_BALANCE);
+        let opens = could_be && share > 0.0 && self.balance > 0.0;
+        self.balance -= f32::from(opens);
+        opens
+    }
+
+    /// The chance that a peer which has `served` so many right tokens will not fail soon.
+    pub(super) fn trust(&self, served: u32) -> f32 {
+        1.0 - self.failure_rate * HALF_PROVEN / (HALF_PROVEN + served as f32)
+    }
+
+    pub(super) fn is_proven(&self, served: u32) -> bool {
+        served >= LEAST_SERVED && self.trust(served) >= 0.5
+    }
+
+    /// A peer has served its `nth` right token.
+    pub(super) fn served(&mut self, nth: u32) {
+        if nth == VETERAN as u32 {
+            self.failure_rate -= LEARNING_RATE * self.failure_rate;
+        }
+    }
+
+    /// A peer has failed, after reading `chats` that were not open to trials.
+    pub(super) fn failed(&mut self, served: u32, chats: u32) {
+        let youth = 1.0 - served as f32 / VETERAN;
+        if youth > 0.0 && chats > 0 {
+            self.balance = (self.balance - youth * chats as f32).max(-MAX_BALANCE);
+            self.failure_rate += LEARNING_RATE * youth * (1.0 - self.failure_rate);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn opened(newcomers: &mut Newcomers, share: f32, streams: usize) -> usize {
+        (0..streams).filter(|_| newcomers.opens_to_trials(share, true)).count()
+    }
+
+    #[test]
+    fn newcomers_are_shown_their_share_of_the_chats_less_what_failed_ones_read() {
+        let mut newcomers = Newcomers::default();
+        assert_eq!(opened(&mut newcomers, 0.125, 800), 100);
+        (0..20).for_each(|_| newcomers.failed(0, 1));
+        assert_eq!(opened(&mut newcomers, 0.125, 800), 80);
+    }
+
+    #[test]
+    fn the_more_newcomers_fail_the_longer_the_next_must_serve() {
+        let mut newcomers = Newcomers::default();
+        assert!(newcomers.is_proven(LEAST_SERVED));
+        (0..100).for_each(|_| newcomers.failed(20, 1));
+        assert!(!newcomers.is_proven(90) && newcomers.trust(2_000) > 0.95);
+    }
+
+    #[test]
+    fn a_veterans_failure_is_not_held_against_newcomers() {
+        let mut newcomers = Newcomers::default();
+        (0..100).for_each(|_| newcomers.failed(1_000, 50));
+        assert_eq!((newcomers.trust(0), opened(&mut newcomers, 0.5, 10)), (1.0, 5));
+    }
+}

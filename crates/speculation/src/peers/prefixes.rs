@@ -1,0 +1,57 @@
+//! Which idle peers still hold the start of a text in their own KV caches.
+
+use std::collections::BTreeSet;
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use model::Token;
+use protocol::CacheScope;
+
+use super::PeerId;
+
+const STRIDE: usize = 32;
+
+/// A text as digests of its prefixes. They cover the privacy scope, so that a peer's speed tells a
+/// caller no more about others' texts than the anchor's own prefix cache does.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Prefixes(Vec<u64>);
+
+impl Prefixes {
+    pub(crate) fn of(text: &[Token], scope: CacheScope) -> Self {
+        let mut hasher = DefaultHasher::new();
+        let digests = text.chunks_exact(STRIDE).enumerate().map(|(index, tokens)| {
+            (scope.of_block((index + 1) * STRIDE), tokens).hash(&mut hasher);
+            hasher.finish()
+        });
+        Self(digests.collect())
+    }
+
+    /// How many tokens both texts begin with.
+    pub(super) fn shared_with(&self, other: &Self) -> usize {
+        STRIDE * self.0.iter().zip(&other.0).take_while(|(ours, theirs)| ours == theirs).count()
+    }
+
+    /// The digests at lengths that double, longest first.
+    fn keys(&self) -> impl Iterator<Item = u64> {
+        let doublings = self.0.len().checked_ilog2().unwrap_or(0);
+        (1..=doublings).rev().map(|doubling| self.0[(1 << doubling) - 1])
+    }
+}
+
+#[derive(Default)]
+pub(super) struct PrefixIndex(BTreeSet<(u64, u32, PeerId)>);
+
+impl PrefixIndex {
+    pub(super) fn insert(&mut self, prefixes: &Prefixes, rank: u32, peer: PeerId) {
+        self.0.extend(prefixes.keys().map(|key| (key, rank, peer)));
+    }
+
+    pub(super) fn remove(&mut self, prefixes: &Prefixes, rank: u32, peer: PeerId) {
+        prefixes.keys().for_each(|key| _ = self.0.remove(&(key, rank, peer)));
+    }
+
+    /// The best of the peers that hold about the most of a text.
+    pub(super) fn find(&self, text: &Prefixes) -> Option<PeerId> {
+        let holders = |key| self.0.range((key, 0, PeerId(0))..=(key, u32::MAX, PeerId(u64::MAX)));
+        text.keys().find_map(|key| holders(key).next_back()).map(|&(_, _, peer)| peer)
+    }
+}

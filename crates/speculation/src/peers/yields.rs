@@ -1,0 +1,136 @@
+//! How many accepted tokens a pass a peer should add to a stream, given its speed and accuracy.
+//!
+//! These formulas are only a prior. [`Reputation`](super::Reputation) multiplies them by what the
+//! peer has really delivered.
+
+use std::time::Duration;
+
+use protocol::drafting::WINDOW_HEAD;
+
+/// A peer that would add fewer tokens a pass than this is not worth showing a patron's text to.
+pub(super) const MIN_YIELD: f32 = 0.1;
+
+/// Timed by the anchor, in seconds. A peer is never asked.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Speed {
+    pub(crate) round_trip: f32,
+    /// One step of its draft model.
+    pub(crate) step: f32,
+    /// The prefill of one token.
+    pub(crate) prefill: f32,
+}
+
+impl Speed {
+    /// From being sent `tokens` new tokens until its first step is back.
+    pub(crate) fn latency(&self, tokens: usize) -> Duration {
+        Duration::from_secs_f32(self.round_trip + self.prefill * tokens as f32 + self.step)
+    }
+}
+
+/// What the scheduler's recent passes mean for drafting.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Conditions {
+    /// How long a pass usually takes, in seconds.
+    pub(crate) pass: f32,
+    /// The least chance at which a draft token pays for its place in a pass.
+    pub(crate) break_even: f32,
+}
+
+/// How much of a text a peer prefills: its head, and this many tokens at its end. `None` is all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Window(pub(crate) Option<u32>);
+
+/// The share of its accuracy that a real draft model was measured to keep with each window.
+const WINDOWS: [(u32, f32); 4] = [(64, 0.84), (128, 0.88), (256, 0.90), (512, 0.94)];
+
+impl Window {
+    pub(crate) const WHOLE: Self = Self(None);
+
+    /// The windows that would spare a peer some of `unread` tokens, narrowest first, and the whole.
+    pub(crate) fn choices(unread: usize) -> impl Iterator<Item = Self> {
+        let windows = WINDOWS.iter().map(|&(tokens, _)| Self(Some(tokens)));
+        windows.filter(move |window| window.tokens(unread) < unread).chain([Self::WHOLE])
+    }
+
+    /// What a peer must prefill, if it would otherwise have `unread` tokens to go.
+    pub(crate) fn tokens(self, unread: usize) -> usize {
+        self.0.map_or(unread, |tokens| WINDOW_HEAD + tokens as usize)
+    }
+
+    pub(crate) fn accuracy_kept(self) -> f32 {
+        WINDOWS.iter().find(|&&(tokens, _)| Some(tokens) == self.0).map_or(1.0, |&(_, kept)| kept)
+    }
+}
+
+/// Accepted tokens a pass.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Yield {
+    /// As a stream's only drafter.
+    pub(crate) alone: f32,
+    /// Of a team of any number of peers like it.
+    pub(crate) team: f32,
+}
+
+impl Yield {
+    pub(crate) fn best(self) -> f32 {
+        self.alone.max(self.team)
+    }
+
+    /// Less what verifying them takes from the pass.
+    pub(crate) fn net(self, conditions: Conditions) -> f32 {
+        self.best() * (1.0 - conditions.break_even)
+    }
+
+    pub(crate) fn times(self, factor: f32) -> Self {
+        Self { alone: self.alone * factor, team: self.team * factor }
+    }
+}
+
+/// A peer's speed and the accuracy of its first choices, on one job.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Ability {
+    pub(crate) speed: Speed,
+    pub(crate) accuracy: f32,
+}
+
+impl Ability {
+    /// For a peer that delivers `delivery` times what is predicted.
+    pub(crate) fn predict(self, delivery: f32, conditions: Conditions) -> Yield {
+        let in_team = conditions.pass / self.team_seconds(conditions);
+        let team = (delivery * in_team - 1.0).clamp(0.0, delivery * self.ceiling(conditions));
+        Yield { alone: delivery * self.alone(conditions), team }
+    }
+
+    /// A run of right tokens, cut short by the steps that there is time for. The first only
+    /// anticipates the running pass, and about half of the rest go to branches that lose. Each
+    /// round trip adds tokens that the peer must anticipate before its own count.
+    pub(crate) fn alone(self, conditions: Conditions) -> f32 {
+        let Self { speed, accuracy } = self;
+        let depth = ((conditions.pass / speed.step - 1.0) / 2.0).max(0.0);
+        let run = accuracy * accuracy * (1.0 - accuracy.powf(depth)) / (1.0 - accuracy);
+        let run = run.min(self.ceiling(conditions));
+        let unseen = (1.0 + run) * speed.round_trip / conditions.pass.max(f32::MIN_POSITIVE);
+        run * ((1.0 + accuracy) / 2.0).powf(unseen)
+    }
+
+    /// The time that a team of such peers takes for each token of the true text: a step, a change of
+    /// peer if the first choice is wrong, and a pass if all choices are.
+    pub(crate) fn team_seconds(self, conditions: Conditions) -> f32 {
+        let Self { speed, accuracy } = self;
+        let wrong = 1.0 - accuracy;
+        let change = speed.round_trip + speed.step / 2.0 + 4.0 * speed.prefill;
+        speed.step + wrong * change + wrong * wrong * conditions.pass
+    }
+
+    /// What instant drafts would yield, since only those above the break-even chance are verified.
+    fn ceiling(self, conditions: Conditions) -> f32 {
+        let odds = self.accuracy / (1.0 - self.accuracy);
+        (odds * -conditions.break_even.ln() / 2.0).max(0.0)
+    }
+}
+
+/// What a team yields, given its members' [`Yield::team`], best first. The `n`th member holds the
+/// `n`th likeliest branch; `n` equal members were measured to reach `n / (n + 1)` of their limit.
+pub(crate) fn of_team(members: impl Iterator<Item = f32>) -> f32 {
+    members.zip(1_u16..).map(|(tokens, n)| tokens / (f32::from(n) * f32::from(n + 1))).sum()
+}

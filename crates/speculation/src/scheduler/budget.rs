@@ -1,0 +1,167 @@
+//! Which draft tokens a pass verifies: best first, while each raises the pass's weighted tokens a
+//! second. Prefill is left out of that rate, since it costs a reply the same however fast it goes.
+
+use std::cmp::Ordering;
+use std::collections::BinaryHeap;
+use std::iter;
+
+use model::{DraftNode, Token};
+
+use super::cost::{CostModel, PassShape};
+use crate::draft_tree::Node;
+use crate::stream::Stream;
+use crate::tree::{NodeId, Tree};
+use crate::verify::Plan;
+
+/// The longest chain for a model that takes no trees.
+const MAX_CHAIN: usize = 15;
+
+/// What one pass may spend on drafts, and at what prices.
+pub(super) struct Budget<'a> {
+    pub(super) cost: &'a CostModel,
+    /// The weights of all the streams that a longer pass delays.
+    pub(super) weight: f32,
+    /// The most that all drafts together may add.
+    pub(super) seconds: f32,
+}
+
+/// A pass as it grows.
+struct Purchase<'a> {
+    cost: &'a CostModel,
+    tokens: usize,
+    /// The weighted tokens that it is expected to yield, and its seconds without prefill.
+    value: f32,
+    seconds: f32,
+    limit: f32,
+}
+
+impl Purchase<'_> {
+    /// Adds `tokens` that are together worth `value`, if they pay and the budget allows.
+    fn buy(&mut self, tokens: usize, value: f32) -> bool {
+        let price: f32 = (0..tokens).map(|more| self.cost.further_token(self.tokens + more)).sum();
+        let pays = value * self.seconds > price * self.value;
+        let bought = pays && self.seconds + price <= self.limit;
+        if bought {
+            self.tokens += tokens;
+            self.value += value;
+            self.seconds += price;
+        }
+        bought
+    }
+}
+
+impl<'a> Budget<'a> {
+    fn begin(&self, plan: &Plan) -> Purchase<'a> {
+        let shape = PassShape::of(plan);
+        let plain = PassShape { tokens: shape.tokens - shape.prefill, prefill: 0, ..shape };
+        let seconds = self.cost.seconds(plain);
+        let (cost, tokens, limit) = (self.cost, shape.tokens, seconds + self.seconds);
+        Purchase { cost, tokens, value: self.weight, seconds, limit }
+    }
+
+    /// The plan has one segment for each of `streams`.
+    pub(super) fn spend_on_trees(&self, plan: &mut Plan, streams: &[&Stream]) {
+        let mut purchase = self.begin(plan);
+        let trees: Vec<_> = streams.iter().map(|it| it.drafters.best_tree().tree()).collect();
+        let mut candidates = BinaryHeap::new();
+        for (segment, tree) in trees.iter().enumerate().filter(|&(at, _)| plan.batch[at].samples) {
+            let root = Candidate::root(segment, plan.parts[segment].weight);
+            candidates.extend(root.children(tree, None, plan.parts[segment].room));
+        }
+        while let Some(best) = candidates.pop().filter(|best| purchase.buy(1, best.value())) {
+            let index = plan.add_draft(best.segment, best.draft, best.chance);
+            let room = plan.parts[best.segment].room;
+            candidates.extend(best.children(trees[best.segment], Some(index), room));
+        }
+    }
+
+    /// For a model that takes only chains, all of one length. A short chain is padded.
+    pub(super) fn spend_on_even_chains(&self, plan: &mut Plan, streams: &[&Stream]) {
+        let mut purchase = self.begin(plan);
+        let decoding = streams.iter().take_while(|stream| stream.is_decoding());
+        let mut chains: Vec<_> = decoding.map(|it| chain(it.drafters.best_tree().tree())).collect();
+        let room = plan.parts.iter().take(chains.len()).map(|part| part.room);
+        for depth in 0..room.fold(MAX_CHAIN, usize::min) {
+            let level = chains.iter_mut().map(|chain| chain.next().unwrap_or((Token(0), 0.0)));
+            let level: Vec<_> = level.collect();
+            let values = level.iter().zip(&plan.parts).map(|((_, chance), it)| chance * it.weight);
+            if !purchase.buy(level.len(), values.sum()) {
+                break;
+            }
+            for (segment, (token, chance)) in level.into_iter().enumerate() {
+                plan.add_draft(segment, DraftNode { token, parent: depth.checked_sub(1) }, chance);
+            }
+        }
+    }
+}
+
+/// The likeliest child at each level, with the chance that it and all before it are right.
+fn chain(tree: &Tree<Node>) -> impl Iterator<Item = (Token, f32)> {
+    let (mut node, mut chance) = (NodeId::ROOT, 1.0);
+    iter::from_fn(move || {
+        let children = tree.children(node);
+        let (child, token) =
+            children.max_by(|a, b| tree[a.0].chance.total_cmp(&tree[b.0].chance))?;
+        (node, chance) = (child, chance * tree[child].chance);
+        Some((token, chance))
+    })
+}
+
+/// A draft token whose parent is in the pass.
+#[derive(Clone, Copy)]
+struct Candidate {
+    /// The chance that it and all its ancestors are right: the tokens that it is expected to add.
+    chance: f32,
+    weight: f32,
+    segment: usize,
+    node: NodeId,
+    depth: usize,
+    draft: DraftNode,
+}
+
+impl Candidate {
+    fn root(segment: usize, weight: f32) -> Self {
+        let draft = DraftNode { token: Token(0), parent: None };
+        Self { chance: 1.0, weight, segment, node: NodeId::ROOT, depth: 0, draft }
+    }
+
+    /// What may follow it, once it is in the pass at index `parent`.
+    fn children(
+        self,
+        tree: &Tree<Node>,
+        parent: Option<usize>,
+        room: usize,
+    ) -> impl Iterator<Item = Self> {
+        tree.children(self.node).filter(move |_| self.depth < room).map(move |(node, token)| Self {
+            chance: self.chance * tree[node].chance,
+            node,
+            depth: self.depth + 1,
+            draft: DraftNode { token, parent },
+            ..self
+        })
+    }
+
+    fn value(&self) -> f32 {
+        self.chance * self.weight
+    }
+}
+
+impl Ord for Candidate {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.value().total_cmp(&other.value())
+    }
+}
+
+impl PartialOrd for Candidate {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Candidate {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Candidate {}

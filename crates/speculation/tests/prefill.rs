@@ -1,0 +1,189 @@
+//! How much an anchor prefills in each pass, and for whom.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use draftmesh_speculation::{Assignment, Engine, KvCache, Policy, ProbeText};
+use model::{Chat, Cost, Message, Model, Request, Role, Token};
+use protocol::{AccountId, CacheScope, Epoch, Pause, Privacy, StreamId};
+use stand_in::{Target, Weights};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// An anchor at the reference cost, with no peers, in virtual time.
+struct Anchor {
+    engine: Engine,
+    model: Target,
+    now: Instant,
+    streams: u128,
+    /// When each stream had its first token here, and how many it has had.
+    heard: BTreeMap<StreamId, (Instant, usize)>,
+    longest_pass: Duration,
+}
+
+impl Anchor {
+    fn cold(cache_tokens: usize) -> Self {
+        let mut model = Target::new(Weights::built_in());
+        let probe_text = ProbeText::new(&mut model, 0);
+        let cache = KvCache::new(model.weights_fingerprint(), model.block_tokens(), cache_tokens);
+        let engine =
+            Engine::new(Policy::default(), (model.tokenizer(), model.limits()), cache, probe_text);
+        let (now, (heard, longest_pass)) = (Instant::now() + 60 * SECOND, Default::default());
+        Self { engine, model, now, streams: 0, heard, longest_pass }
+    }
+
+    /// One that has learned its costs, and is decoding a long reply for account 0.
+    fn warm() -> Self {
+        let mut anchor = Self::cold(2_000_000);
+        anchor.start(0, 2_000, 6_000);
+        anchor.run_for(2 * SECOND);
+        anchor
+    }
+
+    fn assignment(&mut self, account: u64, prompt_tokens: usize, max_tokens: u32) -> Assignment {
+        self.streams += 1;
+        let chat = Chat { ignore_eos: true, ..Chat::new(vec![Message::new(Role::User, "Hello")]) };
+        let request = chat.prepare(&*self.model.tokenizer(), 8192, 0).unwrap();
+        let prompt = vec![Token(300); prompt_tokens];
+        Assignment {
+            stream: StreamId(self.streams),
+            epoch: Epoch(0),
+            account: AccountId(account),
+            cache_scope: CacheScope::new(self.streams),
+            privacy: Privacy::Open,
+            request: Arc::new(Request { prompt, max_tokens, ..request }),
+            reply: Vec::new(),
+            pause: Pause::default(),
+        }
+    }
+
+    fn start(&mut self, account: u64, prompt_tokens: usize, max_tokens: u32) -> StreamId {
+        let assignment = self.assignment(account, prompt_tokens, max_tokens);
+        self.engine.take(assignment, self.now);
+        StreamId(self.streams)
+    }
+
+    /// A stream that has been `silent` for so long comes from another anchor.
+    fn move_here(&mut self, prompt_tokens: usize, silent: Duration) -> StreamId {
+        let mut assignment = self.assignment(1, prompt_tokens, 8);
+        (assignment.reply, assignment.pause.length) = (vec![Token(300)], silent);
+        self.engine.take(assignment, self.now);
+        StreamId(self.streams)
+    }
+
+    fn pass(&mut self) {
+        let plan = self.engine.plan(self.now).expect("there is work");
+        let time = Cost::named("reference").unwrap().pass(plan.tokens(), plan.context_tokens());
+        (self.now, self.longest_pass) = (self.now + time, self.longest_pass.max(time));
+        for verified in self.engine.advance(plan.run(&mut self.model), time, self.now).verified {
+            self.heard.entry(verified.stream).or_insert((self.now, 0)).1 += verified.tokens.len();
+        }
+    }
+
+    fn run_for(&mut self, time: Duration) {
+        let end = self.now + time;
+        while self.now < end {
+            self.pass();
+        }
+    }
+
+    fn time_to_first_token(&mut self, stream: StreamId) -> Duration {
+        let began = self.now;
+        while !self.heard.contains_key(&stream) {
+            self.pass();
+        }
+        self.now - began
+    }
+
+    /// How many streams had their first token in an earlier pass than this one did.
+    fn served_before(&mut self, stream: StreamId) -> usize {
+        self.time_to_first_token(stream);
+        self.heard.values().filter(|&&(first, _)| first < self.heard[&stream].0).count() - 1
+    }
+}
+
+#[test]
+fn a_short_prompt_overtakes_a_long_one() {
+    let mut anchor = Anchor::warm();
+    let (long, short) = (anchor.start(1, 4_000, 8), anchor.start(1, 100, 8));
+    anchor.pass();
+    assert!(anchor.heard.contains_key(&short) && !anchor.heard.contains_key(&long));
+}
+
+#[test]
+fn short_prompts_that_never_stop_coming_do_not_starve_a_long_one() {
+    let mut anchor = Anchor::warm();
+    let (long, began) = (anchor.start(1, 8_000, 8), anchor.now);
+    while !anchor.heard.contains_key(&long) {
+        assert!(anchor.now < began + 5 * SECOND);
+        (0..8).for_each(|_| _ = anchor.start(anchor.streams as u64, 200, 1));
+        anchor.pass();
+    }
+}
+
+#[test]
+fn a_backlog_is_worked_off_at_nearly_the_models_full_speed() {
+    let mut anchor = Anchor::warm();
+    let streams: Vec<_> = (1..=80).map(|account| anchor.start(account, 1_000, 1)).collect();
+    let time: Duration = streams.into_iter().map(|it| anchor.time_to_first_token(it)).sum();
+    // The tokens alone cost 5.04 s.
+    assert!(time < 6 * SECOND && anchor.longest_pass < SECOND / 2, "{time:?}");
+}
+
+#[test]
+fn one_callers_long_prompts_keep_no_other_waiting_and_slow_it_by_less_than_half() {
+    let mut anchor = Anchor::warm();
+    (0..64).for_each(|_| _ = anchor.start(1, 8_000, 1));
+    for _ in 0..8 {
+        let other = anchor.start(2, 500, 1);
+        assert!(anchor.time_to_first_token(other) < SECOND / 2);
+        anchor.run_for(SECOND / 2);
+    }
+    let before = anchor.heard[&StreamId(1)].1;
+    anchor.run_for(20 * SECOND);
+    // With no prompts at all, a token takes 21.7 ms.
+    let token_ms = 20e3 / (anchor.heard[&StreamId(1)].1 - before) as f64;
+    assert!((24.0..1.5 * 21.7).contains(&token_ms), "{token_ms}");
+}
+
+#[test]
+fn a_caller_that_has_the_anchor_to_itself_is_never_held_back() {
+    let mut anchor = Anchor::warm();
+    let streams: Vec<_> = (0..20).map(|_| anchor.start(0, 8_000, 1)).collect();
+    let time: Duration = streams.into_iter().map(|it| anchor.time_to_first_token(it)).sum();
+    // The tokens alone cost 10.08 s.
+    assert!(time < 12 * SECOND, "{time:?}");
+}
+
+#[test]
+fn a_moved_stream_is_prefilled_before_shorter_prompts() {
+    let mut anchor = Anchor::warm();
+    (1..200).for_each(|account| _ = anchor.start(account, 200, 8));
+    let moved = anchor.move_here(500, Duration::ZERO);
+    assert_eq!(anchor.served_before(moved), 0);
+}
+
+#[test]
+fn a_stream_that_is_moved_twice_keeps_its_place() {
+    let mut anchor = Anchor::warm();
+    (1..200).for_each(|_| _ = anchor.move_here(200, Duration::ZERO));
+    let moved = anchor.move_here(500, 2 * SECOND);
+    assert_eq!(anchor.served_before(moved), 0);
+}
+
+#[test]
+fn a_cold_anchor_begins_with_short_passes() {
+    let mut anchor = Anchor::cold(400_000);
+    anchor.start(0, 8_000, 8);
+    assert!(anchor.engine.plan(anchor.now).unwrap().tokens() <= 64);
+}
+
+#[test]
+fn a_stream_that_is_larger_than_the_whole_cache_holds_up_no_other() {
+    let mut anchor = Anchor::cold(400);
+    anchor.start(0, 500, 8);
+    anchor.now += SECOND;
+    anchor.start(0, 200, 8);
+    assert_eq!(anchor.engine.stream_counts(), (1, 1));
+}
