@@ -110,6 +110,13 @@ fn draft(steps: usize, depth: usize, guesses: usize, confidence: f32) -> Message
     Message::binary(protocol::encode(&FromPeer::Draft(draft)))
 }
 
+/// Orders that ask for any number of steps.
+fn orders() -> ToPeer {
+    let (branch, due_in, interval) = Default::default();
+    let orders = Orders { branch, shape: Shape::Chain, steps: u16::MAX, due_in, interval };
+    ToPeer::Job(Job::Renew { version: Position(9), tokens: Vec::new(), orders })
+}
+
 async fn greet<T: Io>(io: T, first: Vec<u8>) -> WebSocketStream<T> {
     let (mut socket, _) = client_async("ws://anchor/", io).await.unwrap();
     socket.send(Message::binary(first)).await.unwrap();
@@ -130,7 +137,7 @@ fn frame(kind: u8, payload: &[u8]) -> Vec<u8> {
     [&[kind, 0x80 | payload.len() as u8, 0, 0, 0, 0], payload].concat()
 }
 
-/// How many `messages` each of `peers` can push into the anchor in two seconds.
+/// How many `messages` each of `peers` can push into the anchor in two seconds, when asked to draft.
 async fn messages_taken(peers: usize, message: Message) -> Vec<usize> {
     let mut anchor = Anchor::new(peers);
     let mut joined = Vec::new();
@@ -142,6 +149,7 @@ async fn messages_taken(peers: usize, message: Message) -> Vec<usize> {
     let frame_bytes = message.len() + if message.len() < 126 { 6 } else { 8 };
     let floods = joined.into_iter().map(|(socket, outbox)| {
         let (message, (mut sink, stream)) = (message.clone(), socket.split());
+        outbox.try_send(orders()).unwrap();
         tokio::spawn(stream.count());
         tokio::spawn(async move {
             let (mut sent, _outbox) = (0, outbox);
@@ -162,8 +170,8 @@ async fn messages_taken(peers: usize, message: Message) -> Vec<usize> {
 async fn a_peer_joins_hears_drafts_and_leaves() {
     let mut anchor = Anchor::new(1);
     let (mut socket, outbox) = anchor.join().await;
-    outbox.try_send(ToPeer::Job(Job::Stop)).unwrap();
-    assert_eq!(hear(&mut socket).await, Some(ToPeer::Job(Job::Stop)));
+    outbox.try_send(orders()).unwrap();
+    assert_eq!(hear(&mut socket).await, Some(orders()));
 
     socket.send(draft(MAX_STEPS, MAX_DEPTH, MAX_GUESSES, 1.0)).await.unwrap();
     let event = anchor.event().await;
@@ -283,7 +291,9 @@ async fn a_peer_that_lets_its_socket_fill_holds_a_bounded_backlog_for_a_bounded_
 #[tokio::test(start_paused = true)]
 async fn a_draft_after_every_step_of_a_fast_peer_is_never_held_up() {
     let mut anchor = Anchor::new(1);
-    let (mut socket, _outbox) = anchor.join().await;
+    let (mut socket, outbox) = anchor.join().await;
+    outbox.try_send(orders()).unwrap();
+    hear(&mut socket).await;
     let mut steps = tokio::time::interval(SECOND / 400);
     for _ in 0..1000 {
         steps.tick().await;
@@ -296,13 +306,31 @@ async fn a_draft_after_every_step_of_a_fast_peer_is_never_held_up() {
 
 #[tokio::test(start_paused = true)]
 async fn floods_of_drafts_pings_or_bytes_are_read_at_a_bounded_rate() {
-    for message in [draft(1, 0, 1, 0.5), Message::Ping(Vec::new().into())] {
-        let messages = messages_taken(1, message).await[0];
-        assert!((900..1600).contains(&messages), "{messages}");
-    }
+    let drafts = messages_taken(1, draft(1, 0, 1, 0.5)).await[0];
+    assert!((900..1600).contains(&drafts), "{drafts}");
+    // Most of these are in the anchor's buffer, unread.
+    let pings = messages_taken(1, Message::Ping(Vec::new().into())).await[0];
+    assert!(pings < 500, "{pings}");
     let large = draft(MAX_STEPS, MAX_DEPTH, MAX_GUESSES, 0.5);
     let bytes = large.len() * messages_taken(1, large).await[0];
     assert!((800_000..1_200_000).contains(&bytes), "{bytes}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn drafts_that_were_not_asked_for_never_reach_the_pass_loop_and_are_hardly_read() {
+    let mut anchor = Anchor::new(1);
+    let (socket, _outbox) = anchor.join().await;
+    let (mut sink, stream) = socket.split();
+    tokio::spawn(stream.count());
+    let flood = tokio::spawn(async move {
+        let mut sent = 0;
+        while sink.send(draft(MAX_STEPS, MAX_DEPTH, MAX_GUESSES, 0.5)).await.is_ok() {
+            sent += 1;
+        }
+        sent
+    });
+    assert!(anchor.time_to_leave().await <= 4 * SECOND);
+    assert!(flood.await.unwrap() < 12);
 }
 
 #[tokio::test(start_paused = true)]

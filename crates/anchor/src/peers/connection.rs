@@ -1,15 +1,20 @@
 //! Carries one joined peer's messages, both ways, until either side is done.
+//!
+//! A peer is read quickly only for what it was asked: the steps that were ordered, and the answers to
+//! pings. Anything else is dropped here, and makes the anchor stop reading that peer for a while. So
+//! the work that peers can cause follows the jobs that they have, and not their number.
 
 use std::convert::Infallible;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use futures::{Sink, SinkExt, Stream, StreamExt, TryStreamExt};
-use protocol::drafting::{Draft, FromPeer, MAX_DEPTH, MAX_GUESSES, MAX_STEPS, Step, ToPeer};
+use link::RateLimiter;
+use protocol::drafting::{Draft, FromPeer, Job, MAX_DEPTH, MAX_GUESSES, MAX_STEPS, Step, ToPeer};
 use speculation::PeerId;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep_until, timeout};
 use tokio_tungstenite::tungstenite::{self, Message};
 
 use super::throttle::Unexplained;
@@ -24,8 +29,32 @@ const LINGER: Duration = Duration::from_millis(500);
 const LINGER_MESSAGES: usize = 256;
 /// 500 messages a second, of any kind: room for a draft after every step of a very fast peer.
 const MESSAGE_PRICE: Duration = Duration::from_millis(2);
+/// How long a peer goes unread after a message that it was not asked for, and after each byte of it.
+const UNASKED_PRICE: Duration = Duration::from_millis(250);
+const UNASKED_BYTE_PRICE: Duration = Duration::from_micros(250);
+/// A WebSocket library's own pings, and a repeated answer to ours, stay within this.
+const UNASKED_BURST: Duration = Duration::from_secs(20);
 /// No ping carries this, since a count of bytes sent starts above it.
 const ANSWERED: u64 = 0;
+
+/// What a peer has been asked for, and has yet to send.
+#[derive(Default)]
+struct Asked {
+    ping: AtomicU64,
+    steps: AtomicUsize,
+}
+
+impl Asked {
+    /// Steps made under earlier orders may still be on their way, but cannot be saved up.
+    fn order(&self, steps: u16) {
+        self.steps.store(self.steps.load(Relaxed).min(MAX_STEPS) + usize::from(steps), Relaxed);
+    }
+
+    fn takes(&self, draft: &Draft) -> bool {
+        let left = self.steps.load(Relaxed).checked_sub(draft.steps.len().max(1));
+        left.inspect(|&left| self.steps.store(left, Relaxed)).is_some()
+    }
+}
 
 pub(super) async fn hold(
     socket: Socket,
@@ -36,11 +65,11 @@ pub(super) async fn hold(
 ) -> CloseReason {
     let (sink, stream) = socket.split();
     let mut stream = stream.inspect_ok(|message| unexplained.explain(message.len()));
-    let open_ping = AtomicU64::new(ANSWERED);
+    let asked = Asked::default();
     let Err(reason) = tokio::select! {
         biased;
-        ended = speak(sink, outgoing, &open_ping) => ended,
-        ended = listen(&mut stream, peer, server, &open_ping) => ended,
+        ended = speak(sink, outgoing, &asked) => ended,
+        ended = listen(&mut stream, peer, server, &asked) => ended,
     };
     if reason == CloseReason::Dismissed {
         // Closing with drafts unread resets the connection, which could lose a last `Move`.
@@ -56,7 +85,7 @@ pub(super) async fn hold(
 async fn speak(
     mut sink: impl Sink<Message, Error = tungstenite::Error> + Unpin,
     mut outgoing: mpsc::Receiver<ToPeer>,
-    open_ping: &AtomicU64,
+    asked: &Asked,
 ) -> Result<Infallible, CloseReason> {
     let mut pings = interval_at(Instant::now() + PING_EVERY, PING_EVERY);
     pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -65,7 +94,7 @@ async fn speak(
         let message = tokio::select! {
             biased;
             _ = pings.tick() => {
-                if open_ping.compare_exchange(ANSWERED, sent_bytes, Relaxed, Relaxed).is_ok() {
+                if asked.ping.compare_exchange(ANSWERED, sent_bytes, Relaxed, Relaxed).is_ok() {
                     unanswered_for = 0;
                 } else {
                     unanswered_for += 1;
@@ -73,10 +102,15 @@ async fn speak(
                 if unanswered_for == PATIENCE {
                     return Err(CloseReason::Unresponsive);
                 }
-                Message::Ping(open_ping.load(Relaxed).to_le_bytes().to_vec().into())
+                Message::Ping(asked.ping.load(Relaxed).to_le_bytes().to_vec().into())
             }
             message = outgoing.recv() => match message {
-                Some(message) => Message::binary(protocol::encode(&message)),
+                Some(message) => {
+                    if let ToPeer::Job(Job::Start { orders, .. } | Job::Renew { orders, .. }) = &message {
+                        asked.order(orders.steps);
+                    }
+                    Message::binary(protocol::encode(&message))
+                }
                 None => Message::Close(None),
             },
         };
@@ -95,23 +129,35 @@ async fn listen(
     mut stream: impl Stream<Item = tungstenite::Result<Message>> + Unpin,
     peer: PeerId,
     server: &PeerServer,
-    open_ping: &AtomicU64,
+    asked: &Asked,
 ) -> Result<Infallible, CloseReason> {
     let mut allowance = server.commons.allowance();
+    let unasked = RateLimiter::new(UNASKED_BURST);
     loop {
         allowance.pay(MESSAGE_PRICE).await;
-        match stream.next().await.ok_or(CloseReason::Closed)?? {
+        let message = stream.next().await.ok_or(CloseReason::Closed)??;
+        let bytes = message.len() as u32;
+        match message {
             Message::Binary(bytes) => {
-                let drafted = PeerEvent::Drafted { peer, draft: read_draft(&bytes)? };
+                let draft = read_draft(&bytes)?;
                 server.drafts.inc();
-                server.events.send(drafted).await.map_err(|_| CloseReason::Dismissed)?;
+                if asked.takes(&draft) {
+                    let drafted = PeerEvent::Drafted { peer, draft };
+                    server.events.send(drafted).await.map_err(|_| CloseReason::Dismissed)?;
+                    continue;
+                }
             }
-            Message::Pong(echo) if *echo == open_ping.load(Relaxed).to_le_bytes() => {
-                open_ping.store(ANSWERED, Relaxed);
+            Message::Pong(echo) if *echo == asked.ping.load(Relaxed).to_le_bytes() => {
+                asked.ping.store(ANSWERED, Relaxed);
+                continue;
             }
             Message::Ping(_) | Message::Pong(_) => {}
             Message::Close(_) => return Err(CloseReason::Closed),
             Message::Text(_) | Message::Frame(_) => return Err(CloseReason::Malformed),
+        }
+        let price = UNASKED_PRICE + UNASKED_BYTE_PRICE * bytes;
+        if let Some(until) = unasked.charge(price, Instant::now()) {
+            sleep_until(until).await;
         }
     }
 }
