@@ -78,10 +78,11 @@ impl Engine {
         stream.drafters.open_to_trials = self.pool.opens_to_trials(stream.privacy);
         let is_moved = stream.is_recovering();
         self.streams.insert(stream.id, stream);
+        self.admit();
         // A peer's prefill takes longer than the model's, so it starts at once. Moved streams come
         // by the hundred, and wait for the next pass.
         if !is_moved {
-            self.admit(now);
+            self.scheduler.begin_prefills(&mut self.streams, &mut self.cache, now);
             self.assign_peers(now);
         }
     }
@@ -97,7 +98,7 @@ impl Engine {
 
     /// Gives waiting streams their block tables. In order of arrival, or small streams could keep a large
     /// one out for ever. One that could never fit is passed over, until the ledger moves it.
-    fn admit(&mut self, now: Instant) {
+    fn admit(&mut self) {
         let mut waiting: Vec<_> =
             self.streams.values_mut().filter(|stream| stream.table.is_none()).collect();
         waiting.sort_by_key(|stream| stream.arrived);
@@ -105,12 +106,12 @@ impl Engine {
             stream.table = self.cache.admit(stream.admission());
             stream.table.is_some() || self.cache.is_too_small(stream.reservation())
         });
-        self.scheduler.begin_prefills(&mut self.streams, &mut self.cache, now);
     }
 
     /// The next pass, with whatever drafts have arrived. `None` if there is nothing to do.
     pub fn plan(&mut self, now: Instant) -> Option<Plan> {
-        self.admit(now);
+        self.admit();
+        self.scheduler.begin_prefills(&mut self.streams, &mut self.cache, now);
         for stream in self.streams.values_mut() {
             if stream.is_prefilling() {
                 stream.resume(&mut self.cache);
