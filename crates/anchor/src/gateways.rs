@@ -8,12 +8,10 @@ use std::time::Duration;
 
 use ledger::{Committed, Follower, Ledger, Updates};
 use link::{Link, Sender};
-use model::{Logprobs, Tokenizer};
+use model::Tokenizer;
 use protocol::AnchorId;
 use protocol::report::Report;
-use protocol::serving::{
-    Delivery, FromGateway, OpenStream, Piece, PieceLogprobs, Refusal, Status, ToGateway,
-};
+use protocol::serving::{Delivery, FromGateway, OpenStream, Piece, Refusal, Status, ToGateway};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -122,7 +120,9 @@ impl Connection {
 
     async fn on_message(&mut self, message: FromGateway) -> Result<(), CloseReason> {
         match message {
-            FromGateway::Open { request_id, .. } | FromGateway::Act { request_id, .. }
+            FromGateway::Open { request_id, .. }
+            | FromGateway::Act { request_id, .. }
+            | FromGateway::Tokenize { request_id, .. }
                 if self.answers.len() >= MAX_UNANSWERED =>
             {
                 self.send(ToGateway::Answer { request_id, outcome: Err(BUSY) }).await?;
@@ -134,6 +134,15 @@ impl Connection {
                 let ledger = self.service.ledger.clone();
                 self.answers.spawn(async move {
                     ToGateway::Answer { request_id, outcome: ledger.act(stream, action).await }
+                });
+            }
+            FromGateway::Tokenize { request_id, account, task } => {
+                let service = self.service.clone();
+                self.answers.spawn(async move {
+                    ToGateway::Tokenized {
+                        request_id,
+                        outcome: service.tokenizer.run(account, task).await,
+                    }
                 });
             }
             FromGateway::Follow { .. } if self.follower.following() >= MAX_FOLLOWS => {
@@ -204,16 +213,7 @@ async fn report(service: Arc<GatewayService>, request_id: u64, named: String) ->
 
 /// The only place where a [`Delivery`] is made.
 fn to_delivery(committed: &Committed, tokenizer: &dyn Tokenizer) -> Delivery {
-    let bytes = |token| tokenizer.bytes(token).to_vec();
-    let logprobs = |Logprobs { logprob, top }: &Logprobs| {
-        let top = top.iter().map(|&(token, logprob)| (bytes(token), logprob)).collect();
-        Box::new(PieceLogprobs { logprob: *logprob, top })
-    };
-    let piece = |(at, &token)| Piece {
-        token,
-        bytes: bytes(token),
-        logprobs: committed.logprobs().get(at).map(logprobs),
-    };
+    let piece = |(at, &token)| Piece::new(token, committed.logprobs().get(at), tokenizer);
     Delivery {
         stream: committed.stream(),
         from: committed.from(),

@@ -71,5 +71,5 @@ replies = {
     "resumed": resumed(),
 }
 too_long = [{"role": "user", "content": "A very long question. " * 5000}]
-refused = [refused_field(n=2), refused_field(messages=too_long)]
+refused = [refused_field(n=200), refused_field(messages=too_long)]
 json.dump({"replies": replies, "refused": refused}, sys.stdout)

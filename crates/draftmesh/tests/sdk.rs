@@ -67,8 +67,8 @@ async fn run(interpreter: &str, script: &str, manifest: &Path, asks: &Value) -> 
     serde_json::from_slice(&output.stdout).unwrap()
 }
 
-/// Has a script ask a cluster of two gateways for each body, and holds every text to the oracle's.
-async fn texts_are_the_oracles(interpreter: &str, script: &str, bodies: Vec<Value>) {
+/// What a script prints when it asks a cluster of two gateways for each body.
+async fn ask_cluster(interpreter: &str, script: &str, bodies: &[Value]) -> Value {
     let folder = tempfile::tempdir().unwrap();
     let settings = Settings {
         gateways: 2,
@@ -77,8 +77,12 @@ async fn texts_are_the_oracles(interpreter: &str, script: &str, bodies: Vec<Valu
         ..Settings::new(PROGRAM, folder.path())
     };
     let cluster = Cluster::start(&settings).await.unwrap();
+    run(interpreter, script, cluster.manifest_path(), &bodies.into()).await
+}
+
+async fn texts_are_the_oracles(interpreter: &str, script: &str, bodies: Vec<Value>) {
     let expected = oracle::replies(PROGRAM.as_ref(), &bodies).await.unwrap();
-    let got = run(interpreter, script, cluster.manifest_path(), &bodies.into()).await;
+    let got = ask_cluster(interpreter, script, &bodies).await;
     let got: Vec<Vec<String>> = serde_json::from_value(got).unwrap();
     assert_eq!(got.len(), expected.len());
     for (texts, reply) in got.iter().zip(expected) {
@@ -142,6 +146,49 @@ async fn the_node_sdk_gets_from_each_api_what_generate_gives() {
         json!({"model": "default", "prompt": "The library opens", "seed": 2, "max_tokens": 40});
     texts_are_the_oracles("node", "sdk.mjs", [vec![chat, text], responses(1, 80).await].concat())
         .await;
+}
+
+#[tokio::test]
+async fn the_node_sdk_with_our_fetch_outlives_its_gateway() {
+    let chat = json!({"model": "default", "messages": messages(), "seed": 1, "max_tokens": 300,
+                      "ignore_eos": true});
+    texts_are_the_oracles(
+        "node",
+        "sdk_resuming.mjs",
+        [vec![chat], responses(1, 300).await].concat(),
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn the_python_sdk_with_our_transport_gets_every_feature_exactly_across_two_deaths() {
+    let notes = json!({"type": "array", "items": {"type": "string"}, "minItems": 8});
+    let schema = json!({"type": "object", "properties": {"notes": notes}, "required": ["notes"]});
+    let tools = json!([{"type": "function", "function": {"name": "file", "parameters": schema}}]);
+    let features = [
+        json!({"response_format": {"type": "json_schema", "json_schema": {"name": "n", "schema": schema}}}),
+        json!({"tools": tools, "tool_choice": "required", "reasoning_effort": "low"}),
+        json!({"frequency_penalty": 0.8, "repetition_penalty": 1.2, "min_p": 0.05, "n": 2}),
+        json!({"presence_penalty": 1, "logit_bias": {"46": 2}, "logprobs": true, "top_logprobs": 3}),
+        json!({"tools": tools, "n": 3, "logprobs": true}),
+    ];
+    let mut bodies: Vec<_> = features.iter().cycle().take(20).cloned().collect();
+    for (seed, body) in bodies.iter_mut().enumerate() {
+        let common =
+            json!({"messages": messages(), "seed": seed, "max_tokens": 300, "ignore_eos": true});
+        body.as_object_mut().unwrap().extend(common.as_object().unwrap().clone());
+    }
+    let got = ask_cluster(PYTHON, "sdk_resuming.py", &bodies).await;
+
+    let mut generate = Draftmesh::start(&["generate"]);
+    for (index, body) in bodies.iter().enumerate() {
+        let line = generate.answer(body).await;
+        let mut expected = line.get("choices").cloned().unwrap_or(json!([line]));
+        for choice in expected.as_array_mut().unwrap() {
+            choice.as_object_mut().unwrap().remove("token_ids");
+        }
+        assert!(got[index] == json!([expected, expected]), "{body}\n{}\n{expected}", got[index]);
+    }
 }
 
 #[tokio::test]

@@ -18,6 +18,7 @@ use crate::openai::headers::bearer_token;
 use crate::state::Gateway;
 
 /// Someone who sent a valid API key, or a patron where patrons are let in.
+#[derive(Clone)]
 pub(crate) struct Caller {
     pub(crate) id: CallerId,
     /// The lowest privacy level that its streams get.

@@ -8,6 +8,7 @@
 //! | `server`, `routes`, `state` | accept connections, and send each request to its handler |
 //! | `openai` | the wire formats; knows nothing of anchors |
 //! | `auth` | API keys, the operator's key, and patrons |
+//! | `cors` | which other origins' pages may call |
 //! | `limits` | quotas, rate limits, and bounds on connections and bodies |
 //! | `upstream` | opens and follows streams across failovers; knows nothing of HTTP |
 //! | `admin` | the operator's API: the overview, a day of history, use by key |
@@ -16,6 +17,7 @@
 mod admin;
 mod assistant;
 mod auth;
+mod cors;
 mod limits;
 mod metrics;
 mod openai;
@@ -39,6 +41,7 @@ pub use admin::overview;
 pub use assistant::{Assistant, Logo, Translated};
 pub use auth::Operator;
 pub use openai::error::{ApiError, ErrorBody};
+pub use openai::logprobs::TokenLogprob;
 pub use openai::request::{FieldNames, parse_chat};
 pub use upstream::finish_reason;
 
@@ -69,6 +72,8 @@ pub struct Settings {
     pub certificate: Option<Acceptor>,
     /// Take plain HTTP from other machines too, because something in front provides TLS.
     pub behind_proxy: bool,
+    /// Pages of these origins may call the API. `localhost` stands for any port, and `*` for all.
+    pub allowed_origins: Vec<String>,
     /// Beyond this many, each new client takes the place of an idle one.
     pub max_connections: usize,
     /// How long running replies may take to finish once the gateway is told to stop.
@@ -89,6 +94,7 @@ impl Settings {
             seed,
             certificate: None,
             behind_proxy: false,
+            allowed_origins: Vec::new(),
             max_connections: 8192,
             drain: Duration::from_secs(30),
         }
@@ -117,7 +123,7 @@ pub fn run<Stop: Future<Output = ()>>(
         if let Some(name) = settings.name.clone() {
             monitor.spawn(admin::monitor::run(gateway.clone(), name));
         }
-        let router = routes::router(gateway, metrics.clone());
+        let router = routes::router(gateway, metrics.clone(), &settings.allowed_origins);
         server::serve(listener, tls, router, &settings, &metrics, stop).await;
         Ok(())
     }

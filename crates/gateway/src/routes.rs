@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::extract::State;
-use axum::http::StatusCode;
+use axum::http::{StatusCode, Uri};
 use axum::middleware::{from_fn, from_fn_with_state, map_response_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, delete, get, post};
@@ -14,9 +14,9 @@ use utoipa::OpenApi;
 use crate::limits::body;
 use crate::metrics::Metrics;
 use crate::openai::spec::Document;
-use crate::openai::{chat, models, responses};
+use crate::openai::{chat, models, responses, tokenize};
 use crate::state::Gateway;
-use crate::{ApiError, admin, pages};
+use crate::{ApiError, admin, cors, pages};
 
 /// The paths of the API. Tests hold the OpenAPI document to them, and to their answers.
 fn documented() -> Vec<(&'static str, MethodRouter<Arc<Gateway>>)> {
@@ -30,14 +30,21 @@ fn documented() -> Vec<(&'static str, MethodRouter<Arc<Gateway>>)> {
         ("/v1/responses", post(responses::create)),
         ("/v1/responses/{id}", get(responses::retrieve).delete(responses::delete)),
         ("/v1/responses/{id}/cancel", post(responses::cancel)),
+        ("/tokenize", post(tokenize::tokenize)),
+        ("/detokenize", post(tokenize::detokenize)),
     ]
 }
 
-pub(crate) fn router(gateway: Arc<Gateway>, metrics: Arc<Metrics>) -> Router {
+pub(crate) fn router(gateway: Arc<Gateway>, metrics: Arc<Metrics>, origins: &[String]) -> Router {
     let route = |router: Router<_>, (path, methods)| router.route(path, methods);
-    documented()
+    let mut api = documented()
         .into_iter()
         .fold(Router::new(), route)
+        .method_not_allowed_fallback(wrong_method);
+    if !origins.is_empty() {
+        api = api.layer(cors::layer(origins.to_vec()));
+    }
+    Router::new()
         .route("/operator/status", get(admin::status))
         .route("/operator/history", get(admin::history))
         .route("/operator/keys", get(admin::keys::list).post(admin::keys::add))
@@ -46,18 +53,26 @@ pub(crate) fn router(gateway: Arc<Gateway>, metrics: Arc<Metrics>) -> Router {
         // Or it would pass for a response's id, and clients that probe for it would get 405.
         .route("/v1/responses/compact", post(unknown_path))
         .fallback(unknown_path)
-        .method_not_allowed_fallback(async || {
-            let message = "this path does not take that method";
-            ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", message)
-        })
+        .method_not_allowed_fallback(wrong_method)
+        .merge(api)
         .layer(from_fn(body::drain_unread))
         .layer(map_response_with_state(metrics, count))
         .layer(from_fn_with_state(gateway.clone(), admin::usage::count))
         .with_state(gateway)
 }
 
-async fn unknown_path() -> ApiError {
-    let message = "there is no such path; GET /openapi.json lists them";
+async fn wrong_method() -> ApiError {
+    let message = "this path does not take that method";
+    ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", message)
+}
+
+async fn unknown_path(uri: Uri) -> ApiError {
+    let message = match uri.path().split('/').nth(2) {
+        Some(api @ ("embeddings" | "images" | "audio")) => {
+            format!("the {api} API is not supported: this service only generates text")
+        }
+        _ => "there is no such path; GET /openapi.json lists them".to_owned(),
+    };
     ApiError::new(StatusCode::NOT_FOUND, "unknown_url", message)
 }
 

@@ -17,14 +17,16 @@ use std::time::Duration;
 use link::Links;
 use model::Chat;
 use protocol::cluster::Awaited;
-use protocol::serving::{FromGateway, OpenStream, Opened, Refusal, StreamAction};
+use protocol::serving::{
+    FromGateway, OpenStream, Opened, Refusal, StreamAction, Tokenized, TokenizerTask,
+};
 use protocol::{AccountId, Address, CallerId, Position, Privacy, StreamId};
 use secrets::Keyring;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 pub use reply::finish_reason;
-pub(crate) use reply::{Finished, Progress, Reply, Step};
+pub(crate) use reply::{Finished, Reply, Step};
 pub(crate) use transcript::StreamError;
 
 use self::router::AnchorRouter;
@@ -56,6 +58,8 @@ pub(crate) struct StreamOptions {
     pub(crate) stream: StreamId,
     /// The id comes from an idempotency key, so the caller can find the stream by asking again.
     pub(crate) repeatable: bool,
+    /// It must be found, and never started.
+    pub(crate) must_exist: bool,
     /// It runs to its end whether or not anyone reads it.
     pub(crate) background: bool,
     /// It is erased as soon as its caller has all of it, or has gone.
@@ -170,8 +174,9 @@ impl Upstream {
             privacy,
             options,
         } = request;
-        let StreamOptions { stream, repeatable, background, unstored, label, seen } = options;
-        let resuming = seen > Position(0) || !may_start;
+        let StreamOptions { stream, repeatable, must_exist, background, unstored, label, seen } =
+            options;
+        let resuming = seen > Position(0) || must_exist || !may_start;
         let opening = OpenStream {
             stream,
             caller,
@@ -186,7 +191,7 @@ impl Upstream {
             label,
         };
         let request = |request_id| FromGateway::Open { request_id, opening: opening.clone() };
-        let opened = retry::ask(&self, request, self.round_robin()).await;
+        let opened: Result<Opened, _> = retry::ask(&self, request, self.round_robin()).await;
         if !repeatable && opened == Err(Refusal::Unavailable) {
             // It may have been opened all the same.
             self.router().cancel(stream);
@@ -231,6 +236,17 @@ impl Upstream {
         action: StreamAction,
     ) -> Result<Opened, Refusal> {
         let request = |request_id| FromGateway::Act { request_id, stream, action };
+        retry::ask(self, request, self.round_robin()).await
+    }
+
+    /// Has any anchor run its tokenizer.
+    pub(crate) async fn tokenize(
+        &self,
+        account: AccountId,
+        task: TokenizerTask,
+    ) -> Result<Tokenized, Refusal> {
+        let request =
+            |request_id| FromGateway::Tokenize { request_id, account, task: task.clone() };
         retry::ask(self, request, self.round_robin()).await
     }
 

@@ -80,7 +80,7 @@ fn generate(body: &Value) -> Reply {
     Reply {
         token_ids,
         text: reply.text,
-        finish_reason: gateway::finish_reason(reply.finish).into(),
+        finish_reason: gateway::finish_reason(reply.finish, !reply.tool_calls.is_empty()).into(),
     }
 }
 

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use model::{Chat, Finish, ReplyFormat, Token};
+use model::{Chat, Finish, Logprobs, ReplyFormat, Token, Tokenizer};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::{Awaited, LedgerId};
@@ -49,6 +49,15 @@ pub enum FromGateway {
         /// What to do.
         action: StreamAction,
     },
+    /// Run the tokenizer. Answered by [`ToGateway::Tokenized`].
+    Tokenize {
+        /// Comes back with the answer.
+        request_id: u64,
+        /// Whose turn it takes.
+        account: AccountId,
+        /// What to do.
+        task: TokenizerTask,
+    },
     /// Asks for a status report. Answered by [`ToGateway::Report`], unless too many are asking.
     GetReport {
         /// Comes back with the report.
@@ -60,6 +69,26 @@ pub enum FromGateway {
     Publish(GatewayReport),
     /// Commit these changes to keys. They are repeated until [`ToGateway::Grants`] shows them.
     Grants(Vec<Grant>),
+}
+
+/// Work for an anchor's tokenizer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum TokenizerTask {
+    /// Give the tokens of this chat's prompt.
+    Encode(Box<Chat>),
+    /// Give the text of these tokens.
+    Decode(Vec<Token>),
+}
+
+/// The result of a [`TokenizerTask`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Tokenized {
+    /// What was encoded.
+    pub tokens: Vec<Token>,
+    /// What was decoded.
+    pub text: String,
+    /// The length of the model's context.
+    pub context_tokens: u32,
 }
 
 /// What a caller can have done about a stream that it opened earlier.
@@ -133,6 +162,13 @@ pub enum ToGateway {
     },
     /// New tokens and ends of followed streams.
     Deliveries(Vec<Delivery>),
+    /// The answer to a `Tokenize`.
+    Tokenized {
+        /// As in the request.
+        request_id: u64,
+        /// What the tokenizer made of it.
+        outcome: Result<Tokenized, Refusal>,
+    },
     /// A followed stream is not in the ledger: it has been erased.
     Gone(StreamId),
     /// The answer to a `GetReport`.
@@ -253,7 +289,7 @@ pub struct Piece {
     pub logprobs: Option<Box<PieceLogprobs>>,
 }
 
-/// A token's [`Logprobs`](model::Logprobs), with bytes in place of tokens.
+/// A token's [`Logprobs`], with bytes in place of tokens.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PieceLogprobs {
     /// The token's own.
@@ -288,6 +324,18 @@ pub struct DraftCounts {
 
 /// A pass that gives a stream more tokens than this counts as several, so that the counts add up.
 const LONGEST_RUN: usize = 32;
+
+impl Piece {
+    /// A token, spelt out.
+    pub fn new(token: Token, logprobs: Option<&Logprobs>, tokenizer: &dyn Tokenizer) -> Self {
+        let bytes = |token| tokenizer.bytes(token).to_vec();
+        let logprobs = logprobs.map(|Logprobs { logprob, top }| {
+            let top = top.iter().map(|&(token, logprob)| (bytes(token), logprob)).collect();
+            Box::new(PieceLogprobs { logprob: *logprob, top })
+        });
+        Self { token, bytes: bytes(token), logprobs }
+    }
+}
 
 impl DraftCounts {
     /// Counts a pass that verified `drafted` draft tokens and gave the stream `tokens`.

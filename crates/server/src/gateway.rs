@@ -43,6 +43,10 @@ pub(crate) struct Flags {
     /// Take plain HTTP from other machines too, because a proxy in front provides TLS
     #[arg(long)]
     behind_proxy: bool,
+    /// Origins whose web pages may call the API, such as https://apps.example.org. `localhost` stands
+    /// for this machine on any port, and `*` for all
+    #[arg(long, value_delimiter = ',', value_name = "ORIGIN,..")]
+    allow_origins: Vec<String>,
     /// Beyond this many, each new client takes the place of an idle one
     #[arg(long, default_value = "8192", value_name = "N")]
     max_connections: NonZeroU16,
@@ -62,6 +66,7 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
         certificate: flags.certificate()?,
         assistant: flags.assistant.read()?,
         behind_proxy: flags.behind_proxy,
+        allowed_origins: flags.allow_origins,
         listen: flags.listen.to_string(),
         anchors: flags.anchors,
         cluster: secrets.cluster().context("cannot use --secrets")?,

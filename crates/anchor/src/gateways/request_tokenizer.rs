@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use ledger::StreamRequest;
 use model::{Message, Role, Token, Tokenizer, Unservable};
-use protocol::serving::{OpenStream, Refusal};
+use protocol::AccountId;
+use protocol::serving::{OpenStream, Refusal, Tokenized, TokenizerTask};
 use tokio::task::spawn_blocking;
 
 use super::BUSY;
@@ -12,6 +13,8 @@ use super::fair_queue::FairQueue;
 
 /// A chat longer than this waits in a queue of its own. Nearly every real one is shorter.
 const LONG_BYTES: usize = 32 << 10;
+/// Keeps an answer well within what a link carries.
+const MAX_DECODED_BYTES: usize = 2 << 20;
 
 /// Where chats are tokenized.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,6 +80,35 @@ impl RequestTokenizer {
             let common_tokens = common_tokens(&opening, &request.prompt, &*tokenizer);
             Ok(StreamRequest::new(&opening, request, common_tokens))
         };
+        self.perform(work).await
+    }
+
+    /// Serves `/tokenize` and `/detokenize`, whose texts no context bounds.
+    pub(super) async fn run(
+        &self,
+        account: AccountId,
+        task: TokenizerTask,
+    ) -> Result<Tokenized, Refusal> {
+        let queue =
+            if protocol::encode(&task).len() > LONG_BYTES { &self.long } else { &self.ordinary };
+        let tokenizer = self.tokenizer.clone();
+        let empty =
+            Tokenized { context_tokens: self.context_tokens as u32, ..Tokenized::default() };
+        let work = move || match task {
+            TokenizerTask::Encode(chat) => {
+                Ok(Tokenized { tokens: chat.prompt(&*tokenizer).map_err(invalid)?.0, ..empty })
+            }
+            TokenizerTask::Decode(tokens) => {
+                Ok(Tokenized { text: decode(&tokens, &*tokenizer)?, ..empty })
+            }
+        };
+        queue.run(account, self.perform(work)).await.unwrap_or(Err(BUSY))
+    }
+
+    async fn perform<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Result<T, Refusal> + Send + 'static,
+    ) -> Result<T, Refusal> {
         match self.tokenizing {
             Tokenizing::Inline => work(),
             Tokenizing::OnThreads => {
@@ -92,6 +124,18 @@ fn common_tokens(opening: &OpenStream, prompt: &[Token], tokenizer: &dyn Tokeniz
     let Some(system) = opening.chat.messages.first().filter(|_| shares) else { return 0 };
     let bare = tokenizer.encode_chat(&[system.clone(), Message::new(Role::User, "")]);
     bare.iter().zip(prompt).take_while(|(bare, token)| bare == token).count() as u32
+}
+
+fn decode(tokens: &[Token], tokenizer: &dyn Tokenizer) -> Result<String, Refusal> {
+    let size = tokenizer.vocabulary_size();
+    let bytes = tokens.iter().flat_map(|&token| tokenizer.bytes(token)).copied();
+    let bytes: Vec<u8> = bytes.take(MAX_DECODED_BYTES + 1).collect();
+    if tokens.iter().any(|token| token.0 >= size) || bytes.len() > MAX_DECODED_BYTES {
+        let message =
+            format!("tokens must be below {size}, and spell at most {MAX_DECODED_BYTES} bytes");
+        return Err(Refusal::Invalid { field: "tokens".into(), message });
+    }
+    Ok(String::from_utf8_lossy(&bytes).into_owned())
 }
 
 fn invalid(Unservable { field, message, exceeds_context }: Unservable) -> Refusal {

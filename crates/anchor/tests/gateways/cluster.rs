@@ -263,7 +263,9 @@ impl Gateway {
             ToGateway::Grants(_) => {}
             ToGateway::Status(status) => self.serving = status.serving,
             ToGateway::Answer { outcome, .. } => self.answer = Some(outcome),
-            ToGateway::Report { .. } => panic!("no report was asked for"),
+            ToGateway::Report { .. } | ToGateway::Tokenized { .. } => {
+                panic!("it was not asked for")
+            }
             ToGateway::Gone(stream) => self.replies.get_mut(&stream.0).unwrap().gone = true,
             ToGateway::Anchors(_) | ToGateway::Migrated(_) => {}
             ToGateway::Deliveries(deliveries) => {

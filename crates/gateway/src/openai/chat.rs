@@ -1,5 +1,6 @@
 //! The Chat Completions API, and the older Completions API, whose replies differ only in a few names.
 
+mod choices;
 pub(crate) mod request;
 mod response;
 
@@ -11,7 +12,8 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use protocol::Position;
 
-use self::response::{Completion, CompletionEncoder, CompletionEvent};
+use self::choices::Choices;
+use self::response::{Completion, CompletionEncoder, CompletionEvent, CompletionEvents};
 use crate::ApiError;
 use crate::auth::Caller;
 use crate::limits::body;
@@ -83,16 +85,16 @@ async fn answer(
         key.map_or_else(|| gateway.upstream.fresh_id(), |key| keyed_stream(caller.id, key));
     let options =
         StreamOptions { stream, repeatable: key.is_some(), seen, ..StreamOptions::default() };
-    let mut reply = gateway.open(caller, request, options).await?;
+    let replies = choices::open(gateway, caller, request, options).await?;
 
-    let stream_headers = headers::stream_headers(&reply.opened);
-    let encoder = CompletionEncoder::new(endpoint, stream, &reply.opened, model, output);
+    let stream_headers = headers::stream_headers(&replies[0].opened);
+    let encoder = CompletionEncoder::new(endpoint, stream, &replies[0].opened, model, output);
     if streamed {
-        return Ok((stream_headers, sse::respond(reply, encoder)).into_response());
+        let events = CompletionEvents(encoder, Choices::new(replies, seen));
+        return Ok((stream_headers, sse::respond(events)).into_response());
     }
-    let (steps, end) = reply.whole().await;
     let json = [(header::CONTENT_TYPE, "application/json")];
-    Ok((stream_headers, json, encoder.whole(&steps, end?)).into_response())
+    Ok((stream_headers, json, encoder.whole(replies).await?).into_response())
 }
 
 /// End the stream of an `Idempotency-Key`, and erase it.
@@ -106,7 +108,7 @@ pub(crate) async fn erase(
     let key = idempotency_key(&headers)?.ok_or_else(|| {
         ApiError::invalid(IDEMPOTENCY_KEY, "send the `Idempotency-Key` of the stream to erase")
     })?;
-    gateway.upstream.erase(keyed_stream(caller, key)).await?;
+    choices::erase(&gateway.upstream, keyed_stream(caller, key)).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -75,6 +75,11 @@ impl ApiError {
         Self { retry_after: Some(wait), ..self }
     }
 
+    /// What it is about was never there, or is no longer.
+    pub(crate) fn is_gone(&self) -> bool {
+        matches!(self.status, StatusCode::NOT_FOUND | StatusCode::GONE)
+    }
+
     /// The body that tells a client of it.
     pub fn body(&self) -> ErrorBody {
         let kind = match self.status {

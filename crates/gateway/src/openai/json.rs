@@ -28,13 +28,18 @@ pub(crate) fn parse(body: &[u8]) -> Result<Value, ApiError> {
 pub(crate) fn read<T: DeserializeOwned>(body: &Value) -> Result<T, ApiError> {
     serde_path_to_error::deserialize(body).map_err(|error| {
         let (path, reason) = (error.path().to_string(), error.inner().to_string());
-        let path = match reason.strip_prefix("missing field ") {
-            Some(name) => format!("{path}.{}", name.trim_matches('`')),
-            None => path,
-        };
-        let path = path.trim_start_matches('.');
-        ApiError::invalid(path, format!("`{path}`: {reason}"))
+        if let Some(name) = reason.strip_prefix("missing field ") {
+            return missing(format!("{path}.{}", name.trim_matches('`')).trim_start_matches('.'));
+        }
+        let code =
+            if reason.starts_with("invalid type") { "invalid_type" } else { "invalid_value" };
+        ApiError::new(StatusCode::BAD_REQUEST, code, format!("`{path}`: {reason}")).about(&path)
     })
+}
+
+pub(crate) fn missing(field: &str) -> ApiError {
+    let message = format!("`{field}` is required");
+    ApiError::new(StatusCode::BAD_REQUEST, "missing_required_parameter", message).about(field)
 }
 
 pub(crate) fn must_be(field: &str, what: impl Display) -> ApiError {

@@ -1,11 +1,12 @@
 //! What a request for a reply asks, whichever of the three APIs it came through.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 
 use axum::http::StatusCode;
-use model::{Chat, Message};
+use model::{Chat, LogitProcessors, Message, Token};
 use protocol::Privacy;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use utoipa::ToSchema;
 
@@ -15,32 +16,22 @@ use crate::ApiError;
 
 const MAX_STOP_STRINGS: usize = 16;
 const MAX_STOP_BYTES: usize = 256;
+const MAX_BIASED_TOKENS: usize = 1024;
 
 /// Fields of OpenAI's and vLLM's that would change the reply, each with the values, in JSON, at
 /// which it does not. Any other field that is not read here is ignored.
 const UNSUPPORTED: &[(&str, &[&str])] = &[
-    ("n", &["1"]),
     ("best_of", &["1"]),
     ("use_beam_search", &["false"]),
-    ("tools", &["[]"]),
-    ("tool_choice", &[r#""none""#, r#""auto""#]),
     ("functions", &["[]"]),
     ("function_call", &[r#""none""#, r#""auto""#]),
     ("web_search_options", &[]),
-    ("logprobs", &["false"]),
-    ("top_logprobs", &["0"]),
     ("prompt_logprobs", &[]),
-    ("logit_bias", &["{}"]),
-    ("frequency_penalty", &["0", "0.0"]),
-    ("presence_penalty", &["0", "0.0"]),
-    ("repetition_penalty", &["1", "1.0"]),
-    ("min_p", &["0", "0.0"]),
     ("min_tokens", &["0"]),
     ("stop_token_ids", &["[]"]),
     ("allowed_token_ids", &[]),
     ("bad_words", &["[]"]),
     ("include_stop_str_in_output", &["false"]),
-    ("response_format", &[r#"{"type":"text"}"#]),
     ("structured_outputs", &[]),
     ("guided_json", &[]),
     ("guided_regex", &[]),
@@ -48,14 +39,12 @@ const UNSUPPORTED: &[(&str, &[&str])] = &[
     ("guided_grammar", &[]),
     ("modalities", &[r#"["text"]"#]),
     ("audio", &[]),
-    ("reasoning_effort", &[r#""none""#]),
     ("echo", &["false"]),
     ("chat_template", &[]),
     ("add_generation_prompt", &["true"]),
     ("continue_final_message", &["false"]),
     ("truncate_prompt_tokens", &[]),
     ("suffix", &[r#""""#]),
-    ("previous_response_id", &[]),
     ("conversation", &[]),
     ("truncation", &[r#""disabled""#]),
 ];
@@ -76,6 +65,19 @@ pub(crate) struct CommonParams {
     top_p: Option<f64>,
     /// 0 and -1 mean no limit.
     top_k: Option<i64>,
+    /// Only tokens with this share of the likeliest one's probability are drawn.
+    #[schema(minimum = 0, maximum = 1, default = 0)]
+    min_p: Option<f32>,
+    #[schema(minimum = -2, maximum = 2, default = 0)]
+    frequency_penalty: Option<f32>,
+    #[schema(minimum = -2, maximum = 2, default = 0)]
+    presence_penalty: Option<f32>,
+    /// As in vLLM, it counts the prompt too.
+    #[schema(minimum = 0.01, maximum = 100, default = 1)]
+    repetition_penalty: Option<f32>,
+    /// From token ids to what is added to their logits, from -100 to 100.
+    #[serde(default)]
+    logit_bias: BTreeMap<String, f32>,
     /// Fixes the text. If absent, one is chosen.
     seed: Option<i64>,
     /// The text ends before the first of these: at most 16, each of 1 to 256 bytes.
@@ -93,6 +95,18 @@ pub(crate) struct CommonParams {
     cache_salt: Option<String>,
 }
 
+/// Passed to the chat template. `none` turns a thinking model's reasoning off.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum ReasoningEffort {
+    None,
+    Minimal,
+    Low,
+    Medium,
+    High,
+    Xhigh,
+}
+
 /// What the client calls the parts of a [`Chat`] that can prove too long.
 #[derive(Clone, Copy)]
 pub struct FieldNames {
@@ -100,6 +114,7 @@ pub struct FieldNames {
     pub(crate) max_tokens: &'static str,
 }
 
+#[derive(Clone)]
 pub(crate) struct ChatRequest {
     /// A gateway needs it, and the oracle does not.
     pub(crate) model: Option<String>,
@@ -108,13 +123,15 @@ pub(crate) struct ChatRequest {
     pub(crate) privacy: Privacy,
     pub(crate) cache_salt: Option<String>,
     pub(crate) streamed: bool,
+    /// Its `n`.
+    pub(crate) choices: u8,
 }
 
 /// The chat in the body of a request to any of the three APIs, read exactly as a gateway reads it.
 pub fn parse_chat(body: &[u8]) -> Result<(Chat, FieldNames), ApiError> {
     let body = json::parse(body)?;
     let request = match ["messages", "input", "prompt"].map(|name| body.get(name).is_some()) {
-        [false, true, _] => responses::request::read(&body)?.0,
+        [false, true, _] => responses::request::read_alone(&body)?,
         [false, false, true] => chat::request::read_completion(&body)?,
         _ => chat::request::read_chat(&body)?,
     };
@@ -136,6 +153,7 @@ impl ChatRequest {
             return Err(must_be(names.messages, "an array of at least one message"));
         }
         let params: CommonParams = json::read(body)?;
+        let processors = params.processors()?;
         let level = params.privacy.map_or(Ok(Privacy::Open), |level| level.parse());
         let level = level.map_err(|_| must_be("privacy", "open, trusted or private"))?;
         let top_k = within("top_k", params.top_k, -1..=u32::MAX.into())?;
@@ -148,6 +166,7 @@ impl ChatRequest {
             max_tokens: max_tokens.map(NonZeroU32::get),
             stop: params.stop.map_or(Ok(Vec::new()), stop_strings)?,
             ignore_eos: params.ignore_eos,
+            processors,
             ..Chat::new(messages)
         };
         let privacy = if params.private { Privacy::Private } else { level };
@@ -158,7 +177,47 @@ impl ChatRequest {
             privacy,
             cache_salt: params.cache_salt,
             streamed: params.stream,
+            choices: 1,
         })
+    }
+}
+
+impl CommonParams {
+    fn processors(&self) -> Result<LogitProcessors, ApiError> {
+        let bias = |(token, bias): (&String, &f32)| {
+            Some((Token(token.parse().ok()?), *bias)).filter(|_| bias.abs() <= 100.0)
+        };
+        let logit_bias: Option<Vec<_>> = self.logit_bias.iter().map(bias).collect();
+        let logit_bias =
+            logit_bias.filter(|biases| biases.len() <= MAX_BIASED_TOKENS).ok_or_else(|| {
+                must_be(
+                    "logit_bias",
+                    format!(
+                        "up to {MAX_BIASED_TOKENS} token ids, each with a number from -100 to 100"
+                    ),
+                )
+            })?;
+        Ok(LogitProcessors {
+            grammar: None,
+            logit_bias,
+            repetition_penalty: within(
+                "repetition_penalty",
+                self.repetition_penalty,
+                0.01..=100.0,
+            )?
+            .unwrap_or(1.0),
+            frequency_penalty: within("frequency_penalty", self.frequency_penalty, -2.0..=2.0)?
+                .unwrap_or(0.0),
+            presence_penalty: within("presence_penalty", self.presence_penalty, -2.0..=2.0)?
+                .unwrap_or(0.0),
+            min_p: within("min_p", self.min_p, 0.0..=1.0)?.unwrap_or(0.0),
+        })
+    }
+}
+
+impl ReasoningEffort {
+    pub(crate) fn name(self) -> String {
+        format!("{self:?}").to_lowercase()
     }
 }
 

@@ -1,6 +1,7 @@
-//! The Responses API, for text. A response is a stream in the ledger, and nothing else.
+//! The Responses API. A response is a stream in the ledger, and nothing else.
 
 mod events;
+mod history;
 mod id;
 mod object;
 pub(crate) mod request;
@@ -15,14 +16,15 @@ use axum::extract::{FromRequestParts, Path, Query, State};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
-use protocol::StreamId;
 use protocol::serving::{Refusal, StreamAction};
+use protocol::{CallerId, StreamId};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use self::events::{ResponseEvent, ResponseEvents};
 use self::id::ResponseId;
-use self::object::{Ending, ResponseHead, ResponseObject};
+use self::object::{ResponseHead, ResponseObject};
+use self::request::ResponseParams;
 use self::stored::StoredSettings;
 use crate::ApiError;
 use crate::auth::Caller;
@@ -30,7 +32,7 @@ use crate::limits::body;
 use crate::openai::headers::{ResumeHeaders, idempotency_key, stream_headers};
 use crate::openai::json;
 use crate::openai::spec::ResponseRequest;
-use crate::openai::sse;
+use crate::openai::sse::{self, EventSource};
 use crate::state::Gateway;
 use crate::upstream::{Reply, StreamError, StreamOptions};
 
@@ -44,7 +46,12 @@ pub(crate) async fn create(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, ApiError> {
-    let (request, label) = request::read(&json::parse(&body::read(body).await?)?)?;
+    let body = json::parse(&body::read(body).await?)?;
+    let (params, inputs) = ResponseParams::read(&body)?;
+    let (messages, privacy) = history::resolve(&gateway, caller.id, inputs).await?;
+    let (request, label) = params.finish(&body, messages, privacy)?;
+    // It takes many times the room of its text, and a reply may take minutes.
+    drop(body);
     let (streamed, background) = (request.streamed, label.background);
     let key = idempotency_key(&headers)?;
     let model = gateway.model_for(&request).await?;
@@ -54,7 +61,7 @@ pub(crate) async fn create(
         repeatable: key.is_some(),
         background,
         unstored: !label.store,
-        label: label.encode()?,
+        label: protocol::encode(&label),
         ..StreamOptions::default()
     };
     let reply = gateway.open(caller, request, options).await?;
@@ -62,11 +69,11 @@ pub(crate) async fn create(
     let head = ResponseHead { name, model, label, opened: reply.opened.clone() };
     let stream_headers = stream_headers(&head.opened);
     let response = if streamed {
-        sse::respond(reply, ResponseEvents::new(head, 0))
+        sse::respond(ResponseEvents::new(reply, head, 0))
     } else if background && !head.opened.ended {
         Json(head.in_progress()).into_response()
     } else {
-        read_to_end(reply, &head).await?.into_response()
+        Json(read_to_end(reply, head).await?.object()).into_response()
     };
     Ok((stream_headers, response).into_response())
 }
@@ -98,13 +105,12 @@ pub(crate) async fn retrieve(
         return stored.describe(head).await;
     }
     let seen = query.starting_after.map_or(0, |last| u64::from(last) + 1);
-    let total = events::events_so_far(&head.opened);
-    if seen > total {
+    if let Some(total) = events::events_so_far(&head.opened).filter(|&total| seen > total) {
         let message = format!("this response's latest event is number {}", total - 1);
         return Err(ApiError::invalid("starting_after", message));
     }
     let (stream_headers, reply) = (stream_headers(&head.opened), stored.reread(&head));
-    Ok((stream_headers, sse::respond(reply, ResponseEvents::new(head, seen))).into_response())
+    Ok((stream_headers, sse::respond(ResponseEvents::new(reply, head, seen))).into_response())
 }
 
 /// End a response, and keep its text so far.
@@ -151,11 +157,15 @@ impl FromRequestParts<Arc<Gateway>> for StoredResponse {
         let caller = Caller::from_request_parts(request, gateway).await?;
         let id = Path::<String>::from_request_parts(request, gateway).await;
         let name = id.ok().and_then(|id| ResponseId::parse(&id)).ok_or_else(not_found)?;
-        Ok(Self { gateway: gateway.clone(), name, stream: name.stream(caller.id) })
+        Ok(Self::new(gateway, name, caller.id))
     }
 }
 
 impl StoredResponse {
+    fn new(gateway: &Arc<Gateway>, name: ResponseId, caller: CallerId) -> Self {
+        Self { gateway: gateway.clone(), name, stream: name.stream(caller) }
+    }
+
     async fn act(&self, action: StreamAction) -> Result<ResponseHead, ApiError> {
         let opened = match self.gateway.upstream.act(self.stream, action).await {
             Err(Refusal::Erased) => return Err(not_found()),
@@ -173,25 +183,26 @@ impl StoredResponse {
 
     /// The response as it stands. One that is running shows no text, so that polling is cheap.
     async fn describe(&self, head: ResponseHead) -> Result<Response, ApiError> {
-        let response = if head.opened.ended {
-            let whole = read_to_end(self.reread(&head), &head).await;
-            whole.map_err(|broken| {
-                if broken == StreamError::Erased { not_found() } else { broken.into() }
-            })?
-        } else {
-            Json(head.in_progress())
-        };
-        Ok((stream_headers(&head.opened), response).into_response())
+        let headers = stream_headers(&head.opened);
+        if !head.opened.ended {
+            return Ok((headers, Json(head.in_progress())).into_response());
+        }
+        match read_to_end(self.reread(&head), head).await {
+            Ok(events) => Ok((headers, Json(events.object())).into_response()),
+            Err(StreamError::Erased) => Err(not_found()),
+            Err(error) => Err(error.into()),
+        }
     }
 }
 
-async fn read_to_end(
-    mut reply: Reply,
-    head: &ResponseHead,
-) -> Result<Json<ResponseObject>, StreamError> {
-    let (steps, end) = reply.whole().await;
-    let text: String = steps.into_iter().map(|step| step.text).collect();
-    Ok(Json(head.ended(&text, Ending::of(end)?)))
+/// Goes through a response's events without sending any.
+async fn read_to_end(reply: Reply, head: ResponseHead) -> Result<ResponseEvents, StreamError> {
+    let mut events = ResponseEvents::new(reply, head, u64::MAX);
+    loop {
+        if let Some(end) = events.next().await.end {
+            return end.map(|()| events);
+        }
+    }
 }
 
 fn not_found() -> ApiError {

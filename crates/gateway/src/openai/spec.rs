@@ -8,7 +8,8 @@ use super::chat::request::{ChatParams, CompletionParams, OutputParams};
 use super::error::ErrorBody;
 use super::request::CommonParams;
 use super::responses::request::ResponseParams;
-use super::{chat, models, responses};
+use super::tools::ToolParams;
+use super::{chat, models, responses, tokenize};
 use crate::routes;
 
 #[derive(OpenApi)]
@@ -18,7 +19,7 @@ use crate::routes;
     paths(
         routes::health, routes::openapi, models::list, models::retrieve_model, chat::complete,
         chat::erase, chat::complete_text, chat::erase_text, responses::create, responses::retrieve,
-        responses::cancel, responses::delete,
+        responses::cancel, responses::delete, tokenize::tokenize, tokenize::detokenize,
     ),
     components(schemas(ErrorBody)),
     security(("key" = [])),
@@ -64,6 +65,6 @@ macro_rules! all_of {
     };
 }
 
-all_of!(ChatCompletionRequest: CommonParams, OutputParams, ChatParams);
+all_of!(ChatCompletionRequest: CommonParams, OutputParams, ToolParams, ChatParams);
 all_of!(CompletionRequest: CommonParams, OutputParams, CompletionParams);
-all_of!(ResponseRequest: CommonParams, ResponseParams);
+all_of!(ResponseRequest: CommonParams, ToolParams, ResponseParams);

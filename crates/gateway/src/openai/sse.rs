@@ -8,7 +8,7 @@ use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use tokio::time::{sleep, timeout};
 
-use crate::upstream::{Progress, Reply};
+use crate::upstream::StreamError;
 
 /// With one newline: once it has seen an `id`, OpenAI's Python SDK takes a comment followed by a
 /// blank line for an event, and fails to parse it.
@@ -17,41 +17,37 @@ const KEEP_ALIVE_EVERY: Duration = Duration::from_secs(3);
 /// hyper discards what it has not yet written when a body fails.
 const PAUSE_BEFORE_ABORT: Duration = Duration::from_millis(50);
 
-/// How an API puts a reply into events.
-pub(crate) trait EventEncoder: Send + 'static {
-    /// The events that come before any token.
-    fn begin(&mut self) -> Vec<u8> {
-        Vec::new()
-    }
+/// The events that were ready together.
+pub(crate) struct Batch {
+    pub(crate) events: Vec<u8>,
+    /// Set if none follow. After an error the connection is cut.
+    pub(crate) end: Option<Result<(), StreamError>>,
+}
 
-    /// The events for `progress`.
-    fn encode(&mut self, progress: &Progress) -> Vec<u8>;
-
-    /// Whether a failed reply was closed by an event that this API counts as an end.
-    fn wrote_terminal_event(&self) -> bool {
-        false
-    }
+/// A reply, as one API's events.
+pub(crate) trait EventSource: Send + 'static {
+    /// Waits for more events. Cancelling this loses none.
+    fn next(&mut self) -> impl Future<Output = Batch> + Send;
 }
 
 /// The body is pulled by the client's socket, so a slow reader only falls behind in the transcript.
-pub(crate) fn respond(mut reply: Reply, mut encoder: impl EventEncoder) -> Response {
+pub(crate) fn respond(mut source: impl EventSource) -> Response {
     let body = async_stream::stream! {
-        yield Ok(encoder.begin());
         loop {
-            let Ok(progress) = timeout(KEEP_ALIVE_EVERY, reply.next()).await else {
+            let Ok(Batch { events, end }) = timeout(KEEP_ALIVE_EVERY, source.next()).await else {
                 yield Ok(KEEP_ALIVE.to_vec());
                 continue;
             };
-            yield Ok(encoder.encode(&progress));
-            match progress.end {
+            yield Ok(events);
+            match end {
                 None => {}
+                Some(Ok(())) => return,
                 // Many clients take any clean end of the body for a finished reply.
-                Some(Err(broken)) if !encoder.wrote_terminal_event() => {
+                Some(Err(error)) => {
                     sleep(PAUSE_BEFORE_ABORT).await;
-                    yield Err(io::Error::other(broken));
+                    yield Err(io::Error::other(error));
                     return;
                 }
-                Some(_) => return,
             }
         }
     };

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use model::{Finish, ReplyText, Token};
+use model::{Finish, ReplyParser, ReplyParts, ReplyText, Token};
 use protocol::report::Count;
 use protocol::serving::{DraftCounts, Opened};
 use protocol::{CallerId, Position, StreamId};
@@ -11,6 +11,7 @@ use tokio::time::Instant;
 
 use super::Upstream;
 use super::transcript::{StreamError, Transcript};
+use crate::openai::logprobs::TokenLogprob;
 
 /// Keeps each write to a client who is far behind to a modest size.
 const MAX_STEPS: usize = 128;
@@ -26,6 +27,11 @@ pub(crate) struct Reply {
     upstream: Arc<Upstream>,
     transcript: watch::Receiver<Transcript>,
     text: ReplyText,
+    parser: ReplyParser,
+    /// What has been read so far: characters of content, calls, and tokens of reasoning.
+    characters: usize,
+    calls: usize,
+    reasoning_tokens: u32,
     /// How much of the transcript has gone through `text`.
     read: Position,
     /// Tokens up to here are read only to learn what text they held back.
@@ -42,7 +48,11 @@ pub(crate) struct Step {
     /// The number of tokens up to and including this one.
     pub(crate) position: Position,
     pub(crate) token: Token,
-    pub(crate) text: String,
+    pub(crate) parts: ReplyParts,
+    pub(crate) logprob: Option<Box<TokenLogprob>>,
+    /// How many characters of content, and how many calls, came before.
+    pub(crate) text_offset: usize,
+    pub(crate) earlier_calls: usize,
 }
 
 /// How a whole reply ended.
@@ -51,11 +61,20 @@ pub(crate) struct Finished {
     pub(crate) tokens: Position,
     pub(crate) finish: Finish,
     pub(crate) drafts: DraftCounts,
+    pub(crate) reasoning_tokens: u32,
+    has_calls: bool,
+}
+
+impl Finished {
+    pub(crate) fn reason(self) -> &'static str {
+        finish_reason(self.finish, self.has_calls)
+    }
 }
 
 /// What the API and the metrics call a way to finish.
-pub fn finish_reason(finish: Finish) -> &'static str {
+pub fn finish_reason(finish: Finish, has_calls: bool) -> &'static str {
     match finish {
+        Finish::Stop if has_calls => "tool_calls",
         Finish::Stop => "stop",
         Finish::Length | Finish::GrammarLimit => "length",
     }
@@ -80,6 +99,10 @@ impl Reply {
     ) -> Self {
         Self {
             stream,
+            parser: ReplyParser::new(opened.format.clone(), opened.seed, opened.prompt_tokens),
+            characters: 0,
+            calls: 0,
+            reasoning_tokens: 0,
             opened,
             unstored: false,
             charged_to: None,
@@ -125,25 +148,35 @@ impl Reply {
         let mut steps = Vec::new();
         for piece in transcript.pieces()[self.read.index()..].iter().take(MAX_STEPS) {
             self.read = self.read + 1;
-            let text = self.text.push(&piece.bytes);
+            self.reasoning_tokens += u32::from(self.parser.is_reasoning());
+            let mut parts = self.parser.push(self.text.push(&piece.bytes));
+            if self.read == transcript.length() && matches!(transcript.end(), Some(Ok(_))) {
+                parts.extend(&self.parser.push(self.text.finish()));
+                parts.extend(&self.parser.finish());
+            }
+            let (text_offset, earlier_calls) = (self.characters, self.calls);
+            self.characters += parts.content.chars().count();
+            self.calls += parts.calls.len();
             if self.read > self.seen {
-                steps.push(Step { position: self.read, token: piece.token, text });
+                let (position, token, logprob) =
+                    (self.read, piece.token, TokenLogprob::of(piece).map(Box::new));
+                steps.push(Step { position, token, parts, logprob, text_offset, earlier_calls });
             }
         }
         let end = transcript.end().filter(|_| self.read == transcript.length());
-        if let (Some(Ok(_)), Some(last)) = (end, steps.last_mut()) {
-            last.text += &self.text.finish();
-        }
-        let completion = |(finish, drafts)| Finished { tokens: self.read, finish, drafts };
-        Progress { steps, end: end.map(|end| end.map(completion)) }
+        let (tokens, reasoning_tokens, has_calls) =
+            (self.read, self.reasoning_tokens, self.calls > 0);
+        let finished =
+            |(finish, drafts)| Finished { tokens, finish, drafts, reasoning_tokens, has_calls };
+        Progress { steps, end: end.map(|end| end.map(finished)) }
     }
 
     fn measure(&mut self, progress: &Progress) {
         let metrics = &self.upstream.metrics;
         metrics.tokens.inc_by(progress.steps.len() as u64);
         match progress.end {
-            Some(Ok(Finished { finish, .. })) => {
-                metrics.finished.get_or_create(&[("finished_reason", finish_reason(finish))]).inc();
+            Some(Ok(finished)) => {
+                metrics.finished.get_or_create(&[("finished_reason", finished.reason())]).inc();
             }
             Some(Err(_)) => _ = metrics.broken.inc(),
             None => {}

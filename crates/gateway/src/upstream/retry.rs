@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use protocol::serving::{FromGateway, Opened, Refusal};
+use protocol::serving::{FromGateway, Opened, Refusal, Tokenized};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -17,23 +17,45 @@ const RETRY_AFTER: Duration = Duration::from_millis(25);
 /// When it is the ledger that is slow, more attempts only slow it further.
 const MAX_UNANSWERED: usize = 3;
 
+/// What an anchor answered, to whichever kind of request.
+pub(super) enum Outcome {
+    Opened(Opened),
+    Tokenized(Tokenized),
+}
+
+/// The answer that one kind of request expects.
+pub(super) trait Expected: Sized {
+    fn of(outcome: Outcome) -> Option<Self>;
+}
+
+impl Expected for Opened {
+    fn of(outcome: Outcome) -> Option<Self> {
+        if let Outcome::Opened(opened) = outcome { Some(opened) } else { None }
+    }
+}
+
+impl Expected for Tokenized {
+    fn of(outcome: Outcome) -> Option<Self> {
+        if let Outcome::Tokenized(tokenized) = outcome { Some(tokenized) } else { None }
+    }
+}
+
 /// Asks the anchors in turn, from the `first`, until one gives a definite answer or time runs out.
 /// `request` is given each attempt's id.
-pub(super) async fn ask(
+pub(super) async fn ask<T: Expected>(
     upstream: &Upstream,
     request: impl Fn(u64) -> FromGateway,
     first: usize,
-) -> Result<Opened, Refusal> {
-    timeout(QUORUM_TIMEOUT, retry(upstream, request, first))
-        .await
-        .unwrap_or(Err(Refusal::Unavailable))
+) -> Result<T, Refusal> {
+    let outcome = timeout(QUORUM_TIMEOUT, retry(upstream, request, first)).await;
+    T::of(outcome.unwrap_or(Err(Refusal::Unavailable))?).ok_or(Refusal::Unavailable)
 }
 
 async fn retry(
     upstream: &Upstream,
     request: impl Fn(u64) -> FromGateway,
     mut next: usize,
-) -> Result<Opened, Refusal> {
+) -> Result<Outcome, Refusal> {
     let (answer, mut answers) = mpsc::channel(MAX_UNANSWERED);
     let mut unanswered = Vec::new();
     loop {
@@ -46,7 +68,7 @@ async fn retry(
             next_attempt = Instant::now() + HEDGE_AFTER;
         }
         while let Ok(Some((connection, outcome))) = timeout_at(next_attempt, answers.recv()).await {
-            if outcome != Err(Refusal::Unavailable) {
+            if !matches!(outcome, Err(Refusal::Unavailable)) {
                 return outcome;
             }
             unanswered.retain(|&asked| asked != connection);

@@ -5,17 +5,18 @@ use std::sync::Arc;
 
 use protocol::cluster::{Awaited, LedgerId};
 use protocol::report::{GatewayReport, Report};
-use protocol::serving::{Delivery, FromGateway, Opened, Refusal, Status, ToGateway};
+use protocol::serving::{Delivery, FromGateway, Refusal, Status, ToGateway};
 use protocol::{Address, AnchorId, Epoch, StreamId};
 use tokio::sync::{mpsc, watch};
 
 use super::connection::{AnchorConnection, ConnectionId};
+use super::retry::Outcome;
 use super::transcript::{Merge, StreamError, Transcript};
 use crate::Settings;
 use crate::metrics::Metrics;
 
 /// What became of one attempt to ask the ledger.
-pub(super) type Answer = (ConnectionId, Result<Opened, Refusal>);
+pub(super) type Answer = (ConnectionId, Result<Outcome, Refusal>);
 
 pub(super) struct AnchorRouter {
     connections: Vec<AnchorConnection>,
@@ -133,9 +134,10 @@ impl AnchorRouter {
         match message {
             ToGateway::Status(status) => self.handle_status(connection, status),
             ToGateway::Answer { request_id, outcome } => {
-                if let Some((asked, answers)) = self.unanswered.remove(&request_id) {
-                    answers.try_send((asked, outcome)).ok();
-                }
+                self.answer(request_id, outcome.map(Outcome::Opened))
+            }
+            ToGateway::Tokenized { request_id, outcome } => {
+                self.answer(request_id, outcome.map(Outcome::Tokenized))
             }
             ToGateway::Report { request_id, report } => {
                 let is_ours = self.connections[connection.0].status.is_some();
@@ -159,6 +161,12 @@ impl AnchorRouter {
                     self.abort(stream, StreamError::Erased);
                 }
             }
+        }
+    }
+
+    fn answer(&mut self, request_id: u64, outcome: Result<Outcome, Refusal>) {
+        if let Some((asked, answers)) = self.unanswered.remove(&request_id) {
+            answers.try_send((asked, outcome)).ok();
         }
     }
 

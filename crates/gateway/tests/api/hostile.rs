@@ -9,7 +9,9 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use crate::rig::{FINISHED, Rig, body, opened};
 
 const FIELDS: &str = "model messages role content type text temperature top_k top_p seed stop n \
-    max_tokens max_completion_tokens stream stream_options include_usage private privacy tools";
+    max_tokens max_completion_tokens stream stream_options include_usage private privacy tools \
+    function name parameters tool_choice tool_calls tool_call_id id arguments response_format json_schema \
+    schema logprobs top_logprobs logit_bias min_p frequency_penalty reasoning_effort";
 const HEADERS: &str = "Authorization Idempotency-Key Last-Event-ID Content-Length Content-Type \
     Transfer-Encoding Expect Connection Upgrade";
 
@@ -27,7 +29,7 @@ fn json() -> impl Strategy<Value = Value> {
         any::<i64>().prop_map(Value::from),
         any::<f64>().prop_map(Value::from),
         (-2..3).prop_map(Value::from),
-        "user|text|\\PC{0,4}".prop_map(Value::from),
+        "user|text|tool|function|json_schema|required|\\PC{0,4}".prop_map(Value::from),
     ];
     leaf.prop_recursive(4, 24, 3, |inner| {
         prop_oneof![prop::collection::vec(inner.clone(), 0..3).prop_map(Value::from), object(inner)]

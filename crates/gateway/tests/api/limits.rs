@@ -149,3 +149,21 @@ async fn plain_http_from_another_machine_is_refused_unless_a_proxy_is_in_front()
         assert_eq!(status(&rig, &[]).await, expected);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_pages_of_listed_origins_may_read_the_api() {
+    let listed = ["https://apps.example.org", "localhost"].map(String::from);
+    let rig = Rig::with(|settings| settings.allowed_origins = listed.into()).await;
+    for (request, origin, allowed) in [
+        ("OPTIONS /v1/chat/completions", "https://apps.example.org", true),
+        ("GET /v1/models", "http://localhost:5173", true),
+        ("GET /v1/models", "http://localhost.example.com", false),
+        ("OPTIONS /v1/responses", "https://apps.example.org.example.com", false),
+        ("GET /operator/status", "https://apps.example.org", false),
+    ] {
+        let headers = [("origin", origin), ("access-control-request-method", "POST")];
+        let response = rig.send(request, &headers, Vec::new()).await.unwrap();
+        let answer = response.headers.get("access-control-allow-origin");
+        assert_eq!(answer.is_some_and(|it| it == origin), allowed, "{request} {origin}");
+    }
+}

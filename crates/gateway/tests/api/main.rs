@@ -2,6 +2,7 @@
 //!
 //! The network is in memory and the clock is tokio's paused one, so the times here are exact.
 
+mod choices;
 mod clients;
 mod failover;
 mod hostile;
@@ -14,3 +15,4 @@ mod responses;
 mod resume_quotas;
 mod resuming;
 mod rig;
+mod tools;

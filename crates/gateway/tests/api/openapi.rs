@@ -7,7 +7,7 @@ use boon::{Compiler, Schemas};
 use protocol::serving::{End, Refusal};
 use serde_json::{Value, json};
 
-use crate::rig::{Event, FINISHED, Ledger, Rig};
+use crate::rig::{Event, Ledger, Rig};
 
 const METHODS: [&str; 5] = ["get", "post", "put", "patch", "delete"];
 const KEY: (&str, &str) = ("idempotency-key", "key");
@@ -32,7 +32,7 @@ impl SpecChecker {
         forbid_unlisted_fields(&mut strict);
         let mut compiler = Compiler::new();
         compiler.add_resource("urn:api", strict).unwrap();
-        let (ledger, response_id) = (Ledger::new(&["a", "b"], FINISHED), "resp_0".to_owned());
+        let (ledger, response_id) = (crate::tools::calling_ledger(), "resp_0".to_owned());
         let (schemas, seen) = Default::default();
         Self { rig, ledger, document, compiler, schemas, seen, response_id }
     }
@@ -107,6 +107,8 @@ impl SpecChecker {
                 statuses.insert(self.call("post", path, &[], body).await);
             }
         }
+        statuses.insert(self.call("post", "/tokenize", &[], json!({"prompt": "Hi"})).await);
+        statuses.insert(self.call("post", "/detokenize", &[], json!({"tokens": [1]})).await);
         for (method, path) in [
             ("get", "/health"),
             ("get", "/openapi.json"),
@@ -136,9 +138,23 @@ impl SpecChecker {
             "stream_options": {"include_usage": true, "continuous_usage_stats": true},
             "background": false, "store": true, "metadata": {"desk": "3"},
         });
+        let (name, object) = ("find", json!({"type": "object"}));
+        let is_chat = schema == "ChatCompletionRequest";
+        let newer = json!({
+            "min_p": 0.1, "frequency_penalty": 1, "presence_penalty": 1, "repetition_penalty": 1.1,
+            "logit_bias": {"1": 2}, "n": 2, "logprobs": if is_chat { json!(true) } else { json!(2) },
+            "top_logprobs": 2, "tool_choice": "auto", "parallel_tool_calls": false, "include": [],
+            "tools": [if is_chat { json!({"type": "function", "function": {"name": name}}) }
+                      else { json!({"type": "function", "name": name, "parameters": object}) }],
+            "response_format": {"type": "json_schema", "json_schema": {"name": name, "schema": object}},
+            "text": {"format": {"type": "json_object"}}, "reasoning_effort": "low",
+            "reasoning": {"effort": "low"}, "previous_response_id": null,
+        });
         let parts = self.document["components"]["schemas"][schema]["allOf"].as_array().unwrap();
         let fields = parts.iter().flat_map(|part| part["properties"].as_object().unwrap().keys());
-        let example = |name: &String| (name.clone(), examples.get(name).expect(name).clone());
+        let example = |name: &String| {
+            (name.clone(), examples.get(name).or(newer.get(name)).expect(name).clone())
+        };
         fields.map(example).collect()
     }
 }

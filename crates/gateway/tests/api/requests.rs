@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use model::{Chat, Message, Role};
+use model::{Chat, LogitProcessors, Message, Role, Token};
 use protocol::Privacy;
 use protocol::serving::Refusal;
 use serde_json::{Value, json};
@@ -17,7 +17,8 @@ async fn the_anchor_is_asked_for_what_the_client_asked_for() {
         "messages": [{"role": "developer", "content": "Be brief"}, {"role": "user", "content": parts}],
         "temperature": 0.5, "top_k": 40, "top_p": 0.25, "seed": -3, "stop": ["a", "b"],
         "max_tokens": 1, "max_completion_tokens": 9, "ignore_eos": true, "private": true,
-        "n": 1, "frequency_penalty": 0.0, "tools": [], "logprobs": null, "user": "x", "novel": 1,
+        "n": 1, "frequency_penalty": 0.5, "presence_penalty": -1, "repetition_penalty": 1.5, "min_p": 0.25,
+        "logit_bias": {"7": -100}, "reasoning_effort": "low", "tools": [], "logprobs": null, "user": "x", "novel": 1,
         "response_format": {"type": "text"},
     }));
     let opening = rig.hear_open().await.opening;
@@ -31,6 +32,15 @@ async fn the_anchor_is_asked_for_what_the_client_asked_for() {
         max_tokens: Some(9),
         stop: vec!["a".into(), "b".into()],
         ignore_eos: true,
+        processors: LogitProcessors {
+            grammar: None,
+            logit_bias: vec![(Token(7), -100.0)],
+            repetition_penalty: 1.5,
+            frequency_penalty: 0.5,
+            presence_penalty: -1.0,
+            min_p: 0.25,
+        },
+        reasoning_effort: Some("low".into()),
         ..Chat::new(messages)
     };
     assert_eq!((opening.chat, opening.privacy, opening.resuming), (chat, Privacy::Private, false));
@@ -41,12 +51,15 @@ async fn a_bad_or_unsupported_field_is_named_and_reaches_no_anchor() {
     let mut rig = Rig::start().await;
     let said = |content: Value| json!([{"role": "user", "content": content}]);
     for (field, value, path) in [
-        ("n", json!(2), ""),
-        ("tools", json!([{"type": "function"}]), ""),
-        ("logprobs", json!(true), ""),
-        ("presence_penalty", json!(0.5), ""),
-        ("logit_bias", json!({"5": 100}), ""),
-        ("response_format", json!({"type": "json_object"}), ""),
+        ("n", json!(17), ""),
+        ("tools", json!([{"type": "function"}]), "[0].function"),
+        ("tools", json!([{"type": "function", "function": {"name": "a b"}}]), "[0]"),
+        ("tool_choice", json!("required"), ""),
+        ("top_logprobs", json!(21), ""),
+        ("presence_penalty", json!(2.5), ""),
+        ("logit_bias", json!({"5": 101}), ""),
+        ("response_format", json!({"type": "json_schema"}), ""),
+        ("modalities", json!(["audio"]), ""),
         ("temperature", json!(-1), ""),
         ("top_p", json!("high"), ""),
         ("top_k", json!(-2), ""),
@@ -63,8 +76,8 @@ async fn a_bad_or_unsupported_field_is_named_and_reaches_no_anchor() {
         ("messages", json!(null), ""),
         ("messages", json!([]), ""),
         ("messages", json!(["Hello"]), "[0]"),
-        ("messages", json!([{"role": "tool", "content": ""}]), "[0].role"),
-        ("messages", json!([{"role": "assistant", "tool_calls": [{}]}]), "[0].tool_calls"),
+        ("messages", json!([{"role": "tool", "content": ""}]), "[0].tool_call_id"),
+        ("messages", json!([{"role": "assistant", "tool_calls": [{}]}]), "[0].tool_calls[0].id"),
         ("messages", said(json!(null)), "[0].content"),
         ("messages", said(json!([{"type": "image_url"}])), "[0].content[0].type"),
     ] {

@@ -187,12 +187,12 @@ async fn what_cannot_be_honoured_is_refused_by_name() {
     let image = json!([{"role": "user", "content": [{"type": "input_image"}]}]);
     for (fields, name) in [
         (json!({"previous_response_id": "resp_1"}), "previous_response_id"),
-        (json!({"tools": [{"type": "web_search"}]}), "tools"),
-        (json!({"text": {"format": {"type": "json_object"}}}), "text.format"),
+        (json!({"tools": [{"type": "web_search"}]}), "tools[0].type"),
+        (json!({"text": {"format": {"type": "json_schema"}}}), "text.format"),
         (json!({"model": null}), "model"),
         (json!({"input": null}), "input"),
         (json!({"input": image}), "input[0].content[0].type"),
-        (json!({"input": [{"type": "function_call_output"}]}), "input[0].type"),
+        (json!({"input": [{"type": "computer_call"}]}), "input[0].type"),
         (json!({"background": true, "store": false}), "store"),
         (json!({"metadata": {"a": 1}}), "metadata.a"),
         (json!({"metadata": {"a": "b".repeat(2000)}}), "metadata"),

@@ -133,6 +133,7 @@ impl Plan<'_> {
             ]);
             // A trial on this machine must not offer the service to a whole network.
             flags.extend(listen.ip().is_loopback().then(|| "--patrons".into()));
+            flags.push("--allow-origins=localhost".into());
             self.add(Role::Gateway, number, flags)?;
             if listen.ip().is_unspecified() {
                 listen = SocketAddr::from((Ipv4Addr::LOCALHOST, listen.port()));

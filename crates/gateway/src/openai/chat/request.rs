@@ -2,33 +2,53 @@
 
 use std::num::NonZeroU32;
 
-use model::{Message, Role};
+use model::{MAX_TOP_LOGPROBS, Message, Role};
 use serde::Deserialize;
 use serde_json::Value;
 use utoipa::ToSchema;
 
 use crate::ApiError;
-use crate::openai::json::{self, TextOr, must_be};
+use crate::openai::json::{self, TextOr, missing, must_be, within};
 use crate::openai::message::InputMessage;
-use crate::openai::request::{ChatRequest, FieldNames};
+use crate::openai::request::{ChatRequest, FieldNames, ReasoningEffort, refuse};
+use crate::openai::tools::{ChatTool, ResponseFormat, ToolParams};
 
 /// As at OpenAI and in vLLM.
-const DEFAULT_COMPLETION_TOKENS: Option<NonZeroU32> = NonZeroU32::new(16);
+const DEFAULT_COMPLETION_TOKENS: u32 = 16;
+/// Each is a stream of its own.
+const MAX_CHOICES: u8 = 16;
 
 #[derive(Deserialize, ToSchema)]
 pub(crate) struct ChatParams {
     messages: Vec<InputMessage>,
+    #[serde(default)]
+    tools: Vec<ChatTool>,
+    response_format: Option<ResponseFormat>,
+    reasoning_effort: Option<ReasoningEffort>,
+    /// Give each token's log probability.
+    #[serde(default)]
+    logprobs: bool,
+    /// And those of this many of the likeliest tokens in its place.
+    #[schema(maximum = 20)]
+    top_logprobs: Option<u8>,
 }
 
 #[derive(Deserialize, ToSchema)]
 pub(crate) struct CompletionParams {
     /// One text, continued as it stands.
     prompt: TextOr<String>,
+    response_format: Option<ResponseFormat>,
+    /// Give each token's log probability, and those of this many of the likeliest in its place.
+    #[schema(maximum = 20)]
+    logprobs: Option<u8>,
 }
 
-/// How long a completion may be, and what it should hold besides the text.
-#[derive(Clone, Copy, Default, Deserialize, ToSchema)]
+/// How many choices a completion has, how long they may be, and what they hold besides the text.
+#[derive(Clone, Copy, Deserialize, ToSchema)]
 pub(crate) struct OutputParams {
+    /// Choice `i` is the reply to the same request with `seed + i`.
+    #[schema(minimum = 1, maximum = 16, default = 1)]
+    n: Option<u8>,
     #[schema(value_type = Option<u32>, minimum = 1)]
     max_tokens: Option<NonZeroU32>,
     /// Overrides `max_tokens`.
@@ -50,19 +70,38 @@ pub(super) struct StreamParams {
 }
 
 pub(crate) fn read_chat(body: &Value) -> Result<ChatRequest, ApiError> {
-    let ChatParams { messages } = json::read(body)?;
-    read(body, "messages", messages.into_iter().map(Message::from).collect(), None)
+    let params: ChatParams = json::read(body)?;
+    let messages = params.messages.into_iter().enumerate().map(|(index, message)| {
+        message.read().map_err(|member| missing(&format!("messages[{index}].{member}")))
+    });
+    let mut request =
+        read(body, "messages", messages.collect::<Result<_, _>>()?, params.response_format)?;
+    let chat = &mut request.chat;
+    let functions = params.tools.into_iter().map(|tool| tool.function).collect();
+    chat.tools = json::read::<ToolParams>(body)?.apply(functions)?;
+    chat.reasoning_effort = params.reasoning_effort.map(ReasoningEffort::name);
+    let top = within("top_logprobs", params.top_logprobs, 0..=MAX_TOP_LOGPROBS)?.unwrap_or(0);
+    if top > 0 && !params.logprobs {
+        return Err(must_be("logprobs", "true if `top_logprobs` is set"));
+    }
+    chat.logprobs = params.logprobs.then_some(top);
+    Ok(request)
 }
 
 pub(crate) fn read_completion(body: &Value) -> Result<ChatRequest, ApiError> {
-    let prompts =
-        json::read(body).map(|CompletionParams { prompt }| prompt.into_list(String::from));
-    let Ok(Ok([content])) = prompts.map(<[String; 1]>::try_from) else {
+    refuse(body, "tools", &["[]"])?;
+    let is_text =
+        |prompt: &Value| prompt.is_string() || prompt[0].is_string() && prompt.get(1).is_none();
+    if !is_text(&body["prompt"]) {
         return Err(must_be("prompt", "one string"));
-    };
-    let messages = vec![Message::new(Role::User, content)];
-    let mut request = read(body, "prompt", messages, DEFAULT_COMPLETION_TOKENS)?;
-    request.chat.raw = true;
+    }
+    let params: CompletionParams = json::read(body)?;
+    let messages = vec![Message::new(Role::User, params.prompt.into_list(String::from).concat())];
+    let mut request = read(body, "prompt", messages, params.response_format)?;
+    let chat = &mut request.chat;
+    chat.raw = true;
+    chat.max_tokens = chat.max_tokens.or(Some(DEFAULT_COMPLETION_TOKENS));
+    chat.logprobs = within("logprobs", params.logprobs, 0..=MAX_TOP_LOGPROBS)?;
     Ok(request)
 }
 
@@ -70,10 +109,14 @@ fn read(
     body: &Value,
     field: &'static str,
     messages: Vec<Message>,
-    default_length: Option<NonZeroU32>,
+    format: Option<ResponseFormat>,
 ) -> Result<ChatRequest, ApiError> {
-    let OutputParams { max_tokens, max_completion_tokens: newer, .. } = json::read(body)?;
+    refuse(body, "previous_response_id", &[])?;
+    let OutputParams { n, max_tokens, max_completion_tokens: newer, .. } = json::read(body)?;
     let length_field = if newer.is_some() { "max_completion_tokens" } else { "max_tokens" };
     let names = FieldNames { messages: field, max_tokens: length_field };
-    ChatRequest::new(body, messages, newer.or(max_tokens).or(default_length), names)
+    let mut request = ChatRequest::new(body, messages, newer.or(max_tokens), names)?;
+    request.choices = within("n", n, 1..=MAX_CHOICES)?.unwrap_or(1);
+    request.chat.json_schema = format.map_or(Ok(None), |it| it.json_schema("response_format"))?;
+    Ok(request)
 }

@@ -1,6 +1,6 @@
 //! A completion on the wire: whole, or as one server-sent event for each token.
 
-use model::Token;
+use model::{ReplyParts, Token, ToolCall};
 use protocol::serving::Opened;
 use protocol::{Position, StreamId};
 use serde::Serialize;
@@ -8,16 +8,18 @@ use serde_with::skip_serializing_none;
 use utoipa::ToSchema;
 
 use super::Endpoint;
+use super::choices::{ChoiceStep, Choices, Next};
 use super::request::OutputParams;
 use crate::ApiError;
 use crate::openai::draft_metrics::ReplyMetrics;
 use crate::openai::error::ErrorBody;
-use crate::openai::sse::{EventEncoder, data};
-use crate::upstream::{Finished, Progress, Step, finish_reason};
+use crate::openai::logprobs::ChoiceLogprobs;
+use crate::openai::sse::{Batch, EventSource, data};
+use crate::upstream::{Finished, Reply, Step, StreamError};
 
 const CHUNK: &str = "chat.completion.chunk";
 
-/// Writes one reply. Everything in it comes from the ledger, so every gateway writes the same bytes.
+/// Writes one completion. All of it comes from the ledger, so every gateway writes the same bytes.
 pub(super) struct CompletionEncoder {
     id: String,
     /// For the Completions API: bare text, where a chat has a message.
@@ -26,6 +28,9 @@ pub(super) struct CompletionEncoder {
     model: String,
     options: OutputParams,
 }
+
+/// A completion that is being streamed.
+pub(super) struct CompletionEvents(pub(super) CompletionEncoder, pub(super) Choices);
 
 /// The data of an event, other than `[DONE]`.
 #[derive(Serialize, ToSchema)]
@@ -36,6 +41,7 @@ pub(super) enum CompletionEvent<'a> {
 }
 
 /// A whole completion, or one chunk of it.
+#[skip_serializing_none]
 #[derive(Serialize, ToSchema)]
 pub(super) struct Completion<'a> {
     id: &'a str,
@@ -44,9 +50,7 @@ pub(super) struct Completion<'a> {
     model: &'a str,
     seed: i64,
     choices: &'a [Choice<'a>],
-    #[serde(skip_serializing_if = "Option::is_none")]
     usage: Option<Usage>,
-    #[serde(skip_serializing_if = "Option::is_none")]
     metrics: Option<ReplyMetrics>,
 }
 
@@ -54,38 +58,70 @@ pub(super) struct Completion<'a> {
 #[skip_serializing_none]
 #[derive(Default, Serialize, ToSchema)]
 struct Choice<'a> {
-    index: u32,
+    index: u8,
     text: Option<&'a str>,
     message: Option<ChatMessage<'a>>,
     delta: Option<Delta<'a>>,
     #[serialize_always]
-    logprobs: Option<bool>,
+    logprobs: Option<ChoiceLogprobs>,
     #[serialize_always]
     finish_reason: Option<&'static str>,
     #[schema(value_type = Option<Vec<u32>>)]
-    token_ids: Option<&'a [Token]>,
+    token_ids: Option<Vec<Token>>,
 }
 
+#[skip_serializing_none]
 #[derive(Serialize, ToSchema)]
 struct ChatMessage<'a> {
     role: &'static str,
-    content: &'a str,
+    /// Null if there are only calls.
+    #[serialize_always]
+    content: Option<&'a str>,
+    reasoning_content: Option<&'a str>,
+    tool_calls: Option<Vec<Call<'a>>>,
+    #[serialize_always]
     refusal: Option<String>,
     annotations: &'static [String],
 }
 
 #[skip_serializing_none]
-#[derive(Serialize, ToSchema)]
+#[derive(Default, Serialize, ToSchema)]
 struct Delta<'a> {
     role: Option<&'static str>,
     content: &'a str,
+    reasoning_content: Option<&'a str>,
+    /// Each comes whole, with the token that completes it.
+    tool_calls: Option<Vec<Call<'a>>>,
 }
 
+#[skip_serializing_none]
+#[derive(Serialize, ToSchema)]
+struct Call<'a> {
+    /// Only in a chunk.
+    index: Option<usize>,
+    id: &'a str,
+    r#type: &'static str,
+    function: CalledFunction<'a>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct CalledFunction<'a> {
+    name: &'a str,
+    arguments: &'a str,
+}
+
+#[skip_serializing_none]
 #[derive(Serialize, ToSchema)]
 struct Usage {
     prompt_tokens: u32,
     completion_tokens: u32,
     total_tokens: u64,
+    completion_tokens_details: Option<UsageDetails>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct UsageDetails {
+    reasoning_tokens: u32,
 }
 
 impl CompletionEncoder {
@@ -101,33 +137,64 @@ impl CompletionEncoder {
         Self { id, bare, opened: opened.clone(), model, options }
     }
 
-    /// The body of a reply that was not streamed.
-    pub(super) fn whole(&self, steps: &[Step], completion: Finished) -> Vec<u8> {
-        let text: String = steps.iter().map(|step| step.text.as_str()).collect();
-        let tokens: Vec<Token> = steps.iter().map(|step| step.token).collect();
-        let message =
-            ChatMessage { role: "assistant", content: &text, refusal: None, annotations: &[] };
-        let message = Some(message).filter(|_| !self.bare);
-        let choices = [Choice { message, ..self.choice(&text, &tokens, Some(completion)) }];
-        let usage = Some(completion.tokens);
-        let envelope = self.envelope("chat.completion", &choices, usage, Some(completion));
-        serde_json::to_vec(&envelope).expect("every reply is valid JSON")
+    /// The body of a completion that is not streamed.
+    pub(super) async fn whole(&self, mut replies: Vec<Reply>) -> Result<Vec<u8>, StreamError> {
+        let (mut read, mut ends) = (Vec::new(), Vec::new());
+        for (steps, end) in futures::future::join_all(replies.iter_mut().map(Reply::whole)).await {
+            let mut parts = ReplyParts::default();
+            steps.iter().for_each(|step| parts.extend(&step.parts));
+            read.push((steps, parts));
+            ends.push(end?);
+        }
+        let choices = (0..).zip(&read).zip(&ends).map(|((index, (steps, parts)), &finished)| {
+            let message = ChatMessage {
+                role: "assistant",
+                content: Some(&*parts.content)
+                    .filter(|text| !text.is_empty() || parts.calls.is_empty()),
+                reasoning_content: unless_empty(&parts.reasoning),
+                tool_calls: calls(&parts.calls, None),
+                refusal: None,
+                annotations: &[],
+            };
+            let message = Some(message).filter(|_| !self.bare);
+            Choice { message, ..self.choice(index, &parts.content, steps, Some(finished)) }
+        });
+        let choices: Vec<_> = choices.collect();
+        Ok(serde_json::to_vec(&self.totals("chat.completion", &choices, &ends))
+            .expect("every reply is valid JSON"))
     }
 
     /// The role rides on the first token and the finish on the last. In events of their own they
     /// would have no position, and a client that resumed could miss them or get them twice.
-    fn token_event(&self, events: &mut Vec<u8>, step: &Step, last: Option<Finished>) {
-        let role = (step.position == Position(1)).then_some("assistant");
-        let tokens = [step.token];
-        let delta = Delta { role, content: &step.text };
-        let delta = Some(delta).filter(|_| !self.bare);
-        let choices = [Choice { delta, ..self.choice(&step.text, &tokens, last) }];
-        let usage = (self.options.stream_options.continuous_usage_stats == Some(true))
-            .then_some(step.position);
-        events.extend_from_slice(format!("id: {}\n", step.position).as_bytes());
+    fn token_event(&self, events: &mut Vec<u8>, id: Position, token: &ChoiceStep) {
+        let ChoiceStep { index, ref step, finished } = *token;
+        if index > 0 && step.position == Position(1) && step.logprob.is_some() && !self.bare {
+            // OpenAI's Python helper counts twice the log probabilities of a later choice's first
+            // chunk. This one holds nothing, so a client that resumes may get it again.
+            let delta = Some(Delta::default());
+            data(events, &self.envelope(CHUNK, &[Choice { index, delta, ..Choice::default() }]));
+        }
+        let delta = (!self.bare).then(|| Delta {
+            role: (step.position == Position(1)).then_some("assistant"),
+            content: &step.parts.content,
+            reasoning_content: unless_empty(&step.parts.reasoning),
+            tool_calls: calls(&step.parts.calls, Some(step.earlier_calls)),
+        });
+        let choice = self.choice(index, &step.parts.content, std::slice::from_ref(step), finished);
+        let choices = [Choice { delta, ..choice }];
+        let counts_usage = self.options.stream_options.continuous_usage_stats == Some(true);
+        let usage = counts_usage.then(|| self.usage(id.0, 0));
         // The usage chunk has them otherwise. aiperf drops statistics that come twice.
-        let statistics = last.filter(|_| !self.sends_final_usage());
-        data(events, &CompletionEvent::Chunk(self.envelope(CHUNK, &choices, usage, statistics)));
+        let metrics = finished.filter(|_| !self.sends_final_usage()).map(|it| it.drafts.into());
+        events.extend_from_slice(format!("id: {id}\n").as_bytes());
+        data(
+            events,
+            &CompletionEvent::Chunk(Completion {
+                usage,
+                metrics,
+                ..self.envelope(CHUNK, &choices)
+            }),
+        );
     }
 
     fn sends_final_usage(&self) -> bool {
@@ -136,65 +203,103 @@ impl CompletionEncoder {
 
     fn choice<'a>(
         &self,
+        index: u8,
         text: &'a str,
-        tokens: &'a [Token],
-        completion: Option<Finished>,
+        steps: &[Step],
+        finished: Option<Finished>,
     ) -> Choice<'a> {
         Choice {
+            index,
             text: self.bare.then_some(text),
-            finish_reason: completion.map(|completion| finish_reason(completion.finish)),
-            token_ids: self.options.return_token_ids.then_some(tokens),
+            logprobs: if self.bare {
+                ChoiceLogprobs::completion(steps)
+            } else {
+                ChoiceLogprobs::chat(steps)
+            },
+            finish_reason: finished.map(Finished::reason),
+            token_ids: self
+                .options
+                .return_token_ids
+                .then(|| steps.iter().map(|step| step.token).collect()),
             ..Choice::default()
         }
     }
 
-    fn envelope<'a>(
+    /// With the usage of all choices, and the draft statistics of one.
+    fn totals<'a>(
         &'a self,
         object: &'static str,
         choices: &'a [Choice<'a>],
-        usage_up_to: Option<Position>,
-        completion: Option<Finished>,
+        ends: &[Finished],
     ) -> Completion<'a> {
-        let Opened { created, seed, prompt_tokens, .. } = self.opened;
-        let usage = usage_up_to.map(|Position(completion_tokens)| Usage {
+        let sum = |count: fn(&Finished) -> u32| ends.iter().map(count).sum();
+        let usage = Some(self.usage(sum(|end| end.tokens.0), sum(|end| end.reasoning_tokens)));
+        Completion {
+            usage,
+            metrics: ends.first().map(|end| end.drafts.into()),
+            ..self.envelope(object, choices)
+        }
+    }
+
+    fn usage(&self, completion_tokens: u32, reasoning_tokens: u32) -> Usage {
+        let prompt_tokens = self.opened.prompt_tokens;
+        Usage {
             prompt_tokens,
             completion_tokens,
             total_tokens: u64::from(prompt_tokens) + u64::from(completion_tokens),
-        });
-        let metrics = completion.map(|completion| completion.drafts.into());
+            completion_tokens_details: (reasoning_tokens > 0)
+                .then_some(UsageDetails { reasoning_tokens }),
+        }
+    }
+
+    fn envelope<'a>(&'a self, object: &'static str, choices: &'a [Choice<'a>]) -> Completion<'a> {
+        let (Self { id, model, .. }, Opened { created, seed, .. }) = (self, &self.opened);
+        let object = if self.bare { "text_completion" } else { object };
         Completion {
-            id: &self.id,
-            object: if self.bare { "text_completion" } else { object },
-            created,
-            model: &self.model,
-            seed,
+            id,
+            object,
+            created: *created,
+            model,
+            seed: *seed,
             choices,
-            usage,
-            metrics,
+            usage: None,
+            metrics: None,
         }
     }
 }
 
-impl EventEncoder for CompletionEncoder {
-    fn encode(&mut self, progress: &Progress) -> Vec<u8> {
-        let mut events = Vec::with_capacity(320 * progress.steps.len());
-        let completion = progress.end.and_then(Result::ok);
-        for step in &progress.steps {
-            let last = completion.filter(|completion| completion.tokens == step.position);
-            self.token_event(&mut events, step, last);
-        }
-        match progress.end {
-            None => {}
-            Some(Err(broken)) => {
-                data(&mut events, &CompletionEvent::Error(ApiError::from(broken).body()))
+fn unless_empty(text: &str) -> Option<&str> {
+    (!text.is_empty()).then_some(text)
+}
+
+fn calls(calls: &[ToolCall], first_index: Option<usize>) -> Option<Vec<Call<'_>>> {
+    let listed = calls.iter().enumerate().map(|(offset, ToolCall { id, name, arguments })| {
+        let (index, function) =
+            (first_index.map(|first| first + offset), CalledFunction { name, arguments });
+        Call { index, id, r#type: "function", function }
+    });
+    (!calls.is_empty()).then(|| listed.collect())
+}
+
+impl EventSource for CompletionEvents {
+    async fn next(&mut self) -> Batch {
+        let (Self(encoder, choices), mut events) = (self, Vec::new());
+        let end = loop {
+            match choices.poll() {
+                Next::Step(token) => encoder.token_event(&mut events, choices.position, &token),
+                Next::Pending if events.is_empty() => choices.wait().await,
+                Next::Pending => return Batch { events, end: None },
+                Next::End(end) => break end,
             }
-            Some(Ok(Finished { tokens, .. })) => {
-                if self.sends_final_usage() {
-                    data(&mut events, &self.envelope(CHUNK, &[], Some(tokens), completion));
-                }
-                events.extend_from_slice(b"data: [DONE]\n\n");
+        };
+        if let Err(error) = end {
+            data(&mut events, &CompletionEvent::Error(ApiError::from(error).body()));
+        } else {
+            if encoder.sends_final_usage() {
+                data(&mut events, &encoder.totals(CHUNK, &[], &choices.finished));
             }
+            events.extend_from_slice(b"data: [DONE]\n\n");
         }
-        events
+        Batch { events, end: Some(end) }
     }
 }

@@ -1,35 +1,49 @@
-//! A response as numbered events: four that open it, one for each token, and four that close it.
+//! A response as numbered events, and the output items that they build.
 //!
 //! The numbers follow from the tokens alone, so they are the same on every gateway and at every
-//! reading, however the tokens arrived.
+//! reading, however the tokens arrived. A reply that is only text has four events that open it, one
+//! for each token, and four that close it.
 
+use model::ToolCall;
 use protocol::serving::Opened;
 use serde::Serialize;
-use serde_json::Value;
 use serde_with::skip_serializing_none;
 use utoipa::ToSchema;
 
-use super::object::{Ending, OutputItem, OutputPart, ResponseHead, ResponseObject, part};
+use super::object::{Ending, OutputItem, OutputPart, ResponseHead, ResponseObject};
 use crate::ApiError;
 use crate::openai::error::ErrorDetails;
-use crate::openai::sse::{EventEncoder, data};
-use crate::upstream::Progress;
+use crate::openai::logprobs::TokenLogprob;
+use crate::openai::sse::{Batch, EventSource, data};
+use crate::upstream::{Reply, Step};
 
 const OPENING_EVENTS: u64 = 4;
 const CLOSING_EVENTS: u64 = 4;
 
-/// How many events anyone can have seen of a stream.
-pub(super) fn events_so_far(opened: &Opened) -> u64 {
-    OPENING_EVENTS + u64::from(opened.committed.0) + if opened.ended { CLOSING_EVENTS } else { 0 }
+/// How many events anyone can have seen of a stream, if that is known without reading it.
+pub(super) fn events_so_far(opened: &Opened) -> Option<u64> {
+    let closing = if opened.ended { CLOSING_EVENTS } else { 0 };
+    opened.format.is_plain().then_some(OPENING_EVENTS + u64::from(opened.committed.0) + closing)
 }
 
 /// Goes through every event from the first, and sends those that the client has not seen.
 pub(super) struct ResponseEvents {
+    reply: Reply,
     head: ResponseHead,
-    message_id: String,
-    text: String,
     writer: EventWriter,
-    closed: bool,
+    /// The items that are done, and the one that is being written.
+    output: Vec<OutputItem>,
+    open: Option<TextItem>,
+    ending: Option<Ending>,
+}
+
+/// Reasoning, or a message.
+struct TextItem {
+    is_reasoning: bool,
+    id: String,
+    index: usize,
+    text: String,
+    logprobs: Vec<TokenLogprob>,
 }
 
 /// Numbers events, and holds those that are yet to be sent.
@@ -53,7 +67,9 @@ pub(super) struct ResponseEvent<'a> {
     part: Option<OutputPart>,
     delta: Option<&'a str>,
     text: Option<&'a str>,
-    logprobs: Option<&'a [Value]>,
+    name: Option<&'a str>,
+    arguments: Option<&'a str>,
+    logprobs: Option<&'a [TokenLogprob]>,
     error: Option<ErrorDetails>,
 }
 
@@ -66,62 +82,164 @@ macro_rules! event {
 
 impl ResponseEvents {
     /// For a client that has `seen` so many events.
-    pub(super) fn new(head: ResponseHead, seen: u64) -> Self {
-        Self {
-            message_id: head.name.message_id(),
-            head,
-            text: String::new(),
-            writer: EventWriter { next_number: 0, seen, events: Vec::new() },
-            closed: false,
+    pub(super) fn new(reply: Reply, head: ResponseHead, seen: u64) -> Self {
+        let mut writer = EventWriter { next_number: 0, seen, events: Vec::new() };
+        writer.add("response.created", event!(response: head.in_progress()));
+        writer.add("response.in_progress", event!(response: head.in_progress()));
+        let mut events = Self { reply, head, writer, output: Vec::new(), open: None, ending: None };
+        if events.head.opened.format.is_plain() {
+            events.open_text(false);
         }
+        events
     }
 
-    fn close(&mut self, ending: Ending) {
-        let text = std::mem::take(&mut self.text);
-        self.about_part("response.output_text.done", event!(text: &text, logprobs: &[]));
-        self.about_part("response.content_part.done", event!(part: part(&text)));
-        let item = self.head.message(ending.status(), vec![part(&text)]);
-        self.writer.add("response.output_item.done", event!(output_index: 0, item: item));
-        let response = self.head.ended(&text, ending);
-        self.writer.add(&format!("response.{}", ending.status()), event!(response: response));
-        self.closed = true;
+    /// The response as the events so far have left it.
+    pub(super) fn object(&self) -> ResponseObject {
+        let ended = |ending| self.head.ended(self.output.clone(), ending);
+        self.ending.map_or_else(|| self.head.in_progress(), ended)
     }
 
-    fn about_part(&mut self, kind: &str, event: ResponseEvent) {
-        let (item_id, output_index, content_index) = (Some(&*self.message_id), Some(0), Some(0));
-        self.writer.add(kind, ResponseEvent { item_id, output_index, content_index, ..event });
+    pub(super) fn into_output(self) -> (ResponseHead, Vec<OutputItem>) {
+        (self.head, self.output)
+    }
+
+    fn add_token(&mut self, step: Step) {
+        if !step.parts.reasoning.is_empty() {
+            self.add_text(true, &step.parts.reasoning, None);
+        }
+        if !step.parts.content.is_empty() || self.open.as_ref().is_some_and(|it| !it.is_reasoning) {
+            self.add_text(false, &step.parts.content, step.logprob.map(|it| *it));
+        }
+        step.parts.calls.into_iter().for_each(|call| self.add_call(call));
+    }
+
+    fn add_text(&mut self, is_reasoning: bool, delta: &str, logprob: Option<TokenLogprob>) {
+        if self.open.as_ref().is_none_or(|item| item.is_reasoning != is_reasoning) {
+            self.open_text(is_reasoning);
+        }
+        let item = self.open.as_mut().expect("it has just been opened");
+        item.send(
+            &mut self.writer,
+            item.kind("delta"),
+            event!(delta: delta, logprobs: logprob.as_slice()),
+        );
+        item.text += delta;
+        item.logprobs.extend(logprob);
+    }
+
+    fn open_text(&mut self, is_reasoning: bool) {
+        self.close_text("completed");
+        let index = self.output.len();
+        let id = self.head.name.item_id(if is_reasoning { "rs" } else { "msg" }, index);
+        let item = TextItem { is_reasoning, id, index, text: String::new(), logprobs: Vec::new() };
+        let added = event!(output_index: index, item: item.to_item("in_progress", Vec::new()));
+        self.writer.add("response.output_item.added", added);
+        item.send(&mut self.writer, "response.content_part.added", event!(part: item.part()));
+        self.open = Some(item);
+    }
+
+    fn close_text(&mut self, status: &'static str) {
+        let Some(item) = self.open.take() else { return };
+        item.send(
+            &mut self.writer,
+            item.kind("done"),
+            event!(text: &item.text, logprobs: &item.logprobs),
+        );
+        item.send(&mut self.writer, "response.content_part.done", event!(part: item.part()));
+        self.complete(item.to_item(status, vec![item.part()]));
+    }
+
+    fn add_call(&mut self, ToolCall { id: call_id, name, arguments }: ToolCall) {
+        self.close_text("completed");
+        let index = self.output.len();
+        let id = self.head.name.item_id("fc", index);
+        let item = |status, arguments: &str| {
+            let (id, call_id, name) = (id.clone(), call_id.clone(), name.clone());
+            OutputItem::FunctionCall { id, status, call_id, name, arguments: arguments.into() }
+        };
+        self.writer.add(
+            "response.output_item.added",
+            event!(output_index: index, item: item("in_progress", "")),
+        );
+        let delta = event!(output_index: index, item_id: &id, delta: &arguments);
+        self.writer.add("response.function_call_arguments.delta", delta);
+        let done = event!(output_index: index, item_id: &id, name: &name, arguments: &arguments);
+        self.writer.add("response.function_call_arguments.done", done);
+        self.complete(item("completed", &arguments));
+    }
+
+    fn complete(&mut self, item: OutputItem) {
+        self.writer.add(
+            "response.output_item.done",
+            event!(output_index: self.output.len(), item: item.clone()),
+        );
+        self.output.push(item);
+    }
+
+    fn end(&mut self, ending: Ending) {
+        if self.output.is_empty() && self.open.is_none() {
+            self.open_text(false);
+        }
+        self.close_text(ending.status());
+        self.ending = Some(ending);
+        self.writer.add(&format!("response.{}", ending.status()), event!(response: self.object()));
     }
 }
 
-impl EventEncoder for ResponseEvents {
-    fn begin(&mut self) -> Vec<u8> {
-        self.writer.add("response.created", event!(response: self.head.in_progress()));
-        self.writer.add("response.in_progress", event!(response: self.head.in_progress()));
-        let item = self.head.message("in_progress", Vec::new());
-        self.writer.add("response.output_item.added", event!(output_index: 0, item: item));
-        self.about_part("response.content_part.added", event!(part: part("")));
-        std::mem::take(&mut self.writer.events)
+impl EventSource for ResponseEvents {
+    async fn next(&mut self) -> Batch {
+        let mut end = None;
+        while self.writer.events.is_empty() && end.is_none() {
+            let progress = self.reply.next().await;
+            progress.steps.into_iter().for_each(|step| self.add_token(step));
+            end = progress.end.map(|end| Ending::of(end).map(|ending| self.end(ending)));
+        }
+        if let Some(Err(error)) = end {
+            // It may break before the place at which the client resumed.
+            self.writer.next_number = self.writer.next_number.max(self.writer.seen);
+            self.writer.add("error", event!(error: ApiError::from(error).body().error));
+        }
+        Batch { events: std::mem::take(&mut self.writer.events), end }
+    }
+}
+
+impl TextItem {
+    fn kind(&self, change: &str) -> &'static str {
+        match (self.is_reasoning, change) {
+            (true, "delta") => "response.reasoning_text.delta",
+            (true, _) => "response.reasoning_text.done",
+            (false, "delta") => "response.output_text.delta",
+            (false, _) => "response.output_text.done",
+        }
     }
 
-    fn encode(&mut self, progress: &Progress) -> Vec<u8> {
-        for step in &progress.steps {
-            self.text += &step.text;
-            self.about_part("response.output_text.delta", event!(delta: &step.text, logprobs: &[]));
-        }
-        match progress.end.map(Ending::of) {
-            None => {}
-            Some(Ok(ending)) => self.close(ending),
-            Some(Err(broken)) => {
-                // It may break before the place at which the client resumed.
-                self.writer.next_number = self.writer.next_number.max(self.writer.seen);
-                self.writer.add("error", event!(error: ApiError::from(broken).body().error));
+    /// Sends an event about this item's one part.
+    fn send(&self, writer: &mut EventWriter, kind: &str, event: ResponseEvent) {
+        let (item_id, output_index, content_index) = (Some(&*self.id), Some(self.index), Some(0));
+        let logprobs = event.logprobs.filter(|_| !self.is_reasoning);
+        writer.add(kind, ResponseEvent { item_id, output_index, content_index, logprobs, ..event });
+    }
+
+    fn part(&self) -> OutputPart {
+        let text = self.text.clone();
+        if self.is_reasoning {
+            OutputPart::ReasoningText { text }
+        } else {
+            OutputPart::OutputText {
+                text,
+                annotations: Vec::new(),
+                logprobs: self.logprobs.clone(),
             }
         }
-        std::mem::take(&mut self.writer.events)
     }
 
-    fn wrote_terminal_event(&self) -> bool {
-        self.closed
+    fn to_item(&self, status: &'static str, content: Vec<OutputPart>) -> OutputItem {
+        let id = self.id.clone();
+        if self.is_reasoning {
+            OutputItem::Reasoning { id, status, summary: Vec::new(), content }
+        } else {
+            OutputItem::Message { id, status, role: "assistant", content }
+        }
     }
 }
 
@@ -132,6 +250,6 @@ impl EventWriter {
             self.events.extend_from_slice(format!("event: {kind}\n").as_bytes());
             data(&mut self.events, &ResponseEvent { r#type: kind, sequence_number, ..event });
         }
-        self.next_number += 1;
+        self.next_number = self.next_number.saturating_add(1);
     }
 }

@@ -8,7 +8,7 @@ use crate::upstream::{Upstream, stream_id};
 
 /// What a caller knows a response by. It leads to the stream only together with that caller, so no
 /// gateway has to remember whose it is: under any other API key it names a stream that never was.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct ResponseId(u128);
 
 impl ResponseId {
@@ -30,8 +30,13 @@ impl ResponseId {
         stream_id("draftmesh response stream", caller.0, &self.0.to_le_bytes())
     }
 
-    pub(super) fn message_id(self) -> String {
-        format!("msg_{:032x}", self.0)
+    /// The id of an output item, which holds this one so that a reference can be followed.
+    pub(super) fn item_id(self, prefix: &str, index: usize) -> String {
+        format!("{prefix}_{:032x}_{index}", self.0)
+    }
+
+    pub(super) fn of_item(id: &str) -> Option<Self> {
+        u128::from_str_radix(id.split('_').nth(1)?, 16).ok().map(Self)
     }
 }
 

@@ -2,15 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use model::Finish;
+use model::{Finish, Message, Role, ToolCall};
 use protocol::serving::Opened;
 use serde::Serialize;
 use serde_json::{Value, json};
 use utoipa::ToSchema;
 
 use super::ResponseId;
+use super::request::call_message;
 use super::stored::StoredSettings;
 use crate::openai::draft_metrics::ReplyMetrics;
+use crate::openai::logprobs::TokenLogprob;
 use crate::upstream::{Finished, StreamError};
 
 #[derive(Serialize, ToSchema)]
@@ -23,20 +25,13 @@ pub(super) struct ResponseObject {
     model: String,
     seed: i64,
     output: Vec<OutputItem>,
-    temperature: f32,
-    top_p: f32,
-    max_output_tokens: Option<u32>,
-    background: bool,
-    store: bool,
-    metadata: BTreeMap<String, String>,
     usage: Option<ResponseUsage>,
     incomplete_details: Option<Value>,
     #[serde(skip_serializing_if = "Option::is_none")]
     metrics: Option<ReplyMetrics>,
-    /// Fields that never vary, but that strict clients require.
+    /// The request's settings, and fields that never vary but that strict clients require.
     #[serde(flatten)]
-    #[schema(value_type = BTreeMap<String, Value>)]
-    constants: Value,
+    settings: BTreeMap<String, Value>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -48,16 +43,35 @@ struct ResponseUsage {
     total_tokens: u64,
 }
 
-#[derive(Serialize, ToSchema)]
+#[derive(Clone, Serialize, ToSchema)]
 #[serde(tag = "type", rename_all = "snake_case")]
 pub(super) enum OutputItem {
-    Message { id: String, role: &'static str, status: &'static str, content: Vec<OutputPart> },
+    Reasoning {
+        id: String,
+        status: &'static str,
+        summary: Vec<Value>,
+        content: Vec<OutputPart>,
+    },
+    Message {
+        id: String,
+        status: &'static str,
+        role: &'static str,
+        content: Vec<OutputPart>,
+    },
+    FunctionCall {
+        id: String,
+        status: &'static str,
+        call_id: String,
+        name: String,
+        arguments: String,
+    },
 }
 
-#[derive(Serialize, ToSchema)]
+#[derive(Clone, Serialize, ToSchema)]
 #[serde(tag = "type", rename_all = "snake_case")]
 pub(super) enum OutputPart {
-    OutputText { text: String, annotations: Vec<Value>, logprobs: Vec<Value> },
+    ReasoningText { text: String },
+    OutputText { text: String, annotations: Vec<Value>, logprobs: Vec<TokenLogprob> },
 }
 
 /// All that is known of a response before its first token.
@@ -78,13 +92,13 @@ pub(super) enum Ending {
 impl Ending {
     pub(super) fn of(end: Result<Finished, StreamError>) -> Result<Self, StreamError> {
         match end {
-            Ok(completion) => Ok(Self::Finished(completion)),
+            Ok(finished) => Ok(Self::Finished(finished)),
             Err(StreamError::Cancelled) => Ok(Self::Cancelled),
-            Err(broken) => Err(broken),
+            Err(error) => Err(error),
         }
     }
 
-    /// The status of the response's one message.
+    /// The status of the item that was being written.
     pub(super) fn status(self) -> &'static str {
         match self {
             Self::Finished(Finished { finish: Finish::Stop, .. }) => "completed",
@@ -95,8 +109,13 @@ impl Ending {
 
 impl ResponseHead {
     pub(super) fn in_progress(&self) -> ResponseObject {
-        let StoredSettings { temperature, top_p, max_output_tokens, background, store, .. } =
-            self.label;
+        let mut settings: BTreeMap<String, Value> =
+            serde_json::from_str(&self.label.echo).unwrap_or_default();
+        let unused =
+            ["completed_at", "error", "max_tool_calls", "safety_identifier", "prompt_cache_key"];
+        settings.extend(unused.map(|name| (name.into(), Value::Null)));
+        settings.insert("truncation".into(), "disabled".into());
+        settings.insert("service_tier".into(), "default".into());
         ResponseObject {
             id: self.name.to_string(),
             object: "response",
@@ -105,29 +124,16 @@ impl ResponseHead {
             model: self.model.clone(),
             seed: self.opened.seed,
             output: Vec::new(),
-            temperature,
-            top_p,
-            max_output_tokens,
-            background,
-            store,
-            metadata: self.label.metadata.clone(),
             usage: None,
             incomplete_details: None,
             metrics: None,
-            constants: json!({
-                "completed_at": null, "error": null, "instructions": null, "reasoning": null,
-                "previous_response_id": null, "text": {"format": {"type": "text"}}, "tools": [],
-                "tool_choice": "none", "parallel_tool_calls": false, "max_tool_calls": null,
-                "truncation": "disabled", "presence_penalty": 0, "frequency_penalty": 0,
-                "top_logprobs": 0, "service_tier": "default", "safety_identifier": null,
-                "prompt_cache_key": null,
-            }),
+            settings,
         }
     }
 
-    pub(super) fn ended(&self, text: &str, ending: Ending) -> ResponseObject {
-        let output = vec![self.message(ending.status(), vec![part(text)])];
-        let Ending::Finished(Finished { tokens, finish, drafts }) = ending else {
+    pub(super) fn ended(&self, output: Vec<OutputItem>, ending: Ending) -> ResponseObject {
+        let Ending::Finished(Finished { tokens, finish, drafts, reasoning_tokens, .. }) = ending
+        else {
             return ResponseObject { output, status: "cancelled", ..self.in_progress() };
         };
         let (input_tokens, output_tokens) = (self.opened.prompt_tokens.into(), tokens.0.into());
@@ -135,25 +141,40 @@ impl ResponseHead {
             input_tokens,
             input_tokens_details: json!({"cached_tokens": 0}),
             output_tokens,
-            output_tokens_details: json!({"reasoning_tokens": 0}),
+            output_tokens_details: json!({"reasoning_tokens": reasoning_tokens}),
             total_tokens: input_tokens + output_tokens,
         };
         ResponseObject {
             output,
             status: ending.status(),
             usage: Some(usage),
-            incomplete_details: (finish == Finish::Length)
+            incomplete_details: (finish != Finish::Stop)
                 .then(|| json!({"reason": "max_output_tokens"})),
             metrics: Some(drafts.into()),
             ..self.in_progress()
         }
     }
+}
 
-    pub(super) fn message(&self, status: &'static str, content: Vec<OutputPart>) -> OutputItem {
-        OutputItem::Message { id: self.name.message_id(), role: "assistant", status, content }
+impl OutputItem {
+    /// Its id, and what it adds to a later turn's conversation.
+    pub(super) fn into_message(self) -> (String, Option<Message>) {
+        match self {
+            Self::Reasoning { id, .. } => (id, None),
+            Self::Message { id, content, .. } => {
+                let text: String = content.iter().map(OutputPart::text).collect();
+                (id, Some(Message::new(Role::Assistant, text)))
+            }
+            Self::FunctionCall { id, call_id, name, arguments, .. } => {
+                (id, Some(call_message(ToolCall { id: call_id, name, arguments })))
+            }
+        }
     }
 }
 
-pub(super) fn part(text: &str) -> OutputPart {
-    OutputPart::OutputText { text: text.to_owned(), annotations: Vec::new(), logprobs: Vec::new() }
+impl OutputPart {
+    fn text(&self) -> &str {
+        let (Self::ReasoningText { text } | Self::OutputText { text, .. }) = self;
+        text
+    }
 }

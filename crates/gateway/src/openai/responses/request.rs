@@ -3,26 +3,42 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 
-use model::{Message, Role};
+use model::{MAX_TOP_LOGPROBS, Message, Role, ToolCall};
+use protocol::Privacy;
 use serde::Deserialize;
-use serde_json::Value;
+use serde_json::{Value, json};
 use utoipa::ToSchema;
 
 use super::stored::StoredSettings;
 use crate::ApiError;
-use crate::openai::json::{self, TextOr, must_be};
-use crate::openai::message::InputMessage;
-use crate::openai::request::{ChatRequest, FieldNames, refuse};
+use crate::openai::json::{self, TextOr, missing, must_be, within};
+use crate::openai::message::{InputRole, TextPart};
+use crate::openai::request::{ChatRequest, FieldNames, ReasoningEffort, refuse};
+use crate::openai::tools::{Function, ResponseFormat, ToolParams};
 
 const NAMES: FieldNames = FieldNames { messages: "input", max_tokens: "max_output_tokens" };
+/// As at OpenAI.
+const MAX_METADATA: usize = 16;
+const MAX_METADATA_BYTES: usize = 64 + 512;
 
 #[derive(Deserialize, ToSchema)]
 pub(crate) struct ResponseParams {
-    input: TextOr<InputMessage>,
-    /// A system message, put first.
+    input: TextOr<InputItem>,
+    /// A system message, put first. A later turn does not inherit it.
     instructions: Option<String>,
+    /// Puts that response's input and output before this input.
+    previous_response_id: Option<String>,
     #[schema(value_type = Option<u32>, minimum = 1)]
     max_output_tokens: Option<NonZeroU32>,
+    #[serde(default)]
+    tools: Vec<Function>,
+    text: Option<TextParams>,
+    reasoning: Option<ReasoningParams>,
+    /// `message.output_text.logprobs` asks for log probabilities. Other entries are ignored.
+    #[serde(default)]
+    include: Vec<String>,
+    #[schema(maximum = 20)]
+    top_logprobs: Option<u8>,
     /// Run to the end whether or not anyone reads.
     #[serde(default)]
     background: bool,
@@ -34,31 +50,195 @@ pub(crate) struct ResponseParams {
     metadata: BTreeMap<String, String>,
 }
 
-pub(crate) fn read(body: &Value) -> Result<(ChatRequest, StoredSettings), ApiError> {
-    refuse(body, "prompt", &[])?;
-    refuse(body, "text.format", &[r#"{"type":"text"}"#])?;
-    refuse(body, "reasoning.effort", &[r#""none""#])?;
-    let params: ResponseParams = json::read(body)?;
-    let (background, store) = (params.background, params.store.unwrap_or(true));
-    if background && !store {
-        return Err(must_be("store", "true for a background response"));
+#[derive(Deserialize, ToSchema)]
+struct TextParams {
+    format: Option<ResponseFormat>,
+}
+
+#[derive(Deserialize, ToSchema)]
+struct ReasoningParams {
+    effort: Option<ReasoningEffort>,
+    /// Repeated in the response. Reasoning is returned whole, and never summarised.
+    summary: Option<String>,
+}
+
+/// Its `type` says which of the other fields it needs.
+#[derive(Default, Deserialize, ToSchema)]
+struct InputItem {
+    /// If absent, a message, or a reference if it has no `role`.
+    r#type: Option<ItemKind>,
+    id: Option<String>,
+    role: Option<InputRole>,
+    content: Option<TextOr<TextPart>>,
+    call_id: Option<String>,
+    name: Option<String>,
+    arguments: Option<String>,
+    output: Option<TextOr<TextPart>>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum ItemKind {
+    Message,
+    FunctionCall,
+    FunctionCallOutput,
+    Reasoning,
+    ItemReference,
+}
+
+/// A part of the conversation, as the request gives it.
+pub(super) enum Input {
+    Message(Message),
+    /// A kept response's input and output, by its id.
+    PreviousResponse(String),
+    /// An item of a kept response's output, by its id, and where the request has that.
+    Reference {
+        id: String,
+        field: String,
+    },
+}
+
+/// Reads a body that refers to no kept response.
+pub(crate) fn read_alone(body: &Value) -> Result<ChatRequest, ApiError> {
+    let (params, inputs) = ResponseParams::read(body)?;
+    let mut messages = Vec::new();
+    for input in inputs {
+        match input {
+            Input::Message(message) => append(&mut messages, message),
+            Input::PreviousResponse(_) => {
+                return Err(ApiError::unsupported("previous_response_id"));
+            }
+            Input::Reference { field, .. } => return Err(ApiError::unsupported(&field)),
+        }
     }
-    let mut messages = match params.input {
-        TextOr::Text(content) => vec![Message::new(Role::User, content)],
-        TextOr::List(items) => items.into_iter().map(Message::from).collect(),
-    };
-    if let Some(content) = params.instructions.filter(|_| !messages.is_empty()) {
-        messages.insert(0, Message::new(Role::System, content));
+    Ok(params.finish(body, messages, Privacy::Open)?.0)
+}
+
+/// Calls are items of their own here, but templates expect them inside the assistant's message.
+pub(super) fn append(messages: &mut Vec<Message>, message: Message) {
+    match messages.last_mut() {
+        Some(last) if last.role == Role::Assistant && !message.tool_calls.is_empty() => {
+            last.tool_calls.extend(message.tool_calls);
+        }
+        _ => messages.push(message),
     }
-    let request = ChatRequest::new(body, messages, params.max_output_tokens, NAMES)?;
-    let settings = StoredSettings {
-        temperature: request.chat.temperature,
-        top_p: request.chat.top_p,
-        max_output_tokens: request.chat.max_tokens,
-        background,
-        store,
-        metadata: params.metadata,
-        stop: request.chat.stop.clone(),
-    };
-    Ok((request, settings))
+}
+
+pub(super) fn call_message(call: ToolCall) -> Message {
+    Message { tool_calls: vec![call], ..Message::new(Role::Assistant, "") }
+}
+
+impl ResponseParams {
+    /// The settings, and the input that the caller must turn into messages.
+    pub(super) fn read(body: &Value) -> Result<(Self, Vec<Input>), ApiError> {
+        refuse(body, "prompt", &[])?;
+        refuse(body, "n", &["1"])?;
+        refuse(body, "max_tool_calls", &[])?;
+        let mut params: Self = json::read(body)?;
+        let question = |text| InputItem {
+            role: Some(InputRole::User),
+            content: Some(TextOr::Text(text)),
+            ..InputItem::default()
+        };
+        let items =
+            std::mem::replace(&mut params.input, TextOr::List(Vec::new())).into_list(question);
+        let mut inputs =
+            Vec::from_iter(params.previous_response_id.clone().map(Input::PreviousResponse));
+        for (index, item) in items.into_iter().enumerate() {
+            inputs.extend(
+                item.read(index).map_err(|member| missing(&format!("input[{index}].{member}")))?,
+            );
+        }
+        Ok((params, inputs))
+    }
+
+    /// `privacy` is the strictest of the responses that `messages` quote.
+    pub(super) fn finish(
+        self,
+        body: &Value,
+        messages: Vec<Message>,
+        privacy: Privacy,
+    ) -> Result<(ChatRequest, StoredSettings), ApiError> {
+        let (background, store) = (self.background, self.store.unwrap_or(true));
+        if background && !store {
+            return Err(must_be("store", "true for a background response"));
+        }
+        let is_long =
+            |(key, value): (&String, &String)| key.len() + value.len() > MAX_METADATA_BYTES;
+        if self.metadata.len() > MAX_METADATA || self.metadata.iter().any(is_long) {
+            return Err(must_be(
+                "metadata",
+                format!("at most {MAX_METADATA} pairs, of {MAX_METADATA_BYTES} bytes each"),
+            ));
+        }
+        let input = if store { messages.clone() } else { Vec::new() };
+        let mut request = ChatRequest::new(body, messages, self.max_output_tokens, NAMES)?;
+        request.privacy = request.privacy.max(privacy);
+        let (echo, chat) = (self.echo(body).to_string(), &mut request.chat);
+        chat.messages.splice(..0, self.instructions.map(|text| Message::new(Role::System, text)));
+        chat.tools = json::read::<ToolParams>(body)?.apply(self.tools)?;
+        let format = self.text.and_then(|text| text.format);
+        chat.json_schema = format.map_or(Ok(None), |format| format.json_schema("text.format"))?;
+        chat.reasoning_effort = self.reasoning.and_then(|it| it.effort).map(ReasoningEffort::name);
+        let top = within("top_logprobs", self.top_logprobs, 0..=MAX_TOP_LOGPROBS)?.unwrap_or(0);
+        let included = self.include.iter().any(|it| it == "message.output_text.logprobs");
+        chat.logprobs = (included || top > 0).then_some(top);
+        let (stop, privacy) = (chat.stop.clone(), request.privacy);
+        Ok((request, StoredSettings { echo, background, store, stop, input, privacy }))
+    }
+
+    /// The settings that a response repeats, with OpenAI's defaults.
+    fn echo(&self, body: &Value) -> Value {
+        let format = self.text.as_ref().and_then(|text| text.format.as_ref());
+        let reasoning =
+            self.reasoning.as_ref().map(|it| json!({"effort": it.effort, "summary": it.summary}));
+        let mut echo = json!({
+            "instructions": null, "previous_response_id": null, "max_output_tokens": null,
+            "temperature": 1, "top_p": 1, "presence_penalty": 0, "frequency_penalty": 0,
+            "top_logprobs": 0, "tool_choice": "auto", "parallel_tool_calls": true, "metadata": {},
+            "background": false, "store": true,
+        });
+        for (name, value) in echo.as_object_mut().into_iter().flatten() {
+            *value = body.get(name).unwrap_or(value).clone();
+        }
+        echo["tools"] = self.tools.iter().map(Function::echo).collect();
+        echo["text"] =
+            json!({"format": format.map_or(json!({"type": "text"}), ResponseFormat::echo)});
+        echo["reasoning"] = reasoning.into();
+        echo
+    }
+}
+
+impl InputItem {
+    /// Fails with the name of a member that it lacks. Earlier reasoning is dropped, as templates do.
+    fn read(self, index: usize) -> Result<Option<Input>, &'static str> {
+        let implied = if self.role.is_none() && self.id.is_some() {
+            ItemKind::ItemReference
+        } else {
+            ItemKind::Message
+        };
+        let message = match self.r#type.unwrap_or(implied) {
+            ItemKind::Message => Message::new(
+                self.role.ok_or("role")?.into(),
+                self.content.ok_or("content")?.into_text(),
+            ),
+            ItemKind::FunctionCall => call_message(ToolCall {
+                id: self.call_id.ok_or("call_id")?,
+                name: self.name.ok_or("name")?,
+                arguments: self.arguments.ok_or("arguments")?,
+            }),
+            ItemKind::FunctionCallOutput => Message {
+                tool_call_id: Some(self.call_id.ok_or("call_id")?),
+                ..Message::new(Role::Tool, self.output.ok_or("output")?.into_text())
+            },
+            ItemKind::Reasoning => return Ok(None),
+            ItemKind::ItemReference => {
+                return Ok(Some(Input::Reference {
+                    id: self.id.ok_or("id")?,
+                    field: format!("input[{index}].id"),
+                }));
+            }
+        };
+        Ok(Some(Input::Message(message)))
+    }
 }

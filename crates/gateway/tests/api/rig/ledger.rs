@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::pin::pin;
 
-use protocol::serving::{End, FromGateway, Opened, Refusal, StreamAction, ToGateway};
+use model::ReplyFormat;
+use protocol::serving::{End, FromGateway, OpenStream, Opened, Refusal, StreamAction, ToGateway};
 use protocol::{Position, StreamId};
 use serde_json::Value;
 
@@ -21,14 +22,17 @@ pub(crate) struct Ledger {
     pub(crate) refusal: Option<Refusal>,
     /// Each stream's label and end.
     pub(crate) streams: BTreeMap<StreamId, (Vec<u8>, Option<End>)>,
+    pub(crate) format: ReplyFormat,
+    /// The latest request that started a stream.
+    pub(crate) latest: Option<OpenStream>,
     followers: BTreeMap<StreamId, usize>,
 }
 
 impl Ledger {
     pub(crate) fn new(texts: &[impl AsRef<[u8]>], end: Option<End>) -> Self {
         let texts = texts.iter().map(|text| text.as_ref().to_vec()).collect();
-        let (streams, followers) = Default::default();
-        Self { texts, end, batch: 2, refusal: None, streams, followers }
+        let (streams, format, latest, followers) = Default::default();
+        Self { texts, end, batch: 2, refusal: None, streams, format, latest, followers }
     }
 
     /// Sends a request, and plays the anchors until the gateway has nothing more to do.
@@ -65,6 +69,7 @@ impl Ledger {
             FromGateway::Open { request_id, opening } => {
                 let starts = !opening.resuming && !self.streams.contains_key(&opening.stream);
                 if starts {
+                    self.latest = Some(opening.clone());
                     self.streams.insert(opening.stream, (opening.label, self.end));
                 }
                 let mut outcome = self.describe(opening.stream);
@@ -83,6 +88,12 @@ impl Ledger {
                 self.deliver(rig, stream);
             }
             FromGateway::Unfollow(stream) => _ = self.followers.remove(&stream),
+            FromGateway::Tokenize { request_id, .. } => {
+                rig.say(
+                    anchor,
+                    ToGateway::Tokenized { request_id, outcome: Ok(Default::default()) },
+                );
+            }
             FromGateway::GetReport { .. } | FromGateway::Publish(_) => {
                 panic!("no operator is here")
             }
@@ -103,9 +114,13 @@ impl Ledger {
         match (&self.refusal, self.streams.get(&stream)) {
             (Some(refusal), _) => Err(refusal.clone()),
             (None, None) => Err(Refusal::Erased),
-            (None, Some((label, end))) => {
-                Ok(Opened { committed, ended: end.is_some(), label: label.clone(), ..opened() })
-            }
+            (None, Some((label, end))) => Ok(Opened {
+                committed,
+                ended: end.is_some(),
+                label: label.clone(),
+                format: self.format.clone(),
+                ..opened()
+            }),
         }
     }
 

@@ -1,0 +1,106 @@
+// A `fetch` for the openai SDK that carries a request on through another gateway when one fails.
+//
+//     const gateways = ["https://gateway-1:8080", "https://gateway-2:8080"];
+//     const client = new OpenAI({ baseURL: `${gateways[0]}/v1`, apiKey, fetch: resumingFetch(gateways) });
+//
+// Each request gets an Idempotency-Key, so repeating it finds the same reply. A broken stream is
+// asked for again after its last whole event, and the caller sees every event exactly once.
+
+// A gateway sends a keep-alive every 3 s, so one that is silent for this long is paused or cut off.
+const SILENCE_MS = 10_000;
+const PAUSE_MS = 100;
+const RETRIED_STATUSES = [502, 503, 504];
+
+const isEvents = (response) => response.headers.get("content-type")?.startsWith("text/event-stream");
+
+/** It gives up after failing for `giveUpMs`, which should be less than the anchors' --grace. */
+export function resumingFetch(gateways, { giveUpMs = 25_000, fetch = globalThis.fetch } = {}) {
+  const shared = { gateways: [...gateways], giveUpMs, fetch };
+  return async (url, init = {}) => {
+    const call = new Call(shared, new URL(url), init);
+    const response = await call.send();
+    if (!isEvents(response)) return response;
+    const events = call.events(response);
+    const pull = async (output) => {
+      const { done, value } = await events.next();
+      done ? output.close() : output.enqueue(new TextEncoder().encode(value));
+    };
+    return new Response(new ReadableStream({ pull, cancel: () => call.cancelled.abort() }), response);
+  };
+}
+
+class Call {
+  cancelled = new AbortController();
+  deadline;
+  // Events since the last one with an id. A repeat sends those again.
+  unnumbered = 0;
+
+  constructor(shared, url, init) {
+    Object.assign(this, { shared, url, init, headers: new Headers(init.headers) });
+    if (init.method?.toUpperCase() === "POST" && !this.headers.has("idempotency-key")) {
+      this.headers.set("idempotency-key", crypto.randomUUID());
+    }
+    const body = typeof init.body === "string" ? JSON.parse(init.body) : {};
+    this.isStreamed = body.stream || url.searchParams.get("stream") === "true";
+  }
+
+  async send() {
+    for (;;) {
+      try {
+        [this.gateway, this.attempt] = [this.shared.gateways[0], new AbortController()];
+        const url = new URL(this.url.pathname + this.url.search, this.gateway);
+        this.signals = [this.attempt.signal, this.cancelled.signal, this.init.signal].filter(Boolean);
+        const init = { ...this.init, headers: this.headers, signal: AbortSignal.any(this.signals) };
+        const response = await this.unlessSilent(this.shared.fetch.call(undefined, url, init));
+        if (isEvents(response)) return response;
+        const body = await response.arrayBuffer();
+        if (!RETRIED_STATUSES.includes(response.status) || !(await this.mayRetry())) {
+          return new Response(body.byteLength ? body : null, response);
+        }
+      } catch (error) {
+        if (!(await this.mayRetry())) throw error;
+      }
+    }
+  }
+
+  async *events(response) {
+    while (isEvents(response)) {
+      try {
+        return yield* this.newEvents(response.body.pipeThrough(new TextDecoderStream()).getReader());
+      } catch (error) {
+        if (!(await this.mayRetry())) throw error;
+      }
+      response = await this.send();
+    }
+    throw new Error(`the stream cannot be resumed: ${response.status} ${await response.text()}`);
+  }
+
+  /** The whole events that the caller has not had. */
+  async *newEvents(reader) {
+    let [partial, toSkip] = ["", this.unnumbered];
+    for (let chunk; !(chunk = await this.unlessSilent(reader.read())).done; ) {
+      const events = (partial + chunk.value).split("\n\n");
+      partial = events.pop();
+      for (const event of events.filter(() => toSkip-- <= 0)) {
+        const id = event.match(/(?:^|\n)id: (\d+)/)?.[1];
+        if (id) this.headers.set("last-event-id", id);
+        [this.deadline, this.unnumbered] = [undefined, id ? 0 : this.unnumbered + 1];
+        yield `${event}\n\n`;
+      }
+    }
+  }
+
+  unlessSilent(promise) {
+    const timer = this.isStreamed && setTimeout(() => this.attempt.abort(), SILENCE_MS);
+    return promise.finally(() => clearTimeout(timer));
+  }
+
+  /** Notes a failure. The gateway goes to the back of the list, for later requests too. */
+  async mayRetry() {
+    if (this.init.signal?.aborted || this.cancelled.signal.aborted) return false;
+    this.shared.gateways.sort((a, b) => (a === this.gateway) - (b === this.gateway));
+    this.deadline ??= Date.now() + this.shared.giveUpMs;
+    await new Promise((resolve) => setTimeout(resolve, PAUSE_MS));
+    return Date.now() < this.deadline;
+  }
+}

@@ -1,0 +1,197 @@
+"""Transports for the openai SDK that carry a request on through another gateway when one fails.
+
+    gateways = ["https://gateway-1:8080", "https://gateway-2:8080"]
+    http_client = openai.DefaultHttpxClient(transport=ResumingTransport(gateways))
+    client = openai.OpenAI(base_url=gateways[0] + "/v1", api_key=key, http_client=http_client)
+
+Each request gets an Idempotency-Key, so repeating it finds the same reply. A broken stream is asked
+for again after its last whole event, and the caller sees every event exactly once.
+"""
+
+import json
+import time
+import uuid
+
+import anyio
+
+try:
+    import httpx2 as httpx
+except ImportError:  # Releases of the SDK before 3.
+    import httpx
+
+# A gateway sends a keep-alive every 3 s, so one that is silent for this long is paused or cut off.
+SILENCE_S = 10
+CONNECT_S = 2
+PAUSE_S = 0.1
+RETRIED_STATUSES = (502, 503, 504)
+
+
+class _Call:
+    """One request, and how much of its answer the caller has. It does no I/O."""
+
+    def __init__(self, request, gateways, give_up_s):
+        self.request, self.gateways, self.give_up_s = request, gateways, give_up_s
+        self.headers = {name: value for name, value in request.headers.items() if name != "host"}
+        self.timeout = {**request.extensions.get("timeout", {}), "connect": CONNECT_S}
+        if request.method == "POST":
+            self.headers.setdefault("idempotency-key", str(uuid.uuid4()))
+        if _is_streamed(request):
+            self.timeout["read"] = SILENCE_S
+        self.deadline = None
+        # Events since the last one with an id. A repeat sends those again.
+        self.unnumbered = 0
+
+    def attempt(self):
+        self.partial, self.to_skip, self.gateway = b"", self.unnumbered, self.gateways[0]
+        url = self.request.url.copy_with(
+            scheme=self.gateway.scheme, host=self.gateway.host, port=self.gateway.port
+        )
+        return httpx.Request(
+            self.request.method,
+            url,
+            headers=self.headers,
+            content=self.request.content,
+            extensions={"timeout": self.timeout},
+        )
+
+    def may_retry(self):
+        """Notes a failure. The gateway goes to the back of the list, for later requests too."""
+        self.gateways[:] = sorted(self.gateways, key=lambda gateway: gateway == self.gateway)
+        self.deadline = self.deadline or time.monotonic() + self.give_up_s
+        return time.monotonic() < self.deadline
+
+    def new_events(self, chunk):
+        """The whole events that `chunk` completes, and that the caller has not had."""
+        *events, self.partial = (self.partial + chunk).split(b"\n\n")
+        skipped = min(self.to_skip, len(events))
+        self.to_skip -= skipped
+        for event in events[skipped:]:
+            self.deadline, self.unnumbered = None, self.unnumbered + 1
+            for line in event.split(b"\n"):
+                if line.startswith(b"id: "):
+                    self.headers["last-event-id"], self.unnumbered = line[4:].decode(), 0
+        return b"".join(event + b"\n\n" for event in events[skipped:])
+
+
+def _is_streamed(request):
+    try:
+        return request.url.params.get("stream") == "true" or json.loads(request.content)["stream"]
+    except (ValueError, KeyError, TypeError):
+        return False
+
+
+def _is_events(response):
+    return response.headers.get("content-type", "").startswith("text/event-stream")
+
+
+def _cannot_resume(response):
+    return httpx.ReadError(f"the stream cannot be resumed: {response.status_code} {response.text}")
+
+
+class ResumingTransport(httpx.BaseTransport):
+    """For `openai.OpenAI`. It gives up after failing for `give_up_s`, which should be less than
+    the anchors' --grace. Other options, such as `verify`, are those of `HTTPTransport`."""
+
+    def __init__(self, gateways, give_up_s=25, **options):
+        self.gateways, self.give_up_s = [httpx.URL(url) for url in gateways], give_up_s
+        self.inner = httpx.HTTPTransport(**options)
+
+    def handle_request(self, request):
+        request.read()
+        call = _Call(request, self.gateways, self.give_up_s)
+        response = self.send(call)
+        if not _is_events(response):
+            return response
+        return httpx.Response(200, headers=response.headers, stream=_Events(self, call, response))
+
+    def send(self, call):
+        while True:
+            try:
+                response = self.inner.handle_request(call.attempt())
+                if not _is_events(response):
+                    response.read()
+                if response.status_code not in RETRIED_STATUSES or not call.may_retry():
+                    return response
+            except httpx.TransportError:
+                if not call.may_retry():
+                    raise
+            time.sleep(PAUSE_S)
+
+    def close(self):
+        self.inner.close()
+
+
+class _Events(httpx.SyncByteStream):
+    def __init__(self, transport, call, response):
+        self.transport, self.call, self.response = transport, call, response
+
+    def __iter__(self):
+        while _is_events(self.response):
+            try:
+                yield from map(self.call.new_events, self.response.iter_raw())
+                return
+            except httpx.TransportError:
+                self.response.close()
+                if not self.call.may_retry():
+                    raise
+            time.sleep(PAUSE_S)
+            self.response = self.transport.send(self.call)
+        raise _cannot_resume(self.response)
+
+    def close(self):
+        self.response.close()
+
+
+class AsyncResumingTransport(httpx.AsyncBaseTransport):
+    """As `ResumingTransport`, for `openai.AsyncOpenAI`."""
+
+    def __init__(self, gateways, give_up_s=25, **options):
+        self.gateways, self.give_up_s = [httpx.URL(url) for url in gateways], give_up_s
+        self.inner = httpx.AsyncHTTPTransport(**options)
+
+    async def handle_async_request(self, request):
+        await request.aread()
+        call = _Call(request, self.gateways, self.give_up_s)
+        response = await self.send(call)
+        if not _is_events(response):
+            return response
+        stream = _AsyncEvents(self, call, response)
+        return httpx.Response(200, headers=response.headers, stream=stream)
+
+    async def send(self, call):
+        while True:
+            try:
+                response = await self.inner.handle_async_request(call.attempt())
+                if not _is_events(response):
+                    await response.aread()
+                if response.status_code not in RETRIED_STATUSES or not call.may_retry():
+                    return response
+            except httpx.TransportError:
+                if not call.may_retry():
+                    raise
+            await anyio.sleep(PAUSE_S)
+
+    async def aclose(self):
+        await self.inner.aclose()
+
+
+class _AsyncEvents(httpx.AsyncByteStream):
+    def __init__(self, transport, call, response):
+        self.transport, self.call, self.response = transport, call, response
+
+    async def __aiter__(self):
+        while _is_events(self.response):
+            try:
+                async for chunk in self.response.aiter_raw():
+                    yield self.call.new_events(chunk)
+                return
+            except httpx.TransportError:
+                await self.response.aclose()
+                if not self.call.may_retry():
+                    raise
+            await anyio.sleep(PAUSE_S)
+            self.response = await self.transport.send(self.call)
+        raise _cannot_resume(self.response)
+
+    async def aclose(self):
+        await self.response.aclose()

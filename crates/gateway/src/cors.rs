@@ -1,0 +1,32 @@
+//! Which web pages of other origins may call the API.
+
+use std::time::Duration;
+
+use axum::http::{HeaderName, HeaderValue, Method, Uri, header};
+use tower_http::cors::{AllowHeaders, AllowOrigin, CorsLayer};
+
+/// Stands for this machine's own pages, on any port.
+const LOCALHOST: &str = "localhost";
+const PREFLIGHT_LIFE: Duration = Duration::from_secs(600);
+
+/// Keys are sent in a header and never in a cookie, so credentials are not allowed.
+pub(crate) fn layer(origins: Vec<String>) -> CorsLayer {
+    let ours = ["x-draftmesh-seed", "x-draftmesh-anchor"].map(HeaderName::from_static);
+    CorsLayer::new()
+        .allow_origin(AllowOrigin::predicate(move |origin, _| {
+            origins.iter().any(|listed| matches(listed, origin))
+        }))
+        .allow_methods([Method::GET, Method::POST, Method::DELETE])
+        .allow_headers(AllowHeaders::mirror_request())
+        .expose_headers([&ours[..], &[header::RETRY_AFTER]].concat())
+        .max_age(PREFLIGHT_LIFE)
+}
+
+fn matches(listed: &str, origin: &HeaderValue) -> bool {
+    let is_local = |uri: Uri| matches!(uri.host(), Some(LOCALHOST | "127.0.0.1" | "[::1]"));
+    match listed {
+        "*" => true,
+        LOCALHOST => Uri::try_from(origin.as_bytes()).is_ok_and(is_local),
+        _ => origin.as_bytes().eq_ignore_ascii_case(listed.trim_end_matches('/').as_bytes()),
+    }
+}

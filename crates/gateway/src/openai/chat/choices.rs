@@ -1,0 +1,152 @@
+//! The `n` choices of a completion, each of which is a stream of its own.
+
+use std::collections::VecDeque;
+
+use protocol::serving::{Refusal, StreamAction};
+use protocol::{Position, StreamId};
+
+use crate::ApiError;
+use crate::auth::Caller;
+use crate::openai::headers::LAST_EVENT_ID;
+use crate::openai::request::ChatRequest;
+use crate::state::Gateway;
+use crate::upstream::{Finished, Reply, Step, StreamError, StreamOptions, Upstream, stream_id};
+
+/// Reads the choices a token at a time and by turns, so that events come in the same order at every
+/// reading, whichever anchors were faster.
+pub(super) struct Choices {
+    /// Those with tokens to come, the one whose turn it is first.
+    running: VecDeque<Choice>,
+    /// The tokens of all choices so far, which is the latest event's id.
+    pub(super) position: Position,
+    seen: Position,
+    /// How each of the others ended.
+    pub(super) finished: Vec<Finished>,
+}
+
+struct Choice {
+    index: u8,
+    reply: Reply,
+    steps: VecDeque<Step>,
+    end: Option<Result<Finished, StreamError>>,
+}
+
+/// One token of one choice.
+pub(super) struct ChoiceStep {
+    pub(super) index: u8,
+    pub(super) step: Step,
+    /// Set on the choice's last token.
+    pub(super) finished: Option<Finished>,
+}
+
+/// What can be read without waiting.
+#[expect(clippy::large_enum_variant, reason = "nearly every one is a step")]
+pub(super) enum Next {
+    Step(ChoiceStep),
+    Pending,
+    End(Result<(), StreamError>),
+}
+
+/// Opens or finds every choice. The first fixes the seed, and its prefill serves the others.
+pub(super) async fn open(
+    gateway: &Gateway,
+    caller: Caller,
+    request: ChatRequest,
+    options: StreamOptions,
+) -> Result<Vec<Reply>, ApiError> {
+    if request.choices == 1 {
+        return Ok(vec![gateway.open(caller, request, options).await?]);
+    }
+    if caller.permit.account().is_patrons() {
+        return Err(ApiError::invalid("n", "several choices need an API key"));
+    }
+    let StreamOptions { stream, repeatable, seen, .. } = options;
+    let options = |index| StreamOptions {
+        stream: choice_stream(stream, index),
+        repeatable,
+        must_exist: seen > Position(0),
+        label: vec![request.choices],
+        ..StreamOptions::default()
+    };
+    let first = gateway.open(caller.clone(), request.clone(), options(0)).await?;
+    let others = (1..request.choices).map(|index| {
+        let mut request = request.clone();
+        request.chat.seed = Some(first.opened.seed.wrapping_add(index.into()));
+        gateway.open(caller.clone(), request, options(index))
+    });
+    let others = futures::future::try_join_all(others).await?;
+    let replies: Vec<_> = [first].into_iter().chain(others).collect();
+    let committed: u32 = replies.iter().map(|reply| reply.opened.committed.0).sum();
+    if seen.0 > committed {
+        return Err(ApiError::invalid(
+            LAST_EVENT_ID,
+            format!("these choices have only {committed} tokens so far"),
+        ));
+    }
+    Ok(replies)
+}
+
+/// Erases a completion's choices. The second goes last, since it says how many there are.
+pub(super) async fn erase(upstream: &Upstream, stream: StreamId) -> Result<(), Refusal> {
+    upstream.erase(stream).await?;
+    let choices = match upstream.act(choice_stream(stream, 1), StreamAction::Find).await {
+        Err(Refusal::Erased) => return Ok(()),
+        second => second?.label.first().copied().unwrap_or_default(),
+    };
+    for index in (1..choices).rev() {
+        upstream.erase(choice_stream(stream, index)).await?;
+    }
+    Ok(())
+}
+
+fn choice_stream(first: StreamId, index: u8) -> StreamId {
+    match index {
+        0 => first,
+        _ => stream_id("draftmesh choice", index.into(), &first.0.to_le_bytes()),
+    }
+}
+
+impl Choices {
+    /// For a client that has `seen` so many events. A lone reply skips those itself.
+    pub(super) fn new(replies: Vec<Reply>, seen: Position) -> Self {
+        let position = if replies.len() == 1 { seen } else { Position(0) };
+        let choice = |(index, reply)| Choice { index, reply, steps: VecDeque::new(), end: None };
+        Self {
+            running: (0..).zip(replies).map(choice).collect(),
+            position,
+            seen,
+            finished: Vec::new(),
+        }
+    }
+
+    /// Waits until [`poll`](Self::poll) may have more. Cancelling this loses nothing.
+    pub(super) async fn wait(&mut self) {
+        if let Some(choice) =
+            self.running.front_mut().filter(|it| it.steps.is_empty() && it.end.is_none())
+        {
+            let progress = choice.reply.next().await;
+            (choice.steps, choice.end) = (progress.steps.into(), progress.end);
+        }
+    }
+
+    pub(super) fn poll(&mut self) -> Next {
+        while let Some(choice) = self.running.front_mut() {
+            let (index, step) = (choice.index, choice.steps.pop_front());
+            let finished = match (&step, choice.end.filter(|_| choice.steps.is_empty())) {
+                (None, None) => return Next::Pending,
+                (None, Some(Err(error))) => return Next::End(Err(error)),
+                (_, end) => end.and_then(Result::ok),
+            };
+            match finished {
+                Some(_) => drop(self.running.pop_front()),
+                None => self.running.rotate_left(1),
+            }
+            self.finished.extend(finished);
+            self.position = self.position + usize::from(step.is_some());
+            if let Some(step) = step.filter(|_| self.position > self.seen) {
+                return Next::Step(ChoiceStep { index, step, finished });
+            }
+        }
+        Next::End(Ok(()))
+    }
+}

@@ -1,0 +1,117 @@
+//! `previous_response_id` and item references: turning kept responses back into messages.
+//!
+//! A response is found through its caller's id, so another key's is simply not there.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use axum::http::StatusCode;
+use futures::{StreamExt, TryStreamExt, stream};
+use model::Message;
+use protocol::serving::StreamAction;
+use protocol::{CallerId, Privacy};
+
+use super::id::ResponseId;
+use super::request::{Input, append};
+use super::stored::StoredSettings;
+use super::{StoredResponse, read_to_end};
+use crate::ApiError;
+use crate::openai::json::must_be;
+use crate::state::Gateway;
+
+/// Each costs the ledger a read.
+const MAX_QUOTED_RESPONSES: usize = 256;
+const READS_AT_ONCE: usize = 8;
+/// A short request can quote a long item many times. No context holds more than this.
+const MAX_BYTES: usize = 2 << 20;
+
+/// A response that has ended.
+struct Quoted {
+    settings: StoredSettings,
+    /// Each output item's id, and what it adds to a conversation.
+    output: Vec<(String, Option<Message>)>,
+}
+
+/// The conversation that `inputs` stand for, and the strictest privacy of the responses in it.
+pub(super) async fn resolve(
+    gateway: &Arc<Gateway>,
+    caller: CallerId,
+    inputs: Vec<Input>,
+) -> Result<(Vec<Message>, Privacy), ApiError> {
+    let mut wanted = BTreeMap::new();
+    for input in &inputs {
+        if let Some((id, field)) = quotes(input)? {
+            wanted.entry(id).or_insert_with(|| field.to_owned());
+        }
+    }
+    if wanted.len() > MAX_QUOTED_RESPONSES {
+        return Err(must_be(
+            "input",
+            format!("made from at most {MAX_QUOTED_RESPONSES} responses"),
+        ));
+    }
+    let reads = stream::iter(wanted)
+        .map(|(id, field)| read(StoredResponse::new(gateway, id, caller), field));
+    let quoted: BTreeMap<_, _> = reads.buffered(READS_AT_ONCE).try_collect().await?;
+
+    let (mut messages, mut bytes) = (Vec::new(), 0);
+    for input in inputs {
+        let source = quotes(&input)?.map(|(id, _)| &quoted[&id]);
+        let output = source.into_iter().flat_map(|source| &source.output);
+        let added: Vec<Message> = match input {
+            Input::Message(message) => vec![message],
+            Input::PreviousResponse(_) => {
+                messages.extend(source.into_iter().flat_map(|it| it.settings.input.clone()));
+                output.filter_map(|(_, message)| message.clone()).collect()
+            }
+            Input::Reference { id, field } => {
+                let item = output.into_iter().find(|(item, _)| *item == id);
+                item.ok_or_else(|| not_found(&field))?.1.iter().cloned().collect()
+            }
+        };
+        bytes += source.map_or(0, |_| protocol::encode(&added).len());
+        if bytes > MAX_BYTES {
+            let message = "the items that it refers to are longer than the model's context";
+            return Err(ApiError::new(StatusCode::BAD_REQUEST, "context_length_exceeded", message)
+                .about("input"));
+        }
+        added.into_iter().for_each(|message| append(&mut messages, message));
+    }
+    Ok((messages, quoted.values().map(|it| it.settings.privacy).max().unwrap_or_default()))
+}
+
+/// The response that an input quotes, and the field that names it.
+fn quotes(input: &Input) -> Result<Option<(ResponseId, &str)>, ApiError> {
+    let (id, field) = match input {
+        Input::Message(_) => return Ok(None),
+        Input::PreviousResponse(id) => (ResponseId::parse(id), "previous_response_id"),
+        Input::Reference { id, field } => (ResponseId::of_item(id), field.as_str()),
+    };
+    Ok(Some((id.ok_or_else(|| not_found(field))?, field)))
+}
+
+async fn read(stored: StoredResponse, field: String) -> Result<(ResponseId, Quoted), ApiError> {
+    let if_gone = |error: ApiError| if error.is_gone() { not_found(&field) } else { error };
+    let head = stored.act(StreamAction::Find).await.map_err(if_gone)?;
+    if !head.opened.ended {
+        return Err(must_be(&field, "from a response that has ended"));
+    }
+    let events =
+        read_to_end(stored.reread(&head), head).await.map_err(|error| if_gone(error.into()))?;
+    let (head, items) = events.into_output();
+    let output = items.into_iter().map(|item| item.into_message()).collect();
+    Ok((stored.name, Quoted { settings: head.label, output }))
+}
+
+fn not_found(field: &str) -> ApiError {
+    let message = format!(
+        "`{field}` names nothing that is kept for this API key; it may have been deleted, or have expired"
+    );
+    match field {
+        "previous_response_id" => {
+            ApiError::new(StatusCode::BAD_REQUEST, "previous_response_not_found", message)
+        }
+        _ => ApiError::new(StatusCode::NOT_FOUND, "item_not_found", message),
+    }
+    .about(field)
+}

@@ -1,0 +1,92 @@
+//! `/tokenize` and `/detokenize`, which take and give the fields of both vLLM's and llama.cpp's.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::State;
+use model::{Chat, Message, Role, Token};
+use protocol::serving::{Refusal, Tokenized, TokenizerTask};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::chat::request::read_chat;
+use super::json::{self, missing};
+use crate::ApiError;
+use crate::auth::Caller;
+use crate::limits::body;
+use crate::state::Gateway;
+
+/// A text, or else the `messages` and `tools` of a chat completion.
+#[derive(Deserialize, ToSchema)]
+pub(crate) struct TokenizeRequest {
+    model: Option<String>,
+    /// Tokenized as the prompt of a completion. Also called `content`.
+    #[serde(alias = "content")]
+    prompt: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(crate) struct Tokens {
+    #[schema(value_type = Vec<u32>)]
+    tokens: Vec<Token>,
+    count: usize,
+    /// The length of the model's context.
+    max_model_len: u32,
+}
+
+#[derive(Deserialize, ToSchema)]
+pub(crate) struct DetokenizeRequest {
+    model: Option<String>,
+    #[schema(value_type = Vec<u32>)]
+    tokens: Vec<Token>,
+}
+
+/// The same text under both names. Control tokens have none.
+#[derive(Serialize, ToSchema)]
+pub(crate) struct Text {
+    prompt: String,
+    content: String,
+}
+
+/// Turn a text or a conversation into the tokens of its prompt.
+#[utoipa::path(post, path = "/tokenize", request_body = TokenizeRequest, responses((status = OK, body = Tokens)))]
+pub(crate) async fn tokenize(
+    State(gateway): State<Arc<Gateway>>,
+    caller: Caller,
+    body: Body,
+) -> Result<Json<Tokens>, ApiError> {
+    let body = json::parse(&body::read(body).await?)?;
+    let TokenizeRequest { model, prompt } = json::read(&body)?;
+    let chat = match prompt {
+        Some(text) => Chat { raw: true, ..Chat::new(vec![Message::new(Role::User, text)]) },
+        None if body.get("messages").is_some() => read_chat(&body)?.chat,
+        None => return Err(missing("prompt")),
+    };
+    let Tokenized { tokens, context_tokens, .. } =
+        run(&gateway, &caller, model, TokenizerTask::Encode(Box::new(chat))).await?;
+    Ok(Json(Tokens { count: tokens.len(), tokens, max_model_len: context_tokens }))
+}
+
+/// Turn tokens into text.
+#[utoipa::path(post, path = "/detokenize", request_body = DetokenizeRequest, responses((status = OK, body = Text)))]
+pub(crate) async fn detokenize(
+    State(gateway): State<Arc<Gateway>>,
+    caller: Caller,
+    body: Body,
+) -> Result<Json<Text>, ApiError> {
+    let DetokenizeRequest { model, tokens } = json::read(&json::parse(&body::read(body).await?)?)?;
+    let Tokenized { text, .. } =
+        run(&gateway, &caller, model, TokenizerTask::Decode(tokens)).await?;
+    Ok(Json(Text { prompt: text.clone(), content: text }))
+}
+
+async fn run(
+    gateway: &Gateway,
+    caller: &Caller,
+    model: Option<String>,
+    task: TokenizerTask,
+) -> Result<Tokenized, ApiError> {
+    gateway.model(model.as_deref()).await?;
+    gateway.upstream.tokenize(caller.permit.account(), task).await.map_err(Refusal::into)
+}

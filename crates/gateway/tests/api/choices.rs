@@ -1,0 +1,77 @@
+//! Several choices in one completion.
+
+use protocol::serving::FromGateway;
+use serde_json::{Value, json};
+
+use crate::rig::{Event, FINISHED, Ledger, Rig, body};
+
+const CHAT: &str = "POST /v1/chat/completions";
+const KEY: (&str, &str) = ("idempotency-key", "three");
+
+fn request(fields: Value) -> Value {
+    serde_json::from_slice(&body(fields)).unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn choices_take_turns_whichever_is_faster_and_their_seeds_follow_the_firsts() {
+    let mut rig = Rig::start().await;
+    let response = rig.ask(&[], json!({"n": 2, "stream_options": {"include_usage": true}}));
+    let first = rig.admit().await;
+    let asked = rig.all_heard().await.into_iter().find_map(|(anchor, message)| match message {
+        FromGateway::Open { request_id, opening } => Some((anchor, request_id, opening)),
+        _ => None,
+    });
+    let (anchor, request_id, second) = asked.unwrap();
+    assert_eq!(second.chat.seed, Some(crate::rig::opened().seed + 1));
+    rig.say(
+        anchor,
+        protocol::serving::ToGateway::Answer { request_id, outcome: Ok(crate::rig::opened()) },
+    );
+    let mut response = response.await.unwrap();
+    rig.deliver(0, second.stream, 0, &["x", "y", "z"], FINISHED);
+    rig.all_heard().await;
+    rig.deliver(0, first, 0, &["a"], FINISHED);
+
+    let events = response.events().await;
+    let choice = |event: &Event| event.json()["choices"][0].clone();
+    let gist = events[..4]
+        .iter()
+        .map(|it| json!([it.token(), choice(it)["index"], choice(it)["finish_reason"]]));
+    assert_eq!(
+        Value::from_iter(gist),
+        json!([
+            [[1, "a"], 0, "stop"],
+            [[2, "x"], 1, null],
+            [[3, "y"], 1, null],
+            [[4, "z"], 1, "stop"]
+        ])
+    );
+    assert_eq!(events[4].json()["usage"]["total_tokens"], 14);
+    assert_eq!(events[5..], [Event::Done, Event::Closed]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn choices_resume_after_any_event_and_are_all_erased_together() {
+    let (mut ledger, mut rig) = (Ledger::new(&["a", "b", "c"], FINISHED), Rig::start().await);
+    let body = request(json!({"n": 3}));
+    let events = ledger.call(&mut rig, CHAT, &[KEY], &body).await.events().await;
+    assert_eq!((events.len(), ledger.streams.len()), (11, 3));
+    for seen in 0..=10 {
+        ledger.batch = 1 + seen % 3;
+        let headers = [KEY, ("last-event-id", &seen.to_string())];
+        let mut resumed = ledger.call(&mut Rig::start().await, CHAT, &headers, &body).await;
+        match seen {
+            10 => assert_eq!(resumed.status, 400),
+            _ => assert_eq!(resumed.events().await, events[seen..]),
+        }
+    }
+    let whole = request(json!({"n": 3, "stream": false}));
+    let whole = ledger.call(&mut rig, CHAT, &[KEY], &whole).await.json().await;
+    assert_eq!(
+        (&whole["choices"][2]["index"], &whole["choices"][2]["message"]["content"]),
+        (&json!(2), &json!("abc"))
+    );
+
+    ledger.call(&mut rig, "DELETE /v1/chat/completions", &[KEY], &Value::Null).await;
+    assert!(ledger.streams.is_empty());
+}

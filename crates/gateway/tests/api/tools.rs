@@ -1,0 +1,203 @@
+//! Tool calls and reasoning, and responses that continue earlier ones.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use model::{CallFormat, Message, Reasoning, ReplyFormat, Role, ToolChoice};
+use protocol::Privacy;
+use serde_json::{Value, json};
+
+use crate::rig::{FINISHED, Ledger, Rig, body};
+
+const RESPONSES: &str = "POST /v1/responses";
+/// Reasoning, text and two calls, cut in awkward places.
+const TEXTS: [&str; 8] = [
+    "Hm.</th",
+    "ink>\n\nI will",
+    " look.<tool",
+    "_call>\n{\"name\": \"find\", \"arguments\": {\"a\": \"}",
+    "\"}}\n</tool_call>\n<tool_call>\n{\"name\": \"hold\"",
+    ", \"arguments\": {}",
+    "}\n</tool_call>",
+    "",
+];
+
+pub(crate) fn calling_ledger() -> Ledger {
+    let mut ledger = Ledger::new(&TEXTS, FINISHED);
+    ledger.format = ReplyFormat {
+        reasoning: Reasoning::Begun,
+        calls: Some(Box::new(CallFormat::fallback())),
+        json: false,
+    };
+    ledger
+}
+
+async fn respond(ledger: &mut Ledger, headers: &[(&'static str, &str)], mut body: Value) -> Value {
+    body["model"] = "default".into();
+    // No two gateways share a seed.
+    static SEEDS: AtomicU64 = AtomicU64::new(0);
+    let mut rig = Rig::with(|settings| settings.seed = SEEDS.fetch_add(1, Ordering::Relaxed)).await;
+    ledger.call(&mut rig, RESPONSES, headers, &body).await.json().await
+}
+
+#[tokio::test(start_paused = true)]
+async fn tools_and_earlier_calls_reach_the_anchor() {
+    let mut rig = Rig::start().await;
+    let tools =
+        ["find", "hold"].map(|name| json!({"type": "function", "function": {"name": name}}));
+    let call =
+        json!({"id": "7", "type": "function", "function": {"name": "find", "arguments": "{}"}});
+    let messages = json!([
+        {"role": "assistant", "content": null, "tool_calls": [call]},
+        {"role": "tool", "tool_call_id": "7", "content": "Shelf 3"},
+    ]);
+    let only_hold = json!({"type": "allowed_tools", "allowed_tools": {"mode": "required", "tools": [tools[1]]}});
+    for (tool_choice, offered, expected) in [
+        (json!(null), 2, ToolChoice::Auto),
+        (json!("none"), 0, ToolChoice::Auto),
+        (json!("required"), 2, ToolChoice::Required),
+        (tools[1].clone(), 2, ToolChoice::Named("hold".into())),
+        (only_hold, 1, ToolChoice::Required),
+    ] {
+        let _response =
+            rig.ask(&[], json!({"messages": messages, "tools": tools, "tool_choice": tool_choice}));
+        let chat = rig.hear_open().await.opening.chat;
+        assert_eq!((chat.tools.offered.len(), chat.tools.choice), (offered, expected));
+        assert_eq!(
+            (&*chat.messages[0].tool_calls[0].id, chat.messages[1].tool_call_id.as_deref()),
+            ("7", Some("7"))
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_chat_has_the_same_reasoning_and_calls_whole_streamed_and_resumed() {
+    let (mut ledger, mut rig) = (calling_ledger(), Rig::start().await);
+    let mut chat = async |stream: bool, seen: usize| {
+        let body = serde_json::from_slice(&body(json!({"stream": stream}))).unwrap();
+        let headers = [("idempotency-key", "key"), ("last-event-id", &seen.to_string())];
+        ledger.call(&mut rig, "POST /v1/chat/completions", &headers, &body).await
+    };
+    let whole = chat(false, 0).await.json().await;
+    let message = &whole["choices"][0]["message"];
+    assert_eq!(
+        (&message["reasoning_content"], &message["content"]),
+        (&json!("Hm."), &json!("I will look."))
+    );
+    assert_eq!(
+        message["tool_calls"][0]["function"],
+        json!({"name": "find", "arguments": "{\"a\": \"}\"}"})
+    );
+    assert_eq!(whole["choices"][0]["finish_reason"], "tool_calls");
+    assert_eq!(whole["usage"]["completion_tokens_details"]["reasoning_tokens"], 2);
+
+    let events = chat(true, 0).await.events().await;
+    for (index, event) in [(0, 4), (1, 5)] {
+        let mut call = message["tool_calls"][index].clone();
+        call["index"] = index.into();
+        assert_eq!(events[event].json()["choices"][0]["delta"]["tool_calls"], json!([call]));
+    }
+    for seen in 1..=TEXTS.len() {
+        assert_eq!(chat(true, seen).await.events().await, events[seen..]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_response_has_an_item_for_each_part_and_resumes_after_any_event() {
+    let (mut ledger, mut rig) = (calling_ledger(), Rig::start().await);
+    let body = json!({"model": "default", "input": "Hello", "stream": true});
+    let events = ledger.call(&mut rig, RESPONSES, &[], &body).await.events().await;
+    let sent = &events[..events.len() - 1];
+    let response = &sent[sent.len() - 1].json()["response"];
+    let done =
+        sent.iter().map(|it| it.json()).filter(|it| it["type"] == "response.output_item.done");
+    assert_eq!(Value::from_iter(done.map(|event| event["item"].clone())), response["output"]);
+    let kinds = response["output"].as_array().unwrap().iter().map(|item| &item["type"]);
+    assert!(kinds.eq(["reasoning", "message", "function_call", "function_call"]));
+
+    for number in 0..sent.len() {
+        ledger.batch = 1 + number % 4;
+        let get = format!(
+            "GET /v1/responses/{}?stream=true&starting_after={number}",
+            response["id"].as_str().unwrap()
+        );
+        assert_eq!(
+            ledger.call(&mut rig, &get, &[], &Value::Null).await.events().await,
+            events[number + 1..]
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_id_references_and_the_items_themselves_continue_a_response_alike() {
+    let mut ledger = calling_ledger();
+    let key = [("idempotency-key", "first")];
+    let first = respond(
+        &mut ledger,
+        &key,
+        json!({"input": "Hello", "instructions": "Be brief", "private": true}),
+    )
+    .await;
+    let items = first["output"].as_array().unwrap();
+    let (hello, result) = (
+        json!({"role": "user", "content": "Hello"}),
+        json!({"type": "function_call_output", "call_id": items[2]["call_id"], "output": "3"}),
+    );
+    let references = items.iter().map(|item| json!({"type": "item_reference", "id": item["id"]}));
+    let around = |items: Vec<Value>| json!({"input": ([vec![hello.clone()], items, vec![result.clone()]].concat())});
+
+    let mut chats = Vec::new();
+    for (body, privacy) in [
+        (json!({"previous_response_id": first["id"], "input": [result]}), Privacy::Private),
+        (around(references.collect()), Privacy::Private),
+        (around(items.clone()), Privacy::Open),
+    ] {
+        respond(&mut ledger, &[], body).await;
+        let opening = ledger.latest.take().unwrap();
+        assert_eq!(opening.privacy, privacy);
+        chats.push(opening.chat.messages);
+    }
+    assert!(chats.iter().all(|chat| *chat == chats[0]));
+    let [
+        question,
+        Message { role: Role::Assistant, content, tool_calls, .. },
+        Message { role: Role::Tool, .. },
+    ] = &chats[0][..]
+    else {
+        panic!("{chats:?}")
+    };
+    assert_eq!((&*question.content, &**content, tool_calls.len()), ("Hello", "I will look.", 2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_response_can_be_continued_only_by_its_own_key_and_only_while_it_is_kept() {
+    let mut ledger = Ledger::new(&["a"], FINISHED);
+    let first = respond(&mut ledger, &[("idempotency-key", "1")], json!({"input": "One"})).await;
+    let next = |earlier: &Value| json!({"input": "More", "previous_response_id": earlier["id"]});
+    let reference = json!({"input": [{"id": first["output"][0]["id"]}]});
+    let second = respond(&mut ledger, &[("idempotency-key", "2")], next(&first)).await;
+
+    let other_key = [("authorization", "Bearer other-key")];
+    assert_eq!(
+        respond(&mut ledger, &other_key, next(&first)).await["error"]["code"],
+        "previous_response_not_found"
+    );
+    assert_eq!(respond(&mut ledger, &other_key, reference).await["error"]["param"], "input[0].id");
+
+    let delete = format!("DELETE /v1/responses/{}", first["id"].as_str().unwrap());
+    ledger.call(&mut Rig::start().await, &delete, &[], &Value::Null).await;
+    assert_eq!(
+        respond(&mut ledger, &[], next(&first)).await["error"]["code"],
+        "previous_response_not_found"
+    );
+    respond(&mut ledger, &[], next(&second)).await;
+    assert!(
+        ledger
+            .latest
+            .unwrap()
+            .chat
+            .messages
+            .iter()
+            .map(|it| &it.content)
+            .eq(["One", "a", "More", "a", "More"])
+    );
+}
