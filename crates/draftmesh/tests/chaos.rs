@@ -14,6 +14,7 @@ async fn no_promise_breaks_while_nodes_links_and_disks_fail() -> anyhow::Result<
             anchor_flags: vec!["--pacing=sleep".into()],
             ..cluster::Settings::new(program, data.path())
         },
+        other_program: None,
         load: Load::Quiet,
         faults: vec![
             Kind::Pause,

@@ -39,6 +39,8 @@ const CALM: Duration = Duration::from_secs(8);
 pub struct Settings {
     /// Its seed fixes requests and faults too. It gets three anchors and two gateways.
     pub cluster: cluster::Settings,
+    /// Another build of `draftmesh`. Each restart of a node changes the one that it runs.
+    pub other_program: Option<PathBuf>,
     /// How much traffic there is.
     pub load: Load,
     /// Inflicted in a random order.
@@ -49,19 +51,20 @@ pub struct Settings {
 
 /// Returns the path of the history, which is in the cluster's folder.
 pub async fn run(settings: Settings) -> Result<PathBuf> {
-    let Settings { cluster: mut layout, load, faults, erasure_wait } = settings;
+    let Settings { cluster: mut layout, other_program, load, faults, erasure_wait } = settings;
     let setup = Setup { seed: layout.seed, load, anchors: 3, grace: GRACE, retention: RETENTION };
     (layout.anchors, layout.gateways) = (3, GATEWAYS);
     layout.anchor_flags.push(format!("--grace={}s", GRACE / 1_000));
     layout.anchor_flags.push(format!("--retention={}s", RETENTION / 1_000));
     let mut relays = Relays::default();
-    let cluster = Cluster::start_rewired(&layout, |nodes| relays.interpose(nodes)).await?;
+    let mut cluster = Cluster::start_rewired(&layout, |nodes| relays.interpose(nodes)).await?;
 
     let (path, manifest) = (layout.data.join("history.jsonl"), cluster.manifest());
     let recorder = Arc::new(Mutex::new(File::create(&path)?));
     let client = Client::new(&manifest.urls, &manifest.api_keys).asking_for(&manifest.model);
     let users = Arc::new(Users::new(client, setup, recorder.clone()));
-    let mut injector = Injector::new(&cluster, &relays, &*recorder);
+    let programs: Vec<PathBuf> = [layout.program].into_iter().chain(other_program).collect();
+    let mut injector = Injector::new(&mut cluster, relays.firewall.clone(), &*recorder, &programs);
     let stop = CancellationToken::new();
     let traffic = tokio::spawn(users.clone().run(stop.clone()));
     sleep(CALM).await;
@@ -76,8 +79,7 @@ pub async fn run(settings: Settings) -> Result<PathBuf> {
         injector.violation(Rule::QuietLogs, format!("{} holds text", log.display()));
     }
     if let Some(wait) = erasure_wait {
-        let folders = manifest.nodes.into_iter().filter_map(|node| node.data).collect();
-        let watched = watch_erasure(pieces, folders, wait);
+        let watched = watch_erasure(pieces, injector.data_folders(), wait);
         recorder.record(Record::Observation(tokio::join!(watched, users.abandon_and_return()).0?));
         users.revisit(&chats).await;
     }

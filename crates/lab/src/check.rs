@@ -28,6 +28,8 @@ pub type Evidence = BTreeMap<String, u64>;
 /// A fault still explains what happens this soon after every node serves again.
 const AFTERMATH: Millis = 1_000;
 const ASSUMED_RECOVERY: Millis = 10_000;
+/// What a partial failure may cost, or a restart beside a dead anchor once it is back.
+const LONGEST_PAUSE: Millis = 5_000;
 const SHOWN_PER_RULE: usize = 5;
 
 /// One thing that is promised. `docs/promises.md` gives the source of each.
@@ -174,7 +176,10 @@ impl Fault {
     }
 
     fn over(&self) -> Millis {
-        self.recovered.unwrap_or(self.until + ASSUMED_RECOVERY) + AFTERMATH
+        match self.harm {
+            Harm::Restart => self.until + LONGEST_PAUSE,
+            _ => self.recovered.unwrap_or(self.until + ASSUMED_RECOVERY) + AFTERMATH,
+        }
     }
 }
 

@@ -41,7 +41,7 @@ pub struct Cluster {
     start_timeout: Duration,
     /// Neither, if the nodes run elsewhere.
     watchdog: Option<Watchdog>,
-    _ports: Option<Ports>,
+    ports: Option<Ports>,
 }
 
 impl Cluster {
@@ -68,7 +68,7 @@ impl Cluster {
                 START_TIMEOUT
             },
             watchdog: Some(Watchdog::start()?),
-            _ports: Some(layout.ports),
+            ports: Some(layout.ports),
         };
         cluster.nodes(Role::Anchor).try_for_each(|node| cluster.spawn(node))?;
         cluster.nodes(Role::Gateway).try_for_each(|node| cluster.spawn(node))?;
@@ -92,7 +92,7 @@ impl Cluster {
             processes: Mutex::default(),
             start_timeout: START_TIMEOUT,
             watchdog: None,
-            _ports: None,
+            ports: None,
         })
     }
 
@@ -139,6 +139,25 @@ impl Cluster {
         ensure!(!self.is_running(name), "{name} is still running");
         self.spawn(self.node(name)?)?;
         self.write_manifest()
+    }
+
+    /// Starts an anchor like the first, which joins the others. Does not wait for it to serve.
+    pub fn add_anchor(&mut self, id: u32) -> Result<()> {
+        let others = self.nodes(Role::Anchor).filter_map(|node| node.flag("--listen"));
+        let others = others.collect::<Vec<_>>().join(",");
+        let ports = self.ports.as_mut().context("this cluster was started elsewhere")?;
+        let node = layout::joining_anchor(&self.manifest.nodes[0], id, others, ports)?;
+        self.spawn(&node)?;
+        self.manifest.nodes.insert(self.nodes(Role::Anchor).count(), node);
+        self.write_manifest()
+    }
+
+    /// Kills a node, and takes it out of the manifest.
+    pub async fn retire(&mut self, name: &str) -> Result<Node> {
+        let node = self.node(name)?.clone();
+        self.kill(name).await?;
+        self.manifest.nodes.retain(|node| node.name != name);
+        self.write_manifest().map(|()| node)
     }
 
     /// Reads a node's metrics.
@@ -215,7 +234,7 @@ impl Cluster {
         }
     }
 
-    fn spawn(&self, node: &Node) -> Result<()> {
+    pub(crate) fn spawn(&self, node: &Node) -> Result<()> {
         let watchdog = self.watchdog.as_ref().context("this cluster was started elsewhere")?;
         let process = Process::start(node, watchdog)?;
         self.processes().insert(node.name.clone(), process);

@@ -1,19 +1,22 @@
 //! The one list of faults. A [`Kind`] is drawn into a [`Plan`] of primitive [`Step`]s, which the
 //! simulation and `chaos` each carry out in their own way.
 
+mod firewall;
 mod kind;
+mod membership;
 mod step;
 
 use std::ops::Range;
 
 use rand::RngExt;
 use rand::rngs::StdRng;
-use rand::seq::SliceRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 
+pub(crate) use self::firewall::{Firewall, Packets};
 pub use self::kind::Kind;
 use self::step::Host::{Anchor, Gateway, Peers};
 pub(crate) use self::step::{DiskLoss, Host, Step};
-use crate::history::{Fault, Harm, Millis};
+use crate::history::{Fault, Harm, Millis, Record, Recorder};
 
 /// Every cluster under a fault test has this many.
 pub(crate) const GATEWAYS: usize = 2;
@@ -29,17 +32,67 @@ pub(crate) struct Plan {
 
 impl Plan {
     /// The first of `anchors` is the victim. A `brief` plan waits a fifth as long.
-    pub(crate) fn draw(kind: Kind, anchors: &[u32], brief: bool, rng: &mut StdRng) -> Self {
-        let mut planner = Planner { anchors, brief, rng, steps: Vec::new(), detail: None };
+    /// A packet is large if it has more than one of `large_bytes`.
+    pub(crate) fn draw(
+        kind: Kind,
+        anchors: &[u32],
+        brief: bool,
+        large_bytes: &[usize],
+        rng: &mut StdRng,
+    ) -> Self {
+        let mut planner =
+            Planner { anchors, brief, large_bytes, rng, steps: Vec::new(), detail: None };
         let hold = planner.plan(kind);
         let hold = planner.draw_time(hold);
         let detail = planner.detail.unwrap_or_else(|| Anchor(anchors[0]).to_string());
         Self { what: format!("{kind:?}: {detail}"), steps: planner.steps, hold }
     }
+}
 
-    /// The record of a harm that this plan begins to do `now`.
-    pub(crate) fn begins(&self, harm: Harm, now: Millis) -> Fault {
-        Fault { what: self.what.clone(), harm, from: now, onset: 0, until: now, recovered: None }
+/// The faults that are in force, as the checker will be told of them.
+#[derive(Default)]
+pub(crate) struct InForce(pub(crate) Vec<Fault>);
+
+impl InForce {
+    /// Call it before each of a plan's steps.
+    pub(crate) fn note(&mut self, plan: &Plan, step: Step, now: Millis) {
+        match (step, self.0.last_mut()) {
+            (Step::Begin(harm), _) => {
+                let (what, until) = (plan.what.clone(), Millis::MAX);
+                self.0.push(Fault {
+                    what,
+                    harm,
+                    from: now,
+                    onset: 0,
+                    until,
+                    recovered: None,
+                    anchors: None,
+                });
+            }
+            (Step::End, Some(last)) => last.until = now,
+            _ => {}
+        }
+    }
+
+    /// The last step of a plan is done, which began the faults from `first` on.
+    pub(crate) fn took_hold(&mut self, first: usize, now: Millis) {
+        self.0[first..]
+            .iter_mut()
+            .for_each(|fault| fault.onset = now.min(fault.until) - fault.from);
+    }
+
+    /// Records that all were undone at `until`, and that these `anchors` serve `now`.
+    pub(crate) fn record(
+        &mut self,
+        until: Millis,
+        now: Millis,
+        anchors: &[u32],
+        to: &dyn Recorder,
+    ) {
+        for fault in self.0.drain(..) {
+            let (until, anchors) = (until.min(fault.until), Some(anchors.into()));
+            to.record(Record::Fault(Fault { until, recovered: Some(now), anchors, ..fault }));
+        }
     }
 }
 
@@ -56,6 +109,7 @@ pub(crate) fn line_up(mut anchors: Vec<u32>, leader: Option<u32>, rng: &mut StdR
 struct Planner<'a> {
     anchors: &'a [u32],
     brief: bool,
+    large_bytes: &'a [usize],
     rng: &'a mut StdRng,
     steps: Vec<Step>,
     detail: Option<String>,
@@ -66,6 +120,8 @@ impl Planner<'_> {
     fn plan(&mut self, kind: Kind) -> Range<Millis> {
         match kind {
             _ if kind.is_of_one_anchor() => self.one_anchor(kind),
+            _ if kind.is_partial() => return self.partial(kind),
+            _ if kind >= Kind::RollingRestart => self.operate(kind),
             Kind::DestroyOwner => return self.destroy_owner(),
             Kind::LoseQuorum => return self.lose_quorum(),
             Kind::StaleMajority => return self.stale_majority(),
@@ -82,7 +138,7 @@ impl Planner<'_> {
             _ => self.other(kind),
         }
         // Either it ends in the middle of the failover, or it outlasts the limit on gaps.
-        if self.rng.random_bool(0.3) { 100..1_500 } else { 5_500..7_000 }
+        if !kind.is_lasting() && self.rng.random_bool(0.3) { 100..1_500 } else { 5_500..7_000 }
     }
 
     fn one_anchor(&mut self, kind: Kind) {
@@ -93,7 +149,8 @@ impl Planner<'_> {
             Kind::Kill => self.steps.push(Step::Kill(victim)),
             Kind::Pause => self.steps.push(Step::Pause(victim)),
             Kind::Terminate => {
-                self.steps.extend([Step::Terminate(victim), Step::AwaitExit(victim)])
+                self.steps.push(Step::Terminate(victim));
+                self.steps.extend((!self.brief).then_some(Step::AwaitExit(victim)));
             }
             Kind::PowerLoss => self.steps.push(Step::PowerLoss(id)),
             Kind::Isolate => self.cut_both_ways(victim, &everyone),
@@ -118,6 +175,24 @@ impl Planner<'_> {
             }
             _ => unreachable!("{kind:?} is not a fault of one anchor"),
         }
+    }
+
+    fn partial(&mut self, kind: Kind) -> Range<Millis> {
+        let (anchors, everyone) = (self.hosts(self.anchors), self.everyone());
+        let large = Packets::LargerThan(*self.large_bytes.choose(self.rng).expect("some size"));
+        // Peers use another port, and may be reached by another route.
+        let (victim, nodes) = (&anchors[..1], &everyone[..everyone.len() - 1]);
+        let (senders, receivers, packets) = match kind {
+            Kind::CutLinkOneWay if self.coin() => (victim, &anchors[1..2], Packets::All),
+            Kind::CutLinkOneWay => (&anchors[1..2], victim, Packets::All),
+            Kind::DropInboundPort => (nodes, victim, Packets::ToPort),
+            Kind::DropOutboundPort => (victim, nodes, Packets::ToPort),
+            Kind::DropLargeInbound => (nodes, victim, large),
+            _ => (victim, nodes, large),
+        };
+        self.begin(Harm::Partial, format!("{}, {packets:?}", victim[0]));
+        self.cut_some(senders, receivers, packets);
+        8_000..12_000
     }
 
     fn destroy_owner(&mut self) -> Range<Millis> {
@@ -156,14 +231,14 @@ impl Planner<'_> {
         let (id, anchors) = (self.anchors[0], self.hosts(self.anchors));
         let [victim, current, behind, ..] = anchors[..] else { unreachable!("there are three") };
         self.begin(Harm::Quorum, format!("{victim} loses its disk, {behind} is behind"));
-        let loss = if self.rng.random() { self.old_disk() } else { DiskLoss::Empty };
+        let loss = if self.coin() { self.old_disk() } else { DiskLoss::Empty };
         let lose_disk = [Step::PowerLoss(id), Step::LoseDisk(id, loss)];
         self.cut_both_ways(behind, &anchors);
         self.wait(if self.brief { 500..4_000 } else { 2_000..3_000 });
         // These orders may leave a quorum by chance, so the checker could not rely on an outage.
         if self.brief && self.rng.random_ratio(3, 4) {
             self.steps.extend(lose_disk.into_iter().chain([Step::Start(victim), Step::Heal]));
-            if self.rng.random() {
+            if self.coin() {
                 self.blackout();
                 self.wait(200..1_000);
             }
@@ -183,7 +258,9 @@ impl Planner<'_> {
             let ways = [(gateway, anchor), (anchor, gateway)];
             let ways = [&ways[..1], &ways[1..], &ways][self.rng.random_range(0..3)];
             self.begin(Harm::GatewayLink, format!("{ways:?}"));
-            return self.steps.extend(ways.iter().map(|&(from, to)| Step::Cut(from, to)));
+            return self
+                .steps
+                .extend(ways.iter().map(|&(from, to)| Step::Cut(from, to, Packets::All)));
         }
         self.begin(Harm::GatewayStall(number), gateway.to_string());
         let kill = [Step::Begin(Harm::Gateway(number)), Step::Kill(gateway)];
@@ -202,7 +279,6 @@ impl Planner<'_> {
     }
 
     fn other(&mut self, kind: Kind) {
-        let [victim, second] = [0, 1].map(|place| Anchor(self.anchors[place]));
         match kind {
             Kind::LosePeers | Kind::PausePeers => self.begin(Harm::Peers, Peers.to_string()),
             _ => self.steps.push(Step::Begin(Harm::Unbounded)),
@@ -210,8 +286,7 @@ impl Planner<'_> {
         match kind {
             Kind::LosePeers => self.steps.push(Step::Kill(Peers)),
             Kind::PausePeers => self.steps.push(Step::Pause(Peers)),
-            Kind::CutLinkOneWay => self.cut(&[victim], &[second]),
-            Kind::Delay => self.delay(victim),
+            Kind::Delay => self.delay(Anchor(self.anchors[0])),
             Kind::SlowDisks => {
                 let delay = self.rng.random_range(5..300);
                 self.steps.extend(self.anchors.iter().map(|&id| Step::SlowDisk(id, delay)));
@@ -242,9 +317,13 @@ impl Planner<'_> {
     }
 
     fn cut(&mut self, senders: &[Host], receivers: &[Host]) {
+        self.cut_some(senders, receivers, Packets::All);
+    }
+
+    fn cut_some(&mut self, senders: &[Host], receivers: &[Host], packets: Packets) {
         for &from in senders {
             let others = receivers.iter().filter(|&&to| to != from);
-            self.steps.extend(others.map(|&to| Step::Cut(from, to)));
+            self.steps.extend(others.map(|&to| Step::Cut(from, to, packets)));
         }
     }
 
@@ -265,6 +344,10 @@ impl Planner<'_> {
 
     fn draw_time(&mut self, time: Range<Millis>) -> Millis {
         self.rng.random_range(time) / if self.brief { 5 } else { 1 }
+    }
+
+    fn coin(&mut self) -> bool {
+        self.rng.random()
     }
 
     fn hosts(&self, anchors: &[u32]) -> Vec<Host> {

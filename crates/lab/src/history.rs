@@ -212,6 +212,9 @@ pub struct Fault {
     /// When every node served again; ten seconds after `until` if nobody looked.
     #[serde(default)]
     pub recovered: Option<Millis>,
+    /// The anchors that were left after it, if not those of the setup.
+    #[serde(default)]
+    pub anchors: Option<Vec<u32>>,
 }
 
 /// What a fault takes away.
@@ -220,6 +223,10 @@ pub struct Fault {
 pub enum Harm {
     /// One anchor, or its disk, or its links.
     OneAnchor,
+    /// Some of one anchor's packets, so that it may look well to the others.
+    Partial,
+    /// One anchor, `until` it is started again, while another has been dead for 15 s.
+    Restart,
     /// So many anchors that nothing can safely be committed.
     Quorum,
     /// The gateway at this place in the list of URLs, with its connections.

@@ -10,6 +10,7 @@ mod cluster;
 mod injector;
 mod monitor;
 mod nodes;
+mod operator;
 mod panics;
 mod process;
 mod scenario;

@@ -1,6 +1,6 @@
 //! Inflicts faults on real processes, one at a time, and records when.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -9,45 +9,58 @@ use anyhow::{Context, Result, bail};
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
+use tokio::process::Command;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use super::disks;
-use super::relay::Relays;
 use crate::check::{Rule, Violation};
 use crate::cluster::{Cluster, Node, Role, Signal};
-use crate::faults::{DiskLoss, Host, Kind, Plan, Step, line_up};
-use crate::history::{Fault, Observation, Record, Recorder, now};
+use crate::faults::{DiskLoss, Firewall, Host, InForce, Kind, Plan, Step, line_up};
+use crate::history::{Observation, Record, Recorder, now};
 
 /// How long the cluster may take over anything that it should do by itself.
 const RECOVERY: Duration = Duration::from_secs(60);
 
+/// An Ethernet packet's payload, less what a tunnel takes.
+const LARGE_BYTES: usize = 1_400;
+
 pub(super) struct Injector<'a> {
-    cluster: &'a Cluster,
-    relays: &'a Relays,
+    cluster: &'a mut Cluster,
+    firewall: Firewall,
     recorder: &'a dyn Recorder,
-    /// The nodes that must be woken, and those that must be started again.
+    /// The programs that a node alternates between as it restarts.
+    programs: &'a [PathBuf],
+    restarts: BTreeMap<String, usize>,
+    /// The nodes that must be woken, started again, and put back to work.
     paused: Vec<String>,
     stopped: BTreeSet<String>,
+    drained: Vec<u32>,
+    retired: Vec<Node>,
 }
 
 impl<'a> Injector<'a> {
     pub(super) fn new(
-        cluster: &'a Cluster,
-        relays: &'a Relays,
+        cluster: &'a mut Cluster,
+        firewall: Firewall,
         recorder: &'a dyn Recorder,
+        programs: &'a [PathBuf],
     ) -> Self {
-        Self { cluster, relays, recorder, paused: Vec::new(), stopped: BTreeSet::new() }
+        let (restarts, paused, stopped, drained, retired) = Default::default();
+        Self { cluster, firewall, recorder, programs, restarts, paused, stopped, drained, retired }
     }
 
-    /// Inflicts each of `kinds` in a random order, unless the cluster stops recovering.
+    /// Inflicts each of `kinds` in a random order, unless the cluster stops recovering. Those that
+    /// last come once, at the end, since links to an anchor that joins pass through no relay.
     pub(super) async fn inflict_all(&mut self, mut kinds: Vec<Kind>, seed: u64) -> Result<()> {
         let rng = &mut StdRng::seed_from_u64(seed);
+        let lasting: BTreeSet<Kind> = kinds.extract_if(.., |kind| kind.is_lasting()).collect();
         kinds.shuffle(rng);
-        for kind in kinds {
+        for kind in kinds.into_iter().chain(lasting) {
             sleep(Duration::from_millis(rng.random_range(2_000..4_000))).await;
             let leader = self.leader().await;
-            let mut plan = Plan::draw(kind, &line_up(vec![0, 1, 2], leader, rng), false, rng);
+            let anchors = line_up(self.anchors(), leader, rng);
+            let mut plan = Plan::draw(kind, &anchors, false, &[LARGE_BYTES], rng);
             plan.what.extend(leader.map(|id| format!(", with {} leading", Host::Anchor(id))));
             if !self.inflict(&plan).await? {
                 break;
@@ -58,35 +71,37 @@ impl<'a> Injector<'a> {
 
     /// Undoes it too, and returns whether the cluster came back.
     async fn inflict(&mut self, plan: &Plan) -> Result<bool> {
-        let mut faults = Vec::new();
+        let mut faults = InForce::default();
         for &step in &plan.steps {
-            match step {
-                Step::Begin(harm) => faults.push(plan.begins(harm, now())),
-                step => self.apply(step).await?,
-            }
+            faults.note(plan, step, now());
+            self.apply(step).await?;
         }
-        let in_force = now();
+        faults.took_hold(0, now());
         sleep(Duration::from_millis(plan.hold)).await;
 
         let until = now();
-        self.relays.heal();
+        self.firewall.heal();
         self.paused.drain(..).try_for_each(|name| self.cluster.signal(&name, Signal::SIGCONT))?;
         for name in self.stopped.clone() {
             self.start(&name).await?;
         }
+        for id in std::mem::take(&mut self.drained) {
+            self.operate("resume", id).await?;
+        }
         let awaited = format!("every node to serve after {}", plan.what);
         let came_back = self.expect(&awaited, self.cluster.until_serving()).await;
         eprintln!("{} for {} ms; served {} ms later", plan.what, plan.hold, now() - until);
-        for fault in faults {
-            let (onset, recovered) = (in_force - fault.from, Some(now()));
-            self.recorder.record(Record::Fault(Fault { onset, until, recovered, ..fault }));
-        }
+        faults.record(until, now(), &self.anchors(), self.recorder);
         self.observe_nodes().await?;
         Ok(came_back)
     }
 
     async fn apply(&mut self, step: Step) -> Result<()> {
         match step {
+            Step::Begin(_) | Step::End => {}
+            Step::AwaitServing => {
+                _ = self.expect("every node to serve", self.cluster.until_serving()).await
+            }
             Step::Wait(time) => sleep(Duration::from_millis(time)).await,
             Step::Kill(Host::Peers) => {
                 let fleets = self.names(Host::Peers);
@@ -105,9 +120,9 @@ impl<'a> Injector<'a> {
                 }
             }
             Step::Start(host) => self.start(&host.to_string()).await?,
-            Step::Cut(from, to) => self.relays.cut((from.to_string(), to.to_string())),
-            Step::Reset => self.relays.reset(),
-            Step::Heal => self.relays.heal(),
+            Step::Cut(from, to, packets) => self.firewall.drop_packets(from, to, packets),
+            Step::Reset => self.firewall.reset(),
+            Step::Heal => self.firewall.heal(),
             Step::CopyDisk(id) => {
                 let (name, (folder, copy)) = (Host::Anchor(id).to_string(), self.folders(id)?);
                 self.cluster.signal(&name, Signal::SIGSTOP)?;
@@ -125,6 +140,17 @@ impl<'a> Injector<'a> {
                         spawn_blocking(move || disks::corrupt(&folder, seed)).await??;
                     }
                 }
+            }
+            Step::Add(id) => self.cluster.add_anchor(id)?,
+            Step::Drain(id) => {
+                self.drained.push(id);
+                self.operate("drain", id).await?;
+            }
+            Step::Remove(id) | Step::Destroy(id) => {
+                if matches!(step, Step::Remove(_)) {
+                    self.operate("remove", id).await?;
+                }
+                self.retired.push(self.cluster.retire(&Host::Anchor(id).to_string()).await?);
             }
             _ => bail!("only the simulation can do {step:?}"),
         }
@@ -148,13 +174,18 @@ impl<'a> Injector<'a> {
         Ok(())
     }
 
+    /// Nothing erases the text of an anchor that is gone, so its folder is left out.
+    pub(super) fn data_folders(&self) -> Vec<PathBuf> {
+        self.cluster.manifest().nodes.into_iter().filter_map(|node| node.data).collect()
+    }
+
     pub(super) fn violation(&self, rule: Rule, seen: String) {
         let violation = Observation::Violation(Violation { rule, at: now(), seen });
         self.recorder.record(Record::Observation(violation));
     }
 
     async fn leader(&self) -> Option<u32> {
-        for id in 0..3 {
+        for id in self.anchors() {
             let metrics = self.cluster.scrape(&Host::Anchor(id).to_string()).await;
             if metrics.is_ok_and(|metrics| metrics.sum("draftmesh_ledger_leader") > 0.0) {
                 return Some(id);
@@ -171,7 +202,35 @@ impl<'a> Injector<'a> {
     async fn start(&mut self, name: &str) -> Result<()> {
         self.stopped.remove(name);
         self.cluster.kill(name).await?;
-        self.cluster.restart(name)
+        let (mut node, restarts) =
+            (self.node(name)?, self.restarts.entry(name.into()).or_default());
+        *restarts += 1;
+        if node.role != Role::Fleet {
+            node.command[0] = self.programs[*restarts % self.programs.len()].display().to_string();
+        }
+        self.cluster.spawn(&node)
+    }
+
+    /// Runs `draftmesh anchors VERB ID`.
+    async fn operate(&self, verb: &str, id: u32) -> Result<()> {
+        let nodes = self.cluster.manifest().nodes;
+        let anchors = nodes.iter().filter(|node| node.role == Role::Anchor);
+        let addresses: Vec<&str> = anchors.filter_map(|node| node.flag("--listen")).collect();
+        let mut command = Command::new(&self.programs[0]);
+        command.args([
+            "anchors",
+            verb,
+            &id.to_string(),
+            "--wait=1m",
+            "--anchors",
+            &addresses.join(","),
+        ]);
+        let output = command.arg("--secrets").args(nodes[0].flag("--secrets")).output().await?;
+        if !output.status.success() {
+            let said = String::from_utf8_lossy(&output.stderr);
+            self.violation(Rule::Recovers, format!("`anchors {verb} {id}` failed: {said}"));
+        }
+        Ok(())
     }
 
     /// Returns whether `event` came in time.
@@ -191,10 +250,23 @@ impl<'a> Injector<'a> {
         self.cluster.manifest().nodes.into_iter().filter(is_it).map(|node| node.name).collect()
     }
 
+    fn node(&self, name: &str) -> Result<Node> {
+        let mut nodes = self.cluster.manifest().nodes.into_iter().chain(self.retired.clone());
+        nodes.find(|node| node.name == name).with_context(|| format!("no node is named {name}"))
+    }
+
+    /// The ids of those that should serve.
+    fn anchors(&self) -> Vec<u32> {
+        let nodes = self.cluster.manifest().nodes;
+        nodes.iter().filter_map(|node| node.flag("--id")?.parse().ok()).collect()
+    }
+
     /// An anchor's data folder, and where a copy of it is kept.
     fn folders(&self, id: u32) -> Result<(PathBuf, PathBuf)> {
-        let node = self.cluster.manifest().nodes.swap_remove(id as usize);
-        let folder = node.data.context("an anchor has a data folder")?;
+        let folder = self
+            .node(&Host::Anchor(id).to_string())?
+            .data
+            .context("an anchor has a data folder")?;
         Ok((folder.clone(), folder.with_file_name("old-disk")))
     }
 }

@@ -2,8 +2,8 @@
 
 use std::cmp::Reverse;
 
-use super::{Report, Rule, outages_of};
-use crate::history::{Attempt, Behaviour, Chat, Ending, Harm, History, Load, Millis};
+use super::{LONGEST_PAUSE, Report, Rule, outages_of};
+use crate::history::{Attempt, Behaviour, Chat, Ending, Fault, Harm, History, Load, Millis};
 
 /// How late a cluster may be in ending an abandoned stream, or in erasing a finished one.
 const LATENESS: Millis = 4_000;
@@ -144,8 +144,10 @@ impl Case<'_> {
         // Streams whose clients were cut off keep their room for a grace period.
         let lately = attempt.sent.saturating_sub(history.setup.grace)..=attempt.ended;
         let orphans = history.faults.iter().any(|fault| {
-            matches!(fault.harm, Harm::Quorum | Harm::Gateway(_) | Harm::GatewayStall(_))
-                && fault.touches(&lately)
+            matches!(
+                fault.harm,
+                Harm::Quorum | Harm::Restart | Harm::Gateway(_) | Harm::GatewayStall(_)
+            ) && fault.touches(&lately)
         });
         (matches!(history.setup.load, Load::Quiet | Load::Peak) && !orphans)
             .then_some((Rule::Available, "turned away though there was room"))
@@ -156,8 +158,24 @@ impl Case<'_> {
         let impatient =
             self.attempt.ending == Ending::TimedOut && self.chat.behaviour != Behaviour::Stock;
         let Attempt { gateway, sent, ended, .. } = *self.attempt;
-        (!impatient && !self.history.harmed(&outages_of(gateway), sent..=ended))
+        let outage = self.history.harmed(&outages_of(gateway), sent..=ended)
+            || self.history.harmed(&[Harm::Restart], sent..=ended);
+        (!impatient && !outage && !self.is_early_in_partial_failure())
             .then_some((Rule::Available, "not served though there was a quorum"))
+    }
+
+    /// A fault that drops only large packets begins to cost at the first of them.
+    fn is_early_in_partial_failure(&self) -> bool {
+        let Self { history, attempt, .. } = self;
+        let touches = |fault: &Fault, it: &Attempt| fault.touches(&(it.sent..=it.ended));
+        let mut partial = history.faults.iter().filter(|fault| fault.harm == Harm::Partial);
+        partial.rfind(|fault| touches(fault, attempt)).is_some_and(|fault| {
+            let mut attempts = history.chats.iter().flat_map(|chat| &chat.attempts);
+            let long_before = |it: &Attempt| it.sent.max(fault.from) + LONGEST_PAUSE < attempt.sent;
+            attempt.status() == Some(503)
+                && !attempts
+                    .any(|it| it.status() == Some(503) && touches(fault, it) && long_before(it))
+        })
     }
 
     fn unclear_refusal(&self) -> Broken {

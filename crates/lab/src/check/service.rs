@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
 use super::responses::GENERATING;
-use super::{Report, Rule, outages_of};
+use super::{LONGEST_PAUSE, Report, Rule, outages_of};
 use crate::history::{
     Attempt, Behaviour, Chat, Ending, FIRST_PROBE, Fault, Harm, History, Load, Millis,
 };
@@ -50,7 +50,7 @@ fn gaps(history: &History, report: &mut Report) {
             for (_, longest) in report.faults.iter_mut().filter(|(f, _)| f.touches(&gap)) {
                 *longest = length.max(*longest);
             }
-            if length > limit && !is_excused(history, chat, *gap.start()..=gap.start() + limit) {
+            if length > limit && !is_excused(history, chat, &gap, limit) {
                 let seen = format!("chat {}: a gap of {length} ms", chat.number);
                 report.broken(Rule::ShortGaps, *gap.end(), seen);
             }
@@ -110,14 +110,19 @@ fn silences_along(attempts: &[&Attempt], behaviour: Behaviour) -> Vec<RangeInclu
 }
 
 /// Only an outage excuses a gap, or a fault of a gateway on which the client was waiting, and
-/// only if it came within the `allowed` part of the gap.
-fn is_excused(history: &History, chat: &Chat, allowed: RangeInclusive<Millis>) -> bool {
-    let waited = chat
-        .attempts
-        .iter()
-        .filter(|one| one.sent < *allowed.end() && *allowed.start() < one.ended);
+/// only if it came before the gap passed its limit. Two other harms allow a longer one.
+fn is_excused(history: &History, chat: &Chat, gap: &RangeInclusive<Millis>, limit: Millis) -> bool {
+    let (start, end) = (*gap.start(), *gap.end());
+    let is_partial = history.harmed(&[Harm::Partial], start..=start + limit);
+    let limit = if is_partial { limit.max(LONGEST_PAUSE) } else { limit };
+    let allowed = start..=start + limit;
+    let waited = chat.attempts.iter().filter(|it| it.sent < start + limit && start < it.ended);
     let harms: Vec<Harm> = waited.flat_map(|attempt| outages_of(attempt.gateway)).collect();
-    history.harmed(&harms, allowed)
+    let ends_in_time =
+        |it: &Fault| it.harm == Harm::Restart && it.touches(&allowed) && end <= it.over();
+    allowed.contains(&end)
+        || history.faults.iter().any(ends_in_time)
+        || history.harmed(&harms, allowed)
 }
 
 fn no_progress(outage: &Fault, chat: &Chat, report: &mut Report) {
@@ -180,7 +185,7 @@ fn shares(history: &History, report: &mut Report) {
     for (index, fault) in history.faults.iter().enumerate() {
         over = fault.over().max(over);
         let next = history.faults.get(index + 1).map_or(Millis::MAX, |next| next.from);
-        shares_during(history, fault.until, over..next, report);
+        shares_during(history, fault, over..next, report);
     }
 }
 
@@ -190,7 +195,8 @@ fn shares(history: &History, report: &mut Report) {
 /// A short calm shows few resumes, so it judges only an anchor that runs none, as one does that has
 /// just returned. But one that has restarted with its streams answers them all once the fault is
 /// `undone`, and is then silent while it prefills. Those answers count too, if there are enough of them.
-fn shares_during(history: &History, undone: Millis, calm: Range<Millis>, report: &mut Report) {
+fn shares_during(history: &History, fault: &Fault, calm: Range<Millis>, report: &mut Report) {
+    let undone = fault.until;
     let (mut new, mut old, mut prefilling) = (Vec::new(), Vec::new(), Vec::new());
     for chat in history.chats.iter().filter(|chat| chat.behaviour != Behaviour::Abandoning) {
         let running = calm.start..chat.finished().unwrap_or(Millis::MAX).min(calm.end);
@@ -203,17 +209,17 @@ fn shares_during(history: &History, undone: Millis, calm: Range<Millis>, report:
             prefilling.extend(last.and_then(|answer| answer.anchor));
         }
     }
-    let anchors = history.setup.anchors;
+    let anchors = fault.anchors.clone().unwrap_or((0..history.setup.anchors).collect());
     let count = |owners: &[u32], anchor| owners.iter().filter(|&&owner| owner == anchor).count();
     old.extend(prefilling.iter().filter(|&&anchor| count(&prefilling, anchor) >= SAMPLE));
-    let fewest = (0..anchors).map(|anchor| count(&old, anchor)).min().unwrap_or(0);
+    let fewest = anchors.iter().map(|&anchor| count(&old, anchor)).min().unwrap_or(0);
     let unsure = calm.end < Millis::MAX && (fewest > 0 || old.len() < SAMPLE);
     if new.len() < SAMPLE || unsure {
         return;
     }
     report.count("calms in which streams were shared out", 1);
-    let due = if old.len() < SAMPLE { 1 } else { new.len().div_ceil(2 * anchors as usize) };
-    for anchor in (0..anchors).filter(|&anchor| count(&old, anchor) == fewest) {
+    let due = if old.len() < SAMPLE { 1 } else { new.len().div_ceil(2 * anchors.len()) };
+    for anchor in anchors.into_iter().filter(|&anchor| count(&old, anchor) == fewest) {
         let got = count(&new, anchor);
         if got < due {
             let seen =

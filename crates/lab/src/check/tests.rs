@@ -49,7 +49,15 @@ fn chat(behaviour: Behaviour, attempts: impl Into<Vec<Attempt>>) -> Chat {
 }
 
 fn fault(harm: Harm, from: Millis, until: Millis) -> Fault {
-    Fault { what: "a fault".into(), harm, from, onset: 0, until, recovered: Some(until) }
+    Fault {
+        what: "a fault".into(),
+        harm,
+        from,
+        onset: 0,
+        until,
+        recovered: Some(until),
+        anchors: None,
+    }
 }
 
 fn history(chats: impl Into<Vec<Chat>>, faults: &[Fault]) -> History {
@@ -268,6 +276,34 @@ fn a_racers_wait_goes_on_from_a_silent_connection_when_the_other_is_cut() {
         let attempts = [one, other, read(60_000, 3..=4, Ending::Done)];
         assert!(broken(Behaviour::Racing, attempts, &[]).contains(&Rule::ShortGaps));
     }
+}
+
+#[test]
+fn a_partial_failure_may_cost_five_seconds_and_no_more() {
+    let partial = [fault(Harm::Partial, 0, 20_000)];
+    assert_eq!(broken(Behaviour::Stock, [paced([0, 0, 5_000, 5_000])], &partial), []);
+    assert_eq!(
+        broken(Behaviour::Stock, [paced([0, 0, 5_001, 5_001])], &partial),
+        [Rule::ShortGaps]
+    );
+    let refused = |times: [Millis; 2]| {
+        broken_in(&history(
+            times.map(|at| chat(Behaviour::Stock, [answered(at, None, 503)])),
+            &partial,
+        ))
+    };
+    assert_eq!(refused([2_000, 7_000]), []);
+    assert_eq!(refused([2_000, 7_001]), [Rule::Available]);
+}
+
+#[test]
+fn beside_a_dead_anchor_service_resumes_within_five_seconds_of_a_restart() {
+    let restart = [Fault { recovered: Some(60_000), ..fault(Harm::Restart, 100, 2_000) }];
+    let judged = |attempt| broken(Behaviour::Stock, [attempt], &restart);
+    assert_eq!(judged(paced([0, 0, 7_000, 7_000])), []);
+    assert_eq!(judged(paced([0, 0, 7_001, 7_001])), [Rule::ShortGaps]);
+    assert_eq!(judged(answered(7_000, None, 503)), []);
+    assert_eq!(judged(answered(7_001, None, 503)), [Rule::Available]);
 }
 
 #[test]

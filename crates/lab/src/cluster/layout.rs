@@ -186,6 +186,41 @@ impl Plan<'_> {
     }
 }
 
+/// An anchor with the settings of `like`, which joins the anchors at `others`.
+pub(super) fn joining_anchor(
+    like: &Node,
+    id: u32,
+    others: String,
+    ports: &mut Ports,
+) -> Result<Node> {
+    let name = format!("anchor-{id}");
+    let data = like.data.as_ref().context("an anchor has a data folder")?.with_file_name(&name);
+    let [link, door, metrics] = ports.take_many(3)?.try_into().expect("three were taken");
+    let mut node = Node {
+        log: like.log.with_file_name(format!("{name}.log")),
+        metrics: format!("http://{metrics}/metrics"),
+        data: Some(data.clone()),
+        name,
+        ..like.clone()
+    };
+    if let Some(at) = node.command.iter().position(|word| word == "--anchors") {
+        node.command.splice(at..at + 2, ["--join", "", "--address", ""].map(String::from));
+    }
+    let values = [
+        ("--id", id.to_string()),
+        ("--join", others),
+        ("--address", link.clone()),
+        ("--listen", link),
+        ("--peer-listen", door),
+        ("--metrics-listen", metrics),
+        ("--data", data.display().to_string()),
+    ];
+    for (flag, value) in values {
+        *node.flag_mut(flag).with_context(|| format!("{} has no {flag}", like.name))? = value;
+    }
+    Ok(node)
+}
+
 fn flags<const N: usize>(pairs: [(&str, String); N]) -> Vec<String> {
     pairs.into_iter().flat_map(|(flag, value)| [flag.into(), value]).collect()
 }

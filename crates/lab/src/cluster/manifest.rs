@@ -49,6 +49,11 @@ impl Node {
     pub fn flag(&self, name: &str) -> Option<&str> {
         self.command.iter().skip_while(|word| *word != name).nth(1).map(String::as_str)
     }
+
+    /// The same, to be changed.
+    pub fn flag_mut(&mut self, name: &str) -> Option<&mut String> {
+        self.command.iter_mut().skip_while(|word| *word != name).nth(1)
+    }
 }
 
 /// What a node does.

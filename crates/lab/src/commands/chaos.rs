@@ -55,6 +55,9 @@ struct Local {
     /// The kinds of fault, separated by commas [default: all].
     #[arg(long, value_name = "KIND", value_delimiter = ',')]
     faults: Vec<Kind>,
+    /// Another build of draftmesh: each restart of an anchor or gateway changes the one it runs.
+    #[arg(long, value_name = "FILE")]
+    other_program: Option<PathBuf>,
     /// How many times each is inflicted.
     #[arg(long, value_name = "N", default_value_t = 1)]
     rounds: usize,
@@ -147,6 +150,11 @@ impl Local {
         }
         Ok(chaos::Settings {
             cluster,
+            other_program: self
+                .other_program
+                .map(fs::canonicalize)
+                .transpose()
+                .context("--other-program")?,
             load: self.load,
             faults,
             erasure_wait: Some(self.erasure_wait).filter(|wait| !wait.is_zero()),

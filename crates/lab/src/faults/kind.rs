@@ -57,6 +57,16 @@ pub enum Kind {
     LoseQuorum,
     /// Kill every anchor at once.
     Blackout,
+    /// Drop what one anchor sends to one other.
+    CutLinkOneWay,
+    /// Drop what is sent to an anchor's ledger port. The connections that it dials still work.
+    DropInboundPort,
+    /// Drop what an anchor sends to the others' ledger ports. Those that they dial still work.
+    DropOutboundPort,
+    /// Drop the large packets that are sent to an anchor.
+    DropLargeInbound,
+    /// Drop the large packets that an anchor sends.
+    DropLargeOutbound,
     /// Kill a gateway.
     KillGateway,
     /// Pause a gateway, and wake it.
@@ -72,9 +82,6 @@ pub enum Kind {
     LosePeers,
     /// Pause all of the peers.
     PausePeers,
-    /// Drop what one anchor sends to one other.
-    #[value(skip)]
-    CutLinkOneWay,
     /// Delay an anchor's messages.
     #[value(skip)]
     Delay,
@@ -84,6 +91,20 @@ pub enum Kind {
     /// Send more requests at once than the anchors can hold.
     #[value(skip)]
     Surge,
+    /// Stop and start each anchor in turn.
+    RollingRestart,
+    /// Drain an anchor, and then put it back to work.
+    Drain,
+    /// Add an anchor.
+    #[value(skip)]
+    AddAnchor,
+    /// Add an anchor, and at once remove another.
+    #[value(skip)]
+    ReplaceAnchor,
+    /// Replace every anchor by a new one. Then erase the retired ones, and let them boot.
+    ReplaceAll,
+    /// Lose an anchor for good, and 15 s later restart the others one at a time.
+    DeadAnchor,
 }
 
 impl Kind {
@@ -91,8 +112,23 @@ impl Kind {
     pub fn simulated() -> Vec<Self> {
         use Kind::*;
         let disks = [PowerLoss, SlowDisk, FullDisk, SlowDisks];
-        [Self::value_variants(), &disks, &[HoldTraffic, DelayGateway, CutLinkOneWay, Delay, Surge]]
-            .concat()
+        let others = [HoldTraffic, DelayGateway, Delay, Surge, AddAnchor, ReplaceAnchor];
+        [Self::value_variants(), &disks, &others].concat()
+    }
+
+    /// Whether it drops only some of one anchor's packets.
+    pub fn is_partial(self) -> bool {
+        (Self::CutLinkOneWay..=Self::DropLargeOutbound).contains(&self)
+    }
+
+    /// Whether it waits for the cluster, which other faults could keep from ever answering.
+    pub fn needs_calm(self) -> bool {
+        self == Self::RollingRestart || self.is_lasting()
+    }
+
+    /// Whether it is never undone, and so comes at the end of a run.
+    pub fn is_lasting(self) -> bool {
+        self >= Self::ReplaceAll
     }
 
     /// Whether it touches only one anchor, so that the rest must carry on.

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use super::Packets;
 use crate::history::{Harm, Millis};
 
 /// A machine, or for the peers all of theirs.
@@ -28,20 +29,23 @@ impl fmt::Display for Host {
 pub(crate) enum Step {
     /// Tells the checker that the steps which follow do this harm.
     Begin(Harm),
+    /// The harm that began last is undone before the others.
+    End,
     Wait(Millis),
+    /// Until every removal is done, and every member serves.
+    AwaitServing,
     /// SIGKILL.
     Kill(Host),
     /// SIGTERM.
     Terminate(Host),
-    /// The simulation need not wait, since it restarts whatever has exited.
     AwaitExit(Host),
     /// SIGSTOP.
     Pause(Host),
     /// A real process can only be killed.
     PowerLoss(u32),
     Start(Host),
-    /// What the first sends to the second does not arrive.
-    Cut(Host, Host),
+    /// These packets from the first to the second do not arrive.
+    Cut(Host, Host, Packets),
     /// Connections across a cut lose what they hold, as the simulation's always do.
     Reset,
     /// Ends every fault of the network.
@@ -57,6 +61,14 @@ pub(crate) enum Step {
     LoseDisk(u32, DiskLoss),
     /// This many more clients ask at once.
     Surge(usize),
+    /// Starts a new anchor, which joins the others.
+    Add(u32),
+    /// Lasts until the fault is undone.
+    Drain(u32),
+    /// Removes it as an operator would, and then switches its machine off.
+    Remove(u32),
+    /// It loses power and never returns, though it is still a member.
+    Destroy(u32),
 }
 
 /// What is left of a stopped anchor's disk.

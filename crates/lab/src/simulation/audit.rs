@@ -11,6 +11,7 @@ use replication::{DiskCopy, MemoryDisk};
 use tokio::time::timeout;
 
 use super::monitor::{Delivered, Monitor, now};
+use super::nodes::CACHE_TOKENS;
 use crate::check::Rule;
 use crate::faults::Host;
 
@@ -25,12 +26,7 @@ impl Delivered {
 }
 
 /// Has a replica catch up, at once when it begins to serve and often thereafter.
-pub(super) async fn keep_reading(
-    node: Host,
-    capacity: u64,
-    ledger: Ledger,
-    monitor: Monitor,
-) -> Infallible {
+pub(super) async fn keep_reading(node: Host, ledger: Ledger, monitor: Monitor) -> Infallible {
     let mut serving = ledger.serving();
     loop {
         _ = timeout(BETWEEN_READS, serving.changed()).await;
@@ -41,7 +37,9 @@ pub(super) async fn keep_reading(
             let held = state.reply(part.stream).map(<[_]>::len);
             monitor.fail(Rule::Durable, format!("{node} caught up with {held:?} of {part:?}"));
         }
-        if state.reserved() > capacity {
+        // Running streams may never reserve more than all the anchors but one can hold.
+        let capacity = (monitor.seen().most_anchors - 1) * CACHE_TOKENS;
+        if state.reserved() > capacity as u64 {
             monitor.fail(Rule::NoOverbooking, format!("{} tokens are reserved", state.reserved()));
         }
     }
@@ -53,20 +51,20 @@ pub(super) struct Disks {
     pub(super) copies: Vec<DiskCopy>,
     /// It has lost what it had synced, and is not blamed until it has been seen to catch up.
     pub(super) lost: Option<u32>,
+    /// A majority of this many must hold every token.
+    pub(super) fewest_voters: usize,
     cluster: Option<u64>,
     monitor: Monitor,
 }
 
 impl Disks {
-    pub(super) fn new(count: u32, monitor: Monitor) -> Self {
-        let all: Vec<_> = (0..count).map(|_| MemoryDisk::new()).collect();
-        Self {
-            copies: all.iter().map(MemoryDisk::copy).collect(),
-            all,
-            lost: None,
-            cluster: None,
-            monitor,
-        }
+    pub(super) fn new(monitor: Monitor) -> Self {
+        let (all, copies, lost, cluster) = Default::default();
+        Self { all, copies, lost, fewest_voters: usize::MAX, cluster, monitor }
+    }
+
+    pub(super) fn add(&mut self) {
+        self.copies.push(self.all.push_mut(MemoryDisk::new()).copy());
     }
 
     /// Checks what would be left if every anchor lost power at this instant.
@@ -78,7 +76,7 @@ impl Disks {
         _ = excused.map(|id| self.try_to_read(id));
         for part in self.monitor.delivered() {
             let holders = states.iter().filter(|state| part.is_held_by(state));
-            if holders.count() + usize::from(excused.is_some()) <= self.all.len() / 2 {
+            if holders.count() + usize::from(excused.is_some()) <= self.fewest_voters / 2 {
                 let held = states.iter().map(|state| state.reply(part.stream).map(<[_]>::len));
                 let seen = format!("the disks have {:?} of {part:?}", Vec::from_iter(held));
                 return self.monitor.fail(Rule::Synced, seen);

@@ -24,11 +24,14 @@ use super::panics;
 use super::process::{Process, TICK};
 use crate::check::Rule;
 use crate::client::Client;
-use crate::faults::{GATEWAYS, Host};
+use crate::faults::{Firewall, GATEWAYS, Host};
 use crate::history::{Millis, Setup};
 use crate::scrape::Metrics;
 use crate::users::Users;
 
+/// Less than the grace period, after which a stream that is stuck would be abandoned.
+const RECOVERY: Millis = 20_000;
+const POLL: Millis = 50;
 const CLIENTS: &str = "clients";
 pub(super) const USUAL_LATENCY: Duration = Duration::from_millis(4);
 
@@ -46,6 +49,9 @@ const COUNTERS: [(&str, &str, &str); 7] = [
 /// An audit has failed or something has panicked, and the run is over.
 pub(super) struct Stopped;
 
+/// Set once a task is done.
+pub(super) type Done = Rc<Cell<bool>>;
+
 pub(super) struct Cluster {
     /// Declared first, so that the processes go before the hosts that they run on.
     running: BTreeMap<Host, Running>,
@@ -53,11 +59,16 @@ pub(super) struct Cluster {
     spawned: mpsc::UnboundedSender<LocalBoxFuture<'static, ()>>,
     rng: StdRng,
     pub(super) network: Sim<'static>,
+    pub(super) firewall: Firewall,
     pub(super) peers_leave: Rc<Notify>,
+    /// The anchors that should run. Of these, some are being removed, and some drained.
+    pub(super) members: Vec<u32>,
+    pub(super) leaving: BTreeMap<u32, Done>,
+    pub(super) drained: Vec<(u32, Done)>,
     pub(super) setup: Setup,
     pub(super) users: Arc<Users>,
     /// Whether each client task is done.
-    pub(super) clients: Vec<Rc<Cell<bool>>>,
+    pub(super) clients: Vec<Done>,
     pub(super) disks: Disks,
     pub(super) monitor: Monitor,
 }
@@ -77,14 +88,6 @@ impl Cluster {
             .tcp_capacity(1 << 16)
             .simulation_duration(Duration::MAX)
             .build();
-        let kernels = Rc::new(RefCell::new(BTreeMap::new()));
-        for node in nodes(setup) {
-            let kernels = kernels.clone();
-            network.client(node.to_string(), async move {
-                kernels.borrow_mut().insert(node, Handle::current());
-                pending().await
-            });
-        }
         let (mut fleets, peers_leave) = (StdRng::from_rng(&mut rng), Rc::new(Notify::new()));
         let leave = peers_leave.clone();
         network.client(Host::Peers.to_string(), async move {
@@ -99,28 +102,56 @@ impl Cluster {
             }
             Ok(())
         });
-        network.step().expect("no host fails at once");
-        Self {
+        let mut cluster = Self {
             running: BTreeMap::new(),
+            kernels: Rc::default(),
+            firewall: Firewall::default(),
+            members: (0..setup.anchors).collect(),
+            leaving: BTreeMap::new(),
+            drained: Vec::new(),
             users: Arc::new(users(setup, monitor.clone())),
             clients: Vec::new(),
-            disks: Disks::new(setup.anchors, monitor.clone()),
-            kernels,
+            disks: Disks::new(monitor.clone()),
             spawned,
             rng,
             network,
             peers_leave,
             setup,
             monitor,
+        };
+        cluster.disks.fewest_voters = cluster.members.len();
+        cluster.nodes().for_each(|host| cluster.add_host(host));
+        cluster
+    }
+
+    /// Takes one tick.
+    pub(super) fn add_host(&mut self, host: Host) {
+        if let Host::Anchor(_) = host {
+            self.disks.add();
+            let mut seen = self.monitor.seen();
+            seen.most_anchors = seen.most_anchors.max(self.members.len());
         }
+        let kernels = self.kernels.clone();
+        self.network.client(host.to_string(), async move {
+            kernels.borrow_mut().insert(host, Handle::current());
+            pending().await
+        });
+        self.step();
     }
 
+    /// Every machine that has ever run a node.
+    pub(super) fn hosts(&self) -> Vec<Host> {
+        self.kernels.borrow().keys().copied().collect()
+    }
+
+    /// The anchors that should serve.
     pub(super) fn anchors(&self) -> impl Iterator<Item = Host> + use<> {
-        nodes::anchors(self.setup)
+        self.members.clone().into_iter().map(Host::Anchor)
     }
 
+    /// Those, and the gateways.
     pub(super) fn nodes(&self) -> impl Iterator<Item = Host> + use<> {
-        nodes(self.setup)
+        self.anchors().chain((0..GATEWAYS).map(Host::Gateway))
     }
 
     /// Starts a node, unless it is running.
@@ -128,14 +159,21 @@ impl Cluster {
         if self.running.contains_key(&node) {
             return;
         }
-        let launch = Launch { seed: self.rng.random(), ..Launch::default() };
+        let anchors = self.hosts().into_iter().filter(|host| matches!(host, Host::Anchor(_)));
+        let launch = Launch {
+            seed: self.rng.random(),
+            anchors: anchors.collect(),
+            is_first: self.clients.is_empty(),
+            ..Launch::default()
+        };
         let (setup, kernel) = (self.setup, self.kernels.borrow()[&node].clone());
-        let process = Process::start(kernel, launch.seed, |network| match node {
+        let firewall = self.firewall.clone();
+        let process = Process::start(node, kernel, firewall, launch.seed, |network| match node {
             Host::Anchor(id) => {
                 let (disk, monitor) = (self.disks.all[id as usize].clone(), self.monitor.clone());
                 nodes::anchor(id, setup, launch.clone(), network, disk, monitor).boxed_local()
             }
-            Host::Gateway(id) => nodes::gateway(id, setup, launch.clone(), network).boxed_local(),
+            Host::Gateway(id) => nodes::gateway(id, launch.clone(), network).boxed_local(),
             Host::Peers => unreachable!("the peers run on their host, and never stop"),
         });
         self.running.insert(node, Running { process, launch });
@@ -168,6 +206,10 @@ impl Cluster {
         }
     }
 
+    pub(super) fn is_running(&self, node: Host) -> bool {
+        self.running.contains_key(&node)
+    }
+
     /// Whether it is running, and has not been asked to stop.
     pub(super) fn is_staying(&self, node: Host) -> bool {
         self.running.get(&node).is_some_and(|running| !running.launch.stop.is_cancelled())
@@ -185,11 +227,11 @@ impl Cluster {
 
     pub(super) fn leader(&self) -> Option<u32> {
         let leads = |id: &u32| self.metrics(Host::Anchor(*id)).sum("draftmesh_ledger_leader") > 0.0;
-        (0..self.setup.anchors).find(leads)
+        self.members.iter().copied().find(leads)
     }
 
-    /// Runs a task on the clients' host. The result is set once it is done.
-    pub(super) fn spawn(&mut self, task: impl Future + 'static) -> Rc<Cell<bool>> {
+    /// Runs a task on the clients' host.
+    pub(super) fn spawn(&mut self, task: impl Future + 'static) -> Done {
         let done = self.clients.push_mut(Rc::default()).clone();
         let flag = done.clone();
         _ = self.spawned.send(task.map(move |_| flag.set(true)).boxed_local());
@@ -207,16 +249,35 @@ impl Cluster {
         Ok(())
     }
 
+    /// Calls `holds` until it is true, which must take no longer than a recovery may.
+    pub(super) fn wait_for(
+        &mut self,
+        awaited: &str,
+        mut holds: impl FnMut(&mut Self) -> bool,
+    ) -> Result<(), Stopped> {
+        let deadline = now() + RECOVERY;
+        while !holds(self) {
+            if now() > deadline {
+                self.monitor.fail(Rule::Recovers, format!("waited in vain for {awaited}"));
+            }
+            self.run(POLL)?;
+        }
+        Ok(())
+    }
+
     fn step(&mut self) {
         NOW.set(self.network.elapsed().as_millis() as Millis);
         let _now = tracing::error_span!("at", ms = now()).entered();
         self.network.step().expect("no host fails");
-        for node in self.nodes() {
+        for node in self.hosts() {
             let _node = tracing::error_span!("on", %node).entered();
             let Some(running) = self.running.get_mut(&node) else { continue };
             let Some(exit) = running.process.step() else { continue };
             let excused = match &exit {
                 _ if panics::first().is_some() => return,
+                _ if matches!(node, Host::Anchor(id) if !self.members.contains(&id) || self.leaving.contains_key(&id)) => {
+                    true
+                }
                 Ok(()) => running.launch.stop.is_cancelled(),
                 Err(error) => blames_the_disk(error),
             };
@@ -238,10 +299,6 @@ impl Cluster {
         }
         self.running.remove(&node);
     }
-}
-
-fn nodes(setup: Setup) -> impl Iterator<Item = Host> {
-    nodes::anchors(setup).chain((0..GATEWAYS).map(Host::Gateway))
 }
 
 fn users(setup: Setup, monitor: Monitor) -> Users {

@@ -2,8 +2,12 @@
 
 use std::time::Duration;
 
-use super::cluster::{Cluster, Stopped, USUAL_LATENCY};
-use crate::faults::{DiskLoss, Host, Step};
+use protocol::AnchorId;
+use protocol::operating::AdminRequest;
+
+use super::cluster::{Cluster, Done, Stopped, USUAL_LATENCY};
+use super::operator;
+use crate::faults::{DiskLoss, Host, Packets, Step};
 use crate::history::Behaviour;
 
 const USUAL_DISK_DELAY: Duration = Duration::from_millis(2);
@@ -12,7 +16,11 @@ impl Cluster {
     pub(super) fn apply(&mut self, step: Step) -> Result<(), Stopped> {
         let millis = Duration::from_millis;
         match step {
-            Step::Begin(_) | Step::AwaitExit(_) | Step::Reset => {}
+            Step::Begin(_) | Step::End | Step::Reset => {}
+            Step::AwaitExit(host) => {
+                self.wait_for(&format!("{host} to stop"), |it| !it.is_running(host))?
+            }
+            Step::AwaitServing => self.revive_until("every node to serve", |it| it.serves())?,
             Step::Wait(time) => {
                 self.run(time)?;
                 self.disks.audit();
@@ -26,7 +34,10 @@ impl Cluster {
             Step::Pause(host) => self.set_paused(host, true),
             Step::PowerLoss(id) => self.cut_power(id),
             Step::Start(host) => self.start(host),
-            Step::Cut(from, to) => self.network.partition_oneway(from.to_string(), to.to_string()),
+            Step::Cut(from, to, Packets::All) => {
+                self.network.partition_oneway(from.to_string(), to.to_string())
+            }
+            Step::Cut(from, to, packets) => self.firewall.drop_packets(from, to, packets),
             Step::HoldTraffic(host) => self.links(host, |a, b| self.network.hold(a, b)),
             Step::Delay(host, most) => self.links(host, |a, b| {
                 self.network.set_link_max_message_latency(a, b, millis(most));
@@ -38,13 +49,32 @@ impl Cluster {
                 self.disks.copies[id as usize] = self.disks.all[id as usize].copy()
             }
             Step::LoseDisk(id, loss) => {
-                self.disks.lost = Some(id);
+                self.disks.lost = self.members.contains(&id).then_some(id).or(self.disks.lost);
                 let disk = &self.disks.all[id as usize];
                 match loss {
                     DiskLoss::Empty => disk.wipe(),
                     DiskLoss::Old => disk.roll_back(&self.disks.copies[id as usize]),
                     DiskLoss::Corrupt(choice) => disk.corrupt(choice),
                 }
+            }
+            Step::Add(id) => {
+                self.members.push(id);
+                self.add_host(Host::Anchor(id));
+                self.start(Host::Anchor(id));
+            }
+            Step::Drain(id) => {
+                let done = self.order(AdminRequest::Drain(AnchorId(id)));
+                self.drained.push((id, done));
+            }
+            Step::Remove(id) => {
+                let done = self.order(AdminRequest::Remove(AnchorId(id)));
+                self.leaving.insert(id, done);
+                self.disks.fewest_voters = 3;
+            }
+            Step::Destroy(id) => {
+                self.cut_power(id);
+                self.members.retain(|member| *member != id);
+                self.disks.fewest_voters = 3;
             }
             Step::Surge(clients) => {
                 for users in vec![self.users.clone(); clients] {
@@ -55,26 +85,60 @@ impl Cluster {
         Ok(())
     }
 
-    /// Ends every fault.
-    pub(super) fn repair(&mut self) {
+    /// Ends every fault, and waits until every member serves.
+    pub(super) fn repair(&mut self) -> Result<(), Stopped> {
         self.heal();
         for disk in &self.disks.all {
             disk.repair();
             disk.set_delay(USUAL_DISK_DELAY);
         }
         self.revive();
+        for (id, drained) in std::mem::take(&mut self.drained) {
+            self.revive_until("a drain to begin", |_| drained.get())?;
+            let resumed = self.order(AdminRequest::Resume(AnchorId(id)));
+            self.revive_until("a drain to end", |_| resumed.get())?;
+        }
+        self.apply(Step::AwaitServing)
     }
 
-    /// Whatever was down or paused runs again.
+    /// Restarts any node that exits meanwhile.
+    pub(super) fn revive_until(
+        &mut self,
+        awaited: &str,
+        mut holds: impl FnMut(&mut Self) -> bool,
+    ) -> Result<(), Stopped> {
+        self.wait_for(awaited, |cluster| {
+            cluster.revive();
+            holds(cluster)
+        })
+    }
+
+    /// Whatever was down or paused runs again, as under a service manager, unless it was removed.
     pub(super) fn revive(&mut self) {
+        for (id, _) in Vec::from_iter(self.leaving.extract_if(.., |_, done| done.get())) {
+            self.members.retain(|member| *member != id);
+            self.kill(Host::Anchor(id));
+        }
         for host in self.nodes() {
             self.set_paused(host, false);
             self.start(host);
         }
     }
 
+    fn serves(&self) -> bool {
+        let serves = |host| self.metrics(host).sum("draftmesh_serving") > 0.0;
+        self.leaving.is_empty()
+            && self.nodes().all(|host| self.is_staying(host))
+            && self.anchors().all(serves)
+    }
+
+    fn order(&mut self, order: AdminRequest) -> Done {
+        self.spawn(operator::order(order, self.anchors().map(Host::address).collect()))
+    }
+
     pub(super) fn heal(&self) {
-        for host in self.nodes() {
+        self.firewall.heal();
+        for host in self.hosts() {
             self.links(host, |a, b| {
                 self.network.release(a, b);
                 self.network.set_link_max_message_latency(a, b, USUAL_LATENCY);
@@ -85,7 +149,7 @@ impl Cluster {
     /// Visits a host's links, but for those to clients: turmoil never sends a lost segment again,
     /// so a stock client would wait for ever where a real one would not.
     fn links(&self, host: Host, visit: impl Fn(&str, &str)) {
-        for other in self.nodes().chain([Host::Peers]).filter(|other| *other != host) {
+        for other in self.hosts().into_iter().chain([Host::Peers]).filter(|other| *other != host) {
             visit(&host.to_string(), &other.to_string());
         }
     }

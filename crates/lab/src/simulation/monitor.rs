@@ -37,6 +37,8 @@ pub(super) struct Seen {
     pub(super) records: Vec<Record>,
     pub(super) evidence: Evidence,
     pub(super) failed: bool,
+    /// The most anchors that there have been at once.
+    pub(super) most_anchors: usize,
     delivered: BTreeMap<StreamId, Delivered>,
 }
 

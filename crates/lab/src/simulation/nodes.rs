@@ -28,7 +28,7 @@ use crate::history::Setup;
 pub(super) const API_KEYS: [&str; 3] = ["ash", "elm", "oak"];
 const JOIN_TOKEN: &str = "join";
 /// Room for about five of the clients' streams, so that a few dozen clients are an overload.
-const CACHE_TOKENS: usize = 600;
+pub(super) const CACHE_TOKENS: usize = 600;
 
 /// Each but the babbler, whose thousands of frames a millisecond would be most of a seed's cost.
 const HOSTILE: [Behaviour; 11] = [
@@ -49,6 +49,10 @@ const HOSTILE: [Behaviour; 11] = [
 #[derive(Clone, Default)]
 pub(super) struct Launch {
     pub(super) seed: u64,
+    /// Every anchor there has been, which is whom an operator would name.
+    pub(super) anchors: Vec<Host>,
+    /// Whether the cluster is yet to be founded.
+    pub(super) is_first: bool,
     pub(super) stop: CancellationToken,
     pub(super) metrics: Rc<RefCell<Registry>>,
 }
@@ -58,23 +62,31 @@ impl Host {
         format!("{self}:7000")
     }
 
+    pub(super) fn at(address: &Address) -> Option<Self> {
+        address.strip_prefix("anchor-")?.split(':').next()?.parse().ok().map(Self::Anchor)
+    }
+
     fn peer_address(self) -> Address {
         format!("{self}:7001")
     }
 }
 
-pub(super) fn anchors(setup: Setup) -> impl Iterator<Item = Host> {
-    (0..setup.anchors).map(Host::Anchor)
-}
-
-fn anchor_settings(setup: Setup, id: u32, seed: u64) -> anchor::Settings {
-    let node = Host::Anchor(id);
-    let founders = (0..).map(AnchorId).zip(anchors(setup).map(Host::address)).collect();
-    let usual = ledger::Settings::new(AnchorId(id), founders, CACHE_TOKENS as u64);
+fn anchor_settings(setup: Setup, id: u32, launch: &Launch) -> anchor::Settings {
+    let (node, seed) = (Host::Anchor(id), launch.seed);
+    let others = launch.anchors.iter().filter(|host| **host != node).map(|host| host.address());
+    let (ids, join) = match id < setup.anchors {
+        true => (0..setup.anchors, Vec::new()),
+        false => (id..id + 1, others.collect()),
+    };
+    let addresses = ids.map(|id| (AnchorId(id), Host::Anchor(id).address())).collect();
+    let usual = ledger::Settings::new(AnchorId(id), addresses, CACHE_TOKENS as u64);
     let (peer_address, retention) = (node.peer_address(), Duration::from_millis(setup.retention));
+    // Any restart may be an upgrade or a downgrade, to a release that places streams differently.
+    let placement = if seed % 5 < 2 { ledger::Policy::rival() } else { Default::default() };
+    let found = launch.is_first;
     let reference = Cost::named("reference").expect("it is built in");
     anchor::Settings {
-        ledger: ledger::Settings { peer_address, retention, seed, found: true, ..usual },
+        ledger: ledger::Settings { peer_address, retention, seed, join, found, placement, ..usual },
         listen: node.address(),
         peer_listen: node.peer_address(),
         identity: Identity::unchecked(),
@@ -108,28 +120,26 @@ pub(super) async fn anchor(
     disk: MemoryDisk,
     monitor: Monitor,
 ) -> anyhow::Result<()> {
-    let (settings, mut registry) = (anchor_settings(setup, id, launch.seed), Registry::default());
+    let (settings, mut registry) = (anchor_settings(setup, id, &launch), Registry::default());
     let model = Box::new(Target::new(Weights::built_in()));
     let network = Arc::new(BadCopies(network, launch.seed));
     let anchor = Anchor::start(settings, model, network, Arc::new(disk), &mut registry).await?;
     launch.metrics.replace(registry);
     let ledger = anchor.ledger().clone();
-    // Running streams may never reserve more than all the anchors but one can hold.
-    let capacity = u64::from(setup.anchors - 1) * CACHE_TOKENS as u64;
     tokio::select! {
         biased;
         ended = anchor.run(launch.stop.cancelled()) => Ok(ended?),
-        never = audit::keep_reading(Host::Anchor(id), capacity, ledger, monitor) => match never {},
+        never = audit::keep_reading(Host::Anchor(id), ledger, monitor) => match never {},
     }
 }
 
 pub(super) async fn gateway(
     id: usize,
-    setup: Setup,
     launch: Launch,
     network: Arc<dyn Network>,
 ) -> anyhow::Result<()> {
-    let (listen, anchors) = (Host::Gateway(id).address(), anchors(setup).map(Host::address));
+    let (listen, anchors) =
+        (Host::Gateway(id).address(), launch.anchors.iter().map(|it| it.address()));
     let settings = gateway::Settings::new(listen, anchors.collect(), keyring(), launch.seed);
     let (identity, stop) = (Identity::unchecked(), launch.stop.cancelled());
     let serving = gateway::run(settings, network, identity, &mut launch.metrics.borrow_mut(), stop);
@@ -160,7 +170,7 @@ pub(super) fn peers(setup: Setup, random: &mut StdRng) -> impl Future<Output = (
     let settings = fleet::Settings {
         fleet: Fleet { churn_per_minute: 2.0, peers },
         shard: Shard::ALL,
-        anchors: anchors(setup).map(Host::peer_address).collect(),
+        anchors: (0..setup.anchors).map(|id| Host::Anchor(id).peer_address()).collect(),
         join_token: JOIN_TOKEN.into(),
         weights: Weights::built_in(),
         seed: random.random(),

@@ -17,6 +17,8 @@ use tokio::sync::mpsc;
 use tokio::time::{advance, timeout};
 use tokio_util::sync::CancellationToken;
 
+use crate::faults::{Firewall, Host};
+
 /// The step in which simulated time passes.
 pub(super) const TICK: Duration = Duration::from_millis(2);
 const SOCKET_BUFFER_BYTES: usize = 64 << 10;
@@ -36,7 +38,9 @@ pub(super) struct Process<Exit> {
 impl<Exit> Process<Exit> {
     /// `kernel` is the host's runtime.
     pub(super) fn start(
+        host: Host,
         kernel: Handle,
+        firewall: Firewall,
         seed: u64,
         program: impl FnOnce(Arc<dyn Network>) -> Program<Exit>,
     ) -> Self {
@@ -46,7 +50,8 @@ impl<Exit> Process<Exit> {
             .rng_seed(RngSeed::from_bytes(&seed.to_le_bytes()))
             .build()
             .expect("a runtime with no I/O needs nothing of the system");
-        let sockets = Sockets { kernel, ended: Default::default(), power_lost: Default::default() };
+        let (ended, power_lost) = Default::default();
+        let sockets = Sockets { host, kernel, firewall, ended, power_lost };
         let program = Some(program(Arc::new(sockets.clone())));
         Self { program, runtime, sockets, paused: false, slept: Duration::ZERO }
     }
@@ -84,21 +89,31 @@ impl<Exit> Drop for Process<Exit> {
 
 #[derive(Clone)]
 struct Sockets {
+    host: Host,
     kernel: Handle,
+    firewall: Firewall,
     ended: CancellationToken,
     power_lost: CancellationToken,
 }
 
 impl Sockets {
-    /// Returns the program's end of a socket.
-    fn hand_over(&self, mut socket: Box<dyn Io>) -> Box<dyn Io> {
+    /// Returns the program's end of a socket. The firewall acts at the end that `dialled`.
+    fn hand_over(&self, mut socket: Box<dyn Io>, dialled: Option<Host>) -> Box<dyn Io> {
         let (programs, mut kernels) = tokio::io::duplex(SOCKET_BUFFER_BYTES);
-        let Self { ended, power_lost, .. } = self.clone();
+        let Self { host, firewall, ended, power_lost, .. } = self.clone();
         self.kernel.spawn(async move {
+            let carry = async {
+                match dialled {
+                    Some(other) => {
+                        _ = firewall.carry((host, &mut kernels), (other, &mut socket)).await
+                    }
+                    None => _ = copy_bidirectional(&mut socket, &mut kernels).await,
+                }
+            };
             tokio::select! {
                 biased;
                 () = ended.cancelled() => {}
-                _ = copy_bidirectional(&mut socket, &mut kernels) => return,
+                () = carry => return,
             }
             if power_lost.is_cancelled() {
                 return std::future::pending().await;
@@ -115,7 +130,7 @@ impl Sockets {
                 biased;
                 () = self.ended.cancelled() => return,
                 () = queue.closed() => return,
-                Ok(socket) = port.accept() => drop(queue.try_send(self.hand_over(socket))),
+                Ok(socket) = port.accept() => drop(queue.try_send(self.hand_over(socket, None))),
             }
         }
     }
@@ -136,7 +151,9 @@ impl Network for Sockets {
 
     async fn connect(&self, address: &Address) -> io::Result<Box<dyn Io>> {
         let (sockets, address) = (self.clone(), address.clone());
-        let call = async move { Ok(sockets.hand_over(Simulated.connect(&address).await?)) };
+        let call = async move {
+            Ok(sockets.hand_over(Simulated.connect(&address).await?, Host::at(&address)))
+        };
         self.kernel.spawn(call).await?
     }
 }

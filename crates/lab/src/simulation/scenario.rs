@@ -1,35 +1,36 @@
-//! What a seed does: it founds a cluster, takes one anchor away, and then twice piles up faults.
+//! What a seed does. It founds a cluster and takes one anchor away. It may then inflict one fault
+//! at full length. Two bursts of overlapping faults follow, and perhaps a fault that lasts.
 
 use std::mem::ManuallyDrop;
 use std::ops::Range;
 
 use rand::rngs::StdRng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use tokio_util::sync::CancellationToken;
 
 use super::cluster::{Cluster, Stopped};
 use super::monitor::{Monitor, now};
 use super::panics;
-use crate::check::Rule;
-use crate::faults::{Kind, Plan, Step, line_up};
-use crate::history::{Behaviour, Fault, Harm, Load, Millis, Record, Recorder, Setup};
+use crate::faults::{InForce, Kind, Plan, Step, line_up};
+use crate::history::{Behaviour, Fault, Harm, Load, Millis, Setup};
 
 const BURSTS: usize = 2;
 const FAULTS_IN_A_BURST: usize = 7;
 /// Just longer than the gap that the loss of one anchor may cause.
 const ONE_ANCHOR_HOLD: Millis = 1_050;
-/// Less than the grace period, after which a stream that is stuck would be abandoned.
-const RECOVERY: Millis = 20_000;
+/// Longer than an earlier fault's excuses last.
+const CALM: Millis = 1_100;
 const GRACE: Millis = 30_000;
 const RETENTION_TO_WAIT_OUT: Millis = 7_000;
-const POLL: Millis = 50;
+/// The simulation's messages are short, so smaller packets may count as large too.
+const LARGE_BYTES: [usize; 3] = [150, 400, 1_400];
 
 struct Scenario {
     cluster: Cluster,
     rng: StdRng,
     /// Those inflicted since the last recovery.
-    faults: Vec<Fault>,
+    faults: InForce,
 }
 
 pub(super) fn run(seed: u64, monitor: Monitor) {
@@ -41,7 +42,7 @@ pub(super) fn run(seed: u64, monitor: Monitor) {
     tracing::info!(?setup);
     let cluster = Cluster::new(setup, StdRng::from_rng(&mut rng), monitor);
     // It is not dropped after a panic, since a poisoned lock would turn that into an abort.
-    let mut scenario = ManuallyDrop::new(Scenario { cluster, rng, faults: Vec::new() });
+    let mut scenario = ManuallyDrop::new(Scenario { cluster, rng, faults: InForce::default() });
     _ = scenario.play();
     scenario.record_faults(now());
     if panics::first().is_none() {
@@ -59,37 +60,53 @@ impl Scenario {
             .try_for_each(|id| self.cluster.apply(Step::CopyDisk(id)))?;
         self.wait(100..300)?;
 
-        let mut kinds = Kind::simulated();
-        kinds.retain(|kind| kind.is_of_one_anchor());
-        let (kind, anchors) = (*kinds.choose(&mut self.rng).expect("some"), self.line_up());
-        self.inflict(kind, &anchors)?;
+        let (kind, anchors) = (self.draw(Kind::is_of_one_anchor), self.line_up());
+        self.inflict(kind, &anchors, true)?;
         self.cluster.run(ONE_ANCHOR_HOLD)?;
-
-        for _ in 0..BURSTS {
-            self.recover()?;
-            self.burst()?;
+        self.recover()?;
+        // Half of these are partial failures. Five anchors have no stale majority of two.
+        if self.rng.random_ratio(1, 4) {
+            let (partial, is_three) = (self.rng.random::<bool>(), anchors.len() == 3);
+            self.inflict_alone(|kind| {
+                kind.is_partial() == partial
+                    && !kind.is_lasting()
+                    && (is_three || kind != Kind::StaleMajority)
+            })?;
+        }
+        (0..BURSTS).try_for_each(|_| self.burst().and_then(|()| self.recover()))?;
+        if self.rng.random_ratio(1, 10) {
+            self.inflict_alone(Kind::is_lasting)?;
         }
         stop.cancel();
-        self.recover()?;
         self.close()
+    }
+
+    /// One fault at its full length, held to the limits of its own harm.
+    fn inflict_alone(&mut self, is_wanted: impl Fn(Kind) -> bool) -> Result<(), Stopped> {
+        let (kind, anchors) = (self.draw(is_wanted), self.line_up());
+        self.cluster.monitor.count(format!("faults at full length: {kind:?}"), 1);
+        self.cluster.run(CALM)?;
+        let hold = self.inflict(kind, &anchors, false)?;
+        self.cluster.run(hold)?;
+        self.recover()
     }
 
     /// Overlapping faults of only a few kinds, so that rare mixtures come up often.
     fn burst(&mut self) -> Result<(), Stopped> {
+        let kinds: [Kind; 5] = std::array::from_fn(|_| self.draw(|kind| !kind.needs_calm()));
         // Only one anchor may lose its disk, since nothing is promised if two do at once.
-        let (unlucky, all) = (self.line_up(), Kind::simulated());
-        let kinds: [Kind; 5] = std::array::from_fn(|_| *all.choose(&mut self.rng).expect("some"));
+        let unlucky = self.line_up()[0];
         // A stale majority needs a sound cluster to start from, and time to do its damage.
         if self.rng.random_ratio(1, 5) {
-            self.overlap(Kind::StaleMajority, &unlucky)?;
+            self.overlap(Kind::StaleMajority, unlucky)?;
             self.wait(500..1_000)?;
         }
         for _ in 0..FAULTS_IN_A_BURST {
-            let (kind, anyone) = (*kinds.choose(&mut self.rng).expect("five"), self.line_up());
+            let kind = *kinds.choose(&mut self.rng).expect("five");
             match self.rng.random_range(0..8) {
                 0 => self.cluster.heal(),
                 1 => self.cluster.revive(),
-                _ => self.overlap(kind, if kind.loses_a_disk() { &unlucky } else { &anyone })?,
+                _ => self.overlap(kind, unlucky)?,
             }
             let most = 1 << self.rng.random_range(3..11);
             self.wait(most / 2..most)?;
@@ -102,28 +119,33 @@ impl Scenario {
     }
 
     /// Among other faults, this one may do any harm, and may be undone at any time.
-    fn overlap(&mut self, kind: Kind, anchors: &[u32]) -> Result<(), Stopped> {
-        let first = self.faults.len();
-        let inflicted = self.inflict(kind, anchors);
-        let unbounded = Fault { harm: Harm::Unbounded, ..self.faults[first].clone() };
-        self.faults.retain(|fault| matches!(fault.harm, Harm::Gateway(_) | Harm::Unbounded));
-        self.faults.push(unbounded);
-        inflicted
+    fn overlap(&mut self, kind: Kind, unlucky: u32) -> Result<(), Stopped> {
+        let (mut anchors, first) = (self.line_up(), self.faults.0.len());
+        match anchors.iter().position(|&id| id == unlucky) {
+            Some(place) if kind.loses_a_disk() => anchors.swap(0, place),
+            None if kind.loses_a_disk() => return Ok(()),
+            _ => {}
+        }
+        let (inflicted, faults) = (self.inflict(kind, &anchors, true), &mut self.faults.0);
+        let unbounded = Fault { harm: Harm::Unbounded, ..faults[first].clone() };
+        faults.retain(|fault| matches!(fault.harm, Harm::Gateway(_) | Harm::Unbounded));
+        faults.push(unbounded);
+        inflicted.map(drop)
     }
 
-    fn inflict(&mut self, kind: Kind, anchors: &[u32]) -> Result<(), Stopped> {
-        let (plan, first) = (Plan::draw(kind, anchors, true, &mut self.rng), self.faults.len());
+    /// Returns how long the plan would hold it.
+    fn inflict(&mut self, kind: Kind, anchors: &[u32], brief: bool) -> Result<Millis, Stopped> {
+        let (plan, first) =
+            (Plan::draw(kind, anchors, brief, &LARGE_BYTES, &mut self.rng), self.faults.0.len());
         tracing::info!(ms = now(), steps = ?plan.steps, "{}", plan.what);
         self.cluster.monitor.count(format!("faults: {kind:?}"), 1);
         self.cluster.disks.audit();
         for &step in &plan.steps {
-            if let Step::Begin(harm) = step {
-                self.faults.push(plan.begins(harm, now()));
-            }
+            self.faults.note(&plan, step, now());
             self.cluster.apply(step)?;
         }
-        self.faults[first..].iter_mut().for_each(|fault| fault.onset = now() - fault.from);
-        Ok(())
+        self.faults.took_hold(first, now());
+        Ok(plan.hold)
     }
 
     /// Ends all faults, and waits until the cluster could bear the loss of another disk.
@@ -131,35 +153,31 @@ impl Scenario {
         let until = now();
         tracing::info!(ms = until, "repairing");
         self.cluster.disks.audit();
-        self.cluster.repair();
-        self.wait_for("every node to serve", |cluster| {
-            let serves = |host| cluster.metrics(host).sum("draftmesh_serving") > 0.0;
-            cluster.nodes().all(|host| cluster.is_staying(host)) && cluster.anchors().all(serves)
-        })?;
+        self.cluster.repair()?;
         self.record_faults(until);
-        if self.cluster.disks.lost.is_some() {
+        if self.cluster.disks.lost.is_some_and(|id| self.cluster.members.contains(&id)) {
             let users = self.cluster.users.clone();
             let answered = self
                 .cluster
                 .spawn(async move { while !users.ask(Some(Behaviour::Stock)).await {} });
-            self.wait_for("a new request to be answered", |_| answered.get())?;
+            self.cluster.revive_until("a new request to be answered", |_| answered.get())?;
             let delivered = self.cluster.monitor.delivered();
-            self.wait_for("the disk to catch up", |it| it.disks.has_recovered(&delivered))?;
-            self.cluster.disks.lost = None;
+            self.cluster
+                .revive_until("the disk to catch up", |it| it.disks.has_recovered(&delivered))?;
         }
+        self.cluster.disks.lost = None;
         Ok(())
     }
 
     fn record_faults(&mut self, until: Millis) {
-        for fault in self.faults.drain(..) {
-            let fault = Fault { until, recovered: Some(now()), ..fault };
-            self.cluster.monitor.record(Record::Fault(fault));
-        }
+        self.faults.record(until, now(), &self.cluster.members, &self.cluster.monitor);
     }
 
     fn close(&mut self) -> Result<(), Stopped> {
-        self.wait_for("every client to be done", |it| it.clients.iter().all(|done| done.get()))?;
-        self.wait_for("every stream to end", |cluster| {
+        self.cluster.revive_until("every client to be done", |it| {
+            it.clients.iter().all(|done| done.get())
+        })?;
+        self.cluster.revive_until("every stream to end", |cluster| {
             cluster.anchors().map(|host| cluster.metrics(host)).all(|metrics| {
                 let left = ["draftmesh_ledger_reserved_tokens", "vllm:num_requests_running"];
                 metrics.sum("draftmesh_serving") > 0.0
@@ -167,32 +185,20 @@ impl Scenario {
             })
         })?;
         if self.cluster.setup.retention <= RETENTION_TO_WAIT_OUT {
-            self.wait_for("every copy of a KV block to be erased", |cluster| {
+            self.cluster.revive_until("every copy of a KV block to be erased", |cluster| {
                 let copies = |host| cluster.metrics(host).sum("draftmesh_kv_host_tokens");
                 cluster.anchors().map(copies).all(|tokens| tokens == 0.0)
             })?;
         }
         self.cluster.disks.audit();
-        self.cluster.nodes().for_each(|host| self.cluster.kill(host));
+        self.cluster.hosts().into_iter().for_each(|host| self.cluster.kill(host));
         self.cluster.monitor.count("simulated milliseconds", now());
         Ok(())
     }
 
-    /// Restarts any node that exits meanwhile, as a service manager would.
-    fn wait_for(
-        &mut self,
-        awaited: &str,
-        mut holds: impl FnMut(&mut Cluster) -> bool,
-    ) -> Result<(), Stopped> {
-        let deadline = now() + RECOVERY;
-        while !holds(&mut self.cluster) {
-            if now() > deadline {
-                self.cluster.monitor.fail(Rule::Recovers, format!("waited in vain for {awaited}"));
-            }
-            self.cluster.run(POLL)?;
-            self.cluster.revive();
-        }
-        Ok(())
+    fn draw(&mut self, is_wanted: impl Fn(Kind) -> bool) -> Kind {
+        let kinds = Kind::simulated().into_iter().filter(|&kind| is_wanted(kind));
+        kinds.choose(&mut self.rng).expect("some kind is wanted")
     }
 
     fn wait(&mut self, time: Range<Millis>) -> Result<(), Stopped> {
@@ -200,6 +206,8 @@ impl Scenario {
     }
 
     fn line_up(&mut self) -> Vec<u32> {
-        line_up((0..self.cluster.setup.anchors).collect(), self.cluster.leader(), &mut self.rng)
+        let Cluster { members, leaving, .. } = &self.cluster;
+        let staying = members.iter().copied().filter(|id| !leaving.contains_key(id));
+        line_up(staying.collect(), self.cluster.leader(), &mut self.rng)
     }
 }
