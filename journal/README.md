@@ -38,6 +38,7 @@ commit and the machine named beside it. The current ones are in [results.md](res
 ## Checking
 - [chaos.md](chaos.md): faults done to real processes, and what their clients saw.
 - [simulation.md](simulation.md): a whole cluster on one thread, from a seed.
+- [fault-coverage.md](fault-coverage.md): partial failures, dead anchors, retired machines and mixed versions.
 - [one-checker.md](one-checker.md): one client, history, checker and list of faults under both.
 - [planted-bugs.md](planted-bugs.md): seventeen bugs put in to see the simulation catch them.
 - [fuzzing.md](fuzzing.md): arbitrary bytes from clients, peers and anchors.

@@ -34,7 +34,8 @@ promised, and a client that was held up for the whole retention time may find it
 ## What changed in the traffic
 Both drivers now vary requests alike: a quarter have stop strings, a fifth are hot, a sixth greedy, and two fifths name no seed. The
 simulation gained the tiny request every 200 ms, in place of a client after every other fault. The benchmark opens a connection
-for each request, as the others do. Seeds 0 to 99 went through about as much as before:
+for each request, as the others do. Seeds 0 to 99, run just before the merge and just after,
+went through about as much:
 
 | | two labs | one |
 |---|---|---|

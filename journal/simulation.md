@@ -4,6 +4,8 @@ Real processes meet a fault at whatever instant the machine gives them, a few do
 does not come back on request. A killed process also keeps its unsynced writes, so no run of them can show a missing
 sync. `lab::simulation` runs the real anchors and gateways, HTTP clients and peers on one thread, from a seed.
 
+This entry describes 0.1. [one-checker.md](one-checker.md) and [fault-coverage.md](fault-coverage.md) say what has changed.
+
     scripts/simulate 0..1000            # prints each failure, and what the runs went through
     scripts/simulate 17 --log info      # replays one, with its faults, answers and the nodes' logs
 

@@ -1,0 +1,41 @@
+# Faults that 0.1's own tests lacked
+
+An outside check of 0.1 found four holes that 10,000 seeds and 45 runs of `chaos` had all missed. Every fault in those runs took a
+whole anchor or a whole link, was undone within seconds, and met one release and one membership.
+
+## What was added
+| kind | what it does | its limit |
+|---|---|---|
+| `drop-inbound-port`, `drop-outbound-port`, `cut-link-one-way`, `drop-large-inbound`, `drop-large-outbound` | drops some of one anchor's packets for 8 to 12 s | no gap over 5 s, and no 503 over 5 s after the first |
+| `dead-anchor` | one anchor never returns; 15 s later the others restart in turn | every gap ends within 5 s of the restart |
+| `replace-all` | replaces every anchor, erases the old ones and boots them | as for the loss of one anchor |
+| `rolling-restart`, `drain`; in the simulation also adding and replacing an anchor amid other faults | | the same |
+| mixed versions | two starts of a simulated anchor in five use the rival placement policy; `chaos --other-program` alternates two builds | none is relaxed |
+
+One firewall serves both drivers. It works on the byte stream: a dropped packet stalls its connection until the rule is lifted, which
+is what TCP's users see. turmoil's own partitions cannot tell ports or sizes apart, and the kernel's filter needs root;
+`scripts/kernel-faults` and `scripts/inflict` use that. The simulation's prompts are short, so it also tries 150 and 400 bytes as "large".
+
+Waiting out 5 s and 15 s is slow, so only a quarter of the seeds have one fault at full length, and a tenth a lasting one. That took a
+seed from 9 to 15 simulated seconds. The short forms also come in the bursts.
+
+`Synced` asks for a majority of the first voters. After a removal or a death for good it asks for two disks, since a cluster of five may
+then have three voters.
+
+## They fail on the code before the fixes
+Just before 442e704 and b830722, with only the lab changed:
+
+| fault | 400 seeds | `chaos`, quiet |
+|---|---|---|
+| `dead-anchor` | 19 of 20 broke `ShortGaps` | never served again: 994 violations |
+| `replace-all` | 14 of 20 broke `Durable`: a retired anchor served an empty ledger | live streams got 410, and erased ones came back 13 times |
+| partial failures | 9 of 50 broke `Available` or `ShortGaps` | gaps of 9 s when the leader's large packets were dropped |
+
+Another 62 seeds failed through a mistake in the new code, which waited for a drained anchor to serve before resuming it. The rival
+policy came with its fix, so mixed versions could not be tried on the old code; `anchor/tests/gateways/upgrade.rs` was.
+
+## What they found in the fixed code
+- **A leader panicked when a stream's standby had just been removed**, in 5 seeds of 1,000. Balancing looked the standby up before
+  the same round replaced it. Fixed in 928f617.
+- **The lease stayed long after the network had calmed**, in 2 seeds of 300. Two earlier stalls stretched it for two minutes, and the loss
+  of one anchor then paused a quiet cluster for up to 1.5 s. It now grows only by what a wrong eviction would cost (e7768fc).
