@@ -71,6 +71,6 @@ tests:
           - { labels: '{alertname="DraftmeshGatewayCutOff"}', value: 1 }
           - { labels: '{alertname="DraftmeshLedgerAlarm"}', value: 1 }
           - { labels: '{alertname="DraftmeshManyPeersQuarantined"}', value: 1 }
-          - { labels: '{alertname="DraftmeshNoTrustedPeers"}', value: 1 }
+          - { labels: '{alertname="DraftmeshNoUsefulPeers"}', value: 1 }
           - { labels: '{alertname="DraftmeshSlowDisk"}', value: 1 }
           - { labels: '{alertname="DraftmeshSlowFirstToken"}', value: 1 }

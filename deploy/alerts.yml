@@ -91,7 +91,7 @@ groups:
           action: See on the dashboard whether the anchors' time goes on prompts.
           runbook: docs/runbooks.md#draftmeshslowfirsttoken
 
-      - alert: DraftmeshNoTrustedPeers
+      - alert: DraftmeshNoUsefulPeers
         expr: sum(draftmesh_peers{state=~"idle|drafting"}) == 0 and sum(vllm:num_requests_running) > 0
         for: 30m
         labels: { severity: info }

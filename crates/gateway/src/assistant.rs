@@ -55,9 +55,12 @@ impl Assistant {
     /// other.
     pub(crate) fn introduce(&self, chat: &mut Chat) -> Result<(), ApiError> {
         let Some(prompt) = &self.system_prompt else { return Ok(()) };
-        if chat.messages.iter().any(|message| message.role == Role::System) {
+        // A chat template writes the tools' descriptions into the system message.
+        let has_system_text = chat.messages.iter().any(|message| message.role == Role::System)
+            || !chat.tools.offered.is_empty();
+        if has_system_text || chat.raw {
             let message =
-                "the operator sets the system prompt; send only user and assistant messages";
+                "the operator sets the system prompt; send no system message, and no tools";
             return Err(ApiError::invalid("messages", message));
         }
         chat.messages.insert(0, Message::new(Role::System, prompt.clone()));

@@ -15,10 +15,8 @@ use tokio_util::sync::CancellationToken;
 use crate::client::{Client, Exchange};
 use crate::workload::{Ask, CallerAttack, Workload, arrivals};
 
-/// Clients start this far apart: slowly enough that their first prompts do not queue.
-const STAGGER: Duration = Duration::from_millis(20);
-/// More clients than can start in this time have more anchors to read their prompts.
-const LONGEST_START: Duration = Duration::from_secs(12);
+/// More clients than this have more anchors to prefill for them, and take no longer to start.
+const MOST_STAGGERED: u32 = 600;
 
 /// Keeps a refused client from burning through requests.
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(250);
@@ -126,7 +124,8 @@ impl Clients {
         turns: usize,
         report: mpsc::Sender<Exchange>,
     ) {
-        let stagger = STAGGER.min(LONGEST_START / clients as u32);
+        let stagger =
+            self.workload.dataset().stagger() * MOST_STAGGERED / MOST_STAGGERED.max(clients as u32);
         self.hang_up.run_until_cancelled(sleep(place * stagger)).await;
         while !self.hang_up.is_cancelled() {
             let opening = self.begin_chat().await;

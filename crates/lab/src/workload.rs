@@ -260,7 +260,8 @@ impl Workload {
         (all - decoded).saturating_sub(repeated.sum())
     }
 
-    fn dataset(&self) -> Dataset {
+    /// The kind of prompts and replies.
+    pub fn dataset(&self) -> Dataset {
         self.requests.dataset.unwrap_or_default()
     }
 

@@ -98,8 +98,9 @@ test("status speaks HTTPS, and only to a gateway whose authority it trusts", () 
   assert.throws(() => status(...url), /UnknownIssuer/);
 });
 
-test("every metric that an alert rule names is one that a node exports", async () => {
-  const rules = readFileSync(new URL("../../../../deploy/alerts.yml", import.meta.url), "utf8");
+test("every metric that an alert rule or the Grafana dashboard names is one that a node exports", async () => {
+  const read = (file) => readFileSync(new URL(`../../../../deploy/${file}`, import.meta.url), "utf8");
+  const rules = read("alerts.yml") + JSON.stringify(JSON.parse(read("grafana.json")));
   // A counter with labels appears only once it has counted.
   const headers = { Authorization: `Bearer ${cluster.api_key}`, "Idempotency-Key": "unknown", "Last-Event-ID": "1" };
   const body = JSON.stringify({ model: "default", messages, stream: true });

@@ -99,8 +99,8 @@ export class Cluster {
   /** Keeps this many replies going, until the function that it returns is called. */
   load(clients, body) {
     const stop = new AbortController();
-    const headers = { Authorization: `Bearer ${this.api_key}` };
-    const client = async () => {
+    const client = async (_, number) => {
+      const headers = { Authorization: `Bearer ${this.api_keys[number % 3]}` };
       while (!stop.signal.aborted) {
         const request = { method: "POST", headers, body: JSON.stringify({ model: "default", ...body() }) };
         await fetch(`${this.url}/v1/chat/completions`, request).then((it) => it.text(), () => sleep(100));

@@ -10,7 +10,7 @@ const [cluster, browser] = await Promise.all([
   Cluster.start("--fleet", inRepository("benchmark/fleet-600.json")),
   launch(),
 ]);
-const shoot = (page, name) => page.screenshot({ path: inRepository(`docs/images/${name}.png`) });
+const shoot = (page, name, options) => page.screenshot({ path: inRepository(`docs/images/${name}.png`), ...options });
 
 async function visit(path, width, height, options) {
   const page = await browser.newPage({ viewport: { width, height }, deviceScaleFactor: 1.5, ...options });
@@ -26,22 +26,24 @@ async function fit(page) {
 }
 
 async function ask(page, question) {
-  await page.getByRole("button", { name: "Send" }).waitFor();
-  await page.getByLabel("Your question").fill(question);
+  await page.locator("#send").waitFor();
+  await page.getByRole("textbox").fill(question);
   await page.keyboard.press("Enter");
-  await until("it has begun", async () => (await page.locator(".reply").last().textContent()).length > 90);
+  await until("it has begun", () => page.locator(".reply").last().textContent());
 }
 
 try {
+  await cluster.restartWith("gateway-0", "--page-name=Ask Tallwater Library", "--page-name=es=Biblioteca de Tallwater");
   const desk = await visit("/", 1000, 600);
   await ask(desk, "Is there a quiet room where my daughter can study?");
-  await until("it is well under way", async () => (await desk.locator(".reply").textContent()).length > 180);
+  await desk.getByRole("button", { name: "Retry" }).waitFor();
+  await fit(desk);
   await shoot(desk, "chat");
 
-  const phone = await visit("/", 390, 720, { colorScheme: "dark", isMobile: true });
+  const phone = await visit("/", 390, 720, { colorScheme: "dark", isMobile: true, locale: "es-MX" });
   await phone.getByRole("switch").click();
-  await ask(phone, "Where can I get advice about debt?");
-  await phone.getByRole("button", { name: "Send" }).waitFor();
+  await ask(phone, "¿Dónde puedo pedir consejo sobre deudas?");
+  await phone.locator("#send").waitFor();
   await fit(phone);
   await shoot(phone, "chat-phone");
 
@@ -50,16 +52,18 @@ try {
     const content = `Question ${upTo(1e9)}. ${"Tell me about the library. ".repeat(upTo(100))}`;
     return { messages: [{ role: "user", content }], temperature: 0.7, max_tokens: 100 + upTo(400), ignore_eos: true };
   });
-  const dashboard = await visit("/operator", 1360, 1050);
+  const dashboard = await visit("/operator", 1360, 1060);
   await dashboard.getByLabel("Operator’s key").fill(cluster.operator_key);
   await dashboard.keyboard.press("Enter");
-  await sleep(70_000);
+  await sleep(240_000);
   await shoot(dashboard, "dashboard");
   await cluster.kill("anchor-1");
-  await sleep(15_000);
+  await sleep(40_000);
+  cluster.restart("anchor-1");
+  await sleep(30_000);
   await dashboard.emulateMedia({ colorScheme: "dark" });
   await dashboard.getByRole("radio", { name: /Drafting/ }).check();
-  await shoot(dashboard, "dashboard-failover");
+  await shoot(dashboard, "dashboard-failover", { fullPage: true });
   stop();
 } finally {
   await Promise.all([browser.close(), cluster.stop()]);

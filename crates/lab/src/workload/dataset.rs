@@ -1,6 +1,7 @@
 //! The distributions of prompt and reply lengths.
 
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use rand::distr::weighted::WeightedIndex;
 use rand::{Rng, RngExt};
@@ -29,6 +30,11 @@ impl Dataset {
     /// The tokens that this dataset adds to every system prompt.
     pub(super) fn shared_tokens(self) -> usize {
         if self == Self::Shared { 1_000 } else { 0 }
+    }
+
+    /// How far apart closed-loop clients start: slowly enough that their first prompts do not queue.
+    pub fn stagger(self) -> Duration {
+        Duration::from_millis(if self == Self::Trace { 50 } else { 20 })
     }
 
     /// The length of a prompt, with its template but without [`Self::shared_tokens`], and of its
