@@ -98,7 +98,7 @@ groups:
         annotations:
           summary: Replies are being written with no peer's help. They are slower, and no less right.
           action: Nothing, if the terminals are switched off. Otherwise a peer's log says why it cannot join.
-          runbook: docs/runbooks.md#draftmeshnotrustedpeers
+          runbook: docs/runbooks.md#draftmeshnousefulpeers
 
       - alert: DraftmeshManyPeersQuarantined
         expr: sum(draftmesh_peers{state="quarantined"}) / sum(draftmesh_peers) > 0.5

@@ -144,6 +144,14 @@ impl Class {
         class
     }
 
+    /// Whether its peers stay in one process when the fleet is sharded. They then have one
+    /// [`Cohort`](super::Cohort), and no chat that they read is counted twice.
+    pub(super) fn stays_together(&self) -> bool {
+        use Behaviour::{Reader, Replay, RunningPass};
+        let spies = matches!(self.behaviour, Reader | Replay | RunningPass);
+        (spies || self.cover == Some(Cover::Probes)) && self.count <= 150
+    }
+
     /// How long `work` keeps such a peer busy.
     pub fn price(&self, work: Work) -> Duration {
         let steps = match work.extended {

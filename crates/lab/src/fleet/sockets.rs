@@ -134,7 +134,10 @@ pub fn run(
             .flat_map(|it| std::iter::repeat_n(it.clone(), it.0.count));
         let peers: Vec<_> = peers.map(|class| (class, SmallRng::from_rng(&mut seeds))).collect();
         let mut slots = JoinSet::new();
-        for ((class, cohort), random) in peers.into_iter().skip(shard.index).step_by(shard.of) {
+        for (number, ((class, cohort), random)) in peers.into_iter().enumerate() {
+            if shard.index != if class.stays_together() { 0 } else { number % shard.of } {
+                continue;
+            }
             let (shared, class, ghosts) = (shared.clone(), class.clone(), JoinSet::new());
             slots.spawn(Slot { shared, class, cohort, random, has_joined: false, ghosts }.fill());
         }

@@ -43,7 +43,7 @@ impl Workload {
     pub fn hostile_ask(&self, number: u64) -> Option<Ask> {
         let (prompt, reply) = match self.requests.attack? {
             CallerAttack::LongPrompts | CallerAttack::PatronLongPrompts => (8_000, 2),
-            CallerAttack::PatronHangsUp => (32, 640),
+            CallerAttack::PatronHangsUp => (32, 4_000),
         };
         let number = u64::MAX / 2 + number;
         let opening = Message::new(Role::System, number.to_string());

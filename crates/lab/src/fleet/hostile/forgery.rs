@@ -26,9 +26,10 @@ impl Forger {
         Self { random: SmallRng::seed_from_u64(seed), vocabulary_size, last_flood: None }
     }
 
-    /// As many steps as a draft may have, each as deep and as wide as a step may be.
+    /// As many steps as a draft may have, each as deep and as wide as a step may be, along a path
+    /// of the tokens that take the most bytes.
     pub(in crate::fleet) fn largest(&mut self) -> Draft {
-        let path = vec![Token(self.vocabulary_size - 1); MAX_DEPTH];
+        let path = vec![Token(u32::MAX); MAX_DEPTH];
         let steps = (0..MAX_STEPS).map(|_| Step { path: path.clone(), guesses: self.guesses() });
         JobView::default().draft(steps.collect())
     }
