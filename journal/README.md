@@ -31,7 +31,8 @@ commit and the machine named beside it. The current ones are in [results.md](res
 
 ## Operating
 - [operating.md](operating.md): settings, and a peer that gives way to patrons.
-- [pages.md](pages.md): the chat page, and whether the dashboard's gain is true.
+- [pages.md](pages.md): the chat page and its Markdown, where the dashboard's history lives, and whether its speed-up is true.
+- [attacks.md](attacks.md): what the lab's hostile peers and callers did to the first scheduler.
 - [security.md](security.md): what TLS costs, and how secrets and floods are handled.
 - [scaling.md](scaling.md): what gave way on the road to 30 anchors.
 

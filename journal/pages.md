@@ -43,3 +43,27 @@ with 600 peers, and 84 KB with 2,400; the slowest answer took 117 ms, nearly all
   a step by their spacing. Such a speed is now shown as unknown. The anchor still believes it when it ranks peers.
 - The list of anchors came from the settings, and so missed any that joined later. It now comes from the ledger.
 - The browser tests found the dashboard's header running 16 pixels off a narrow phone.
+
+## Markdown, from libraries that are not in the repository
+
+| option | why, or why not |
+|---|---|
+| render on the gateway, with Rust crates | The page would need a second protocol beside the API's, and a resume would have to repeat it. |
+| commit the libraries | 330 KB of other people's code to review at each update. |
+| fetch them in `build.rs`, by a lock file (chosen) | A build needs npm, or it warns and the page shows plain text. |
+
+Two things keep a reply harmless, and either would do: marked is made to escape HTML and to drop images, and DOMPurify allows
+20 tags and three attributes. The test checks every state that a hostile reply passes through while it streams, since half a
+construct can parse differently from the whole.
+
+## Where the day of history lives
+
+In the browser it would have gaps whenever no tab was open, which is when failovers go unseen. In the ledger it would put 17,000
+entries a day into the log that tokens wait on. So each gateway keeps it in memory, and loses it on a restart.
+
+Gateways do not know of each other, yet TTFT and refusals are theirs alone to measure. Each sends its counters to the anchors
+every five seconds, and the anchors pass them on in their reports. They are totals and not increments, so a lost or repeated
+report changes nothing.
+
+A screenshot showed the first version marking two anchors as recovered at every start of a gateway, which had sampled before
+its links were up.

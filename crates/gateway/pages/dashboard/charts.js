@@ -14,7 +14,10 @@ const CHARTS = {
   drafting: [["drafting_peers", "drafting", "--accent"]],
 };
 const EVENT_COLOURS = { failure: "--bad", recovery: "--good", change: "--edge" };
+const TICKS_S = [1, 2, 5, 10, 15, 30, 60, 120, 240, 360, 720].map((minutes) => 60 * minutes);
 const HEIGHT = 130;
+/** A gateway that has just started has less history than this to fill a chart with. */
+const SHORTEST_S = 180;
 
 const colour = (name) => getComputedStyle(document.documentElement).getPropertyValue(name);
 const clock = (seconds, timeStyle = "short") => new Date(1000 * seconds).toLocaleTimeString([], { timeStyle });
@@ -46,9 +49,9 @@ function makeChart(target, lines) {
     padding: [8, 12, 0, 0],
     cursor: { y: false, drag: { x: false }, sync: { key: "history" } },
     // From zero, so that a wobble does not look like an event.
-    scales: { x: { range: () => [shown.from, shown.to] }, y: { range: (_, __, most) => [0, 1.1 * (most || 1)] } },
+    scales: { x: { range: () => [Math.min(shown.points[0]?.at ?? shown.from, shown.to - SHORTEST_S), shown.to] }, y: { range: (_, __, most) => [0, 1.1 * (most || 1)] } },
     axes: [
-      { ...axis, size: 22, space: 70, values: (_, ticks) => ticks.map((tick) => clock(tick)) },
+      { ...axis, size: 22, space: 70, incrs: TICKS_S, values: (_, ticks) => ticks.map((tick) => clock(tick)) },
       { ...axis, size: 36, space: 24, values: (_, ticks) => ticks.map(compact.format) },
     ],
     series: [
@@ -57,6 +60,7 @@ function makeChart(target, lines) {
         label, width: 2, stroke: () => colour(name), points: { show: false }, value: (_, it) => (it == null ? "" : count(it)),
       })),
     ],
+    legend: { markers: { stroke: (_, index) => `var(${lines[index - 1][2]})` } },
     hooks: { draw: [markEvents] },
   }, [[], ...lines.map(() => [])], target);
   new ResizeObserver(() => chart.setSize({ width: target.clientWidth, height: HEIGHT })).observe(target);
@@ -66,7 +70,8 @@ function makeChart(target, lines) {
 function markEvents(chart) {
   const { ctx, bbox } = chart;
   ctx.save();
-  ctx.setLineDash([4, 4]);
+  ctx.setLineDash([6, 6]);
+  ctx.lineWidth = devicePixelRatio;
   // Failures are drawn last, and so on top.
   for (const kind of ["change", "recovery", "failure"]) {
     ctx.beginPath();

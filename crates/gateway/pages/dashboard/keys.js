@@ -26,9 +26,10 @@ function describeLimits({ kind, limits: { privacy, at_once, per_minute, trusted,
 }
 
 export function drawKeys({ keys }) {
+  // By name, since the busiest first would move a Revoke button from under the pointer.
+  keys.sort((a, b) => Boolean(a.kind) - Boolean(b.kind) || a.name.localeCompare(b.name, "en", { numeric: true }));
   const rows = (chosen, figures) =>
     keys.filter(chosen).map((key) => row(key.name, [describeLimits(key)], figures.map((it) => count(key[it])), revokeButton(key)));
-  // The busiest first would move a Revoke button from under the pointer.
   patch(byId("keys"), rows(({ kind }) => kind !== "join-token", ["requests", "refusals", "prompt_tokens", "reply_tokens"]));
   patch(byId("branches"), rows(({ kind }) => kind === "join-token", ["terminals", "chats_read", "accepted_tokens"]));
 }

@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 
 use protocol::Privacy;
 use protocol::report::{Count, Counts, GatewayReport, Report};
-use tokio::time::{Instant, MissedTickBehavior, interval};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use super::events;
 use super::history::History;
@@ -43,8 +43,10 @@ pub(crate) async fn run(gateway: Arc<Gateway>, name: String) {
     let (started, mut ticks) = (Instant::now(), interval(SAMPLE_EVERY));
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let metrics = &gateway.upstream.metrics;
-    // Until then there is no link to report on, and the service would look down.
+    // An anchor would look down while its link was still being made.
     gateway.upstream.model().await.ok();
+    sleep(Duration::from_secs(1)).await;
+    ticks.reset_immediately();
     loop {
         ticks.tick().await;
         let own = GatewayReport {
