@@ -7,8 +7,11 @@ use anyhow::{Context, Result, bail, ensure};
 use link::Links;
 use protocol::Address;
 use protocol::cluster::names;
-use replication::operator::{self, Recovery};
+use replication::operator::{self, Recovery, Refusal};
 use secrets::Folder;
+
+/// How long `found` waits before it says what for.
+const QUIET_WAIT: Duration = Duration::from_secs(3);
 
 /// Founds the cluster, and records its id beside the certificates.
 pub(super) async fn found(
@@ -23,7 +26,13 @@ pub(super) async fn found(
              afresh, delete cluster-id from every secrets folder and restart every node"
         );
     }
-    let cluster = operator::found(links, anchors, wait).await?;
+    let cluster = match operator::found(links, anchors, wait.min(QUIET_WAIT)).await {
+        Err(obstacle) if wait > QUIET_WAIT && !matches!(obstacle, Refusal::Founded(..)) => {
+            eprintln!("Still waiting: {obstacle}");
+            operator::found(links, anchors, wait - QUIET_WAIT).await?
+        }
+        outcome => outcome?,
+    };
     println!("Cluster {cluster} is serving.");
     secrets.set_cluster(cluster).context("the cluster is founded, but its id is not recorded")?;
     println!("Copy cluster-id from this secrets folder to that of every other anchor and gateway.");
