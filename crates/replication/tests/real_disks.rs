@@ -140,6 +140,42 @@ async fn a_disk_of_another_format_is_refused_and_not_emptied() {
     assert!(holds(folder.path(), "log", "from the future"));
 }
 
+/// A later release, whose commands mean something else.
+struct Later;
+
+impl Machine for Later {
+    const VERSION: u32 = 1;
+
+    type Command = String;
+    type Outcome = ();
+    type Snapshot = String;
+
+    fn apply(&mut self, _: String) {
+        panic!("it applied a command of another version");
+    }
+
+    fn snapshot(&self) -> String {
+        String::new()
+    }
+
+    fn restore(&mut self, _: String) {
+        panic!("it restored a snapshot of another version");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ledger_of_another_version_is_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    start(&[folder.path()]).await.unwrap().set("kept").await;
+    eventually(async || Folder::new(folder.path()).list().is_ok()).await;
+    let anchors = BTreeMap::from([(AnchorId(0), "unused".into())]);
+    let settings = Settings::new(AnchorId(0), anchors, Fingerprint([0; 16]));
+    let links = Links::new(Arc::new(Tcp), Identity::unchecked());
+    let replica =
+        Replica::start(settings, Later, links, Arc::new(Folder::new(folder.path()))).await;
+    assert_eq!(replica.unwrap().failed().await, Error::OtherVersion { found: 0, expected: 1 });
+}
+
 /// Its snapshot takes until the test says so to encode.
 struct Stalling(Arc<Barrier>);
 
