@@ -25,6 +25,9 @@ commit and the machine named beside it. The current ones are in [results.md](res
 - [replication.md](replication.md): keeping slow disks and elections out of a token's way.
 - [rejoining.md](rejoining.md): the rule for a replica that cannot trust its disk.
 - [membership.md](membership.md): changing the voters under that rule.
+- [dead-voters.md](dead-voters.md): taking a dead voter's vote, so that the others can restart.
+- [founding.md](founding.md): founding a cluster once, and forcing a recovery.
+- [health.md](health.md): half-broken anchors, fast elections, and comparing digests.
 - [failover.md](failover.md): reading moved streams again, against keeping a standby warm.
 - [resuming.md](resuming.md): one event for each token, so that any gateway can carry on.
 - [responses.md](responses.md): the Responses API, with nothing kept in a gateway.
@@ -91,3 +94,4 @@ Entries written for 0.1 keep its vocabulary. The code and the other documents us
 | the simulation's checks `StaysUp`, `Admission` | `Recovers`, `NoOverbooking` |
 | `Figures`, `Spread`, `Reading`, `Mix`, served well (benchmark) | `Results`, `Percentiles`, `Snapshot`, `TokenTotals`, meets the SLO |
 | `Mischief`; pace, gain, census, room (dashboard) | `Adversary` and `Forger`; speed, speed-up, peer counts, reserved KV cache |
+| `Standing` (replication), image, resign | `Status`, snapshot, transfer leadership |

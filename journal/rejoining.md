@@ -51,6 +51,8 @@ vote in turn, and each removal fails a scenario. The raised ballot at first fail
 about a forgotten vote. The random faults passed on 2,000 seeds (`SEEDS=100..2100`).
 
 ## Founding
+This and the price below are 0.1's. [founding.md](founding.md) and [dead-voters.md](dead-voters.md) say what has changed.
+
 The voter with the lowest id founds the cluster, and only when every voter reports an empty log. It writes the cluster's id
 and the first entry in one commit. A replica is bound to a cluster only once it has an entry, so a founder that loses its
 disk before anyone else has one simply founds again. A replica stops, saying why, when a majority of the voters have another

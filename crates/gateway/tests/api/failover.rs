@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use protocol::serving::{FromGateway, Refusal, ToGateway};
-use protocol::{AnchorId, Epoch, Position};
+use protocol::cluster::LedgerId;
+use protocol::serving::{FromGateway, Refusal, Status, ToGateway};
+use protocol::{AnchorId, ClusterId, Epoch, Position};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
@@ -125,6 +126,28 @@ async fn a_slow_answer_still_counts_after_others_have_been_asked() {
     assert_eq!(rig.all_heard().await.len(), 2);
     rig.answer(&first, Ok(opened()));
     assert_eq!(response.await.unwrap().status, 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn anchors_of_another_cluster_or_of_an_earlier_generation_are_not_believed() {
+    let serving = |anchor, cluster, generation| {
+        let (anchor, model) = (AnchorId(anchor as u32), "stand-in".into());
+        let ledger = Some(LedgerId { cluster: ClusterId(cluster), generation });
+        ToGateway::Status(Status { anchor, model, serving: true, ledger, awaited: None })
+    };
+    for changes in [vec![(0, 7, 0), (OWNER, 7, 0)], vec![(2, 0, 1)]] {
+        let mut rig = Rig::start().await;
+        let (stream, mut response) = rig.stream(&[]).await;
+        for (anchor, cluster, generation) in changes {
+            rig.say(anchor, serving(anchor, cluster, generation));
+        }
+        let follow = (2, FromGateway::Follow { stream, from: Position(0) });
+        assert!(rig.all_heard().await.contains(&follow));
+        rig.deliver(OWNER, stream, 0, &["theirs"], FINISHED);
+        settle().await;
+        rig.deliver(2, stream, 0, &["ours"], FINISHED);
+        assert_eq!(tokens(&response.events().await), [(1, "ours")]);
+    }
 }
 
 #[tokio::test(start_paused = true)]

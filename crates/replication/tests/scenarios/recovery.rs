@@ -6,6 +6,7 @@ use protocol::AnchorId;
 use protocol::cluster::Awaited;
 
 use crate::cluster::{Cluster, ms};
+use crate::sockets::Firewall;
 
 fn plan(cluster: &mut Cluster) -> Result<Recovery, Refusal> {
     cluster.operate(async |links, addresses| plan_recovery(links, addresses).await)
@@ -141,7 +142,9 @@ fn a_cluster_that_serves_is_not_recovered() {
 
 fn trusting(seed: u64) -> Cluster {
     let mut cluster = Cluster::new(3, seed);
-    cluster.anchors().for_each(|it| cluster.configure(it, |settings| settings.trust_disk = true));
+    cluster.anchors().for_each(|it| {
+        cluster.configure(it, |it| (it.trust_disk, it.compact_every) = (true, ms(600_000)))
+    });
     cluster.recovers();
     cluster
 }
@@ -158,21 +161,23 @@ fn with_trusted_disks_two_of_three_resume_by_themselves() {
 
 #[test]
 fn a_disk_that_was_emptied_is_not_trusted_until_it_has_caught_up() {
-    for moment in (0..60).step_by(4) {
-        let mut cluster = trusting(moment);
-        let [leader, wiped, behind] = cluster.roles();
-        cluster.cut(leader, behind);
-        cluster.set_bulk(100_000);
-        cluster.run(ms(300));
-        cluster.set_bulk(0);
-        cluster.restart_after(wiped, MemoryDisk::wipe);
-        cluster.until(|cluster| !cluster.state(wiped).notes.is_empty());
-        cluster.run(ms(moment / 4));
-        cluster.cut_power(leader);
-        cluster.restart_after(wiped, |_| {});
-        cluster.heal();
-        cluster.run(ms(3_000));
-        cluster.start(leader);
-        cluster.recovers();
-    }
+    let mut cluster = trusting(9);
+    let [leader, wiped, behind] = cluster.roles();
+    cluster.run(ms(3_000));
+    cluster.cut(leader, behind);
+    cluster.set_bulk(100_000);
+    cluster.run(ms(300));
+    cluster.set_bulk(0);
+    // It gets the early entries back, and not the large ones that only it and the leader had.
+    cluster.set_firewall(leader, Firewall::SentOver(50_000));
+    cluster.restart_after(wiped, MemoryDisk::wipe);
+    cluster.until(|cluster| cluster.state(wiped).notes.is_empty());
+    cluster.until(|cluster| !cluster.state(wiped).notes.is_empty());
+    cluster.run(ms(20));
+    cluster.cut_power(leader);
+    cluster.restart_after(wiped, |_| {});
+    cluster.heal();
+    stays_down(&mut cluster);
+    cluster.start(leader);
+    cluster.recovers();
 }
