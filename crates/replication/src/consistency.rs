@@ -16,25 +16,15 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::Error;
 use crate::applier::Raft;
-use crate::node::Node;
+use crate::node::{Checkpoint, Node};
 use crate::rpc::dispatch::ask_member;
-use crate::rpc::messages::{Reply, Request};
+use crate::rpc::messages::{Digest, Reply, Request};
 
 const MIN_INTERVAL: Duration = Duration::from_secs(2);
 /// Checkpoints are this many times as far apart as a digest takes, so they cost 2% of a core.
 const INTERVAL_PER_DIGEST: u32 = 50;
 /// How long to wait for a replica that has yet to reach a checkpoint.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
-
-pub(crate) type Digest = [u8; 32];
-
-/// The latest state that a replica has digested.
-#[derive(Clone, Copy)]
-pub(crate) struct Checkpoint {
-    index: u64,
-    digest: Digest,
-    took: Duration,
-}
 
 /// Logs a checkpoint now and then, while this replica leads and commands are being applied.
 pub(crate) async fn log_checkpoints(node: &Node, raft: &Raft) -> Infallible {
@@ -98,12 +88,4 @@ async fn ask(node: &Node, replicas: &[AnchorId], index: u64) -> BTreeMap<AnchorI
         }
     });
     join_all(calls).await.into_iter().flatten().collect()
-}
-
-/// This replica's digest at `index`, if it has one or soon will.
-pub(crate) async fn digest_at(node: &Node, index: u64) -> Option<Digest> {
-    let mut latest = node.checkpoint.subscribe();
-    let reached = latest.wait_for(|latest| latest.is_some_and(|it| it.index >= index));
-    let latest = (*timeout(ANSWER_TIMEOUT, reached).await.ok()?.ok()?)?;
-    (latest.index == index).then_some(latest.digest)
 }

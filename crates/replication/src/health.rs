@@ -6,8 +6,7 @@
 //! serves only while it gets such answers, and soon applies that far too.
 
 use std::convert::Infallible;
-use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
@@ -18,7 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::applier::Raft;
 use crate::node::Node;
-use crate::raft::{LEASE, MAX_LAG, TICK, Types};
+use crate::raft::{LEASE, MAX_LAG, TICK, Types, is_following};
 use crate::rpc::dispatch::{ask_member, through_leader};
 use crate::rpc::messages::{Reply, Request};
 use crate::{Error, Status, lock};
@@ -32,26 +31,6 @@ const MAX_STALL: Duration = Duration::from_millis(1_500);
 const UNREACHED_AFTER: Duration = LEASE.saturating_mul(2);
 /// Long enough for several elections among the others.
 const STEP_ASIDE_FOR: Duration = Duration::from_secs(2);
-
-/// What the tasks of this module tell each other.
-#[derive(Default)]
-pub(crate) struct Health {
-    /// When this replica last asked the leader how far it was, of the times that it has got there.
-    confirmed: Mutex<Option<Instant>>,
-    stalled: AtomicBool,
-}
-
-impl Health {
-    /// Whether this replica leads and cannot commit.
-    pub(crate) fn is_stalled(&self) -> bool {
-        self.stalled.load(Ordering::Relaxed)
-    }
-
-    fn confirm(&self, at: Instant) {
-        let mut confirmed = lock(&self.confirmed);
-        *confirmed = confirmed.max(Some(at));
-    }
-}
 
 /// When the present leader was last known to lead: from its quorum, or from its own messages.
 fn contact(metrics: &RaftMetrics<Types>) -> Option<Instant> {
@@ -79,10 +58,10 @@ pub(crate) async fn watch(node: &Node, raft: &Raft) -> Error {
         heard = heard.max(contact(&metrics));
         let lagging =
             metrics.cluster_committed.next_index() > metrics.last_applied.next_index() + MAX_LAG;
-        let current = !lagging && within(MAX_STALENESS, *lock(&node.health.confirmed));
+        let current = !lagging && within(MAX_STALENESS, *lock(&node.confirmed));
         let leader = metrics.current_leader.filter(|_| within(LEASE, contact(&metrics)));
         let stalled = leadership.review(node, &metrics, unbroken && leader == Some(metrics.id));
-        node.health.stalled.store(stalled, Ordering::Relaxed);
+        node.stalled.store(stalled, Ordering::Relaxed);
         let term = metrics.current_term;
         let awaited = match leader {
             None => Awaited::Quorum(metrics.membership_config.voter_ids().collect()),
@@ -143,14 +122,6 @@ impl Leadership {
     }
 }
 
-/// Whether a replica answers this leader's heartbeats, and has nearly all its entries.
-pub(crate) fn is_following(metrics: &RaftMetrics<Types>, id: AnchorId) -> bool {
-    let heard = metrics.heartbeat.as_ref().and_then(|heard| *heard.get(&id)?);
-    let held = metrics.replication.as_ref().and_then(|held| *held.get(&id)?).next_index();
-    let near = held > 0 && held + MAX_LAG > metrics.last_applied.next_index();
-    near && heard.is_some_and(|at| at.elapsed() < LEASE)
-}
-
 /// Pings whoever leads. It never waits for the machine, or a slow follower would seem cut off.
 pub(crate) async fn ping(node: &Node) -> Infallible {
     let mut unreached: Option<(Instant, u64)> = None;
@@ -165,8 +136,13 @@ pub(crate) async fn ping(node: &Node) -> Infallible {
             unreached.get_or_insert((asked, count));
             reached = unreached.take_if(has_applied).or(reached);
         }
-        reached.inspect(|(asked, _)| node.health.confirm(*asked));
+        reached.inspect(|(asked, _)| confirm(node, *asked));
     }
+}
+
+fn confirm(node: &Node, at: Instant) {
+    let mut confirmed = lock(&node.confirmed);
+    *confirmed = confirmed.max(Some(at));
 }
 
 /// Begins service whenever this replica has a leader and has caught up with it.
@@ -182,7 +158,7 @@ pub(crate) async fn resume(node: &Node) -> Infallible {
             sleep(TICK).await;
             continue;
         }
-        node.health.confirm(asked);
+        confirm(node, asked);
         node.change_status(|old| Status { serving: old.leader.is_some(), ..old });
     }
 }

@@ -1,11 +1,12 @@
 //! What the parts of one replica share.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, OnceLock};
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
-use openraft::{Instant, Membership};
+use openraft::{Instant as _, Membership, TokioInstant};
 use protocol::AnchorId;
 use protocol::cluster::Awaited;
 use tokio::sync::watch;
@@ -13,20 +14,25 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::applier::{Applier, Raft};
-use crate::consistency::Checkpoint;
 use crate::error::FatalError;
-use crate::health::Health;
-use crate::membership::bootstrap::Bootstrap;
 use crate::membership::floor::Floor;
 use crate::membership::policy::Member;
 use crate::metrics::Metrics;
+use crate::rpc::callers::Callers;
 use crate::rpc::connections::Connections;
-use crate::rpc::messages::Report;
-use crate::rpc::server::Callers;
+use crate::rpc::messages::{Bootstrap, Digest, Report};
 use crate::storage::Log;
 use crate::{Listing, Settings, Status, raft};
 
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The latest state that a replica has digested. See `consistency`.
+#[derive(Clone, Copy)]
+pub(crate) struct Checkpoint {
+    pub(crate) index: u64,
+    pub(crate) digest: Digest,
+    pub(crate) took: Duration,
+}
 
 pub(crate) struct Node {
     pub(crate) settings: Arc<Settings>,
@@ -39,7 +45,10 @@ pub(crate) struct Node {
     pub(crate) raft: OnceLock<Raft>,
     pub(crate) floor: Floor,
     pub(crate) status: watch::Sender<Status>,
-    pub(crate) health: Health,
+    /// The latest time as of which this replica is known to have all that the leader had applied.
+    pub(crate) confirmed: Mutex<Option<TokioInstant>>,
+    /// Whether this replica leads and cannot commit.
+    pub(crate) stalled: AtomicBool,
     pub(crate) awaited: watch::Sender<Option<Awaited>>,
     pub(crate) crashed: watch::Sender<BTreeSet<AnchorId>>,
     pub(crate) checkpoint: watch::Sender<Option<Checkpoint>>,
@@ -67,6 +76,14 @@ impl Node {
             model: self.settings.model,
             summary: self.log.summary(),
         }
+    }
+
+    /// Waits for this replica to reach a checkpoint. None if it has passed it.
+    pub(crate) async fn digest_at(&self, index: u64) -> Option<Digest> {
+        let mut latest = self.checkpoint.subscribe();
+        let reached = latest.wait_for(|latest| latest.is_some_and(|it| it.index >= index));
+        let latest = (*reached.await.ok()?)?;
+        (latest.index == index).then_some(latest.digest)
     }
 
     pub(crate) fn set_awaited(&self, awaited: Option<Awaited>) {

@@ -11,10 +11,10 @@ use protocol::cluster::{LedgerId, names};
 use protocol::{Address, AnchorId, ClusterId};
 use tokio::time::{Instant, sleep};
 
-use crate::membership::bootstrap::{Bootstrap, founders};
+use crate::membership::bootstrap::founders;
 use crate::membership::policy::{Member, voters_among};
 use crate::rpc::channel::{call_once, introduce};
-use crate::rpc::messages::{Report, Request};
+use crate::rpc::messages::{Bootstrap, Report, Request};
 
 const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(25);
 

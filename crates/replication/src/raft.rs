@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use openraft::rt::deterministic_rng::DeterministicRng;
 use openraft::type_config::alias;
-use openraft::{Config, SnapshotPolicy, TokioRuntime};
+use openraft::{Config, Instant as _, LogIdOptionExt, RaftMetrics, SnapshotPolicy, TokioRuntime};
 use protocol::AnchorId;
 use serde::{Deserialize, Serialize};
 
@@ -60,6 +60,14 @@ pub(crate) enum SnapshotData {
     Live,
     /// Sent by the leader.
     Received(Bytes),
+}
+
+/// Whether a replica answers this leader's heartbeats, and has nearly all its entries.
+pub(crate) fn is_following(metrics: &RaftMetrics<Types>, id: AnchorId) -> bool {
+    let heard = metrics.heartbeat.as_ref().and_then(|heard| *heard.get(&id)?);
+    let held = metrics.replication.as_ref().and_then(|held| *held.get(&id)?).next_index();
+    let near = held > 0 && held + MAX_LAG > metrics.last_applied.next_index();
+    near && heard.is_some_and(|at| at.elapsed() < LEASE)
 }
 
 pub(crate) fn config() -> Arc<Config> {

@@ -4,6 +4,7 @@
 //! Raft's messages on those. `server` answers the calls of others. `dispatch` takes a request to
 //! Raft, here or on the leader.
 
+pub(crate) mod callers;
 pub(crate) mod channel;
 mod client;
 pub(crate) mod connections;

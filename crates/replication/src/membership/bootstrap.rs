@@ -10,28 +10,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use openraft::{EntryPayload, LogIdOptionExt, Membership};
 use protocol::cluster::LedgerId;
 use protocol::{Address, AnchorId, ClusterId};
-use serde::{Deserialize, Serialize};
 
 use crate::Error;
 use crate::membership::policy::{Member, voters_among};
 use crate::node::Node;
 use crate::raft::{Ballot, Entry, LogId};
+use crate::rpc::messages::Bootstrap;
 use crate::storage::{Lineage, LogSummary};
 
 /// A lone anchor founds again on every empty disk, and its gateways must not take it for a stranger.
 const LONE_CLUSTER: ClusterId = ClusterId(0);
-
-/// An operator's order to one replica.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Bootstrap {
-    /// The run of the replica that the operator looked at. Any other ignores the order.
-    pub(crate) boot_id: u64,
-    /// The ledger that it then had, if any.
-    pub(crate) parent: Option<LedgerId>,
-    /// Above that of any ballot that the operator saw.
-    pub(crate) term: u64,
-    pub(crate) members: Membership<AnchorId, Member>,
-}
 
 /// The first members of a cluster. The three or five lowest ids vote.
 pub(crate) fn founders(anchors: &BTreeMap<AnchorId, Address>) -> Membership<AnchorId, Member> {

@@ -11,10 +11,9 @@ use protocol::AnchorId;
 use tokio::time::{Instant, sleep};
 
 use crate::applier::Raft;
-use crate::health::is_following;
 use crate::membership::policy::{Change, Health, Member, MemberState, next_change};
 use crate::node::Node;
-use crate::raft::{LEASE, Members, Types};
+use crate::raft::{LEASE, Members, Types, is_following};
 use crate::rpc::messages::{Registered, Registration};
 
 const BETWEEN_CHANGES: Duration = Duration::from_millis(100);

@@ -1,5 +1,6 @@
 //! How a request reaches Raft: on this replica, or on whichever leads.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,7 +13,7 @@ use crate::membership::controller;
 use crate::node::Node;
 use crate::raft::{Snapshot, SnapshotData};
 use crate::rpc::messages::{Reply, Request};
-use crate::{Status, Unavailable, consistency};
+use crate::{Status, Unavailable};
 
 /// A request made during an election waits this long for its result.
 const WAIT_FOR_LEADER: Duration = Duration::from_millis(250);
@@ -68,8 +69,10 @@ pub(crate) async fn ask_raft(
         Request::Report | Request::Introduction | Request::Bootstrap(_) | Request::Chunk(_) => {
             return None;
         }
-        Request::Digest(index) => Reply::Digest(consistency::digest_at(node, index).await?),
-        Request::Ping | Request::ReadIndex if node.health.is_stalled() => return None,
+        Request::Digest(index) => {
+            Reply::Digest(timeout(REQUEST_TIMEOUT, node.digest_at(index)).await.ok()??)
+        }
+        Request::Ping | Request::ReadIndex if node.stalled.load(Ordering::Relaxed) => return None,
         Request::Ping => {
             let leads = node.status.borrow().leader == Some(node.settings.id);
             Reply::Applied(leads.then(|| node.applier.count())?)

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use model::Fingerprint;
+use openraft::Membership;
 use openraft::raft::{
     AppendEntriesRequest, AppendError, ConflictHint, SnapshotResponse, TransferLeaderRequest,
     TransferLeaderResponse, VoteRequest, VoteResponse,
@@ -12,13 +13,15 @@ use protocol::cluster::LedgerId;
 use protocol::{Address, AnchorId, ClusterId};
 use serde::{Deserialize, Serialize};
 
-use crate::consistency::Digest;
-use crate::membership::bootstrap::Bootstrap;
+use crate::membership::policy::Member;
 use crate::raft::{Ballot, Command, LogId, SnapshotMeta, Types, Vote};
 use crate::storage::LogSummary;
 
 /// The most calls that one link has unanswered. It covers seconds of a slow disk under full load.
 pub(crate) const MAX_CALLS: usize = 16_384;
+
+/// Of a machine's state.
+pub(crate) type Digest = [u8; 32];
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Call {
@@ -99,6 +102,18 @@ pub(crate) struct Report {
     pub(crate) boot_id: u64,
     pub(crate) model: Fingerprint,
     pub(crate) summary: LogSummary,
+}
+
+/// An operator's order to one replica, to begin a ledger.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Bootstrap {
+    /// The run of the replica that the operator looked at. Any other ignores the order.
+    pub(crate) boot_id: u64,
+    /// The ledger that it then had, if any.
+    pub(crate) parent: Option<LedgerId>,
+    /// Above that of any ballot that the operator saw.
+    pub(crate) term: u64,
+    pub(crate) members: Membership<AnchorId, Member>,
 }
 
 /// A replica that takes itself for a learner asks the leader whether it is one.

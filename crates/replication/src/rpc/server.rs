@@ -1,46 +1,20 @@
 //! Answers the calls on a link that another replica dialled.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::Mutex;
-use std::time::Duration;
 
 use futures::future::{BoxFuture, ready};
 use futures::{FutureExt, StreamExt, stream};
 use link::{Link, Receiver};
-use protocol::{Address, AnchorId};
 use tokio::sync::mpsc;
 use tokio::task::coop::unconstrained;
-use tokio::time::Instant;
 
+use crate::Error;
 use crate::membership::bootstrap;
 use crate::node::Node;
 use crate::rpc::dispatch::ask_raft;
 use crate::rpc::messages::{Answer, Call, MAX_CALLS, Reply, Request};
-use crate::{Error, lock};
 
 const MAX_SNAPSHOT_BYTES: usize = 4 << 30;
-
-/// The replicas that have called this one: where each listens, and when it last called.
-#[derive(Default)]
-pub(crate) struct Callers(Mutex<BTreeMap<AnchorId, (Address, Instant)>>);
-
-impl Callers {
-    pub(crate) fn addresses(&self) -> Vec<(AnchorId, Address)> {
-        lock(&self.0).iter().map(|(id, (address, _))| (*id, address.clone())).collect()
-    }
-
-    pub(crate) fn called_within(&self, id: AnchorId, time: Duration) -> bool {
-        lock(&self.0).get(&id).is_some_and(|(_, at)| at.elapsed() < time)
-    }
-
-    fn record(&self, id: AnchorId, address: Option<Address>) {
-        let mut callers = lock(&self.0);
-        let caller = callers.entry(id).or_insert_with(|| (Address::new(), Instant::now()));
-        caller.1 = Instant::now();
-        address.into_iter().for_each(|address| caller.0 = address);
-    }
-}
 
 /// Answers until the link fails.
 pub(crate) async fn serve(node: &Node, link: Link) {

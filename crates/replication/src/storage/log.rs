@@ -1,31 +1,28 @@
-//! The log in memory, and the one writer that keeps its file up with it.
+//! The log in memory.
 //!
 //! Raft changes the memory and goes on. The writer commits whatever has changed since its last
 //! commit, so a slow disk makes larger batches and no queue.
+
+mod writer;
 
 use std::collections::VecDeque;
 use std::io;
 use std::ops::{Bound, RangeBounds};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
-use prometheus_client::metrics::histogram::Histogram;
 use protocol::cluster::LedgerId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, oneshot, watch};
-use tokio::time::Instant;
 
-use super::disk::{Disk, on_disk};
-use super::log_file::{Contents, Header, LogFile, Tail};
+pub(crate) use self::writer::Writer;
+use super::disk::Disk;
+use super::log_file::{Contents, Header, LogFile};
 use super::snapshot_file::SnapshotFile;
 use crate::raft::{Ballot, Entry, LogId, Members, Types, Vote};
-use crate::uptime::within_uptime;
-use crate::{Error, Unavailable, lock};
+use crate::{Unavailable, lock};
 
-/// A disk that takes longer has failed. Otherwise memory would fill with what it has not written.
-const COMMIT_TIMEOUT: Duration = Duration::from_secs(60);
 /// A message of entries ends with the one that takes it past this size.
 const MESSAGE_BYTES: usize = 256 << 10;
 
@@ -282,63 +279,6 @@ impl Log {
             _ = writer.wait_for(|_| false) => Err(io::Error::other("the log's writer has stopped")),
         }
     }
-}
-
-pub(crate) struct Writer {
-    log: Log,
-    file: LogFile,
-    disk: Arc<dyn Disk>,
-    durable_ballot: watch::Sender<Option<Ballot>>,
-}
-
-impl Writer {
-    /// Writes until the disk fails.
-    pub(crate) async fn run(mut self, commit_seconds: Histogram) -> Error {
-        loop {
-            self.log.0.changed.notified().await;
-            match within_uptime(COMMIT_TIMEOUT.as_secs(), self.commit(&commit_seconds)).await {
-                Some(Ok(writer)) => self = writer,
-                Some(Err(error)) => return error.into(),
-                None => return Error::Disk(format!("a write took over {COMMIT_TIMEOUT:?}")),
-            }
-        }
-    }
-
-    async fn commit(self, commit_seconds: &Histogram) -> io::Result<Self> {
-        let Self { log, mut file, disk, durable_ballot } = self;
-        let (unwritten, header, tail) = take_changes(&mut lock(&log.0.memory));
-        let old =
-            unwritten.fresh.map(|(fresh, moved)| (std::mem::replace(&mut file, fresh), moved));
-        let ballot = header.as_ref().map(|header| header.ballot);
-        if header.is_some() || tail.is_some() {
-            let started = Instant::now();
-            file = on_disk(&disk, move |disk| {
-                file.commit(disk, header.as_ref(), tail.as_ref()).map(|()| file)
-            })
-            .await?;
-            commit_seconds.observe(started.elapsed().as_secs_f64());
-        }
-        if let Some(ballot) = ballot {
-            durable_ballot.send_replace(ballot);
-        }
-        if let Some(flushed) = unwritten.flushed {
-            flushed.io_completed(Ok(()));
-        }
-        if let Some((old, moved)) = old {
-            _ = moved.send(old);
-        }
-        Ok(Self { log, file, disk, durable_ballot })
-    }
-}
-
-fn take_changes(memory: &mut Memory) -> (Unwritten, Option<Header>, Option<Tail>) {
-    let unwritten = std::mem::take(&mut memory.unwritten);
-    let header = unwritten.header.then(|| memory.header.clone());
-    let tail = unwritten.entries_from.map(|from| {
-        let from = from.max(memory.header.snapshot_end().next_index());
-        Tail { from, entries: memory.between(from, u64::MAX).cloned().collect() }
-    });
-    (unwritten, header, tail)
 }
 
 impl RaftLogReader<Types> for Log {

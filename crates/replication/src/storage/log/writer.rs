@@ -1,0 +1,77 @@
+//! The one writer that keeps the log's file up with its memory, by group commit.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::LogIdOptionExt;
+use prometheus_client::metrics::histogram::Histogram;
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use super::{Log, Memory, Unwritten};
+use crate::raft::Ballot;
+use crate::storage::disk::{Disk, on_disk};
+use crate::storage::log_file::{Header, LogFile, Tail};
+use crate::uptime::within_uptime;
+use crate::{Error, lock};
+
+/// A disk that takes longer has failed. Otherwise memory would fill with what it has not written.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub(crate) struct Writer {
+    pub(super) log: Log,
+    pub(super) file: LogFile,
+    pub(super) disk: Arc<dyn Disk>,
+    pub(super) durable_ballot: watch::Sender<Option<Ballot>>,
+}
+
+impl Writer {
+    /// Writes until the disk fails.
+    pub(crate) async fn run(mut self, commit_seconds: Histogram) -> Error {
+        loop {
+            self.log.0.changed.notified().await;
+            match within_uptime(COMMIT_TIMEOUT.as_secs(), self.commit(&commit_seconds)).await {
+                Some(Ok(writer)) => self = writer,
+                Some(Err(error)) => return error.into(),
+                None => return Error::Disk(format!("a write took over {COMMIT_TIMEOUT:?}")),
+            }
+        }
+    }
+
+    async fn commit(self, commit_seconds: &Histogram) -> io::Result<Self> {
+        let Self { log, mut file, disk, durable_ballot } = self;
+        let (unwritten, header, tail) = take_changes(&mut lock(&log.0.memory));
+        let old =
+            unwritten.fresh.map(|(fresh, moved)| (std::mem::replace(&mut file, fresh), moved));
+        let ballot = header.as_ref().map(|header| header.ballot);
+        if header.is_some() || tail.is_some() {
+            let started = Instant::now();
+            file = on_disk(&disk, move |disk| {
+                file.commit(disk, header.as_ref(), tail.as_ref()).map(|()| file)
+            })
+            .await?;
+            commit_seconds.observe(started.elapsed().as_secs_f64());
+        }
+        if let Some(ballot) = ballot {
+            durable_ballot.send_replace(ballot);
+        }
+        if let Some(flushed) = unwritten.flushed {
+            flushed.io_completed(Ok(()));
+        }
+        if let Some((old, moved)) = old {
+            _ = moved.send(old);
+        }
+        Ok(Self { log, file, disk, durable_ballot })
+    }
+}
+
+fn take_changes(memory: &mut Memory) -> (Unwritten, Option<Header>, Option<Tail>) {
+    let unwritten = std::mem::take(&mut memory.unwritten);
+    let header = unwritten.header.then(|| memory.header.clone());
+    let tail = unwritten.entries_from.map(|from| {
+        let from = from.max(memory.header.snapshot_end().next_index());
+        Tail { from, entries: memory.between(from, u64::MAX).cloned().collect() }
+    });
+    (unwritten, header, tail)
+}
