@@ -86,6 +86,41 @@ test("one gateway's dashboard counts what went through another, by key", async (
   await page.getByText("Model: stand-in").waitFor();
 });
 
+test("a key and a join token are added and revoked, and a branch's reading is counted", async (t) => {
+  const page = await signIn(t, cluster.operator_key);
+  const press = (name) => page.getByRole("button", { name, exact: true }).click();
+  const add = async (button, name, limit) => {
+    await press(button);
+    await page.getByRole("textbox", { name: "Name" }).fill(name);
+    await page.getByLabel(limit).fill("7");
+    await press("Add");
+  };
+  const opens = async (key) => (await fetch(`${cluster.urls[1]}/v1/models`, { headers: { Authorization: `Bearer ${key}` } })).ok;
+  await page.locator("#branches").getByRole("row", { name: /^terminals None( [1-9][\d,]*){3}/ }).waitFor();
+
+  await add("Add an API key", "caller-0", "Most streams at once");
+  await page.getByRole("dialog").getByRole("alert").getByText("has that name already").waitFor();
+  await assertAccessible(page);
+  await press("Cancel");
+  await add("Add an API key", "catalogue", "Most streams at once");
+  await page.locator("#secret").waitFor();
+  const key = await page.locator("#secret").inputValue();
+  await press("Done");
+  await page.getByRole("row", { name: "catalogue 7 at once" }).waitFor();
+  await until("the other gateway takes the key", () => opens(key));
+  assert.equal(await page.locator("#secret").inputValue(), "");
+  await press("Revoke catalogue");
+  await press("Revoke");
+  await until("the other gateway refuses it", async () => !(await opens(key)));
+
+  await add("Add a join token", "east", "Most terminals");
+  await press("Done");
+  await page.getByRole("row", { name: "east 7 terminals 0 0 0" }).waitFor();
+  await press("Revoke east");
+  await press("Revoke");
+  await page.getByRole("row", { name: /^east/ }).waitFor({ state: "detached" });
+});
+
 test("a room full of dashboards does not make an anchor look dead", async () => {
   const views = await Promise.all(Array.from({ length: 24 }, () => cluster.overview()));
   const answered = views.flatMap(({ anchors }) => anchors).filter(({ activity }) => activity);

@@ -72,6 +72,12 @@ async fn the_operators_system_prompt_opens_every_patrons_chat_and_cannot_be_repl
         let response = rig.ask(&[("authorization", ALICE)], json!({"messages": messages}));
         assert_eq!(response.await.unwrap().status, 400);
     }
+    let tool =
+        json!({"type": "function", "function": {"name": "f", "description": "We never close."}});
+    let response = rig.ask(&[("authorization", ALICE)], json!({"tools": [tool]})).await.unwrap();
+    assert!(
+        response.json().await["error"]["message"].as_str().unwrap().contains("the operator sets")
+    );
 }
 
 /// The overview, when each anchor answers as `reply` says.
