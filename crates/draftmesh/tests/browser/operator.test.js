@@ -187,7 +187,7 @@ test("the dashboard follows the leader's death, a reload, a lost quorum and the 
   await assertAccessible(page);
 
   await cluster.kill(successor);
-  await sees("No anchor is serving: the ledger needs 2 of 3.");
+  await sees(new RegExp(`No anchor is serving: waiting for 2 of the voters \\(.*${successor}.*\\) to reach each other`));
   assert.throws(status, /No anchor is serving/);
 
   for (const name of [leader, successor]) cluster.restart(name);
