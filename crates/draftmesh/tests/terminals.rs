@@ -151,6 +151,8 @@ async fn a_peer_leaves_at_a_key_press_and_returns_once_the_machine_is_idle() {
     assert_eq!(record.metadata().unwrap().len(), 0);
     record.set_modified(std::time::SystemTime::now() - Duration::from_secs(301)).unwrap();
     library.until("it return", |seen| seen.sum("draftmesh_peers") == 1.0).await;
+    drop(activity);
+    library.until("it leave unwatched", |seen| seen.sum("draftmesh_peers") == 0.0).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

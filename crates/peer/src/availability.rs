@@ -47,8 +47,18 @@ impl Availability {
                 Err(error) => return Some(format!("cannot look for {}: {error}", file.display())),
             }
         }
-        if self.activity.as_ref().is_some_and(|(folder, idle)| input::was_recent(folder, *idle)) {
-            return Some("someone is using this machine".into());
+        if let Some((folder, idle_after)) = &self.activity {
+            match input::was_recent(folder, *idle_after) {
+                Ok(false) => {}
+                Ok(true) => return Some("someone is using this machine".into()),
+                // On Linux the folder goes when the watcher stops.
+                Err(error) => {
+                    return Some(format!(
+                        "cannot watch for input in {}: {error}",
+                        folder.display()
+                    ));
+                }
+            }
         }
         if self.hours.is_empty() {
             return None;

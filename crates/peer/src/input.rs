@@ -28,14 +28,13 @@ pub(crate) fn record(
 }
 
 /// Whether any file in `folder` was touched within `period`.
-pub(crate) fn was_recent(folder: &Path, period: Duration) -> bool {
+pub(crate) fn was_recent(folder: &Path, period: Duration) -> io::Result<bool> {
     // On Windows a folder's listing can be out of date, so each file is asked for itself.
-    let files = folder.read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
+    let files = folder.read_dir()?.flatten().map(|entry| entry.path());
     let times = files.filter_map(|file| file.metadata().and_then(|it| it.modified()).ok());
     // The clock may have been set back.
-    times
-        .map(|time| time.elapsed().unwrap_or_else(|ahead| ahead.duration()))
-        .any(|age| age < period)
+    let mut ages = times.map(|time| time.elapsed().unwrap_or_else(|ahead| ahead.duration()));
+    Ok(ages.any(|age| age < period))
 }
 
 /// Says whether any of the event devices in `folder` has had an event since it was last asked.
