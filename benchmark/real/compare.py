@@ -2,7 +2,7 @@
 """Times draftmesh and llama.cpp's own server on one real model, with the same requests.
 
 Each load is a wave: that many requests are sent at once, and all are read to their end. A load of
-one sends four, one after another, and the replies to those are compared with the same requests'
+one sends two, one after the other, and the replies to those are compared with the same requests'
 replies under every other load. A load of 0 is one long prompt, timed to its first token. The arm
 `control` is `no-peers` again, to show the noise. Prints one line of JSON for each wave. Linux only.
 """
@@ -19,7 +19,7 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from urllib.request import Request, urlopen
 
-SOLO_REQUESTS = 4
+SOLO_REQUESTS = 2
 REPLY_TOKENS = 96
 PREFILL_SENTENCES = 30  # About 500 tokens.
 TOPICS = """libraries volcanoes bread chess bees railways maps glass tides comets printing tea

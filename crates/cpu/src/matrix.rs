@@ -27,7 +27,6 @@ pub(crate) struct Matrix {
 #[derive(Clone, Copy)]
 pub(crate) struct Strip<'a> {
     pub(crate) format: Format,
-    pub(crate) groups: usize,
     pub(crate) lines: &'a [Line],
 }
 
@@ -77,6 +76,6 @@ impl Arena {
         let (format, groups) = (matrix.format, matrix.groups.len());
         let strip_lines = format.strip_lines(groups);
         let lines = &bytemuck::cast_slice(&self.memory)[matrix.first_line + index * strip_lines..];
-        Strip { format, groups, lines: &lines[..strip_lines] }
+        Strip { format, lines: &lines[..strip_lines] }
     }
 }

@@ -6,10 +6,10 @@
 use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, i32x16};
 
-use super::{Floats, GROUP, InstructionSet, Instructions, Line, Quants, even_ranges};
+use super::{Floats, InstructionSet, Instructions, Line, Quants};
 use crate::matrix::{Format, Scaling, Strip};
 
-/// How far ahead of the arithmetic weights are always fetched.
+/// How far ahead of the arithmetic weights are fetched.
 const PREFETCH_BYTES: usize = 4096;
 
 /// Fills `outputs`, which has an entry for each token. `inputs` has one for each token of the
@@ -33,126 +33,97 @@ pub(crate) fn multiply(
 
 /// The weights of one row in one group, as an embedding table is read.
 pub(crate) fn dequantize(strip: Strip, row: usize, group: usize) -> Floats {
-    let simd = super::portable();
-    let (weights, half, lane) =
-        (Weights::new(strip.format, strip.lines, group), row / 16, row % 16);
-    let minimum =
-        if strip.format.has_minimums() { weights.minimums(simd, half)[lane] } else { 0.0 };
-    let mut values = Floats::default();
-    for (quad, values) in values.0.chunks_mut(4).enumerate() {
-        let scale = weights.scales(simd, half, quad / 4)[lane];
-        for (value, quant) in
-            values.iter_mut().zip(weights.quad(simd, half, quad)[lane].to_le_bytes())
-        {
-            *value = scale * (f32::from(quant) - f32::from(strip.format.zero())) + minimum;
-        }
-    }
-    values
+    let rows = Weights::new(strip.format, strip.lines, group).unpack(super::portable(), row / 16);
+    let (lane, zero) = (row % 16, f32::from(strip.format.zero()));
+    let minimum = rows.minimums.map_or(0.0, |minimums| minimums[lane]);
+    Floats(std::array::from_fn(|column| {
+        let quant = rows.quads[column / 4][lane].to_le_bytes()[column % 4];
+        rows.scales[column / 16][lane] * (f32::from(quant) - zero) + minimum
+    }))
 }
 
 /// `FORMAT` indexes [`Format::ALL`].
+///
+/// Each group is unpacked into registers once, and then meets every token. The next groups are
+/// fetched meanwhile, so a pass takes the greater of its memory time and its arithmetic time.
 fn multiply_as<S: Instructions, const FORMAT: usize>(
     simd: S,
     strip: Strip,
     inputs: &[Quants],
     outputs: &mut [Floats],
 ) {
-    let tokens = outputs.len();
-    let tiles = even_ranges(tokens, S::TILE_TOKENS);
-    let halves = if S::IS_WIDE { 0..1 } else { 0..2 };
-    let mut prefetch = Prefetch::new(strip, tiles.len() * halves.len());
-    for tile in tiles {
-        for half in halves.clone() {
-            let (inputs, outputs) = (&inputs[tile.start..], &mut outputs[tile.clone()]);
-            let tile = Tile { strip, half, inputs, stride: tokens, outputs, prefetch };
-            macro_rules! by_size {
-                ($($size:literal)*) => {
-                    match tile.outputs.len() {
-                        $($size if const { $size <= S::TILE_TOKENS } => {
-                            if const { S::IS_WIDE } {
-                                vectorize!(simd, tile.run::<S, FORMAT, 2, $size>(simd))
-                            } else {
-                                vectorize!(simd, tile.run::<S, FORMAT, 1, $size>(simd))
-                            }
-                        })*
-                        _ => unreachable!(),
-                    }
-                };
-            }
-            prefetch = by_size!(1 2 3 4 5 6);
-        }
-    }
-}
-
-/// Fetches the next strip at an even rate through all the sweeps over this one.
-///
-/// Otherwise the first sweep would wait for memory and the others would leave it idle, and a pass
-/// would take the sum of its memory time and its arithmetic time instead of the greater.
-#[derive(Clone, Copy)]
-struct Prefetch {
-    next: *const u8,
-    bytes_per_group: usize,
-}
-
-impl Prefetch {
-    fn new(strip: Strip, sweeps: usize) -> Self {
-        let bytes = size_of_val(strip.lines);
-        let lead = bytes - bytes / sweeps + PREFETCH_BYTES;
-        let next = strip.lines.as_ptr().cast::<u8>().wrapping_add(lead);
-        Self { next, bytes_per_group: bytes.div_ceil(strip.groups * sweeps) }
-    }
-
-    #[inline(always)]
-    fn advance<S: Instructions>(&mut self, simd: S) {
-        let mut offset = 0;
-        while offset < self.bytes_per_group {
-            simd.prefetch(self.next.wrapping_add(offset));
-            offset += size_of::<Line>();
-        }
-        self.next = self.next.wrapping_add(self.bytes_per_group);
-    }
-}
-
-/// As many outputs as fit in registers: one or both halves of a strip, for a few tokens.
-struct Tile<'a> {
-    strip: Strip<'a>,
-    /// The first half.
-    half: usize,
-    inputs: &'a [Quants],
-    stride: usize,
-    outputs: &'a mut [Floats],
-    prefetch: Prefetch,
-}
-
-impl Tile<'_> {
-    #[inline(always)]
-    #[expect(clippy::needless_range_loop, reason = "constant indices keep the sums in registers")]
-    fn run<S: Instructions, const FORMAT: usize, const HALVES: usize, const TOKENS: usize>(
-        mut self,
-        simd: S,
-    ) -> Prefetch {
+    vectorize!(simd, {
         let format = const { Format::ALL[FORMAT] };
-        let first = if HALVES == 2 { 0 } else { self.half & 1 };
-        let mut sums = [[f32x16::splat(simd, 0.0); HALVES]; TOKENS];
-        for group in 0..self.strip.groups {
-            self.prefetch.advance(simd);
-            let weights = Weights::new(format, self.strip.lines, group);
-            let inputs =
-                self.inputs[group * self.stride..].first_chunk().expect("each token has one");
-            if format.scaling() == Scaling::KHalves {
-                weights.accumulate::<S, HALVES, TOKENS, 0, 4>(simd, first, inputs, &mut sums);
-                weights.accumulate::<S, HALVES, TOKENS, 4, 8>(simd, first, inputs, &mut sums);
+        // Aligns the stack frame, or half the vectors that AVX2 spills would straddle two cache lines.
+        std::hint::black_box(&mut Line([0; 64]));
+        outputs.fill(Floats::default());
+        for (group, inputs) in inputs.chunks_exact(outputs.len()).enumerate() {
+            let weights = Weights::new(format, strip.lines, group);
+            for line in 0..format.group_lines() + format.header_lines() {
+                simd.prefetch(
+                    weights.scales.as_ptr().wrapping_add(line).wrapping_byte_add(PREFETCH_BYTES),
+                );
+            }
+            if const { S::IS_WIDE } {
+                let (low, high) = (weights.unpack(simd, 0), weights.unpack(simd, 1));
+                for (input, output) in inputs.iter().zip(&mut *outputs) {
+                    let sums = output.load(simd);
+                    output
+                        .store([low.add_product(input, sums[0]), high.add_product(input, sums[1])]);
+                }
             } else {
-                weights.accumulate::<S, HALVES, TOKENS, 0, 8>(simd, first, inputs, &mut sums);
+                for half in 0..2 {
+                    let rows = weights.unpack(simd, half);
+                    for (input, output) in inputs.iter().zip(&mut *outputs) {
+                        let sums = &mut output.0[16 * half..][..16];
+                        rows.add_product(input, f32x16::from_slice(simd, sums)).store_slice(sums);
+                    }
+                }
             }
         }
-        for token in 0..TOKENS {
-            for half in 0..HALVES {
-                sums[token][half]
-                    .store_slice(&mut self.outputs[token].0[(first + half) * 16..][..16]);
-            }
+    });
+}
+
+/// Sixteen rows of a group, in registers.
+struct Unpacked<S: Simd> {
+    format: Format,
+    /// For each row, the quants of four neighbouring columns, a byte each.
+    quads: [i32x16<S>; 8],
+    /// For the first 16 columns, and for the others.
+    scales: [f32x16<S>; 2],
+    minimums: Option<f32x16<S>>,
+}
+
+impl<S: Instructions> Unpacked<S> {
+    #[inline(always)]
+    fn add_product(&self, input: &Quants, sums: f32x16<S>) -> f32x16<S> {
+        if self.format.scaling() == Scaling::KHalves {
+            let sums = self.add_part::<0, 4>(input, input.half_offset, sums);
+            return self.add_part::<4, 8>(input, input.offset - input.half_offset, sums);
         }
-        self.prefetch
+        let sums = self.add_part::<0, 8>(input, input.offset, sums);
+        match self.minimums {
+            Some(minimums) => minimums.mul_add_precise(input.scaled_sum, sums),
+            None => sums,
+        }
+    }
+
+    /// Adds the quads `FROM..TO`, which share a scale. `offset` is -8 times the sum of their inputs.
+    #[inline(always)]
+    fn add_part<const FROM: usize, const TO: usize>(
+        &self,
+        input: &Quants,
+        offset: i32,
+        sums: f32x16<S>,
+    ) -> f32x16<S> {
+        let offset = offset * i32::from(self.format.zero() / 8);
+        let dot = sums.simd.dot(
+            self.format.bits(),
+            &self.quads[FROM..TO],
+            &input.quads[FROM..TO],
+            offset,
+        );
+        dot.to_float::<f32x16<S>>().mul_add_precise(self.scales[FROM / 4] * input.scale, sums)
     }
 }
 
@@ -174,63 +145,20 @@ impl<'a> Weights<'a> {
         Self { format, header: &strip[header..][..format.header_lines()], scales, quants }
     }
 
-    /// Adds the products of the quads `FROM..TO`, which share a scale, to `sums`.
+    /// Rows 0 to 15, or 16 to 31.
     #[inline(always)]
-    fn accumulate<S, const HALVES: usize, const TOKENS: usize, const FROM: usize, const TO: usize>(
-        self,
-        simd: S,
-        first: usize,
-        inputs: &[Quants; TOKENS],
-        sums: &mut [[f32x16<S>; HALVES]; TOKENS],
-    ) where
-        S: Instructions,
-    {
-        let bits = self.format.bits();
-        let mut dots = [[i32x16::splat(simd, 0); HALVES]; TOKENS];
-        macro_rules! for_quads {
-            ($($quad:literal)*) => {$(
-                if (FROM..TO).contains(&$quad) {
-                    for half in 0..HALVES {
-                        let weights = self.quad(simd, first + half, $quad);
-                        for token in 0..TOKENS {
-                            let dot = &mut dots[token][half];
-                            *dot = simd.dot(bits, *dot, weights, inputs[token].quads[$quad]);
-                        }
-                    }
-                }
-            )*};
+    fn unpack<S: Instructions>(self, simd: S, half: usize) -> Unpacked<S> {
+        macro_rules! quads {
+            ($($quad:literal)*) => { [$(self.quad(simd, half, $quad)),*] };
         }
-        for_quads!(0 1 2 3 4 5 6 7);
-
-        for half in 0..HALVES {
-            let scales = self.scales(simd, first + half, FROM / 4);
-            for token in 0..TOKENS {
-                let (input, sum) = (&inputs[token], &mut sums[token][half]);
-                let dot =
-                    simd.finish_dot(bits, dots[token][half], self.offset(simd, input, FROM, TO));
-                *sum = dot.to_float::<f32x16<S>>().mul_add_precise(scales * input.scale, *sum);
-                if self.format.has_minimums() {
-                    *sum =
-                        self.minimums(simd, first + half).mul_add_precise(input.scaled_sum, *sum);
-                }
-            }
+        Unpacked {
+            format: self.format,
+            quads: quads!(0 1 2 3 4 5 6 7),
+            scales: [self.scales(simd, half, 0), self.scales(simd, half, 1)],
+            minimums: self.minimums(simd, half),
         }
     }
 
-    /// Minus the format's zero point, times the sum of the inputs in the quads `from..to`.
-    #[inline(always)]
-    fn offset<S: Simd>(self, simd: S, input: &Quants, from: usize, to: usize) -> i32x16<S> {
-        let whole = i32x16::splat(simd, input.offset);
-        let half = i32x16::splat(simd, input.half_offset);
-        let offset = match (from, to * 4) {
-            (0, GROUP) => whole,
-            (0, _) => half,
-            _ => whole - half,
-        };
-        offset * i32::from(self.format.zero() / 8)
-    }
-
-    /// For each of 16 rows, the quants of four neighbouring columns, a byte each.
     #[inline(always)]
     fn quad<S: Simd>(self, simd: S, half: usize, quad: usize) -> i32x16<S> {
         let bits = self.format.bits();
@@ -261,10 +189,13 @@ impl<'a> Weights<'a> {
     }
 
     #[inline(always)]
-    fn minimums<S: Instructions>(self, simd: S, half: usize) -> f32x16<S> {
+    fn minimums<S: Instructions>(self, simd: S, half: usize) -> Option<f32x16<S>> {
         match self.format.scaling() {
-            Scaling::KAffine => self.header[1].widen(simd, half) * self.factors(simd, 2 + half),
-            _ => self.scales[1].widen(simd, half),
+            Scaling::Symmetric | Scaling::KHalves => None,
+            Scaling::Affine => Some(self.scales[1].widen(simd, half)),
+            Scaling::KAffine => {
+                Some(self.header[1].widen(simd, half) * self.factors(simd, 2 + half))
+            }
         }
     }
 
