@@ -1,16 +1,17 @@
 //! What a gateway tells Prometheus. Times are as a client sees them, under vLLM's names.
 
+use std::sync::Mutex;
+
 use ::metrics::{Labelled, add};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
-
-use crate::admin::usage::Usage;
+use protocol::report::{Count, Counts};
 
 pub(crate) struct Metrics {
-    pub(crate) usage: Usage,
+    pub(crate) usage: UseCounters,
     pub(crate) ttft: Histogram,
     pub(crate) inter_token_latency: Histogram,
     pub(crate) tpot: Histogram,
@@ -42,7 +43,7 @@ impl Metrics {
 
         let ours = registry.sub_registry_with_prefix("draftmesh_gateway");
         Self {
-            usage: Usage::default(),
+            usage: UseCounters::default(),
             ttft,
             inter_token_latency,
             tpot,
@@ -56,5 +57,19 @@ impl Metrics {
             followed: add(ours, "followed_streams", "Streams being followed"),
             anchors_serving: add(ours, "anchors_serving", "Anchors that can take requests"),
         }
+    }
+}
+
+/// The dashboard's counters, since this gateway started. Prometheus is not given them, since they name keys.
+#[derive(Default)]
+pub(crate) struct UseCounters(Mutex<Counts>);
+
+impl UseCounters {
+    pub(crate) fn add(&self, count: Count, amount: usize) {
+        self.0.lock().expect("no holder panics").add(count, amount as u64);
+    }
+
+    pub(crate) fn counts(&self) -> Counts {
+        self.0.lock().expect("no holder panics").clone()
     }
 }

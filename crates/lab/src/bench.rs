@@ -8,6 +8,7 @@ mod counters;
 mod failover;
 mod formula;
 mod goodput;
+mod options;
 mod page;
 mod progress;
 mod report;
@@ -22,10 +23,11 @@ mod trial;
 
 use anyhow::{Result, ensure};
 
+pub use self::options::{Arm, Options};
 use self::report::Comparison;
 pub use self::report::Report;
 pub use self::rules::ttft_limits_ms;
-pub use self::scenario::{Arm, Options, Scenario};
+pub use self::scenario::Scenario;
 use self::trial::Trial;
 
 /// Runs a scenario with `program`'s nodes. `on_point` sees the report so far after each point.

@@ -1,16 +1,18 @@
 //! A day of samples and events, in this gateway's memory.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use protocol::CallerId;
 use protocol::report::{Count, Counts};
 use serde::Serialize;
 
 use super::events::{Event, Kind};
-use super::monitor::SAMPLE_EVERY;
 use super::overview::{Overview, State};
 use super::use_by_key::Traffic;
 
+/// As long as the period that an anchor's rates cover.
+pub(super) const SAMPLE_EVERY: Duration = Duration::from_secs(5);
 const HOUR_S: u64 = 3_600;
 pub(super) const DAY_S: u64 = 24 * HOUR_S;
 const MAX_EVENTS: usize = 1_000;

@@ -12,13 +12,11 @@ use protocol::report::{Count, Counts, GatewayReport, Report};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use super::events;
-use super::history::History;
+use super::history::{History, SAMPLE_EVERY};
 use super::overview::{self, Overview};
 use super::use_by_key::{self, Traffic};
 use crate::state::Gateway;
 
-/// As long as the period that an anchor's rates cover.
-pub(super) const SAMPLE_EVERY: Duration = Duration::from_secs(5);
 /// A gateway that has missed two reports is taken to be down.
 const SILENT_AFTER_S: u64 = 3 * SAMPLE_EVERY.as_secs();
 /// One that was taken away on purpose is listed for this long.

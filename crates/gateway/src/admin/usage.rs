@@ -1,29 +1,15 @@
-//! What this gateway's callers have used, and what they got.
+//! Counting the API's requests by key, for the dashboard.
 
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use axum::extract::{Request, State};
 use axum::http::{Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
-use protocol::report::{Count, Counts};
+use protocol::report::Count;
 
 use crate::auth;
 use crate::state::Gateway;
-
-/// Counters since this gateway started. Prometheus is not given them, since they name keys.
-#[derive(Default)]
-pub(crate) struct Usage(Mutex<Counts>);
-
-impl Usage {
-    pub(crate) fn add(&self, count: Count, amount: usize) {
-        self.0.lock().expect("no holder panics").add(count, amount as u64);
-    }
-
-    pub(super) fn counts(&self) -> Counts {
-        self.0.lock().expect("no holder panics").clone()
-    }
-}
 
 /// Counts each request that a known caller posts to the API, by how it was answered.
 pub(crate) async fn count(

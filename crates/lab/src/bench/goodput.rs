@@ -5,8 +5,8 @@
 
 use anyhow::Result;
 
+use super::options::Arm;
 use super::results::{Attempt, Results};
-use super::scenario::Arm;
 use super::slo::allowed_misses;
 use super::trial::Trial;
 use crate::load::Traffic;

@@ -1,9 +1,9 @@
 //! A report as one web page, which needs no other file and no network.
 
 use super::chart::{Line, LineChart, bars, escape};
+use super::options::Arm;
 use super::report::{Comparison, Report};
 use super::results::Results;
-use super::scenario::Arm;
 use super::statistics::ratio;
 use super::timeline::SLICE_S;
 

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use super::options::Arm;
 use super::results::{Results, Speedup};
 use super::rules::{self, Rule};
-use super::scenario::{Arm, Point};
+use super::scenario::Point;
 
 /// Every point that was measured.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

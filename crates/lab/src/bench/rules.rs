@@ -6,8 +6,9 @@ use model::{Cost, TransferCost};
 use serde::{Deserialize, Serialize};
 
 use super::counters::{Audit, Copies};
+use super::options::Arm;
 use super::results::Results;
-use super::scenario::{Arm, PEAK, Point, QUIET, Scenario};
+use super::scenario::{PEAK, Point, QUIET, Scenario};
 use super::statistics::ratio;
 use crate::workload::Dataset;
 

@@ -4,9 +4,10 @@ use std::fmt::{self, Display, Formatter};
 
 use protocol::Privacy;
 
+use super::options::Arm;
 use super::report::{Comparison, Report};
 use super::results::{Latencies, Results};
-use super::scenario::{Arm, Point};
+use super::scenario::Point;
 use super::statistics::{Percentiles, ratio};
 use crate::load::Traffic;
 use crate::workload::Requests;

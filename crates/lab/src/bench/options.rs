@@ -1,0 +1,109 @@
+//! The arms of a comparison, and the flags that change a scenario.
+
+use std::fmt;
+use std::num::NonZero;
+use std::path::PathBuf;
+
+use clap::ValueEnum;
+use serde::{Deserialize, Serialize};
+
+use super::failover::Fault;
+use super::formula::ANCHORS;
+use crate::workload::Requests;
+
+/// Who drafts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Arm {
+    /// No one.
+    NoPeers,
+    /// The fleet.
+    Mesh,
+    /// Each anchor, for itself.
+    SelfDraft,
+    /// The fleet, and each anchor for the streams that no peer is ready for.
+    Both,
+}
+
+impl Arm {
+    /// Whether the fleet runs.
+    pub fn has_peers(self) -> bool {
+        matches!(self, Self::Mesh | Self::Both)
+    }
+
+    /// Whether anchors run a draft model.
+    pub fn self_drafts(self) -> bool {
+        matches!(self, Self::SelfDraft | Self::Both)
+    }
+}
+
+impl fmt::Display for Arm {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.pad(self.to_possible_value().expect("none is hidden").get_name())
+    }
+}
+
+/// Changes to a scenario.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// Fixes the requests and the peers [default: a fresh one].
+    #[arg(long, value_name = "N")]
+    pub seed: Option<u64>,
+    /// The arms to run.
+    #[arg(long, value_delimiter = ',', default_value = "no-peers,mesh")]
+    pub arm: Vec<Arm>,
+    /// Run just this point of a scenario that has several. A wrong name lists them.
+    #[arg(long, value_name = "NAME")]
+    pub point: Option<String>,
+    /// Another cost: reference, fast, compute-bound, free, or a file.
+    #[arg(long, value_name = "NAME|FILE")]
+    pub cost: Option<String>,
+    /// Another fleet.
+    #[arg(long, value_name = "FILE")]
+    pub fleet: Option<String>,
+    /// How many anchors. The scenario's clients, peers and streams grow in proportion.
+    #[arg(long, value_name = "N", default_value = "3")]
+    pub anchors: NonZero<usize>,
+    /// How many gateways.
+    #[arg(long, value_name = "N", default_value = "1")]
+    pub gateways: NonZero<usize>,
+    /// Start nothing, and measure the cluster that this cluster.json describes. The other flags
+    /// should say what it is.
+    #[arg(long, value_name = "FILE")]
+    pub cluster: Option<PathBuf>,
+    /// Another number of clients.
+    #[arg(long, value_name = "N")]
+    pub clients: Option<NonZero<usize>>,
+    /// Open-loop arrivals at this many requests a second, in place of the scenario's load.
+    #[arg(long, value_name = "PER_SECOND", conflicts_with = "clients")]
+    pub rate: Option<f64>,
+    /// Another number of measured streams.
+    #[arg(long, value_name = "N")]
+    pub streams: Option<NonZero<usize>>,
+    /// Changes to the anchors' speculation policy, in every arm.
+    #[arg(long, value_name = "JSON", default_value = "{}")]
+    pub policy: String,
+    /// Changes to the requests.
+    #[command(flatten)]
+    pub requests: Requests,
+    /// Whether anchors spin or sleep through the cost of a pass.
+    #[arg(long, value_parser = ["spin", "sleep"], default_value = "spin")]
+    pub pacing: String,
+    /// The Gbit/s that each anchor has for copies of the KV cache. 0 turns mirroring off.
+    #[arg(long, value_name = "RATE", default_value_t = 25.0)]
+    pub link_gbit: f64,
+    /// What `failover` does to an anchor.
+    #[arg(long, default_value_t)]
+    pub fault: Fault,
+}
+
+impl Options {
+    /// What this cluster should have of something that three anchors have `usual` of.
+    pub(super) fn in_proportion(&self, usual: usize) -> usize {
+        (usual * self.anchors.get()).div_ceil(ANCHORS)
+    }
+
+    pub(super) fn scale(&self) -> f64 {
+        self.anchors.get() as f64 / ANCHORS as f64
+    }
+}
