@@ -24,8 +24,10 @@ impl Inspection {
         Planner::new(&settings).usage(&self.0).reserved_tokens
     }
 
-    /// The number of the cluster whose log is on `disk`, and the state at the end of that log.
-    pub fn of(disk: &replication::DiskCopy) -> Result<(Option<u64>, Self), replication::Error> {
+    /// What the log on `disk` says of its cluster, and the state at the end of that log.
+    pub fn of(
+        disk: &replication::DiskCopy,
+    ) -> Result<(Option<replication::Replayed>, Self), replication::Error> {
         let mut replay = Replay(State::default());
         Ok((disk.replay(&mut replay)?, Self(replay.0)))
     }

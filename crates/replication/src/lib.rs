@@ -41,6 +41,8 @@ pub use status::Status;
 pub use storage::disk::{Disk, Folder, IoMode};
 #[cfg(feature = "simulation")]
 pub use storage::memory_disk::{DiskCopy, MemoryDisk};
+#[cfg(feature = "simulation")]
+pub use storage::replay::Replayed;
 pub use uptime::within_uptime;
 
 fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {

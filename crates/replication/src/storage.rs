@@ -10,7 +10,7 @@ mod log_file;
 #[cfg(feature = "simulation")]
 pub(crate) mod memory_disk;
 #[cfg(feature = "simulation")]
-mod replay;
+pub(crate) mod replay;
 mod snapshot_file;
 
 use std::io;

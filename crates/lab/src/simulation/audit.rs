@@ -51,8 +51,8 @@ pub(super) struct Disks {
     pub(super) copies: Vec<DiskCopy>,
     /// It has lost what it had synced, and is not blamed until it has been seen to catch up.
     pub(super) lost: Option<u32>,
-    /// A majority of this many must hold every token.
-    pub(super) fewest_voters: usize,
+    /// The fewest that any log has named. A majority of this many must hold every token.
+    fewest_voters: usize,
     cluster: Option<u64>,
     monitor: Monitor,
 }
@@ -99,8 +99,10 @@ impl Disks {
     }
 
     fn try_to_read(&mut self, id: u32) -> Result<Inspection, replication::Error> {
-        let (cluster, state) = Inspection::of(&self.all[id as usize].copy())?;
-        if cluster.is_some_and(|its| *self.cluster.get_or_insert(its) != its) {
+        let (log, state) = Inspection::of(&self.all[id as usize].copy())?;
+        self.fewest_voters =
+            log.map_or(usize::MAX, |log| log.fewest_voters).min(self.fewest_voters);
+        if log.is_some_and(|log| *self.cluster.get_or_insert(log.cluster) != log.cluster) {
             let seen = format!("{} has another cluster's log", Host::Anchor(id));
             self.monitor.fail(Rule::OneCluster, seen);
         }

@@ -119,7 +119,6 @@ impl Cluster {
             setup,
             monitor,
         };
-        cluster.disks.fewest_voters = cluster.members.len();
         cluster.nodes().for_each(|host| cluster.add_host(host));
         cluster
     }

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use protocol::AnchorId;
-use protocol::operating::AdminRequest;
+use protocol::operating::{AdminRequest, AnchorInfo};
+use protocol::{Address, AnchorId};
 
 use super::cluster::{Cluster, Done, Stopped, USUAL_LATENCY};
-use super::operator;
+use super::operator::repeat;
 use crate::faults::{DiskLoss, Host, Packets, Step};
 use crate::history::Behaviour;
 
@@ -63,18 +63,28 @@ impl Cluster {
                 self.start(Host::Anchor(id));
             }
             Step::Drain(id) => {
-                let done = self.order(AdminRequest::Drain(AnchorId(id)));
+                let done = self.request(AdminRequest::Drain(AnchorId(id)));
                 self.drained.push((id, done));
             }
             Step::Remove(id) => {
-                let done = self.order(AdminRequest::Remove(AnchorId(id)));
+                let (is_founder, anchors) = (id < self.setup.anchors, self.addresses());
+                let done = self.spawn(async move {
+                    // Removing an anchor that has yet to join would do nothing, and then it would join.
+                    let has_joined = |it: &AnchorInfo| it.id.0 == id && it.alive;
+                    if !is_founder {
+                        repeat(AdminRequest::List, anchors.clone(), |list| {
+                            list.iter().any(has_joined)
+                        })
+                        .await;
+                    }
+                    let is_gone = |list: &[AnchorInfo]| list.iter().all(|it| it.id.0 != id);
+                    repeat(AdminRequest::Remove(AnchorId(id)), anchors, is_gone).await;
+                });
                 self.leaving.insert(id, done);
-                self.disks.fewest_voters = 3;
             }
             Step::Destroy(id) => {
                 self.cut_power(id);
                 self.members.retain(|member| *member != id);
-                self.disks.fewest_voters = 3;
             }
             Step::Surge(clients) => {
                 for users in vec![self.users.clone(); clients] {
@@ -95,7 +105,7 @@ impl Cluster {
         self.revive();
         for (id, drained) in std::mem::take(&mut self.drained) {
             self.revive_until("a drain to begin", |_| drained.get())?;
-            let resumed = self.order(AdminRequest::Resume(AnchorId(id)));
+            let resumed = self.request(AdminRequest::Resume(AnchorId(id)));
             self.revive_until("a drain to end", |_| resumed.get())?;
         }
         self.apply(Step::AwaitServing)
@@ -132,8 +142,12 @@ impl Cluster {
             && self.anchors().all(serves)
     }
 
-    fn order(&mut self, order: AdminRequest) -> Done {
-        self.spawn(operator::order(order, self.anchors().map(Host::address).collect()))
+    fn request(&mut self, request: AdminRequest) -> Done {
+        self.spawn(repeat(request, self.addresses(), |_| true))
+    }
+
+    fn addresses(&self) -> Vec<Address> {
+        self.anchors().map(Host::address).collect()
     }
 
     pub(super) fn heal(&self) {

@@ -11,24 +11,30 @@ use tokio::time::{sleep, timeout};
 const TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_millis(100);
 
-/// Gives the order to each of the anchors in turn, until it has taken effect.
-pub(super) async fn order(order: AdminRequest, mut anchors: Vec<Address>) {
+/// Makes the request of each anchor in turn, until the list `is_done` or there is nothing to do.
+pub(super) async fn repeat(
+    request: AdminRequest,
+    mut anchors: Vec<Address>,
+    is_done: impl Fn(&[AnchorInfo]) -> bool,
+) {
     let links = Links::new(Arc::new(Simulated), Identity::unchecked());
     loop {
         anchors.rotate_left(1);
         let ask = async {
             let link = links.dial(&anchors[0], Purpose::Operator).await?;
             let (mut sender, mut receiver) = link.split();
-            sender.send(&order).await?;
+            sender.send(&request).await?;
             let answer: Result<Vec<AnchorInfo>, AdminError> = receiver.recv().await?;
             Ok::<_, link::Error>(answer)
         };
-        match (timeout(TIMEOUT, ask).await, order) {
-            (Ok(Ok(Ok(list))), AdminRequest::Remove(id)) if list.iter().any(|it| it.id == id) => {
-                anchors = list.into_iter().map(|it| it.address).collect();
+        match timeout(TIMEOUT, ask).await {
+            Ok(Ok(Ok(list))) if is_done(&list) => return,
+            Ok(Ok(Ok(list))) => anchors = list.into_iter().map(|it| it.address).collect(),
+            Ok(Ok(Err(AdminError::Unknown(_) | AdminError::LastAvailable)))
+                if !matches!(request, AdminRequest::Remove(_)) =>
+            {
+                return;
             }
-            (Ok(Ok(Ok(_) | Err(AdminError::Unknown(_)))), _) => return,
-            (Ok(Ok(Err(AdminError::LastAvailable))), AdminRequest::Drain(_)) => return,
             _ => {}
         }
         sleep(RETRY).await;

@@ -95,10 +95,11 @@ impl Scenario {
     fn burst(&mut self) -> Result<(), Stopped> {
         let kinds: [Kind; 5] = std::array::from_fn(|_| self.draw(|kind| !kind.needs_calm()));
         // Only one anchor may lose its disk, since nothing is promised if two do at once.
-        let unlucky = self.line_up()[0];
+        // And one stays, or a gateway that was away meanwhile would know no address that answers.
+        let [unlucky, stays] = [0; 2].map(|_| self.line_up()[0]);
         // A stale majority needs a sound cluster to start from, and time to do its damage.
         if self.rng.random_ratio(1, 5) {
-            self.overlap(Kind::StaleMajority, unlucky)?;
+            self.overlap(Kind::StaleMajority, unlucky, stays)?;
             self.wait(500..1_000)?;
         }
         for _ in 0..FAULTS_IN_A_BURST {
@@ -106,7 +107,7 @@ impl Scenario {
             match self.rng.random_range(0..8) {
                 0 => self.cluster.heal(),
                 1 => self.cluster.revive(),
-                _ => self.overlap(kind, unlucky)?,
+                _ => self.overlap(kind, unlucky, stays)?,
             }
             let most = 1 << self.rng.random_range(3..11);
             self.wait(most / 2..most)?;
@@ -119,11 +120,12 @@ impl Scenario {
     }
 
     /// Among other faults, this one may do any harm, and may be undone at any time.
-    fn overlap(&mut self, kind: Kind, unlucky: u32) -> Result<(), Stopped> {
+    fn overlap(&mut self, kind: Kind, unlucky: u32, stays: u32) -> Result<(), Stopped> {
         let (mut anchors, first) = (self.line_up(), self.faults.0.len());
         match anchors.iter().position(|&id| id == unlucky) {
             Some(place) if kind.loses_a_disk() => anchors.swap(0, place),
             None if kind.loses_a_disk() => return Ok(()),
+            _ if kind == Kind::ReplaceAnchor && anchors[0] == stays => anchors.swap(0, 1),
             _ => {}
         }
         let (inflicted, faults) = (self.inflict(kind, &anchors, true), &mut self.faults.0);

@@ -7,10 +7,19 @@ use super::{Unread, read};
 use crate::machine::ErasedMachine;
 use crate::{Error, Machine};
 
+/// What a log says of its cluster.
+#[derive(Clone, Copy, Debug)]
+pub struct Replayed {
+    /// The cluster's number.
+    pub cluster: u64,
+    /// The size of the smallest set of voters that it names.
+    pub fewest_voters: usize,
+}
+
 impl DiskCopy {
     /// Gives `machine` the snapshot and every logged command, whether or not it was committed.
-    /// Returns the number of the cluster whose log this is, if there is a log.
-    pub fn replay(&self, machine: &mut impl Machine) -> Result<Option<u64>, Error> {
+    /// Returns what else the log says, if there is one.
+    pub fn replay(&self, machine: &mut impl Machine) -> Result<Option<Replayed>, Error> {
         let disk = MemoryDisk::new();
         disk.roll_back(self);
         let found = read(&disk).map_err(|unread| match unread {
@@ -23,12 +32,21 @@ impl DiskCopy {
         if let Some(data) = &data {
             ErasedMachine::restore(machine, data)?;
         }
+        let mut memberships = Vec::new();
+        memberships
+            .extend(contents.header.snapshot.iter().map(|it| it.meta.last_membership.membership()));
         for entry in &contents.entries {
-            if let EntryPayload::Normal(command) = &entry.payload {
-                ErasedMachine::apply(machine, &command.0)?;
+            match &entry.payload {
+                EntryPayload::Normal(command) => _ = ErasedMachine::apply(machine, &command.0)?,
+                EntryPayload::Membership(members) => memberships.push(members),
+                EntryPayload::Blank => {}
             }
         }
-        let is_empty = data.is_none() && contents.entries.is_empty();
-        Ok(contents.header.lineage.filter(|_| !is_empty).map(|lineage| lineage.id.cluster.0))
+        let sizes = memberships.iter().flat_map(|it| it.get_joint_config()).map(|it| it.len());
+        let found = contents.header.lineage.zip(sizes.min());
+        Ok(found.map(|(lineage, fewest_voters)| Replayed {
+            cluster: lineage.id.cluster.0,
+            fewest_voters,
+        }))
     }
 }
