@@ -17,7 +17,7 @@ const IDLE_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(crate) async fn run(local: Arc<Local>, replica: Replica) {
     let (mut status, mut crashed) = (replica.status(), replica.crashed());
-    let mut last_round = Instant::now();
+    let (mut last_round, mut next_reading) = (Instant::now(), Instant::now());
     loop {
         let Status { leader, term, serving, .. } = *status.borrow_and_update();
         let leads = serving && leader == Some(local.anchor);
@@ -25,8 +25,11 @@ pub(crate) async fn run(local: Arc<Local>, replica: Replica) {
         let dead = crashed.borrow_and_update().clone();
         let decisions = {
             let (mut planner, state) = (local.planner(), local.state());
-            // This also keeps a follower's planner ready to take over.
-            local.metrics.observe(&state, planner.usage(&state));
+            if last_round >= next_reading {
+                next_reading = last_round + IDLE_INTERVAL;
+                // This also keeps a follower's planner ready to take over.
+                local.metrics.observe(&state, planner.usage(&state));
+            }
             let round = Round { term, elapsed, crashed: &dead };
             leads.then(|| planner.plan(&state, round))
         };

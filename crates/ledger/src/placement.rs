@@ -30,6 +30,9 @@ use crate::{Settings, StreamRequest};
 /// takes almost none of the ledger's time, and evicts and abandons nothing.
 pub(crate) const LONGEST_TICK: Duration = Duration::from_millis(100);
 
+/// Every new stream brings a round. What looks at all the streams is done only this often.
+const UPKEEP_INTERVAL: Duration = Duration::from_millis(25);
+
 /// The trade-offs of placement. The leader's are the ones that count.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Policy {
@@ -103,6 +106,7 @@ pub(crate) struct Planner {
     prefixes: PrefixIndex,
     detector: FailureDetector,
     drains: Drains,
+    last_upkeep: Duration,
 }
 
 /// A round in the making. Each decision also changes `loads`, so that later ones allow for it.
@@ -121,6 +125,7 @@ impl Planner {
             prefixes: PrefixIndex::new(settings.block_tokens),
             detector: FailureDetector::default(),
             drains: Drains::default(),
+            last_upkeep: Duration::ZERO,
         }
     }
 
@@ -129,18 +134,25 @@ impl Planner {
         let (leader, elapsed) = (self.settings.id, round.elapsed.min(LONGEST_TICK));
         let now = state.now() + elapsed;
         let mut decisions = self.detector.evictions(state, leader, now, round.crashed);
+        let upkeep = now.abs_diff(self.last_upkeep) >= UPKEEP_INTERVAL;
         // An eviction may be overtaken by a heartbeat, so nothing is built on it until it is logged.
         if decisions.is_empty() {
             let overdue = self.drains.overdue(state);
             let mut plan = self.begin(state);
             plan.place_orphans();
+            let after_failure = !plan.decisions.is_empty();
             plan.admit_pending();
-            plan.drain(&overdue);
-            plan.balance();
-            plan.assign_standbys();
+            if upkeep || after_failure {
+                plan.drain(&overdue);
+                plan.balance();
+                plan.assign_standbys();
+            }
             decisions = plan.decisions;
         }
-        decisions.extend(expiry::due(state, now, &self.settings));
+        if upkeep {
+            self.last_upkeep = now;
+            decisions.extend(expiry::due(state, now, &self.settings));
+        }
         Decisions { leader, term: round.term, elapsed, decisions }
     }
 
