@@ -14,3 +14,9 @@ pub struct LoadReport {
     /// How fast it imports mirrored KV blocks.
     pub import_tokens_per_s: f32,
 }
+
+impl LoadReport {
+    /// The share of an anchor's time that one account's prompts may take from other accounts'
+    /// streams. The scheduler enforces it, and admission allows for it.
+    pub const PREFILL_SHARE: f32 = 0.25;
+}

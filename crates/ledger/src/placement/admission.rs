@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use protocol::serving::Refusal;
-use protocol::{AccountId, AnchorId};
+use protocol::{AccountId, AnchorId, LoadReport};
 
 use super::Plan;
 use super::loads::{AnchorLoad, discount};
@@ -121,7 +121,8 @@ impl Plan<'_> {
     }
 
     /// An anchor shares its prefill time equally between accounts. So a request waits for its own
-    /// account's backlog, and for no more than as much of each other's.
+    /// account's backlog, and for no more than as much of each other's. Among other accounts' running
+    /// streams, its own backlog is also held to a share of the anchor's time.
     fn starts_in_time(&self, anchor: &AnchorLoad, account: AccountId) -> bool {
         let rate = f64::from(anchor.report.prefill_tokens_per_s);
         let waiting: u64 = anchor.demands.values().map(|demand| demand.waiting).sum();
@@ -138,6 +139,10 @@ impl Plan<'_> {
             let with_arrivals = backlog.max(other.arrived as f64);
             backlog.min(own + NOMINAL_PREFILL_S * rate).max(with_arrivals.min(own))
         });
-        own + ahead.sum::<f64>() <= rate * self.policy.longest_queue.as_secs_f64()
+        let slowed = anchor.decoding.iter().filter(|&&other| other != account).count();
+        let slowed = slowed as f64 / anchor.decoding.len().max(1) as f64;
+        let share = 1.0 - slowed * f64::from(1.0 - LoadReport::PREFILL_SHARE);
+        (own + ahead.sum::<f64>()).max(own / share)
+            <= rate * self.policy.longest_queue.as_secs_f64()
     }
 }

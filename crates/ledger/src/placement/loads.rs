@@ -49,6 +49,8 @@ pub(super) struct AnchorLoad {
     /// Its recent arrivals, weighted by how recent they are.
     pub fresh: f64,
     pub demands: BTreeMap<AccountId, Demand>,
+    /// The accounts of its streams that are decoding, one for each.
+    pub decoding: Vec<AccountId>,
     /// The text of its streams, by their standby.
     pub copies: BTreeMap<AnchorId, u64>,
     /// The text of its streams that are not mirrored yet.
@@ -163,6 +165,8 @@ impl AnchorLoad {
         if let Some(wait) = stream.wait {
             self.demands.entry(stream.request.account).or_default().waiting += wait.prefill_tokens;
             self.unreported += if Some(wait.revision) > reported { wait.prefill_tokens } else { 0 };
+        } else {
+            self.decoding.push(stream.request.account);
         }
     }
 

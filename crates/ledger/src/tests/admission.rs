@@ -143,6 +143,14 @@ fn one_accounts_queue_of_long_prompts_refuses_no_one_else_whatever_their_length(
 }
 
 #[test]
+fn a_flood_among_other_accounts_streams_is_admitted_only_at_its_share_of_the_prefill_rate() {
+    let mut cluster = Cluster::measured();
+    cluster.open_many(0, 100..130);
+    cluster.advance(false);
+    assert_eq!(flood(&mut cluster, AccountId(1), 0), 3 * 2);
+}
+
+#[test]
 fn a_flash_crowd_is_cut_off_at_five_seconds_and_its_long_prompts_fare_no_worse() {
     let mut cluster = Cluster::measured();
     let length = |n| if n % 10 == 0 { 4000 } else { 200 };

@@ -8,13 +8,12 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use protocol::{AccountId, StreamId};
+use protocol::{AccountId, LoadReport, StreamId};
 
 use crate::kv_cache::KvCache;
 use crate::stream::Stream;
 
-/// The share of an anchor's time that one caller's prompts may take from other callers' streams.
-const SHARE: f32 = 0.25;
+const SHARE: f32 = LoadReport::PREFILL_SHARE;
 /// A caller's clock may run ahead by this many tokens: about one prompt of the greatest length.
 const BURST_TOKENS: f32 = 8192.0;
 /// A stream that has moved here is silent in mid-reply, which counts this many times a wait for a
