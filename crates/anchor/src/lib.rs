@@ -137,8 +137,11 @@ impl Anchor {
         let tls = settings.identity.acceptor();
         let links = Links::new(network, settings.identity);
         let incoming = links.incoming(link_listener);
+        // The ledger must count room as the KV cache does, or it admits streams that then wait for some.
+        let (block_tokens, cache_tokens) = (model.block_tokens() as u64, cost.cache_tokens as u64);
+        let ledger_settings = ledger::Settings { block_tokens, cache_tokens, ..settings.ledger };
         let (ledger, ownership) =
-            Ledger::start(settings.ledger, fingerprint, links.clone(), disk, registry).await?;
+            Ledger::start(ledger_settings, fingerprint, links.clone(), disk, registry).await?;
         let (kv_transfer, receiving) = KvTransfer::new(
             id,
             transfer_cost,

@@ -49,6 +49,9 @@ struct Flags {
     seconds: u64,
     #[arg(long, default_value = "none")]
     fault: Fault,
+    /// How long each of three killed anchors takes to start again
+    #[arg(long, default_value_t = 300)]
+    restart_ms: u64,
     /// The fault hits the ledger's leader
     #[arg(long)]
     leader: bool,
@@ -241,7 +244,7 @@ impl Cluster {
             Fault::ThreeKills => {
                 for id in (victim..victim + 3).map(|id| id % flags.anchors) {
                     self.anchors[id as usize].sigkill.notify_one();
-                    self.wait(Duration::from_secs(1));
+                    self.wait(Duration::from_millis(flags.restart_ms));
                     self.sim.bounce(host(id));
                     while self.metric(id, "serving") == 0.0 {
                         self.wait(Duration::from_millis(10));
@@ -339,14 +342,7 @@ fn settings(flags: &Flags, id: u32, life: u64) -> anchor::Settings {
     anchor::Settings {
         listen: format!("{}:7000", host(id)),
         peer_listen: peer_address.clone(),
-        ledger: ledger::Settings {
-            peer_address,
-            seed,
-            placement,
-            block_tokens: 16,
-            found: life == 0,
-            ..usual
-        },
+        ledger: ledger::Settings { peer_address, seed, placement, found: life == 0, ..usual },
         identity: Identity::unchecked(),
         keyring: keyring(),
         max_peers: 10_000,

@@ -30,7 +30,7 @@ pub struct Settings {
     pub peer_address: Address,
     /// The most tokens that this anchor can cache.
     pub cache_tokens: u64,
-    /// The size of its KV blocks. A stream reserves whole ones.
+    /// The size of its KV blocks. A stream reserves whole ones. An anchor takes it from its model.
     pub block_tokens: u64,
     /// How long a stream is kept after it ends. The leader's setting is the one that counts.
     pub retention: Duration,

@@ -152,7 +152,6 @@ async fn run(flags: Flags) -> Result<()> {
 impl Flags {
     fn settings(&self, model: &dyn Model, cache_tokens: Option<usize>) -> Result<Settings> {
         let mut cost = models::cost(self.cost.as_deref().unwrap_or(self.choice.usual_cost()))?;
-        let block_tokens = model.block_tokens();
         cost.cache_tokens = cache_tokens.unwrap_or(cost.cache_tokens);
         ensure!(
             cost.cache_tokens >= model.context_tokens(),
@@ -168,7 +167,7 @@ impl Flags {
         );
         let secrets = secrets::Folder::at(&self.secrets);
         Ok(Settings {
-            ledger: self.ledger(cost.cache_tokens as u64, block_tokens as u64)?,
+            ledger: self.ledger(cost.cache_tokens as u64)?,
             listen: self.listen.to_string(),
             peer_listen: self.peer_listen.to_string(),
             identity: secrets.followed_identity(Role::Anchor).context("cannot use --secrets")?,
@@ -197,7 +196,7 @@ impl Flags {
         Ok(TransferCost { link_gbit_per_s: self.link_gbit, host_tokens, ..published })
     }
 
-    fn ledger(&self, cache_tokens: u64, block_tokens: u64) -> Result<ledger::Settings> {
+    fn ledger(&self, cache_tokens: u64) -> Result<ledger::Settings> {
         let id = AnchorId(self.id);
         let mut anchors: BTreeMap<_, _> = self.anchors.iter().cloned().collect();
         ensure!(anchors.len() == self.anchors.len(), "--anchors gives two anchors the same number");
@@ -226,7 +225,7 @@ impl Flags {
             trust_disk: self.trust_disk,
             peer_address: self.peer_address.clone().unwrap_or(usual_peer_address),
             cache_tokens,
-            block_tokens,
+            block_tokens: 0,
             placement: ledger::Policy::default(),
             retention: self.retention,
             grace: self.grace,

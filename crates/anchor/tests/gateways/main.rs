@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use draftmesh_anchor::Error;
 use protocol::serving::{End, FromGateway, OpenStream, Refusal};
-use protocol::{AnchorId, StreamId};
+use protocol::{AnchorId, CallerId, StreamId};
 use tokio::time::sleep;
 
 use self::cluster::{Cluster, GRACE, Gateway, RETENTION, Reply, host, opening, truth};
@@ -173,6 +173,27 @@ fn a_stream_that_is_cancelled_or_unfollowed_ends_and_is_later_erased() {
         }
         assert_eq!(gateway.open(opening(1)).await, Err(Refusal::Erased));
     });
+}
+
+#[test]
+fn admission_counts_room_in_whole_blocks_as_the_kv_cache_does() {
+    // Two anchors would hold six streams of 209 tokens, but each stream takes 224 in whole blocks.
+    let mut cluster = Cluster::start_with(|settings| settings.cost.cache_tokens = 655);
+    cluster.with_gateway(0, async |gateway| {
+        let mut admitted = 0;
+        for stream in 0..9 {
+            let mut opening =
+                OpenStream::new(StreamId(stream), CallerId(stream as u64), opening(0).chat);
+            opening.chat.max_tokens = Some(209 - opening_tokens());
+            admitted += u32::from(gateway.open(opening).await.is_ok());
+        }
+        assert_eq!(admitted, 5);
+    });
+}
+
+fn opening_tokens() -> u32 {
+    let tokenizer = stand_in::Weights::built_in().tokenizer();
+    tokenizer.encode_chat(&opening(0).chat.messages).len() as u32
 }
 
 #[test]
