@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 
 use arbitrary::Arbitrary;
 use stand_in::{StandInDraft, Weights};
-use model::{Sampling, Token};
+use model::{LogitProcessors, Sampling, Token};
 use protocol::drafting::{
-    Draft, FromPeer, Job, MAX_DEPTH, MAX_GUESSES, MAX_MESSAGE_BYTES, MAX_STEPS, Orders, Shape,
+    Draft, FromPeer, Job, MAX_DEPTH, MAX_GUESSES, MAX_MESSAGE_BYTES, MAX_STEPS, Orders, Processing, Shape,
     ToPeer,
 };
 use protocol::{JobId, Position};
@@ -25,6 +25,8 @@ enum Event {
         text: Vec<u8>,
         reuse: u8,
         window: Option<u8>,
+        /// Where the reply begins, if it is penalised and must be JSON.
+        prompt_tokens: Option<u8>,
         tree: bool,
         steps: u16,
     },
@@ -54,13 +56,20 @@ libfuzzer_sys::fuzz_target!(|events: Vec<Event>| {
                     drafting.handle(job, now);
                 }
             }
-            Event::Start { text, reuse, window, tree, steps } => {
+            Event::Start { text, reuse, window, prompt_tokens, tree, steps } => {
                 let sampling =
                     Sampling { key: 0, temperature: 0.7, top_k: 0, top_p: 1.0, banned: None };
                 let (text, orders) = (to_tokens(text), orders(Vec::new(), tree, steps));
                 version = Position::after(&text);
                 let (id, reuse, window) = (JobId(0), reuse.into(), window.map(u32::from));
-                drafting.handle(Job::Start { id, sampling, text, reuse, window, orders }, now);
+                let processing = prompt_tokens.map(|prompt_tokens| {
+                    let grammar = Some(r#"start: %json {"type": "object"}"#.to_owned());
+                    let processors =
+                        LogitProcessors { grammar, presence_penalty: 1.0, ..Default::default() };
+                    Box::new(Processing { prompt_tokens: prompt_tokens.into(), processors })
+                });
+                let job = Job::Start { id, sampling, text, reuse, window, orders, processing };
+                drafting.handle(job, now);
             }
             Event::Renew { confirmed, tokens, branch, tree, steps } => {
                 let confirmed = path.drain(..path.len().min(confirmed.into()));

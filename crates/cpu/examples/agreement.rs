@@ -30,7 +30,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         for (index, token) in
             (request.prompt.len()..).zip(model::generate(&mut target, &request).tokens)
         {
-            let first = draft_model.draft(&[Vec::new()], &request.sampling)[0][0];
+            let first = draft_model.draft(&[Vec::new()], &mut request.sampling.into())[0][0];
             positions += 1.0;
             right += f32::from(first.token == token);
             promised += first.confidence;

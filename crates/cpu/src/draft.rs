@@ -6,7 +6,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use model::{BlockId, DraftModel, DraftToken, Fingerprint, Logits, Sampling, Token};
+use model::{BlockId, DraftModel, DraftToken, Fingerprint, Logits, Sampler, Token};
 
 use crate::architecture::Architecture;
 use crate::gguf::Gguf;
@@ -126,6 +126,10 @@ impl CpuDraft {
 }
 
 impl DraftModel for CpuDraft {
+    fn vocabulary(&self) -> &dyn model::Vocabulary {
+        &*self.vocabulary
+    }
+
     fn prefill(&mut self, keep: usize, tokens: &[Token]) {
         self.skipped = if keep == 0 { 0 } else { self.skipped };
         self.context.truncate(keep);
@@ -159,7 +163,7 @@ impl DraftModel for CpuDraft {
         self.skipped = tokens.len();
     }
 
-    fn draft(&mut self, paths: &[Vec<Token>], sampling: &Sampling) -> Vec<Vec<DraftToken>> {
+    fn draft(&mut self, paths: &[Vec<Token>], sampler: &mut Sampler) -> Vec<Vec<DraftToken>> {
         let is_small = paths.iter().map(Vec::len).sum::<usize>() <= MAX_NODES;
         if !is_small || !paths.iter().all(|path| self.knows(path)) || !self.can_run_context() {
             return vec![Vec::new(); paths.len()];
@@ -169,7 +173,8 @@ impl DraftModel for CpuDraft {
             self.vocabulary.list(self.transformer.logits(place), &mut self.logits);
             DraftToken::candidates(
                 &self.logits,
-                sampling,
+                sampler,
+                path,
                 self.skipped + self.context.len() + path.len(),
             )
         });

@@ -26,7 +26,6 @@ pub(crate) struct ChatTokenizer {
     bos: Token,
     adds_bos: bool,
     adds_space: bool,
-    grammars: GrammarCache,
 }
 
 /// Tokens that are found by their spelling.
@@ -68,7 +67,6 @@ impl ChatTokenizer {
                 .unwrap_or(is_sentence_piece || pre.starts_with("llama")),
             adds_space: is_sentence_piece && flag("add_space_prefix").unwrap_or(true),
             vocabulary,
-            grammars: GrammarCache::default(),
         })
     }
 
@@ -105,20 +103,7 @@ impl ChatTokenizer {
     }
 }
 
-impl Tokenizer for ChatTokenizer {
-    fn encode_prompt(
-        &self,
-        messages: &[Message],
-        options: &PromptOptions,
-    ) -> (Vec<Token>, ReplyFormat) {
-        let (text, format) = self.template.render(messages, options);
-        (self.encode(&text, &self.with_controls), format)
-    }
-
-    fn encode_text(&self, text: &str) -> Vec<Token> {
-        self.encode(text, &self.user_defined)
-    }
-
+impl model::Vocabulary for ChatTokenizer {
     fn bytes(&self, token: Token) -> &[u8] {
         self.vocabulary.bytes(token)
     }
@@ -132,7 +117,22 @@ impl Tokenizer for ChatTokenizer {
     }
 
     fn grammar_cache(&self) -> &GrammarCache {
-        &self.grammars
+        self.vocabulary.grammar_cache()
+    }
+}
+
+impl Tokenizer for ChatTokenizer {
+    fn encode_prompt(
+        &self,
+        messages: &[Message],
+        options: &PromptOptions,
+    ) -> (Vec<Token>, ReplyFormat) {
+        let (text, format) = self.template.render(messages, options);
+        (self.encode(&text, &self.with_controls), format)
+    }
+
+    fn encode_text(&self, text: &str) -> Vec<Token> {
+        self.encode(text, &self.user_defined)
     }
 
     fn fingerprint(&self) -> Fingerprint {

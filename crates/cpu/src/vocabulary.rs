@@ -1,7 +1,7 @@
 //! What a model's tokens mean. This is all that a peer needs of a tokenizer.
 
 use gguf_rs_lib::format::MetadataValue;
-use model::{Fingerprint, Logits, Token};
+use model::{Fingerprint, GrammarCache, Logits, Token, Vocabulary as _};
 
 use crate::Error;
 use crate::gguf::{Gguf, count};
@@ -53,6 +53,7 @@ pub(crate) struct Vocabulary {
     pub(crate) end_of_reply: Token,
     /// The other tokens that end a reply, in descending order.
     other_endings: Vec<usize>,
+    grammars: GrammarCache,
 }
 
 impl Vocabulary {
@@ -82,19 +83,17 @@ impl Vocabulary {
         let other_endings: Vec<usize> =
             (0..entries.len()).rev().filter(is_ending).filter(|&id| id != eos).collect();
         other_endings.iter().chain([&eos]).for_each(|&id| entries[id].kind = Kind::Control);
-        Ok(Self { scheme, entries, end_of_reply: Token(eos as u32), other_endings })
+        Ok(Self {
+            scheme,
+            entries,
+            end_of_reply: Token(eos as u32),
+            other_endings,
+            grammars: GrammarCache::default(),
+        })
     }
 
     pub(crate) fn size(&self) -> usize {
         self.entries.len()
-    }
-
-    /// What a client is shown for a token.
-    pub(crate) fn bytes(&self, token: Token) -> &[u8] {
-        match self.entries.get(token.0 as usize) {
-            None | Some(Entry { kind: Kind::Control | Kind::Unused, .. }) => &[],
-            Some(entry) => &entry.bytes,
-        }
     }
 
     pub(crate) fn fingerprint(&self) -> Fingerprint {
@@ -117,6 +116,27 @@ impl Vocabulary {
         for &id in &self.other_endings {
             logits.remove(id);
         }
+    }
+}
+
+impl model::Vocabulary for Vocabulary {
+    fn bytes(&self, token: Token) -> &[u8] {
+        match self.entries.get(token.0 as usize) {
+            None | Some(Entry { kind: Kind::Control | Kind::Unused, .. }) => &[],
+            Some(entry) => &entry.bytes,
+        }
+    }
+
+    fn end_of_reply(&self) -> Token {
+        self.end_of_reply
+    }
+
+    fn vocabulary_size(&self) -> u32 {
+        self.size() as u32
+    }
+
+    fn grammar_cache(&self) -> &GrammarCache {
+        &self.grammars
     }
 }
 

@@ -16,7 +16,7 @@ use lab::cluster::{Cluster, Role, Settings};
 use lab::oracle;
 use lab::workload::{Ask, Workload};
 use link::{Tcp, ToAnchors};
-use model::{DraftModel, DraftToken, Message, Model, Sampling, Token};
+use model::{DraftModel, DraftToken, Message, Model, Sampler, Token};
 use peer::{Availability, Dialer};
 use protocol::drafting::{Hello, VERSION};
 use tokio::process::Command;
@@ -42,6 +42,10 @@ struct Liar {
 }
 
 impl DraftModel for Liar {
+    fn vocabulary(&self) -> &dyn model::Vocabulary {
+        self.honest.vocabulary()
+    }
+
     fn prefill(&mut self, keep: usize, tokens: &[Token]) {
         self.skipped = if keep == 0 { 0 } else { self.skipped };
         self.context_tokens = self.skipped + keep + tokens.len();
@@ -53,8 +57,8 @@ impl DraftModel for Liar {
         self.honest.skip(tokens, window);
     }
 
-    fn draft(&mut self, paths: &[Vec<Token>], sampling: &Sampling) -> Vec<Vec<DraftToken>> {
-        let mut steps = self.honest.draft(paths, sampling);
+    fn draft(&mut self, paths: &[Vec<Token>], sampler: &mut Sampler) -> Vec<Vec<DraftToken>> {
+        let mut steps = self.honest.draft(paths, sampler);
         for (path, guesses) in paths.iter().zip(&mut steps) {
             let position = self.context_tokens + path.len();
             if let Some(last) =

@@ -41,9 +41,8 @@ pub use admin::overview;
 pub use assistant::{Assistant, Logo, Translated};
 pub use auth::Operator;
 pub use openai::error::{ApiError, ErrorBody};
-pub use openai::logprobs::TokenLogprob;
+pub use openai::oracle::describe_reply;
 pub use openai::request::{FieldNames, parse_chat};
-pub use upstream::finish_reason;
 
 use crate::metrics::Metrics;
 use crate::state::Gateway;

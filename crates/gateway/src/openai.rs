@@ -8,6 +8,7 @@ pub(crate) mod json;
 pub(crate) mod logprobs;
 mod message;
 pub(crate) mod models;
+pub(crate) mod oracle;
 pub(crate) mod request;
 pub(crate) mod responses;
 pub(crate) mod spec;

@@ -25,8 +25,7 @@ use secrets::Keyring;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-pub use reply::finish_reason;
-pub(crate) use reply::{Finished, Reply, Step};
+pub(crate) use reply::{Finished, Reply, Step, finish_reason};
 pub(crate) use transcript::StreamError;
 
 use self::router::AnchorRouter;

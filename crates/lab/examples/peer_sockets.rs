@@ -102,8 +102,15 @@ async fn main() -> anyhow::Result<()> {
 impl Guest {
     fn welcome(outbox: mpsc::Sender<ToPeer>, orders: &Orders) -> Self {
         let (text, orders) = (vec![SURPRISE], orders.clone());
-        let start =
-            Job::Start { id: JobId(1), sampling: SAMPLING, text, reuse: 0, window: None, orders };
+        let start = Job::Start {
+            id: JobId(1),
+            sampling: SAMPLING,
+            text,
+            reuse: 0,
+            window: None,
+            processing: None,
+            orders,
+        };
         outbox.try_send(ToPeer::Welcome { anchors: Vec::new() }).ok();
         outbox.try_send(ToPeer::Job(start)).ok();
         Self { outbox, version: Position(1), renewed: Instant::now(), answers: 0 }

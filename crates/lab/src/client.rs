@@ -19,7 +19,7 @@ pub(crate) use self::exchange::tests;
 pub use self::exchange::{Exchange, Outcome};
 use crate::history::{self, Attempt, Chat, Ending, Event, Head, Millis};
 pub use crate::http::Http;
-use crate::oracle::Reply;
+use crate::oracle::{Extras, Reply};
 
 /// A slow reader's socket holds only a few events, so that the gateway notices.
 const SLOW_BUFFER_BYTES: u32 = 2_048;
@@ -199,14 +199,11 @@ struct Chunk {
 
 #[derive(Deserialize)]
 struct Choice {
-    delta: Delta,
+    delta: Value,
+    #[serde(default)]
+    logprobs: Value,
     token_ids: [u32; 1],
     finish_reason: Option<String>,
-}
-
-#[derive(Deserialize)]
-struct Delta {
-    content: String,
 }
 
 /// Adds an event's token to `seen`, or returns the ending that the event announces.
@@ -220,19 +217,26 @@ fn take_event(id: &str, data: &str, at: Millis, seen: &mut Attempt) -> Result<Op
     }
     let stream = chunk.id.context("no completion id")?;
     ensure!(*seen.stream.get_or_insert_with(|| stream.clone()) == stream, "another completion id");
-    let [Choice { delta, token_ids: [token], finish_reason }] =
+    let [Choice { delta, logprobs, token_ids: [token], finish_reason }] =
         chunk.choices.context("no choice")?;
     let id = id.parse().context("no event id")?;
-    seen.events.push(Event { at, id, token, text: delta.content, finish: finish_reason });
+    let text = delta["content"].as_str().context("no content")?.into();
+    let extras = Extras::of(&delta, &logprobs);
+    seen.events.push(Event { at, id, token, text, extras, finish: finish_reason });
     Ok(None)
 }
 
 fn whole_reply(body: &[u8]) -> Option<Reply> {
     let completion: Value = serde_json::from_slice(body).ok()?;
     let choice = &completion["choices"][0];
+    let message = &choice["message"];
     Some(Reply {
         token_ids: serde_json::from_value(choice["token_ids"].clone()).ok()?,
-        text: choice["message"]["content"].as_str()?.into(),
+        text: message["content"]
+            .as_str()
+            .or(message["tool_calls"][0].as_object().and(Some("")))?
+            .into(),
+        extras: Extras::of(message, &choice["logprobs"]),
         finish_reason: choice["finish_reason"].as_str()?.into(),
     })
 }

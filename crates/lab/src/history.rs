@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::check::Violation;
-use crate::oracle::Reply;
+use crate::oracle::{Extras, Reply};
 
 /// A moment or a length of time.
 pub type Millis = u64;
@@ -167,6 +167,9 @@ pub struct Event {
     pub token: u32,
     /// The text that it adds.
     pub text: String,
+    /// What else it adds.
+    #[serde(default, skip_serializing_if = "Extras::is_empty")]
+    pub extras: Extras,
     /// The finish reason, on the last one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub finish: Option<String>,

@@ -22,6 +22,39 @@ pub struct Reply {
     pub text: String,
     /// Why it ended.
     pub finish_reason: String,
+    /// What it holds besides its text.
+    #[serde(flatten)]
+    pub extras: Extras,
+}
+
+/// The reasoning, tool calls and log probabilities of a reply or of one event.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Extras {
+    /// A thinking model's thoughts.
+    pub reasoning_content: String,
+    /// Whole calls, as a message lists them.
+    pub tool_calls: Vec<Value>,
+    /// Null, or an object whose `content` has an entry for each token.
+    pub logprobs: Value,
+}
+
+impl Extras {
+    /// Those of a choice, from its message or delta and its `logprobs`.
+    pub fn of(message: &Value, logprobs: &Value) -> Self {
+        let mut extras =
+            Self { logprobs: logprobs.clone(), ..Self::deserialize(message).unwrap_or_default() };
+        extras
+            .tool_calls
+            .iter_mut()
+            .filter_map(Value::as_object_mut)
+            .for_each(|call| _ = call.remove("index"));
+        extras
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 /// Describes each exchange that differs from what `program generate` says.
@@ -107,8 +140,12 @@ mod tests {
     use crate::client::tests::timed;
 
     fn passes(tokens: &[u32], text: &str, outcome: Outcome) -> bool {
-        let truth =
-            Reply { token_ids: vec![1, 2], text: "ab".into(), finish_reason: "length".into() };
+        let truth = Reply {
+            token_ids: vec![1, 2],
+            text: "ab".into(),
+            finish_reason: "length".into(),
+            extras: Extras::default(),
+        };
         let exchange =
             Exchange { tokens: tokens.into(), text: text.into(), outcome, ..timed(0, []) };
         mismatch(&exchange, &truth).is_none()

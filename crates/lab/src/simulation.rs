@@ -77,12 +77,8 @@ fn generate(body: &Value) -> Reply {
     let (chat, _) = gateway::parse_chat(body.to_string().as_bytes()).expect("the body is good");
     let request = chat.prepare(&*model.tokenizer(), model.context_tokens(), 0);
     let reply = model::generate(&mut model, &request.expect("the prompt is short"));
-    let token_ids = reply.tokens.iter().map(|token| token.0).collect();
-    Reply {
-        token_ids,
-        text: reply.text,
-        finish_reason: gateway::finish_reason(reply.finish, !reply.tool_calls.is_empty()).into(),
-    }
+    serde_json::from_value(gateway::describe_reply(&reply, &*model.tokenizer()))
+        .expect("it is a reply")
 }
 
 /// Runs each seed on a thread of its own, `at_once` at a time, and reports them as they end.

@@ -20,10 +20,13 @@ use self::user::User;
 use crate::client::Client;
 use crate::history::Behaviour::{self, *};
 use crate::history::{Attempt, Chat, FIRST_PROBE, Load, Millis, Record, Recorder, Setup};
-use crate::workload::{CALLERS, Dataset, Requests, Workload, arrivals};
+use crate::workload::{CALLERS, Dataset, Requests, Workload, arrivals, constraints};
 
 /// Three anchors at the reference cost finish a little over 40 replies a second.
 const OVERLOAD_PER_SECOND: f64 = 130.0;
+
+/// The share of requests that may have a schema, tools, penalties or log probabilities.
+const CONSTRAINED_SHARE: f64 = 0.3;
 
 /// Not the first caller, whose key has no quota of its own.
 const GREEDY_CALLER: usize = CALLERS - 1;
@@ -129,6 +132,11 @@ impl Users {
             chat.caller = GREEDY_CALLER;
         }
         vary(&mut chat.body, chat.behaviour, &mut rng);
+        // From a generator of its own, so that a seed's other choices do not depend on these.
+        let own_rng = &mut self.rng(!number);
+        if own_rng.random_bool(CONSTRAINED_SHARE) {
+            constraints::mix_in(&mut chat.body, own_rng);
+        }
         let chat = User { users: self, chat, rng }.run().await;
         let accepted = chat.accepted().next().is_some();
         self.recorder.record(Record::Chat(chat));

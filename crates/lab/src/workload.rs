@@ -2,6 +2,7 @@
 //! runs can send the same requests whatever order their replies come back in.
 
 mod attack;
+pub(crate) mod constraints;
 mod dataset;
 
 use std::sync::Arc;
@@ -64,6 +65,9 @@ pub struct Requests {
     /// The share of chats that no peer may see, from 0 to 1
     #[arg(long = "private", value_name = "SHARE", default_value_t = 0.0)]
     pub private_share: f64,
+    /// The share of chats, from 0 to 1, that have a JSON schema or else penalties
+    #[arg(long = "constrained", value_name = "SHARE", default_value_t = 0.0)]
+    pub constrained_share: f64,
     /// Cut every reply to this many tokens
     #[arg(long = "max-reply", value_name = "TOKENS", value_parser = clap::value_parser!(u32).range(2..))]
     pub max_reply_tokens: Option<u32>,
@@ -145,6 +149,7 @@ impl Ask {
         if self.private {
             body["private"] = true.into();
         }
+        constraints::add_to_body(&self.chat, &mut body);
         if !self.chat.stop.is_empty() {
             body["stop"] = json!(self.chat.stop);
         }
@@ -216,6 +221,9 @@ impl Workload {
         };
         let (prompt, reply) = self.dataset().lengths(rng);
         self.write_turn(&mut ask, prompt + self.dataset().shared_tokens(), reply, rng);
+        if rng.random::<f64>() < self.requests.constrained_share {
+            constraints::impose(&mut ask.chat, rng);
+        }
         ask
     }
 

@@ -101,6 +101,7 @@ impl Mesh {
                     text: vec![Token(97); 21],
                     reuse: 0,
                     window: None,
+                    processing: None,
                     orders,
                 };
                 let sent = Instant::now();

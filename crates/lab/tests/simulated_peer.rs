@@ -92,6 +92,7 @@ impl Trial {
         self.told = PROMPT_TOKENS;
         let (text, orders) = (self.text[..self.told].to_vec(), self.orders.clone());
         self.tell(Job::Start {
+            processing: None,
             id: JobId(7),
             sampling: SAMPLING,
             text,

@@ -4,9 +4,10 @@
 //! what they have in common at no cost. Each branch of the draft tree is one sequence.
 
 use std::num::NonZero;
+use std::sync::Arc;
 
 use llama_cpp_2::context::params::LlamaContextParams;
-use model::{DraftModel, DraftToken, Logits, Sampling, Token, Tokenizer};
+use model::{DraftModel, DraftToken, Logits, Sampler, Token, Vocabulary};
 
 use crate::session::{Input, Session};
 use crate::{Error, Weights};
@@ -22,7 +23,7 @@ const DEFERRED_PREFILL: usize = 8;
 /// A GGUF model that drafts, with the anchor's own noise.
 pub struct LlamaDraft {
     session: Session,
-    vocabulary_size: u32,
+    vocabulary: Arc<dyn Vocabulary>,
     max_context: usize,
     context: Vec<Token>,
     skipped: usize,
@@ -45,7 +46,7 @@ impl LlamaDraft {
         let cache_tokens = max_context + 4 * BRANCHES * MAX_PATH;
         Ok(Self {
             session: Session::new(weights, layout, cache_tokens, threads)?,
-            vocabulary_size: weights.vocabulary.vocabulary_size(),
+            vocabulary: weights.vocabulary.clone(),
             max_context,
             context: Vec::new(),
             branches: (0..BRANCHES).map(|sequence| Branch { sequence, text: Vec::new() }).collect(),
@@ -55,7 +56,7 @@ impl LlamaDraft {
 
     /// Whether the model can run `tokens`, which came over the network.
     fn knows(&self, tokens: &[Token]) -> bool {
-        tokens.iter().all(|token| token.0 < self.vocabulary_size)
+        tokens.iter().all(|token| token.0 < self.vocabulary.vocabulary_size())
     }
 
     fn can_prefill(&self) -> bool {
@@ -123,6 +124,10 @@ impl LlamaDraft {
 }
 
 impl DraftModel for LlamaDraft {
+    fn vocabulary(&self) -> &dyn Vocabulary {
+        &*self.vocabulary
+    }
+
     fn prefill(&mut self, keep: usize, tokens: &[Token]) {
         self.skipped = if keep == 0 { 0 } else { self.skipped };
         self.context.truncate(keep);
@@ -138,7 +143,7 @@ impl DraftModel for LlamaDraft {
         self.skipped = tokens.len();
     }
 
-    fn draft(&mut self, paths: &[Vec<Token>], sampling: &Sampling) -> Vec<Vec<DraftToken>> {
+    fn draft(&mut self, paths: &[Vec<Token>], sampler: &mut Sampler) -> Vec<Vec<DraftToken>> {
         let is_fit = |path: &Vec<Token>| path.len() <= MAX_PATH && self.knows(path);
         if paths.len() > BRANCHES || !paths.iter().all(is_fit) || !self.can_prefill() {
             return vec![Vec::new(); paths.len()];
@@ -146,7 +151,12 @@ impl DraftModel for LlamaDraft {
         let texts = paths.iter().map(|path| [self.context.as_slice(), path].concat()).collect();
         let logits = self.run(texts, true);
         let drafts = paths.iter().zip(&logits).map(|(path, logits)| {
-            DraftToken::candidates(logits, sampling, self.skipped + self.context.len() + path.len())
+            DraftToken::candidates(
+                logits,
+                sampler,
+                path,
+                self.skipped + self.context.len() + path.len(),
+            )
         });
         drafts.collect()
     }

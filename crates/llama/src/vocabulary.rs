@@ -84,21 +84,7 @@ impl Vocabulary {
     }
 }
 
-impl Tokenizer for Vocabulary {
-    fn encode_prompt(
-        &self,
-        messages: &[Message],
-        options: &PromptOptions,
-    ) -> (Vec<Token>, ReplyFormat) {
-        let template = self.template.as_ref().expect("a target has a chat template");
-        let (text, format) = template.render(messages, options);
-        (self.tokenize(&text, true), format)
-    }
-
-    fn encode_text(&self, text: &str) -> Vec<Token> {
-        self.tokenize(text, false)
-    }
-
+impl model::Vocabulary for Vocabulary {
     fn bytes(&self, token: Token) -> &[u8] {
         self.bytes.get(token.0 as usize).map_or(&[], Vec::as_slice)
     }
@@ -113,6 +99,22 @@ impl Tokenizer for Vocabulary {
 
     fn grammar_cache(&self) -> &GrammarCache {
         &self.grammars
+    }
+}
+
+impl Tokenizer for Vocabulary {
+    fn encode_prompt(
+        &self,
+        messages: &[Message],
+        options: &PromptOptions,
+    ) -> (Vec<Token>, ReplyFormat) {
+        let template = self.template.as_ref().expect("a target has a chat template");
+        let (text, format) = template.render(messages, options);
+        (self.tokenize(&text, true), format)
+    }
+
+    fn encode_text(&self, text: &str) -> Vec<Token> {
+        self.tokenize(text, false)
     }
 
     fn fingerprint(&self) -> Fingerprint {

@@ -111,7 +111,7 @@ fn a_draft_model_with_the_targets_weights_foresees_it_along_every_branch() {
         for depth in [0, 2] {
             let decoy = [&truth[..depth], &[Token(700)]].concat();
             let paths = [truth[..depth].to_vec(), decoy, truth[..=depth].to_vec()];
-            let drafts = draft_model.draft(&paths, &request.sampling);
+            let drafts = draft_model.draft(&paths, &mut request.sampling.into());
             right += usize::from(drafts[0][0].token == truth[depth]);
             right += usize::from(drafts[2][0].token == truth[depth + 1]);
         }
@@ -126,10 +126,10 @@ fn a_draft_model_passes_on_a_text_that_it_cannot_run() {
     let mut draft_model = LlamaDraft::new(&weights(), ONE).unwrap();
     for text in [vec![Token(u32::MAX); 20], vec![Token(500); 10_000]] {
         draft_model.prefill(0, &text);
-        assert_eq!(draft_model.draft(&[Vec::new()], &sampling), [[]]);
+        assert_eq!(draft_model.draft(&[Vec::new()], &mut sampling.into()), [[]]);
     }
     draft_model.prefill(3, &[]);
-    assert_eq!(draft_model.draft(&[Vec::new()], &sampling)[0].len(), 4);
+    assert_eq!(draft_model.draft(&[Vec::new()], &mut sampling.into())[0].len(), 4);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Logits, Sampling, Token};
+use crate::{Logits, Sampler, Token, Vocabulary};
 
 const MAX_CANDIDATES: usize = 4;
 /// The gap between two scores that makes one `e` times as likely to be right. An anchor corrects
@@ -19,9 +19,16 @@ pub struct DraftToken {
 }
 
 impl DraftToken {
-    /// A real draft model's candidates, best first, for the token that follows `index` earlier ones.
-    pub fn candidates(logits: &Logits, sampling: &Sampling, index: usize) -> Vec<Self> {
-        let leaders = sampling.leaders(logits, index, MAX_CANDIDATES);
+    /// A real draft model's candidates, best first, for the token that follows `path`, and `index`
+    /// tokens in all.
+    pub fn candidates(
+        logits: &Logits,
+        sampler: &mut Sampler,
+        path: &[Token],
+        index: usize,
+    ) -> Vec<Self> {
+        let (sampling, logits) = sampler.process(path, logits, index);
+        let leaders = sampling.leaders(&logits, index, MAX_CANDIDATES);
         let odds = |score: f32| ((score - leaders[0].1) / CONFIDENCE_SCALE).exp();
         let total: f32 = leaders.iter().map(|&(_, score)| odds(score)).sum();
         leaders
@@ -33,6 +40,9 @@ impl DraftToken {
 
 /// A cheap model that often chooses as the anchor will, because it draws the same noise.
 pub trait DraftModel: Send {
+    /// What its tokens mean.
+    fn vocabulary(&self) -> &dyn Vocabulary;
+
     /// Cuts the context to its first `keep` tokens, then prefills `tokens`.
     fn prefill(&mut self, keep: usize, tokens: &[Token]);
 
@@ -41,6 +51,6 @@ pub trait DraftModel: Send {
     fn skip(&mut self, tokens: &[Token], window: usize);
 
     /// One step: for each path, up to four candidates for the token after the context and that path,
-    /// best first. The context is not empty; a path may be.
-    fn draft(&mut self, paths: &[Vec<Token>], sampling: &Sampling) -> Vec<Vec<DraftToken>>;
+    /// best first. The context is not empty; a path may be. The sampler has had the context.
+    fn draft(&mut self, paths: &[Vec<Token>], sampler: &mut Sampler) -> Vec<Vec<DraftToken>>;
 }

@@ -13,7 +13,7 @@ use llguidance::api::{ParserLimits, TopLevelGrammar};
 use llguidance::toktrie::{SimpleVob, TokEnv, TokRxInfo, TokTrie, TokenId, TokenizerEnv};
 use llguidance::{Matcher, ParserFactory};
 
-use crate::{Token, Tokenizer, noise};
+use crate::{Token, Vocabulary, noise};
 
 /// Applications send the same few schemas again and again.
 const CACHED_GRAMMARS: usize = 64;
@@ -59,7 +59,7 @@ impl TokenizerEnv for GreedyTokenizer {
 }
 
 impl GrammarCache {
-    fn compile(&self, source: &str, tokenizer: &dyn Tokenizer) -> Matcher {
+    fn compile(&self, source: &str, vocabulary: &dyn Vocabulary) -> Matcher {
         let digest = blake3::hash(source.as_bytes());
         let cached = {
             let mut compiled = self.compiled();
@@ -70,7 +70,7 @@ impl GrammarCache {
             })
         };
         cached.unwrap_or_else(|| {
-            let factory = self.factory.get_or_init(|| factory(tokenizer));
+            let factory = self.factory.get_or_init(|| factory(vocabulary));
             let compile =
                 || Matcher::new(factory.create_parser(TopLevelGrammar::from_lark(source.into())));
             let matcher = thread::scope(|scope| {
@@ -91,9 +91,9 @@ impl GrammarCache {
     }
 }
 
-fn factory(tokenizer: &dyn Tokenizer) -> ParserFactory {
-    let (size, end) = (tokenizer.vocabulary_size(), tokenizer.end_of_reply());
-    let spell = |token| match tokenizer.bytes(token) {
+fn factory(vocabulary: &dyn Vocabulary) -> ParserFactory {
+    let (size, end) = (vocabulary.vocabulary_size(), vocabulary.end_of_reply());
+    let spell = |token| match vocabulary.bytes(token) {
         _ if token == end => b"\xff<end>".to_vec(),
         // This byte marks llguidance's special tokens, and is in no UTF-8 text.
         bytes if bytes.contains(&TokTrie::SPECIAL_TOKEN_MARKER) => Vec::new(),
@@ -119,14 +119,14 @@ fn factory(tokenizer: &dyn Tokenizer) -> ParserFactory {
 }
 
 /// Compiles a grammar and follows it at random for a while. Says why it cannot be served, if so.
-pub(crate) fn try_out(source: &str, tokenizer: &dyn Tokenizer) -> Result<(), String> {
+pub(crate) fn try_out(source: &str, vocabulary: &dyn Vocabulary) -> Result<(), String> {
     // Among single bytes, strings are closed and arrays continued. Long tokens exercise patterns.
     for by_bytes in [true, false] {
-        let mut grammar = Grammar::new(source, tokenizer);
+        let mut grammar = Grammar::new(source, vocabulary);
         for step in 0..TRIAL_TOKENS {
             let Some(allowed) = grammar.allowed(&[]) else { break };
             let rank = |&token: &Token| {
-                (by_bytes && tokenizer.bytes(token).len() != 1, noise::hash(step, token.0.into()))
+                (by_bytes && vocabulary.bytes(token).len() != 1, noise::hash(step, token.0.into()))
             };
             grammar.consume(allowed.iter().min_by_key(rank).as_slice());
         }
@@ -142,11 +142,11 @@ pub(crate) fn try_out(source: &str, tokenizer: &dyn Tokenizer) -> Result<(), Str
 
 impl Grammar {
     /// One that does not compile [has failed](Self::has_failed) from the start.
-    pub(crate) fn new(source: &str, tokenizer: &dyn Tokenizer) -> Self {
-        let matcher = tokenizer.grammar_cache().compile(source, tokenizer);
+    pub(crate) fn new(source: &str, vocabulary: &dyn Vocabulary) -> Self {
+        let matcher = vocabulary.grammar_cache().compile(source, vocabulary);
         Self {
             matcher,
-            end_of_reply: tokenizer.end_of_reply(),
+            end_of_reply: vocabulary.end_of_reply(),
             ended: false,
             forces_too_much: false,
         }
@@ -195,6 +195,13 @@ impl Grammar {
         let mut copy = Self { matcher: self.matcher.clone(), ..*self };
         copy.consume(path);
         read(&mut copy)
+    }
+}
+
+/// The copy shares nothing, so its work is not counted against the original.
+impl Clone for Grammar {
+    fn clone(&self) -> Self {
+        Self { matcher: self.matcher.deep_clone(), ..*self }
     }
 }
 

@@ -36,7 +36,7 @@ pub use reply::{Ending, ReplyText};
 pub use reply_format::{Reasoning, ReplyFormat, ReplyParser, ReplyParts, THINK_CLOSE, THINK_OPEN};
 pub use sampler::{Sampling, best_first, keep_best};
 pub use timing::time_passes;
-pub use tokenizer::{Fingerprint, PromptOptions, Token, Tokenizer};
+pub use tokenizer::{Fingerprint, PromptOptions, Token, Tokenizer, Vocabulary};
 pub use tools::{CallFormat, Tool, ToolChoice, Tools, tools_as_text};
 
 /// What clients call the model in this file, or the stand-in.

@@ -8,7 +8,7 @@ use std::borrow::Cow;
 use serde::{Deserialize, Serialize};
 
 use crate::grammar::Grammar;
-use crate::{Finish, Logits, Sampling, Token, Tokenizer, noise};
+use crate::{Finish, Logits, Sampling, Token, Vocabulary, noise};
 
 /// The logit, before its bias, of a token that a model with sparse logits does not list.
 const UNLISTED_LOGIT: f32 = -30.0;
@@ -44,12 +44,14 @@ impl Default for LogitProcessors {
 }
 
 /// Draws the tokens of one reply, for an anchor or the oracle, or ranks a peer's candidates.
+#[derive(Clone)]
 pub struct Sampler {
     sampling: Sampling,
     /// `None` for a request with no processors, which then pays nothing for them.
     state: Option<Box<State>>,
 }
 
+#[derive(Clone)]
 struct State {
     settings: LogitProcessors,
     vocabulary_size: usize,
@@ -77,12 +79,12 @@ impl Sampler {
     pub fn new(
         sampling: Sampling,
         processors: &LogitProcessors,
-        tokenizer: &dyn Tokenizer,
+        vocabulary: &dyn Vocabulary,
         prompt: &[Token],
         reply: &[Token],
     ) -> Self {
         let is_used = *processors != LogitProcessors::default();
-        let state = is_used.then(|| Box::new(State::new(processors, tokenizer, prompt)));
+        let state = is_used.then(|| Box::new(State::new(processors, vocabulary, prompt)));
         let mut sampler = Self { sampling, state };
         for &token in reply {
             // Each mask is made again, so that the grammar's work is counted as it was at first.
@@ -90,11 +92,6 @@ impl Sampler {
             sampler.extend(&[token]);
         }
         sampler
-    }
-
-    /// How it draws, once the logits have been processed.
-    pub fn sampling(&self) -> Sampling {
-        self.sampling
     }
 
     /// Adds tokens to the reply.
@@ -140,6 +137,11 @@ impl Sampler {
         self.grammar().map_or_else(Vec::new, |grammar| grammar.forced(path))
     }
 
+    /// If not, no token is ever forced.
+    pub fn has_grammar(&self) -> bool {
+        self.state.as_ref().is_some_and(|state| state.grammar.is_some())
+    }
+
     fn grammar(&mut self) -> Option<&mut Grammar> {
         self.state.as_mut()?.grammar.as_mut()
     }
@@ -154,9 +156,9 @@ impl Sampler {
 }
 
 impl State {
-    fn new(settings: &LogitProcessors, tokenizer: &dyn Tokenizer, prompt: &[Token]) -> Self {
-        let vocabulary_size = tokenizer.vocabulary_size() as usize;
-        let grammar = settings.grammar.as_ref().map(|source| Grammar::new(source, tokenizer));
+    fn new(settings: &LogitProcessors, vocabulary: &dyn Vocabulary, prompt: &[Token]) -> Self {
+        let vocabulary_size = vocabulary.vocabulary_size() as usize;
+        let grammar = settings.grammar.as_ref().map(|source| Grammar::new(source, vocabulary));
         let settings = LogitProcessors { grammar: None, ..settings.clone() };
         let only_min_p = LogitProcessors { min_p: settings.min_p, ..LogitProcessors::default() };
         let length = if settings == only_min_p { 0 } else { vocabulary_size };
@@ -167,7 +169,7 @@ impl State {
         for (token, bias) in settings.logit_bias.iter().filter(|it| (it.0.0 as usize) < length) {
             tokens[token.0 as usize].bias = *bias;
         }
-        Self { settings, vocabulary_size, end_of_reply: tokenizer.end_of_reply(), grammar, tokens }
+        Self { settings, vocabulary_size, end_of_reply: vocabulary.end_of_reply(), grammar, tokens }
     }
 
     fn count(&mut self, tokens: &[Token], change: fn(u16, u16) -> u16) {

@@ -44,8 +44,23 @@ pub struct PromptOptions<'a> {
     pub reasoning_effort: Option<&'a str>,
 }
 
+/// What a model's tokens mean. This is all that a sampler, and so a peer, needs of a tokenizer.
+pub trait Vocabulary: Send + Sync {
+    /// The bytes of one token, which may end inside a UTF-8 character. Control tokens have none.
+    fn bytes(&self, token: Token) -> &[u8];
+
+    /// The token with which the model ends a reply.
+    fn end_of_reply(&self) -> Token;
+
+    /// Every token is below this.
+    fn vocabulary_size(&self) -> u32;
+
+    /// Where grammars that were compiled for this vocabulary are kept.
+    fn grammar_cache(&self) -> &GrammarCache;
+}
+
 /// A model's vocabulary and chat template.
-pub trait Tokenizer: Send + Sync {
+pub trait Tokenizer: Vocabulary {
     /// The tokens of a conversation, ending where the assistant's reply begins, and the format of
     /// that reply.
     fn encode_prompt(
@@ -63,18 +78,6 @@ pub trait Tokenizer: Send + Sync {
     /// with whatever the model expects at the start of a text.
     fn encode_text(&self, text: &str) -> Vec<Token>;
 
-    /// The bytes of one token, which may end inside a UTF-8 character. Control tokens have none.
-    fn bytes(&self, token: Token) -> &[u8];
-
-    /// The token with which the model ends a reply.
-    fn end_of_reply(&self) -> Token;
-
-    /// Every token is below this.
-    fn vocabulary_size(&self) -> u32;
-
     /// Equal for two tokenizers only if their tokens mean the same.
     fn fingerprint(&self) -> Fingerprint;
-
-    /// Where grammars that were compiled for this vocabulary are kept.
-    fn grammar_cache(&self) -> &GrammarCache;
 }

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use model::{DraftToken, Fingerprint, Sampling, Token};
+use model::{DraftToken, Fingerprint, LogitProcessors, Sampling, Token};
 use serde::{Deserialize, Serialize};
 
 use crate::{Address, JobId, Position};
@@ -108,6 +108,8 @@ pub enum Job {
         window: Option<u32>,
         /// What to draft.
         orders: Orders,
+        /// Set if the anchor will change the logits before it draws.
+        processing: Option<Box<Processing>>,
     },
     /// The text has grown, or the orders have changed.
     Renew {
@@ -120,6 +122,15 @@ pub enum Job {
     },
     /// The job is over.
     Stop,
+}
+
+/// A request's penalties, bias and grammar. A peer that ignores them only drafts worse.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Processing {
+    /// How much of the text is the prompt. Penalties and the grammar count from there.
+    pub prompt_tokens: u32,
+    /// What the anchor applies.
+    pub processors: LogitProcessors,
 }
 
 /// What to draft, and when to send it. Orders are short: a peer that hears nothing more soon rests.

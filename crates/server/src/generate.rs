@@ -2,9 +2,8 @@
 
 use std::io::{self, BufRead, Write};
 
-use gateway::{ApiError, TokenLogprob, finish_reason, parse_chat};
-use model::{Chat, Model, Reply, Tokenizer, ToolCall};
-use protocol::serving::Piece;
+use gateway::{ApiError, describe_reply, parse_chat};
+use model::{Chat, Model};
 use serde_json::{Value, json};
 
 use cli::models::Choice;
@@ -38,7 +37,7 @@ fn answer(model: &mut dyn Model, body: &[u8]) -> Result<Value, ApiError> {
         let request = Chat { seed: Some(seed.wrapping_add(index)), ..chat.clone() }
             .prepare(&*model.tokenizer(), model.context_tokens(), 0)
             .map_err(|error| names.error_for(error.field, &error.message, error.exceeds_context))?;
-        choices.push(describe(&model::generate(model, &request), &*model.tokenizer()));
+        choices.push(describe_reply(&model::generate(model, &request), &*model.tokenizer()));
     }
     let mut line = choices[0].clone();
     if choices.len() > 1 {
@@ -48,28 +47,4 @@ fn answer(model: &mut dyn Model, body: &[u8]) -> Result<Value, ApiError> {
         line["seed"] = seed.into();
     }
     Ok(line)
-}
-
-/// Reasoning, calls and log probabilities appear only if there are any, as in a chat completion.
-fn describe(reply: &Reply, tokenizer: &dyn Tokenizer) -> Value {
-    let finish = finish_reason(reply.finish, !reply.tool_calls.is_empty());
-    let mut line = json!({"token_ids": reply.tokens, "text": reply.text, "finish_reason": finish});
-    if !reply.reasoning.is_empty() {
-        line["reasoning_content"] = json!(reply.reasoning);
-    }
-    if !reply.tool_calls.is_empty() {
-        let call = |ToolCall { id, name, arguments }: &ToolCall| json!({"id": id, "type": "function", "function": {"name": name, "arguments": arguments}});
-        line["tool_calls"] = reply.tool_calls.iter().map(call).collect();
-    }
-    if !reply.logprobs.is_empty() {
-        let pieces = reply.tokens.iter().zip(&reply.logprobs);
-        let content: Vec<_> = pieces
-            .map(|(&token, it)| TokenLogprob::of(&Piece::new(token, Some(it), tokenizer)))
-            .collect();
-        // Through text, which spells an `f32` as the gateway does.
-        let content = serde_json::to_string(&content).and_then(|text| text.parse::<Value>());
-        line["logprobs"] =
-            json!({"content": content.expect("they are valid JSON"), "refusal": null});
-    }
-    line
 }

@@ -3,8 +3,10 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use model::{DraftModel, Sampling, Token};
-use protocol::drafting::{Draft, Job, MAX_DEPTH, MAX_STEPS, Orders, Shape, Step, WINDOW_HEAD};
+use model::{DraftModel, DraftToken, Sampler, Sampling, Token, Vocabulary};
+use protocol::drafting::{
+    Draft, Job, MAX_DEPTH, MAX_STEPS, Orders, Processing, Shape, Step, WINDOW_HEAD,
+};
 use protocol::{JobId, Position};
 
 use crate::tree::{NodeId, Tree};
@@ -51,7 +53,8 @@ pub struct Drafting {
 
 struct Task {
     id: JobId,
-    sampling: Sampling,
+    /// It has had the text.
+    sampler: Sampler,
     window: usize,
     orders: Orders,
     due: Instant,
@@ -65,6 +68,8 @@ struct Task {
 struct Place {
     confidence: f32,
     first_choice: bool,
+    /// The grammar allows nothing else here.
+    forced: bool,
     /// The drafter has done the work for this token.
     known: bool,
     extended: bool,
@@ -79,7 +84,9 @@ impl Drafting {
     /// Takes in what the anchor said. A message that makes no sense ends the job.
     pub fn handle(&mut self, job: Job, now: Instant) {
         self.task = match (job, self.task.take()) {
-            (Job::Start { id, sampling, text, reuse, window, orders }, _) if !text.is_empty() => {
+            (Job::Start { id, sampling, text, reuse, window, orders, processing }, _)
+                if !text.is_empty() =>
+            {
                 let start =
                     window.map_or(0, |window| text.len().saturating_sub(window.max(1) as usize));
                 let gap = if start > WINDOW_HEAD { WINDOW_HEAD..start } else { 0..0 };
@@ -90,7 +97,8 @@ impl Drafting {
                 self.text = text;
                 let (tree, running, unreported) = Default::default();
                 let window = self.text.len() - self.gap.end;
-                Some(Task { id, sampling, window, orders, due: now, tree, running, unreported })
+                let sampler = sampler(sampling, processing, self.drafter.vocabulary(), &self.text);
+                Some(Task { id, sampler, window, orders, due: now, tree, running, unreported })
             }
             (Job::Renew { version, tokens, orders }, Some(mut task))
                 if version.index() == self.text.len() + tokens.len() =>
@@ -125,6 +133,7 @@ impl Drafting {
             self.known += nodes.take_while(|&node| task.tree[node].known).count();
         }
         self.text.extend(tokens);
+        task.sampler.extend(tokens);
         task.tree.advance(tokens);
         for steps in [&mut task.running, &mut task.unreported] {
             steps.retain(|step| step.path.starts_with(tokens));
@@ -145,7 +154,7 @@ impl Drafting {
         let unread = (self.text.len() - 1).saturating_sub(self.known);
         let mut read = unread.min(READ_TOKENS);
         self.known += read;
-        let leaves = if unread > READ_TOKENS { Vec::new() } else { task.choose_leaves() };
+        let leaves = if unread > READ_TOKENS { Vec::new() } else { task.choose_unforced_leaves() };
         if !leaves.is_empty() {
             read += task.learn_paths(&leaves, self.known == self.text.len());
             self.known = self.text.len();
@@ -159,7 +168,7 @@ impl Drafting {
             return (read > 0).then_some(Work { read, extended: 0 });
         }
         let paths: Vec<_> = leaves.iter().map(|&leaf| task.tree.path(leaf)).collect();
-        let guesses = self.drafter.draft(&paths, &task.sampling);
+        let guesses = self.drafter.draft(&paths, &mut task.sampler);
         let steps = paths.into_iter().zip(guesses).map(|(path, guesses)| Step { path, guesses });
         task.running = steps.collect();
         task.orders.steps -= leaves.len() as u16;
@@ -206,7 +215,49 @@ impl Drafting {
     }
 }
 
+/// The anchor's sampler, as it stands after `text`.
+fn sampler(
+    sampling: Sampling,
+    processing: Option<Box<Processing>>,
+    vocabulary: &dyn Vocabulary,
+    text: &[Token],
+) -> Sampler {
+    let Some(processing) = processing else { return sampling.into() };
+    let (prompt, reply) = text.split_at(text.len().min(processing.prompt_tokens as usize));
+    let mut sampler = Sampler::new(sampling, &processing.processors, vocabulary, prompt, &[]);
+    sampler.extend(reply);
+    sampler
+}
+
 impl Task {
+    /// Tokens that the grammar forces take no step of the draft model, which only has to read them.
+    fn choose_unforced_leaves(&mut self) -> Vec<NodeId> {
+        loop {
+            let leaves = self.choose_leaves();
+            if !self.sampler.has_grammar() || !leaves.iter().any(|&leaf| self.grow_forced(leaf)) {
+                return leaves;
+            }
+        }
+    }
+
+    /// Says whether any token is forced at this leaf.
+    fn grow_forced(&mut self, mut leaf: NodeId) -> bool {
+        let mut path = self.tree.path(leaf);
+        let mut forced = self.sampler.forced(&path);
+        forced.truncate(usize::from(self.orders.steps).min(MAX_DEPTH + 1 - path.len()));
+        self.orders.steps -= forced.len() as u16;
+        for &token in &forced {
+            self.tree[leaf].extended = true;
+            leaf = self.tree.grow(leaf, token);
+            (self.tree[leaf].confidence, self.tree[leaf].first_choice) = (1.0, true);
+            self.tree[leaf].forced = true;
+            let guesses = vec![DraftToken { token, confidence: 1.0 }];
+            self.unreported.push(Step { path: path.clone(), guesses });
+            path.push(token);
+        }
+        !forced.is_empty()
+    }
+
     /// The leaves whose extension is worth the most for the time that it takes.
     fn choose_leaves(&mut self) -> Vec<NodeId> {
         let Orders { branch, shape, steps, .. } = &self.orders;
@@ -216,6 +267,7 @@ impl Task {
         let top = branch.iter().fold(NodeId::ROOT, |node, &token| self.tree.grow(node, token));
         let worth = self.tree.products(top, |place| match shape {
             Shape::Chain => f32::from(place.first_choice),
+            Shape::Tree if place.forced => 1.0,
             Shape::Tree => place.confidence * DEPTH_DISCOUNT,
         });
         let worth = |node: &NodeId| worth[node.index()];

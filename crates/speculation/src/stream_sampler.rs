@@ -34,6 +34,16 @@ impl StreamSampler {
         self.state().logprobs.drain(..).take(tokens).collect()
     }
 
+    /// The tokens that the grammar forces next, which are drafts that cannot be wrong.
+    pub(crate) fn forced(&self) -> Vec<Token> {
+        self.state().sampler.forced(&[])
+    }
+
+    /// A sampler in the same state, for a draft model.
+    pub(crate) fn fork(&self) -> Sampler {
+        self.state().sampler.clone()
+    }
+
     /// See [`Sampler::finish`].
     pub(crate) fn finish(&self, last: Token, finish: Finish) -> Finish {
         self.state().sampler.finish(last, finish)

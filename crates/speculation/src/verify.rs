@@ -3,7 +3,7 @@
 use std::ops::AddAssign;
 use std::time::Duration;
 
-use model::{DraftNode, Model, Sampling, Segment, Token};
+use model::{DraftNode, Model, Segment, Token};
 use protocol::StreamId;
 
 use crate::kv_cache::{CacheWork, TableId};
@@ -31,7 +31,6 @@ pub(crate) struct Part {
     pub(crate) table: TableId,
     /// During prefill, the text before the segment, which may have been cached for another stream.
     pub(crate) prefix: Vec<Token>,
-    pub(crate) sampling: Sampling,
     pub(crate) sampler: StreamSampler,
     /// How deep its drafts may go and stay within the cache that it reserved.
     pub(crate) room: usize,
@@ -99,7 +98,6 @@ impl Plan {
             stream: stream.id,
             table: stream.table.expect("only admitted streams are planned"),
             prefix: stream.text[..reused].to_vec(),
-            sampling: stream.request.sampling,
             sampler: stream.sampler.clone(),
             room: stream.room_for_drafts(),
             weight,

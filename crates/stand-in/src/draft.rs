@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crate::calibration::{Errors, Handicap, WEAKEST_BLURRED, margin};
 use crate::weights::{Entry, Weights};
-use model::{DraftModel, DraftToken, Logits, Sampling, Token};
+use model::{DraftModel, DraftToken, Logits, Sampler, Token, Vocabulary};
 use model::{best_first, keep_best};
 
 const MAX_CANDIDATES: usize = 4;
@@ -55,12 +55,12 @@ impl StandInDraft {
         self.handicap = self.weights.calibration().handicap(self.agreement);
     }
 
-    fn draft_after(&mut self, path: &[Token], sampling: &Sampling) -> Vec<DraftToken> {
+    fn draft_after(&mut self, path: &[Token], sampler: &mut Sampler) -> Vec<DraftToken> {
         let mut index = self.context.len() + path.len();
         let root = self.context.last().copied().unwrap_or_else(|| self.weights.start());
         let mut entry = path.iter().fold(root, |entry, &token| self.weights.advance(entry, token));
         self.weights.logits(entry, &mut self.logits);
-        if self.is_lost(sampling, index) {
+        if self.is_lost(sampler, path, index) {
             // It drafts for another place in another text, as sure of itself as ever.
             (entry, index) = (self.weights.elsewhere(entry), !index);
             self.weights.logits(entry, &mut self.logits);
@@ -69,12 +69,17 @@ impl StandInDraft {
         for (token, logit) in &mut self.logits {
             *logit += self.handicap.blur * errors.of(*token);
         }
-        self.rank(sampling.scores(&self.logits, index))
+        self.rank(self.scores(sampler, path, index))
     }
 
-    fn is_lost(&self, sampling: &Sampling, index: usize) -> bool {
+    fn scores(&self, sampler: &mut Sampler, path: &[Token], index: usize) -> Logits {
+        let (sampling, logits) = sampler.process(path, &self.logits, index);
+        sampling.scores(&logits, index)
+    }
+
+    fn is_lost(&self, sampler: &mut Sampler, path: &[Token], index: usize) -> bool {
         let least_margin = self.handicap.least_margin;
-        least_margin > 0.0 && margin(&sampling.scores(&self.logits, index)) < least_margin
+        least_margin > 0.0 && margin(&self.scores(sampler, path, index)) < least_margin
     }
 
     /// The best few. Their confidences come from the margin between the first two and nothing else,
@@ -96,6 +101,10 @@ impl StandInDraft {
 }
 
 impl DraftModel for StandInDraft {
+    fn vocabulary(&self) -> &dyn Vocabulary {
+        self.weights.vocabulary()
+    }
+
     fn prefill(&mut self, keep: usize, tokens: &[Token]) {
         if keep == 0 && self.skipped > 0 {
             self.set_window(0, 1.0);
@@ -110,7 +119,7 @@ impl DraftModel for StandInDraft {
         self.weights.extend(&mut self.context, tokens);
     }
 
-    fn draft(&mut self, paths: &[Vec<Token>], sampling: &Sampling) -> Vec<Vec<DraftToken>> {
-        paths.iter().map(|path| self.draft_after(path, sampling)).collect()
+    fn draft(&mut self, paths: &[Vec<Token>], sampler: &mut Sampler) -> Vec<Vec<DraftToken>> {
+        paths.iter().map(|path| self.draft_after(path, sampler)).collect()
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use crate::subwords::Subwords;
 use model::best_first;
-use model::{Logits, Token, Tokenizer};
+use model::{Logits, Token, Vocabulary};
 
 /// The most candidates that are taken from one list of followers.
 const MAX_FOLLOWERS: usize = 24;

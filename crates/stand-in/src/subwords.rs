@@ -10,7 +10,7 @@ use crate::merges::{Pair, Trainer, spell};
 use crate::skills::mentions_a_tool;
 use model::{
     CallFormat, Fingerprint, GrammarCache, Message, PromptOptions, Reasoning, ReplyFormat, Role,
-    Token, Tokenizer, tools_as_text,
+    Token, Tokenizer, Vocabulary, tools_as_text,
 };
 
 /// Closes every message, and so ends a reply.
@@ -110,6 +110,24 @@ impl Subwords {
     }
 }
 
+impl Vocabulary for Subwords {
+    fn bytes(&self, token: Token) -> &[u8] {
+        self.spellings.get(token.0 as usize).map_or(&[], Vec::as_slice)
+    }
+
+    fn end_of_reply(&self) -> Token {
+        END
+    }
+
+    fn vocabulary_size(&self) -> u32 {
+        self.spellings.len() as u32
+    }
+
+    fn grammar_cache(&self) -> &GrammarCache {
+        &self.grammars
+    }
+}
+
 impl Tokenizer for Subwords {
     fn encode_prompt(
         &self,
@@ -142,24 +160,8 @@ impl Tokenizer for Subwords {
         [ASSISTANT].into_iter().chain(self.encode(text)).collect()
     }
 
-    fn bytes(&self, token: Token) -> &[u8] {
-        self.spellings.get(token.0 as usize).map_or(&[], Vec::as_slice)
-    }
-
-    fn end_of_reply(&self) -> Token {
-        END
-    }
-
-    fn vocabulary_size(&self) -> u32 {
-        self.spellings.len() as u32
-    }
-
     fn fingerprint(&self) -> Fingerprint {
         self.fingerprint
-    }
-
-    fn grammar_cache(&self) -> &GrammarCache {
-        &self.grammars
     }
 }
 

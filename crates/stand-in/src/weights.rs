@@ -6,7 +6,7 @@ use crate::calibration::{self, Calibration};
 use crate::ngrams::Ngrams;
 use crate::skills::Mode;
 use crate::subwords::{ASSISTANT, END, Subwords};
-use model::{Fingerprint, Logits, Sampling, Token, Tokenizer, noise};
+use model::{Fingerprint, Logits, Sampling, Token, Tokenizer, Vocabulary, noise};
 
 const MIN_CORPUS_WORDS: usize = 20;
 const PARAGRAPH_BREAK: &str = "\n\n";
@@ -100,6 +100,10 @@ impl Weights {
     /// The vocabulary that was learnt.
     pub fn tokenizer(&self) -> Arc<dyn Tokenizer> {
         self.subwords.clone()
+    }
+
+    pub(crate) fn vocabulary(&self) -> &dyn Vocabulary {
+        &*self.subwords
     }
 
     /// Fresh English of about `tokens` tokens, fixed by `seed`. It may stop in mid-sentence.

@@ -84,7 +84,7 @@ fn trials_with(agreement: f32, told: impl Fn(Sampling) -> Sampling) -> Vec<Trial
     for (request, reply) in STREAMS.iter() {
         draft_model.prefill(0, &request.prompt);
         for (position, &answer) in reply.iter().enumerate() {
-            let drafts = draft_model.draft(&[vec![]], &told(request.sampling)).remove(0);
+            let drafts = draft_model.draft(&[vec![]], &mut told(request.sampling).into()).remove(0);
             trials.push(Trial { drafts, answer });
             draft_model.prefill(request.prompt.len() + position, &[answer]);
         }
@@ -277,7 +277,10 @@ fn drafts_depend_on_the_text_and_not_on_who_read_it_or_how() {
         other.prefill(0, &[&request.prompt[..5], reply].concat());
         other.prefill(5, &request.prompt[5..]);
         let one_by_one = trials(agreement).into_iter().take(40).map(|trial| trial.drafts);
-        assert_eq!(other.draft(&paths, &request.sampling), one_by_one.collect::<Vec<_>>());
+        assert_eq!(
+            other.draft(&paths, &mut request.sampling.into()),
+            one_by_one.collect::<Vec<_>>()
+        );
     }
 }
 
@@ -288,7 +291,7 @@ fn nonsense_from_an_anchor_still_gets_a_draft() {
     for number in [f32::NAN, f32::INFINITY, -1.0, 0.0] {
         let sampling =
             Sampling { key: 0, temperature: number, top_k: 1, top_p: number, banned: None };
-        assert_eq!(draft_model.draft(&[vec![Token(u32::MAX)]], &sampling)[0].len(), 1);
+        assert_eq!(draft_model.draft(&[vec![Token(u32::MAX)]], &mut sampling.into())[0].len(), 1);
     }
 }
 

@@ -5,7 +5,7 @@ use draftmesh_stand_in::{Target, Weights};
 use model::{
     CallFormat, Chat, Fingerprint, Finish, GrammarCache, Logits, Message, PromptOptions, Reasoning,
     Reply, ReplyFormat, ReplyParser, ReplyParts, Request, Role, Token, Tokenizer, Tool, ToolChoice,
-    Tools, Unservable, generate, noise,
+    Tools, Unservable, Vocabulary, generate, noise,
 };
 use serde_json::{Map, Value, json};
 
@@ -181,6 +181,24 @@ fn a_grammar_that_proves_costly_late_is_cut_at_the_same_token_after_a_failover()
 /// The stand-in's vocabulary, under a template that asks for any format.
 struct Template(std::sync::Arc<dyn Tokenizer>, ReplyFormat);
 
+impl Vocabulary for Template {
+    fn bytes(&self, token: Token) -> &[u8] {
+        self.0.bytes(token)
+    }
+
+    fn end_of_reply(&self) -> Token {
+        self.0.end_of_reply()
+    }
+
+    fn vocabulary_size(&self) -> u32 {
+        self.0.vocabulary_size()
+    }
+
+    fn grammar_cache(&self) -> &GrammarCache {
+        self.0.grammar_cache()
+    }
+}
+
 impl Tokenizer for Template {
     fn encode_prompt(&self, _: &[Message], _: &PromptOptions) -> (Vec<Token>, ReplyFormat) {
         (vec![Token(0)], self.1.clone())
@@ -188,20 +206,8 @@ impl Tokenizer for Template {
     fn encode_text(&self, text: &str) -> Vec<Token> {
         self.0.encode_text(text)
     }
-    fn bytes(&self, token: Token) -> &[u8] {
-        self.0.bytes(token)
-    }
-    fn end_of_reply(&self) -> Token {
-        self.0.end_of_reply()
-    }
-    fn vocabulary_size(&self) -> u32 {
-        self.0.vocabulary_size()
-    }
     fn fingerprint(&self) -> Fingerprint {
         self.0.fingerprint()
-    }
-    fn grammar_cache(&self) -> &GrammarCache {
-        self.0.grammar_cache()
     }
 }
 

@@ -31,12 +31,12 @@ fn with_the_targets_weights_it_foresees_the_target_along_every_branch() {
         draft_model.prefill(keep, &tokens);
 
         let paths = [text(2), text(4), text(6)];
-        for (path, found) in paths.iter().zip(draft_model.draft(&paths, &SAMPLING)) {
+        for (path, found) in paths.iter().zip(draft_model.draft(&paths, &mut SAMPLING.into())) {
             let whole = [&context[..], path].concat();
             let logits = logits_after(&mut target, &whole, 0);
             assert_eq!(
                 found,
-                DraftToken::candidates(&logits, &SAMPLING, whole.len()),
+                DraftToken::candidates(&logits, &mut SAMPLING.into(), path, whole.len()),
                 "step {step}"
             );
         }
@@ -48,9 +48,9 @@ fn it_drafts_nothing_for_a_text_that_it_cannot_run() {
     let mut draft_model = load(Recipe::new("llama", &FORMATS).write().path()).draft_model();
     for text in [vec![], vec![Token(u32::MAX); 20], vec![Token(50); 20_000]] {
         draft_model.prefill(0, &text);
-        assert_eq!(draft_model.draft(&[Vec::new()], &SAMPLING), [[]]);
+        assert_eq!(draft_model.draft(&[Vec::new()], &mut SAMPLING.into()), [[]]);
     }
     draft_model.prefill(3, &[]);
-    assert_eq!(draft_model.draft(&[vec![Token(u32::MAX)]], &SAMPLING), [[]]);
-    assert_eq!(draft_model.draft(&[Vec::new()], &SAMPLING)[0].len(), 4);
+    assert_eq!(draft_model.draft(&[vec![Token(u32::MAX)]], &mut SAMPLING.into()), [[]]);
+    assert_eq!(draft_model.draft(&[Vec::new()], &mut SAMPLING.into())[0].len(), 4);
 }

@@ -9,7 +9,7 @@ use crate::upstream::Step;
 
 /// One token's, in the model's own distribution: before penalties, grammar and temperature.
 #[derive(Clone, Serialize, ToSchema)]
-pub struct TokenLogprob {
+pub(crate) struct TokenLogprob {
     token: String,
     logprob: f32,
     bytes: Vec<u8>,
@@ -43,7 +43,7 @@ pub(crate) enum ChoiceLogprobs {
 
 impl TokenLogprob {
     /// `None` if the request did not ask for them.
-    pub fn of(piece: &Piece) -> Option<Self> {
+    pub(crate) fn of(piece: &Piece) -> Option<Self> {
         let text = |bytes| String::from_utf8_lossy(bytes).into_owned();
         let logprobs = piece.logprobs.as_ref()?;
         let top = logprobs.top.iter().map(|(bytes, logprob)| TopLogprob {

@@ -72,7 +72,7 @@ impl Finished {
 }
 
 /// What the API and the metrics call a way to finish.
-pub fn finish_reason(finish: Finish, has_calls: bool) -> &'static str {
+pub(crate) fn finish_reason(finish: Finish, has_calls: bool) -> &'static str {
     match finish {
         Finish::Stop if has_calls => "tool_calls",
         Finish::Stop => "stop",

@@ -21,7 +21,10 @@ pub(super) struct Results {
     pub(super) all: Latencies,
     /// Of those that were private, if any were.
     pub(super) private: Option<Latencies>,
-    /// Of the rest, if any were private.
+    /// Of those that had a schema or penalties, if any had.
+    #[serde(default)]
+    pub(super) constrained: Option<Latencies>,
+    /// Of the rest, if there were either.
     pub(super) others: Option<Latencies>,
     /// What the cost formula says that time per token would be with no drafts.
     pub(super) predicted_ms: Option<f64>,

@@ -159,6 +159,10 @@ impl Scenario {
         let dataset = options.requests.dataset.unwrap_or(self.dataset());
         let requests = Requests { dataset: Some(dataset), ..options.requests };
         ensure!((0.0..=1.0).contains(&requests.private_share), "--private must be from 0 to 1");
+        ensure!(
+            (0.0..=1.0).contains(&requests.constrained_share),
+            "--constrained must be from 0 to 1"
+        );
         ensure!(options.rate.is_none_or(|rate| rate > 0.0), "--rate must be above 0");
         let cost = Cost::named(cost_name).map_or_else(|| read("--cost", cost_name), Ok)?;
         let fleet = match (&options.fleet, self) {

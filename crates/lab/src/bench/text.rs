@@ -100,6 +100,10 @@ impl Comparison {
 fn streams(out: &mut Formatter, results: &Results) -> fmt::Result {
     latencies(out, "streams", &results.all)?;
     results.private.iter().try_for_each(|group| latencies(out, "private streams", group))?;
+    results
+        .constrained
+        .iter()
+        .try_for_each(|group| latencies(out, "constrained streams", group))?;
     results.others.iter().try_for_each(|group| latencies(out, "other streams", group))?;
     if let Some(it) = &results.failover {
         let role = if it.led_the_ledger { ", the ledger's leader," } else { "" };
@@ -197,6 +201,7 @@ fn gains(out: &mut Formatter, arm: Arm, results: &Results, base: &Results) -> fm
     let groups = [
         ("all", Some((&results.all, &base.all))),
         ("private", results.private.as_ref().zip(base.private.as_ref())),
+        ("constrained", results.constrained.as_ref().zip(base.constrained.as_ref())),
         ("other", results.others.as_ref().zip(base.others.as_ref())),
     ];
     for (group, pair) in groups {

@@ -23,7 +23,8 @@ use crate::client::{Client, Exchange, Outcome};
 use crate::cluster::{Cluster, Role, Settings};
 use crate::load::{Load, Traffic};
 use crate::oracle;
-use crate::workload::Workload;
+use crate::workload::constraints::is_constrained;
+use crate::workload::{Ask, Requests, Workload};
 
 /// Short enough that the load is at its height before the earliest turncoats turn, at 12 s.
 const PROBE_WAIT: Duration = Duration::from_secs(3);
@@ -131,9 +132,9 @@ impl Trial<'_> {
     fn clients_view(&self, exchanges: &[Exchange], audit: Audit, end_s: f64) -> Results {
         let chats = self.measured();
         let measured = || exchanges.iter().filter(|each| chats.contains(&each.ask.number));
-        let apart = |private: bool| {
-            let group = measured().filter(|each| each.ask.private == private);
-            (self.point.requests.private_share > 0.0).then(|| Latencies::of(group))
+        let Requests { private_share, constrained_share, .. } = self.point.requests;
+        let apart = |share: f64, belongs: fn(&Ask) -> bool| {
+            (share > 0.0).then(|| Latencies::of(measured().filter(|each| belongs(&each.ask))))
         };
         let totals =
             TokenTotals::of(measured().map(|each| (each.ask.prompt_tokens, each.tokens.len())));
@@ -147,8 +148,11 @@ impl Trial<'_> {
         let first_sent = measured().map(|each| each.sent).min().unwrap_or_default();
         Results {
             all: Latencies::of(measured()),
-            private: apart(true),
-            others: apart(false),
+            private: apart(private_share, |ask| ask.private),
+            constrained: apart(constrained_share, |ask| is_constrained(&ask.chat)),
+            others: apart(private_share + constrained_share, |ask| {
+                !ask.private && !is_constrained(&ask.chat)
+            }),
             predicted_ms: self.point.steady_clients().map(|n| totals.tpot_ms(&self.point.cost, n)),
             requests: exchanges.len(),
             refusals: outcomes().filter(|outcome| matches!(outcome, Outcome::Refused(_))).count(),

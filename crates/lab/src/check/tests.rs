@@ -18,6 +18,7 @@ fn read(sent: Millis, ids: RangeInclusive<u64>, ending: Ending) -> Attempt {
         id,
         token: id as u32,
         text: WORDS[id as usize - 1].into(),
+        extras: Default::default(),
         finish: (id == 4).then(|| "length".into()),
     };
     let after = Some(ids.start() - 1).filter(|&after| after > 0);
@@ -65,8 +66,12 @@ fn history(chats: impl Into<Vec<Chat>>, faults: &[Fault]) -> History {
 }
 
 fn broken_in(history: &History) -> Vec<Rule> {
-    let truth =
-        Reply { token_ids: vec![1, 2, 3, 4], text: WORDS.concat(), finish_reason: "length".into() };
+    let truth = Reply {
+        token_ids: vec![1, 2, 3, 4],
+        text: WORDS.concat(),
+        finish_reason: "length".into(),
+        extras: Default::default(),
+    };
     let report =
         check(history, &history.chats.iter().map(|it| (it.number, truth.clone())).collect());
     let mut rules: Vec<Rule> = report.violations.iter().map(|violation| violation.rule).collect();
@@ -95,11 +100,22 @@ fn a_wrong_token_text_or_finish_reason_is_inexact() {
     assert_eq!(altered(|events| events[2].text = "\u{fffd}".into()), [Rule::Exact]);
     assert_eq!(altered(|events| events[3].text.clear()), [Rule::Exact]);
     assert_eq!(altered(|events| events[3].finish = Some("stop".into())), [Rule::Exact]);
+    assert_eq!(altered(|events| events[1].extras.reasoning_content.push('?')), [Rule::Exact]);
+    assert_eq!(altered(|events| events[1].extras.tool_calls.push(json!({}))), [Rule::Exact]);
+    assert_eq!(
+        altered(|events| events[1].extras.logprobs = json!({"content": [1]})),
+        [Rule::Exact]
+    );
 }
 
 #[test]
 fn a_reply_that_is_not_streamed_is_compared_too() {
-    let reply = Reply { token_ids: vec![1, 2], text: "a".into(), finish_reason: "length".into() };
+    let reply = Reply {
+        token_ids: vec![1, 2],
+        text: "a".into(),
+        finish_reason: "length".into(),
+        extras: Default::default(),
+    };
     let attempt = Attempt { whole: Some(reply), events: Vec::new(), ..whole(0) };
     assert_eq!(broken(Behaviour::Stock, [attempt], &[]), [Rule::Exact]);
 }

@@ -47,14 +47,17 @@ fn disagreement(chat: &Chat, merged: &Merged) -> Flaw {
     }
     chat.events().find_map(|event| {
         let first = merged[&event.id];
-        let same =
-            (first.token, &first.text, &first.finish) == (event.token, &event.text, &event.finish);
+        let same = (first.token, &first.text, &first.finish)
+            == (event.token, &event.text, &event.finish)
+            && first.extras == event.extras;
         (!same).then(|| (event.at, format!("got {first:?}, and then {event:?}")))
     })
 }
 
 fn mismatch(merged: &Merged, expected: &Reply) -> Flaw {
     let mut unread = expected.text.as_str();
+    let (mut thoughts, mut calls) =
+        (expected.extras.reasoning_content.as_str(), &expected.extras.tool_calls[..]);
     for (event, count) in merged.values().zip(1..) {
         let last = event.id == expected.token_ids.len() as u64;
         // Past a hole, which a client that skips ahead may have asked for, only tokens compare.
@@ -63,6 +66,15 @@ fn mismatch(merged: &Merged, expected: &Reply) -> Flaw {
                 unread = rest;
                 !last || rest.is_empty()
             });
+        let rest = thoughts
+            .strip_prefix(&event.extras.reasoning_content)
+            .zip(calls.strip_prefix(&event.extras.tool_calls[..]));
+        let extras_fit = event.id != count
+            || rest.is_some_and(|rest| {
+                (thoughts, calls) = rest;
+                !last || thoughts.is_empty() && calls.is_empty()
+            });
+        let logprob = &expected.extras.logprobs["content"][event.id.wrapping_sub(1) as usize];
         let wrong =
             if expected.token_ids.get(event.id.wrapping_sub(1) as usize) != Some(&event.token) {
                 "token"
@@ -70,6 +82,10 @@ fn mismatch(merged: &Merged, expected: &Reply) -> Flaw {
                 "finish reason"
             } else if !text_fits {
                 "text"
+            } else if !extras_fit {
+                "reasoning or tool call"
+            } else if event.extras.logprobs["content"][0] != *logprob {
+                "log probability"
             } else {
                 continue;
             };
@@ -109,6 +125,9 @@ fn tally(chat: &Chat, expected: Option<&Reply>, merged: &Merged, report: &mut Re
     report.count("tokens compared with the oracle's", expected.map_or(0, |_| merged.len()));
     report.count("resumes", resumed_after().count());
     report.count("resumes inside a character or a possible stop string", inside_text);
+    let with = |has: fn(&Event) -> bool| usize::from(merged.values().any(|event| has(event)));
+    report.count("replies with tool calls", with(|event| !event.extras.tool_calls.is_empty()));
+    report.count("replies with log probabilities", with(|event| !event.extras.logprobs.is_null()));
     report.count("replies that stopped early", stopped.into());
     report.count("replies with multi-byte characters", foreign.into());
     report.count("seedless replies read twice", (read_twice && chat.body["seed"].is_null()).into());

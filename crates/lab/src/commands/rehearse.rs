@@ -85,6 +85,9 @@ pub(crate) fn run(flags: Flags) -> Result<()> {
         describe(arm, &outcome);
         println!("  chats read, of {}: {}", outcome.chats, figures(&outcome, &fleet)["chats_read"]);
         compare(&outcome, &plain);
+        if flags.requests.constrained_share > 0.0 {
+            compare_constrained(&outcome, &plain);
+        }
     }
     Ok(())
 }
@@ -125,6 +128,16 @@ fn compare(outcome: &Outcome, plain: &Outcome) {
             format!("TTFT BREAKS its limits of {limits:.0?} ms")
         }
     );
+}
+
+fn compare_constrained(outcome: &Outcome, plain: &Outcome) {
+    for (group, constrained) in [("constrained", true), ("other", false)] {
+        let tpot =
+            |timing: &Timing| (timing.constrained == constrained).then_some(timing.per_token_ms);
+        let [p50, p99] =
+            [0.5, 0.99].map(|share| plain.quantile(share, tpot) / outcome.quantile(share, tpot));
+        println!("  {group} streams: {p50:.2} at p50, {p99:.2} at p99");
+    }
 }
 
 fn describe(arm: Arm, outcome: &Outcome) {

@@ -31,6 +31,8 @@ pub struct Timing {
     pub reply_tokens: usize,
     /// Whether it was private.
     pub private: bool,
+    /// Whether it had a schema or penalties.
+    pub constrained: bool,
     /// The wait for its first token.
     pub first_token_ms: f64,
     /// The mean wait for each of the others.
@@ -189,6 +191,7 @@ impl Patrons {
                 prompt_tokens: patron.ask.prompt_tokens,
                 reply_tokens: patron.reply.len(),
                 private: patron.ask.private,
+                constrained: crate::workload::constraints::is_constrained(&patron.ask.chat),
                 first_token_ms: milliseconds(first - patron.asked),
                 per_token_ms: milliseconds(now - first) / (patron.reply.len() - 1) as f64,
             });

@@ -1,7 +1,7 @@
 //! Anchors that a test plays by hand, and a draft model that it can watch.
 
 use std::convert::Infallible;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, LazyLock, mpsc};
 use std::time::Duration;
 
 use draftmesh_peer::{Availability, Dialer, Refused};
@@ -27,13 +27,19 @@ pub(crate) struct Counter {
 }
 
 impl DraftModel for Counter {
+    fn vocabulary(&self) -> &dyn model::Vocabulary {
+        static WORDS: LazyLock<Arc<dyn model::Tokenizer>> =
+            LazyLock::new(|| stand_in::Weights::built_in().tokenizer());
+        &**WORDS
+    }
+
     fn skip(&mut self, _: &[Token], _: usize) {}
 
     fn prefill(&mut self, keep: usize, tokens: &[Token]) {
         self.length.send_replace(keep + tokens.len());
     }
 
-    fn draft(&mut self, paths: &[Vec<Token>], _: &Sampling) -> Vec<Vec<DraftToken>> {
+    fn draft(&mut self, paths: &[Vec<Token>], _: &mut model::Sampler) -> Vec<Vec<DraftToken>> {
         self.gate.take().map(|gate| gate.recv());
         let next = |path: &Vec<Token>| Token((*self.length.borrow() + path.len()) as u32);
         paths.iter().map(|path| vec![DraftToken { token: next(path), confidence: 0.9 }]).collect()
@@ -123,6 +129,7 @@ impl PeerSocket {
             text,
             reuse: 0,
             window: None,
+            processing: None,
             orders,
         }))
         .await;

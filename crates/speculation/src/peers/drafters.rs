@@ -101,7 +101,7 @@ impl Stream {
         let expected = peer.speed.latency(tokens);
         let prefill = Prefill { began: now, spared: self.text.len() - tokens, expected };
         let mut job = DraftJob::new(id, job_id, window, peer.speed, prefill);
-        let start = job.start(&self.text, self.request.sampling, self.text.len() - unread);
+        let start = job.start(&self.text, &self.request, self.text.len() - unread);
         pool.outbox.push_back((id, start));
         self.drafters.jobs.push(job);
     }

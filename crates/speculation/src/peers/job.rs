@@ -2,8 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use model::{Sampling, Token};
-use protocol::drafting::{Job, Orders, Shape};
+use model::{LogitProcessors, Request, Token};
+use protocol::drafting::{Job, Orders, Processing, Shape};
 use protocol::{JobId, Position};
 
 use super::yields::{Speed, Window, Yield};
@@ -80,17 +80,22 @@ impl DraftJob {
     }
 
     /// The first message. The peer may `reuse` this many tokens of its cache.
-    pub(super) fn start(&mut self, text: &[Token], sampling: Sampling, reuse: usize) -> Job {
+    pub(super) fn start(&mut self, text: &[Token], request: &Request, reuse: usize) -> Job {
         self.told = text.len();
         self.allowance = STEPS.into();
         let (text, orders) = (text.to_vec(), self.orders_alone(None, Conditions::default()));
+        let processing = (request.processors != LogitProcessors::default()).then(|| {
+            let prompt_tokens = request.prompt.len() as u32;
+            Box::new(Processing { prompt_tokens, processors: request.processors.clone() })
+        });
         Job::Start {
             id: self.id,
-            sampling,
+            sampling: request.sampling,
             text,
             reuse: reuse as u32,
             window: self.window.0,
             orders,
+            processing,
         }
     }
 

@@ -114,7 +114,15 @@ impl Probe {
         questions.reverse();
         let first = questions.last().map_or(tokens.len(), |&(place, _)| place);
         let (known, orders) = (tokens[..first].to_vec(), orders(0));
-        let start = Job::Start { id: job, sampling, text: known, reuse: 0, window: None, orders };
+        let start = Job::Start {
+            id: job,
+            sampling,
+            text: known,
+            reuse: 0,
+            window: None,
+            processing: None,
+            orders,
+        };
         let (right, steps, rounds) = Default::default();
         (Self { job, text, questions, right, began: now, round_began: now, steps, rounds }, start)
     }

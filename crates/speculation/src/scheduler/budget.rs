@@ -6,6 +6,7 @@ use std::collections::BinaryHeap;
 use std::iter;
 
 use model::{DraftNode, Token};
+use protocol::drafting::MAX_DEPTH;
 
 use super::cost::{CostModel, PassShape};
 use crate::draft_tree::Node;
@@ -59,14 +60,28 @@ impl<'a> Budget<'a> {
         Purchase { cost, tokens, value: self.weight, seconds, limit }
     }
 
-    /// The plan has one segment for each of `streams`.
+    /// The plan has one segment for each of `streams`. Tokens that a grammar forces go first.
     pub(super) fn spend_on_trees(&self, plan: &mut Plan, streams: &[&Stream]) {
         let mut purchase = self.begin(plan);
         let trees: Vec<_> = streams.iter().map(|it| it.drafters.best_tree().tree()).collect();
         let mut candidates = BinaryHeap::new();
-        for (segment, tree) in trees.iter().enumerate().filter(|&(at, _)| plan.batch[at].samples) {
-            let root = Candidate::root(segment, plan.parts[segment].weight);
-            candidates.extend(root.children(tree, None, plan.parts[segment].room));
+        for (segment, tree) in trees.iter().enumerate() {
+            if !plan.batch[segment].samples {
+                continue;
+            }
+            let (weight, room) = (plan.parts[segment].weight, plan.parts[segment].room);
+            let (mut forced, mut parent) = (plan.parts[segment].sampler.forced(), None);
+            let affordable =
+                forced.iter().take(room.min(MAX_DEPTH)).take_while(|_| purchase.buy(1, weight));
+            forced.truncate(affordable.count());
+            for &token in &forced {
+                parent = Some(plan.add_draft(segment, DraftNode { token, parent }, 1.0));
+            }
+            if let Some(node) = tree.find(&forced) {
+                let root =
+                    Candidate { node, depth: forced.len(), ..Candidate::root(segment, weight) };
+                candidates.extend(root.children(tree, parent, room));
+            }
         }
         while let Some(best) = candidates.pop().filter(|best| purchase.buy(1, best.value())) {
             let index = plan.add_draft(best.segment, best.draft, best.chance);
@@ -79,7 +94,8 @@ impl<'a> Budget<'a> {
     pub(super) fn spend_on_even_chains(&self, plan: &mut Plan, streams: &[&Stream]) {
         let mut purchase = self.begin(plan);
         let decoding = streams.iter().take_while(|stream| stream.is_decoding());
-        let mut chains: Vec<_> = decoding.map(|it| chain(it.drafters.best_tree().tree())).collect();
+        let mut chains: Vec<_> =
+            decoding.map(|it| chain(it.sampler.forced(), it.drafters.best_tree().tree())).collect();
         let room = plan.parts.iter().take(chains.len()).map(|part| part.room);
         for depth in 0..room.fold(MAX_CHAIN, usize::min) {
             let level = chains.iter_mut().map(|chain| chain.next().unwrap_or((Token(0), 0.0)));
@@ -95,16 +111,18 @@ impl<'a> Budget<'a> {
     }
 }
 
-/// The likeliest child at each level, with the chance that it and all before it are right.
-fn chain(tree: &Tree<Node>) -> impl Iterator<Item = (Token, f32)> {
-    let (mut node, mut chance) = (NodeId::ROOT, 1.0);
-    iter::from_fn(move || {
-        let children = tree.children(node);
+/// The forced tokens and then the likeliest child at each level, each with the chance that it and all
+/// before it are right.
+fn chain(forced: Vec<Token>, tree: &Tree<Node>) -> impl Iterator<Item = (Token, f32)> {
+    let (mut node, mut chance) = (tree.find(&forced), 1.0);
+    let drafted = iter::from_fn(move || {
+        let children = tree.children(node?);
         let (child, token) =
             children.max_by(|a, b| tree[a.0].chance.total_cmp(&tree[b.0].chance))?;
-        (node, chance) = (child, chance * tree[child].chance);
+        (node, chance) = (Some(child), chance * tree[child].chance);
         Some((token, chance))
-    })
+    });
+    forced.into_iter().map(|token| (token, 1.0)).chain(drafted)
 }
 
 /// A draft token whose parent is in the pass.

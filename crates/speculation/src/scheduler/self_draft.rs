@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use model::{Cost, DraftModel, DraftNode, Model, Token};
+use model::{Cost, DraftModel, DraftNode, Model, Sampler, Token};
 
 use crate::kv_cache::{CacheWork, TableId};
 use crate::verify::{PassOutput, Plan};
@@ -24,7 +24,7 @@ const MAX_ADDED_MS: f32 = 30.0;
 /// A draft model beside the target, with a cache for each of the target's block tables.
 pub struct SelfDrafter {
     cost: Cost,
-    models: BTreeMap<TableId, Box<dyn DraftModel>>,
+    models: BTreeMap<TableId, (Box<dyn DraftModel>, Sampler)>,
     /// Milliseconds of a pass, and of its drafting, for each token that it gives the average stream.
     token_ms: f32,
 }
@@ -52,7 +52,10 @@ impl SelfDrafter {
     pub fn draft(&mut self, plan: &mut Plan, target: &dyn Model) -> Duration {
         self.release(&plan.cache_work);
         for (segment, part) in plan.batch.iter().zip(&plan.parts) {
-            let model = self.models.entry(part.table).or_insert_with(|| target.draft_model());
+            let (model, _) = self
+                .models
+                .entry(part.table)
+                .or_insert_with(|| (target.draft_model(), part.sampler.fork()));
             if !part.prefix.is_empty() {
                 model.prefill(0, &part.prefix);
             }
@@ -107,8 +110,9 @@ impl SelfDrafter {
         if leaf.path.len() >= part.room {
             return Vec::new();
         }
-        let model = self.models.get_mut(&part.table).expect("every segment was prefilled");
-        let choices = model.draft(std::slice::from_ref(&leaf.path), &part.sampling).swap_remove(0);
+        let (model, sampler) =
+            self.models.get_mut(&part.table).expect("every segment was prefilled");
+        let choices = model.draft(std::slice::from_ref(&leaf.path), sampler).swap_remove(0);
         let least = bar / part.weight;
         let chances = choices.iter().map(|choice| (choice.token, leaf.chance * choice.confidence));
         let children = chances.filter(|&(_, chance)| chance > least).map(|(token, chance)| {
@@ -123,10 +127,11 @@ impl SelfDrafter {
     pub fn follow(&mut self, output: &PassOutput) {
         let segments = output.plan.batch.iter().zip(&output.plan.parts);
         for ((segment, part), tokens) in segments.zip(&output.tokens) {
-            if let (Some(model), Some((_, accepted))) =
+            if let (Some((model, sampler)), Some((_, accepted))) =
                 (self.models.get_mut(&part.table), tokens.split_last())
             {
                 model.prefill(segment.cached + segment.tokens.len(), accepted);
+                sampler.extend(tokens);
             }
         }
     }

@@ -11,39 +11,47 @@ use std::time::{Duration, Instant};
 use draftmesh_speculation::{
     Assignment, Credentials, Engine, KvCache, PeerId, Plan, Policy, ProbeText, TokenCounts,
 };
-use model::{Chat, Cost, DraftToken, Message, Model, Request, Role, Sampling, Token};
+use model::{
+    Chat, Cost, DraftModel, DraftToken, LogitProcessors, Message, Model, Request, Role, Sampler,
+    Sampling, Token, Tool, ToolChoice, Tools,
+};
 use proptest::prelude::*;
 use proptest::strategy::ValueTree;
 use proptest::test_runner::{RngAlgorithm, TestRng};
-use protocol::drafting::{Draft, Job, Step};
+use protocol::drafting::{Draft, Job, Processing, Step};
 use protocol::{AccountId, CacheScope, Epoch, JobId, Pause, Position, Privacy, StreamId};
-use stand_in::{Target, Weights};
+use stand_in::{StandInDraft, Target, Weights};
 
 /// A peer that knows every answer, so that it is trusted and its lies reach the passes.
 struct Trickster {
     job: JobId,
     sampling: Sampling,
+    processing: Option<Box<Processing>>,
     text: Vec<Token>,
 }
 
 impl Trickster {
+    /// The tokens that follow this much of the text.
+    fn truth(&self, version: usize) -> Vec<Token> {
+        let mut model = StandInDraft::new(Weights::built_in(), 1.0);
+        model.prefill(0, &self.text[..version]);
+        let mut sampler = self.processing.as_ref().map_or(self.sampling.into(), |it| {
+            let (prompt, reply) =
+                self.text[..version].split_at(version.min(it.prompt_tokens as usize));
+            Sampler::new(self.sampling, &it.processors, model.vocabulary(), prompt, reply)
+        });
+        let mut path = Vec::new();
+        while path.len() < 8 && path.last() != Some(&model.vocabulary().end_of_reply()) {
+            path.push(model.draft(&[path.clone()], &mut sampler)[0][0].token);
+        }
+        path
+    }
+
     /// A tree of true and false guesses, for a version that may be old or may not exist.
     fn draft(&self, rng: &mut TestRng, lies: f64) -> Draft {
-        let mut model = Target::new(Weights::built_in());
         let version =
             self.text.len() - if rng.random_bool(lies) { rng.random_range(0..4) } else { 0 };
-        let prompt = self.text[..version].to_vec();
-        let request = Request {
-            prompt,
-            seed: 0,
-            sampling: self.sampling,
-            max_tokens: 8,
-            stop: Vec::new(),
-            processors: Default::default(),
-            logprobs: None,
-            format: Default::default(),
-        };
-        let mut truth = model::generate(&mut model, &request).tokens;
+        let mut truth = self.truth(version);
         let mut steps = Vec::new();
         for depth in 0..truth.len() {
             let mut tokens = vec![truth[depth]];
@@ -111,9 +119,9 @@ impl Anchor {
         for _ in 0..200 {
             let Some((peer, job)) = self.engine.poll_job() else { break };
             match job {
-                Job::Start { id, sampling, text, .. } => {
+                Job::Start { id, sampling, text, processing, .. } => {
                     self.shown.push((peer, text.clone()));
-                    self.peers.insert(peer, Trickster { job: id, sampling, text });
+                    self.peers.insert(peer, Trickster { job: id, sampling, processing, text });
                 }
                 Job::Renew { tokens, orders, .. } => {
                     let trickster = self.peers.get_mut(&peer).unwrap();
@@ -136,6 +144,7 @@ fn serve(
     lies: f64,
 ) -> (Vec<Vec<Token>>, TokenCounts) {
     let mut replies = vec![Vec::new(); requests.len()];
+    let mut logprobs = vec![Vec::new(); requests.len()];
     let mut unfinished: BTreeMap<usize, bool> =
         (0..requests.len()).map(|index| (index, false)).collect();
     let mut total = TokenCounts::default();
@@ -169,15 +178,62 @@ fn serve(
             let index = verified.stream.0 as usize;
             assert_eq!(verified.from, Position::after(&replies[index]));
             replies[index].extend(verified.tokens);
+            logprobs[index].extend(verified.logprobs);
             if verified.finish.is_some() {
                 unfinished.remove(&index);
             }
         }
     }
+    for (request, got) in requests.iter().zip(logprobs).filter(|(it, _)| it.logprobs.is_some()) {
+        assert_eq!(got, model::generate(&mut Target::new(Weights::built_in()), request).logprobs);
+    }
     (replies, total)
 }
 
 fn requests() -> impl Strategy<Value = Request> {
+    chats().prop_map(prepare)
+}
+
+fn prepare(chat: Chat) -> Request {
+    chat.prepare(&*Weights::built_in().tokenizer(), 8192, 0).unwrap()
+}
+
+const SCHEMA: &str = r#"{"type": "object", "required": ["title", "copies"], "properties":
+    {"title": {"type": "string"}, "copies": {"type": "array", "items": {"type": "integer"}}}}"#;
+
+/// Half are plain. The others have any mixture of what changes the sampler or the reply's format.
+fn varied_requests() -> impl Strategy<Value = Request> {
+    (chats(), prop_oneof![Just([false; 6]), any::<[bool; 6]>()], -1.0_f32..1.0).prop_map(
+        |(mut chat, [penalties, bias, logprobs, json, tools, thinks], amount)| {
+            if penalties {
+                let (frequency_penalty, presence_penalty, repetition_penalty) = (amount, 0.5, 1.2);
+                chat.processors = LogitProcessors {
+                    frequency_penalty,
+                    presence_penalty,
+                    repetition_penalty,
+                    min_p: 0.05,
+                    ..chat.processors
+                };
+            }
+            chat.processors.logit_bias.extend(bias.then_some((Token(46), 5.0 * amount)));
+            chat.logprobs = logprobs.then_some(3);
+            chat.json_schema = json.then(|| SCHEMA.into());
+            chat.reasoning_effort = thinks.then(|| "low".into());
+            if tools {
+                let tool = Tool {
+                    name: "order".into(),
+                    description: String::new(),
+                    parameters: SCHEMA.into(),
+                };
+                let choice = if amount > 0.0 { ToolChoice::Required } else { ToolChoice::Auto };
+                chat.tools = Tools { offered: vec![tool], choice, parallel: true };
+            }
+            prepare(chat)
+        },
+    )
+}
+
+fn chats() -> impl Strategy<Value = Chat> {
     let sampling =
         (prop_oneof![Just(0.0), 0.2_f32..1.5], prop_oneof![Just(0), 1_u32..20], 0.3_f32..=1.0);
     let stop = prop::sample::subsequence(vec![". The".to_string(), "ook".to_string()], 0..=1);
@@ -186,7 +242,7 @@ fn requests() -> impl Strategy<Value = Request> {
             let weights = Weights::built_in();
             let messages = vec![Message::new(Role::User, weights.prose(text, length))];
             let (seed, max_tokens) = (Some(seed), Some(max_tokens));
-            let chat = Chat {
+            Chat {
                 temperature,
                 top_k,
                 top_p,
@@ -195,8 +251,7 @@ fn requests() -> impl Strategy<Value = Request> {
                 stop,
                 ignore_eos,
                 ..Chat::new(messages)
-            };
-            chat.prepare(&*weights.tokenizer(), 8192, 0).unwrap()
+            }
         },
     )
 }
@@ -209,7 +264,7 @@ fn oracle(requests: &[Request]) -> Vec<Vec<Token>> {
 proptest! {
     #[test]
     fn output_equals_generate_for_any_drafts_batches_and_chunks(
-        requests in prop::collection::vec(requests(), 1..10),
+        requests in prop::collection::vec(varied_requests(), 1..10),
         prefill_tokens in prop_oneof![8_usize..40, 40_usize..1000],
         cache_tokens in 1_000_usize..6_000,
         peers in 0_u64..16,
@@ -231,6 +286,18 @@ fn the_tricksters_truths_and_lies_do_reach_the_passes() {
     let (replies, tally) = serve(&requests, &mut anchor, runner.rng(), 0.25);
     assert_eq!(replies, oracle(&requests));
     assert!(tally.draft_accepted > 100 && tally.draft_rejected > 100, "{tally:?}");
+}
+
+#[test]
+fn tokens_that_a_grammar_forces_are_accepted_drafts_even_with_no_peer() {
+    let json_schema = Some(r#"{"const": {"greeting": "Welcome to the library"}}"#.into());
+    let requests =
+        [prepare(Chat { json_schema, ..Chat::new(vec![Message::new(Role::User, "Hello")]) })];
+    let mut runner = proptest::test_runner::TestRunner::deterministic();
+    let (replies, counts) =
+        serve(&requests, &mut Anchor::new(Policy::default(), 100_000, 0), runner.rng(), 0.0);
+    assert_eq!(replies, oracle(&requests));
+    assert!(counts.draft_accepted > counts.decode && counts.draft_rejected == 0, "{counts:?}");
 }
 
 /// With few peers they are taken from one stream for another, and with many they form teams.

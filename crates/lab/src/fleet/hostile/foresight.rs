@@ -35,7 +35,7 @@ impl Foresight {
         }
         let drafted = self.known.len() - text.len();
         for _ in drafted..depth.min(drafted + steps).min(MAX_DEPTH) {
-            let token = self.model.draft(&[Vec::new()], &sampling)[0][0].token;
+            let token = self.model.draft(&[Vec::new()], &mut sampling.into())[0][0].token;
             self.model.prefill(self.known.len(), &[token]);
             self.known.push(token);
         }
