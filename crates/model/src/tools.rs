@@ -5,6 +5,10 @@ use serde_json::{Value, json};
 
 use crate::{Message, Role, ToolCall};
 
+/// A longer listing of tools leaves out their schemas, which the grammar enforces anyway. Open
+/// WebUI's own three dozen would otherwise fill a context of 8,192 tokens.
+const FULL_LISTING_BYTES: usize = 4 << 10;
+
 /// A function that the model may call.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tool {
@@ -60,6 +64,15 @@ impl Tool {
             json!({"name": self.name, "description": self.description, "parameters": parameters});
         json!({"type": "function", "function": function})
     }
+
+    /// Its signature and purpose, and unless `briefly` its parameters' schemas.
+    fn describe(&self, briefly: bool) -> String {
+        let Self { name, description, parameters } = self;
+        let schema: Value = serde_json::from_str(parameters).unwrap_or_default();
+        let names: Vec<&str> = schema["properties"].as_object().into_iter().flatten().map(|(name, _)| &**name).collect();
+        let details = if briefly { String::new() } else { format!("\n  {parameters}") };
+        format!("{name}({}): {description}{details}", names.join(", "))
+    }
 }
 
 impl CallFormat {
@@ -98,9 +111,11 @@ pub fn tools_as_text(messages: &[Message], tools: &[Tool]) -> Vec<Message> {
         });
     }
     if !tools.is_empty() {
+        let list = |briefly| lines(tools.iter().map(|tool| tool.describe(briefly)));
+        let listing = Some(list(false)).filter(|it| it.len() <= FULL_LISTING_BYTES);
         let offer = format!(
             "These functions are available:\n{}\nTo call one, write:\n{}",
-            lines(tools.iter().map(|tool| tool.to_json()["function"].to_string())),
+            listing.unwrap_or_else(|| list(true)),
             format.spell("NAME", "{ARGUMENTS}"),
         );
         match turns.first_mut().filter(|first| first.role == Role::System) {

@@ -12,6 +12,8 @@ const CERTAIN: f32 = 30.0;
 const SYNTAX: f32 = -24.0;
 /// The logit of closing a string, or the reasoning, after a sentence.
 const CLOSING: f32 = 8.0;
+/// The names of more tools than this hold too many everyday words to go by.
+const FEW_TOOLS: usize = 8;
 const QUOTE: Token = Token(b'"' as u32);
 
 /// What the prompt has asked of the reply, and is still to come.
@@ -85,7 +87,7 @@ pub(crate) fn mentions_a_tool(messages: &[Message], tools: &[Tool]) -> bool {
         words.filter(|word| word.len() > 2 && word != "get").collect()
     };
     let question = messages.last().filter(|last| last.role == Role::User && !tools.is_empty());
-    let names: Vec<_> = tools.iter().flat_map(|tool| words(&tool.name)).collect();
+    let names: Vec<_> = tools.iter().filter(|_| tools.len() <= FEW_TOOLS).flat_map(|tool| words(&tool.name)).collect();
     let asked = question.map_or_else(Vec::new, |question| words(&question.content));
     asked.iter().any(|word| word == "tool" || names.contains(word))
 }
