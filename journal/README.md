@@ -14,6 +14,7 @@ commit and the machine named beside it. The current ones are in [results.md](res
 - [sampler.md](sampler.md): shared noise, so that a peer can guess a token and never change it.
 - [trees.md](trees.md): chains, trees and crews, and why a quiet anchor stops short of three times faster.
 - [fairness.md](fairness.md): giving up some of the median for the slowest streams.
+- [constrained.md](constrained.md): schemas, tools and penalties that stay exact and still gain from peers.
 - [waiting.md](waiting.md): why a pass never waits for a draft.
 - [prompts.md](prompts.md): the order in which prompts are read, and reusing a chat's history.
 - [trust.md](trust.md): auditions and the bench, and the cost of turning each defence off.

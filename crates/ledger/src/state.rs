@@ -46,6 +46,8 @@ pub(crate) struct State {
     refusals: Expiring<StreamId, Refusal>,
     running: BTreeMap<StreamId, Running>,
     ended: Expiring<StreamId, Arc<Ended>>,
+    /// The sum of their [`Ended::extra_bytes`].
+    ended_bytes: u64,
     tombstones: Expiring<StreamId, ()>,
     /// The strictest that each chat has been, unless it has always been open.
     private_chats: Expiring<ChatId, Privacy>,
@@ -118,6 +120,10 @@ impl State {
             Records::Refusals => self.refusals.ages(),
             Records::PrivateChats => self.private_chats.ages(),
         }
+    }
+
+    pub(crate) fn ended_bytes(&self) -> u64 {
+        self.ended_bytes
     }
 
     /// A stream's committed tokens, and its end if it has one.
@@ -226,7 +232,7 @@ impl State {
             StreamAction::Cancel => self.end(stream, End::Cancelled),
             StreamAction::Erase => {
                 self.end(stream, End::Cancelled);
-                self.ended.remove(stream);
+                self.ended_bytes -= self.ended.remove(stream).map_or(0, |it| it.extra_bytes());
                 self.tombstones.insert(stream, (), self.now);
             }
         }
@@ -286,6 +292,8 @@ impl State {
     fn end(&mut self, id: StreamId, end: End) {
         let Some(stream) = self.running.remove(&id) else { return drop(self.take_pending(id)) };
         self.anchors.unassign(stream.placement.owner, id);
-        self.ended.insert(id, Arc::new(stream.into_ended(end)), self.now);
+        let ended = stream.into_ended(end);
+        self.ended_bytes += ended.extra_bytes();
+        self.ended.insert(id, Arc::new(ended), self.now);
     }
 }

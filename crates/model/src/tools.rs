@@ -69,7 +69,12 @@ impl Tool {
     fn describe(&self, briefly: bool) -> String {
         let Self { name, description, parameters } = self;
         let schema: Value = serde_json::from_str(parameters).unwrap_or_default();
-        let names: Vec<&str> = schema["properties"].as_object().into_iter().flatten().map(|(name, _)| &**name).collect();
+        let names: Vec<&str> = schema["properties"]
+            .as_object()
+            .into_iter()
+            .flatten()
+            .map(|(name, _)| &**name)
+            .collect();
         let details = if briefly { String::new() } else { format!("\n  {parameters}") };
         format!("{name}({}): {description}{details}", names.join(", "))
     }

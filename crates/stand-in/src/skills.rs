@@ -87,7 +87,11 @@ pub(crate) fn mentions_a_tool(messages: &[Message], tools: &[Tool]) -> bool {
         words.filter(|word| word.len() > 2 && word != "get").collect()
     };
     let question = messages.last().filter(|last| last.role == Role::User && !tools.is_empty());
-    let names: Vec<_> = tools.iter().filter(|_| tools.len() <= FEW_TOOLS).flat_map(|tool| words(&tool.name)).collect();
+    let names: Vec<_> = tools
+        .iter()
+        .filter(|_| tools.len() <= FEW_TOOLS)
+        .flat_map(|tool| words(&tool.name))
+        .collect();
     let asked = question.map_or_else(Vec::new, |question| words(&question.content));
     asked.iter().any(|word| word == "tool" || names.contains(word))
 }

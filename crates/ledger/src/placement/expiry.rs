@@ -15,6 +15,8 @@ const PRIVACY_MEMORY: Duration = Duration::from_secs(24 * 60 * 60);
 const REFUSAL_LIFE: Duration = Duration::from_secs(5);
 /// More than thirty anchors finish in a quarter of an hour. Past this the oldest go early.
 const MOST_RECORDS: usize = 500_000;
+/// Past this too. It is 29 KB for each reply that three anchors finish in a quarter of an hour.
+pub(crate) const MOST_ENDED_BYTES: u64 = if cfg!(test) { 1 << 20 } else { 1 << 30 };
 
 pub(super) fn due(state: &State, now: Duration, settings: &Settings) -> Vec<Decision> {
     let unfollowed = state
@@ -31,9 +33,10 @@ pub(super) fn due(state: &State, now: Duration, settings: &Settings) -> Vec<Deci
     ];
     let expire = lives.into_iter().filter_map(|(records, life)| {
         let (count, written) = state.ages(records);
-        let old = written
-            .enumerate()
-            .take_while(|&(at, it)| it + life <= now || count - at > MOST_RECORDS);
+        let is_heavy =
+            matches!(records, Records::EndedStreams) && state.ended_bytes() > MOST_ENDED_BYTES;
+        let most = if is_heavy { count * 99 / 100 } else { MOST_RECORDS };
+        let old = written.enumerate().take_while(|&(at, it)| it + life <= now || count - at > most);
         old.last().map(|(_, up_to)| Decision::Expire { records, up_to })
     });
     abandon.chain(expire).collect()

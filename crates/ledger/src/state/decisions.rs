@@ -56,7 +56,8 @@ impl State {
             }
             Decision::Expire { records, up_to } => match records {
                 Records::EndedStreams => {
-                    for stream in self.ended.expire(up_to) {
+                    for (stream, ended) in self.ended.expire(up_to) {
+                        self.ended_bytes -= ended.extra_bytes();
                         self.tombstones.insert(stream, (), self.now);
                     }
                 }

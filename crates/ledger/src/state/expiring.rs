@@ -41,10 +41,10 @@ impl<K: Ord + Copy, V: Clone> Expiring<K, V> {
         self.by_age.insert((now, key));
     }
 
-    pub(crate) fn remove(&mut self, key: K) {
-        if let Some((written, _)) = self.entries.remove(&key) {
-            self.by_age.remove(&(written, key));
-        }
+    pub(crate) fn remove(&mut self, key: K) -> Option<V> {
+        let (written, value) = self.entries.remove(&key)?;
+        self.by_age.remove(&(written, key));
+        Some(value)
     }
 
     /// How many entries there are, and when each was written, oldest first.
@@ -52,15 +52,14 @@ impl<K: Ord + Copy, V: Clone> Expiring<K, V> {
         (self.len(), Box::new(self.by_age.iter().map(|&(written, _)| written)))
     }
 
-    /// Drops the entries that were written up to a time, and returns their keys.
-    pub(crate) fn expire(&mut self, up_to: Duration) -> Vec<K> {
+    /// Drops the entries that were written up to a time, and returns them.
+    pub(crate) fn expire(&mut self, up_to: Duration) -> Vec<(K, V)> {
         let mut expired = Vec::new();
         while let Some(&(written, key)) = self.by_age.get_min()
             && written <= up_to
         {
             self.by_age.remove_min();
-            self.entries.remove(&key);
-            expired.push(key);
+            expired.extend(self.entries.remove(&key).map(|(_, value)| (key, value)));
         }
         expired
     }

@@ -84,6 +84,15 @@ pub(crate) enum Alarm {
     WrongEnd,
 }
 
+impl Ended {
+    /// The size of what a request may have kept beyond its tokens: a response's input, and log
+    /// probabilities.
+    pub(crate) fn extra_bytes(&self) -> u64 {
+        let logprobs: usize = self.logprobs.iter().map(|it| 24 + 8 * it.top.len()).sum();
+        (self.opened.label.len() + logprobs) as u64
+    }
+}
+
 impl Running {
     pub(super) fn new(
         submission: Submission,

@@ -1,6 +1,6 @@
 use super::*;
 use crate::decision::Records;
-use crate::placement::expiry::TOMBSTONE_LIFE;
+use crate::placement::expiry::{MOST_ENDED_BYTES, TOMBSTONE_LIFE};
 
 #[test]
 fn a_finished_stream_is_erased_after_the_retention_and_is_not_started_again() {
@@ -84,4 +84,17 @@ fn cancelling_keeps_what_was_committed_and_leaves_a_finished_stream_finished() {
     cluster.finish(2);
     cluster.act(2, StreamAction::Cancel).unwrap();
     assert_eq!(cluster.progress(2), Some((1, finished(Finish::Stop))));
+}
+
+#[test]
+fn the_oldest_finished_streams_go_early_when_they_hold_too_many_bytes() {
+    let mut cluster = Cluster::new();
+    for stream in 1..=3 {
+        let label = vec![0; MOST_ENDED_BYTES as usize / 2];
+        cluster.open(&OpenStream { label, ..opening(stream) }).unwrap();
+        cluster.finish(stream);
+        cluster.run(2 * TICK, &[0, 1, 2]);
+    }
+    assert_eq!([1, 2, 3].map(|stream| cluster.progress(stream).is_some()), [false, true, true]);
+    assert_eq!(cluster.state.ended_bytes(), MOST_ENDED_BYTES);
 }
