@@ -13,17 +13,27 @@ struct State {
     top_logprobs: Option<u8>,
     /// Of the tokens sampled in the latest pass.
     logprobs: Vec<Logprobs>,
+    /// Which of those tokens were forced, if there is a grammar.
+    were_forced: Vec<bool>,
 }
 
 impl StreamSampler {
     pub(crate) fn new(request: &Request, tokenizer: &dyn Tokenizer, reply: &[Token]) -> Self {
         let (sampler, top_logprobs) = (request.sampler(tokenizer, reply), request.logprobs);
-        Self(Arc::new(Mutex::new(State { sampler, top_logprobs, logprobs: Vec::new() })))
+        Self(Arc::new(Mutex::new(State {
+            sampler,
+            top_logprobs,
+            logprobs: Vec::new(),
+            were_forced: Vec::new(),
+        })))
     }
 
     /// Decides the stream's next token.
     pub(crate) fn sample(&self, logits: &Logits, position: usize) -> Token {
         let state = &mut *self.state();
+        if state.sampler.has_grammar() {
+            state.were_forced.push(!state.sampler.forced(&[]).is_empty());
+        }
         let token = state.sampler.sample(logits, position);
         state.logprobs.extend(state.top_logprobs.map(|top| Logprobs::new(logits, token, top)));
         token
@@ -32,6 +42,11 @@ impl StreamSampler {
     /// Those of the latest pass's first `tokens`, if the request asked for them.
     pub(crate) fn take_logprobs(&self, tokens: usize) -> Vec<Logprobs> {
         self.state().logprobs.drain(..).take(tokens).collect()
+    }
+
+    /// Which of the latest pass's tokens were forced. Empty if there is no grammar.
+    pub(crate) fn take_were_forced(&self) -> Vec<bool> {
+        std::mem::take(&mut self.state().were_forced)
     }
 
     /// The tokens that the grammar forces next, which are drafts that cannot be wrong.

@@ -218,11 +218,21 @@ impl Stream {
         let authors = drafted.into_iter().flat_map(|tree| tree.authors(accepted));
         authors.for_each(|peer| pool.count_accepted(peer));
         let Drafters { jobs, team, .. } = &mut self.drafters;
-        team.reveal(tokens, |peer, outcome| pool.score(peer, outcome, conditions));
+        // Anyone can draft a forced token, so it says nothing of a peer.
+        let were_forced = self.sampler.take_were_forced();
+        let is_free = |outcome| matches!(outcome, Outcome::Token { depth, .. } if were_forced.get(depth) == Some(&true));
+        team.reveal(tokens, |peer, outcome| {
+            if !is_free(outcome) {
+                pool.score(peer, outcome, conditions);
+            }
+        });
         jobs.retain_mut(|job| {
             let mut delivered = 0;
             if let Some(own) = &mut job.own {
                 own.reveal(tokens, |peer, outcome| {
+                    if is_free(outcome) {
+                        return;
+                    }
                     let counts =
                         matches!(outcome, Outcome::Token { right: true, in_time: true, .. });
                     delivered += usize::from(counts);

@@ -290,7 +290,7 @@ fn the_tricksters_truths_and_lies_do_reach_the_passes() {
 
 #[test]
 fn tokens_that_a_grammar_forces_are_accepted_drafts_even_with_no_peer() {
-    let json_schema = Some(r#"{"const": {"greeting": "Welcome to the library"}}"#.into());
+    let json_schema = Some(format!(r#"{{"const": "{}"}}"#, "Welcome to the library. ".repeat(20)));
     let requests =
         [prepare(Chat { json_schema, ..Chat::new(vec![Message::new(Role::User, "Hello")]) })];
     let mut runner = proptest::test_runner::TestRunner::deterministic();
