@@ -37,7 +37,8 @@ pub struct Mirror {
 #[derive(Default)]
 struct Link {
     mirroring: BTreeMap<StreamId, Feed>,
-    /// What it has fetched: each stream, and its next block.
+    /// What it has fetched: each stream, and its next block. The newest goes first, since the oldest is
+    /// the likeliest to have been computed meanwhile.
     fetched: VecDeque<(StreamId, usize)>,
     /// For each batch that awaits its response, the streams that it brings up to date.
     in_flight: VecDeque<Vec<StreamId>>,
@@ -107,7 +108,7 @@ impl Mirror {
             }
             Request::Fetch { anchor, stream, digests, skip } => {
                 if cache.host.hold(stream, &digests, now) > skip {
-                    self.links.entry(anchor).or_default().fetched.push_back((stream, skip));
+                    self.links.entry(anchor).or_default().fetched.push_front((stream, skip));
                 }
                 Response::Fetching
             }
