@@ -48,6 +48,8 @@ pub struct Policy {
     pub imbalance: f64,
     /// How a stream's standby is picked.
     pub standby: StandbyChoice,
+    /// A stream moves to any anchor but the one that has its copy, and fetches that afterwards.
+    pub fetch_after_failure: bool,
 }
 
 /// How a stream's standby is picked.
@@ -67,6 +69,7 @@ impl Default for Policy {
             prefill_passes: 32.0,
             imbalance: 0.25,
             standby: StandbyChoice::ByLoad,
+            fetch_after_failure: false,
         }
     }
 }
