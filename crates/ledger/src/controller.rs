@@ -42,7 +42,16 @@ pub(crate) async fn run(local: Arc<Local>, replica: Replica) {
             Ok(()) = status.changed() => {}
             Ok(()) = crashed.changed(), if leads => {}
             () = local.decision_needed.notified(), if leads => {}
+            () = departures(&local), if leads => {}
             () = sleep_until(last_round + IDLE_INTERVAL) => {}
         }
+    }
+}
+
+/// Resolves when a stream that is waiting to move can do so.
+async fn departures(local: &Local) {
+    let mut changes = local.changes();
+    while !local.planner().has_departures(&local.state()) {
+        changes.changed().await.expect("the sender is in `local`");
     }
 }

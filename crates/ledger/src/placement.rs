@@ -19,8 +19,8 @@ use protocol::serving::Refusal;
 
 use self::failure_detector::FailureDetector;
 use self::loads::Loads;
-use self::migration::Drains;
 pub(crate) use self::migration::is_handing_over;
+use self::migration::{Departures, Drains};
 use self::prefix_index::PrefixIndex;
 use crate::decision::{Decision, Decisions};
 use crate::state::State;
@@ -110,6 +110,7 @@ pub(crate) struct Planner {
     detector: FailureDetector,
     drains: Drains,
     last_upkeep: Duration,
+    departures: Departures,
 }
 
 /// A round in the making. Each decision also changes `loads`, so that later ones allow for it.
@@ -117,6 +118,7 @@ struct Plan<'a> {
     policy: Policy,
     state: &'a State,
     prefixes: &'a mut PrefixIndex,
+    departures: &'a mut Departures,
     loads: Loads,
     decisions: Vec<Decision>,
 }
@@ -129,6 +131,7 @@ impl Planner {
             detector: FailureDetector::default(),
             drains: Drains::default(),
             last_upkeep: Duration::ZERO,
+            departures: Departures::default(),
         }
     }
 
@@ -137,7 +140,11 @@ impl Planner {
         let (leader, elapsed) = (self.settings.id, round.elapsed.min(LONGEST_TICK));
         let now = state.now() + elapsed;
         let mut decisions = self.detector.evictions(state, leader, now, round.crashed);
-        let upkeep = now.abs_diff(self.last_upkeep) >= UPKEEP_INTERVAL;
+        let upkeep =
+            now.abs_diff(self.last_upkeep) >= UPKEEP_INTERVAL || self.has_departures(state);
+        if upkeep {
+            self.departures.begin_round();
+        }
         // An eviction may be overtaken by a heartbeat, so nothing is built on it until it is logged.
         if decisions.is_empty() {
             let overdue = self.drains.overdue(state);
@@ -159,6 +166,11 @@ impl Planner {
         Decisions { leader, term: round.term, elapsed, decisions }
     }
 
+    /// Whether a stream that is waiting to move has had tokens since the last round.
+    pub(crate) fn has_departures(&self, state: &State) -> bool {
+        self.departures.any_due(state)
+    }
+
     /// Whether a request for a new stream would be admitted now.
     pub(crate) fn check(&mut self, state: &State, request: &StreamRequest) -> Result<(), Refusal> {
         self.begin(state).consider(request).map(drop)
@@ -174,7 +186,14 @@ impl Planner {
         self.prefixes.sync(state);
         let policy = self.settings.placement;
         let loads = Loads::of(state, &self.prefixes, self.settings.block_tokens);
-        Plan { policy, state, prefixes: &mut self.prefixes, loads, decisions: Vec::new() }
+        Plan {
+            policy,
+            state,
+            prefixes: &mut self.prefixes,
+            departures: &mut self.departures,
+            loads,
+            decisions: Vec::new(),
+        }
     }
 }
 

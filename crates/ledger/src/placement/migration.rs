@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use protocol::AnchorId;
+use protocol::{AnchorId, StreamId};
 
 use super::Plan;
 use super::loads::resuming_tokens;
@@ -16,7 +16,7 @@ use crate::decision::Decision;
 use crate::state::{Running, State};
 
 /// The work that an anchor is given at a time by migrations that could wait.
-const LONGEST_PAUSE_S: f64 = 0.05;
+const LONGEST_PAUSE_S: f64 = 0.025;
 /// Two anchors' backlogs may differ by this much, since the ledger hears of a prefill only as it ends.
 const UNEVEN_BACKLOG_S: f64 = 1.0;
 /// A difference between two anchors' passes that is not worth a migration, in units of a new token.
@@ -40,6 +40,37 @@ impl Drains {
         self.0 = draining.map(|member| (member.id, since(member.id))).collect();
         let overdue = self.0.iter().filter(|&(_, &since)| since + MIRRORING_TIME <= state.now());
         overdue.map(|(&id, _)| id).collect()
+    }
+}
+
+/// Streams that are to move just after their next tokens are committed. The pass that an owner has in
+/// flight is lost in a move, and at that moment it has only just begun.
+#[derive(Default)]
+pub(super) struct Departures {
+    /// The length of each one's reply, in the last round and in this one.
+    earlier: BTreeMap<StreamId, usize>,
+    waiting: BTreeMap<StreamId, usize>,
+}
+
+impl Departures {
+    pub(super) fn begin_round(&mut self) {
+        self.earlier = std::mem::take(&mut self.waiting);
+    }
+
+    /// Whether the stream should move in this round. One that is not decoding has no pass to lose.
+    fn is_due(&mut self, stream: &Running) -> bool {
+        let (id, length) = (stream.request.stream, stream.reply.len());
+        if length == 0 || stream.wait.is_some() {
+            return true;
+        }
+        self.waiting.insert(id, length);
+        self.earlier.get(&id).is_some_and(|&earlier| earlier < length)
+    }
+
+    pub(super) fn any_due(&self, state: &State) -> bool {
+        let has_grown =
+            |(id, &length)| state.running().get(id).is_some_and(|it| it.reply.len() > length);
+        self.waiting.iter().any(has_grown)
     }
 }
 
@@ -105,6 +136,9 @@ impl Plan<'_> {
                 anchor.load.report.import_tokens_per_s > 0.0 && !overdue.contains(&id);
             let streams = state.streams_of(id).map(|(_, stream)| stream);
             for stream in streams.filter(|it| !it.orphaned && (it.mirrored || !awaits_copies)) {
+                if !self.departures.is_due(stream) && !overdue.contains(&id) {
+                    continue;
+                }
                 if let Some(owner) = self.new_owner(stream).filter(|&it| self.has_time(it, stream))
                 {
                     self.migrate(stream, owner);
@@ -146,6 +180,7 @@ impl Plan<'_> {
             let tolerated = self.policy.imbalance * (most + less) / 2.0 + NEGLIGIBLE_COST;
             if most - less > tolerated + self.loads.decode_cost(holding)
                 && self.loads.anchors[&standby].has_room(holding.reserved)
+                && self.departures.is_due(stream)
                 && self.has_time(standby, stream)
             {
                 self.migrate(stream, standby);

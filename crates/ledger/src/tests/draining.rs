@@ -7,6 +7,7 @@ fn a_drained_anchor_gives_up_its_streams_and_gets_none_until_it_is_resumed() {
     let mut cluster = Cluster::new();
     cluster.open_many(0, 0..12);
     cluster.change(2, AnchorChange::Drain);
+    cluster.run(2 * TICK, &[0, 1, 2]);
     for expected in [[5, 5, 2], [6, 6, 0]] {
         cluster.advance(false);
         cluster.run(2 * TICK, &[0, 1, 2]);
@@ -27,7 +28,8 @@ fn a_stopping_anchors_mirrored_streams_move_in_batches_that_are_soon_imported() 
     cluster.open_many(0, 0..399);
     cluster.advance(true);
     cluster.send(2, |heartbeat| heartbeat.intent = Intent::HandOver);
-    for left in [75, 17, 0] {
+    // None moves until its owner has finished a pass.
+    for left in [133, 105, 77, 49, 21, 0] {
         cluster.run(2 * TICK, &[0, 1, 2]);
         assert_eq!(cluster.loads()[2], left);
         cluster.advance(true);
