@@ -25,6 +25,8 @@ pub(crate) const GATEWAYS: usize = 2;
 pub(crate) struct Plan {
     /// In words, for the report.
     pub(crate) what: String,
+    /// See [`Fault::is_noticed`].
+    is_noticed: bool,
     pub(crate) steps: Vec<Step>,
     /// How long to leave it in force after the last step.
     pub(crate) hold: Millis,
@@ -45,7 +47,8 @@ impl Plan {
         let hold = planner.plan(kind);
         let hold = planner.draw_time(hold);
         let detail = planner.detail.unwrap_or_else(|| Anchor(anchors[0]).to_string());
-        Self { what: format!("{kind:?}: {detail}"), steps: planner.steps, hold }
+        let is_noticed = matches!(kind, Kind::Kill | Kind::Terminate | Kind::Drain);
+        Self { what: format!("{kind:?}: {detail}"), is_noticed, steps: planner.steps, hold }
     }
 }
 
@@ -60,6 +63,7 @@ impl InForce {
             (Step::Begin(harm), _) => {
                 let (what, until) = (plan.what.clone(), Millis::MAX);
                 self.0.push(Fault {
+                    is_noticed: plan.is_noticed,
                     what,
                     harm,
                     from: now,

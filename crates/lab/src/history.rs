@@ -205,6 +205,9 @@ pub struct Fault {
     pub what: String,
     /// Which promises apply meanwhile.
     pub harm: Harm,
+    /// All it does is to end one anchor's process or drain it, which the others learn at once.
+    #[serde(default)]
+    pub is_noticed: bool,
     /// It began no earlier than this.
     pub from: Millis,
     /// How long after `from` it was certainly in force.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
 use super::responses::GENERATING;
-use super::{LONGEST_PAUSE, Report, Rule, outages_of};
+use super::{AFTERMATH, LONGEST_PAUSE, Report, Rule, outages_of};
 use crate::history::{
     Attempt, Behaviour, Chat, Ending, FIRST_PROBE, Fault, Harm, History, Load, Millis,
 };
@@ -15,6 +15,15 @@ const IN_FLIGHT: Millis = 1_500;
 
 /// How long a request may wait for its 503.
 const REFUSAL: Millis = 5_000;
+
+/// The longest gap that one crash may cause.
+const FAILOVER: Millis = 1_000;
+/// An anchor that falls silent is first waited for, up to this long on a network that has stalled.
+const LONGEST_LEASE: Millis = 2_000;
+/// After a fault, most streams are mirrored again within this time,
+const MIRRORING: Millis = 2_000;
+/// and within this they are spread evenly too.
+const SETTLING: Millis = 10_000;
 
 const LEAST_ADMITTED: i64 = 600;
 
@@ -38,11 +47,6 @@ pub(super) fn check(history: &History, report: &mut Report) {
 }
 
 fn gaps(history: &History, report: &mut Report) {
-    let limit = match history.setup.load {
-        Load::Tiny | Load::Quiet => 1_000,
-        Load::Peak => 5_000,
-        Load::Overload => Millis::MAX,
-    };
     report.faults = history.faults.iter().map(|fault| (fault.clone(), 0)).collect();
     for chat in history.chats.iter().filter(|chat| chat.behaviour != Behaviour::Slow) {
         for gap in first_wait(history, chat).into_iter().chain(silences(chat)) {
@@ -50,11 +54,31 @@ fn gaps(history: &History, report: &mut Report) {
             for (_, longest) in report.faults.iter_mut().filter(|(f, _)| f.touches(&gap)) {
                 *longest = length.max(*longest);
             }
+            let limit = gap_limit(history, &gap);
             if length > limit && !is_excused(history, chat, &gap, limit) {
                 let seen = format!("chat {}: a gap of {length} ms", chat.number);
                 report.broken(Rule::ShortGaps, *gap.end(), seen);
             }
         }
+    }
+}
+
+/// At peak, a failover is quick if the others learn of it at once and have the streams' copies.
+fn gap_limit(history: &History, gap: &RangeInclusive<Millis>) -> Millis {
+    match history.setup.load {
+        Load::Tiny | Load::Quiet => return FAILOVER,
+        Load::Overload => return Millis::MAX,
+        Load::Peak if gap.end().saturating_sub(*gap.start()) <= FAILOVER => return FAILOVER,
+        Load::Peak => {}
+    }
+    let span = gap.start().saturating_sub(SETTLING - AFTERMATH)..=*gap.end();
+    let recent: Vec<&Fault> = history.faults.iter().filter(|it| it.touches(&span)).collect();
+    let is_outage = |it: &&Fault| matches!(it.harm, Harm::Quorum | Harm::Restart | Harm::Unbounded);
+    let are_close = |[one, next]: &[&Fault; 2]| next.from < one.over() - AFTERMATH + MIRRORING;
+    match recent[..] {
+        _ if recent.iter().any(is_outage) || recent.array_windows().any(are_close) => LONGEST_PAUSE,
+        [] | [Fault { is_noticed: true, .. }] => FAILOVER,
+        _ => FAILOVER + LONGEST_LEASE,
     }
 }
 

@@ -52,6 +52,7 @@ fn chat(behaviour: Behaviour, attempts: impl Into<Vec<Attempt>>) -> Chat {
 fn fault(harm: Harm, from: Millis, until: Millis) -> Fault {
     Fault {
         what: "a fault".into(),
+        is_noticed: false,
         harm,
         from,
         onset: 0,
@@ -233,13 +234,27 @@ fn the_loss_of_one_anchor_excuses_no_refusal() {
 }
 
 #[test]
-fn a_gap_may_last_one_second_when_quiet_and_five_at_peak() {
-    for (load, limit) in [(Load::Quiet, 1_000), (Load::Peak, 5_000)] {
+fn a_gap_may_last_one_second_and_at_peak_longer_if_a_fault_is_silent_or_follows_another() {
+    let silence =
+        |from, until| Fault { recovered: Some(until), ..fault(Harm::OneAnchor, from, until) };
+    let crash = |from, until| Fault { is_noticed: true, ..silence(from, until) };
+    let outage = Fault { harm: Harm::Quorum, ..silence(10_000, 15_000) };
+    let limits = [
+        (Load::Quiet, vec![silence(20_000, 29_000)], 1_000),
+        (Load::Peak, vec![], 1_000),
+        (Load::Peak, vec![crash(0, 9_000), crash(20_000, 29_000)], 1_000),
+        (Load::Peak, vec![silence(20_000, 29_000)], 3_000),
+        (Load::Peak, vec![crash(0, 17_000), crash(20_000, 29_000)], 3_000),
+        (Load::Peak, vec![crash(0, 19_000), crash(20_000, 29_000)], 5_000),
+        (Load::Peak, vec![outage, crash(20_000, 29_000)], 5_000),
+    ];
+    for (load, faults, limit) in limits {
         for (gap, expected) in [(limit, &[][..]), (limit + 1, &[Rule::ShortGaps])] {
-            let stock = chat(Behaviour::Stock, [paced([0, 0, gap, gap])]);
-            let mut history = history([stock], &[fault(Harm::OneAnchor, 0, 9_000)]);
+            let times = [0, 0, gap, gap].map(|after| 20_000 + after);
+            let stock = chat(Behaviour::Stock, [Attempt { sent: 20_000, ..paced(times) }]);
+            let mut history = history([stock], &faults);
             history.setup.load = load;
-            assert_eq!(broken_in(&history), expected);
+            assert_eq!(broken_in(&history), expected, "{faults:?}");
         }
     }
 }
