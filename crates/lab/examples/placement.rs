@@ -64,9 +64,6 @@ struct Flags {
     /// Mirror each anchor to the next, and not by load
     #[arg(long)]
     fixed_standby: bool,
-    /// Move streams first, and fetch their KV blocks afterwards
-    #[arg(long)]
-    fetch_after_failure: bool,
     /// Print the nodes' logs at this level
     #[arg(long)]
     log: Option<String>,
@@ -333,7 +330,6 @@ fn settings(flags: &Flags, id: u32, life: u64) -> anchor::Settings {
     let placement = ledger::Policy {
         prefill_passes: flags.prefill_passes,
         imbalance: flags.imbalance,
-        fetch_after_failure: flags.fetch_after_failure,
         standby: if flags.fixed_standby {
             ledger::StandbyChoice::Next
         } else {

@@ -48,8 +48,6 @@ pub struct Policy {
     pub imbalance: f64,
     /// How a stream's standby is picked.
     pub standby: StandbyChoice,
-    /// A stream moves to any anchor but the one that has its copy, and fetches that afterwards.
-    pub fetch_after_failure: bool,
 }
 
 /// How a stream's standby is picked.
@@ -69,7 +67,6 @@ impl Default for Policy {
             prefill_passes: 32.0,
             imbalance: 0.25,
             standby: StandbyChoice::ByLoad,
-            fetch_after_failure: false,
         }
     }
 }

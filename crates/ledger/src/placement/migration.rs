@@ -193,9 +193,6 @@ impl Plan<'_> {
     fn new_owner(&self, stream: &Running) -> Option<AnchorId> {
         let room = self.loads.holding(stream).reserved;
         let able = self.loads.available().filter(|(_, anchor)| anchor.has_room(room));
-        let able = able.filter(|&(id, _)| {
-            !self.policy.fetch_after_failure || stream.placement.standby != Some(id)
-        });
         let best = able.min_by_key(|&(id, anchor)| {
             let is_standby = stream.placement.standby == Some(id);
             let head_start = if is_standby { stream.text_tokens() } else { 0 };
