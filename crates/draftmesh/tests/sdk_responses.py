@@ -57,9 +57,10 @@ class Reader:
         return self.events[0].response.id
 
     def has(self, events):
-        if self.done.done():
-            raise AssertionError("it ended too soon") from self.done.exception()
-        return len(self.events) >= events
+        ended, enough = self.done.done(), len(self.events) >= events
+        if ended and (self.done.exception() or not enough):
+            raise AssertionError(f"it ended after {len(self.events)} events") from self.done.exception()
+        return enough
 
     def read(self, body):
         with doomed.stream(**arguments(body)) as stream:
