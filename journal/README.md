@@ -97,3 +97,4 @@ Entries written for 0.1 keep its vocabulary. The code and the other documents us
 | `Figures`, `Spread`, `Reading`, `Mix`, served well (benchmark) | `Results`, `Percentiles`, `Snapshot`, `TokenTotals`, meets the SLO |
 | `Mischief`; pace, gain, census, room (dashboard) | `Adversary` and `Forger`; speed, speed-up, peer counts, reserved KV cache |
 | `Standing` (replication), image, resign | `Status`, snapshot, transfer leadership |
+| `Ask` (workload) | `SampleRequest` |

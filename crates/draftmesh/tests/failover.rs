@@ -26,9 +26,10 @@ impl Patrons {
     /// Waits for every stream that has begun, and for one more for each client.
     async fn finish_a_round(&mut self) {
         let chats = self.load.chats_begun() + CLIENTS as u64;
-        while self.exchanges.iter().filter(|it| it.ask.number < chats).count() < chats as usize {
+        while self.exchanges.iter().filter(|it| it.request.number < chats).count() < chats as usize
+        {
             let exchange = self.load.next().await;
-            let (number, outcome) = (exchange.ask.number, &exchange.outcome);
+            let (number, outcome) = (exchange.request.number, &exchange.outcome);
             assert!(matches!(outcome, Outcome::Finished(_)), "chat {number}: {outcome:?}");
             self.exchanges.push(exchange);
         }

@@ -104,7 +104,7 @@ async fn no_stream_is_harmed_as_anchors_join_restart_in_turn_and_replace_all_the
         let chats = load.chats_begun() + 24;
         let mut left = chats;
         while left > 0 {
-            left -= u64::from(exchanges.push_mut(load.next().await).ask.number < chats);
+            left -= u64::from(exchanges.push_mut(load.next().await).request.number < chats);
         }
     };
     timeout(PATIENCE, story).await.unwrap();

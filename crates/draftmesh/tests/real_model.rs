@@ -14,7 +14,7 @@ use futures::future::join_all;
 use lab::client::{Client, Exchange};
 use lab::cluster::{Cluster, Role, Settings};
 use lab::oracle;
-use lab::workload::{Ask, Workload};
+use lab::workload::{SampleRequest, Workload};
 use link::{Tcp, ToAnchors};
 use model::{DraftModel, DraftToken, Message, Model, Sampler, Token};
 use peer::{Availability, Dialer};
@@ -101,18 +101,18 @@ fn start_liar(cluster: &Cluster, anchor: usize, file: &Path) -> (AbortHandle, Ar
 }
 
 /// Every request has its own seed, and those of one `chat` have the same prompt.
-fn ask(number: u64, chat: usize) -> Ask {
-    let mut ask = Workload::new(stand_in::Weights::built_in(), 1).ask(number);
+fn request(number: u64, chat: usize) -> SampleRequest {
+    let mut request = Workload::new(stand_in::Weights::built_in(), 1).request(number);
     let notice = "The reading room closes at nine, and books may be renewed at the desk. ";
     let content = notice.repeat(18 + chat % 3) + "Tell me a story about it.";
-    ask.chat.messages = vec![Message::new(model::Role::User, content)];
-    (ask.chat.max_tokens, ask.caller) = (Some(48), chat);
-    ask
+    request.chat.messages = vec![Message::new(model::Role::User, content)];
+    (request.chat.max_tokens, request.caller) = (Some(48), chat);
+    request
 }
 
 async fn send(client: &Client, numbers: Range<u64>, chats: u64) -> Vec<Exchange> {
     let never = CancellationToken::new();
-    join_all(numbers.map(|number| client.send(ask(number, (number % chats) as usize), &never)))
+    join_all(numbers.map(|number| client.send(request(number, (number % chats) as usize), &never)))
         .await
 }
 
@@ -196,7 +196,7 @@ async fn check(backend: &str) {
     let file = String::from_utf8(Command::new(script).output().await.unwrap().stdout).unwrap();
     let hardware = Hardware::new(NonZero::<u16>::MIN);
     let model = CpuTarget::load(file.trim().as_ref(), &Default::default(), hardware).unwrap();
-    assert!(model.tokenizer().encode_chat(&ask(0, 0).chat.messages).len() > LONG);
+    assert!(model.tokenizer().encode_chat(&request(0, 0).chat.messages).len() > LONG);
     timeout(PATIENCE, serve_through_lies_and_a_kill(file.trim(), backend)).await.unwrap();
 }
 

@@ -15,7 +15,10 @@ fn main() -> anyhow::Result<()> {
     let workload = Workload::new(Weights::built_in(), number(1)?);
     for chat in 0..number(2)? {
         // aiperf lays `extra` over the body that it makes from `text`.
-        println!("{}", json!({"text": format!("chat {chat}"), "extra": workload.ask(chat).body()}));
+        println!(
+            "{}",
+            json!({"text": format!("chat {chat}"), "extra": workload.request(chat).body()})
+        );
     }
     Ok(())
 }

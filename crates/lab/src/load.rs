@@ -13,7 +13,7 @@ use tokio::time::{sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::client::{Client, Exchange};
-use crate::workload::{Ask, CallerAttack, Workload, arrivals};
+use crate::workload::{CallerAttack, SampleRequest, Workload, arrivals};
 
 /// More clients than this have more anchors to prefill for them, and take no longer to start.
 const MOST_STAGGERED: u32 = 600;
@@ -133,16 +133,17 @@ impl Clients {
             let first_round = opening.number < clients as u64;
             let turns = if first_round { 1 + opening.number as usize % turns } else { turns };
             let mut next = Some(opening);
-            while let Some(ask) = next.take() {
-                let exchange = self.client.send(ask, &self.hang_up).await;
+            while let Some(request) = next.take() {
+                let exchange = self.client.send(request, &self.hang_up).await;
                 let mut pause = Duration::ZERO;
                 if !exchange.is_finished() {
                     pause = PAUSE_AFTER_FAILURE;
-                } else if exchange.ask.turn + 1 < turns {
-                    pause = self.workload.think_time(&exchange.ask);
-                    let (ask, reply) = (exchange.ask.clone(), exchange.text.clone());
-                    next =
-                        Some(self.generate(move |workload| workload.follow_up(&ask, &reply)).await);
+                } else if exchange.request.turn + 1 < turns {
+                    pause = self.workload.think_time(&exchange.request);
+                    let (request, reply) = (exchange.request.clone(), exchange.text.clone());
+                    next = Some(
+                        self.generate(move |workload| workload.follow_up(&request, &reply)).await,
+                    );
                 }
                 let _ = report.send(exchange).await;
                 if !pause.is_zero()
@@ -158,14 +159,14 @@ impl Clients {
         let mut running = JoinSet::new();
         for arrival in arrivals(self.workload.seed(), per_second) {
             // Written before it is due, so that the writing is no part of the wait.
-            let ask = self.begin_chat().await;
+            let request = self.begin_chat().await;
             let due = sleep_until(self.client.epoch() + arrival);
             if self.hang_up.run_until_cancelled(due).await.is_none() {
                 break;
             }
             let (shared, report) = (self.clone(), report.clone());
             running.spawn(async move {
-                let mut exchange = shared.client.send(ask, &shared.hang_up).await;
+                let mut exchange = shared.client.send(request, &shared.hang_up).await;
                 // If this generator runs late, the wait still counts from when the patron came.
                 exchange.sent = arrival;
                 let _ = report.send(exchange).await;
@@ -175,16 +176,19 @@ impl Clients {
         running.join_all().await;
     }
 
-    async fn begin_chat(&self) -> Ask {
+    async fn begin_chat(&self) -> SampleRequest {
         let number = self.chats_begun.fetch_add(1, Ordering::Relaxed);
-        self.generate(move |workload| workload.ask(number)).await
+        self.generate(move |workload| workload.request(number)).await
     }
 
     /// Writing a long prompt takes milliseconds, which must not delay anyone's timestamps.
-    async fn generate(&self, ask: impl FnOnce(&Workload) -> Ask + Send + 'static) -> Ask {
+    async fn generate(
+        &self,
+        request: impl FnOnce(&Workload) -> SampleRequest + Send + 'static,
+    ) -> SampleRequest {
         let workload = self.workload.clone();
-        match spawn_blocking(move || ask(&workload)).await {
-            Ok(ask) => ask,
+        match spawn_blocking(move || request(&workload)).await {
+            Ok(request) => request,
             Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
             Err(_runtime_is_stopping) => std::future::pending().await,
         }

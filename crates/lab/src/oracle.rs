@@ -70,7 +70,7 @@ pub async fn mismatches_with(
     flags: &[&str],
     exchanges: &[Exchange],
 ) -> Result<Vec<String>> {
-    let bodies: Vec<Value> = exchanges.iter().map(|exchange| exchange.ask.body()).collect();
+    let bodies: Vec<Value> = exchanges.iter().map(|exchange| exchange.request.body()).collect();
     let pairs = exchanges.iter().zip(replies_with(program, flags, &bodies).await?);
     Ok(pairs.filter_map(|(exchange, truth)| mismatch(exchange, &truth)).collect())
 }
@@ -131,7 +131,7 @@ fn mismatch(exchange: &Exchange, truth: &Reply) -> Option<String> {
     } else {
         return None;
     };
-    Some(format!("chat {}, turn {}: {fault}", exchange.ask.number, exchange.ask.turn))
+    Some(format!("chat {}, turn {}: {fault}", exchange.request.number, exchange.request.turn))
 }
 
 #[cfg(test)]

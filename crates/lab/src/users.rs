@@ -206,13 +206,13 @@ impl Users {
     }
 
     fn chat(&self, number: u64, behaviour: Behaviour) -> Chat {
-        let ask = self.workload.ask(number);
+        let request = self.workload.request(number);
         let key = (behaviour != Stock).then(|| format!("chaos-{}-{number}", self.began));
-        let mut body = ask.body();
+        let mut body = request.body();
         if let Some(model) = &self.client.model {
             body["model"] = model.as_str().into();
         }
-        Chat { number, behaviour, caller: ask.caller, key, body, ..Chat::default() }
+        Chat { number, behaviour, caller: request.caller, key, body, ..Chat::default() }
     }
 
     fn rng(&self, number: u64) -> StdRng {

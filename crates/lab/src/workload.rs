@@ -109,7 +109,7 @@ fn zipf(rng: &mut impl Rng, choices: usize) -> usize {
 
 /// One request of the workload.
 #[derive(Clone, Debug, PartialEq)]
-pub struct Ask {
+pub struct SampleRequest {
     /// The number of the chat that it belongs to.
     pub number: u64,
     /// Its place in that chat, from zero.
@@ -124,7 +124,7 @@ pub struct Ask {
     pub chat: Chat,
 }
 
-impl Ask {
+impl SampleRequest {
     /// The streamed Chat Completions request, which `draftmesh generate` reads too.
     pub fn body(&self) -> Value {
         let messages = self.chat.messages.iter().map(|Message { role, content, .. }| {
@@ -202,7 +202,7 @@ impl Workload {
     }
 
     /// The request that opens chat `number`.
-    pub fn ask(&self, number: u64) -> Ask {
+    pub fn request(&self, number: u64) -> SampleRequest {
         let rng = &mut self.rng(number, 0);
         let (system, caller) = (zipf(rng, CALLERS), zipf(rng, CALLERS));
         let opening = Message::new(Role::System, self.system_prompts[system].clone());
@@ -211,7 +211,7 @@ impl Workload {
             Dataset::Shared => (vec![opening], system),
             Dataset::Trace | Dataset::Tiny => (Vec::new(), caller),
         };
-        let mut ask = Ask {
+        let mut request = SampleRequest {
             number,
             turn: 0,
             caller: if self.requests.attack.is_some() { caller % ATTACKER } else { caller },
@@ -220,43 +220,46 @@ impl Workload {
             chat: Chat { temperature: TEMPERATURE, ignore_eos: true, ..Chat::new(messages) },
         };
         let (prompt, reply) = self.dataset().lengths(rng);
-        self.write_turn(&mut ask, prompt + self.dataset().shared_tokens(), reply, rng);
+        self.write_turn(&mut request, prompt + self.dataset().shared_tokens(), reply, rng);
         if rng.random::<f64>() < self.requests.constrained_share {
-            constraints::impose(&mut ask.chat, rng);
+            constraints::impose(&mut request.chat, rng);
         }
-        ask
+        request
     }
 
     /// The next turn of a chat: its history again, then as much new text as opens a chat.
-    pub fn follow_up(&self, previous: &Ask, reply: &str) -> Ask {
-        let mut ask = Ask { turn: previous.turn + 1, ..previous.clone() };
-        let rng = &mut self.rng(ask.number, ask.turn);
-        let mut written = ask.chat.messages.clone();
+    pub fn follow_up(&self, previous: &SampleRequest, reply: &str) -> SampleRequest {
+        let mut request = SampleRequest { turn: previous.turn + 1, ..previous.clone() };
+        let rng = &mut self.rng(request.number, request.turn);
+        let mut written = request.chat.messages.clone();
         written.retain(|message| message.role != Role::Assistant);
         let room = CHAT_PROMPT_TOKENS.saturating_sub(self.tokenizer.encode_chat(&written).len());
 
-        ask.chat.messages.push(Message::new(Role::Assistant, reply));
-        let history = self.tokenizer.encode_chat(&ask.chat.messages).len();
+        request.chat.messages.push(Message::new(Role::Assistant, reply));
+        let history = self.tokenizer.encode_chat(&request.chat.messages).len();
         let (prompt, reply) = self.dataset().lengths(rng);
-        self.write_turn(&mut ask, history + prompt.min(room).max(SHORTEST_PROMPT), reply, rng);
-        ask
+        self.write_turn(&mut request, history + prompt.min(room).max(SHORTEST_PROMPT), reply, rng);
+        request
     }
 
     /// How long a patron reads the reply to `previous` before sending the next turn.
-    pub fn think_time(&self, previous: &Ask) -> Duration {
+    pub fn think_time(&self, previous: &SampleRequest) -> Duration {
         let multiple: f64 = self.rng(previous.number, TURNS + previous.turn).sample(Exp1);
         Duration::from_secs(self.requests.think_s.into()).mul_f64(multiple)
     }
 
     /// The fewest prompt tokens that anchors could prefill to give these replies: each distinct
     /// prefix of a caller's texts once, but for the tokens that were decoded.
-    pub fn needed_prefill<'a>(&self, replies: impl Iterator<Item = (&'a Ask, &'a [u32])>) -> usize {
+    pub fn needed_prefill<'a>(
+        &self,
+        replies: impl Iterator<Item = (&'a SampleRequest, &'a [u32])>,
+    ) -> usize {
         let mut decoded = 0;
-        let text = |(ask, reply): (&Ask, &[u32])| {
+        let text = |(request, reply): (&SampleRequest, &[u32])| {
             decoded += reply.len();
-            let prompt = self.tokenizer.encode_chat(&ask.chat.messages);
+            let prompt = self.tokenizer.encode_chat(&request.chat.messages);
             let tokens = prompt.iter().map(|token| token.0).chain(reply.iter().copied());
-            (ask.caller, tokens.collect())
+            (request.caller, tokens.collect())
         };
         let mut texts: Vec<(usize, Vec<u32>)> = replies.map(text).collect();
         // In sorted order, a text shares the most with its predecessor.
@@ -282,12 +285,18 @@ impl Workload {
     }
 
     /// Adds a patron's message that brings the whole prompt to `length` tokens.
-    fn write_turn(&self, ask: &mut Ask, length: usize, reply: usize, rng: &mut StdRng) {
-        ask.chat.seed = Some(rng.random_range(0..1 << 53));
-        ask.chat.max_tokens =
+    fn write_turn(
+        &self,
+        request: &mut SampleRequest,
+        length: usize,
+        reply: usize,
+        rng: &mut StdRng,
+    ) {
+        request.chat.seed = Some(rng.random_range(0..1 << 53));
+        request.chat.max_tokens =
             Some((reply as u32).min(self.requests.max_reply_tokens.unwrap_or(u32::MAX)));
-        ask.chat.messages.push(Message::new(Role::User, String::new()));
-        ask.prompt_tokens = self.extend_last(&mut ask.chat.messages, length, rng);
+        request.chat.messages.push(Message::new(Role::User, String::new()));
+        request.prompt_tokens = self.extend_last(&mut request.chat.messages, length, rng);
     }
 
     /// Adds fresh text to the last message until the prompt has about `length` tokens, and returns
@@ -325,58 +334,67 @@ mod tests {
 
     #[test]
     fn a_request_depends_on_the_seed_and_its_number_alone() {
-        assert_eq!(workload(1).ask(7), workload(1).ask(7));
-        assert_ne!(workload(1).ask(7).chat, workload(1).ask(8).chat);
-        assert_ne!(workload(1).ask(7).chat, workload(2).ask(7).chat);
-        assert_eq!(workload(1).ask(7).chat, workload(1).with_private_share(1.0).ask(7).chat);
+        assert_eq!(workload(1).request(7), workload(1).request(7));
+        assert_ne!(workload(1).request(7).chat, workload(1).request(8).chat);
+        assert_ne!(workload(1).request(7).chat, workload(2).request(7).chat);
+        assert_eq!(
+            workload(1).request(7).chat,
+            workload(1).with_private_share(1.0).request(7).chat
+        );
     }
 
     #[test]
     fn real_token_counts_follow_the_benchmarks_laws() {
         let workload = workload(3);
-        let asks: Vec<Ask> = (0..2_000).map(|number| workload.ask(number)).collect();
-        let real = |ask: &Ask| workload.tokenizer.encode_chat(&ask.chat.messages).len();
-        assert!(asks.iter().all(|ask| real(ask) == ask.prompt_tokens));
-        assert!(asks.iter().all(|ask| (14..=3_000).contains(&ask.prompt_tokens)));
-        assert!((188..=212).contains(&median(asks.iter().map(real).collect())));
-        let replies = asks.iter().filter_map(|ask| ask.chat.max_tokens).map(|n| n as usize);
+        let samples: Vec<SampleRequest> =
+            (0..2_000).map(|number| workload.request(number)).collect();
+        let real =
+            |request: &SampleRequest| workload.tokenizer.encode_chat(&request.chat.messages).len();
+        assert!(samples.iter().all(|request| real(request) == request.prompt_tokens));
+        assert!(samples.iter().all(|request| (14..=3_000).contains(&request.prompt_tokens)));
+        assert!((188..=212).contains(&median(samples.iter().map(real).collect())));
+        let replies =
+            samples.iter().filter_map(|request| request.chat.max_tokens).map(|n| n as usize);
         assert!((304..=336).contains(&median(replies.collect())));
-        let busiest = asks.iter().filter(|ask| ask.caller == 0).count();
+        let busiest = samples.iter().filter(|request| request.caller == 0).count();
         assert!((480..=630).contains(&busiest), "Zipf's law gives the first caller 28%");
     }
 
-    fn asks(dataset: Dataset, count: u64) -> Vec<Ask> {
+    fn samples(dataset: Dataset, count: u64) -> Vec<SampleRequest> {
         let workload = workload(3).with(Requests { dataset: Some(dataset), ..Requests::default() });
-        (0..count).map(|number| workload.ask(number)).collect()
+        (0..count).map(|number| workload.request(number)).collect()
     }
 
     #[test]
     fn the_trace_has_long_prompts_short_replies_and_no_system_prompt() {
-        let asks = asks(Dataset::Trace, 1_000);
-        assert!(asks.iter().all(|ask| ask.chat.messages.len() == 1));
-        assert!((960..=1_080).contains(&median(asks.iter().map(|it| it.prompt_tokens).collect())));
-        let replies = asks.iter().filter_map(|ask| ask.chat.max_tokens).map(|n| n as usize);
+        let samples = samples(Dataset::Trace, 1_000);
+        assert!(samples.iter().all(|request| request.chat.messages.len() == 1));
+        assert!(
+            (960..=1_080).contains(&median(samples.iter().map(|it| it.prompt_tokens).collect()))
+        );
+        let replies =
+            samples.iter().filter_map(|request| request.chat.max_tokens).map(|n| n as usize);
         assert!((115..=145).contains(&median(replies.collect())));
     }
 
     #[test]
     fn a_shared_system_prompt_belongs_to_one_key_and_needs_prefill_once() {
-        let asks = asks(Dataset::Shared, 300);
-        for pair in asks.windows(2) {
+        let samples = samples(Dataset::Shared, 300);
+        for pair in samples.windows(2) {
             let same_prompt = pair[0].chat.messages[0] == pair[1].chat.messages[0];
             assert_eq!(same_prompt, pair[0].caller == pair[1].caller);
         }
-        let unique: usize = asks.iter().map(|ask| ask.prompt_tokens - 1_000).sum();
-        let needed = workload(3).needed_prefill(asks.iter().map(|ask| (ask, &[][..])));
+        let unique: usize = samples.iter().map(|request| request.prompt_tokens - 1_000).sum();
+        let needed = workload(3).needed_prefill(samples.iter().map(|request| (request, &[][..])));
         // The short opening of each prompt is shared too.
         let most = unique + CALLERS * 1_000;
-        assert!((most - 24 * asks.len()..most).contains(&needed), "{needed} of {most}");
+        assert!((most - 24 * samples.len()..most).contains(&needed), "{needed} of {most}");
     }
 
     #[test]
     fn a_follow_up_repeats_the_history() {
         let workload = workload(4);
-        let first = workload.ask(0);
+        let first = workload.request(0);
         let second = workload.follow_up(&first, "It is on the second floor.");
         assert_eq!(second.chat.messages[..2], first.chat.messages);
         assert_eq!(second.chat.messages[2].content, "It is on the second floor.");

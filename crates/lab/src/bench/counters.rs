@@ -205,8 +205,9 @@ impl Audit {
     pub(super) fn new(anchors: Passes, workload: &Workload, exchanges: &[Exchange]) -> Self {
         let answered = || exchanges.iter().filter(|each| !each.tokens.is_empty());
         let totals =
-            TokenTotals::of(answered().map(|each| (each.ask.prompt_tokens, each.tokens.len())));
-        let fresh = workload.needed_prefill(answered().map(|each| (&each.ask, &each.tokens[..])));
+            TokenTotals::of(answered().map(|each| (each.request.prompt_tokens, each.tokens.len())));
+        let fresh =
+            workload.needed_prefill(answered().map(|each| (&each.request, &each.tokens[..])));
         Self {
             anchors,
             streams: totals.streams,

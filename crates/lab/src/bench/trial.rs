@@ -24,7 +24,7 @@ use crate::cluster::{Cluster, Role, Settings};
 use crate::load::{Load, Traffic};
 use crate::oracle;
 use crate::workload::constraints::is_constrained;
-use crate::workload::{Ask, Requests, Workload};
+use crate::workload::{Requests, SampleRequest, Workload};
 
 /// Short enough that the load is at its height before the earliest turncoats turn, at 12 s.
 const PROBE_WAIT: Duration = Duration::from_secs(3);
@@ -111,7 +111,7 @@ impl Trial<'_> {
         let end_s = epoch.elapsed().as_secs_f64();
         let mut exchanges = run.exchanges;
         exchanges.extend(run.load.stop().await);
-        exchanges.sort_by_key(|each| (each.ask.number, each.ask.turn));
+        exchanges.sort_by_key(|each| (each.request.number, each.request.turn));
         let mut end = Snapshot::take(cluster).await?;
         let lost = outage.iter().flat_map(|outage| &outage.lost_counters);
         lost.for_each(|(victim, counters)| end.carry(victim, counters));
@@ -131,27 +131,27 @@ impl Trial<'_> {
 
     fn clients_view(&self, exchanges: &[Exchange], audit: Audit, end_s: f64) -> Results {
         let chats = self.measured();
-        let measured = || exchanges.iter().filter(|each| chats.contains(&each.ask.number));
+        let measured = || exchanges.iter().filter(|each| chats.contains(&each.request.number));
         let Requests { private_share, constrained_share, .. } = self.point.requests;
-        let apart = |share: f64, belongs: fn(&Ask) -> bool| {
-            (share > 0.0).then(|| Latencies::of(measured().filter(|each| belongs(&each.ask))))
+        let apart = |share: f64, belongs: fn(&SampleRequest) -> bool| {
+            (share > 0.0).then(|| Latencies::of(measured().filter(|each| belongs(&each.request))))
         };
         let totals =
-            TokenTotals::of(measured().map(|each| (each.ask.prompt_tokens, each.tokens.len())));
+            TokenTotals::of(measured().map(|each| (each.request.prompt_tokens, each.tokens.len())));
         let totals =
             totals.prefilling(ratio(audit.needed_prefill_tokens, audit.sent_prompt_tokens));
         let outcomes = || exchanges.iter().map(|each| &each.outcome);
         let broken = exchanges.iter().filter_map(|each| match &each.outcome {
-            Outcome::Broken(why) => Some(format!("chat {}: {why}", each.ask.number)),
+            Outcome::Broken(why) => Some(format!("chat {}: {why}", each.request.number)),
             _ => None,
         });
         let first_sent = measured().map(|each| each.sent).min().unwrap_or_default();
         Results {
             all: Latencies::of(measured()),
-            private: apart(private_share, |ask| ask.private),
-            constrained: apart(constrained_share, |ask| is_constrained(&ask.chat)),
-            others: apart(private_share + constrained_share, |ask| {
-                !ask.private && !is_constrained(&ask.chat)
+            private: apart(private_share, |request| request.private),
+            constrained: apart(constrained_share, |request| is_constrained(&request.chat)),
+            others: apart(private_share + constrained_share, |request| {
+                !request.private && !is_constrained(&request.chat)
             }),
             predicted_ms: self.point.steady_clients().map(|n| totals.tpot_ms(&self.point.cost, n)),
             requests: exchanges.len(),
@@ -246,9 +246,9 @@ impl Run<'_> {
             }
             let exchange = &self.exchanges[seen];
             seen += 1;
-            if chats.contains(&exchange.ask.number) {
+            if chats.contains(&exchange.request.number) {
                 misses += usize::from(!meets_slo(exchange));
-                ended += u64::from(exchange.ask.turn + 1 == turns || !exchange.is_finished());
+                ended += u64::from(exchange.request.turn + 1 == turns || !exchange.is_finished());
             }
         }
         Ok(misses)

@@ -7,7 +7,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::{Client, Options};
 use crate::history::{Attempt, Chat, Ending};
-use crate::workload::Ask;
+use crate::workload::SampleRequest;
 
 /// A stream that yields no token for this long is given up as broken, keep-alives or not.
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -16,7 +16,7 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 #[derive(Clone, Debug)]
 pub struct Exchange {
     /// What was sent.
-    pub ask: Ask,
+    pub request: SampleRequest,
     /// When it was sent.
     pub sent: Duration,
     /// The anchor that first ran it, as the gateway tells.
@@ -46,9 +46,9 @@ pub enum Outcome {
 
 impl Exchange {
     /// An exchange in which nothing has come back.
-    pub fn new(ask: Ask, sent: Duration) -> Self {
+    pub fn new(request: SampleRequest, sent: Duration) -> Self {
         let (tokens, arrivals, text) = Default::default();
-        Self { ask, sent, anchor: None, tokens, arrivals, text, outcome: Outcome::Cut }
+        Self { request, sent, anchor: None, tokens, arrivals, text, outcome: Outcome::Cut }
     }
 
     /// Whether the whole reply came.
@@ -89,17 +89,21 @@ impl Client {
         self.epoch
     }
 
-    /// Sends `ask`, and reads the reply until it ends or `hang_up` is cancelled. Like a stock
+    /// Sends `request`, and reads the reply until it ends or `hang_up` is cancelled. Like a stock
     /// client, it never retries or resumes.
-    pub async fn send(&self, ask: Ask, hang_up: &CancellationToken) -> Exchange {
-        let mut chat =
-            Chat { number: ask.number, caller: ask.caller, body: ask.body(), ..Chat::default() };
+    pub async fn send(&self, request: SampleRequest, hang_up: &CancellationToken) -> Exchange {
+        let mut chat = Chat {
+            number: request.number,
+            caller: request.caller,
+            body: request.body(),
+            ..Chat::default()
+        };
         if let Some(model) = &self.model {
             chat.body["model"] = model.as_str().into();
         }
-        let gateway = ask.number as usize % self.gateways();
+        let gateway = request.number as usize % self.gateways();
         let options = Options { gateway, timeout: TIMEOUT, ..Options::default() };
-        let mut exchange = Exchange::new(ask, self.epoch.elapsed());
+        let mut exchange = Exchange::new(request, self.epoch.elapsed());
         let attempt = self.attempt(&chat, &options, |seen| {
             let event = seen.events.last().expect("one has just come");
             exchange.arrivals.push(self.epoch.elapsed());
@@ -141,8 +145,8 @@ data: [DONE]
 
     /// A finished exchange whose tokens arrived at these times.
     pub(crate) fn timed(sent_ms: u64, arrivals_ms: impl IntoIterator<Item = u64>) -> Exchange {
-        let ask = Workload::new(Weights::built_in(), 0).ask(0);
-        let mut exchange = Exchange::new(ask, Duration::from_millis(sent_ms));
+        let request = Workload::new(Weights::built_in(), 0).request(0);
+        let mut exchange = Exchange::new(request, Duration::from_millis(sent_ms));
         exchange.arrivals = arrivals_ms.into_iter().map(Duration::from_millis).collect();
         exchange.tokens = vec![0; exchange.arrivals.len()];
         exchange.outcome = Outcome::Finished("length".into());

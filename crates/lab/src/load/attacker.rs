@@ -23,22 +23,22 @@ impl Clients {
         let connection = async |first: u64| {
             for number in (first..).step_by(connections) {
                 let next = Instant::now() + HANG_UP_EVERY;
-                let ask = self
-                    .generate(move |it| it.hostile_ask(number).expect("there is an attack"))
+                let request = self
+                    .generate(move |it| it.hostile_request(number).expect("there is an attack"))
                     .await;
                 if attack == CallerAttack::PatronHangsUp {
                     let key = Some(number.to_string());
                     let chat = Chat {
-                        number: ask.number,
-                        caller: ask.caller,
+                        number: request.number,
+                        caller: request.caller,
                         key,
-                        body: ask.body(),
+                        body: request.body(),
                         ..Chat::default()
                     };
                     let options = Options { timeout: HANG_UP_EVERY, ..Options::default() };
                     timeout(HANG_UP_EVERY, self.client.attempt(&chat, &options, |_| ())).await.ok();
                     sleep_until(next).await;
-                } else if !self.client.send(ask, &self.hang_up).await.is_finished() {
+                } else if !self.client.send(request, &self.hang_up).await.is_finished() {
                     sleep(PAUSE_AFTER_FAILURE).await;
                 }
             }

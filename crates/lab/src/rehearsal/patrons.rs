@@ -11,7 +11,7 @@ use stand_in::{Target, Weights};
 use super::agenda::{Agenda, Event};
 use super::{ANCHORS, Rehearsal};
 use crate::load::Traffic;
-use crate::workload::{Ask, CallerAttack, Workload, arrivals};
+use crate::workload::{CallerAttack, SampleRequest, Workload, arrivals};
 
 /// Patrons begin once the first peers have probed, and sit down one by one.
 const OPENING: Duration = Duration::from_secs(3);
@@ -48,7 +48,7 @@ impl Timing {
 }
 
 struct Patron {
-    ask: Ask,
+    request: SampleRequest,
     anchor: usize,
     asked: Instant,
     /// When its first and its latest tokens came.
@@ -126,35 +126,41 @@ impl Patrons {
             self.seats.push(None);
         }
         let tokenizer = self.model.tokenizer();
-        let (ask, anchor) = match self.seats[seat].take() {
+        let (request, anchor) = match self.seats[seat].take() {
             _ if hostile => {
                 self.hostile_requests += 1;
-                let ask = self.workload.hostile_ask(self.hostile_requests);
-                (ask.expect("only an attack has such seats"), self.least_loaded())
+                let request = self.workload.hostile_request(self.hostile_requests);
+                (request.expect("only an attack has such seats"), self.least_loaded())
             }
-            Some(Patron { ask, anchor, reply, .. }) if ask.turn + 1 < self.turns => {
+            Some(Patron { request, anchor, reply, .. }) if request.turn + 1 < self.turns => {
                 let bytes: Vec<u8> =
                     reply.iter().flat_map(|&token| tokenizer.bytes(token)).copied().collect();
-                (self.workload.follow_up(&ask, &String::from_utf8_lossy(&bytes)), anchor)
+                (self.workload.follow_up(&request, &String::from_utf8_lossy(&bytes)), anchor)
             }
             _ => {
                 self.chats_begun += 1;
-                (self.workload.ask(self.chats_begun - 1), self.least_loaded())
+                (self.workload.request(self.chats_begun - 1), self.least_loaded())
             }
         };
-        let request = ask.chat.prepare(&*tokenizer, self.model.context_tokens(), 0);
+        let prepared = request.chat.prepare(&*tokenizer, self.model.context_tokens(), 0);
         let assignment = Assignment {
             stream: StreamId(seat as u128),
             epoch: Epoch::default(),
-            account: AccountId(ask.caller as u64),
-            cache_scope: CacheScope::new(ask.caller as u128),
-            privacy: if ask.private { Privacy::Private } else { Privacy::Open },
-            request: Arc::new(request.expect("the workload fits the context")),
+            account: AccountId(request.caller as u64),
+            cache_scope: CacheScope::new(request.caller as u128),
+            privacy: if request.private { Privacy::Private } else { Privacy::Open },
+            request: Arc::new(prepared.expect("the workload fits the context")),
             reply: Vec::new(),
             pause: Pause::default(),
         };
-        self.seats[seat] =
-            Some(Patron { ask, anchor, asked: now, heard: None, reply: Vec::new(), running: true });
+        self.seats[seat] = Some(Patron {
+            request,
+            anchor,
+            asked: now,
+            heard: None,
+            reply: Vec::new(),
+            running: true,
+        });
         (anchor, assignment)
     }
 
@@ -181,17 +187,20 @@ impl Patrons {
             return;
         }
         patron.running = false;
-        if patron.ask.turn + 1 < self.turns {
-            agenda.add(now + TURNAROUND + self.workload.think_time(&patron.ask), Event::Ask(seat));
+        if patron.request.turn + 1 < self.turns {
+            agenda.add(
+                now + TURNAROUND + self.workload.think_time(&patron.request),
+                Event::Ask(seat),
+            );
         } else if self.arrivals.is_none() || seat < self.hostile_seats {
             agenda.add(now + TURNAROUND, Event::Ask(seat));
         }
-        if self.measured_chats.contains(&patron.ask.number) {
+        if self.measured_chats.contains(&patron.request.number) {
             self.timings.push(Timing {
-                prompt_tokens: patron.ask.prompt_tokens,
+                prompt_tokens: patron.request.prompt_tokens,
                 reply_tokens: patron.reply.len(),
-                private: patron.ask.private,
-                constrained: crate::workload::constraints::is_constrained(&patron.ask.chat),
+                private: patron.request.private,
+                constrained: crate::workload::constraints::is_constrained(&patron.request.chat),
                 first_token_ms: milliseconds(first - patron.asked),
                 per_token_ms: milliseconds(now - first) / (patron.reply.len() - 1) as f64,
             });

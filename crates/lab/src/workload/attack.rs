@@ -3,7 +3,7 @@
 use model::{Chat, Message, Role};
 use serde::{Deserialize, Serialize};
 
-use super::{Ask, CALLERS, Workload};
+use super::{CALLERS, SampleRequest, Workload};
 
 /// The attacker's key. While there is an attack, no other caller has it.
 pub const ATTACKER: usize = CALLERS - 1;
@@ -40,7 +40,7 @@ impl Workload {
     }
 
     /// The attacker's request `number`, if there is an attack. No two share a prefix.
-    pub fn hostile_ask(&self, number: u64) -> Option<Ask> {
+    pub fn hostile_request(&self, number: u64) -> Option<SampleRequest> {
         let (prompt, reply) = match self.requests.attack? {
             CallerAttack::LongPrompts | CallerAttack::PatronLongPrompts => (8_000, 2),
             CallerAttack::PatronHangsUp => (32, 4_000),
@@ -48,9 +48,15 @@ impl Workload {
         let number = u64::MAX / 2 + number;
         let opening = Message::new(Role::System, number.to_string());
         let chat = Chat { ignore_eos: true, ..Chat::new(vec![opening]) };
-        let mut ask =
-            Ask { number, turn: 0, caller: ATTACKER, private: false, prompt_tokens: 0, chat };
-        self.write_turn(&mut ask, prompt, reply, &mut self.rng(number, 0));
-        Some(ask)
+        let mut request = SampleRequest {
+            number,
+            turn: 0,
+            caller: ATTACKER,
+            private: false,
+            prompt_tokens: 0,
+            chat,
+        };
+        self.write_turn(&mut request, prompt, reply, &mut self.rng(number, 0));
+        Some(request)
     }
 }
