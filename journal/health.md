@@ -46,6 +46,9 @@ connections. Neither run broke a rule, in 1.9 and 2.3 million tokens.
 
 With one anchor dead for 15 s, the other two were killed in turn. Service was back 1.7, 1.4, 1.2 and 0.9 s after each was started again.
 
+Five runs of `bench failover` killed the leader, with peers, on the same machine at a load average of 70 to 150. The longest gaps were 0.59, 0.88,
+1.01, 1.09 and 1.43 s, and for streams that did not move 0.30 to 0.50 s. They show that it works, and not how fast an idle machine is.
+
 ## Comparing digests
 A rolling upgrade once left replicas with different states and equal logs, and nothing noticed. Every blank entry is now a checkpoint, and the
 leader logs one every 2 s, or every 50 digests' time if that is longer. A replica hashes the encoding of a cheap copy of its state, on another thread,
