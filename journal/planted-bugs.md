@@ -36,3 +36,35 @@ part of it that a client has seen.
   not fire, because the audit skipped the disk that had been harmed. It now reads that one too, for its cluster alone.
 - **Voting with an empty disk aborted the whole run**, at a seed where it broke an assertion in the log, and tokio
   panicked again while stopping that runtime. Panics are now noticed by a hook, and reported like any other failure.
+
+## As a script
+`scripts/plant-bugs` now plants all 17 in a copy of the tree, and fails unless each is caught and the same seeds pass with none planted.
+That control earned its place at once: the first run "caught" all 17, because the lab itself panicked.
+
+Switches in the product's own code would follow every refactoring, but fault injection does not belong there, and patch files break whenever a
+neighbouring line changes. So an edit names a crate and a few tokens of code. In the hour after it was written, while replication, placement
+and the scheduler were all rewritten, 7 of the 17 edits had to be mended, and the script named each. `--dry-run` checks that in a second.
+
+Of seeds 0 to 31, this many failed:
+
+| planted | just after the checkers were merged | with the new faults, scheduler and placement | by |
+|---|---|---|---|
+| `deliver-before-commit` | 32 | 32 | `Durable` 21, `Synced` 9, `Finishes` 2 |
+| `acknowledge-before-sync` | 10 | 4 | `Synced` 4 |
+| `skip-log-sync` | 32 | 32 | `Synced` 32 |
+| `skip-snapshot-sync` | 32 | 32 | `Synced` 32 |
+| `accept-unverified-draft` | 32 | 32 | `Exact` 32 |
+| `accept-unverified-fifth-draft` | 12 | 2 | `Exact` 2 |
+| `resume-one-token-early` | 32 | 32 | `Exact` 10, `Durable` 9, `Finishes` 9, `Synced` 4 |
+| `resume-without-held-text` | 20 | 23 | `Exact` 23 |
+| `end-broken-stream-cleanly` | 26 | 31 | `HonestEnd` 31 |
+| `vote-with-empty-disk` | 2 | 6 | `Durable` 4, `Recovers` 1, `Synced` 1 |
+| `rejoin-on-one-report` | 8 | 4 | `Durable` 4 |
+| `found-second-cluster` | 12 | 12 | `OneCluster` 11, `Recovers` 1 |
+| `answer-before-catching-up` | 28 | 29 | `Durable` 26, `Finishes` 3 |
+| `trust-corrupt-snapshot` | 1 | 2 | `Recovers` 1, `Durable` 1 |
+| `lose-failed-heartbeat` | 24 | 31 | `NoAlarm` 31 |
+| `leave-orphans` | 19 | 32 | `Recovers` 19, `ShortGaps` 13 |
+| `admit-everyone` | 2 | 3 | `NoOverbooking` 3 |
+
+Three are caught in under a tenth of the seeds, so the script goes on, to 2,048 seeds, until it sees a failure.
