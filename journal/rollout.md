@@ -5,7 +5,8 @@ to every server, a stolen certificate meant a new token on every terminal, and n
 terminal.
 
 ## Three programs in one package
-0.1's one binary was 107 MB. Stripped, `draftmesh` is 28.5 MB, `draftmesh-lab` 14.0 and `draftmesh-peer` 8.3.
+0.1's one binary was 107 MB. Stripped, `draftmesh` is 28.5 MB, `draftmesh-lab` 14.0 and `draftmesh-peer` 8.3. For Windows
+the peer was 17.4 MB until it was built with link-time optimisation, and is now 7.2.
 
 A package for each program was the obvious layout. But cargo builds only a package's own binaries before its tests, so the
 end-to-end tests would have run stale siblings. Each program is therefore a library crate with its own dependencies
@@ -41,7 +42,18 @@ in [SECURITY.md](../SECURITY.md#secrets).
 It uses the port, the TLS and the proxy that a terminal already has. One rate covers all of an anchor's downloads, and only
 eight run at a time: with equal shares, no terminal would draft until all 600 had finished.
 
-DOWNLOADS
+`crates/lab/examples/download_crowd.rs` plays 600 terminals that fetch 98 MB each. Six runs of `peak` on one cluster, in this
+order, with TPOT in ms:
+
+| | none | fetching | fetching | none | none | fetching |
+|---|---|---|---|---|---|---|
+| p50 | 36.3 | 35.0 | 35.4 | 34.4 | 32.6 | 32.0 |
+| p99 | 40.5 | 38.0 | 39.6 | 37.7 | 35.7 | 34.9 |
+
+The means differ by under 2%, in the downloads' favour, and nothing was refused or wrong. But this was on one busy machine, with
+anchors that sleep through their passes and over loopback, and the times drift by 12% as its other load fell. It shows no cost in
+processor time. It says nothing of a real link, where 200 Mbit/s is a fifth of Gigabit Ethernet; that is still to be measured.
+The downloads ran at 390 to 580 Mbit/s of the 600 allowed.
 
 ## Input is watched by another process
 A Windows service cannot see a session's input. Treating any logged-on session as busy would be simpler, but library
@@ -56,7 +68,7 @@ package now depends on udev, and a peer that cannot read the watcher's folder pa
 | | tried | not tried |
 |---|---|---|
 | servers | the guide as printed, on three bare Debian 12 containers with their own network stacks, **under real systemd** with the units' sandboxes. `init` took 25 s, and a patron got a right answer from SmolLM2-135M. Then, under load: a drain and restart, a killed anchor, a server wiped and invited again, keys, and revoked certificates; and a reboot | separate physical machines, Ubuntu, a firewall, a model of several GB, upgrading the package |
-| `doctor` | a healthy cluster; and in the tests a stopped anchor, a taken port, a closed gateway port and a missing model | DOCTOR |
+| `doctor` | a healthy cluster; and in the tests a stopped anchor, a taken port, a closed gateway port and a missing model | its warnings for a skewed clock, a slow link and a slow or full disk. Only healthy readings were seen, on containers and VMs |
 | a Debian terminal | install, download, input, reboot with the model kept, and removal | a real keyboard: a FIFO stood in for the event device. CPU weight against a real desktop session |
 | a Windows terminal | under Wine 8: silent install, refusal without the properties, upgrade, start at boot, and removal; the watcher's start at logon; a UTF-16 settings file; proxies from a PAC file, Internet Options (with exceptions) and WinHTTP; a download that resumed after the service was stopped; and a real draft model, with 1,365 tokens accepted. That model was the anchors' own, since no smaller one of its family was at hand | **Windows itself**, Group Policy, Intune, WPAD, the MSVC build and code signing. Wine runs everything as one user, so nothing shows that `LocalService` and patrons have the access to folders that Windows documents. The watcher's window, which may flash at logon. The idle priority class on a busy machine |
 
@@ -68,4 +80,5 @@ the MSI while a watcher runs leaves the program's file behind under Wine; Window
 hyper-util's tunnel replaced 30 lines of ours. It does not report the proxy's status code, so one message now gives every fix.
 
 `scripts/test` installs clients and builds cargo-deny while the workspace compiles, and lints while the tests run. With
-cargo-nextest, test programs run side by side, and a test that starts a cluster counts as four. TIMES
+cargo-nextest, test programs run side by side, and a test that starts a cluster counts as four. On a busy 32-core machine the
+tests then took 137 s (513 of them, at the time), and `--quick` took 65 s once built.
