@@ -146,8 +146,7 @@ impl Anchor {
             let progress = self.engine.advance(output, time.pass, now());
             self.metrics.count_pass(&progress.counts, time);
             self.status.count_pass(progress.time_use);
-            let import_tokens_per_s = self.kv_transfer.import_tokens_per_s();
-            self.ledger.report_load(LoadReport { import_tokens_per_s, ..self.engine.load() });
+            self.report_load();
             // Clients see these tokens only once a standby has them. The next pass does not wait.
             self.ledger.append(progress.verified.into_iter().map(append).collect());
         }
@@ -266,7 +265,13 @@ impl Anchor {
         self.kv_transfer.observe(self.engine.kv_cache());
         self.metrics.read(&mut self.engine);
         self.status.close_round(&self.engine, now());
+        self.report_load();
         self.share_peers();
+    }
+
+    fn report_load(&self) {
+        let import_tokens_per_s = self.kv_transfer.import_tokens_per_s();
+        self.ledger.report_load(LoadReport { import_tokens_per_s, ..self.engine.load() });
     }
 
     /// Says what this anchor's peers are worth, and sends a few to any anchor that is much poorer.

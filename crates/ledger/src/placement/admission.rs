@@ -124,9 +124,15 @@ impl Plan<'_> {
     /// account's backlog, and for no more than as much of each other's. Among other accounts' running
     /// streams, its own backlog is also held to a share of the anchor's time.
     fn starts_in_time(&self, anchor: &AnchorLoad, account: AccountId) -> bool {
-        let rate = f64::from(anchor.report.prefill_tokens_per_s);
+        // One that has just started is taken to be like the others.
+        let measured = |it: &AnchorLoad| it.report.prefill_tokens_per_s > 0.0;
+        let rate = match measured(anchor) {
+            true => f64::from(anchor.report.prefill_tokens_per_s),
+            false if self.loads.anchors.values().any(measured) => self.loads.speeds.prefill_per_s,
+            false => return true,
+        };
         let waiting: u64 = anchor.demands.values().map(|demand| demand.waiting).sum();
-        if rate <= 0.0 || waiting == 0 {
+        if waiting == 0 {
             return true;
         }
         // The ledger knows whose prompts are waiting, and only the anchor how far it has got.

@@ -133,6 +133,13 @@ fn what_could_not_start_within_five_seconds_is_refused_until_the_queue_has_moved
 }
 
 #[test]
+fn an_anchor_that_has_yet_to_measure_itself_is_not_given_all_that_the_others_refuse() {
+    let mut cluster = Cluster::measured();
+    cluster.join(2);
+    assert_eq!(flood(&mut cluster, AccountId(1), 0), 3 * 7);
+}
+
+#[test]
 fn one_accounts_queue_of_long_prompts_refuses_no_one_else_whatever_their_length() {
     let mut cluster = Cluster::measured();
     flood(&mut cluster, AccountId(1), 0);
