@@ -61,9 +61,6 @@ struct Flags {
     prefill_passes: f64,
     #[arg(long, default_value_t = ledger::Policy::default().imbalance)]
     imbalance: f64,
-    /// Mirror each anchor to the next, and not by load
-    #[arg(long)]
-    fixed_standby: bool,
     /// Print the nodes' logs at this level
     #[arg(long)]
     log: Option<String>,
@@ -330,11 +327,6 @@ fn settings(flags: &Flags, id: u32, life: u64) -> anchor::Settings {
     let placement = ledger::Policy {
         prefill_passes: flags.prefill_passes,
         imbalance: flags.imbalance,
-        standby: if flags.fixed_standby {
-            ledger::StandbyChoice::Next
-        } else {
-            usual.placement.standby
-        },
         ..usual.placement
     };
     let (peer_address, seed) =

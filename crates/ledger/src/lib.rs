@@ -35,7 +35,7 @@ pub use handle::Ledger;
 #[cfg(feature = "simulation")]
 pub use inspection::Inspection;
 pub use ownership::{OwnershipChange, OwnershipChanges};
-pub use placement::{Policy, StandbyChoice};
+pub use placement::Policy;
 pub use request::{StreamRequest, fallback_seed};
 pub use settings::Settings;
 pub use state::{Member, Placement, TerminalClaim, TerminalCounts};

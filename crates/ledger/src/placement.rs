@@ -46,17 +46,6 @@ pub struct Policy {
     pub prefill_passes: f64,
     /// Streams migrate when two anchors' loads differ by more than this fraction of their mean.
     pub imbalance: f64,
-    /// How a stream's standby is picked.
-    pub standby: StandbyChoice,
-}
-
-/// How a stream's standby is picked.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum StandbyChoice {
-    /// The anchor that would hold least if the owner died.
-    ByLoad,
-    /// The anchor with the next id.
-    Next,
 }
 
 impl Default for Policy {
@@ -66,7 +55,6 @@ impl Default for Policy {
             address_share: 0.125,
             prefill_passes: 32.0,
             imbalance: 0.25,
-            standby: StandbyChoice::ByLoad,
         }
     }
 }
@@ -74,12 +62,7 @@ impl Default for Policy {
 impl Policy {
     /// One that places and migrates streams quite differently, for tests of mixed releases.
     pub fn rival() -> Self {
-        Self {
-            prefill_passes: 0.1,
-            imbalance: 0.0,
-            standby: StandbyChoice::Next,
-            ..Self::default()
-        }
+        Self { prefill_passes: 0.1, imbalance: 0.0, ..Self::default() }
     }
 }
 

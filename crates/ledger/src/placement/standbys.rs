@@ -2,7 +2,7 @@
 
 use protocol::AnchorId;
 
-use super::{Plan, StandbyChoice};
+use super::Plan;
 use crate::Placement;
 use crate::decision::{Decision, Destination};
 use crate::state::Running;
@@ -38,20 +38,15 @@ impl Plan<'_> {
         let load = &self.loads.anchors[&owner];
         let gain = self.burden(owner, standby).saturating_sub(self.burden(owner, best));
         let is_uneven = gain > (load.holding.context / 4).max(2 * UNMIRRORED_TOKENS);
-        (is_uneven || self.policy.standby == StandbyChoice::Next)
-            && load.available
-            && load.unmirrored < UNMIRRORED_TOKENS
+        is_uneven && load.available && load.unmirrored < UNMIRRORED_TOKENS
     }
 
     fn standby_for(&self, owner: AnchorId) -> Option<AnchorId> {
         let others = self.loads.available().map(|(id, _)| id).filter(|&id| id != owner);
-        match self.policy.standby {
-            StandbyChoice::ByLoad => others.min_by_key(|&standby| self.burden(owner, standby)),
-            StandbyChoice::Next => others.min_by_key(|standby| standby.0.wrapping_sub(owner.0)),
-        }
+        others.min_by_key(|&standby| self.burden(owner, standby))
     }
 
-    /// The text that `standby` would hold if `owner` died. What it must import counts twice.
+    /// What `standby` would have to import if `owner` died, and half of the text that it holds.
     fn burden(&self, owner: AnchorId, standby: AnchorId) -> u64 {
         let copies = self.loads.anchors[&owner].copies.get(&standby).copied().unwrap_or(0);
         self.loads.anchors[&standby].holding.context / 2 + copies
