@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use model::{Request, Token};
-use protocol::{AccountId, AnchorId, CacheScope, ChatId, Epoch, Pause, Privacy, StreamId};
+use protocol::{AccountId, AnchorId, CacheScope, ChatId, Epoch, Privacy, StreamId};
 use tokio::sync::watch;
 
 use crate::command::Session;
@@ -32,8 +33,8 @@ pub enum OwnershipChange {
         request: Arc<Request>,
         /// What is committed so far. The next token is this anchor's to find.
         reply: Vec<Token>,
-        /// How its client has waited since.
-        pause: Pause,
+        /// How long its client has waited since.
+        pause: Duration,
         /// Where to mirror its KV cache.
         standby: Option<AnchorId>,
         /// Another anchor that has KV blocks for it: its last owner, or one that ran its prefix.
@@ -131,7 +132,7 @@ impl OwnershipChanges {
                     privacy: request.privacy,
                     request: request.generation.clone(),
                     reply: stream.reply.clone(),
-                    pause: Pause { length: stream.waited(state.now()), in_outage: false },
+                    pause: stream.waited(state.now()),
                     standby,
                     cached_at: stream.cached_at,
                 },

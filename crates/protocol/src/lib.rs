@@ -10,7 +10,6 @@ pub mod kv_transfer;
 mod load;
 pub mod maintenance;
 pub mod operating;
-mod pause;
 mod privacy;
 pub mod report;
 pub mod serving;
@@ -21,7 +20,6 @@ pub use ids::{
     StreamId,
 };
 pub use load::LoadReport;
-pub use pause::Pause;
 pub use privacy::Privacy;
 
 use serde::Serialize;

@@ -1,11 +1,11 @@
 //! One reply in the making.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use model::{Ending, Finish, Logprobs, Request, Token, Tokenizer};
 use protocol::serving::DraftCounts;
-use protocol::{AccountId, CacheScope, Epoch, Pause, Position, Privacy, StreamId};
+use protocol::{AccountId, CacheScope, Epoch, Position, Privacy, StreamId};
 
 use crate::kv_cache::{Admission, KvCache, TableId};
 use crate::peers::{Drafters, Prefixes};
@@ -29,8 +29,8 @@ pub struct Assignment {
     pub request: Arc<Request>,
     /// The tokens that earlier owners committed.
     pub reply: Vec<Token>,
-    /// How its client has waited since.
-    pub pause: Pause,
+    /// How long its client has waited since.
+    pub pause: Duration,
 }
 
 /// Tokens that a pass has decided. No client may see them until the ledger has.
@@ -101,7 +101,7 @@ impl Stream {
             request,
             ending,
             sampler,
-            arrived: now.checked_sub(pause.length).unwrap_or(now),
+            arrived: now.checked_sub(pause).unwrap_or(now),
             table: None,
             blocked: false,
             cached: 0,

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use draftmesh_speculation::{Assignment, Engine, KvCache, Policy, ProbeText};
 use model::{Chat, Cost, Message, Model, Request, Role, Token};
-use protocol::{AccountId, CacheScope, Epoch, Pause, Privacy, StreamId};
+use protocol::{AccountId, CacheScope, Epoch, Privacy, StreamId};
 use stand_in::{Target, Weights};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -54,7 +54,7 @@ impl Anchor {
             privacy: Privacy::Open,
             request: Arc::new(Request { prompt, max_tokens, ..request }),
             reply: Vec::new(),
-            pause: Pause::default(),
+            pause: Duration::ZERO,
         }
     }
 
@@ -67,7 +67,7 @@ impl Anchor {
     /// A stream that has been `silent` for so long comes from another anchor.
     fn move_here(&mut self, prompt_tokens: usize, silent: Duration) -> StreamId {
         let mut assignment = self.assignment(1, prompt_tokens, 8);
-        (assignment.reply, assignment.pause.length) = (vec![Token(300)], silent);
+        (assignment.reply, assignment.pause) = (vec![Token(300)], silent);
         self.engine.take(assignment, self.now);
         StreamId(self.streams)
     }

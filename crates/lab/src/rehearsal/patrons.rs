@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use model::{Model, Token};
-use protocol::{AccountId, CacheScope, Epoch, Pause, Privacy, StreamId};
+use protocol::{AccountId, CacheScope, Epoch, Privacy, StreamId};
 use speculation::{Assignment, Verified};
 use stand_in::{Target, Weights};
 
@@ -151,7 +151,7 @@ impl Patrons {
             privacy: if request.private { Privacy::Private } else { Privacy::Open },
             request: Arc::new(prepared.expect("the workload fits the context")),
             reply: Vec::new(),
-            pause: Pause::default(),
+            pause: Duration::ZERO,
         };
         self.seats[seat] = Some(Patron {
             request,

@@ -19,7 +19,7 @@ use proptest::prelude::*;
 use proptest::strategy::ValueTree;
 use proptest::test_runner::{RngAlgorithm, TestRng};
 use protocol::drafting::{Draft, Job, Processing, Step};
-use protocol::{AccountId, CacheScope, Epoch, JobId, Pause, Position, Privacy, StreamId};
+use protocol::{AccountId, CacheScope, Epoch, JobId, Position, Privacy, StreamId};
 use stand_in::{StandInDraft, Target, Weights};
 
 /// A peer that knows every answer, so that it is trusted and its lies reach the passes.
@@ -163,7 +163,7 @@ fn serve(
                     privacy: anchor.privacies[index % anchor.privacies.len()],
                     request: Arc::new(requests[index].clone()),
                     reply: replies[index].clone(),
-                    pause: Pause::default(),
+                    pause: Duration::ZERO,
                 };
                 anchor.engine.take(assignment, anchor.now);
             }

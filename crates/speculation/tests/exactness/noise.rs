@@ -61,7 +61,7 @@ impl Rehearsal {
             privacy: Privacy::Open,
             request: Arc::new(request(self.streams_begun.into(), self.reply_tokens)),
             reply: Vec::new(),
-            pause: Pause::default(),
+            pause: Duration::ZERO,
         };
         self.anchor.engine.take(assignment, self.anchor.now);
     }
