@@ -166,7 +166,7 @@ def main(anchor, vocabulary, samples):
     authority = base64.urlsafe_b64decode(token.partition(".")[2] + "==")
     tls = dict(ssl=ssl.create_default_context(cadata=authority))
     tls.update(server_hostname="anchor.draftmesh.internal")
-    hello = integer(0) + integer(VERSION) + text(token) + bytes.fromhex(vocabulary) + text("python")
+    hello = integer(0) + integer(VERSION) + text(token) + bytes.fromhex(vocabulary) + text("python") + integer(0)
     with open(samples, encoding="utf-8") as lines:
         model = Model(lines)
 

@@ -14,7 +14,7 @@ use ledger::{Append, Ledger, OwnershipChange, OwnershipChanges};
 use model::{Cost, Fingerprint, Model, TransferCost};
 use prometheus_client::registry::Registry;
 use protocol::drafting::ToPeer;
-use protocol::{AnchorId, LoadReport};
+use protocol::{AnchorId, LoadReport, StreamId};
 use speculation::{
     Assignment, Credentials, Engine, KvCache, PeerId, Policy, ProbeText, SelfDrafter, Verified,
 };
@@ -230,28 +230,52 @@ impl Anchor {
                     pause,
                 };
                 self.engine.take(assignment, now());
-                self.kv_transfer.set_standby(stream, standby);
+                self.set_standby(stream, standby);
                 self.kv_transfer.fetch(stream, cached_at, self.engine.kv_cache());
             }
-            OwnershipChange::Standby { stream, standby } => {
-                self.kv_transfer.set_standby(stream, standby)
-            }
-            OwnershipChange::Release { stream, .. } => {
+            OwnershipChange::Standby { stream, standby } => self.set_standby(stream, standby),
+            OwnershipChange::Release { stream, new_owner } => {
+                new_owner.inspect(|&owner| self.send_drafters(stream, owner));
                 self.engine.release(stream, now());
                 self.kv_transfer.set_standby(stream, None);
             }
         }
     }
 
+    fn set_standby(&mut self, stream: StreamId, standby: Option<AnchorId>) {
+        self.kv_transfer.set_standby(stream, standby);
+        self.engine.set_standby(stream, standby);
+    }
+
+    /// Has a stream's drafters follow it to its new owner.
+    fn send_drafters(&mut self, stream: StreamId, owner: AnchorId) {
+        let Some(anchor) = self.redirects.address(owner) else { return };
+        for (peer, ticket) in self.engine.send_drafters(stream, owner) {
+            self.send(peer, ToPeer::Standby { anchor: anchor.clone(), ticket });
+            self.move_peer(peer, owner);
+        }
+    }
+
+    fn move_peer(&mut self, peer: PeerId, to: AnchorId) {
+        if let Some(anchor) = self.redirects.address(to) {
+            self.send(peer, ToPeer::Move { anchor });
+        }
+        self.hang_up(peer);
+    }
+
     fn on_peer(&mut self, event: PeerEvent) {
         match event {
-            PeerEvent::Joined { peer, clearance, name, outbox, token, .. } => {
+            PeerEvent::Joined { peer, clearance, name, outbox, token, ticket, .. } => {
                 let welcome = ToPeer::Welcome { anchors: self.redirects.welcome() };
-                if outbox.try_send(welcome).is_ok() && !self.redirects.is_crowded() {
+                let has_room = ticket.is_some() || !self.redirects.is_crowded();
+                if outbox.try_send(welcome).is_ok() && has_room {
                     self.status.peer_joined(peer, name);
                     self.outboxes.insert(peer, outbox);
                     let credentials = Credentials { clearance, join_token: token };
-                    self.engine.peer_joined(peer, credentials, now());
+                    match ticket {
+                        Some(ticket) => self.engine.peer_followed(peer, credentials, ticket, now()),
+                        None => self.engine.peer_joined(peer, credentials, now()),
+                    }
                 }
             }
             PeerEvent::Drafted { peer, draft } => self.engine.peer_drafted(peer, &draft, now()),
@@ -287,8 +311,12 @@ impl Anchor {
             let Some((peer, to)) = self.engine.give_peer(&mut self.redirects.balancer) else {
                 break;
             };
-            self.send(peer, ToPeer::Move { anchor: self.redirects.address(to) });
-            self.hang_up(peer);
+            self.move_peer(peer, to);
+        }
+        for (peer, standby, ticket) in self.engine.take_referrals() {
+            if let Some(anchor) = self.redirects.address(standby) {
+                self.send(peer, ToPeer::Standby { anchor, ticket });
+            }
         }
     }
 

@@ -18,7 +18,7 @@ use metrics::{Labelled, add};
 use model::Fingerprint;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
-use protocol::drafting::{Draft, ToPeer};
+use protocol::drafting::{Draft, Ticket, ToPeer};
 use protocol::{JoinTokenId, Privacy};
 use secrets::Keyring;
 use speculation::PeerId;
@@ -77,6 +77,8 @@ pub enum PeerEvent {
         address: IpAddr,
         /// The most private stream that its join token lets it see.
         clearance: Privacy,
+        /// What it says that another anchor gave it.
+        ticket: Option<Ticket>,
         /// Dropping this hangs up, once what it holds has been sent.
         outbox: mpsc::Sender<ToPeer>,
     },
@@ -221,7 +223,7 @@ impl PeerServer {
     }
 
     async fn host(&self, peer: PeerId, address: IpAddr, admitted: Admitted) {
-        let Admitted { mut socket, unexplained, name, grant, seat } = admitted;
+        let Admitted { mut socket, unexplained, name, ticket, grant, seat } = admitted;
         let mut place = self.rules.terminal_limits.claim(&grant);
         if let Err(reason) = place.until_granted().await {
             let refusal = ToPeer::Refused { reason, lasting: false };
@@ -231,7 +233,7 @@ impl PeerServer {
         let (outbox, outgoing) = mpsc::channel(OUTBOX_MESSAGES);
         let clearance = if grant.limits.trusted { Privacy::Trusted } else { Privacy::Open };
         let token = grant.token_id();
-        let joined = PeerEvent::Joined { peer, name, token, address, clearance, outbox };
+        let joined = PeerEvent::Joined { peer, name, token, address, clearance, ticket, outbox };
         if self.events.send(joined).await.is_err() {
             return;
         }

@@ -65,7 +65,13 @@ async fn cutting_relay(anchor: Address, bytes: u64) -> Address {
 
 fn downloader(anchor: &Address, token: &str, cache: impl Into<PathBuf>) -> Downloader {
     let (join_token, name) = (token.into(), "desk".into());
-    let hello = Hello { version: VERSION, join_token, vocabulary: Fingerprint([0; 16]), name };
+    let hello = Hello {
+        version: VERSION,
+        join_token,
+        vocabulary: Fingerprint([0; 16]),
+        name,
+        ticket: None,
+    };
     let dialer = Dialer::new(Arc::new(Tcp), vec![anchor.clone()], hello, 1);
     Downloader::new(dialer, Availability::default(), cache.into())
 }

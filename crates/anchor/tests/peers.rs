@@ -100,7 +100,7 @@ fn serve(listener: Box<dyn Listener>, max_peers: usize) -> mpsc::Receiver<PeerEv
 
 fn hello() -> Hello {
     let (join_token, name) = ("open sesame".into(), "desk".into());
-    Hello { version: VERSION, join_token, vocabulary: Fingerprint([7; 16]), name }
+    Hello { version: VERSION, join_token, vocabulary: Fingerprint([7; 16]), name, ticket: None }
 }
 
 fn draft(steps: usize, depth: usize, guesses: usize, confidence: f32) -> Message {

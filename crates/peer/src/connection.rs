@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::{SinkExt, StreamExt};
 use link::{Io, Network};
 use protocol::Address;
-use protocol::drafting::{Draft, FromPeer, Hello, Job, ToPeer};
+use protocol::drafting::{Draft, FromPeer, Hello, Job, Ticket, ToPeer};
 use tokio::time::{Instant, Sleep, sleep, timeout};
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::tungstenite::{self, Message};
@@ -102,6 +102,8 @@ pub struct Connection {
     pub(crate) anchor: Address,
     /// Every anchor, as this one last listed them.
     pub(crate) anchors: Vec<Address>,
+    /// Where the present job's stream goes on if this anchor fails.
+    pub(crate) standby: Option<(Address, Ticket)>,
 }
 
 impl Connection {
@@ -114,7 +116,7 @@ impl Connection {
         let joining = async {
             let socket = open_socket(&*network, &anchor, "/").await?;
             let silence = Box::pin(sleep(SILENCE_TIMEOUT));
-            let mut connection = Self { socket, silence, anchor, anchors: vec![] };
+            let mut connection = Self { socket, silence, anchor, anchors: vec![], standby: None };
             connection.write(&FromPeer::Hello(hello)).await?;
             match connection.read().await? {
                 None => Ok(connection),
@@ -144,7 +146,7 @@ impl Connection {
         self.socket.get_mut().as_mut()
     }
 
-    /// The next message: a job, or `None` for a Welcome.
+    /// The next message: a job, or `None` for any other news.
     async fn read(&mut self) -> Result<Option<Job>, Disconnect> {
         let bytes = loop {
             let message = tokio::select! {
@@ -161,7 +163,14 @@ impl Connection {
             }
         };
         match protocol::decode(&bytes).map_err(|_| Disconnect::ProtocolViolation)? {
-            ToPeer::Job(job) => Ok(Some(job)),
+            ToPeer::Job(job) => {
+                self.standby.take_if(|_| !matches!(job, Job::Renew { .. }));
+                Ok(Some(job))
+            }
+            ToPeer::Standby { anchor, ticket } => {
+                self.standby = Some((anchor, ticket));
+                Ok(None)
+            }
             ToPeer::Welcome { anchors } => {
                 self.anchors = anchors;
                 Ok(None)

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::select_ok;
 use link::Network;
 use protocol::Address;
-use protocol::drafting::Hello;
+use protocol::drafting::{Hello, Ticket};
 use rand::rngs::SmallRng;
 use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
@@ -42,8 +42,9 @@ pub struct Dialer {
     learned: Vec<Address>,
     /// `learned` is fresh, and may be just those anchors that need peers.
     advised: bool,
-    /// Where a Move pointed.
+    /// Where a Move pointed, or where the peer's stream has gone.
     redirect: Option<Address>,
+    ticket: Option<Ticket>,
     /// Passed over in the next choice, if there is any other.
     failed: Option<Address>,
     jitter: Duration,
@@ -61,6 +62,7 @@ impl Dialer {
             learned: Vec::new(),
             advised: false,
             redirect: None,
+            ticket: None,
             failed: None,
             jitter: Duration::ZERO,
             random: SmallRng::seed_from_u64(seed),
@@ -69,7 +71,7 @@ impl Dialer {
 
     /// Tries anchors until one welcomes this peer.
     pub async fn join(&mut self) -> Result<Connection, Refused> {
-        let hello = self.hello.clone();
+        let hello = Hello { ticket: self.ticket.take(), ..self.hello.clone() };
         self.dial(|network, anchor| Connection::open(network, anchor, hello.clone())).await
     }
 
@@ -111,6 +113,16 @@ impl Dialer {
         self.advised = self.learned.iter().any(|anchor| *anchor != connection.anchor);
         self.jitter = Duration::ZERO;
         self.recover(connection.anchor, cause);
+        let is_wanted = !matches!(cause, Disconnect::MachineBusy | Disconnect::Behind);
+        if let Some((standby, ticket)) = connection.standby.filter(|_| is_wanted) {
+            self.redirect.get_or_insert(standby);
+            (self.ticket, self.jitter) = (Some(ticket), Duration::ZERO);
+        }
+    }
+
+    /// Whether the next connection is to go on with the last one's job.
+    pub(crate) fn is_following(&self) -> bool {
+        self.ticket.is_some()
     }
 
     /// Puts off the next try by a random while, since a whole branch opens at the same minute.

@@ -13,6 +13,7 @@ use protocol::drafting::{Draft, Job};
 use speculation::Drafting;
 use tokio::sync::mpsc;
 
+use crate::connection::JOIN_TIMEOUT;
 use crate::{Availability, Connection, Dialer, Disconnect, Refused};
 
 /// A slow model may take half a minute over a long text, while every pass renews the job.
@@ -60,15 +61,28 @@ pub(crate) async fn work(
     let mut drafting = Drafting::new(drafter);
     loop {
         if let Some(reason) = availability.reason_to_pause() {
+            drafting.forget();
             tracing::info!("paused: {reason}");
             metrics.paused.set(1);
             availability.until_free().await;
             metrics.paused.set(0);
             dialer.stagger();
         }
-        let mut connection = tokio::select! {
-            connection = dialer.join() => connection?,
-            () = availability.until_busy() => continue,
+        let mut connection = {
+            // The text is kept only for as long as following its stream can take.
+            let forget = async {
+                tokio::time::sleep(JOIN_TIMEOUT).await;
+                drafting.forget();
+                std::future::pending::<Infallible>().await
+            };
+            tokio::select! {
+                connection = dialer.join() => connection?,
+                () = availability.until_busy() => {
+                    drafting.forget();
+                    continue;
+                }
+                never = forget => match never {},
+            }
         };
         tracing::info!(anchor = %connection.anchor, "joined");
         metrics.joins.inc();
@@ -85,6 +99,9 @@ pub(crate) async fn work(
         metrics.joined.set(0);
         dialer.close(connection, &cause);
         drafting = model.await.expect("the draft model does not panic");
+        if !dialer.is_following() {
+            drafting.forget();
+        }
     }
 }
 
@@ -110,7 +127,7 @@ async fn relay(
     }
 }
 
-/// The model's side. Hands `drafting` back, with no job and no text, once the connection is over.
+/// The model's side. Hands `drafting` back, with no job, once the connection is over.
 fn draft(
     mut drafting: Drafting,
     jobs: &blocking::Receiver<Job>,
@@ -145,6 +162,6 @@ fn draft(
             _ => Duration::MAX,
         };
     }
-    drafting.forget();
+    drafting.handle(Job::Stop, Instant::now());
     drafting
 }

@@ -44,6 +44,19 @@ pub struct Hello {
     pub vocabulary: Fingerprint,
     /// What the operator calls this machine. Only ever displayed.
     pub name: String,
+    /// From the last [`ToPeer::Standby`], if the peer is following its stream here.
+    pub ticket: Option<Ticket>,
+}
+
+/// One anchor's word to another about a peer, which the peer carries and need not understand.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ticket {
+    /// Names the stream to those who know its id, and to no one else.
+    pub stream: [u8; 16],
+    /// What is said.
+    pub body: Vec<u8>,
+    /// Shows who said it.
+    pub signature: [u8; 16],
 }
 
 /// What a peer has guessed since its last draft.
@@ -88,6 +101,13 @@ pub enum ToPeer {
     },
     /// Work.
     Job(Job),
+    /// If this connection ends during the present job, join this anchor at once and keep the KV cache.
+    Standby {
+        /// Where the stream will go on.
+        anchor: Address,
+        /// For the [`Hello`].
+        ticket: Ticket,
+    },
 }
 
 /// A change to what a peer should be drafting.

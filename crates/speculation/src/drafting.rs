@@ -90,7 +90,7 @@ impl Drafting {
                 let start =
                     window.map_or(0, |window| text.len().saturating_sub(window.max(1) as usize));
                 let gap = if start > WINDOW_HEAD { WINDOW_HEAD..start } else { 0..0 };
-                let reuse = if gap.is_empty() && self.gap.is_empty() { reuse as usize } else { 0 };
+                let reuse = if gap == self.gap { reuse as usize } else { 0 };
                 let shared = self.text.iter().zip(&text).take_while(|(old, new)| old == new);
                 self.given = self.given.min(shared.take(reuse).count());
                 (self.known, self.gap) = (self.given, gap);

@@ -8,12 +8,12 @@ use std::time::{Duration, Instant};
 
 use model::{Limits, Segment, Token, Tokenizer};
 use protocol::report::TimeUse;
-use protocol::{LoadReport, Privacy, StreamId};
+use protocol::{Epoch, LoadReport, Privacy, StreamId};
 
 use crate::Policy;
 use crate::draft_tree::StepCounts;
 use crate::kv_cache::KvCache;
-use crate::peers::{Pool, ProbeText};
+use crate::peers::{Followers, Pool, ProbeText};
 use crate::scheduler::{PassTime, Scheduler};
 use crate::stream::{Assignment, Stream, Verified};
 use crate::verify::{Part, PassOutput, Plan, TokenCounts};
@@ -40,6 +40,7 @@ pub struct Engine {
     cache: KvCache,
     scheduler: Scheduler,
     pool: Pool,
+    followers: Followers,
     /// When the latest pass should end.
     pass_ends: Option<Instant>,
     steps: StepCounts,
@@ -60,6 +61,7 @@ impl Engine {
             cache,
             scheduler: Scheduler::new(policy, limits),
             pool: Pool::new(probe_text),
+            followers: Followers::default(),
             pass_ends: None,
             steps: StepCounts::default(),
         }
@@ -77,6 +79,9 @@ impl Engine {
         let mut stream = Stream::new(assignment, Arc::clone(&self.tokenizer), now);
         stream.drafters.open_to_trials = self.pool.opens_to_trials(stream.privacy);
         let is_moved = stream.is_recovering();
+        if stream.epoch > Epoch::default() {
+            self.followers.stream_came(stream.id, now);
+        }
         self.streams.insert(stream.id, stream);
         self.admit();
         // A peer's prefill takes longer than the model's, so it starts at once. Moved streams come

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use model::{Ending, Finish, Logprobs, Request, Token, Tokenizer};
 use protocol::serving::DraftCounts;
-use protocol::{AccountId, CacheScope, Epoch, Position, Privacy, StreamId};
+use protocol::{AccountId, AnchorId, CacheScope, Epoch, Position, Privacy, StreamId};
 
 use crate::kv_cache::{Admission, KvCache, TableId};
 use crate::peers::{Drafters, Prefixes};
@@ -52,7 +52,9 @@ pub struct Verified {
 
 pub(crate) struct Stream {
     pub(crate) id: StreamId,
-    epoch: Epoch,
+    pub(crate) epoch: Epoch,
+    /// The anchor that would take it over.
+    pub(crate) standby: Option<AnchorId>,
     pub(crate) account: AccountId,
     pub(crate) cache_scope: CacheScope,
     pub(crate) privacy: Privacy,
@@ -93,6 +95,7 @@ impl Stream {
         Self {
             id: stream,
             epoch,
+            standby: None,
             account,
             cache_scope,
             privacy,

@@ -47,7 +47,7 @@ impl Redirects {
         self.crowded = !emptier.is_empty() || (draining && has_others);
         self.welcome = match emptier.is_empty() {
             true => self.addresses.values().cloned().collect(),
-            false => emptier.into_iter().map(|anchor| self.address(anchor)).collect(),
+            false => emptier.into_iter().filter_map(|anchor| self.address(anchor)).collect(),
         };
         let stranded = now - self.useful > STRANDED_AFTER;
         if serving || stranded || (draining && own.streams > 0) {
@@ -56,8 +56,8 @@ impl Redirects {
         has_others && (stranded || (draining && own.streams == 0))
     }
 
-    pub(super) fn address(&self, anchor: AnchorId) -> Address {
-        self.addresses[&anchor].clone()
+    pub(super) fn address(&self, anchor: AnchorId) -> Option<Address> {
+        self.addresses.get(&anchor).cloned()
     }
 
     pub(super) fn welcome(&self) -> Vec<Address> {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::{SinkExt, StreamExt};
 use link::Io;
-use protocol::drafting::{FromPeer, MAX_MESSAGE_BYTES, ToPeer, VERSION};
+use protocol::drafting::{FromPeer, Hello, MAX_MESSAGE_BYTES, Ticket, ToPeer, VERSION};
 use secrets::{Grant, Kind};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_tungstenite::accept_hdr_async_with_config;
@@ -35,6 +35,7 @@ pub(super) struct Admitted {
     pub(super) socket: Socket,
     pub(super) unexplained: Unexplained,
     pub(super) name: String,
+    pub(super) ticket: Option<Ticket>,
     pub(super) grant: Arc<Grant>,
     pub(super) seat: OwnedSemaphorePermit,
 }
@@ -65,8 +66,8 @@ pub(super) async fn admit(
         return Ok(Accepted::Download(socket, first));
     }
     let refusal = match (judge(&first, rules)?, seats.clone().try_acquire_owned()) {
-        (Ok((name, grant)), Ok(seat)) => {
-            return Ok(Accepted::Peer(Admitted { socket, unexplained, name, grant, seat }));
+        (Ok((Hello { name, ticket, .. }, grant)), Ok(seat)) => {
+            return Ok(Accepted::Peer(Admitted { socket, unexplained, name, ticket, grant, seat }));
         }
         (Ok(_), Err(_)) => {
             let reason = format!("this anchor is full: it takes {} peers", rules.max_peers);
@@ -83,11 +84,11 @@ pub(super) async fn refuse(socket: &mut Socket, refusal: &ToPeer) -> tungstenite
     socket.close(None).await
 }
 
-/// The name in a Hello and what its token grants, or the reason to refuse it.
+/// A Hello, with its name made safe to show, and what its token grants, or the reason to refuse it.
 fn judge(
     first: &[u8],
     rules: &JoinRules,
-) -> Result<Result<(String, Arc<Grant>), String>, CloseReason> {
+) -> Result<Result<(Hello, Arc<Grant>), String>, CloseReason> {
     // Only a Hello's tag and version are sure to be the same in every release.
     let Ok((0, version)) = protocol::decode::<(u32, u32)>(first) else {
         return Err(CloseReason::Malformed);
@@ -111,6 +112,6 @@ fn judge(
                  give the anchors a --draft-model of their model's family, or give both the same --corpus"
             ))
         }
-        Some(grant) => Ok((name, grant)),
+        Some(grant) => Ok((Hello { name, ..hello }, grant)),
     })
 }

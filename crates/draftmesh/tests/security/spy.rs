@@ -55,7 +55,13 @@ impl Spies {
         let weights = Weights::built_in();
         for door in doors {
             let (join_token, vocabulary) = (join_token.into(), weights.tokenizer().fingerprint());
-            let hello = Hello { version: VERSION, join_token, vocabulary, name: "spy".into() };
+            let hello = Hello {
+                version: VERSION,
+                join_token,
+                vocabulary,
+                name: "spy".into(),
+                ticket: None,
+            };
             let dialer = Dialer::new(self.wiretap.clone(), vec![door.clone()], hello, 0);
             let guesser = Box::new(StandInDraft::new(weights.clone(), agreement));
             let peer = peer::run(dialer, guesser, Availability::default(), &mut Default::default());

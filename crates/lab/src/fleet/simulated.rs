@@ -76,7 +76,7 @@ impl SimulatedPeer {
         let job = match message {
             ToPeer::Job(job) => job,
             ToPeer::Move { .. } | ToPeer::Refused { .. } => Job::Stop,
-            ToPeer::Welcome { .. } => return,
+            ToPeer::Welcome { .. } | ToPeer::Standby { .. } => return,
         };
         self.inbound.push_back((now + self.one_way, job));
     }

@@ -201,6 +201,7 @@ impl Slot {
             join_token: settings.join_token.clone(),
             vocabulary: settings.weights.tokenizer().fingerprint(),
             name: format!("terminal-{:08x}", self.random.random::<u32>()),
+            ticket: None,
         };
         Dialer::new(network.clone(), settings.anchors.clone(), hello, self.random.random())
     }

@@ -48,7 +48,7 @@ impl DraftModel for Counter {
 
 pub(crate) fn hello() -> Hello {
     let (join_token, name) = ("open sesame".into(), "desk".into());
-    Hello { version: VERSION, join_token, vocabulary: Fingerprint([7; 16]), name }
+    Hello { version: VERSION, join_token, vocabulary: Fingerprint([7; 16]), name, ticket: None }
 }
 
 pub(crate) fn start(

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use protocol::drafting::{Draft, Job};
+use protocol::drafting::{Draft, Job, Ticket};
 use protocol::report::{JoinTokenUse, PeerStats};
-use protocol::{AnchorId, JoinTokenId};
+use protocol::{AnchorId, JoinTokenId, StreamId};
 
 use super::Engine;
 use crate::draft_tree::StepCounts;
@@ -16,6 +16,39 @@ impl Engine {
     pub fn peer_joined(&mut self, peer: PeerId, credentials: Credentials, now: Instant) {
         self.pool.join(peer, credentials, now);
         self.pool.begin_probes(now);
+    }
+
+    /// A peer has connected with a ticket, which may be anything at all.
+    pub fn peer_followed(
+        &mut self,
+        peer: PeerId,
+        credentials: Credentials,
+        ticket: Ticket,
+        now: Instant,
+    ) {
+        self.pool.join(peer, credentials, self.followers.peer_came(peer, ticket, now));
+    }
+
+    /// Says which anchor would take a stream over, for its drafters to follow it there.
+    pub fn set_standby(&mut self, stream: StreamId, standby: Option<AnchorId>) {
+        self.streams.entry(stream).and_modify(|stream| stream.standby = standby);
+    }
+
+    /// The drafters that have yet to be told where their streams would go, and their tickets.
+    pub fn take_referrals(&mut self) -> Vec<(PeerId, AnchorId, Ticket)> {
+        let mut referrals = Vec::new();
+        for stream in self.streams.values_mut() {
+            let Some(standby) = stream.standby else { continue };
+            let tickets = stream.refer_to(standby, &self.pool);
+            referrals.extend(tickets.into_iter().map(|(peer, ticket)| (peer, standby, ticket)));
+        }
+        referrals
+    }
+
+    /// Gives up the drafters of a stream that is about to be released to `owner`, with their tickets.
+    pub fn send_drafters(&mut self, stream: StreamId, owner: AnchorId) -> Vec<(PeerId, Ticket)> {
+        let stream = self.streams.get_mut(&stream);
+        stream.map(|stream| stream.send_drafters(owner, &mut self.pool)).unwrap_or_default()
     }
 
     /// A peer has gone.
@@ -39,6 +72,7 @@ impl Engine {
     /// Tells every drafter what the last pass verified, and what to draft for the next. Call it once
     /// a pass has begun, so that the model need not wait for it.
     pub fn dispatch(&mut self, now: Instant) {
+        self.followers.reunite(&mut self.streams, &mut self.pool, now);
         self.assign_peers(now);
         let (pass_left, conditions) = (self.pass_left(now), self.scheduler.conditions());
         for stream in self.streams.values_mut() {

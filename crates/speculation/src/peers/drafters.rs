@@ -6,6 +6,7 @@ use model::Token;
 use protocol::drafting::Draft;
 
 use super::job::{DraftJob, Prefill};
+use super::referral::Referral;
 use super::reputation::Failure;
 use super::yields::{self, Window};
 use super::{Conditions, PeerId, Pool, Prefixes, team};
@@ -93,16 +94,34 @@ impl Stream {
     }
 
     pub(super) fn begin_job(&mut self, id: PeerId, window: Window, pool: &mut Pool, now: Instant) {
-        let unread = self.unread_by(id, pool);
+        let (length, unread) = (self.text.len(), self.unread_by(id, pool));
+        let window_start = window.0.map_or(0, |tokens| length.saturating_sub(tokens as usize));
+        let reuse = if window == Window::WHOLE { length - unread } else { 0 };
+        self.start(id, (window, window_start), (reuse, window.tokens(unread)), pool, now);
+    }
+
+    /// Goes on with a job that began at another anchor. The peer holds all the text that it knew.
+    pub(super) fn resume_job(&mut self, id: PeerId, job: &Referral, pool: &mut Pool, now: Instant) {
+        let unread = self.slack.tokens();
+        self.start(id, (job.window, job.window_start), (self.text.len(), unread), pool, now);
+    }
+
+    /// The peer may `reuse` so much of its KV cache, which leaves it `tokens` to prefill.
+    fn start(
+        &mut self,
+        id: PeerId,
+        window: (Window, usize),
+        (reuse, tokens): (usize, usize),
+        pool: &mut Pool,
+        now: Instant,
+    ) {
         let job_id = pool.begin_job(id, self.id, self.privacy);
         let peer = pool.peer_mut(id);
-        (peer.window, peer.cached) = (window, Prefixes::default());
-        let tokens = window.tokens(unread);
-        let expected = peer.speed.latency(tokens);
-        let prefill = Prefill { began: now, spared: self.text.len() - tokens, expected };
+        (peer.window, peer.cached) = (window.0, Prefixes::default());
+        let (spared, expected) = (self.text.len() - tokens, peer.speed.latency(tokens));
+        let prefill = Prefill { began: now, spared, expected };
         let mut job = DraftJob::new(id, job_id, window, peer.speed, prefill);
-        let start = job.start(&self.text, &self.request, self.text.len() - unread);
-        pool.outbox.push_back((id, start));
+        pool.outbox.push_back((id, job.start(&self.text, &self.request, reuse)));
         self.drafters.jobs.push(job);
     }
 

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use model::{LogitProcessors, Request, Token};
 use protocol::drafting::{Job, Orders, Processing, Shape};
-use protocol::{JobId, Position};
+use protocol::{AnchorId, JobId, Position};
 
 use super::yields::{Speed, Window, Yield};
 use super::{Conditions, PeerId};
@@ -26,7 +26,11 @@ pub(super) struct DraftJob {
     pub(super) peer: PeerId,
     pub(super) id: JobId,
     pub(super) window: Window,
+    /// Where in the text the window begins.
+    pub(super) window_start: usize,
     pub(super) speed: Speed,
+    /// The anchor that it has been told to follow the stream to.
+    pub(super) referred_to: Option<AnchorId>,
     /// What the peer is expected to add once it is ready. Renewed for each pass.
     pub(super) worth: Yield,
     /// The tree that it drafts by itself. A member of a team has none, and adds to the team's.
@@ -57,17 +61,19 @@ impl DraftJob {
     pub(super) fn new(
         peer: PeerId,
         id: JobId,
-        window: Window,
+        (window, window_start): (Window, usize),
         speed: Speed,
         prefill: Prefill,
     ) -> Self {
-        let (worth, allowance, passes, told, silence, stalled) = Default::default();
+        let (worth, allowance, passes, told, silence, stalled, referred_to) = Default::default();
         let (own, prefill) = (Some(DraftTree::default()), Some(prefill));
         Self {
             peer,
             id,
             window,
+            window_start,
             speed,
+            referred_to,
             worth,
             own,
             prefill,
@@ -83,6 +89,7 @@ impl DraftJob {
     pub(super) fn start(&mut self, text: &[Token], request: &Request, reuse: usize) -> Job {
         self.told = text.len();
         self.allowance = STEPS.into();
+        let window = self.window.0.map(|_| (text.len() - self.window_start) as u32);
         let (text, orders) = (text.to_vec(), self.orders_alone(None, Conditions::default()));
         let processing = (request.processors != LogitProcessors::default()).then(|| {
             let prompt_tokens = request.prompt.len() as u32;
@@ -93,7 +100,7 @@ impl DraftJob {
             sampling: request.sampling,
             text,
             reuse: reuse as u32,
-            window: self.window.0,
+            window,
             orders,
             processing,
         }

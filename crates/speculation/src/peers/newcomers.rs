@@ -8,7 +8,7 @@
 /// The right tokens that a newcomer must draft on trial, however few others have failed.
 const LEAST_SERVED: u32 = 8;
 /// After this many right tokens, a peer is half as likely to fail soon as a newcomer is.
-const HALF_PROVEN: f32 = 100.0;
+pub(super) const HALF_PROVEN: f32 = 100.0;
 /// After this many, its failure says nothing about newcomers.
 const VETERAN: f32 = 4.0 * HALF_PROVEN;
 /// How far one peer's fate moves the failure rate.

@@ -8,9 +8,10 @@ use protocol::drafting::{Draft, Job};
 use protocol::report::{JoinTokenUse, PeerState, PeerStats};
 use protocol::{JobId, JoinTokenId, Privacy, StreamId};
 
-use super::newcomers::Newcomers;
+use super::newcomers::{HALF_PROVEN, Newcomers};
 use super::prefixes::PrefixIndex;
 use super::probe::{Probe, Progress};
+use super::referral::Referral;
 use super::reputation::Failure;
 use super::yields::{Ability, MIN_YIELD, Speed, Window, Yield};
 use super::{Conditions, PeerId, Prefixes, ProbeText, Reputation};
@@ -205,9 +206,9 @@ impl Pool {
         token.peers = token.peers.strict_add_signed(change as i32);
     }
 
-    pub(crate) fn join(&mut self, id: PeerId, credentials: Credentials, now: Instant) {
+    pub(crate) fn join(&mut self, id: PeerId, credentials: Credentials, probe_from: Instant) {
         let (reputation, speed, window, cached, jobs, strikes, failure) = Default::default();
-        let place = Place::Waiting(now);
+        let place = Place::Waiting(probe_from);
         let peer =
             Peer { credentials, place, reputation, speed, window, cached, jobs, strikes, failure };
         self.peers.insert(id, peer);
@@ -220,8 +221,30 @@ impl Pool {
         if self.stream_of(id).is_some() || peer.reputation.soundness() < 0.9 {
             self.newcomers.failed(peer.reputation.served, peer.jobs);
         }
+        self.forget(id);
+    }
+
+    pub(super) fn forget(&mut self, id: PeerId) {
         self.index(id, false);
         self.peers.remove(&id);
+    }
+
+    /// Spares a peer that is waiting for its first probe that and its trial, on another anchor's word.
+    pub(super) fn accept_referral(
+        &mut self,
+        id: PeerId,
+        referral: &Referral,
+        privacy: Privacy,
+    ) -> bool {
+        let is_new =
+            |peer: &&mut Peer| matches!(peer.place, Place::Waiting(_)) && peer.strikes == 0;
+        let peer = self.peers.get_mut(&id).filter(is_new).filter(|peer| peer.may_see(privacy));
+        let Some(peer) = peer else { return false };
+        let served = referral.served.min(HALF_PROVEN as u32);
+        (peer.speed, peer.reputation) =
+            (referral.speed, Reputation::referred(referral.accuracy, served));
+        self.move_to(id, Place::Idle(self.rank(id)));
+        true
     }
 
     /// Fails the probes that have run out of time, and begins those for which there is room.

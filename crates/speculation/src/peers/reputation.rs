@@ -95,6 +95,12 @@ pub(crate) struct Reputation {
 }
 
 impl Reputation {
+    /// For a peer that another anchor has found to have this accuracy, over `served` right tokens.
+    pub(super) fn referred(accuracy: f32, served: u32) -> Self {
+        let accuracy = Ratio { actual: accuracy * PRIOR_WEIGHT, expected: PRIOR_WEIGHT };
+        Self { accuracy, honesty: Ratio { actual: 2.0, expected: 2.0 }, served, ..Self::default() }
+    }
+
     /// How likely a draft token really is, given what this peer's like claims were worth.
     pub(crate) fn chance(&self, claim: Claim) -> f32 {
         let honesty = self.honesty.estimate(0.0, 1.0).min(1.0);

@@ -6,12 +6,13 @@
 use std::time::Duration;
 
 use protocol::drafting::WINDOW_HEAD;
+use serde::{Deserialize, Serialize};
 
 /// A peer that would add fewer tokens a pass than this is not worth showing a patron's text to.
 pub(super) const MIN_YIELD: f32 = 0.1;
 
 /// Timed by the anchor, in seconds. A peer is never asked.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Speed {
     pub(crate) round_trip: f32,
     /// One step of its draft model.
@@ -37,7 +38,7 @@ pub(crate) struct Conditions {
 }
 
 /// How much of a text a peer prefills: its head, and this many tokens at its end. `None` is all.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Window(pub(crate) Option<u32>);
 
 /// The share of its accuracy that a real draft model was measured to keep with each window.

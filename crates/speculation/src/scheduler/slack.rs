@@ -36,6 +36,11 @@ impl Slack {
         self.seconds += if is_first { 0.0 } else { time.charged };
     }
 
+    /// How many it has had here, after its first.
+    pub(crate) fn tokens(&self) -> usize {
+        self.tokens as usize
+    }
+
     /// The longer a reply has run, the longer it is likely to go on.
     pub(super) fn horizon_tokens(&self) -> f32 {
         self.tokens + HORIZON_TOKENS

@@ -3,6 +3,7 @@
 
 mod limits;
 mod noise;
+mod peers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

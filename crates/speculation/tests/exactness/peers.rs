@@ -1,0 +1,100 @@
+//! What a peer must do before it is shown a patron's text.
+
+use protocol::AnchorId;
+use protocol::drafting::Ticket;
+
+use super::limits::request;
+use super::*;
+
+const STREAM: StreamId = StreamId(0x5eed);
+
+fn assignment(epoch: u32) -> Assignment {
+    Assignment {
+        stream: STREAM,
+        epoch: Epoch(epoch),
+        account: AccountId(0),
+        cache_scope: CacheScope::new(0),
+        privacy: Privacy::Open,
+        request: Arc::new(request(1, 700)),
+        reply: Vec::new(),
+        pause: Pause::default(),
+    }
+}
+
+fn run(anchor: &mut Anchor, passes: usize) {
+    let rng = &mut TestRng::from_seed(RngAlgorithm::ChaCha, &[0; 32]);
+    for _ in 0..passes {
+        let plan = anchor.engine.plan(anchor.now).unwrap();
+        anchor.engine.dispatch(anchor.now);
+        anchor.let_peers_answer(rng, 0.0);
+        let elapsed = (anchor.price)(&plan);
+        anchor.now += elapsed;
+        anchor.engine.advance(plan.run(&mut *anchor.model), elapsed, anchor.now);
+    }
+}
+
+/// The ticket of the one peer that drafted for the stream in its first epoch.
+fn ticket() -> Ticket {
+    let mut owner = Anchor::new(Policy::default(), 10_000, 1);
+    owner.engine.take(assignment(0), owner.now);
+    owner.engine.set_standby(STREAM, Some(AnchorId(1)));
+    run(&mut owner, 30);
+    let [(_, AnchorId(1), ticket)] = &owner.engine.take_referrals()[..] else { panic!() };
+    assert!(owner.engine.take_referrals().is_empty());
+    ticket.clone()
+}
+
+/// How many of the peers that show `tickets` are given the stream, with leave to reuse their caches.
+fn followers(tickets: Vec<Ticket>, epoch: u32) -> usize {
+    let Anchor { mut engine, now, .. } = Anchor::new(Policy::default(), 10_000, 0);
+    for (peer, ticket) in (0..).zip(tickets) {
+        engine.peer_followed(PeerId(peer), Credentials::default(), ticket, now);
+    }
+    engine.take(assignment(epoch), now);
+    engine.dispatch(now);
+    let prompt = &assignment(epoch).request.prompt;
+    let resumes = |(_, job): &(PeerId, Job)| matches!(job, Job::Start { text, reuse, .. } if text == prompt && *reuse as usize == text.len());
+    std::iter::from_fn(|| engine.poll_job()).filter(resumes).count()
+}
+
+#[test]
+fn a_drafter_follows_a_moved_stream_with_no_probe_and_keeps_its_cache() {
+    assert_eq!(followers(vec![ticket()], 1), 1);
+}
+
+#[test]
+fn a_ticket_is_good_once_unaltered_and_only_after_a_move() {
+    assert_eq!(followers(vec![ticket(); 3], 1), 1);
+    assert_eq!(followers(vec![ticket()], 0), 0);
+    let mut altered = ticket();
+    *altered.body.last_mut().unwrap() ^= 1;
+    assert_eq!(followers(vec![altered], 1), 0);
+}
+
+#[test]
+fn a_peer_that_answers_with_what_other_probes_revealed_never_passes() {
+    let Anchor { mut engine, now, .. } = Anchor::new(Policy::default(), 10_000, 200);
+    let (mut jobs, mut revealed) = (BTreeMap::new(), Vec::new());
+    engine.tidy(now);
+    while let Some((peer, job)) = engine.poll_job() {
+        let (id, text): &mut (JobId, Vec<Token>) = jobs.entry(peer).or_default();
+        let steps = match job {
+            Job::Start { id: job, text: start, orders, .. } => {
+                (*id, *text) = (job, start);
+                orders.steps
+            }
+            Job::Renew { tokens, orders, .. } => {
+                text.extend(tokens);
+                orders.steps
+            }
+            Job::Stop => continue,
+        };
+        revealed.extend_from_slice(text.get(revealed.len()..).unwrap_or_default());
+        let token = revealed.get(text.len()).copied().unwrap_or(Token(0));
+        let step = Step { path: Vec::new(), guesses: vec![DraftToken { token, confidence: 0.5 }] };
+        let draft =
+            Draft { job: *id, version: Position::after(text), steps: vec![step; steps.into()] };
+        engine.peer_drafted(peer, &draft, now);
+    }
+    assert_eq!(engine.peer_counts().quarantined, 200);
+}
