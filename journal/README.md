@@ -12,6 +12,9 @@ commit and the machine named beside it. The current ones are in [results.md](res
 
 ## Speculating
 - [sampler.md](sampler.md): shared noise, so that a peer can guess a token and never change it.
+- [scheduler.md](scheduler.md): one weight for each stream, in place of a rule for each case.
+- [windows.md](windows.md): starting a peer from part of a long prompt, and choosing peers by value.
+- [peer-worth.md](peer-worth.md): judging peers by what they deliver, and why reconnecting wins nothing.
 - [trees.md](trees.md): chains, trees and crews, and why a quiet anchor stops short of three times faster.
 - [fairness.md](fairness.md): giving up some of the median for the slowest streams.
 - [constrained.md](constrained.md): schemas, tools and penalties that stay exact and still gain from peers.
@@ -60,7 +63,7 @@ Entries written for 0.1 keep its vocabulary. The code and the other documents us
 | audition, script | probe, probe text |
 | the bench, benched | quarantine, quarantined |
 | `Record` | `Reputation` |
-| `Seat` (of a peer), crew | `DraftJob`, drafters |
+| `Seat` (of a peer), crew | `DraftJob`, team |
 | `Pace`, `Par`, patience | slack, baseline |
 | `Planner` | `Scheduler` |
 | `Verdict`, `Tally` | `PassOutput`, `TokenCounts` |

@@ -3,10 +3,10 @@
 
 use std::path::Path;
 
-use draftmesh_lab::fleet::Fleet;
+use draftmesh_lab::fleet::{Class, Fleet};
 use draftmesh_lab::load::Traffic;
-use draftmesh_lab::rehearsal::{Outcome, Rehearsal};
-use draftmesh_lab::workload::Requests;
+use draftmesh_lab::rehearsal::{Outcome, Rehearsal, Timing};
+use draftmesh_lab::workload::{Dataset, Requests};
 use model::Cost;
 use speculation::Policy;
 
@@ -16,10 +16,13 @@ fn alone(clients: usize, streams: usize) -> Rehearsal {
     Rehearsal { traffic, requests, streams, fleet: None, cost, policy, seed: 1 }
 }
 
+fn fleet(name: &str) -> Fleet {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../benchmark");
+    Fleet::read(&folder.join(name).with_extension("json")).unwrap()
+}
+
 fn with_fleet(name: &str, rehearsal: &Rehearsal) -> Rehearsal {
-    let file =
-        Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../benchmark/fleet-{name}.json"));
-    Rehearsal { fleet: Some(Fleet::read(&file).unwrap()), ..rehearsal.clone() }
+    Rehearsal { fleet: Some(fleet(&format!("fleet-{name}"))), ..rehearsal.clone() }
 }
 
 /// At the median, and at the 99th percentile.
@@ -27,7 +30,7 @@ fn speed_ups(slow: &Outcome, fast: &Outcome) -> [f64; 2] {
     [0.5, 0.99].map(|share| slow.per_token_ms(share) / fast.per_token_ms(share))
 }
 
-/// Returns how many wrong guesses got into passes.
+/// Returns how many wrong draft tokens got into passes.
 fn assert_promise_4(fleet: &str, rehearsal: &Rehearsal) -> usize {
     let (plain, mesh) = (rehearsal.run(), with_fleet(fleet, rehearsal).run());
     let speed_ups = speed_ups(&plain, &mesh);
@@ -65,7 +68,8 @@ fn peers_that_cannot_outrun_an_anchor_cost_it_nothing() {
 fn useless_peers_that_can_only_just_outrun_a_fast_anchor_cost_it_next_to_nothing() {
     let quiet = Rehearsal { cost: Cost::named("fast").unwrap(), ..alone(12, 60) };
     let speed_ups = speed_ups(&quiet.run(), &with_fleet("all-bad", &quiet).run());
-    assert!(speed_ups.iter().all(|&speed_up| speed_up > 0.99), "{speed_ups:?}");
+    // The waste cap lets drafts lose 2%.
+    assert!(speed_ups.iter().all(|&speed_up| speed_up > 1.0 / 1.02), "{speed_ups:?}");
 }
 
 #[test]
@@ -95,6 +99,41 @@ fn a_team_is_faster_than_any_one_peer_could_be() {
     // The best of these peers, alone on a stream, gives 1.96.
     let [median, _] = speed_ups(&quiet.run(), &with_fleet("600", &quiet).run());
     assert!(median > 2.45, "{median}");
+}
+
+#[test]
+fn short_replies_to_long_prompts_gain_too() {
+    let requests = Requests { dataset: Some(Dataset::Trace), ..Requests::default() };
+    let trace = Rehearsal { requests, ..alone(9, 150) };
+    let median = |outcome: Outcome| {
+        let is_short = |it: &Timing| it.prompt_tokens > 2_000 && it.reply_tokens < 100;
+        outcome.quantile(0.5, |it| is_short(it).then_some(it.per_token_ms))
+    };
+    // A peer that prefills such a prompt whole is ready only after the reply has ended.
+    let speed_up = median(trace.run()) / median(with_fleet("600", &trace).run());
+    assert!(speed_up > 1.9, "{speed_up}");
+}
+
+#[test]
+fn peers_that_are_more_than_a_pass_away_still_help() {
+    let peak = alone(400, 400);
+    let [median, slowest] = speed_ups(&peak.run(), &with_fleet("far", &peak).run());
+    assert!(median > 1.3 && slowest > 1.2, "{median} {slowest}");
+}
+
+#[test]
+fn peers_that_adapt_take_little_from_an_honest_pool_and_read_little_for_nothing() {
+    let honest = with_fleet("600", &alone(400, 400));
+    let mut attacked = honest.clone();
+    for attack in ["reader", "running-pass", "deep-liar", "selective", "debtor"] {
+        let class = Class { count: 30, ..fleet(&format!("attacks/{attack}")).peers.remove(0) };
+        attacked.fleet.as_mut().unwrap().peers.push(class);
+    }
+    let attacked = attacked.run();
+    let speed_ups = speed_ups(&honest.run(), &attacked);
+    assert!(speed_ups.iter().all(|&speed_up| speed_up > 1.0 / 1.05), "{speed_ups:?}");
+    let read = attacked.chats_read[attacked.chats_read.len() - 5] as f64 / attacked.chats as f64;
+    assert!(read < 2.0 * 30.0 / 750.0, "{read}");
 }
 
 #[test]

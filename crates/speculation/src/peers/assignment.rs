@@ -16,7 +16,7 @@ use crate::stream::Stream;
 /// About what a message to or from a peer takes from the passes, in seconds.
 const MESSAGE_SECONDS: f32 = 1.5e-6;
 /// Estimates are noisy, so a change must promise this many times what it gives up.
-const HYSTERESIS: f32 = 1.5;
+const HYSTERESIS: f32 = 1.25;
 /// The most changes weighed in one round, and the most jobs that each may take. These bound its work.
 const BIDS: usize = 64;
 const DONORS: usize = 3;

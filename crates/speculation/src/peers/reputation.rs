@@ -9,8 +9,9 @@ const BANDS: [f32; 6] = [0.1, 0.25, 0.45, 0.65, 0.85, 0.95];
 const MEMORY: f32 = 300.0;
 /// A prior counts as this many observations.
 const PRIOR_WEIGHT: f32 = 20.0;
-/// The accuracy of a middling draft model, which is the prior.
+/// The accuracy of a middling draft model, which is the prior, and of a good one.
 const USUAL_ACCURACY: f32 = 0.65;
+const GOOD_ACCURACY: f32 = 0.8;
 /// No draft token is taken for certain.
 const MAX_CHANCE: f32 = 0.99;
 /// The CUSUM tests suppose that a peer which has failed does this share of what it did before.
@@ -19,7 +20,7 @@ const AFTER_FAILURE: f32 = 0.1;
 /// hundred thousand tokens.
 const CONCLUSIVE: f32 = 11.0;
 /// On this much, it is as likely as not to have failed, and its stream looks for another.
-const DOUBTFUL: f32 = 7.5;
+const DOUBTFUL: f32 = 6.0;
 
 /// What a peer said of one draft token.
 #[derive(Clone, Copy, Debug)]
@@ -127,7 +128,10 @@ impl Reputation {
     pub(super) fn deliver(&mut self, tokens: usize, predicted: f32) {
         let (tokens, mean) = (tokens as f32, predicted * self.delivery());
         let spread = ((1.0 + mean) / (1.0 + AFTER_FAILURE * mean)).ln();
-        self.shortfall.add(tokens * AFTER_FAILURE.ln() + (tokens + 1.0) * spread);
+        // But those of a peer that is hardly ever wrong are hardly ever empty.
+        let surety = ((1.0 - GOOD_ACCURACY) / (1.0 - self.accuracy())).max(1.0);
+        let empty = if tokens == 0.0 { surety.ln() * mean.min(1.0) } else { 0.0 };
+        self.shortfall.add(tokens * AFTER_FAILURE.ln() + (tokens + 1.0) * spread + empty);
         self.delivery.add(tokens, predicted);
     }
 
