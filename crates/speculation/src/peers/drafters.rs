@@ -261,7 +261,8 @@ impl Stream {
             let peer = pool.peer_mut(job.peer);
             // In its first pass it can only have anticipated that pass.
             if leader == Some(job.peer) && job.passes > 0 {
-                peer.reputation.deliver(delivered, peer.ability(job.window).alone(conditions));
+                let predicted = peer.ability(job.window).alone(conditions);
+                peer.reputation.deliver(delivered, delivered < tokens.len(), predicted);
             }
             job.count_pass(conditions, now);
             let is_silent = job.lateness(conditions) >= 1.0;

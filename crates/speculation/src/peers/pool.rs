@@ -368,7 +368,7 @@ impl Pool {
                 let seconds = time.as_secs_f32().min(conditions.pass)
                     + if delivered { 0.0 } else { conditions.pass };
                 let predicted = seconds / peer.ability(peer.window).team_seconds(conditions);
-                peer.reputation.deliver(delivered.into(), predicted);
+                peer.reputation.deliver(delivered.into(), true, predicted);
             }
         }
         if let Place::OnTrial(stream) = peer.place

@@ -125,13 +125,15 @@ impl Reputation {
 
     /// It delivered `tokens` where its speed and accuracy predicted `predicted`. Runs of right
     /// tokens are about geometric in length, which gives the evidence.
-    pub(super) fn deliver(&mut self, tokens: usize, predicted: f32) {
+    /// A run that the pass did not verify to its end might have gone on, and is no evidence of failure.
+    pub(super) fn deliver(&mut self, tokens: usize, has_ended: bool, predicted: f32) {
         let (tokens, mean) = (tokens as f32, predicted * self.delivery());
         let spread = ((1.0 + mean) / (1.0 + AFTER_FAILURE * mean)).ln();
         // But those of a peer that is hardly ever wrong are hardly ever empty.
         let surety = ((1.0 - GOOD_ACCURACY) / (1.0 - self.accuracy())).max(1.0);
         let empty = if tokens == 0.0 { surety.ln() * mean.min(1.0) } else { 0.0 };
-        self.shortfall.add(tokens * AFTER_FAILURE.ln() + (tokens + 1.0) * spread + empty);
+        self.shortfall
+            .add(tokens * AFTER_FAILURE.ln() + (tokens + f32::from(has_ended)) * spread + empty);
         self.delivery.add(tokens, predicted);
     }
 
@@ -209,11 +211,18 @@ mod tests {
     }
 
     #[test]
+    fn a_peer_is_not_blamed_for_passes_that_have_no_room_for_its_drafts() {
+        let mut reputation = after(10_000, 0.99, 10);
+        (0..1000).for_each(|_| reputation.deliver(1, false, 8.0));
+        assert!(reputation.soundness() > 0.99);
+    }
+
+    #[test]
     fn a_peer_that_is_always_right_and_delivers_nothing_fails() {
         let mut reputation = after(10_000, 0.99, 10);
-        (0..1000).for_each(|pass| reputation.deliver(pass % 4, 1.5));
+        (0..1000).for_each(|pass| reputation.deliver(pass % 4, true, 1.5));
         assert!(reputation.soundness() > 0.99);
-        (0..15).for_each(|_| reputation.deliver(0, 1.5));
+        (0..15).for_each(|_| reputation.deliver(0, true, 1.5));
         assert_eq!(reputation.failure(), Some(Failure::Unresponsive));
     }
 }

@@ -17,7 +17,7 @@ fn assignment(epoch: u32) -> Assignment {
         privacy: Privacy::Open,
         request: Arc::new(request(1, 700)),
         reply: Vec::new(),
-        pause: Pause::default(),
+        pause: Duration::ZERO,
     }
 }
 
