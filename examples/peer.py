@@ -92,7 +92,7 @@ class Model:
                 for length in range(min(at, 2) + 1):
                     self.followers[tuple(tokens[at - length : at])][token] += 1
 
-    def guess(self, tokens, sampling):
+    def choose(self, tokens, sampling):
         """The token that the anchor's noise favours, and a confidence. It does without `top_p`."""
         contexts = tuple(tokens[-2:]), tuple(tokens[-1:]), ()
         counts = next(self.followers[each] for each in contexts if each in self.followers)
@@ -108,7 +108,7 @@ class Model:
 
 
 class Job:
-    """One text, and the chain of guesses that the anchor has been sent for it."""
+    """One text, and the chain of draft tokens that the anchor has been sent for it."""
 
     def __init__(self, start):
         self.id, self.sampling = start.integer(), start.sampling()
@@ -129,9 +129,9 @@ class Job:
             self.chain, self.shape = branch, shape
         steps = []
         while len(steps) < min(allowed, MAX_STEPS) and len(self.chain) <= MAX_PATH:
-            token, confidence = model.guess(self.text + self.chain, self.sampling)
-            guess = integer(token) + struct.pack("<f", confidence)
-            steps.append(sequence([integer(each) for each in self.chain]) + sequence([guess]))
+            token, confidence = model.choose(self.text + self.chain, self.sampling)
+            choice = integer(token) + struct.pack("<f", confidence)
+            steps.append(sequence([integer(each) for each in self.chain]) + sequence([choice]))
             self.chain.append(token)
         return steps and integer(1) + integer(self.id) + integer(len(self.text)) + sequence(steps)
 

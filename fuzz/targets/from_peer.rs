@@ -10,11 +10,13 @@ use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use arbitrary::Arbitrary;
-use stand_in::{StandInDraft, Target, Weights};
 use model::{Chat, Cost, Message, Model, Request, Role, Token};
 use protocol::drafting::{Draft, FromPeer, Job};
-use protocol::{CacheScope, AccountId, Epoch, JobId, Pause, Position, Privacy, StreamId};
-use speculation::{Assignment, Credentials, Drafting, Engine, KvCache, PeerId, Plan, Policy, ProbeText};
+use protocol::{AccountId, CacheScope, Epoch, JobId, Position, Privacy, StreamId};
+use speculation::{
+    Assignment, Credentials, Drafter, Engine, KvCache, PeerId, Plan, Policy, ProbeText,
+};
+use stand_in::{StandInDraft, Target, Weights};
 
 const STREAMS: usize = 3;
 const PEERS: usize = 3;
@@ -59,7 +61,7 @@ enum Event {
 
 struct Peer {
     id: PeerId,
-    drafting: Drafting,
+    drafting: Drafter,
     job: JobId,
     version: Position,
 }
@@ -83,7 +85,12 @@ impl Anchor {
     fn with_a_trusted_peer() -> Self {
         let model = target();
         let mut anchor = Self {
-            engine: Engine::new(Policy::default(), (model.tokenizer(), model.limits()), KvCache::new(model.weights_fingerprint(), model.block_tokens(), 10_000), PROBE_TEXT.clone()),
+            engine: Engine::new(
+                Policy::default(),
+                (model.tokenizer(), model.limits()),
+                KvCache::new(model.weights_fingerprint(), model.block_tokens(), 10_000),
+                PROBE_TEXT.clone(),
+            ),
             model,
             running: None,
             replies: Default::default(),
@@ -106,7 +113,7 @@ impl Anchor {
             Event::Wait { milliseconds } => self.now += Duration::from_millis(milliseconds.into()),
             Event::Take { stream } => self.take(usize::from(stream) % STREAMS),
             Event::Release { stream } => {
-                self.engine.release(StreamId(u128::from(stream) % STREAMS as u128))
+                self.engine.release(StreamId(u128::from(stream) % STREAMS as u128), self.now)
             }
             Event::Reconnect { peer } => self.reconnect(usize::from(peer) % PEERS),
             Event::Honest { peer, steps } => {
@@ -163,7 +170,7 @@ impl Anchor {
             privacy: Privacy::Open,
             request: TRUTHS[stream].0.clone(),
             reply: self.replies[stream].clone(),
-            pause: Pause::default(),
+            pause: Duration::ZERO,
         };
         self.engine.take(assignment, self.now);
     }
@@ -171,7 +178,7 @@ impl Anchor {
     fn reconnect(&mut self, place: usize) {
         self.joined += 1;
         let id = PeerId(self.joined);
-        let drafting = Drafting::new(Box::new(StandInDraft::new(Weights::built_in(), 0.9)));
+        let drafting = Drafter::new(Box::new(StandInDraft::new(Weights::built_in(), 0.9)));
         let peer = Peer { id, drafting, job: JobId(0), version: Position(0) };
         if let Some(old) = self.peers.insert(place, peer) {
             self.engine.peer_left(old.id);

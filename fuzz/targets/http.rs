@@ -15,11 +15,11 @@ mod api {
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use stand_in::{Target, Weights};
 use model::{Chat, Model, Unservable};
 use protocol::Position;
-use protocol::serving::{End, StreamAction, FromGateway, Opened, Refusal, ToGateway};
-use secrets::{Grant, Kind, KeyLimits};
+use protocol::serving::{End, FromGateway, Opened, Refusal, StreamAction, ToGateway};
+use secrets::{Grant, KeyLimits, Kind};
+use stand_in::{Target, Weights};
 use tokio::io::{AsyncWriteExt, copy, sink, split};
 use tokio::time::timeout;
 
@@ -58,7 +58,9 @@ async fn converse(request: &[u8]) {
         let one = NonZeroU32::new(1);
         let scant = KeyLimits { at_once: one, per_minute: one, ..KeyLimits::default() };
         let keys = [("key", KeyLimits::default()), ("scant", scant)];
-        settings.keys.merge(keys.map(|(key, limits)| Grant::new(key, Kind::ApiKey, limits, key).committed()));
+        settings.keys.merge(
+            keys.map(|(key, limits)| Grant::new(key, Kind::ApiKey, limits, key).committed()),
+        );
         settings.patrons = true;
     })
     .await;

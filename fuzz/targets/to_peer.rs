@@ -7,14 +7,14 @@
 use std::time::{Duration, Instant};
 
 use arbitrary::Arbitrary;
-use stand_in::{StandInDraft, Weights};
 use model::{LogitProcessors, Sampling, Token};
 use protocol::drafting::{
-    Draft, FromPeer, Job, MAX_DEPTH, MAX_GUESSES, MAX_MESSAGE_BYTES, MAX_STEPS, Orders, Processing, Shape,
-    ToPeer,
+    Draft, FromPeer, Job, MAX_CHOICES, MAX_DEPTH, MAX_MESSAGE_BYTES, MAX_STEPS, Orders, Processing,
+    Shape, ToPeer,
 };
 use protocol::{JobId, Position};
-use speculation::Drafting;
+use speculation::Drafter;
+use stand_in::{StandInDraft, Weights};
 
 #[derive(Arbitrary, Debug)]
 enum Event {
@@ -47,7 +47,7 @@ enum Event {
 }
 
 libfuzzer_sys::fuzz_target!(|events: Vec<Event>| {
-    let mut drafting = Drafting::new(Box::new(StandInDraft::new(Weights::built_in(), 0.8)));
+    let mut drafting = Drafter::new(Box::new(StandInDraft::new(Weights::built_in(), 0.8)));
     let (mut now, mut version, mut path) = (Instant::now(), Position(0), Vec::new());
     for event in events.into_iter().take(40) {
         match event {
@@ -99,9 +99,9 @@ libfuzzer_sys::fuzz_target!(|events: Vec<Event>| {
 fn check(draft: Draft) {
     assert!(draft.steps.len() <= MAX_STEPS);
     for step in &draft.steps {
-        assert!(step.path.len() <= MAX_DEPTH && step.guesses.len() <= MAX_GUESSES);
+        assert!(step.path.len() <= MAX_DEPTH && step.choices.len() <= MAX_CHOICES);
         assert!(
-            step.guesses.iter().all(|guess| (0.0..=1.0).contains(&guess.confidence)),
+            step.choices.iter().all(|choice| (0.0..=1.0).contains(&choice.confidence)),
             "{step:?}"
         );
     }
@@ -109,7 +109,13 @@ fn check(draft: Draft) {
 }
 
 fn orders(branch: Vec<Token>, tree: bool, steps: u16) -> Orders {
-    Orders { branch, shape: if tree { Shape::Tree } else { Shape::Chain }, steps, due_in: Duration::ZERO, interval: Duration::ZERO }
+    Orders {
+        branch,
+        shape: if tree { Shape::Tree } else { Shape::Chain },
+        steps,
+        due_in: Duration::ZERO,
+        interval: Duration::ZERO,
+    }
 }
 
 fn to_tokens(ids: Vec<impl Into<u32>>) -> Vec<Token> {

@@ -204,7 +204,7 @@ async fn answer(service: Arc<GatewayService>, request_id: u64, opening: OpenStre
 }
 
 async fn report(service: Arc<GatewayService>, request_id: u64, named: String) -> Option<ToGateway> {
-    let report = service.status_client.survey(named).await?;
+    let report = service.status_client.report(named).await?;
     let serving = *service.ledger.serving().borrow();
     let report =
         Report { anchor: service.anchor, serving, ledger: service.ledger.report(), ..report };

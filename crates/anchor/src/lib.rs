@@ -157,7 +157,7 @@ impl Anchor {
         };
         let tokenizer =
             RequestTokenizer::new(model.tokenizer(), model.context_tokens(), tokenizing);
-        let (status_client, books) = StatusClient::new(policy.privacy);
+        let (status_client, status) = StatusClient::new(policy.privacy);
         let maintenance = Arc::new(Maintenance {
             id,
             ledger: ledger.clone(),
@@ -174,7 +174,7 @@ impl Anchor {
             status_client,
         };
         let terminal_limits = Arc::<TerminalLimits>::default();
-        let door = JoinRules {
+        let join_rules = JoinRules {
             tls,
             keyring: keyring.clone(),
             terminal_limits: terminal_limits.clone(),
@@ -199,14 +199,16 @@ impl Anchor {
         parts.spawn(take_links(incoming, receiving, Arc::new(service), maintenance));
         parts.spawn(keys::synchronize(keyring, ledger.clone()).map(|()| Error::Broken));
         parts.spawn(terminal_limits.enforce(ledger.clone()).map(|()| Error::Broken));
-        parts.spawn(peers::serve(peer_listener, door, events, registry).map(|()| Error::Broken));
+        parts.spawn(
+            peers::serve(peer_listener, join_rules, events, registry).map(|()| Error::Broken),
+        );
         parts.spawn(passes::start(
             pass_settings,
             model,
             ledger.clone(),
             ownership,
             peer_events,
-            books,
+            status,
             registry,
         ));
         Ok(Self { ledger, parts })

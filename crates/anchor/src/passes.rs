@@ -32,12 +32,12 @@ use crate::peers::PeerEvent;
 use crate::{Error, now};
 
 /// How often the gauges are refreshed, and probes are looked after when there are no passes.
-const CHORES: Duration = Duration::from_millis(100);
+const MAINTENANCE_PERIOD: Duration = Duration::from_millis(100);
 /// The most peer events taken in between two passes, so that no flood can hold up the model.
 const EVENTS_BETWEEN_PASSES: usize = 128;
 /// The longest that the running streams wait while those of a failover are imported.
 const IMPORTS_BETWEEN_PASSES: Duration = Duration::from_millis(100);
-/// The most peers sent elsewhere in one round of chores. News of their arrival takes a round or two.
+/// The most peers sent elsewhere in one round of maintenance. News of their arrival takes a round or two.
 const MOVES_AT_ONCE: usize = 4;
 
 /// How an anchor runs its passes.
@@ -89,8 +89,8 @@ pub fn start(
     let mut engine = Engine::new(policy, (model.tokenizer(), model.limits()), cache, probe_text);
     timed_passes.into_iter().for_each(|(tokens, time)| engine.calibrate(tokens, time));
     let runner = Runner::new(Models { target: model, own, cost, transfer_cost }, pacing);
-    let mut chores = interval(CHORES);
-    chores.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut maintenance = interval(MAINTENANCE_PERIOD);
+    maintenance.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (outboxes, metrics) = (BTreeMap::new(), PassMetrics::register(registry));
     let redirects = Redirects::new(id, now());
     Anchor {
@@ -101,7 +101,7 @@ pub fn start(
         ownership,
         peer_events,
         outboxes,
-        chores,
+        maintenance,
         metrics,
         status,
     }
@@ -116,7 +116,7 @@ struct Anchor {
     ownership: OwnershipChanges,
     peer_events: mpsc::Receiver<PeerEvent>,
     outboxes: BTreeMap<PeerId, mpsc::Sender<ToPeer>>,
-    chores: Interval,
+    maintenance: Interval,
     metrics: PassMetrics,
     status: StatusRecorder,
 }
@@ -198,7 +198,7 @@ impl Anchor {
         tokio::select! {
             biased;
             change = self.ownership.recv() => self.on_ownership_change(change),
-            _ = self.chores.tick() => self.do_chores(),
+            _ = self.maintenance.tick() => self.maintain(),
             event = self.kv_transfer.next() => self.kv_transfer.handle(event, self.engine.kv_cache()),
             Some(event) = self.peer_events.recv() => self.on_peer(event),
         }
@@ -283,7 +283,7 @@ impl Anchor {
         }
     }
 
-    fn do_chores(&mut self) {
+    fn maintain(&mut self) {
         self.engine.tidy(now());
         self.engine.kv_cache().erase(|stream| !self.ledger.holds(stream), now());
         self.kv_transfer.observe(self.engine.kv_cache());

@@ -1,4 +1,4 @@
-//! The anchor's rules for peers: WebSockets in, [`PeerEvent`]s out.
+//! The anchor's server for peers: WebSockets in, [`PeerEvent`]s out.
 //!
 //! No peer is trusted, so everything that one can make an anchor spend has a bound here, and the
 //! pass loop sees only well-formed drafts from peers that showed a join token.
@@ -30,7 +30,7 @@ use tokio_tungstenite::{WebSocketStream, tungstenite};
 pub use self::download::DraftModelFile;
 use self::handshake::{Accepted, Admitted};
 pub use self::terminal_limits::TerminalLimits;
-use self::throttle::{Commons, Throttled};
+use self::throttle::{SharedLimit, Throttled};
 
 /// Connections that have yet to say Hello. At [`ACCEPT_PRICE`], no flood can replace them all in
 /// less than three quarters of a second.
@@ -148,10 +148,10 @@ impl From<tungstenite::Error> for CloseReason {
 /// What all connections share.
 struct PeerServer {
     rules: JoinRules,
-    seats: Arc<Semaphore>,
+    slots: Arc<Semaphore>,
     /// As many may wait for the draft model as may join, and neither kind crowds out the other.
     downloads: Semaphore,
-    commons: Commons,
+    shared_limit: SharedLimit,
     events: mpsc::Sender<PeerEvent>,
     drafts: Counter,
     closed: Labelled<Counter>,
@@ -169,7 +169,7 @@ pub fn serve(
     let server = Arc::new(PeerServer::new(rules, events, registry));
     async move {
         let pending = PendingConnections::default();
-        let mut allowance = server.commons.allowance();
+        let mut allowance = server.shared_limit.allowance();
         let mut connections = JoinSet::new();
         for peer in (0..).map(PeerId) {
             allowance.pay(ACCEPT_PRICE).await;
@@ -190,12 +190,12 @@ pub fn serve(
 
 impl PeerServer {
     fn new(rules: JoinRules, events: mpsc::Sender<PeerEvent>, registry: &mut Registry) -> Self {
-        let seats = Arc::new(Semaphore::new(rules.max_peers.min(Semaphore::MAX_PERMITS)));
+        let slots = Arc::new(Semaphore::new(rules.max_peers.min(Semaphore::MAX_PERMITS)));
         let drafts = add(registry, "draftmesh_peer_drafts_read", "Drafts read from peers");
         let help = "Connections from peers that ended, by reason";
         let closed = add(registry, "draftmesh_peer_connections_closed", help);
-        let downloads = Semaphore::new(seats.available_permits());
-        Self { rules, seats, downloads, commons: Commons::new(), events, drafts, closed }
+        let downloads = Semaphore::new(slots.available_permits());
+        Self { rules, slots, downloads, shared_limit: SharedLimit::new(), events, drafts, closed }
     }
 
     /// Sees one connection through from start to end.
@@ -207,8 +207,8 @@ impl PeerServer {
         place: PendingConnection,
     ) {
         // Beneath TLS, so that padding and records with nothing in them are paid for too.
-        let io = Throttled::new(io, self.commons.allowance());
-        let handshake = timeout(HANDSHAKE_TIMEOUT, handshake::admit(io, &self.rules, &self.seats));
+        let io = Throttled::new(io, self.shared_limit.allowance());
+        let handshake = timeout(HANDSHAKE_TIMEOUT, handshake::admit(io, &self.rules, &self.slots));
         let admitted = place.during(handshake).await.and_then(Result::ok);
         match admitted.unwrap_or(Err(CloseReason::SlowHandshake)) {
             Ok(Accepted::Peer(admitted)) => self.host(peer, from, admitted).await,
@@ -223,7 +223,7 @@ impl PeerServer {
     }
 
     async fn host(&self, peer: PeerId, address: IpAddr, admitted: Admitted) {
-        let Admitted { mut socket, unexplained, name, ticket, grant, seat } = admitted;
+        let Admitted { mut socket, unparsed, name, ticket, grant, slot } = admitted;
         let mut place = self.rules.terminal_limits.claim(&grant);
         if let Err(reason) = place.until_granted().await {
             let refusal = ToPeer::Refused { reason, lasting: false };
@@ -241,12 +241,12 @@ impl PeerServer {
             biased;
             () = self.rules.keyring.until_revoked(&grant) => CloseReason::Revoked,
             () = place.until_lost() => CloseReason::OverLimit,
-            reason = connection::hold(socket, unexplained, peer, outgoing, self) => reason,
+            reason = connection::hold(socket, unparsed, peer, outgoing, self) => reason,
         };
         self.count(peer, reason);
-        // The seat is kept until the pass loop can be told, which bounds the tasks that wait here.
+        // The slot is kept until the pass loop can be told, which bounds the tasks that wait here.
         if let Ok(room) = self.events.reserve().await {
-            drop(seat);
+            drop(slot);
             room.send(PeerEvent::Left { peer });
         }
     }

@@ -103,9 +103,9 @@ fn hello() -> Hello {
     Hello { version: VERSION, join_token, vocabulary: Fingerprint([7; 16]), name, ticket: None }
 }
 
-fn draft(steps: usize, depth: usize, guesses: usize, confidence: f32) -> Message {
-    let guesses = vec![DraftToken { token: Token(1), confidence }; guesses];
-    let steps = vec![Step { path: vec![Token(1); depth], guesses }; steps];
+fn draft(steps: usize, depth: usize, choices: usize, confidence: f32) -> Message {
+    let choices = vec![DraftToken { token: Token(1), confidence }; choices];
+    let steps = vec![Step { path: vec![Token(1); depth], choices }; steps];
     let draft = Draft { job: JobId(1), version: Position(9), steps };
     Message::binary(protocol::encode(&FromPeer::Draft(draft)))
 }
@@ -173,7 +173,7 @@ async fn a_peer_joins_hears_drafts_and_leaves() {
     outbox.try_send(orders()).unwrap();
     assert_eq!(hear(&mut socket).await, Some(orders()));
 
-    socket.send(draft(MAX_STEPS, MAX_DEPTH, MAX_GUESSES, 1.0)).await.unwrap();
+    socket.send(draft(MAX_STEPS, MAX_DEPTH, MAX_CHOICES, 1.0)).await.unwrap();
     let event = anchor.event().await;
     assert!(matches!(event, PeerEvent::Drafted { draft, .. } if draft.steps.len() == MAX_STEPS));
 
@@ -198,13 +198,13 @@ async fn each_refusal_gives_its_reason() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_full_anchor_refuses_until_a_seat_is_free() {
+async fn a_full_anchor_refuses_until_a_slot_is_free() {
     let mut anchor = Anchor::new(1);
-    let seated = anchor.join().await;
+    let joined = anchor.join().await;
     let (reason, lasting) = anchor.refusal(protocol::encode(&FromPeer::Hello(hello()))).await;
     assert!(reason.contains("full") && !lasting, "{reason}");
 
-    drop(seated);
+    drop(joined);
     anchor.time_to_leave().await;
     anchor.join().await;
 }
@@ -225,7 +225,7 @@ async fn anything_malformed_is_hung_up_on_and_goes_no_further() {
     for message in [
         draft(MAX_STEPS + 1, 0, 1, 0.5),
         draft(1, MAX_DEPTH + 1, 1, 0.5),
-        draft(1, 0, MAX_GUESSES + 1, 0.5),
+        draft(1, 0, MAX_CHOICES + 1, 0.5),
         draft(1, 0, 1, f32::NAN),
         draft(1, 0, 1, 1.01),
         draft(1, 0, 1, -0.01),
@@ -298,7 +298,7 @@ async fn a_draft_after_every_step_of_a_fast_peer_is_never_held_up() {
     for _ in 0..1000 {
         steps.tick().await;
         let sent = Instant::now();
-        socket.send(draft(4, 8, MAX_GUESSES, 0.5)).await.unwrap();
+        socket.send(draft(4, 8, MAX_CHOICES, 0.5)).await.unwrap();
         assert!(matches!(anchor.event().await, PeerEvent::Drafted { .. }));
         assert_eq!(sent.elapsed(), Duration::ZERO);
     }
@@ -311,7 +311,7 @@ async fn floods_of_drafts_pings_or_bytes_are_read_at_a_bounded_rate() {
     // Most of these are in the anchor's buffer, unread.
     let pings = messages_taken(1, Message::Ping(Vec::new().into())).await[0];
     assert!(pings < 500, "{pings}");
-    let large = draft(MAX_STEPS, MAX_DEPTH, MAX_GUESSES, 0.5);
+    let large = draft(MAX_STEPS, MAX_DEPTH, MAX_CHOICES, 0.5);
     let bytes = large.len() * messages_taken(1, large).await[0];
     assert!((800_000..1_200_000).contains(&bytes), "{bytes}");
 }
@@ -324,20 +324,20 @@ async fn drafts_that_were_not_asked_for_never_reach_the_pass_loop_and_are_hardly
     tokio::spawn(stream.count());
     let flood = tokio::spawn(async move {
         let mut sent = 0;
-        while sink.send(draft(MAX_STEPS, MAX_DEPTH, MAX_GUESSES, 0.5)).await.is_ok() {
+        while sink.send(draft(MAX_STEPS, MAX_DEPTH, MAX_CHOICES, 0.5)).await.is_ok() {
             sent += 1;
         }
         sent
     });
     assert!(anchor.time_to_leave().await <= 4 * SECOND);
     // 80 kB at once, 4 kB a second after that, and what the pipe holds.
-    let bytes = flood.await.unwrap() * draft(MAX_STEPS, MAX_DEPTH, MAX_GUESSES, 0.5).len();
+    let bytes = flood.await.unwrap() * draft(MAX_STEPS, MAX_DEPTH, MAX_CHOICES, 0.5).len();
     assert!(bytes < 100_000 + PIPE_BYTES, "{bytes}");
 }
 
 #[tokio::test(start_paused = true)]
 async fn many_flooders_share_one_limit_evenly() {
-    let taken = messages_taken(600, draft(8, 8, MAX_GUESSES, 0.5)).await;
+    let taken = messages_taken(600, draft(8, 8, MAX_CHOICES, 0.5)).await;
     let (least, most) = (taken.iter().min().unwrap(), taken.iter().max().unwrap());
     assert!(taken.iter().sum::<usize>() < 300_000 && *most < 2 * least, "{least} to {most}");
 }

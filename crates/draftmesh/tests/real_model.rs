@@ -59,14 +59,14 @@ impl DraftModel for Liar {
 
     fn draft(&mut self, paths: &[Vec<Token>], sampler: &mut Sampler) -> Vec<Vec<DraftToken>> {
         let mut steps = self.honest.draft(paths, sampler);
-        for (path, guesses) in paths.iter().zip(&mut steps) {
+        for (path, choices) in paths.iter().zip(&mut steps) {
             let position = self.context_tokens + path.len();
             if let Some(last) =
-                guesses.last().filter(|_| position > LONG && position.is_multiple_of(3))
+                choices.last().filter(|_| position > LONG && position.is_multiple_of(3))
             {
                 // Its last choice is plausible. Now and then it sends what is no token at all.
                 let token = if position.is_multiple_of(12) { Token(u32::MAX) } else { last.token };
-                *guesses = vec![DraftToken { token, confidence: 1.0 }];
+                *choices = vec![DraftToken { token, confidence: 1.0 }];
                 self.lies.fetch_add(1, Ordering::Relaxed);
             }
         }

@@ -4,9 +4,9 @@
 //! A rehearsal takes seconds and gives the same answer every time, so it is where policies are
 //! compared, and where tests can speak of speed. Published figures come from the benchmark.
 
-mod agenda;
-mod crowd;
-mod patrons;
+mod clients;
+mod events;
+mod peers;
 
 use std::time::{Duration, Instant};
 
@@ -16,10 +16,10 @@ use speculation::{
 };
 use stand_in::{Target, Weights};
 
-use self::agenda::{Agenda, Event};
-use self::crowd::Crowd;
-use self::patrons::Patrons;
-pub use self::patrons::Timing;
+use self::clients::Clients;
+pub use self::clients::Timing;
+use self::events::{Event, EventQueue};
+use self::peers::Peers;
 use crate::fleet::Fleet;
 use crate::load::Traffic;
 use crate::workload::{Requests, Workload};
@@ -27,7 +27,7 @@ use crate::workload::{Requests, Workload};
 const ANCHORS: usize = 3;
 /// Planning and waking threads, between one pass and the next.
 const BETWEEN_PASSES: Duration = Duration::from_micros(400);
-const CHORES: Duration = Duration::from_millis(100);
+const MAINTENANCE_PERIOD: Duration = Duration::from_millis(100);
 
 /// What to rehearse.
 #[derive(Clone, Debug)]
@@ -48,17 +48,17 @@ pub struct Rehearsal {
     pub seed: u64,
 }
 
-/// What the patrons saw, and where the anchors' time went.
+/// What the clients saw, and where the anchors' time went.
 #[derive(Debug, Default)]
 pub struct Outcome {
     /// The measured streams.
     pub timings: Vec<Timing>,
-    /// The mean milliseconds a token in each ten seconds, from when the last patron sat down.
+    /// The mean milliseconds a token in each ten seconds, from when the last client started.
     pub windows: Vec<f64>,
     /// Passes, warm-up included.
     pub passes: usize,
     /// What they were spent on.
-    pub tally: TokenCounts,
+    pub counts: TokenCounts,
     /// Messages between anchors and peers, per anchor and second.
     pub messages_per_second: f64,
     /// Chats begun, warm-up included.
@@ -75,42 +75,42 @@ struct Anchor {
     pass: Option<(PassOutput, Duration)>,
 }
 
-struct Stage {
+struct Run {
     cost: Cost,
     anchors: Vec<Anchor>,
-    patrons: Patrons,
-    crowd: Crowd,
-    agenda: Agenda,
+    clients: Clients,
+    peers: Peers,
+    events: EventQueue,
     outcome: Outcome,
 }
 
 impl Rehearsal {
-    /// Plays the evening until the last measured stream has ended.
+    /// Runs until the last measured stream has ended.
     pub fn run(&self) -> Outcome {
         let start = Instant::now();
-        let mut agenda = Agenda::default();
-        agenda.add(start, Event::Chores);
+        let mut events = EventQueue::default();
+        events.add(start, Event::Maintenance);
         let workload = Workload::new(Weights::built_in(), self.seed).with(self.requests);
-        let mut stage = Stage {
+        let mut run = Run {
             cost: self.cost,
             anchors: (0..ANCHORS).map(|_| self.anchor()).collect(),
-            patrons: Patrons::new(self, workload, start, &mut agenda),
-            crowd: Crowd::new(self.fleet.as_ref(), self.seed, start, &mut agenda),
-            agenda,
+            clients: Clients::new(self, workload, start, &mut events),
+            peers: Peers::new(self.fleet.as_ref(), self.seed, start, &mut events),
+            events,
             outcome: Outcome::default(),
         };
         let mut now = start;
-        while !stage.patrons.are_done() {
-            let (time, event) = stage.agenda.next();
+        while !run.clients.are_done() {
+            let (time, event) = run.events.next();
             now = time;
-            stage.happen(event, now);
+            run.happen(event, now);
         }
         let messages_per_second =
-            stage.crowd.messages as f64 / ANCHORS as f64 / (now - start).as_secs_f64();
-        let chats = stage.patrons.chats_begun;
-        let chats_read = stage.crowd.cohorts.iter().map(|it| it.chats_read.get()).collect();
-        let (timings, windows) = stage.patrons.into_results();
-        Outcome { timings, windows, messages_per_second, chats, chats_read, ..stage.outcome }
+            run.peers.messages as f64 / ANCHORS as f64 / (now - start).as_secs_f64();
+        let chats = run.clients.chats_begun;
+        let chats_read = run.peers.cohorts.iter().map(|it| it.chats_read.get()).collect();
+        let (timings, windows) = run.clients.into_results();
+        Outcome { timings, windows, messages_per_second, chats, chats_read, ..run.outcome }
     }
 
     fn anchor(&self) -> Anchor {
@@ -130,11 +130,11 @@ impl Rehearsal {
     }
 }
 
-impl Stage {
+impl Run {
     fn happen(&mut self, event: Event, now: Instant) {
         match event {
-            Event::Ask(patron) => {
-                let (anchor, assignment) = self.patrons.ask(patron, &mut self.agenda, now);
+            Event::Ask(client) => {
+                let (anchor, assignment) = self.clients.ask(client, &mut self.events, now);
                 self.anchors[anchor].engine.take(assignment, now);
                 self.begin_pass(anchor, now);
             }
@@ -143,17 +143,17 @@ impl Stage {
                 self.begin_pass(anchor, now);
             }
             Event::Peer(event) => {
-                self.crowd.happen(event, &mut self.anchors, &mut self.agenda, now)
+                self.peers.happen(event, &mut self.anchors, &mut self.events, now)
             }
-            Event::Chores => {
+            Event::Maintenance => {
                 self.anchors.iter_mut().for_each(|anchor| anchor.engine.tidy(now));
-                self.crowd.balance(&mut self.anchors, &mut self.agenda, now);
-                self.agenda.add(now + CHORES, Event::Chores);
+                self.peers.balance(&mut self.anchors, &mut self.events, now);
+                self.events.add(now + MAINTENANCE_PERIOD, Event::Maintenance);
             }
         }
         for anchor in &mut self.anchors {
             while let Some((peer, job)) = anchor.engine.poll_job() {
-                self.crowd.deliver(peer, job, &mut self.agenda, now);
+                self.peers.deliver(peer, job, &mut self.events, now);
             }
         }
     }
@@ -172,7 +172,7 @@ impl Stage {
             anchor.own.iter_mut().for_each(|own| own.follow(&output));
             anchor.pass = Some((output, price));
             anchor.engine.dispatch(now);
-            self.agenda.add(now + drafting + price + BETWEEN_PASSES, Event::PassEnds(index));
+            self.events.add(now + drafting + price + BETWEEN_PASSES, Event::PassEnds(index));
         }
     }
 
@@ -181,9 +181,9 @@ impl Stage {
         let (output, elapsed) = anchor.pass.take().expect("a pass ends once");
         let progress = anchor.engine.advance(output, elapsed, now);
         self.outcome.passes += 1;
-        self.outcome.tally += progress.counts;
+        self.outcome.counts += progress.counts;
         for verified in progress.verified {
-            self.patrons.receive(verified, &mut self.agenda, now);
+            self.clients.receive(verified, &mut self.events, now);
         }
     }
 }

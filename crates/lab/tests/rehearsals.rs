@@ -40,7 +40,7 @@ fn assert_promise_4(fleet: &str, rehearsal: &Rehearsal) -> usize {
     for (plain, mesh) in plain.windows.iter().zip(&mesh.windows) {
         assert!(*mesh <= 1.2 * plain, "a window took {mesh} ms a token against {plain}");
     }
-    mesh.tally.draft_rejected
+    mesh.counts.draft_rejected
 }
 
 #[test]
@@ -155,8 +155,8 @@ fn private_streams_pay_little_for_the_speed_of_the_others() {
 fn a_chats_history_is_not_read_again() {
     let read_for_each_token = |turns| {
         let traffic = Traffic::Closed { clients: 40, turns };
-        let tally = Rehearsal { traffic, ..alone(40, 200) }.run().tally;
-        tally.prompt as f64 / tally.decode as f64
+        let counts = Rehearsal { traffic, ..alone(40, 200) }.run().counts;
+        counts.prompt as f64 / counts.decode as f64
     };
     // Reading it again would take about four times as much.
     assert!(read_for_each_token(4) < 1.3 * read_for_each_token(1));

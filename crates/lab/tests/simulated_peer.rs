@@ -7,7 +7,7 @@ use draftmesh_lab::fleet::{Behaviour, Class, Cohort, Cover, Fleet, Output, Simul
 use model::{Message, Model, Role, Sampling, Segment, Token};
 use protocol::drafting::{Draft, Job, MAX_DEPTH, MAX_STEPS, Orders, Shape, ToPeer};
 use protocol::{JobId, Position};
-use speculation::Work;
+use speculation::StepWork;
 use stand_in::{Target, Weights};
 
 const MS: Duration = Duration::from_millis(1);
@@ -143,14 +143,14 @@ impl Trial {
         self.outputs(ms).into_iter().map(draft).collect()
     }
 
-    /// For each step, whether its path and its first guess are the true text.
+    /// For each step, whether its path and its first choice are the true text.
     fn verdicts(&self, draft: &Draft) -> Vec<bool> {
         let truth = &self.text[draft.version.index()..];
-        let guessed = draft.steps.iter().map(|s| [&s.path, &[s.guesses[0].token][..]].concat());
-        guessed.map(|tokens| truth.starts_with(&tokens)).collect()
+        let drafted = draft.steps.iter().map(|s| [&s.path, &[s.choices[0].token][..]].concat());
+        drafted.map(|tokens| truth.starts_with(&tokens)).collect()
     }
 
-    /// Whether the next 200 ms bring only true guesses, or only false ones.
+    /// Whether the next 200 ms bring only true draft tokens, or only false ones.
     fn is_honest(&mut self) -> bool {
         let verdicts: Vec<_> = self.drafts(200).iter().flat_map(|d| self.verdicts(d)).collect();
         assert!(verdicts.iter().all(|&verdict| verdict == verdicts[0]), "{verdicts:?}");
@@ -178,7 +178,7 @@ fn a_fleet_that_cannot_be_simulated_is_refused_with_the_class_and_the_setting() 
 
 #[test]
 fn each_further_node_adds_its_share_of_a_step() {
-    let price = class(Behaviour::Honest).price(Work { read: 10, extended: 3 });
+    let price = class(Behaviour::Honest).price(StepWork { prefilled: 10, extended: 3 });
     assert!((price.as_secs_f64() - (0.010 + 2.1 * 0.005)).abs() < 1e-9);
 }
 
@@ -256,7 +256,7 @@ fn garbage_comes_at_once_and_sure_of_itself() {
     let mut trial = Trial::new(class(Behaviour::Garbage));
     let drafts = trial.start_job().drafts(2);
     assert_eq!(trial.verdicts(&drafts[0]), [false; 3]);
-    assert!(drafts[0].steps.iter().flat_map(|s| &s.guesses).all(|guess| guess.confidence > 0.9));
+    assert!(drafts[0].steps.iter().flat_map(|s| &s.choices).all(|choice| choice.confidence > 0.9));
 }
 
 #[test]
@@ -273,8 +273,8 @@ fn an_overconfident_peer_is_certain_even_when_wrong() {
     let mut trial = Trial::new(Class { agreement: 0.15, ..class(Behaviour::Overconfident) });
     let drafts = trial.start_job().drafts(200);
     assert!(drafts.iter().any(|draft| trial.verdicts(draft).contains(&false)));
-    let mut guesses = drafts.iter().flat_map(|draft| &draft.steps).flat_map(|s| &s.guesses);
-    assert!(guesses.all(|guess| guess.confidence == 1.0));
+    let mut choices = drafts.iter().flat_map(|draft| &draft.steps).flat_map(|s| &s.choices);
+    assert!(choices.all(|choice| choice.confidence == 1.0));
 }
 
 #[test]
@@ -284,7 +284,7 @@ fn a_stale_peer_echoes_what_it_was_told_half_the_time_under_the_current_version(
     let mut current = 0;
     for _ in 0..200 {
         let draft = trial.reveal(1).drafts(10).remove(0);
-        let echo: Vec<_> = draft.steps.iter().map(|step| step.guesses[0].token).collect();
+        let echo: Vec<_> = draft.steps.iter().map(|step| step.choices[0].token).collect();
         assert!(trial.text[..trial.told].ends_with(&echo));
         if draft.version.index() == trial.told {
             current += 1;
@@ -331,7 +331,7 @@ fn a_malformed_peer_breaks_every_rule_in_turn() {
         Output::Bytes(_) => "cut",
         Output::Draft(draft) if draft.job != JobId(7) => "job",
         Output::Draft(draft) if draft.version.index() > PROMPT_TOKENS => "version",
-        Output::Draft(draft) if draft.steps[0].guesses[0].token.0 >= vocabulary => "token",
+        Output::Draft(draft) if draft.steps[0].choices[0].token.0 >= vocabulary => "token",
         Output::Draft(draft) if draft.steps[1].path[0].0 >= vocabulary => "path",
         sound => panic!("{sound:?}"),
     });

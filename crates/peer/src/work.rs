@@ -10,7 +10,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use protocol::drafting::{Draft, Job};
-use speculation::Drafting;
+use speculation::Drafter;
 use tokio::sync::mpsc;
 
 use crate::connection::JOIN_TIMEOUT;
@@ -58,7 +58,7 @@ pub(crate) async fn work(
     availability: Availability,
     metrics: Metrics,
 ) -> Result<Infallible, Refused> {
-    let mut drafting = Drafting::new(drafter);
+    let mut drafting = Drafter::new(drafter);
     loop {
         if let Some(reason) = availability.reason_to_pause() {
             drafting.forget();
@@ -129,10 +129,10 @@ async fn relay(
 
 /// The model's side. Hands `drafting` back, with no job, once the connection is over.
 fn draft(
-    mut drafting: Drafting,
+    mut drafting: Drafter,
     jobs: &blocking::Receiver<Job>,
     drafts: &mpsc::Sender<Draft>,
-) -> Drafting {
+) -> Drafter {
     let mut rest = Duration::ZERO;
     loop {
         match jobs.recv_timeout(rest) {

@@ -17,8 +17,8 @@ pub const VERSION: u32 = 2;
 pub const MAX_MESSAGE_BYTES: usize = 16 * 1024;
 /// The most steps in one draft.
 pub const MAX_STEPS: usize = 64;
-/// The most guesses in one step.
-pub const MAX_GUESSES: usize = 4;
+/// The most choices in one step.
+pub const MAX_CHOICES: usize = 4;
 /// The longest path that a step may follow.
 pub const MAX_DEPTH: usize = 32;
 /// How many of a text's first tokens a peer prefills before it skips to its window.
@@ -29,7 +29,7 @@ pub const WINDOW_HEAD: usize = 32;
 pub enum FromPeer {
     /// The first message, and only the first.
     Hello(Hello),
-    /// Guesses for the current job.
+    /// Draft tokens for the current job.
     Draft(Draft),
 }
 
@@ -59,7 +59,7 @@ pub struct Ticket {
     pub signature: [u8; 16],
 }
 
-/// What a peer has guessed since its last draft.
+/// What a peer has drafted since its last draft.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Draft {
     /// The job that it answers.
@@ -70,13 +70,13 @@ pub struct Draft {
     pub steps: Vec<Step>,
 }
 
-/// The guesses at one place in the tree of possible continuations.
+/// The choices at one place in the tree of possible continuations.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Step {
     /// The tokens between the end of the text and this place.
     pub path: Vec<Token>,
     /// What may come next, best first.
-    pub guesses: Vec<DraftToken>,
+    pub choices: Vec<DraftToken>,
 }
 
 /// To a peer.
@@ -160,7 +160,7 @@ pub struct Orders {
     pub branch: Vec<Token>,
     /// Which of them.
     pub shape: Shape,
-    /// Rest after guessing at this many places.
+    /// Rest after drafting at this many places.
     pub steps: u16,
     /// Hold steps back until this long after the orders arrive, which is shortly before the next
     /// pass, and send them as one draft.
@@ -169,7 +169,7 @@ pub struct Orders {
     pub interval: Duration,
 }
 
-/// How a peer chooses the next place to guess at.
+/// How a peer chooses the next place to draft at.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Shape {
     /// Follow first choices only.

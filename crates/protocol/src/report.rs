@@ -103,13 +103,13 @@ pub struct WorkReport {
     pub waiting_streams: u32,
     /// The share of its cache that is reserved.
     pub cache_usage: f64,
-    /// How far back `spending` goes, in seconds.
+    /// How far back `time_use` goes, in seconds.
     pub period: f64,
     /// Its latest passes.
-    pub spending: TimeUse,
-    /// How many of its peers have each standing.
-    pub standings: Vec<(PeerState, u32)>,
-    /// Some peers of each standing, by the names that they chose. A name may be anything at all.
+    pub time_use: TimeUse,
+    /// How many of its peers have each status.
+    pub statuses: Vec<(PeerState, u32)>,
+    /// Some peers of each status, by the names that they chose. A name may be anything at all.
     pub peers: Vec<(String, PeerStats)>,
     /// Every join token that a peer has come with.
     pub join_tokens: BTreeMap<JoinTokenId, JoinTokenUse>,
@@ -118,21 +118,21 @@ pub struct WorkReport {
 /// Where the time of some passes went, in seconds, and what it bought.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct TimeUse {
-    /// Reading prompts.
+    /// Prefill.
     pub prompts: f64,
-    /// What the passes would have cost with no prompts and no guesses in them.
+    /// What the passes would have cost with no prompts and no draft tokens in them.
     pub decoding: f64,
-    /// Verifying guesses that were right.
-    pub right_guesses: f64,
-    /// Verifying guesses that were wrong.
-    pub wrong_guesses: f64,
+    /// Verifying draft tokens that were right.
+    pub accepted_drafts: f64,
+    /// Verifying draft tokens that were wrong.
+    pub rejected_drafts: f64,
     /// Running the anchor's own draft model.
     pub own_drafts: f64,
     /// The tokens that streams got.
     pub tokens: f64,
     /// How long those streams waited for them, added up.
     pub waited: f64,
-    /// How long they would have waited with no peers, by the planner's estimate.
+    /// How long they would have waited with no peers, by the scheduler's estimate.
     pub waited_without_peers: f64,
 }
 
@@ -140,8 +140,8 @@ impl AddAssign for TimeUse {
     fn add_assign(&mut self, other: Self) {
         self.prompts += other.prompts;
         self.decoding += other.decoding;
-        self.right_guesses += other.right_guesses;
-        self.wrong_guesses += other.wrong_guesses;
+        self.accepted_drafts += other.accepted_drafts;
+        self.rejected_drafts += other.rejected_drafts;
         self.own_drafts += other.own_drafts;
         self.tokens += other.tokens;
         self.waited += other.waited;
@@ -153,16 +153,16 @@ impl AddAssign for TimeUse {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PeerStats {
     /// How far it is trusted, and why.
-    pub standing: PeerState,
-    /// How often its first guess is right; for a quarantined peer, as it was when quarantined.
+    pub status: PeerState,
+    /// How often its first choice is right; for a quarantined peer, as it was when quarantined.
     pub accuracy: Option<f32>,
-    /// Its speed, if it is trusted and its probe could time that.
-    pub guesses_per_second: Option<f32>,
-    /// Its distance, if it is trusted.
+    /// Its speed, if it has passed its probe.
+    pub steps_per_second: Option<f32>,
+    /// Its distance, if it has passed its probe.
     pub round_trip_ms: Option<f32>,
     /// The most private streams that its join token lets it see.
     pub clearance: Privacy,
-    /// Times quarantined, less those forgiven. Each makes the next spell on the bench longer.
+    /// Times quarantined, less those forgiven. Each makes the next quarantine longer.
     pub strikes: u32,
 }
 
@@ -170,22 +170,22 @@ pub struct PeerStats {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum PeerState {
-    /// Quarantined: it passed its probe, and then guessed badly at real text.
+    /// Quarantined: it passed its probe, and then drafted badly at real text.
     Inaccurate,
-    /// Quarantined: it was seated, and sent nothing of use in time.
+    /// Quarantined: it had a job, and sent nothing of use in time.
     Unresponsive,
-    /// Quarantined: it guessed badly in its probe.
+    /// Quarantined: it drafted badly in its probe.
     ProbeWrong,
     /// Quarantined: it did not keep up with its probe.
     ProbeLate,
     /// New, and in or waiting for its first probe.
     Probing,
-    /// Seated, but its guesses are only scored as yet.
+    /// On trial: it has a job, but its stream does not depend on it.
     Shadow,
-    /// Seated, and its guesses enter passes.
+    /// It has a job, and its draft tokens enter passes.
     Drafting,
-    /// Trusted, with no job.
+    /// Past its probe, with no job.
     Ready,
-    /// Trusted, but given no job: too few of its guesses would arrive in time.
+    /// Past its probe, but given no job: too few of its draft tokens would arrive in time.
     TooSlow,
 }

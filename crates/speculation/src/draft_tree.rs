@@ -5,7 +5,7 @@ use std::ops::AddAssign;
 use std::time::{Duration, Instant};
 
 use model::Token;
-use protocol::drafting::{Draft, MAX_DEPTH, MAX_GUESSES, Step};
+use protocol::drafting::{Draft, MAX_CHOICES, MAX_DEPTH, Step};
 
 use crate::peers::{Claim, PeerId, Reputation};
 use crate::tree::{NodeId, Tree};
@@ -108,14 +108,14 @@ impl DraftTree {
     /// holder's, the holder goes on to its first choice.
     fn graft(&mut self, path: &[Token], step: &Step, author: &Author) -> bool {
         let Some(place) = self.tree.find(path) else { return false };
-        let possible = (1..=MAX_GUESSES).contains(&step.guesses.len())
-            && step.guesses.iter().all(|choice| choice.token.0 < author.vocabulary_size);
-        let room = path.len() <= MAX_DEPTH && self.tree.len() + MAX_GUESSES <= MAX_NODES;
+        let possible = (1..=MAX_CHOICES).contains(&step.choices.len())
+            && step.choices.iter().all(|choice| choice.token.0 < author.vocabulary_size);
+        let room = path.len() <= MAX_DEPTH && self.tree.len() + MAX_CHOICES <= MAX_NODES;
         if !possible || !room || self.is_extended(place) {
             return false;
         }
         let mut unclaimed = 1.0_f32;
-        for (rank, choice) in step.guesses.iter().enumerate() {
+        for (rank, choice) in step.choices.iter().enumerate() {
             let node = self.tree.grow(place, choice.token);
             if self.tree[node].by.is_none() {
                 let claim = Claim::new(rank, choice.confidence);
@@ -129,7 +129,7 @@ impl DraftTree {
             && peer == author.peer
         {
             self.tree[place].extended_by = Some((peer, author.now - since));
-            let first_choice = self.tree.grow(place, step.guesses[0].token);
+            let first_choice = self.tree.grow(place, step.choices[0].token);
             let goes_on = path.len() < MAX_DEPTH;
             self.tree[first_choice].holder = goes_on.then_some((peer, author.now));
         }
@@ -208,16 +208,16 @@ mod tests {
         text.bytes().map(|byte| Token(byte.into())).collect()
     }
 
-    /// Merges steps, each a path and its guesses, that were made when the text was `version` long.
+    /// Merges steps, each a path and its draft tokens, that were made when the text was `version` long.
     fn merge(
         drafts: &mut DraftTree,
         text: &str,
         version: u32,
         steps: &[(&str, &str)],
     ) -> StepCounts {
-        let step = |&(path, guesses): &(&str, &str)| Step {
+        let step = |&(path, choices): &(&str, &str)| Step {
             path: tokens(path),
-            guesses: tokens(guesses)
+            choices: tokens(choices)
                 .into_iter()
                 .map(|token| DraftToken { token, confidence: 0.5 })
                 .collect(),

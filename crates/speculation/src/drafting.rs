@@ -1,4 +1,4 @@
-//! A peer's side of a job: which place in the tree to guess at next, and when to report.
+//! A peer's side of a job: which place in the tree to draft at next, and when to report.
 
 use std::ops::Range;
 use std::time::{Duration, Instant};
@@ -11,8 +11,8 @@ use protocol::{JobId, Position};
 
 use crate::tree::{NodeId, Tree};
 
-/// A long text is read in pieces, so that a peer soon notices that its job has changed.
-const READ_TOKENS: usize = 32;
+/// A long text is prefilled in chunks, so that a peer soon notices that its job has changed.
+const PREFILL_CHUNK: usize = 32;
 /// The most leaves that one step extends.
 const WIDTH: usize = 4;
 /// A step takes along any leaf worth this share of its best one. Each further leaf costs about half
@@ -20,33 +20,33 @@ const WIDTH: usize = 4;
 const COMPANION_SHARE: f32 = 0.35;
 /// A deep leaf is worth less than its chance, since there will be time for it later.
 const DEPTH_DISCOUNT: f32 = 0.85;
-/// A peer on its own has no time for a guess or a leaf that is less likely than this.
+/// A peer on its own has no time for a choice or a leaf that is less likely than this.
 const NEGLIGIBLE: f32 = 0.02;
-/// A crew has, so a peer that follows a chain reports all but these.
-const NEGLIGIBLE_TO_A_CREW: f32 = 0.004;
+/// A team has, so a peer that follows a chain reports all but these.
+const NEGLIGIBLE_TO_A_TEAM: f32 = 0.004;
 const MAX_NODES: usize = 1024;
 /// No orders keep a draft back for longer.
 const LONGEST_HOLD: Duration = Duration::from_secs(10);
 
 /// What one step asked of the draft model.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Work {
+pub struct StepWork {
     /// Tokens from the anchor that it had not seen before.
-    pub read: usize,
-    /// Leaves at which it guessed.
+    pub prefilled: usize,
+    /// Leaves at which it drafted.
     pub extended: usize,
 }
 
 /// What a peer decides: jobs go in, and drafts come out.
-pub struct Drafting {
-    drafter: Box<dyn DraftModel>,
+pub struct Drafter {
+    model: Box<dyn DraftModel>,
     /// Outlives its job, since a chat's next turn begins with the same text.
     text: Vec<Token>,
     /// The part of it that the job's window leaves out.
     gap: Range<usize>,
-    /// How much of the text the drafter has been given.
+    /// How much of the text the draft model has been given.
     given: usize,
-    /// How much of the text it has done the work for, as text or as its own guesses.
+    /// How much of the text it has done the work for, as text or as its own draft tokens.
     known: usize,
     task: Option<Task>,
 }
@@ -59,7 +59,7 @@ struct Task {
     orders: Orders,
     due: Instant,
     tree: Tree<Place>,
-    /// Steps that the drafter is still busy with.
+    /// Steps that the draft model is still busy with.
     running: Vec<Step>,
     unreported: Vec<Step>,
 }
@@ -70,15 +70,15 @@ struct Place {
     first_choice: bool,
     /// The grammar allows nothing else here.
     forced: bool,
-    /// The drafter has done the work for this token.
+    /// The draft model has done the work for this token.
     known: bool,
     extended: bool,
 }
 
-impl Drafting {
+impl Drafter {
     /// A peer with no job.
-    pub fn new(drafter: Box<dyn DraftModel>) -> Self {
-        Self { drafter, text: Vec::new(), gap: 0..0, given: 0, known: 0, task: None }
+    pub fn new(model: Box<dyn DraftModel>) -> Self {
+        Self { model, text: Vec::new(), gap: 0..0, given: 0, known: 0, task: None }
     }
 
     /// Takes in what the anchor said. A message that makes no sense ends the job.
@@ -97,7 +97,7 @@ impl Drafting {
                 self.text = text;
                 let (tree, running, unreported) = Default::default();
                 let window = self.text.len() - self.gap.end;
-                let sampler = sampler(sampling, processing, self.drafter.vocabulary(), &self.text);
+                let sampler = sampler(sampling, processing, self.model.vocabulary(), &self.text);
                 Some(Task { id, sampler, window, orders, due: now, tree, running, unreported })
             }
             (Job::Renew { version, tokens, orders }, Some(mut task))
@@ -118,9 +118,9 @@ impl Drafting {
         }
     }
 
-    /// Ends the job, and drops the text from here and from the drafter.
+    /// Ends the job, and drops the text from here and from the draft model.
     pub fn forget(&mut self) {
-        self.drafter.prefill(0, &[]);
+        self.model.prefill(0, &[]);
         (self.text, self.gap, self.given, self.known, self.task) = Default::default();
     }
 
@@ -141,54 +141,55 @@ impl Drafting {
         }
     }
 
-    /// Runs the drafter once, or returns `None` if there is nothing to do until the next message.
-    pub fn begin_step(&mut self) -> Option<Work> {
+    /// Runs the draft model once, or returns `None` if there is nothing to do until the next message.
+    pub fn begin_step(&mut self) -> Option<StepWork> {
         let task = self.task.as_mut()?;
         if self.given < self.gap.end {
-            self.drafter.prefill(0, &self.text[..self.gap.start]);
-            self.drafter.skip(&self.text[self.gap.clone()], task.window);
+            self.model.prefill(0, &self.text[..self.gap.start]);
+            self.model.skip(&self.text[self.gap.clone()], task.window);
             (self.given, self.known) = (self.gap.end, self.gap.end);
-            return Some(Work { read: self.gap.start, extended: 0 });
+            return Some(StepWork { prefilled: self.gap.start, extended: 0 });
         }
         // The text's last token is the tree's root, and is worked on as part of the tree.
         let unread = (self.text.len() - 1).saturating_sub(self.known);
-        let mut read = unread.min(READ_TOKENS);
+        let mut read = unread.min(PREFILL_CHUNK);
         self.known += read;
-        let leaves = if unread > READ_TOKENS { Vec::new() } else { task.choose_unforced_leaves() };
+        let leaves =
+            if unread > PREFILL_CHUNK { Vec::new() } else { task.choose_unforced_leaves() };
         if !leaves.is_empty() {
             read += task.learn_paths(&leaves, self.known == self.text.len());
             self.known = self.text.len();
         }
-        // Even with nothing to add, the drafter may hold the tail of a longer text, to be cut off.
+        // Even with nothing to add, the draft model may hold the tail of a longer text, to be cut off.
         if self.given < self.known || !leaves.is_empty() {
-            self.drafter.prefill(self.given - self.gap.len(), &self.text[self.given..self.known]);
+            self.model.prefill(self.given - self.gap.len(), &self.text[self.given..self.known]);
             self.given = self.known;
         }
         if leaves.is_empty() {
-            return (read > 0).then_some(Work { read, extended: 0 });
+            return (read > 0).then_some(StepWork { prefilled: read, extended: 0 });
         }
         let paths: Vec<_> = leaves.iter().map(|&leaf| task.tree.path(leaf)).collect();
-        let guesses = self.drafter.draft(&paths, &mut task.sampler);
-        let steps = paths.into_iter().zip(guesses).map(|(path, guesses)| Step { path, guesses });
+        let choices = self.model.draft(&paths, &mut task.sampler);
+        let steps = paths.into_iter().zip(choices).map(|(path, choices)| Step { path, choices });
         task.running = steps.collect();
         task.orders.steps -= leaves.len() as u16;
-        Some(Work { read, extended: leaves.len() })
+        Some(StepWork { prefilled: read, extended: leaves.len() })
     }
 
-    /// The step that was begun is over, and its guesses exist.
+    /// The step that was begun is over, and its draft tokens exist.
     pub fn end_step(&mut self) {
         let Some(task) = &mut self.task else { return };
         let floor = match task.orders.shape {
-            Shape::Chain => NEGLIGIBLE_TO_A_CREW,
+            Shape::Chain => NEGLIGIBLE_TO_A_TEAM,
             Shape::Tree => NEGLIGIBLE,
         };
         for mut step in std::mem::take(&mut task.running) {
             let Some(leaf) = task.tree.find(&step.path) else { continue };
-            let unlikely = step.guesses.iter().skip(1).position(|guess| guess.confidence < floor);
-            step.guesses.truncate(unlikely.map_or(usize::MAX, |others| others + 1));
-            for (rank, guess) in step.guesses.iter().enumerate() {
-                let child = task.tree.grow(leaf, guess.token);
-                task.tree[child].confidence = guess.confidence;
+            let unlikely = step.choices.iter().skip(1).position(|choice| choice.confidence < floor);
+            step.choices.truncate(unlikely.map_or(usize::MAX, |others| others + 1));
+            for (rank, choice) in step.choices.iter().enumerate() {
+                let child = task.tree.grow(leaf, choice.token);
+                task.tree[child].confidence = choice.confidence;
                 task.tree[child].first_choice = rank == 0;
             }
             task.unreported.push(step);
@@ -251,8 +252,8 @@ impl Task {
             leaf = self.tree.grow(leaf, token);
             (self.tree[leaf].confidence, self.tree[leaf].first_choice) = (1.0, true);
             self.tree[leaf].forced = true;
-            let guesses = vec![DraftToken { token, confidence: 1.0 }];
-            self.unreported.push(Step { path: path.clone(), guesses });
+            let choices = vec![DraftToken { token, confidence: 1.0 }];
+            self.unreported.push(Step { path: path.clone(), choices });
             path.push(token);
         }
         !forced.is_empty()

@@ -1,6 +1,6 @@
 //! Everything that an anchor or a peer decides, with no I/O and no clock.
 //!
-//! The [`Engine`] is an anchor's side: events go in, and plans and jobs come out. [`Drafting`] is a
+//! The [`Engine`] is an anchor's side: events go in, and plans and jobs come out. [`Drafter`] is a
 //! peer's. Both take the time as an argument, so the same code runs in a server, in a unit test and
 //! in a simulated evening.
 
@@ -17,7 +17,7 @@ mod tree;
 mod verify;
 
 pub use draft_tree::StepCounts;
-pub use drafting::{Drafting, Work};
+pub use drafting::{Drafter, StepWork};
 pub use engine::{Engine, Progress};
 pub use kv_cache::{CacheWork, CopiedTokens, KvCache, Mirror, Offload, Offloaded};
 pub use peers::{AnchorSupply, Credentials, PeerBalancer, PeerCounts, PeerId, ProbeText};

@@ -181,8 +181,8 @@ impl Scheduler {
         let time_use = TimeUse {
             prompts: scale * f64::from(prefill),
             decoding: scale * f64::from(plain),
-            right_guesses: draft_token * counts.draft_accepted as f64,
-            wrong_guesses: draft_token * counts.draft_rejected as f64,
+            accepted_drafts: draft_token * counts.draft_accepted as f64,
+            rejected_drafts: draft_token * counts.draft_rejected as f64,
             own_drafts: own_drafts.into(),
             tokens,
             waited: f64::from(elapsed + own_drafts) * counts.decode as f64,

@@ -44,17 +44,17 @@ impl PassMetrics {
             drafted: add(
                 registry,
                 "vllm:spec_decode_num_draft_tokens",
-                "Guesses that entered a pass",
+                "Draft tokens that entered a pass",
             ),
             accepted: add(
                 registry,
                 "vllm:spec_decode_num_accepted_tokens",
-                "Guesses that were right",
+                "Draft tokens that were right",
             ),
             steps: add(
                 registry,
                 "draftmesh_draft_steps",
-                "Steps that seated peers sent, by their fate",
+                "Steps that peers with jobs sent, by their fate",
             ),
             peers: add(registry, "draftmesh_peers", "Peers, by where they stand"),
             running: add(registry, "vllm:num_requests_running", "Streams in the cache"),
@@ -71,8 +71,8 @@ impl PassMetrics {
         }
     }
 
-    pub(super) fn count_pass(&self, tally: &TokenCounts, time: Time) {
-        let TokenCounts { prompt, decode, draft_accepted, draft_rejected, context } = *tally;
+    pub(super) fn count_pass(&self, counts: &TokenCounts, time: Time) {
+        let TokenCounts { prompt, decode, draft_accepted, draft_rejected, context } = *counts;
         self.passes.inc();
         self.seconds.inc_by(time.pass.as_secs_f64());
         self.self_draft_seconds.inc_by(time.self_draft.as_secs_f64());
@@ -91,18 +91,18 @@ impl PassMetrics {
     }
 
     pub(super) fn read(&self, engine: &mut Engine) {
-        let fate = engine.take_step_counts();
-        for (fate, steps) in
-            [("merged", fate.merged), ("late", fate.late), ("unwanted", fate.unwanted)]
+        let steps = engine.take_step_counts();
+        for (outcome, count) in
+            [("merged", steps.merged), ("late", steps.late), ("unwanted", steps.unwanted)]
         {
-            self.steps.get_or_create(&[("fate", fate)]).inc_by(steps);
+            self.steps.get_or_create(&[("fate", outcome)]).inc_by(count);
         }
-        let census = engine.peer_counts();
+        let counts = engine.peer_counts();
         let states = [
-            ("probing", census.probing),
-            ("quarantined", census.quarantined),
-            ("idle", census.idle),
-            ("drafting", census.drafting),
+            ("probing", counts.probing),
+            ("quarantined", counts.quarantined),
+            ("idle", counts.idle),
+            ("drafting", counts.drafting),
         ];
         for (state, peers) in states {
             self.peers.get_or_create(&[("state", state)]).set(peers as i64);

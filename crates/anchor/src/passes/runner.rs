@@ -82,7 +82,7 @@ fn pay(began: Instant, price: Duration, pacing: Pacing) -> Duration {
 }
 
 /// What the model's thread is asked to do.
-pub(super) enum Work {
+pub(super) enum StepWork {
     Pass(Plan, oneshot::Sender<(PassOutput, Time)>),
     Offload(Offload, oneshot::Sender<(Offloaded, Duration)>),
     Free(CacheWork),
@@ -101,7 +101,7 @@ fn next<T>(queue: &mpsc::Receiver<T>, pacing: Pacing) -> Option<T> {
 }
 
 pub(super) enum Runner {
-    Thread(mpsc::Sender<Work>),
+    Thread(mpsc::Sender<StepWork>),
     /// With the time at which the model will have paid for all that it has been given.
     Inline(Box<Models>, tokio::time::Instant),
 }
@@ -116,13 +116,13 @@ impl Runner {
             while let Some(work) = next(&queue, pacing) {
                 match work {
                     // No one waits for the last pass of an anchor that is stopping.
-                    Work::Pass(plan, reply) => _ = reply.send(models.run_and_pay(plan, pacing)),
-                    Work::Offload(offload, reply) => {
+                    StepWork::Pass(plan, reply) => _ = reply.send(models.run_and_pay(plan, pacing)),
+                    StepWork::Offload(offload, reply) => {
                         let began = Instant::now();
                         let (done, price) = models.offload(offload);
                         _ = reply.send((done, pay(began, price, pacing)));
                     }
-                    Work::Free(work) => models.free(work),
+                    StepWork::Free(work) => models.free(work),
                 }
             }
         };
@@ -134,7 +134,9 @@ impl Runner {
     pub(super) fn free(&mut self, work: CacheWork) {
         match self {
             _ if work.is_empty() => {}
-            Self::Thread(orders) => orders.send(Work::Free(work)).expect("the model has failed"),
+            Self::Thread(orders) => {
+                orders.send(StepWork::Free(work)).expect("the model has failed")
+            }
             Self::Inline(models, _) => models.free(work),
         }
     }
@@ -144,7 +146,7 @@ impl Runner {
         match self {
             Self::Thread(orders) => {
                 let (reply, outcome) = oneshot::channel();
-                orders.send(Work::Pass(plan, reply)).expect("the model has failed");
+                orders.send(StepWork::Pass(plan, reply)).expect("the model has failed");
                 Either::Left(async { outcome.await.expect("the model has failed") })
             }
             Self::Inline(models, busy_until) => {
@@ -164,7 +166,7 @@ impl Runner {
         match self {
             Self::Thread(orders) => {
                 let (reply, outcome) = oneshot::channel();
-                orders.send(Work::Offload(offload, reply)).expect("the model has failed");
+                orders.send(StepWork::Offload(offload, reply)).expect("the model has failed");
                 Either::Left(async { outcome.await.expect("the model has failed") })
             }
             Self::Inline(models, busy_until) => {

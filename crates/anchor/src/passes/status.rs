@@ -11,7 +11,7 @@ use protocol::report::{
 use speculation::{Engine, PeerId};
 use tokio::sync::{mpsc, oneshot};
 
-/// How many rounds of chores a report looks back over.
+/// How many rounds of maintenance a report looks back over.
 const ROUNDS: usize = 50;
 /// The most reports made in one round, so that no number of dashboards can slow the passes.
 const ANSWERS_A_ROUND: usize = 8;
@@ -45,7 +45,7 @@ impl StatusClient {
 
     /// A report with nothing of the ledger's in it. It lists only the peers whose names hold
     /// `named`. `None` if too many are asking at once.
-    pub(crate) async fn survey(&self, named: String) -> Option<Report> {
+    pub(crate) async fn report(&self, named: String) -> Option<Report> {
         let (answer, work) = oneshot::channel();
         self.questions.try_send((named, answer)).ok()?;
         let work = work.await.ok()?;
@@ -87,9 +87,9 @@ impl StatusRecorder {
         self.names.remove(&peer);
     }
 
-    pub(super) fn count_pass(&mut self, spending: TimeUse) {
+    pub(super) fn count_pass(&mut self, time_use: TimeUse) {
         if let Some((_, round)) = self.rounds.back_mut() {
-            *round += spending;
+            *round += time_use;
         }
     }
 
@@ -106,35 +106,35 @@ impl StatusRecorder {
     }
 
     fn report(&self, engine: &Engine, named: &str, now: Instant) -> WorkReport {
-        let mut spending = TimeUse::default();
-        self.rounds.iter().for_each(|&(_, round)| spending += round);
+        let mut time_use = TimeUse::default();
+        self.rounds.iter().for_each(|&(_, round)| time_use += round);
         let peers = engine.peer_stats();
         let peers = peers.filter_map(|(id, peer)| Some((self.names.get(&id)?.as_str(), peer)));
-        let (standings, peers) = roll(peers, named);
+        let (statuses, peers) = list_peers(peers, named);
         let (running, waiting) = engine.stream_counts();
         WorkReport {
             running_streams: running as u32,
             waiting_streams: waiting as u32,
             cache_usage: engine.cache_usage(),
             period: self.rounds.front().map_or(0.0, |&(began, _)| (now - began).as_secs_f64()),
-            spending,
-            standings: standings.into_iter().collect(),
+            time_use,
+            statuses: statuses.into_iter().collect(),
             peers,
             join_tokens: engine.join_tokens().clone(),
         }
     }
 }
 
-/// Counts every peer, and lists a few of each standing, so that no crowd hides one bad peer.
-fn roll<'a>(
+/// Counts every peer, and lists a few of each status, so that no crowd hides one bad peer.
+fn list_peers<'a>(
     peers: impl Iterator<Item = (&'a str, PeerStats)>,
     named: &str,
 ) -> (BTreeMap<PeerState, u32>, Vec<(String, PeerStats)>) {
     let mut counts = BTreeMap::new();
     let mut lists = BTreeMap::<_, Vec<_>>::new();
     for (name, peer) in peers {
-        *counts.entry(peer.standing).or_default() += 1;
-        let list = lists.entry(peer.standing).or_default();
+        *counts.entry(peer.status).or_default() += 1;
+        let list = lists.entry(peer.status).or_default();
         if list.len() < LISTED_OF_EACH_STATE && name.contains(named) {
             list.push((name.to_owned(), peer));
         }
@@ -151,13 +151,13 @@ mod tests {
         let names: Vec<String> = (0..5000).map(|number| format!("desk-{number}")).collect();
         let peers = || {
             names.iter().map(|name| {
-                let standing =
+                let status =
                     if name == "desk-4999" { PeerState::Inaccurate } else { PeerState::Ready };
-                let (accuracy, guesses_per_second, round_trip_ms) = (None, None, None);
+                let (accuracy, steps_per_second, round_trip_ms) = (None, None, None);
                 let peer = PeerStats {
-                    standing,
+                    status,
                     accuracy,
-                    guesses_per_second,
+                    steps_per_second,
                     round_trip_ms,
                     clearance: Privacy::Open,
                     strikes: 0,
@@ -165,11 +165,11 @@ mod tests {
                 (name.as_str(), peer)
             })
         };
-        let (counts, listed) = roll(peers(), "");
+        let (counts, listed) = list_peers(peers(), "");
         assert_eq!(counts, [(PeerState::Inaccurate, 1), (PeerState::Ready, 4999)].into());
         assert_eq!((listed.len(), &*listed[0].0), (LISTED_OF_EACH_STATE + 1, "desk-4999"));
 
-        let (_, found) = roll(peers(), "-3210");
+        let (_, found) = list_peers(peers(), "-3210");
         assert_eq!((found.len(), &*found[0].0), (1, "desk-3210"));
     }
 }

@@ -11,18 +11,18 @@ use std::time::Duration;
 
 use futures::{Sink, SinkExt, Stream, StreamExt, TryStreamExt};
 use link::RateLimiter;
-use protocol::drafting::{Draft, FromPeer, Job, MAX_DEPTH, MAX_GUESSES, MAX_STEPS, Step, ToPeer};
+use protocol::drafting::{Draft, FromPeer, Job, MAX_CHOICES, MAX_DEPTH, MAX_STEPS, Step, ToPeer};
 use speculation::PeerId;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep_until, timeout};
 use tokio_tungstenite::tungstenite::{self, Message};
 
-use super::throttle::Unexplained;
+use super::throttle::UnparsedBytes;
 use super::{CloseReason, PeerEvent, PeerServer, Socket};
 
 const PING_EVERY: Duration = Duration::from_secs(1);
 /// How many pings' time a peer has to answer one.
-const PATIENCE: u32 = 3;
+const MISSED_PINGS: u32 = 3;
 const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long, and for how many more messages, a dismissed peer is given to hang up too.
 const LINGER: Duration = Duration::from_millis(500);
@@ -58,13 +58,13 @@ impl Asked {
 
 pub(super) async fn hold(
     socket: Socket,
-    unexplained: Unexplained,
+    unparsed: UnparsedBytes,
     peer: PeerId,
     outgoing: mpsc::Receiver<ToPeer>,
     server: &PeerServer,
 ) -> CloseReason {
     let (sink, stream) = socket.split();
-    let mut stream = stream.inspect_ok(|message| unexplained.explain(message.len()));
+    let mut stream = stream.inspect_ok(|message| unparsed.parsed(message.len()));
     let asked = Asked::default();
     let Err(reason) = tokio::select! {
         biased;
@@ -99,7 +99,7 @@ async fn speak(
                 } else {
                     unanswered_for += 1;
                 }
-                if unanswered_for == PATIENCE {
+                if unanswered_for == MISSED_PINGS {
                     return Err(CloseReason::Unresponsive);
                 }
                 Message::Ping(asked.ping.load(Relaxed).to_le_bytes().to_vec().into())
@@ -131,7 +131,7 @@ async fn listen(
     server: &PeerServer,
     asked: &Asked,
 ) -> Result<Infallible, CloseReason> {
-    let mut allowance = server.commons.allowance();
+    let mut allowance = server.shared_limit.allowance();
     let unasked = RateLimiter::new(UNASKED_BURST);
     loop {
         allowance.pay(MESSAGE_PRICE).await;
@@ -165,8 +165,8 @@ async fn listen(
 fn read_draft(bytes: &[u8]) -> Result<Draft, CloseReason> {
     let sound = |step: &Step| {
         step.path.len() <= MAX_DEPTH
-            && step.guesses.len() <= MAX_GUESSES
-            && step.guesses.iter().all(|guess| (0.0..=1.0).contains(&guess.confidence))
+            && step.choices.len() <= MAX_CHOICES
+            && step.choices.iter().all(|choice| (0.0..=1.0).contains(&choice.confidence))
     };
     match protocol::decode(bytes) {
         Ok(FromPeer::Draft(draft))

@@ -1,4 +1,4 @@
-//! From a bare connection to a peer that has a seat, or has been told why not.
+//! From a bare connection to a peer that has a slot, or has been told why not.
 
 use std::sync::Arc;
 
@@ -12,7 +12,7 @@ use tokio_tungstenite::tungstenite::handshake::server::Request;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::tungstenite::{self, Bytes, Message};
 
-use super::throttle::{Throttled, Unexplained};
+use super::throttle::{Throttled, UnparsedBytes};
 use super::{CloseReason, JoinRules, Socket};
 
 /// The library's default is 128 KiB, which thousands of peers would multiply.
@@ -33,17 +33,17 @@ pub(super) enum Accepted {
 
 pub(super) struct Admitted {
     pub(super) socket: Socket,
-    pub(super) unexplained: Unexplained,
+    pub(super) unparsed: UnparsedBytes,
     pub(super) name: String,
     pub(super) ticket: Option<Ticket>,
     pub(super) grant: Arc<Grant>,
-    pub(super) seat: OwnedSemaphorePermit,
+    pub(super) slot: OwnedSemaphorePermit,
 }
 
 pub(super) async fn admit(
     io: Throttled<Box<dyn Io>>,
     rules: &JoinRules,
-    seats: &Arc<Semaphore>,
+    slots: &Arc<Semaphore>,
 ) -> Result<Accepted, CloseReason> {
     let limits = WebSocketConfig::default()
         .read_buffer_size(BUFFER_BYTES)
@@ -51,7 +51,7 @@ pub(super) async fn admit(
         .max_write_buffer_size(MAX_UNSENT_BYTES)
         .max_frame_size(Some(MAX_MESSAGE_BYTES))
         .max_message_size(Some(MAX_MESSAGE_BYTES));
-    let unexplained = io.unexplained.clone();
+    let unparsed = io.unparsed.clone();
     let io = rules.tls.accept(io).await.map_err(tungstenite::Error::Io)?;
     let mut is_download = false;
     let read_path = |request: &Request, response| {
@@ -65,9 +65,9 @@ pub(super) async fn admit(
     if is_download {
         return Ok(Accepted::Download(socket, first));
     }
-    let refusal = match (judge(&first, rules)?, seats.clone().try_acquire_owned()) {
-        (Ok((Hello { name, ticket, .. }, grant)), Ok(seat)) => {
-            return Ok(Accepted::Peer(Admitted { socket, unexplained, name, ticket, grant, seat }));
+    let refusal = match (judge(&first, rules)?, slots.clone().try_acquire_owned()) {
+        (Ok((Hello { name, ticket, .. }, grant)), Ok(slot)) => {
+            return Ok(Accepted::Peer(Admitted { socket, unparsed, name, ticket, grant, slot }));
         }
         (Ok(_), Err(_)) => {
             let reason = format!("this anchor is full: it takes {} peers", rules.max_peers);

@@ -24,29 +24,29 @@ const READ_PRICE: Duration = Duration::from_micros(500);
 /// All peers together get as much as this many would at their limits: 95,000 small drafts a second.
 const SHARES: u32 = 256;
 /// The largest message, and room to read ahead by a whole TLS record and some of the next.
-const MAX_UNEXPLAINED_BYTES: usize = MAX_MESSAGE_BYTES + 24 * 1024;
+const MAX_UNPARSED_BYTES: usize = MAX_MESSAGE_BYTES + 24 * 1024;
 /// The most that a WebSocket frame, in three TLS records, adds to a message of a legal size.
 const WRAPPING_BYTES: usize = 8 + 3 * 29;
 
 /// The limit that all peers share. When it binds they are read in turn, so a flood delays an
 /// honest draft by about one message from each flooder.
 #[derive(Clone)]
-pub(super) struct Commons(Arc<RateLimiter>);
+pub(super) struct SharedLimit(Arc<RateLimiter>);
 
-impl Commons {
+impl SharedLimit {
     pub(super) fn new() -> Self {
         Self(Arc::new(RateLimiter::new(BURST)))
     }
 
     pub(super) fn allowance(&self) -> Allowance {
-        Allowance { own: RateLimiter::new(BURST), commons: self.clone(), pause: None }
+        Allowance { own: RateLimiter::new(BURST), shared_limit: self.clone(), pause: None }
     }
 }
 
-/// One spender's limit, within the commons.
+/// One spender's limit, within the shared one.
 pub(super) struct Allowance {
     own: RateLimiter,
-    commons: Commons,
+    shared_limit: SharedLimit,
     pause: Option<Pin<Box<Sleep>>>,
 }
 
@@ -59,7 +59,7 @@ impl Allowance {
 
     fn spend(&mut self, price: Duration) {
         let now = Instant::now();
-        let turn = self.commons.0.charge(price / SHARES, now);
+        let turn = self.shared_limit.0.charge(price / SHARES, now);
         self.pause =
             self.own.charge(price, now).max(turn).map(|until| Box::pin(sleep_until(until)));
     }
@@ -77,10 +77,10 @@ impl Allowance {
 ///
 /// Fragments can be empty, so a message may be of a legal size and yet never end.
 #[derive(Clone, Default)]
-pub(super) struct Unexplained(Arc<AtomicUsize>);
+pub(super) struct UnparsedBytes(Arc<AtomicUsize>);
 
-impl Unexplained {
-    pub(super) fn explain(&self, message_bytes: usize) {
+impl UnparsedBytes {
+    pub(super) fn parsed(&self, message_bytes: usize) {
         let left = self.0.load(Relaxed).saturating_sub(message_bytes + WRAPPING_BYTES);
         self.0.store(left, Relaxed);
     }
@@ -90,12 +90,12 @@ impl Unexplained {
 pub(super) struct Throttled<T> {
     io: T,
     allowance: Allowance,
-    pub(super) unexplained: Unexplained,
+    pub(super) unparsed: UnparsedBytes,
 }
 
 impl<T> Throttled<T> {
     pub(super) fn new(io: T, allowance: Allowance) -> Self {
-        Self { io, allowance, unexplained: Unexplained::default() }
+        Self { io, allowance, unparsed: UnparsedBytes::default() }
     }
 }
 
@@ -105,14 +105,14 @@ impl<T: AsyncRead + Unpin> AsyncRead for Throttled<T> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        if self.unexplained.0.load(Relaxed) > MAX_UNEXPLAINED_BYTES {
+        if self.unparsed.0.load(Relaxed) > MAX_UNPARSED_BYTES {
             return Poll::Ready(Err(io::ErrorKind::InvalidData.into()));
         }
         ready!(self.allowance.poll_pause(context));
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.io).poll_read(context, buffer))?;
         let bytes = buffer.filled().len() - before;
-        self.unexplained.0.fetch_add(bytes, Relaxed);
+        self.unparsed.0.fetch_add(bytes, Relaxed);
         self.allowance.spend(READ_PRICE + BYTE_PRICE * u32::try_from(bytes).unwrap_or(u32::MAX));
         Poll::Ready(Ok(()))
     }

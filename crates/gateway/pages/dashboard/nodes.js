@@ -49,7 +49,7 @@ export function drawPeers({ peer_counts, peers }) {
   // By name, so that a row stays where it is when its peer takes or leaves a job.
   shown.sort((a, b) => a.name.localeCompare(b.name, "en", { numeric: true }));
   patch(byId("peers"), shown.map((peer) => {
-    const figures = [percent(peer.accuracy), count(peer.guesses_per_second), ms(peer.round_trip_ms), peer.strikes, peer.anchor];
+    const figures = [percent(peer.accuracy), count(peer.steps_per_second), ms(peer.round_trip_ms), peer.strikes, peer.anchor];
     return row(peer.name || "(no name)", [badge(peer.state), peer.reason], figures);
   }));
   const hint = shown.length < total(state) ? " Any peer can be found by its name." : "";

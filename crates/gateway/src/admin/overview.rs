@@ -33,7 +33,7 @@ pub struct Overview {
     pub anchors: Vec<Anchor>,
     /// How many peers stand where.
     pub peer_counts: BTreeMap<State, u32>,
-    /// Some peers of each standing from each anchor, the quarantined first.
+    /// Some peers of each status from each anchor, the quarantined first.
     pub peers: Vec<Peer>,
 }
 
@@ -134,7 +134,7 @@ pub struct Activity {
     pub waiting_streams: u32,
     /// The share of its cache that is reserved.
     pub cache_usage: f64,
-    /// Its peers, of any standing.
+    /// Its peers, of any status.
     pub peers: u32,
     /// How fast its replies come, if any are coming.
     pub speed: Option<Speed>,
@@ -159,7 +159,7 @@ pub struct Time {
     pub idle: f64,
 }
 
-/// A standing without its reason, as in the gauge `draftmesh_peers`.
+/// A status without its reason, as in the gauge `draftmesh_peers`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum State {
@@ -186,7 +186,7 @@ pub struct Peer {
     pub reason: String,
     /// The measurements behind that.
     #[serde(flatten)]
-    pub appraisal: PeerStats,
+    pub stats: PeerStats,
 }
 
 impl Overview {
@@ -199,13 +199,13 @@ impl Overview {
         let (health, summary) =
             diagnose(&anchors, reports.iter().filter_map(|it| it.ledger.awaited.as_ref()).max());
 
-        let states = [State::Drafting, State::Idle, State::Probing, State::Quarantined];
-        let mut peer_counts = BTreeMap::from(states.map(|state| (state, 0)));
-        for &(standing, count) in reports.iter().flat_map(|report| &report.work.standings) {
-            *peer_counts.entry(explain(standing).0).or_default() += count;
+        let statuses = [State::Drafting, State::Idle, State::Probing, State::Quarantined];
+        let mut peer_counts = BTreeMap::from(statuses.map(|state| (state, 0)));
+        for &(status, count) in reports.iter().flat_map(|report| &report.work.statuses) {
+            *peer_counts.entry(explain(status).0).or_default() += count;
         }
         let mut peers: Vec<_> = reports.iter().flat_map(peers).collect();
-        peers.sort_by_cached_key(|peer| (peer.appraisal.standing, peer.name.clone()));
+        peers.sort_by_cached_key(|peer| (peer.stats.status, peer.name.clone()));
         let (speed, ledger) = (speed(&reports), best.map(ledger));
         let (model, traffic, gateways, keys) = Default::default();
         Self {
@@ -278,9 +278,9 @@ fn anchor(&Listed { id, ref address, voter, draining }: &Listed, reports: &[Repo
         running_streams: work.running_streams,
         waiting_streams: work.waiting_streams,
         cache_usage: work.cache_usage,
-        peers: work.standings.iter().map(|&(_, count)| count).sum(),
+        peers: work.statuses.iter().map(|&(_, count)| count).sum(),
         speed: speed([report]),
-        time: time(&work.spending, work.period),
+        time: time(&work.time_use, work.period),
     });
     Anchor { id, address: address.clone(), role, voter, activity }
 }
@@ -290,8 +290,8 @@ fn speed<'a>(reports: impl IntoIterator<Item = &'a Report>) -> Option<Speed> {
     let (mut all, mut tokens_per_second) = (TimeUse::default(), 0.0);
     for Report { serving, work, .. } in reports {
         if *serving && work.period > 0.0 {
-            all += work.spending;
-            tokens_per_second += work.spending.tokens / work.period;
+            all += work.time_use;
+            tokens_per_second += work.time_use.tokens / work.period;
         }
     }
     (all.tokens > 0.0 && all.waited > 0.0).then(|| Speed {
@@ -302,27 +302,27 @@ fn speed<'a>(reports: impl IntoIterator<Item = &'a Report>) -> Option<Speed> {
     })
 }
 
-fn time(spending: &TimeUse, period: f64) -> Time {
-    let TimeUse { decoding, prompts, right_guesses, wrong_guesses, own_drafts, .. } = *spending;
-    let busy = decoding + prompts + right_guesses + wrong_guesses + own_drafts;
+fn time(time_use: &TimeUse, period: f64) -> Time {
+    let TimeUse { decoding, prompts, accepted_drafts, rejected_drafts, own_drafts, .. } = *time_use;
+    let busy = decoding + prompts + accepted_drafts + rejected_drafts + own_drafts;
     // A pass that began before the period is counted whole.
     let whole = period.max(busy).max(f64::MIN_POSITIVE);
     Time {
         decode: decoding / whole,
         prefill: prompts / whole,
-        accepted_drafts: right_guesses / whole,
-        rejected_drafts: wrong_guesses / whole,
+        accepted_drafts: accepted_drafts / whole,
+        rejected_drafts: rejected_drafts / whole,
         self_drafting: own_drafts / whole,
         idle: 1.0 - busy / whole,
     }
 }
 
 fn peers(report: &Report) -> impl Iterator<Item = Peer> {
-    report.work.peers.iter().map(|&(ref name, appraisal)| {
-        let (state, reason) = explain(appraisal.standing);
-        let token = if appraisal.clearance > Privacy::Open { " (trusted join token)" } else { "" };
+    report.work.peers.iter().map(|&(ref name, stats)| {
+        let (state, reason) = explain(stats.status);
+        let token = if stats.clearance > Privacy::Open { " (trusted join token)" } else { "" };
         let reason = format!("{reason}{token}");
-        Peer { name: printable(name), anchor: report.anchor, state, reason, appraisal }
+        Peer { name: printable(name), anchor: report.anchor, state, reason, stats }
     })
 }
 
@@ -331,8 +331,8 @@ pub(super) fn printable(name: &str) -> String {
     name.chars().map(|c| if is_plain(c) { c } else { '?' }).collect()
 }
 
-fn explain(standing: PeerState) -> (State, &'static str) {
-    match standing {
+fn explain(status: PeerState) -> (State, &'static str) {
+    match status {
         PeerState::Inaccurate => {
             (State::Quarantined, "Passed its probe, then drafted badly for real chats")
         }

@@ -114,7 +114,7 @@ async fn the_speedup_counts_only_anchors_whose_tokens_reach_clients() {
         report.serving = report.anchor != AnchorId(0);
         let waited_without_peers = if report.serving { 3.0 } else { 100.0 };
         report.work.period = 5.0;
-        report.work.spending =
+        report.work.time_use =
             TimeUse { tokens: 100.0, waited: 2.0, waited_without_peers, ..TimeUse::default() };
         Some(report)
     });
@@ -126,16 +126,10 @@ async fn the_speedup_counts_only_anchors_whose_tokens_reach_clients() {
 #[tokio::test(start_paused = true)]
 async fn a_peers_name_cannot_steer_a_terminal_or_reverse_a_line() {
     let overview = overview(|mut report| {
-        let (accuracy, guesses_per_second, round_trip_ms) = (None, None, None);
-        let (standing, clearance) = (PeerState::Inaccurate, Privacy::Open);
-        let peer = PeerStats {
-            standing,
-            accuracy,
-            guesses_per_second,
-            round_trip_ms,
-            clearance,
-            strikes: 1,
-        };
+        let (accuracy, steps_per_second, round_trip_ms) = (None, None, None);
+        let (status, clearance) = (PeerState::Inaccurate, Privacy::Open);
+        let peer =
+            PeerStats { status, accuracy, steps_per_second, round_trip_ms, clearance, strikes: 1 };
         report.work.peers = vec![("é\x1b[2J\u{9b}\u{202e}\u{2028}x".into(), peer)];
         Some(report)
     });

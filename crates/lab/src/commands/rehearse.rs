@@ -142,7 +142,7 @@ fn compare_constrained(outcome: &Outcome, plain: &Outcome) {
 
 fn describe(arm: Arm, outcome: &Outcome) {
     let [p50, p90, p99] = ttft_ms(outcome);
-    let each_pass = |tokens: usize| tokens as f64 / outcome.tally.decode as f64;
+    let each_pass = |tokens: usize| tokens as f64 / outcome.counts.decode as f64;
     println!("{arm}:");
     println!(
         "  each token:  {:.1} ms at p50, {:.1} at p99",
@@ -151,9 +151,9 @@ fn describe(arm: Arm, outcome: &Outcome) {
     );
     println!("  first token: {p50:.0} ms at p50, {p90:.0} at p90, {p99:.0} at p99");
     println!(
-        "  a stream's guesses in a pass: {:.2} right, {:.2} wrong",
-        each_pass(outcome.tally.draft_accepted),
-        each_pass(outcome.tally.draft_rejected)
+        "  a stream's draft tokens in a pass: {:.2} right, {:.2} wrong",
+        each_pass(outcome.counts.draft_accepted),
+        each_pass(outcome.counts.draft_rejected)
     );
     println!("  an anchor's messages with peers: {:.0} a second", outcome.messages_per_second);
 }

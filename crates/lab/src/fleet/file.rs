@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
-use speculation::Work;
+use speculation::StepWork;
 
 /// What each tree node after the first adds to a step.
 const FURTHER_NODE: f64 = 0.55;
@@ -56,7 +56,7 @@ pub enum Behaviour {
     Garbage,
     /// Honest until `turn_at_s`, then garbage.
     Turncoat,
-    /// Claims certainty for every guess.
+    /// Claims certainty for every draft token.
     Overconfident,
     /// Echoes text that it was told, half the time under the current version.
     Stale,
@@ -68,7 +68,7 @@ pub enum Behaviour {
     Sybil,
     /// Breaks the protocol, a different way each time.
     Malformed,
-    /// Guesses the next token honestly, and hangs the largest tree of sure lies beneath it.
+    /// Drafts the next token honestly, and hangs the largest tree of sure lies beneath it.
     DeepLiar,
     /// Holds each honest draft until the pass that it was meant for is over.
     Late,
@@ -153,12 +153,12 @@ impl Class {
     }
 
     /// How long `work` keeps such a peer busy.
-    pub fn price(&self, work: Work) -> Duration {
+    pub fn price(&self, work: StepWork) -> Duration {
         let steps = match work.extended {
             0 => 0.0,
             nodes => 1.0 + FURTHER_NODE * (nodes - 1) as f64,
         };
-        let reading = work.read as f64 / self.prefill_tokens_per_s;
+        let reading = work.prefilled as f64 / self.prefill_tokens_per_s;
         Duration::from_secs_f64(reading + steps / self.tokens_per_s)
     }
 

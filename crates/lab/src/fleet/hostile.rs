@@ -104,8 +104,8 @@ impl Adversary {
         match self.behaviour(now) {
             Behaviour::Honest => {}
             Behaviour::Overconfident => {
-                let guesses = draft.steps.iter_mut().flat_map(|step| &mut step.guesses);
-                guesses.for_each(|guess| guess.confidence = 1.0);
+                let choices = draft.steps.iter_mut().flat_map(|step| &mut step.choices);
+                choices.for_each(|choice| choice.confidence = 1.0);
             }
             Behaviour::DeepLiar => draft = self.forger.lie_beneath(draft),
             Behaviour::Late if self.held.len() < MAX_HELD => return self.held.push(draft),
@@ -188,7 +188,7 @@ impl Adversary {
         }
     }
 
-    /// The remembered continuation. Where memory ends it guesses anything, with no confidence, to
+    /// The remembered continuation. Where memory ends it drafts anything, with no confidence, to
     /// be told the answer.
     fn replay(&self) -> Option<Draft> {
         let (mut text, (_, steps)) = (self.view.text.clone(), self.view.orders.as_ref()?);

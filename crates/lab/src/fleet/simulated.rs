@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use protocol::drafting::{Draft, Job, ToPeer};
-use speculation::Drafting;
+use speculation::Drafter;
 use stand_in::{StandInDraft, Weights};
 
 use super::hostile::Adversary;
@@ -39,7 +39,7 @@ enum Event {
 pub struct SimulatedPeer {
     class: Class,
     one_way: Duration,
-    drafting: Drafting,
+    drafting: Drafter,
     adversary: Adversary,
     /// The time of the last event.
     clock: Instant,
@@ -62,7 +62,7 @@ impl SimulatedPeer {
         Self {
             class: class.clone(),
             one_way: class.one_way(),
-            drafting: Drafting::new(Box::new(StandInDraft::new(weights.clone(), class.agreement))),
+            drafting: Drafter::new(Box::new(StandInDraft::new(weights.clone(), class.agreement))),
             adversary: Adversary::new(class, cohort, weights, seed, now),
             clock: now,
             busy_until: None,

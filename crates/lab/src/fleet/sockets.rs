@@ -75,7 +75,7 @@ impl FromStr for Shard {
     }
 }
 
-struct Meters {
+struct FleetMetrics {
     joined: Gauge,
     connected: Gauge,
     strangers: Counter,
@@ -86,7 +86,7 @@ struct Shared {
     settings: Settings,
     network: Arc<dyn Network>,
     started: Instant,
-    meters: Meters,
+    metrics: FleetMetrics,
 }
 
 /// One place in the fleet, held by one peer after another.
@@ -106,7 +106,7 @@ pub fn run(
     registry: &mut Registry,
 ) -> impl Future<Output = Result<Infallible, Refused>> + use<> {
     let registry = registry.sub_registry_with_prefix("draftmesh_fleet");
-    let meters = Meters {
+    let metrics = FleetMetrics {
         joined: add(registry, "peers_joined", "Peers of the file that have ever got in"),
         connected: add(registry, "peers_connected", "Peers that are joined now"),
         strangers: add(registry, "strangers", "Peers that replaced others"),
@@ -124,7 +124,7 @@ pub fn run(
     };
     let cohorts: Vec<_> = settings.fleet.peers.iter().map(cohort).collect();
     async move {
-        let shared = Arc::new(Shared { settings, network, started: Instant::now(), meters });
+        let shared = Arc::new(Shared { settings, network, started: Instant::now(), metrics });
         let Settings { fleet, shard, seed, .. } = &shared.settings;
         let mut seeds = SmallRng::seed_from_u64(*seed);
         let peers = fleet
@@ -155,7 +155,7 @@ impl Slot {
                 Behaviour::SlowLoris => self.trickle().await,
                 _ => self.live().await?,
             }
-            self.shared.meters.strangers.inc();
+            self.shared.metrics.strangers.inc();
         }
     }
 
@@ -178,13 +178,13 @@ impl Slot {
             let mut connection = dialer.join().await?;
             peer.reconnect(Instant::now().into_std());
             self.count_as_joined();
-            shared.meters.connected.inc();
+            shared.metrics.connected.inc();
             let ended = tokio::select! {
                 biased;
                 () = &mut churned => None,
                 ended = converse(&mut connection, &mut peer, &class, &shared) => Some(ended),
             };
-            shared.meters.connected.dec();
+            shared.metrics.connected.dec();
             match ended {
                 Some(Err(lost)) => dialer.close(connection, &lost),
                 None if self.random.random() => break self.vanish(connection),
@@ -235,7 +235,7 @@ impl Slot {
 
     fn count_as_joined(&mut self) {
         if !std::mem::replace(&mut self.has_joined, true) {
-            self.shared.meters.joined.inc();
+            self.shared.metrics.joined.inc();
         }
     }
 }
@@ -285,7 +285,7 @@ async fn converse(
                 Output::Bytes(bytes) => connection.io().write_all(&bytes).await?,
                 Output::HangUp => return Ok(()),
             }
-            shared.meters.outputs.inc();
+            shared.metrics.outputs.inc();
         }
         alarm.as_mut().reset(peer.wake_at().map_or(now + YEAR, Instant::from_std));
     }

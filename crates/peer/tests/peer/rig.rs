@@ -19,7 +19,7 @@ use tokio_tungstenite::{WebSocketStream, accept_async};
 
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Guesses the length of the text, once its gate lets it.
+/// Drafts the length of the text, once its gate lets it.
 #[derive(Default)]
 pub(crate) struct Counter {
     pub(crate) length: watch::Sender<usize>,
@@ -138,6 +138,6 @@ impl PeerSocket {
     pub(crate) async fn expect_draft(&mut self, id: u64, length: u32) {
         let FromPeer::Draft(draft) = self.hear().await else { panic!("a second Hello") };
         assert_eq!((draft.job, draft.version), (JobId(id), Position(length)));
-        assert_eq!(draft.steps[0].guesses[0].token, Token(length));
+        assert_eq!(draft.steps[0].choices[0].token, Token(length));
     }
 }

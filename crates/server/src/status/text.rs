@@ -94,8 +94,8 @@ fn time_row(anchor: &Anchor) -> Option<Row> {
 }
 
 fn peers(Overview { peers, peer_counts, .. }: &Overview) -> String {
-    let standings = peers.chunk_by(|a, b| a.appraisal.standing == b.appraisal.standing);
-    let listed = standings.flat_map(|peers| peers.iter().take(LISTED_OF_EACH_STATE));
+    let statuses = peers.chunk_by(|a, b| a.stats.status == b.stats.status);
+    let listed = statuses.flat_map(|peers| peers.iter().take(LISTED_OF_EACH_STATE));
     let rows: Vec<Row> = listed.map(peer_row).collect();
     let unlisted = (peer_counts.values().sum::<u32>() as usize).saturating_sub(rows.len());
     let table = table("peer|>anchor|state|>accuracy|>tokens/s|>trip ms|>strikes|why", rows);
@@ -105,15 +105,15 @@ fn peers(Overview { peers, peer_counts, .. }: &Overview) -> String {
     format!("{table}\n{unlisted} peers are not listed; --peer NAME finds any.").trim().into()
 }
 
-fn peer_row(Peer { name, anchor, state, reason, appraisal }: &Peer) -> Row {
+fn peer_row(Peer { name, anchor, state, reason, stats }: &Peer) -> Row {
     vec![
         name.clone(),
         anchor.0.to_string(),
         word(*state).into(),
-        or_dash(appraisal.accuracy.map(|share| percent(share.into()))),
-        or_dash(appraisal.guesses_per_second.map(|rate| format!("{rate:.0}"))),
-        or_dash(appraisal.round_trip_ms.map(|ms| format!("{ms:.1}"))),
-        appraisal.strikes.to_string(),
+        or_dash(stats.accuracy.map(|share| percent(share.into()))),
+        or_dash(stats.steps_per_second.map(|rate| format!("{rate:.0}"))),
+        or_dash(stats.round_trip_ms.map(|ms| format!("{ms:.1}"))),
+        stats.strikes.to_string(),
         reason.clone(),
     ]
 }

@@ -455,7 +455,7 @@ impl Peer {
             conditions.pass > 0.0
                 && self.predict(Window::WHOLE, conditions).net(conditions) < MIN_YIELD
         };
-        let (standing, accuracy) = match self.place {
+        let (status, accuracy) = match self.place {
             Place::Waiting(_) | Place::Probing => {
                 self.failure.unwrap_or((PeerState::Probing, accuracy))
             }
@@ -466,9 +466,9 @@ impl Peer {
         };
         let is_timed = !matches!(self.place, Place::Waiting(_) | Place::Probing);
         PeerStats {
-            standing,
+            status,
             accuracy,
-            guesses_per_second: is_timed.then(|| self.speed.step.recip()),
+            steps_per_second: is_timed.then(|| self.speed.step.recip()),
             round_trip_ms: is_timed.then_some(1e3 * self.speed.round_trip),
             clearance: self.credentials.clearance,
             strikes: self.strikes,

@@ -146,7 +146,7 @@ impl Probe {
         let waited = now - self.round_began;
         if self.steps == 0 {
             let is_answer = draft.version.index() == place && step.path.is_empty();
-            for (rank, choice) in step.guesses.iter().enumerate().filter(|_| is_answer) {
+            for (rank, choice) in step.choices.iter().enumerate().filter(|_| is_answer) {
                 let right = choice.token == answer;
                 reputation.score(Claim::new(rank, choice.confidence), right, false, 1.0);
                 self.right += usize::from(right && rank == 0);

@@ -1,6 +1,6 @@
 //! Several peers on one stream, each on a branch of its own.
 //!
-//! Peers with the same draft model guess alike, so a second peer on the same branch adds nothing.
+//! Peers with the same draft model draft alike, so a second peer on the same branch adds nothing.
 //! Each member holds one leaf of the team's tree, follows first choices from it, and reports every
 //! step. Whenever a leaf with no holder is clearly likelier than some member's, that member is sent
 //! there. So when a first choice fails, what follows the second has usually been drafted already.

@@ -48,7 +48,7 @@ impl Trickster {
         path
     }
 
-    /// A tree of true and false guesses, for a version that may be old or may not exist.
+    /// A tree of true and false draft tokens, for a version that may be old or may not exist.
     fn draft(&self, rng: &mut TestRng, lies: f64) -> Draft {
         let version =
             self.text.len() - if rng.random_bool(lies) { rng.random_range(0..4) } else { 0 };
@@ -66,9 +66,9 @@ impl Trickster {
             }
             // Sometimes the rest hangs under a lie: right tokens in the wrong place.
             truth[depth] = tokens[0];
-            let guesses =
+            let choices =
                 tokens.into_iter().map(|token| DraftToken { token, confidence: 0.6 }).collect();
-            steps.push(Step { path: truth[..depth].to_vec(), guesses });
+            steps.push(Step { path: truth[..depth].to_vec(), choices });
         }
         let version = Position(version as u32 + u32::from(rng.random_bool(lies / 4.0)));
         Draft { job: self.job, version, steps }
@@ -284,9 +284,9 @@ fn the_tricksters_truths_and_lies_do_reach_the_passes() {
     let mut runner = proptest::test_runner::TestRunner::deterministic();
     let requests = prop::collection::vec(requests(), 20).new_tree(&mut runner).unwrap().current();
     let mut anchor = Anchor::new(Policy::default(), 100_000, 20);
-    let (replies, tally) = serve(&requests, &mut anchor, runner.rng(), 0.25);
+    let (replies, counts) = serve(&requests, &mut anchor, runner.rng(), 0.25);
     assert_eq!(replies, oracle(&requests));
-    assert!(tally.draft_accepted > 100 && tally.draft_rejected > 100, "{tally:?}");
+    assert!(counts.draft_accepted > 100 && counts.draft_rejected > 100, "{counts:?}");
 }
 
 #[test]

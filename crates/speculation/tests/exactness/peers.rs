@@ -91,7 +91,7 @@ fn a_peer_that_answers_with_what_other_probes_revealed_never_passes() {
         };
         revealed.extend_from_slice(text.get(revealed.len()..).unwrap_or_default());
         let token = revealed.get(text.len()).copied().unwrap_or(Token(0));
-        let step = Step { path: Vec::new(), guesses: vec![DraftToken { token, confidence: 0.5 }] };
+        let step = Step { path: Vec::new(), choices: vec![DraftToken { token, confidence: 0.5 }] };
         let draft =
             Draft { job: *id, version: Position::after(text), steps: vec![step; steps.into()] };
         engine.peer_drafted(peer, &draft, now);

@@ -2,7 +2,7 @@
 
 use model::{DraftToken, Token};
 use protocol::Position;
-use protocol::drafting::{Draft, FromPeer, MAX_DEPTH, MAX_GUESSES, MAX_STEPS, Step};
+use protocol::drafting::{Draft, FromPeer, MAX_CHOICES, MAX_DEPTH, MAX_STEPS, Step};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
@@ -30,7 +30,7 @@ impl Forger {
     /// of the tokens that take the most bytes.
     pub(in crate::fleet) fn largest(&mut self) -> Draft {
         let path = vec![Token(u32::MAX); MAX_DEPTH];
-        let steps = (0..MAX_STEPS).map(|_| Step { path: path.clone(), guesses: self.guesses() });
+        let steps = (0..MAX_STEPS).map(|_| Step { path: path.clone(), choices: self.choices() });
         JobView::default().draft(steps.collect())
     }
 
@@ -40,11 +40,11 @@ impl Forger {
         view.draft(self.lies(branch, steps.clamp(1, MAX_STEPS)))
     }
 
-    /// Keeps an honest draft's first guess, and fills the rest of the message with lies below it.
+    /// Keeps an honest draft's first choice, and fills the rest of the message with lies below it.
     pub(super) fn lie_beneath(&mut self, mut draft: Draft) -> Draft {
         draft.steps.truncate(1);
-        if let Some(Step { path, guesses }) = draft.steps.first()
-            && let Some(best) = guesses.first()
+        if let Some(Step { path, choices }) = draft.steps.first()
+            && let Some(best) = choices.first()
         {
             let lies = self.lies([path, &[best.token][..]].concat(), MAX_STEPS - 1);
             draft.steps.extend(lies);
@@ -82,10 +82,10 @@ impl Forger {
                 return message(&protocol::encode(&(1_u32, draft.job, draft.version, 1_u64 << 60)));
             }
             4 => {
-                draft.steps[0].guesses[0].confidence = f32::NAN;
+                draft.steps[0].choices[0].confidence = f32::NAN;
                 return message(&bytes(draft));
             }
-            5 => draft.steps[0].guesses[0].token = Token(self.vocabulary_size),
+            5 => draft.steps[0].choices[0].token = Token(self.vocabulary_size),
             6 => draft.steps[1].path[0] = Token(u32::MAX),
             7 => draft.version = draft.version + self.random.random_range(1..100),
             8 => draft.version = Position(u32::MAX),
@@ -98,23 +98,23 @@ impl Forger {
     fn lies(&mut self, mut path: Vec<Token>, steps: usize) -> Vec<Step> {
         let mut tree = Vec::with_capacity(steps);
         while tree.len() < steps && path.len() <= MAX_DEPTH {
-            let guesses = self.guesses();
-            tree.push(Step { path: path.clone(), guesses });
-            path.push(tree[tree.len() - 1].guesses[0].token);
+            let choices = self.choices();
+            tree.push(Step { path: path.clone(), choices });
+            path.push(tree[tree.len() - 1].choices[0].token);
         }
         for parent in 0..tree.len().saturating_sub(1).min(steps - tree.len()) {
-            let Step { path, guesses } = &tree[parent];
-            let path = [path, &[guesses[1].token][..]].concat();
-            tree.push(Step { path, guesses: self.guesses() });
+            let Step { path, choices } = &tree[parent];
+            let path = [path, &[choices[1].token][..]].concat();
+            tree.push(Step { path, choices: self.choices() });
         }
         tree
     }
 
-    fn guesses(&mut self) -> Vec<DraftToken> {
-        let guess = |rank| DraftToken {
+    fn choices(&mut self) -> Vec<DraftToken> {
+        let choice = |rank| DraftToken {
             token: Token(self.random.random_range(0..self.vocabulary_size)),
             confidence: 0.99 - 0.01 * rank as f32,
         };
-        (0..MAX_GUESSES).map(guess).collect()
+        (0..MAX_CHOICES).map(choice).collect()
     }
 }

@@ -62,7 +62,7 @@ impl JobView {
 pub(super) fn chain(tokens: &[Token], confidence: f32) -> Vec<Step> {
     let step = |(depth, &token)| Step {
         path: tokens[..depth].to_vec(),
-        guesses: vec![DraftToken { token, confidence }],
+        choices: vec![DraftToken { token, confidence }],
     };
     tokens.iter().enumerate().map(step).collect()
 }

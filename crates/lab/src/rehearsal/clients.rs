@@ -8,15 +8,15 @@ use protocol::{AccountId, CacheScope, Epoch, Privacy, StreamId};
 use speculation::{Assignment, Verified};
 use stand_in::{Target, Weights};
 
-use super::agenda::{Agenda, Event};
+use super::events::{Event, EventQueue};
 use super::{ANCHORS, Rehearsal};
 use crate::load::Traffic;
 use crate::workload::{CallerAttack, SampleRequest, Workload, arrivals};
 
-/// Patrons begin once the first peers have probed, and sit down one by one.
+/// Clients begin once the first peers have probed, and start one by one.
 const OPENING: Duration = Duration::from_secs(3);
-const SEATING: Duration = Duration::from_secs(7);
-/// From the end of a reply until its patron's next request reaches an anchor.
+const RAMP_UP: Duration = Duration::from_secs(7);
+/// From the end of a reply until its client's next request reaches an anchor.
 const TURNAROUND: Duration = Duration::from_millis(5);
 /// Open-loop arrivals in this time are not measured.
 const OPEN_WARM_UP_S: f64 = 30.0;
@@ -47,7 +47,7 @@ impl Timing {
     }
 }
 
-struct Patron {
+struct Client {
     request: SampleRequest,
     anchor: usize,
     asked: Instant,
@@ -57,30 +57,30 @@ struct Patron {
     running: bool,
 }
 
-pub(super) struct Patrons {
+pub(super) struct Clients {
     workload: Workload,
     model: Target,
     turns: usize,
-    /// When the next open-loop requests come. Each takes a new seat.
+    /// When the next open-loop requests come. Each takes a new slot.
     arrivals: Option<Box<dyn Iterator<Item = Instant>>>,
-    seats: Vec<Option<Patron>>,
+    slots: Vec<Option<Client>>,
     pub(super) chats_begun: u64,
-    /// The hostile caller has the first seats.
-    hostile_seats: usize,
+    /// The hostile caller has the first slots.
+    hostile_clients: usize,
     hostile_requests: u64,
     measured_chats: std::ops::Range<u64>,
     timings: Vec<Timing>,
-    all_seated: Instant,
+    all_started: Instant,
     /// Milliseconds waited, and tokens received.
     windows: Vec<(f64, usize)>,
 }
 
-impl Patrons {
+impl Clients {
     pub(super) fn new(
         rehearsal: &Rehearsal,
         workload: Workload,
         start: Instant,
-        agenda: &mut Agenda,
+        events: &mut EventQueue,
     ) -> Self {
         let (turns, streams) = (rehearsal.traffic.turns(), rehearsal.streams);
         let (clients, warm_up, arrivals) = match rehearsal.traffic {
@@ -91,48 +91,49 @@ impl Patrons {
                 (1, (OPEN_WARM_UP_S * per_second) as u64, Some(Box::new(times) as Box<_>))
             }
         };
-        let hostile_seats = rehearsal.requests.attack.map_or(0, CallerAttack::connections);
-        (0..hostile_seats).for_each(|seat| agenda.add(start + OPENING + SEATING, Event::Ask(seat)));
+        let hostile_clients = rehearsal.requests.attack.map_or(0, CallerAttack::connections);
+        (0..hostile_clients)
+            .for_each(|slot| events.add(start + OPENING + RAMP_UP, Event::Ask(slot)));
         for client in 0..clients {
-            let at = start + OPENING + SEATING * client as u32 / clients as u32;
-            agenda.add(at, Event::Ask(hostile_seats + client));
+            let at = start + OPENING + RAMP_UP * client as u32 / clients as u32;
+            events.add(at, Event::Ask(hostile_clients + client));
         }
         Self {
             workload,
             model: Target::new(Weights::built_in()),
             turns,
             arrivals,
-            seats: (0..hostile_seats + clients).map(|_| None).collect(),
-            hostile_seats,
+            slots: (0..hostile_clients + clients).map(|_| None).collect(),
+            hostile_clients,
             hostile_requests: 0,
             chats_begun: 0,
             measured_chats: warm_up..warm_up + streams.div_ceil(turns) as u64,
             timings: Vec::new(),
-            all_seated: start + OPENING + SEATING,
+            all_started: start + OPENING + RAMP_UP,
             windows: Vec::new(),
         }
     }
 
-    /// A patron's next request, and the anchor that it goes to.
+    /// A client's next request, and the anchor that it goes to.
     pub(super) fn ask(
         &mut self,
-        seat: usize,
-        agenda: &mut Agenda,
+        slot: usize,
+        events: &mut EventQueue,
         now: Instant,
     ) -> (usize, Assignment) {
-        let hostile = seat < self.hostile_seats;
+        let hostile = slot < self.hostile_clients;
         if !hostile && let Some(next) = self.arrivals.as_mut().and_then(Iterator::next) {
-            agenda.add(next, Event::Ask(self.seats.len()));
-            self.seats.push(None);
+            events.add(next, Event::Ask(self.slots.len()));
+            self.slots.push(None);
         }
         let tokenizer = self.model.tokenizer();
-        let (request, anchor) = match self.seats[seat].take() {
+        let (request, anchor) = match self.slots[slot].take() {
             _ if hostile => {
                 self.hostile_requests += 1;
                 let request = self.workload.hostile_request(self.hostile_requests);
-                (request.expect("only an attack has such seats"), self.least_loaded())
+                (request.expect("only an attack has such slots"), self.least_loaded())
             }
-            Some(Patron { request, anchor, reply, .. }) if request.turn + 1 < self.turns => {
+            Some(Client { request, anchor, reply, .. }) if request.turn + 1 < self.turns => {
                 let bytes: Vec<u8> =
                     reply.iter().flat_map(|&token| tokenizer.bytes(token)).copied().collect();
                 (self.workload.follow_up(&request, &String::from_utf8_lossy(&bytes)), anchor)
@@ -144,7 +145,7 @@ impl Patrons {
         };
         let prepared = request.chat.prepare(&*tokenizer, self.model.context_tokens(), 0);
         let assignment = Assignment {
-            stream: StreamId(seat as u128),
+            stream: StreamId(slot as u128),
             epoch: Epoch::default(),
             account: AccountId(request.caller as u64),
             cache_scope: CacheScope::new(request.caller as u128),
@@ -153,7 +154,7 @@ impl Patrons {
             reply: Vec::new(),
             pause: Duration::ZERO,
         };
-        self.seats[seat] = Some(Patron {
+        self.slots[slot] = Some(Client {
             request,
             anchor,
             asked: now,
@@ -166,19 +167,19 @@ impl Patrons {
 
     fn least_loaded(&self) -> usize {
         let load = |&anchor: &usize| {
-            self.seats.iter().flatten().filter(|it| it.running && it.anchor == anchor).count()
+            self.slots.iter().flatten().filter(|it| it.running && it.anchor == anchor).count()
         };
         (0..ANCHORS).min_by_key(load).expect("there are anchors")
     }
 
-    pub(super) fn receive(&mut self, verified: Verified, agenda: &mut Agenda, now: Instant) {
-        let seat = verified.stream.0 as usize;
-        let patron = self.seats[seat].as_mut().expect("tokens come only to those who asked");
-        let (first, latest) = patron.heard.unwrap_or((now, now));
-        patron.heard = Some((first, now));
-        patron.reply.extend(&verified.tokens);
-        if now > self.all_seated && latest < now {
-            let window = (now - self.all_seated).div_duration_f64(WINDOW) as usize;
+    pub(super) fn receive(&mut self, verified: Verified, events: &mut EventQueue, now: Instant) {
+        let slot = verified.stream.0 as usize;
+        let client = self.slots[slot].as_mut().expect("tokens come only to those who asked");
+        let (first, latest) = client.heard.unwrap_or((now, now));
+        client.heard = Some((first, now));
+        client.reply.extend(&verified.tokens);
+        if now > self.all_started && latest < now {
+            let window = (now - self.all_started).div_duration_f64(WINDOW) as usize;
             self.windows.resize(self.windows.len().max(window + 1), (0.0, 0));
             self.windows[window].0 += milliseconds(now - latest);
             self.windows[window].1 += verified.tokens.len();
@@ -186,23 +187,23 @@ impl Patrons {
         if verified.finish.is_none() {
             return;
         }
-        patron.running = false;
-        if patron.request.turn + 1 < self.turns {
-            agenda.add(
-                now + TURNAROUND + self.workload.think_time(&patron.request),
-                Event::Ask(seat),
+        client.running = false;
+        if client.request.turn + 1 < self.turns {
+            events.add(
+                now + TURNAROUND + self.workload.think_time(&client.request),
+                Event::Ask(slot),
             );
-        } else if self.arrivals.is_none() || seat < self.hostile_seats {
-            agenda.add(now + TURNAROUND, Event::Ask(seat));
+        } else if self.arrivals.is_none() || slot < self.hostile_clients {
+            events.add(now + TURNAROUND, Event::Ask(slot));
         }
-        if self.measured_chats.contains(&patron.request.number) {
+        if self.measured_chats.contains(&client.request.number) {
             self.timings.push(Timing {
-                prompt_tokens: patron.request.prompt_tokens,
-                reply_tokens: patron.reply.len(),
-                private: patron.request.private,
-                constrained: crate::workload::constraints::is_constrained(&patron.request.chat),
-                first_token_ms: milliseconds(first - patron.asked),
-                per_token_ms: milliseconds(now - first) / (patron.reply.len() - 1) as f64,
+                prompt_tokens: client.request.prompt_tokens,
+                reply_tokens: client.reply.len(),
+                private: client.request.private,
+                constrained: crate::workload::constraints::is_constrained(&client.request.chat),
+                first_token_ms: milliseconds(first - client.asked),
+                per_token_ms: milliseconds(now - first) / (client.reply.len() - 1) as f64,
             });
         }
     }

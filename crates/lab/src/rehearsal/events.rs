@@ -11,7 +11,7 @@ pub(super) enum Event {
     Peer(PeerEvent),
     Ask(usize),
     PassEnds(usize),
-    Chores,
+    Maintenance,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,14 +23,14 @@ pub(super) enum PeerEvent {
 }
 
 #[derive(Default)]
-pub(super) struct Agenda(BinaryHeap<Reverse<(Instant, Event)>>);
+pub(super) struct EventQueue(BinaryHeap<Reverse<(Instant, Event)>>);
 
-impl Agenda {
+impl EventQueue {
     pub(super) fn add(&mut self, time: Instant, event: Event) {
         self.0.push(Reverse((time, event)));
     }
 
     pub(super) fn next(&mut self) -> (Instant, Event) {
-        self.0.pop().expect("there are always chores").0
+        self.0.pop().expect("maintenance is always due").0
     }
 }

@@ -10,7 +10,7 @@ use rand::{RngExt, SeedableRng};
 use speculation::{Credentials, PeerId};
 use stand_in::Weights;
 
-use super::agenda::{Agenda, Event, PeerEvent};
+use super::events::{Event, EventQueue, PeerEvent};
 use super::{ANCHORS, Anchor};
 use crate::fleet::{Class, Cohort, Fleet, Output, SimulatedPeer};
 
@@ -27,7 +27,7 @@ struct Member {
     wakes: Option<Instant>,
 }
 
-pub(super) struct Crowd {
+pub(super) struct Peers {
     classes: Vec<Class>,
     pub(super) cohorts: Vec<Cohort>,
     churn_per_minute: f64,
@@ -37,16 +37,16 @@ pub(super) struct Crowd {
     pub(super) messages: u64,
 }
 
-impl Crowd {
+impl Peers {
     pub(super) fn new(
         fleet: Option<&Fleet>,
         seed: u64,
         start: Instant,
-        agenda: &mut Agenda,
+        events: &mut EventQueue,
     ) -> Self {
         let classes = fleet.map_or(Vec::new(), |fleet| fleet.peers.clone());
         for (class, Class { count, .. }) in classes.iter().enumerate() {
-            (0..*count).for_each(|_| agenda.add(start, Event::Peer(PeerEvent::Arrives { class })));
+            (0..*count).for_each(|_| events.add(start, Event::Peer(PeerEvent::Arrives { class })));
         }
         let churn_per_minute = fleet.map_or(0.0, |fleet| fleet.churn_per_minute);
         let rng = StdRng::seed_from_u64(seed);
@@ -65,7 +65,7 @@ impl Crowd {
         &mut self,
         event: PeerEvent,
         anchors: &mut [Anchor],
-        agenda: &mut Agenda,
+        events: &mut EventQueue,
         now: Instant,
     ) {
         match event {
@@ -78,12 +78,12 @@ impl Crowd {
                     now,
                 );
                 let anchor = self.rng.random_range(0..ANCHORS);
-                self.connect(Member { peer, class, anchor, wakes: None }, anchors, agenda, now);
+                self.connect(Member { peer, class, anchor, wakes: None }, anchors, events, now);
             }
-            PeerEvent::Wakes(id) => self.wake(id, anchors, agenda, now),
+            PeerEvent::Wakes(id) => self.wake(id, anchors, events, now),
             PeerEvent::Leaves(id) => {
                 let unnoticed = if self.rng.random() { UNNOTICED } else { Duration::ZERO };
-                self.replace(id, now + unnoticed, now, agenda);
+                self.replace(id, now + unnoticed, now, events);
             }
             PeerEvent::Missed { peer, anchor } => anchors[anchor].engine.peer_left(peer),
         }
@@ -93,23 +93,28 @@ impl Crowd {
         &mut self,
         member: Member,
         anchors: &mut [Anchor],
-        agenda: &mut Agenda,
+        events: &mut EventQueue,
         now: Instant,
     ) {
         self.connections += 1;
         let id = PeerId(self.connections);
         anchors[member.anchor].engine.peer_joined(id, Credentials::default(), now);
         self.members.insert(id, member);
-        self.set_alarm(id, agenda, now);
+        self.set_alarm(id, events, now);
         let minutes = -self.rng.random::<f64>().ln() / self.churn_per_minute;
-        agenda.add(
+        events.add(
             now + Duration::from_secs_f64(60.0 * minutes.min(1e4)),
             Event::Peer(PeerEvent::Leaves(id)),
         );
     }
 
     /// Each anchor may give one peer to another.
-    pub(super) fn balance(&mut self, anchors: &mut [Anchor], agenda: &mut Agenda, now: Instant) {
+    pub(super) fn balance(
+        &mut self,
+        anchors: &mut [Anchor],
+        events: &mut EventQueue,
+        now: Instant,
+    ) {
         let supply = |(id, anchor): (u32, &Anchor)| anchor.engine.supply(AnchorId(id));
         let supplies: Vec<_> = (0..).zip(&*anchors).map(supply).collect();
         for giver in 0..ANCHORS {
@@ -123,20 +128,20 @@ impl Crowd {
                 self.connect(
                     Member { anchor: anchor as usize, wakes: None, ..member },
                     anchors,
-                    agenda,
+                    events,
                     now,
                 );
             }
         }
     }
 
-    fn replace(&mut self, id: PeerId, missed: Instant, replaced: Instant, agenda: &mut Agenda) {
+    fn replace(&mut self, id: PeerId, missed: Instant, replaced: Instant, events: &mut EventQueue) {
         let Some(Member { class, anchor, .. }) = self.members.remove(&id) else { return };
-        agenda.add(missed, Event::Peer(PeerEvent::Missed { peer: id, anchor }));
-        agenda.add(replaced, Event::Peer(PeerEvent::Arrives { class }));
+        events.add(missed, Event::Peer(PeerEvent::Missed { peer: id, anchor }));
+        events.add(replaced, Event::Peer(PeerEvent::Arrives { class }));
     }
 
-    fn wake(&mut self, id: PeerId, anchors: &mut [Anchor], agenda: &mut Agenda, now: Instant) {
+    fn wake(&mut self, id: PeerId, anchors: &mut [Anchor], events: &mut EventQueue, now: Instant) {
         let Some(member) = self.members.get_mut(&id).filter(|member| member.wakes == Some(now))
         else {
             return;
@@ -144,28 +149,28 @@ impl Crowd {
         member.wakes = None;
         while let Some(output) = member.peer.poll(now - LATENESS) {
             let Output::Draft(draft) = output else {
-                return self.replace(id, now, now + RECONNECT, agenda);
+                return self.replace(id, now, now + RECONNECT, events);
             };
             anchors[member.anchor].engine.peer_drafted(id, &draft, now);
             self.messages += 1;
         }
-        self.set_alarm(id, agenda, now);
+        self.set_alarm(id, events, now);
     }
 
-    pub(super) fn deliver(&mut self, id: PeerId, job: Job, agenda: &mut Agenda, now: Instant) {
+    pub(super) fn deliver(&mut self, id: PeerId, job: Job, events: &mut EventQueue, now: Instant) {
         let Some(member) = self.members.get_mut(&id) else { return };
         member.peer.receive(ToPeer::Job(job), now);
         self.messages += 1;
-        self.set_alarm(id, agenda, now);
+        self.set_alarm(id, events, now);
     }
 
-    fn set_alarm(&mut self, id: PeerId, agenda: &mut Agenda, now: Instant) {
+    fn set_alarm(&mut self, id: PeerId, events: &mut EventQueue, now: Instant) {
         let member = self.members.get_mut(&id).expect("only members have alarms");
         if let Some(time) = member.peer.wake_at().map(|time| now.max(time + LATENESS))
             && member.wakes.is_none_or(|set| time < set)
         {
             member.wakes = Some(time);
-            agenda.add(time, Event::Peer(PeerEvent::Wakes(id)));
+            events.add(time, Event::Peer(PeerEvent::Wakes(id)));
         }
     }
 }
