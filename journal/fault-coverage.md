@@ -49,3 +49,7 @@ The first run, at a006697 on 16 VMs, had 32 failures.
 
 The second row shows something that an operator could meet. An anchor that is removed before it has received any of the log still has an empty
 folder, so it registers again by itself, after `anchors remove` has said that it is gone.
+
+After those changes, 1,250 seeds at 9a3c6ee all passed. At a735737, whose requests include tools and schemas, seed 334 broke `ShortGaps` with
+1.11 s. Its stream had a long prompt, and went on only when another had ended. The likely cause is fragmentation: admission keeps
+room for a failure in total, and no single survivor had room for a stream that large.
