@@ -8,7 +8,7 @@ use llama_cpp_2::context::params::LlamaContextParams;
 use llama_cpp_2::context::session::{LlamaStateSeqFlags, SeqState};
 use llama_cpp_2::llama_batch::LlamaBatch;
 use llama_cpp_2::token::LlamaToken;
-use model::{Logits, Token, Vocabulary, keep_best};
+use model::{Logits, Token, Vocabulary as _, keep_best};
 
 use crate::vocabulary::Vocabulary;
 use crate::weights::BACKEND;
