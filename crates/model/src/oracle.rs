@@ -1,8 +1,8 @@
 //! The plainest way to run a model, with which every faster way must agree.
 
 use crate::{
-    Chat, Ending, Fingerprint, Finish, Logits, Logprobs, Message, Model, ReplyParser, ReplyParts,
-    ReplyText, Request, Role, Segment, Token, ToolCall, block_table,
+    Chat, Ending, Fingerprint, Finish, LogitProcessors, Logits, Logprobs, Message, Model,
+    ReplyParser, ReplyParts, ReplyText, Request, Role, Segment, Token, ToolCall, block_table,
 };
 
 /// A complete reply.
@@ -35,10 +35,12 @@ pub fn fingerprint(model: &mut dyn Model) -> Fingerprint {
     let tokenizer = model.tokenizer();
     let mut digest = blake3::Hasher::new();
     digest.update(&model.weights_fingerprint().0).update(&tokenizer.fingerprint().0);
-    for chat in fixed_chats() {
-        let request = chat
-            .prepare(&*tokenizer, model.context_tokens(), 1)
-            .expect("any model has room for the fixed inputs");
+    let context_tokens = model.context_tokens();
+    let prepare = |chat: &Chat| chat.prepare(&*tokenizer, context_tokens, 1);
+    let chats = fixed_chats();
+    let plain = chats.iter().map(|chat| prepare(chat).expect("any model has room for them"));
+    // This also builds the token trie for grammars, before any stream has to wait for it.
+    for request in plain.chain(prepare(&constrained(&chats[1]))) {
         let reply = generate_watching(model, &request, |logits| digest_logits(&mut digest, logits));
         for token in request.prompt.iter().chain(&reply.tokens) {
             digest.update(&token.0.to_le_bytes());
@@ -73,6 +75,21 @@ fn fixed_chats() -> [Chat; 3] {
         ignore_eos: true,
         ..Chat::new(messages.to_vec())
     })
+}
+
+/// The same chat through the logit processors. A vocabulary that cannot spell JSON refuses it.
+fn constrained(chat: &Chat) -> Chat {
+    let schema =
+        r#"{"type": "object", "required": ["a"], "properties": {"a": {"type": "string"}}}"#;
+    let processors = LogitProcessors {
+        logit_bias: vec![(Token(0), 1.0)],
+        repetition_penalty: 1.5,
+        frequency_penalty: 1.0,
+        presence_penalty: 1.0,
+        min_p: 0.1,
+        grammar: None,
+    };
+    Chat { json_schema: Some(schema.into()), processors, max_tokens: Some(16), ..chat.clone() }
 }
 
 fn generate_watching(

@@ -72,7 +72,8 @@ fn assert_calls_fit(calls: &[model::ToolCall]) {
 
 #[test]
 fn a_reply_ends_and_fits_its_schema_at_any_temperature_even_with_ignore_eos() {
-    for schema in [loan(), json!({"type": "object"}), json!({"type": "number"})] {
+    let wide = json!({"type": "integer", "minimum": i64::MIN, "maximum": u64::MAX});
+    for schema in [loan(), wide, json!({"type": "object"}), json!({"type": "number"})] {
         for (seed, temperature) in (0..30).zip([0.0, 0.7, 1.0].into_iter().cycle()) {
             let ignore_eos = seed % 2 == 0 && schema["type"] == "object";
             let reply = answer(&Chat { temperature, ignore_eos, ..with_schema(&schema) }, seed);

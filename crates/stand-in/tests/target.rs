@@ -245,7 +245,7 @@ fn a_stop_string_cuts_the_reply_short() {
 #[test]
 fn the_fingerprint_is_the_same_on_every_machine() {
     let digest = u128::from_be_bytes(fingerprint(&mut target()).0);
-    assert_eq!(format!("{digest:x}"), "bd47e1917f573fa8cf55dadbf78924de");
+    assert_eq!(format!("{digest:x}"), "757a07410a6768e058e388fd95038c62");
 }
 
 #[test]

@@ -138,10 +138,24 @@ fn arguments_rule(tool: &Tool) -> String {
 /// White space is fixed, so that a model cannot loop on it and more of the text is forced.
 fn schema_rule(mut schema: Map<String, Value>) -> String {
     close_objects(&mut schema);
+    for_each_subschema(&mut schema, &mut narrow_huge_range);
     let style =
         json!({"whitespace_flexible": false, "item_separator": ", ", "key_separator": ": "});
     schema.insert("x-guidance".into(), style);
     format!("%json {}", Value::Object(schema))
+}
+
+/// Schemas that are generated from 64-bit types have bounds on which llguidance overflows.
+fn narrow_huge_range(schema: &mut Map<String, Value>) {
+    const EXACT_IN_JSON: i64 = (1 << 53) - 1;
+    let bound = |keyword| schema.get(keyword).and_then(Value::as_f64);
+    let (least, most, limit) = (bound("minimum"), bound("maximum"), EXACT_IN_JSON as f64);
+    if least.is_some_and(|it| it < -limit) && most.is_none_or(|it| it > -limit) {
+        schema["minimum"] = (-EXACT_IN_JSON).into();
+    }
+    if most.is_some_and(|it| it > limit) && least.is_none_or(|it| it < limit) {
+        schema["maximum"] = EXACT_IN_JSON.into();
+    }
 }
 
 /// JSON Schema allows properties that it does not list, but applications do not expect them. A
