@@ -40,3 +40,9 @@ empty. [dead-voters.md](dead-voters.md) has its model.
 - A clock at 1970 is before every certificate's start. TLS now takes the later of the clock and 2025, and the anchor warns.
 - With a hung disk the anchor stopped, but its runtime waited for the stuck thread. With `fdatasync` made to hang, it now exits after
   61 s and says why. A thread that the kernel will not release still keeps the process listed.
+
+## Retired machines that are restored from copies
+An independent check replaced all three anchors, and then booted the old ones from copies of their disks, as from VM snapshots. They had the
+right cluster id and a quorum of their own. Running gateways took their list of anchors and dropped the real cluster within 0.6 s: 122 streams
+ended in errors, and erased ones came back. A gateway now ignores any anchor that it has seen removed, until other anchors list it again. One that
+has restarted remembers nothing, so its `--anchors` must not name retired machines.

@@ -27,12 +27,22 @@ pub(super) struct ConnectionId(pub(super) usize);
 pub(super) struct AnchorConnection {
     pub(super) outbox: Option<mpsc::Sender<FromGateway>>,
     pub(super) status: Option<Status>,
+    /// Its anchor has been removed from the cluster, whatever it says itself.
+    pub(super) is_removed: bool,
 }
 
 impl AnchorConnection {
     /// The anchor at the other end, if it serves.
     pub(super) fn serving(&self) -> Option<AnchorId> {
-        self.status.as_ref().filter(|status| status.serving).map(|status| status.anchor)
+        self.status
+            .as_ref()
+            .filter(|status| status.serving && !self.is_removed)
+            .map(|status| status.anchor)
+    }
+
+    /// Whether what it sends is to be believed.
+    pub(super) fn is_ours(&self) -> bool {
+        self.status.is_some() && !self.is_removed
     }
 
     /// Forgets the status of an anchor that holds another ledger, so that it is given nothing.

@@ -87,7 +87,8 @@ impl AnchorRouter {
     }
 
     pub(super) fn awaited(&self) -> Option<Awaited> {
-        self.connections.iter().filter_map(|it| it.status.as_ref()?.awaited.clone()).max()
+        let ours = self.connections.iter().filter(|it| it.is_ours());
+        ours.filter_map(|it| it.status.as_ref()?.awaited.clone()).max()
     }
 
     pub(super) fn discovered(&self) -> watch::Receiver<BTreeSet<Address>> {
@@ -140,12 +141,12 @@ impl AnchorRouter {
                 self.answer(request_id, outcome.map(Outcome::Tokenized))
             }
             ToGateway::Report { request_id, report } => {
-                let is_ours = self.connections[connection.0].status.is_some();
+                let is_ours = self.connections[connection.0].is_ours();
                 if let Some((_, reports)) = self.surveys.remove(&request_id).filter(|_| is_ours) {
                     reports.try_send(*report).ok();
                 }
             }
-            _ if self.connections[connection.0].status.is_none() => {}
+            _ if !self.connections[connection.0].is_ours() => {}
             ToGateway::Deliveries(deliveries) => {
                 deliveries.into_iter().for_each(|delivery| self.deliver(delivery));
             }
@@ -273,7 +274,11 @@ impl AnchorRouter {
 
     fn handle_status(&mut self, connection: ConnectionId, status: Status) {
         let is_newest = |its: &LedgerId| self.ledger.is_none_or(|ours| its.supersedes(ours));
-        self.ledger = status.ledger.filter(|its| status.serving && is_newest(its)).or(self.ledger);
+        if let Some(newer) = status.ledger.filter(|its| status.serving && is_newest(its)) {
+            // A forced recovery may have brought back anchors that were removed.
+            self.last_addresses.retain(|id, _| self.listed.contains_key(id));
+            self.ledger = Some(newer);
+        }
         self.connections[connection.0].status = Some(status);
         for connection in &mut self.connections {
             connection.disown_unless_of(self.ledger);
@@ -288,6 +293,7 @@ impl AnchorRouter {
             }
         }
         self.update_discovered();
+        self.mark_removed();
         self.reroute();
     }
 
@@ -300,6 +306,19 @@ impl AnchorRouter {
         }
         self.listed = listed;
         self.update_discovered();
+        self.mark_removed();
+        self.reroute();
+    }
+
+    /// Retired machines that are restored from copies of their disks serve an old state of this very
+    /// ledger. So an anchor that was once listed, and is no longer, is ignored until others list it again.
+    fn mark_removed(&mut self) {
+        let is_removed =
+            |id: AnchorId| self.last_addresses.contains_key(&id) && !self.listed.contains_key(&id);
+        for connection in &mut self.connections {
+            connection.is_removed =
+                connection.status.as_ref().is_some_and(|it| is_removed(it.anchor));
+        }
     }
 
     /// A configured address is preferred to a discovered one, which this gateway may be unable to reach.

@@ -151,6 +151,28 @@ async fn anchors_of_another_cluster_or_of_an_earlier_generation_are_not_believed
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_removed_anchor_that_serves_again_from_an_old_disk_is_not_believed() {
+    let listing = |anchors: &[usize]| {
+        let anchors = anchors.iter().map(|&it| (AnchorId(it as u32), format!("anchor-{it}")));
+        ToGateway::Anchors(anchors.collect())
+    };
+    let mut rig = Rig::start().await;
+    let (stream, mut response) = rig.stream(&[]).await;
+    rig.say(2, listing(&[0, OWNER, 2]));
+    rig.say(2, listing(&[2]));
+    assert!(
+        rig.all_heard().await.contains(&(2, FromGateway::Follow { stream, from: Position(0) }))
+    );
+
+    rig.set_serving(OWNER, true);
+    rig.say(OWNER, listing(&[0, OWNER]));
+    rig.deliver(OWNER, stream, 0, &["theirs"], FINISHED);
+    settle().await;
+    rig.deliver(2, stream, 0, &["ours"], FINISHED);
+    assert_eq!(tokens(&response.events().await), [(1, "ours")]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_new_request_waits_out_an_election() {
     let mut rig = Rig::start().await;
     (0..3).for_each(|anchor| rig.set_serving(anchor, false));
