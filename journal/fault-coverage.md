@@ -50,6 +50,7 @@ The first run, at a006697 on 16 VMs, had 32 failures.
 The second row shows something that an operator could meet. An anchor that is removed before it has received any of the log still has an empty
 folder, so it registers again by itself, after `anchors remove` has said that it is gone.
 
-After those changes, 1,250 seeds at 9a3c6ee all passed. At a735737, whose requests include tools and schemas, seed 334 broke `ShortGaps` with
-1.11 s. Its stream had a long prompt, and went on only when another had ended. The likely cause is fragmentation: admission keeps
-room for a failure in total, and no single survivor had room for a stream that large.
+After those changes, 1,250 seeds at 9a3c6ee all passed. At a735737, whose requests include tools and schemas, 1 of 500 broke `ShortGaps`:
+seed 334, with 1.11 s. So did seeds 35 and 57 at 5836545. **This is not fixed.** Admission keeps room for a failure in total, but a stream needs its
+room on one anchor. In seed 334 the orphan needed 480 tokens and the survivors had 328 each, so it waited for another stream to end.
+Leaving the largest reservation spare on each survivor but one would prevent it, at a cost of about 1% of a real cluster's capacity.
