@@ -41,9 +41,14 @@ impl Plan<'_> {
         is_uneven && load.available && load.unmirrored < UNMIRRORED_TOKENS
     }
 
+    /// What an anchor is sent by all owners counts too. They would else all pick the emptiest, whose
+    /// traffic would then grow with their number.
     fn standby_for(&self, owner: AnchorId) -> Option<AnchorId> {
+        let received = |standby| -> u64 {
+            self.loads.anchors.values().filter_map(|it| it.copies.get(&standby)).sum()
+        };
         let others = self.loads.available().map(|(id, _)| id).filter(|&id| id != owner);
-        others.min_by_key(|&standby| self.burden(owner, standby))
+        others.min_by_key(|&standby| self.burden(owner, standby) + received(standby) / 2)
     }
 
     /// What `standby` would have to import if `owner` died, and half of the text that it holds.

@@ -155,3 +155,22 @@ fn no_stream_is_moved_to_a_standby_that_has_left_the_cluster() {
     cluster.run(SECOND, &[0, 1]);
     assert_eq!(cluster.loads(), [10, 10]);
 }
+
+#[test]
+fn in_a_large_cluster_no_anchor_is_sent_far_more_copies_than_the_others() {
+    let mut cluster = Cluster::new();
+    (3..30).for_each(|anchor| cluster.join(anchor));
+    for stream in 0..1200 {
+        let length = 40 << (stream * 7 % 11 / 2);
+        let prompt = vec![Token(stream as u32); length];
+        cluster.submit(request_with(&opening(stream), prompt)).unwrap();
+    }
+    let copies = |anchor| -> usize {
+        let running = cluster.state.running().values();
+        let mirrored = running.filter(|it| it.placement.standby == Some(AnchorId(anchor)));
+        mirrored.map(|stream| stream.text_tokens() as usize).sum()
+    };
+    let copies: Vec<usize> = (0..30).map(copies).collect();
+    let mean = copies.iter().sum::<usize>() / 30;
+    assert!(copies.iter().all(|&tokens| tokens < mean * 5 / 4), "{copies:?}");
+}
