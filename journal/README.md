@@ -34,6 +34,7 @@ commit and the machine named beside it. The current ones are in [results.md](res
 - [founding.md](founding.md): founding a cluster once, and forcing a recovery.
 - [health.md](health.md): half-broken anchors, fast elections, and comparing digests.
 - [failover.md](failover.md): reading moved streams again, against keeping a standby warm.
+- [mirroring.md](mirroring.md): sharing KV blocks, and copying them to a standby as they fill.
 - [resuming.md](resuming.md): one event for each token, so that any gateway can carry on.
 - [responses.md](responses.md): the Responses API, with nothing kept in a gateway.
 
