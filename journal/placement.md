@@ -56,6 +56,16 @@ for 0.3 to 1.5 s every 5 s, 3 of 16 stalls ended in an eviction; about nine in t
 over a dead anchor because of earlier stalls. Now the leader waits no longer than a wrong eviction would cost. So at the peak,
 and only within two minutes of two stalls, a silent death can take about 2 s.
 
+## Placing by fresh prefill
+With 600 peers at `peak`, on two seeds, the weight given to prefill moves TTFT, and hardly moves TPOT:
+
+| prefill is spread over | TPOT at p99, ms | TTFT at p90, ms |
+|---|---|---|
+| 8 passes | 35.7, 35.6 | 180, 172 |
+| **32** | 35.8, 35.2 | 182, 186 |
+| 128 | 35.7, 35.3 | 198, 198 |
+| for ever: streams and context alone | 36.0, 35.2 | 233, 228 |
+
 ## Callers
 0.1 counted a patron's requests in the gateway, so streams that were hung up on did not count, and it counted no prefill at
 all. Now the ledger counts streams, room and prefill for each key and each address. These are real processes with sleeping
@@ -82,5 +92,8 @@ Now a migration has one price, the work before the stream goes on, and moves tha
 ## Mistakes
 - The ledger and the KV cache were told the size of a block separately, and the simulation told only the cache. Streams were
   admitted that then waited for room, in 19 of 10,000 seeds. The anchor now tells both.
+- As in 0.1, the room that was kept for a failure could be in pieces, each too small for a dead anchor's stream, which then waited
+  for another to end. The simulation found it with long prompts and small caches. Admission now also keeps the largest reservation free
+  on every survivor but one: 1% of the room at the benchmark's sizes.
 - Balancing looked up a standby that had just been removed, and the leader panicked; so did each next leader. A bug in a policy
   can no longer split the ledger, but it can still stop every anchor that leads.

@@ -139,6 +139,7 @@ impl Anchor {
         let incoming = links.incoming(link_listener);
         // The ledger must count room as the KV cache does, or it admits streams that then wait for some.
         let (block_tokens, cache_tokens) = (model.block_tokens() as u64, cost.cache_tokens as u64);
+        let cache_tokens = cache_tokens - cache_tokens % block_tokens;
         let ledger_settings = ledger::Settings { block_tokens, cache_tokens, ..settings.ledger };
         let (ledger, ownership) =
             Ledger::start(ledger_settings, fingerprint, links.clone(), disk, registry).await?;

@@ -177,7 +177,7 @@ fn a_stream_that_is_cancelled_or_unfollowed_ends_and_is_later_erased() {
 
 #[test]
 fn admission_counts_room_in_whole_blocks_as_the_kv_cache_does() {
-    // Two anchors would hold six streams of 209 tokens, but each stream takes 224 in whole blocks.
+    // Five streams of 209 tokens would be admitted, but each takes 224 in whole blocks.
     let mut cluster = Cluster::start_with(|settings| settings.cost.cache_tokens = 655);
     cluster.with_gateway(0, async |gateway| {
         let mut admitted = 0;
@@ -187,7 +187,7 @@ fn admission_counts_room_in_whole_blocks_as_the_kv_cache_does() {
             opening.chat.max_tokens = Some(209 - opening_tokens());
             admitted += u32::from(gateway.open(opening).await.is_ok());
         }
-        assert_eq!(admitted, 5);
+        assert_eq!(admitted, 4);
     });
 }
 

@@ -35,7 +35,8 @@ impl Plan<'_> {
             return Err(FULL);
         }
         let prompt = self.prefixes.digests(request);
-        let free = self.loads.capacity.saturating_sub(self.loads.reserved());
+        let spoken_for = self.loads.reserved() + self.loads.fragmentation(reservation);
+        let free = self.loads.capacity.saturating_sub(spoken_for);
         let needed_free = self.room_to_leave(request.account);
         let offers = self.loads.available().filter_map(|(id, anchor)| {
             let room = reservation - discount(self.prefixes.held_tokens(id, &prompt));

@@ -23,6 +23,8 @@ pub(super) struct Loads {
     /// The anchors' median.
     pub speeds: Speeds,
     pub block_tokens: u64,
+    /// The largest reservation of any running stream.
+    largest: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -85,9 +87,10 @@ impl Loads {
         };
         let anchors = state.anchors().iter().map(|it| (it.member.id, empty(it))).collect();
         let (accounts, capacity, speeds) = (BTreeMap::new(), capacity(state), Speeds::of(state));
-        let mut loads = Self { anchors, accounts, capacity, speeds, block_tokens };
+        let mut loads = Self { anchors, accounts, capacity, speeds, block_tokens, largest: 0 };
         for stream in state.running().values() {
             let holding = loads.holding(stream);
+            loads.largest = loads.largest.max(holding.reserved);
             loads.accounts.entry(stream.request.account).or_default().add(holding);
             if !stream.orphaned {
                 let reported =
@@ -124,6 +127,15 @@ impl Loads {
         unshared.saturating_sub(self.anchors.values().map(|anchor| discount(anchor.shared)).sum())
     }
 
+    /// The room that may be lost to fragmentation in a failover, with a new stream of `reservation`.
+    /// A stream cannot be split, so every survivor but one may be left with just too little for it.
+    pub(super) fn fragmentation(&self, reservation: u64) -> u64 {
+        let anchors = self.available().count();
+        let spare = failures_to_survive(self.anchors.len());
+        let survivors = anchors.min(self.anchors.len() - spare) as u64;
+        survivors.saturating_sub(1) * (self.largest.max(reservation) - self.block_tokens.max(1))
+    }
+
     /// What decoding adds to each of an anchor's passes, in units of one new token.
     pub(super) fn decode_cost(&self, holding: Holding) -> f64 {
         f64::from(holding.streams) + holding.context as f64 * self.speeds.context_cost
@@ -133,6 +145,7 @@ impl Loads {
     pub(super) fn admit(&mut self, request: &StreamRequest, to: &Destination, shared: u64) {
         let reserved = request.reservation(self.block_tokens);
         let holding = Holding { streams: 1, context: request.prompt_tokens(), reserved };
+        self.largest = self.largest.max(reserved);
         self.accounts.entry(request.account).or_default().add(holding);
         let owner = self.anchor(to.placement.owner);
         owner.receive(request.account, holding, to);

@@ -53,27 +53,26 @@ fn two_anchors_can_hold_all_that_three_admit() {
     let mut cluster = Cluster::new();
     let own_key = |n: u64| request(&opening_by(CallerId(n), n.into()));
     let admitted = cluster.submit_all((0..2000).map(own_key));
-    assert_eq!(admitted as u64, 2 * CACHE_TOKENS / RESERVATION);
+    assert_eq!(admitted as u64, 2 * CACHE_TOKENS / RESERVATION - 1);
     cluster.run(Duration::from_secs(1), &[0, 1]);
-    assert_eq!(cluster.loads(), [571, 571, 0]);
+    assert_eq!(cluster.loads(), [571, 570, 0]);
     assert!(cluster.open(&opening(0)).is_ok(), "a full ledger still finds a stream that it holds");
     cluster.finish(0);
     assert_eq!(cluster.open_many(5000, 5000..5002), 1);
 }
 
 #[test]
-fn a_stream_that_fits_on_no_survivor_waits_until_one_has_room() {
-    let mut cluster = Cluster::new();
-    for stream in 0..3 {
-        let mut huge = opening_by(CallerId(stream as u64), stream);
-        huge.chat.max_tokens = Some(250_000);
-        cluster.open(&huge).unwrap();
+fn however_large_the_streams_every_one_of_a_dead_anchors_fits_on_a_survivor_at_once() {
+    for (step, victim) in (1..60).zip([1, 2].into_iter().cycle()) {
+        let mut cluster = Cluster::new();
+        for stream in 0..12 {
+            let mut large = opening_by(CallerId(stream.into()), stream.into());
+            large.chat.max_tokens = Some(20_000 + (stream + 1) * step * 7_919 % 260_000);
+            _ = cluster.open(&large);
+        }
+        cluster.crash(victim);
+        assert!(cluster.state.running().values().all(|stream| !stream.orphaned), "step {step}");
     }
-    cluster.run(Duration::from_secs(1), &[0, 1]);
-    assert_eq!(cluster.loads(), [1, 1, 1]);
-    cluster.finish(1);
-    cluster.run(TICK, &[0, 1]);
-    assert_eq!(cluster.owner(2), 1);
 }
 
 #[test]
@@ -186,7 +185,7 @@ fn an_address_that_fills_its_share_with_abandoned_streams_leaves_room_for_other_
         request(&OpenStream { account: AccountId::of_address(address), ..opening })
     };
     let mut cluster = Cluster::new();
-    assert_eq!(cluster.submit_all((0..1100).map(|n| from(10, n))), 49, "half of the room");
+    assert_eq!(cluster.submit_all((0..1100).map(|n| from(10, n))), 48, "half of the room");
     assert_eq!(cluster.submit_all((2000..2030).map(|n| from(n as u64 * 2, n))), 30);
 }
 

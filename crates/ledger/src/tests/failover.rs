@@ -125,10 +125,20 @@ fn huge(stream: u128, max_tokens: u32) -> OpenStream {
 #[test]
 fn new_streams_do_not_take_the_room_that_an_orphan_waits_for() {
     let mut cluster = Cluster::new();
-    (0..3).for_each(|stream| drop(cluster.open(&huge(stream, 210_000)).unwrap()));
+    (0..3).for_each(|stream| drop(cluster.open(&huge(stream, 150_000)).unwrap()));
+    // Admission could not have known that the survivors would shrink.
+    (0..2).for_each(|it| {
+        drop(cluster.apply(Command::Join(Join { cache_tokens: 290_000, ..join(it) })))
+    });
     cluster.crash(2);
-    assert_eq!(cluster.open_many(9, 10..30), 20);
-    assert_eq!(cluster.loads(), [21, 1, 1]);
+    let orphans =
+        |cluster: &Cluster| cluster.state.running().values().filter(|it| it.orphaned).count();
+    cluster.open_many(9, 10..400);
+    assert_eq!(orphans(&cluster), 1);
+    let placed = (0..3).find(|&stream| !cluster.running(stream).orphaned).unwrap();
+    cluster.finish(placed);
+    cluster.decide(TICK);
+    assert_eq!(orphans(&cluster), 0);
 }
 
 #[test]
