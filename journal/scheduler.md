@@ -15,7 +15,7 @@ anchor's mean, if it ended 64 tokens from now. Everything is bought with that we
 |---|---|---|
 | a draft token | its chance times its stream's weight must exceed its seconds times the pass's weighted rate | `THRIFT`, `HURDLE`, `draft_ms`, `LEAST_DRAFTS`, the table of pass shapes |
 | a chunk of prefill | the geometric mean of the backlog and the rest of the pass | `prompt_tokens`, `recovery_ms`, `CLOSE_RUN`, the outage rule |
-| whose prompt | a virtual clock for each caller, then earliest deadline | shortest first with ageing |
+| whose prompt | moved streams; then a virtual clock for each caller, and earliest deadline | shortest first with ageing |
 | a job, a window, a team, taking a peer | the weighted speed-up that it adds, less the cost of its messages ([windows.md](windows.md)) | `crew`, `crew_seats`, and five ratios for taking and replacing peers |
 | hard limits | each stream's slack; one cap on net waste | two tolerances, three loans, `cover` |
 

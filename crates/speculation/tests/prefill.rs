@@ -157,11 +157,22 @@ fn a_caller_that_has_the_anchor_to_itself_is_never_held_back() {
 }
 
 #[test]
-fn a_moved_stream_is_prefilled_before_shorter_prompts() {
+fn a_moved_stream_is_prefilled_before_older_and_shorter_prompts() {
     let mut anchor = Anchor::warm();
     (1..200).for_each(|account| _ = anchor.start(account, 200, 8));
+    anchor.now += 10 * SECOND;
     let moved = anchor.move_here(500, Duration::ZERO);
     assert_eq!(anchor.served_before(moved), 0);
+}
+
+#[test]
+fn a_moved_stream_does_not_wait_for_a_backlog_that_has_begun() {
+    let mut anchor = Anchor::warm();
+    (1..200).for_each(|account| _ = anchor.start(account, 200, 8));
+    anchor.pass();
+    let moved = anchor.move_here(500, Duration::ZERO);
+    anchor.pass();
+    assert!(anchor.heard.contains_key(&moved));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 //! Callers share prefill time by the virtual clock algorithm. Each prompt moves its caller's clock on
 //! by its cost over the caller's share, and may begin only while that clock is not far ahead of the
 //! real one. Prompts that have begun are served by earliest deadline, which puts short ones first and
-//! lets no long one starve.
+//! lets no long one starve. Streams that have moved here come before them all.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -22,7 +22,11 @@ const MOVED_WEIGHT: f32 = 4.0;
 
 /// A stream's place among those that are being prefilled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Turn(Instant);
+pub(crate) struct Turn {
+    /// Streams that have moved here go first, or any backlog would lengthen a failover's pause.
+    is_new: bool,
+    deadline: Instant,
+}
 
 #[derive(Debug, Default)]
 pub(super) struct PrefillQueue {
@@ -59,7 +63,7 @@ impl PrefillQueue {
             let cost = Duration::from_secs_f32(token_seconds * stream.unread().len() as f32);
             let allowed = if stream.is_recovering() { Duration::ZERO } else { cost.div_f32(SHARE) };
             let since = if stream.is_recovering() { stream.arrived } else { now };
-            stream.turn = Some(Turn(since + allowed));
+            stream.turn = Some(Turn { is_new: !stream.is_recovering(), deadline: since + allowed });
             if !is_free {
                 self.clocks.insert(stream.account, clock + cost.div_f32(share));
             }
