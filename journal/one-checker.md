@@ -44,3 +44,29 @@ went through about as much:
 | resumes | 4,243 | 4,336 |
 | 429s | 560 | 649 |
 | lost disks | 180 | 246 |
+
+## What an independent reader found
+A reader who wrote none of it compared the checker with both old ones, rule by rule, and each changed fault test with its form at 4a15a92.
+
+**The checker** keeps every rule of both. `Partial` and `Restart` excuse only faults that 0.1 never inflicted. The simulated operator's two
+restrictions are what [anchors.md](../docs/anchors.md) asks or the commands require. Two holes were closed:
+- `Synced` took the number of voters from the logs under test, so a log that named one voter would have made one disk enough. It now asks for at least two.
+- An anchor that was being removed could exit with any error. A digest that differs is now never excused.
+
+These remain:
+- At peak the limit of 1 s applies only to a kill, stop or drain with no other fault in the last 10 s. `chaos` leaves 2 to 4 s between faults,
+  so that is at most a run's first. The others get 3 or 5 s, and only `bench failover` shows the goals of 0.25 and 0.3 s.
+- A partial failure is held to 5 s for each gap, not for their sum.
+- `NoOverbooking` goes by the most anchors there have been, so it is loose after a removal.
+- A slow reader's stream may end with any error event.
+
+| changed test | judgement |
+|---|---|
+| prefill order | **Weaker, and it hid a fault.** The prompts that a moved stream must overtake were no longer older than it. Behind 199 that were, it waited 2.5 s. Moved streams now go first, and the old case is back |
+| new prompts during a failover | dropped with cause. They overtook moved streams while those were far from a limit of 5 s, which is now 1 s. Behind 199 with no copies, a new prompt waits 2.6 s |
+| the ledger's liveness and draining | two assertions were lost and are back: a restart ends its streams' epochs, and a stopping anchor gets no new streams. Anchors that stop together may now be evicted; their streams wait instead |
+| streams given up one by one | the same assertions. Longer prompts are fair, since moves are paced by cost |
+| replication | as strict or stricter. No program set the list of voters, and demotion with no spare is the design. The emptied disk has one seed for 15, but now proves that service stays down |
+| the browser's, the SDK reader's, floods, the waste cap's, a team against one peer | as strict or stricter. The team's bound is the old ratio times a figure that the test no longer measures |
+| useless peers on a fast anchor | weaker, with cause. They cost nothing only while no peer could outrun it, which is still tested at another cost. The bound of 0.99 failed at 0.9857 and became 1/1.02, the waste cap's stake; the promise is 1/1.2 |
+| peers resting; pass shapes | resting is now a share of passes, with the same bound. The test of shapes went with the table of shapes, so nothing seeks the batch sizes that llama.cpp favours |

@@ -74,9 +74,11 @@ impl Disks {
         let states: Vec<Inspection> = sound.map(|id| self.read(id)).collect();
         // It may well be unreadable, but it may not be another cluster's.
         _ = excused.map(|id| self.try_to_read(id));
+        // The logs are the cluster's own word, and may not bring this down to a single disk.
+        let due = (self.fewest_voters / 2 + 1).max(2);
         for part in self.monitor.delivered() {
             let holders = states.iter().filter(|state| part.is_held_by(state));
-            if holders.count() + usize::from(excused.is_some()) <= self.fewest_voters / 2 {
+            if holders.count() + usize::from(excused.is_some()) < due {
                 let held = states.iter().map(|state| state.reply(part.stream).map(<[_]>::len));
                 let seen = format!("the disks have {:?} of {part:?}", Vec::from_iter(held));
                 return self.monitor.fail(Rule::Synced, seen);

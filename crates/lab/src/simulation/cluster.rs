@@ -274,6 +274,7 @@ impl Cluster {
             let Some(exit) = running.process.step() else { continue };
             let excused = match &exit {
                 _ if panics::first().is_some() => return,
+                Err(error) if has_diverged(error) => false,
                 _ if matches!(node, Host::Anchor(id) if !self.members.contains(&id) || self.leaving.contains_key(&id)) => {
                     true
                 }
@@ -313,4 +314,8 @@ fn users(setup: Setup, monitor: Monitor) -> Users {
 
 fn blames_the_disk(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(anchor::Error::Ledger(replication::Error::Disk(_))))
+}
+
+fn has_diverged(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(anchor::Error::Ledger(replication::Error::Diverged { .. })))
 }

@@ -23,6 +23,17 @@ fn a_drained_anchor_gives_up_its_streams_and_gets_none_until_it_is_resumed() {
 }
 
 #[test]
+fn a_stopping_anchor_gets_no_new_streams_until_it_has_restarted() {
+    let mut cluster = Cluster::new();
+    cluster.send(2, |heartbeat| heartbeat.intent = Intent::HandOver);
+    cluster.open_many(0, 0..4);
+    assert_eq!(cluster.loads(), [2, 2, 0]);
+    cluster.join(2);
+    cluster.open_many(0, 4..6);
+    assert_eq!(cluster.loads(), [2, 2, 2]);
+}
+
+#[test]
 fn a_stopping_anchors_mirrored_streams_move_in_batches_that_are_soon_imported() {
     let mut cluster = Cluster::measured();
     cluster.open_many(0, 0..399);

@@ -53,6 +53,18 @@ fn an_anchor_that_restarts_unnoticed_has_lost_its_caches_and_its_copies() {
 }
 
 #[test]
+fn an_anchor_that_restarts_unnoticed_runs_no_stream_under_its_old_epoch() {
+    for mirror in [false, true] {
+        let mut cluster = busy(30, mirror);
+        let its_own: Vec<_> = cluster.state.streams_of(AnchorId(2)).map(|(id, _)| id.0).collect();
+        cluster.join(2);
+        cluster.decide(TICK);
+        assert_eq!(its_own.len(), 10);
+        assert!(its_own.into_iter().all(|stream| cluster.running(stream).epoch > Epoch(0)));
+    }
+}
+
+#[test]
 fn a_leaving_anchor_commits_its_last_tokens_and_its_streams_move_at_once() {
     let mut cluster = busy(30, false);
     let (appends, intent) = (vec![append(2, 0, 1..3)], Intent::Leave);
