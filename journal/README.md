@@ -23,6 +23,7 @@ commit and the machine named beside it. The current ones are in [results.md](res
 - [trust.md](trust.md): auditions and the bench, and the cost of turning each defence off.
 - [peer-sockets.md](peer-sockets.md): the most that a hostile peer can cost an anchor.
 - [real-model.md](real-model.md): staying exact on llama.cpp, and where peers help a CPU.
+- [cpu-backend.md](cpu-backend.md): our own invariant kernels, and the libraries that fell short.
 
 ## Surviving
 - [ledger.md](ledger.md): Raft inside the anchors, leases and admission.
