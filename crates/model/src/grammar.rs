@@ -3,6 +3,7 @@
 //! Work is bounded by counting it, never by timing it, so every anchor refuses the same grammars
 //! and cuts a costly reply short at the same token.
 
+mod bounds;
 pub(crate) mod source;
 
 use std::collections::VecDeque;

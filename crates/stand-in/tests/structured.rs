@@ -139,7 +139,14 @@ fn an_unsupported_or_costly_schema_is_refused_with_its_reason() {
         (json!({"type": "string", "pattern": "^[a-z ]*[aeiou ][a-z ]{40}$"}), "too many states"),
         (json!({"type": "string", "pattern": "e.{60}Q"}), "too many states"),
         (json!({"const": "ab ".repeat(2000)}), "dictates"),
-        (json!({"type": "object", "properties": many}), "200 properties"),
+        (json!({"type": "object", "properties": many.clone()}), "200 properties"),
+        (json!({"pattern": "a?".repeat(20_000)}), "1024 bytes"),
+        (json!({"pattern": r"(?i)[\x00-\x{10FFFF}]"}), "ignore case"),
+        (
+            json!({"patternProperties": many.iter().take(17).map(|(it, _)| (it.clone(), json!(true))).collect::<Map<_, _>>()}),
+            "16 patternProperties",
+        ),
+        (json!({"allOf": [{"multipleOf": 65_521}, {"multipleOf": 65_519}]}), "multipleOf"),
         (json!({"description": "a".repeat(70_000)}), "bytes"),
     ] {
         let error = prepare(&with_schema(&schema), 1).unwrap_err();

@@ -4,6 +4,7 @@
 
 use serde_json::{Map, Value, json};
 
+use super::bounds::Bounds;
 use super::try_out;
 use crate::{
     CallFormat, Reasoning, ReplyFormat, THINK_CLOSE, THINK_OPEN, Tokenizer, Tool, ToolChoice,
@@ -12,8 +13,6 @@ use crate::{
 
 /// Bounds the time that compiling takes, on whichever anchor comes to own the stream.
 const MAX_SOURCE_BYTES: usize = 64 << 10;
-/// That time is quadratic in the number of one object's optional properties.
-const MAX_PROPERTIES: usize = 200;
 
 /// The reply's grammar, if it needs one, provided that it is supported and not too costly.
 pub(crate) fn for_reply(
@@ -29,16 +28,11 @@ pub(crate) fn for_reply(
         Unservable::new(field, format!("{subject} is unsupported or too costly: {reason}"))
     };
     let of_tools = tools.offered.iter().map(|tool| ("tools", &*tool.parameters));
-    let mut schemas =
-        json_schema.map(|schema| ("response_format", schema)).into_iter().chain(of_tools);
-    if let Some((field, _)) = schemas.find(|(_, schema)| {
-        most_properties(&serde_json::from_str(schema).unwrap_or_default()) > MAX_PROPERTIES
-    }) {
-        return Err(error(
-            field,
-            "A schema",
-            format!("an object may have {MAX_PROPERTIES} properties"),
-        ));
+    let mut bounds = Bounds::default();
+    for (field, schema) in json_schema.map(|it| ("response_format", it)).into_iter().chain(of_tools)
+    {
+        let schema = serde_json::from_str(schema).unwrap_or_default();
+        bounds.admit(&schema).map_err(|reason| error(field, "A schema", reason))?;
     }
     let check = |source: &str| match source.len() {
         ..=MAX_SOURCE_BYTES => try_out(source, tokenizer),
@@ -57,15 +51,6 @@ pub(crate) fn for_reply(
     }
     let field = if tools.offered.is_empty() { "response_format" } else { "tools" };
     Err(error(field, "The request's grammar", reason))
-}
-
-fn most_properties(schema: &Value) -> usize {
-    let own = schema["properties"].as_object().map_or(0, Map::len);
-    let members = schema.as_object().into_iter().flat_map(Map::values);
-    members
-        .chain(schema.as_array().into_iter().flatten())
-        .map(most_properties)
-        .fold(own, usize::max)
 }
 
 fn write(json_schema: Option<&str>, tools: &Tools, format: &ReplyFormat) -> String {
