@@ -147,6 +147,14 @@ fn an_unsupported_or_costly_schema_is_refused_with_its_reason() {
             "16 patternProperties",
         ),
         (json!({"allOf": [{"multipleOf": 65_521}, {"multipleOf": 65_519}]}), "multipleOf"),
+        (json!({"const": 9_007_199_254_740_993_u64}), "2^53"),
+        (
+            json!({"oneOf": [
+                {"type": "object", "properties": {"a": {"const": 1}}, "required": ["a"]},
+                {"type": "object", "properties": {"b": {"const": 1}}},
+            ]}),
+            "oneOf",
+        ),
         (json!({"description": "a".repeat(70_000)}), "bytes"),
     ] {
         let error = prepare(&with_schema(&schema), 1).unwrap_err();
@@ -156,6 +164,17 @@ fn an_unsupported_or_costly_schema_is_refused_with_its_reason() {
     chat.tools.offered[1].parameters = json!({"not": {}}).to_string();
     let error = prepare(&chat, 1).unwrap_err();
     assert!(error.field == "tools" && error.message.contains("`renew_all`"), "{error}");
+    chat.tools.offered[1].parameters = json!({"type": "array"}).to_string();
+    assert!(prepare(&chat, 1).unwrap_err().message.contains("must be an object"));
+}
+
+#[test]
+fn a_number_below_zero_is_never_negative_zero() {
+    let schema = json!({"type": "number", "exclusiveMinimum": -0.5, "exclusiveMaximum": 0});
+    for seed in 0..40 {
+        let text = answer(&with_schema(&schema), seed).text;
+        assert!(text.parse::<f64>().unwrap() < 0.0, "{text}");
+    }
 }
 
 #[test]

@@ -1,4 +1,5 @@
-//! Refuses schemas on which llguidance would spend seconds before any of its own limits applied.
+//! Refuses schemas on which llguidance would spend seconds before any of its own limits applied, and
+//! those that it would get wrong.
 
 use std::collections::BTreeSet;
 
@@ -13,6 +14,9 @@ const MAX_BYTES_OF_ALL_PATTERNS: usize = 4096;
 /// A number that must be a multiple of several others needs a state for each remainder of all.
 const MAX_COMMON_MULTIPLE: u128 = 1 << 17;
 
+/// llguidance holds numbers as doubles, which round any integer beyond this.
+pub(super) const EXACT_IN_JSON: i64 = (1 << 53) - 1;
+
 /// What the schemas of one request have used so far.
 #[derive(Default)]
 pub(super) struct Bounds {
@@ -26,6 +30,10 @@ impl Bounds {
     pub(super) fn admit(&mut self, schema: &Value) -> Result<(), String> {
         if schema["properties"].as_object().is_some_and(|it| it.len() > MAX_PROPERTIES) {
             return Err(format!("an object may have {MAX_PROPERTIES} properties"));
+        }
+        let listed = schema["enum"].as_array().into_iter().flatten().chain([&schema["const"]]);
+        if listed.filter_map(Value::as_f64).any(|number| number.abs() > EXACT_IN_JSON as f64) {
+            return Err("a listed number must be under 2^53; write a larger one as a string".into());
         }
         schema["pattern"].as_str().map_or(Ok(()), |pattern| self.admit_pattern(pattern))?;
         for (pattern, _) in schema["patternProperties"].as_object().into_iter().flatten() {

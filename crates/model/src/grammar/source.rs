@@ -4,7 +4,7 @@
 
 use serde_json::{Map, Value, json};
 
-use super::bounds::Bounds;
+use super::bounds::{Bounds, EXACT_IN_JSON};
 use super::try_out;
 use crate::{
     CallFormat, Reasoning, ReplyFormat, THINK_CLOSE, THINK_OPEN, Tokenizer, Tool, ToolChoice,
@@ -31,7 +31,10 @@ pub(crate) fn for_reply(
     let mut bounds = Bounds::default();
     for (field, schema) in json_schema.map(|it| ("response_format", it)).into_iter().chain(of_tools)
     {
-        let schema = serde_json::from_str(schema).unwrap_or_default();
+        let schema: Value = serde_json::from_str(schema).unwrap_or_default();
+        if field == "tools" && schema["type"].as_str().is_some_and(|it| it != "object") {
+            return Err(error(field, "A schema", "a tool's parameters must be an object".into()));
+        }
         bounds.admit(&schema).map_err(|reason| error(field, "A schema", reason))?;
     }
     let check = |source: &str| match source.len() {
@@ -124,6 +127,7 @@ fn arguments_rule(tool: &Tool) -> String {
 fn schema_rule(mut schema: Map<String, Value>) -> String {
     close_objects(&mut schema);
     for_each_subschema(&mut schema, &mut narrow_huge_range);
+    for_each_subschema(&mut schema, &mut exclude_negative_zero);
     let style =
         json!({"whitespace_flexible": false, "item_separator": ", ", "key_separator": ": "});
     schema.insert("x-guidance".into(), style);
@@ -132,7 +136,6 @@ fn schema_rule(mut schema: Map<String, Value>) -> String {
 
 /// Schemas that are generated from 64-bit types have bounds on which llguidance overflows.
 fn narrow_huge_range(schema: &mut Map<String, Value>) {
-    const EXACT_IN_JSON: i64 = (1 << 53) - 1;
     let bound = |keyword| schema.get(keyword).and_then(Value::as_f64);
     let (least, most, limit) = (bound("minimum"), bound("maximum"), EXACT_IN_JSON as f64);
     if least.is_some_and(|it| it < -limit) && most.is_none_or(|it| it > -limit) {
@@ -143,14 +146,23 @@ fn narrow_huge_range(schema: &mut Map<String, Value>) {
     }
 }
 
+/// llguidance takes `-0` to be less than zero.
+fn exclude_negative_zero(schema: &mut Map<String, Value>) {
+    let is_number = schema.get("type").is_some_and(|it| it == "number");
+    if is_number && schema.get("exclusiveMaximum").and_then(Value::as_f64) == Some(0.0) {
+        schema["exclusiveMaximum"] = json!(-0.000_001);
+    }
+}
+
 /// JSON Schema allows properties that it does not list, but applications do not expect them. A
-/// schema that combines others is left as it is, since closing one part could contradict the next.
+/// schema that combines others is left as it is, since closing one part could contradict the next,
+/// or make two branches of a `oneOf` look disjoint.
 fn close_objects(root: &mut Map<String, Value>) {
     let mut combines = false;
     for_each_subschema(root, &mut |schema| {
         let has = |keywords: &[&str]| keywords.iter().any(|keyword| schema.contains_key(*keyword));
         let shapes = has(&["properties", "required", "minProperties"]);
-        combines |= has(&["allOf"]) || shapes && has(&["anyOf", "oneOf", "$ref"]);
+        combines |= has(&["allOf", "oneOf"]) || shapes && has(&["anyOf", "$ref"]);
     });
     for_each_subschema(root, &mut |schema| {
         if !combines && schema.get("properties").is_some_and(|it| *it != json!({})) {
