@@ -46,3 +46,10 @@ slower, probably because a stream that then looks behind caps every pass's draft
 - That Open WebUI needed only tools. Its 36 took 11,853 tokens of a context of 8,192. Listed briefly they take 3,363.
 - That the first browser check had passed. It took the error message for a reply.
 - That log probabilities could ride on each choice's first chunk. The Python SDK's helper counts a later choice's twice.
+
+## What an independent check found
+It sent hostile schemas to a release build. llguidance's own limits apply too late for some: a 312-byte schema with three `multipleOf`
+values took 2 GB and never finished, and four requests with 1,500 `patternProperties` held every anchor's compiling threads for minutes. Those
+forms are now refused by size, which cures no form that has yet to be found; compiling in a process with limits would. Four kinds of schema gave
+replies that did not fit them: overlapping `oneOf`, `-0` below an exclusive zero, listed integers beyond 2^53, and tools whose parameters are no
+object. **Still open:** an owner that did not check a request compiles its grammar in the pass loop, which paused other streams for up to 1.5 s.

@@ -44,7 +44,7 @@ const MOVES_AT_ONCE: usize = 4;
 pub struct PassSettings {
     /// Which anchor this is.
     pub id: AnchorId,
-    /// The model's, which goes into the name of every KV block.
+    /// The model's fingerprint, which is hashed into every KV block's digest.
     pub fingerprint: Fingerprint,
     /// What a pass is charged.
     pub cost: Cost,

@@ -21,7 +21,7 @@ mod inspection;
 mod local;
 mod metrics;
 mod outbox;
-mod ownership;
+mod ownership_changes;
 mod placement;
 mod request;
 mod settings;
@@ -34,7 +34,7 @@ pub use follower::{Committed, Follower, Updates};
 pub use handle::Ledger;
 #[cfg(feature = "simulation")]
 pub use inspection::Inspection;
-pub use ownership::{OwnershipChange, OwnershipChanges};
+pub use ownership_changes::{OwnershipChange, OwnershipChanges};
 pub use placement::Policy;
 pub use request::{StreamRequest, fallback_seed};
 pub use settings::Settings;

@@ -11,7 +11,7 @@ use tokio::sync::Notify;
 use crate::Append;
 use crate::command::{Heartbeat, Load};
 
-/// Past this, a cancelled stream is left to be abandoned and a follower's last moments go unreported.
+/// Past this, a cancelled stream runs until its grace period ends, and followers' reports are dropped.
 const MOST_NOTES: usize = 65_536;
 
 #[derive(Default)]
@@ -70,7 +70,7 @@ impl Outbox {
         *self.contents().followers.entry(stream).or_default() += 1;
     }
 
-    /// `running` is false for a stream that has ended, and so has no grace to be counted from now.
+    /// `running` is false for a stream that has ended, for which no grace period starts.
     pub(crate) fn unfollow(&self, stream: StreamId, running: bool) {
         let mut contents = self.contents();
         if let Entry::Occupied(mut followers) = contents.followers.entry(stream) {

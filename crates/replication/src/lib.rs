@@ -9,12 +9,12 @@
 //! - `rpc` carries Raft's messages, proposals and snapshots between replicas.
 //! - `membership` says who votes, and when a restarted replica may vote again.
 //! - `elections` replaces a dead leader, and `health` says whether this replica may serve.
-//! - `consistency` checks that the machines are in the same state.
+//! - `divergence` checks that the machines are in the same state.
 //! - [`operator`] founds a cluster, and forces one to resume.
 //! - `lifecycle` runs them all, and `node` is what they share.
 
 mod applier;
-mod consistency;
+mod divergence;
 mod elections;
 mod error;
 mod health;

@@ -22,7 +22,7 @@ use crate::node::Node;
 use crate::raft::{self, Runtime};
 use crate::rpc::connections::Connections;
 use crate::storage::{self, Recovered, StoredSnapshot, Writer};
-use crate::{Disk, Error, Settings, Status, consistency, elections, health, operator};
+use crate::{Disk, Error, Settings, Status, divergence, elections, health, operator};
 
 const LOG_WAITS_EVERY: Duration = Duration::from_secs(3);
 
@@ -126,8 +126,8 @@ async fn take_part(node: &Node, data: Option<StoredSnapshot>) -> Result<Infallib
         error = health::watch(node, raft) => Err(error),
         refused = campaigning => refused,
         removed = rejoin::await_removal(node) => Err(removed),
-        diverged = consistency::compare(node, raft) => Err(diverged),
-        never = consistency::log_checkpoints(node, raft) => Ok(never),
+        diverged = divergence::compare(node, raft) => Err(diverged),
+        never = divergence::log_checkpoints(node, raft) => Ok(never),
         never = health::ping(node) => Ok(never),
         never = follow_membership(node, raft) => Ok(never),
         never = controller::run(node, raft) => Ok(never),

@@ -26,7 +26,7 @@ use crate::{Listing, Settings, Status, raft};
 
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// The latest state that a replica has digested. See `consistency`.
+/// The latest state that a replica has digested. See `divergence`.
 #[derive(Clone, Copy)]
 pub(crate) struct Checkpoint {
     pub(crate) index: u64,

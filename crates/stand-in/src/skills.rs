@@ -12,7 +12,7 @@ const CERTAIN: f32 = 30.0;
 const SYNTAX: f32 = -24.0;
 /// The logit of closing a string, or the reasoning, after a sentence.
 const CLOSING: f32 = 8.0;
-/// The names of more tools than this hold too many everyday words to go by.
+/// The most tools that are matched by name. With more, everyday words would match too often.
 const FEW_TOOLS: usize = 8;
 const QUOTE: Token = Token(b'"' as u32);
 

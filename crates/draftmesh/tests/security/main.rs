@@ -1,6 +1,6 @@
-//! Real clusters, seen by peers that record everything and by callers at the wrong doors.
+//! Real clusters, seen by peers that record everything and by callers at the wrong addresses.
 
-mod doors;
+mod listeners;
 mod privacy;
 mod site;
 mod spy;

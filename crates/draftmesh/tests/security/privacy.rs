@@ -97,12 +97,12 @@ fn spellings(id: u128, bytes: usize) -> [Vec<u8>; 5] {
 async fn recruit(site: &Site, token: &str, agreement: f32) -> Spies {
     // An anchor that has not yet heard of a token would refuse it for good.
     let mut spies = Spies::of_cluster(token);
-    for door in site.peer_doors().iter().flat_map(|door| [door, door]) {
+    for address in site.peer_addresses().iter().flat_map(|address| [address, address]) {
         let before = spies.texts().len();
-        spies.send(std::slice::from_ref(door), token, agreement);
+        spies.send(std::slice::from_ref(address), token, agreement);
         until(async || {
             if spies.peers.try_join_next().is_some() {
-                spies.send(std::slice::from_ref(door), token, agreement);
+                spies.send(std::slice::from_ref(address), token, agreement);
             }
             spies.texts().len() > before
         })

@@ -57,7 +57,7 @@ impl Site {
     }
 
     /// Where each anchor takes peers.
-    pub(crate) fn peer_doors(&self) -> Vec<String> {
+    pub(crate) fn peer_addresses(&self) -> Vec<String> {
         let anchors = self.manifest.nodes.iter().filter(|node| node.role == Role::Anchor);
         anchors.filter_map(|node| node.flag("--peer-listen")).map(Into::into).collect()
     }

@@ -50,10 +50,10 @@ impl Spies {
         Self { wiretap, peers: JoinSet::new() }
     }
 
-    /// One at each of `doors`.
-    pub(crate) fn send(&mut self, doors: &[Address], join_token: &str, agreement: f32) {
+    /// One at each of `addresses`.
+    pub(crate) fn send(&mut self, addresses: &[Address], join_token: &str, agreement: f32) {
         let weights = Weights::built_in();
-        for door in doors {
+        for address in addresses {
             let (join_token, vocabulary) = (join_token.into(), weights.tokenizer().fingerprint());
             let hello = Hello {
                 version: VERSION,
@@ -62,7 +62,7 @@ impl Spies {
                 name: "spy".into(),
                 ticket: None,
             };
-            let dialer = Dialer::new(self.wiretap.clone(), vec![door.clone()], hello, 0);
+            let dialer = Dialer::new(self.wiretap.clone(), vec![address.clone()], hello, 0);
             let guesser = Box::new(StandInDraft::new(weights.clone(), agreement));
             let peer = peer::run(dialer, guesser, Availability::default(), &mut Default::default());
             self.peers.spawn(peer);

@@ -45,7 +45,7 @@ pub(super) fn lay_out(settings: &Settings) -> Result<Layout> {
         corpus: corpus.map_or_else(Vec::new, |path| vec!["--corpus".into(), path]),
         data,
         links: ports.take_many(settings.anchors)?,
-        doors: ports.take_many(settings.anchors)?,
+        peer_addresses: ports.take_many(settings.anchors)?,
         ports,
         nodes: Vec::new(),
     };
@@ -81,7 +81,7 @@ struct Plan<'a> {
     /// Where each anchor listens for gateways and other anchors.
     links: Vec<String>,
     /// Where each anchor listens for peers.
-    doors: Vec<String>,
+    peer_addresses: Vec<String>,
     ports: Ports,
     nodes: Vec<Node>,
 }
@@ -100,7 +100,7 @@ impl Plan<'_> {
                 ("--id", id.to_string()),
                 ("--anchors", members.join(",")),
                 ("--listen", self.links[id].clone()),
-                ("--peer-listen", self.doors[id].clone()),
+                ("--peer-listen", self.peer_addresses[id].clone()),
                 ("--data", data.clone()),
                 ("--secrets", format!("{}/secrets", self.data)),
                 ("--cost", cost.clone()),
@@ -152,7 +152,7 @@ impl Plan<'_> {
         for shard in 0..shards {
             let mut flags = flags([
                 ("--fleet", file.clone()),
-                ("--join", self.doors.join(",")),
+                ("--join", self.peer_addresses.join(",")),
                 ("--join-token-file", format!("{}/issued/join-token", self.data)),
                 ("--shard", format!("{shard}/{shards}")),
                 ("--seed", self.settings.seed.to_string()),

@@ -35,9 +35,9 @@ pub(super) struct Survey<'a> {
     best: LogSummary,
     /// From the other voters, in the latest round.
     reports: BTreeMap<AnchorId, Report>,
-    /// Whether the same runs of the same voters answered the round before.
+    /// Whether the same voters answered the round before, and none has restarted since.
     unchanged: bool,
-    /// Whether the voters that this replica knows of have led it nowhere.
+    /// Whether the voters that this replica knows of gave no usable answer.
     stuck: bool,
 }
 

@@ -1,4 +1,4 @@
-//! The blocks themselves: how many tables hold each, and which go by a digest.
+//! The block allocator, its reference counts, and the prefix cache's index. The cache above it evicts.
 
 use std::collections::HashMap;
 

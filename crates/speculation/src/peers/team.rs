@@ -15,7 +15,7 @@ use crate::tree::NodeId;
 const MIN_CHANCE: f32 = 0.003;
 /// Sending a member elsewhere costs it about a step, so the leaf must be this many times likelier.
 const WORTH_MOVING: f32 = 2.0;
-/// What networks and timers may add to a message.
+/// An allowance for the jitter of networks and timers.
 const JITTER: Duration = Duration::from_millis(3);
 
 /// For each job, the leaf that it holds.

@@ -1,4 +1,4 @@
-//! How a stream is faring: against the other streams, and against an anchor with no peers.
+//! Fairness between streams: each one's TPOT against the others', and against the no-peer baseline.
 //!
 //! Drafts lengthen a pass for every stream in it, and repay only the streams that they are for.
 //! Left alone, that makes the median fast and the slowest streams slower than with no mesh.

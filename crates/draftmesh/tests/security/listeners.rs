@@ -1,4 +1,4 @@
-//! Every secret at every door, before and after it is revoked.
+//! Every secret at every address, before and after it is revoked.
 
 use std::fs;
 
@@ -20,7 +20,7 @@ fn question(max_tokens: u32) -> Value {
 /// Whether a peer that shows `secret` is given work, rather than refused.
 async fn drafts(site: &Site, secret: &str) -> bool {
     let mut spies = Spies::of_cluster(&site.manifest.join_token);
-    spies.send(&site.peer_doors(), secret, 0.8);
+    spies.send(&site.peer_addresses(), secret, 0.8);
     until(async || spies.peers.try_join_next().is_some() || !spies.texts().is_empty()).await;
     !spies.texts().is_empty()
 }
@@ -43,7 +43,7 @@ async fn each_secret_opens_its_own_door_and_no_other() {
         assert_eq!((asks, watches, drafts(&site, secret).await), expected, "{secret}");
     }
 
-    let mut plain = TcpStream::connect(&site.peer_doors()[0]).await.unwrap();
+    let mut plain = TcpStream::connect(&site.peer_addresses()[0]).await.unwrap();
     plain.write_all(b"GET / HTTP/1.1\r\nUpgrade: websocket\r\n\r\n").await.unwrap();
     assert_ne!(plain.read_u8().await.ok(), Some(b'H'), "a peer was answered without TLS");
 }
@@ -104,7 +104,7 @@ async fn revoking_disconnects_whoever_is_using_the_secret_and_keeps_them_out() {
     let mut reader = site.chat(&key, &question(8000)).spawn().unwrap();
     reader.stdout.as_mut().unwrap().read_u8().await.unwrap();
     let mut spies = Spies::of_cluster(&site.manifest.join_token);
-    spies.send(&site.peer_doors(), &site.manifest.join_token, 0.8);
+    spies.send(&site.peer_addresses(), &site.manifest.join_token, 0.8);
     until(async || !spies.texts().is_empty()).await;
 
     for name in ["leaked", "terminals", "operator"] {
