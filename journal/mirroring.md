@@ -60,6 +60,21 @@ but it took 6.7 and 7.0 s. Fetching stays, for a chat's next turn. A fixed stand
 - **The checksum is checked just before the import,** not on arrival, so that it covers host memory too.
 - **Imports stop for a pass every 100 ms.** That delays the last of the moved streams by a pass, and bounds the others' wait.
 
+## Planted bugs
+The first five are in `scripts/plant-bugs`. The simulation's link loses, repeats, damages and misplaces one copy in eight.
+
+| planted | caught by |
+|---|---|
+| a damaged block is imported | 16 of 32 seeds |
+| the checksum ignores the block's name, so a misplaced one is imported | 9 of 32 |
+| a rejected block is counted as cached | 16 of 32 |
+| blocks are freed late, after an import into them | 25 of 32 |
+| copies are never erased | 5 seeds, of under 32 |
+| the blocks after a lost one are imported in its place | **none of 48 seeds**; the property test of a hostile link |
+| a shared block is used before it is computed | **none of 48 seeds**; four unit and property tests |
+
+The simulation's short prompts evidently seldom reach those last two paths.
+
 ## What was wrong at first
 - *A planned move cost up to three passes.* SIGTERM and drain gave 330 and 294 ms, because the old owner's pass in flight was thrown away at a random moment.
   A stream now moves just after its tokens are committed, and half as many move at a time. The two changes were not measured apart.
