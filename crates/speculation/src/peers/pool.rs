@@ -17,8 +17,10 @@ use super::yields::{Ability, MIN_YIELD, Speed, Window, Yield};
 use super::{Conditions, PeerId, Prefixes, ProbeText, Reputation};
 use crate::draft_tree::Outcome;
 
-/// Probes take many messages, so only this many run at once.
-const MAX_PROBES: usize = 96;
+/// Probes take many messages, so only this many may be busy at once. One that is waiting for a slow
+/// peer takes none, and must not keep others out.
+const MAX_BUSY_PROBES: usize = 96;
+const MAX_PROBES: usize = 1024;
 /// A peer's first quarantine. Each further one is four times as long.
 const QUARANTINE: Duration = Duration::from_millis(500);
 const MAX_STRIKES: u32 = 5;
@@ -26,6 +28,7 @@ const MAX_STRIKES: u32 = 5;
 const TOKENS_TO_FORGIVE: u32 = 1000;
 /// Idle peers are ranked, and anchors compare their pools, as if under these conditions.
 const STANDARD: Conditions = Conditions { pass: 0.04, break_even: 0.05 };
+const STANDARD_REPLY: Duration = Duration::from_millis(500);
 /// The clearances that a peer can have.
 const CLEARANCES: [Privacy; 2] = [Privacy::Open, Privacy::Trusted];
 
@@ -161,9 +164,11 @@ impl Pool {
         peer.predict(window, conditions).times(trust)
     }
 
-    /// Hundredths of a token a pass.
+    /// Hundredths of a token a pass, less for the time that it takes to start on the narrowest window.
     fn rank(&self, id: PeerId) -> u32 {
-        (100.0 * self.worth(id, Window::WHOLE, STANDARD).best()) as u32
+        let start = self.peer(id).speed.latency(Window::NARROWEST.tokens(usize::MAX));
+        let running = STANDARD_REPLY.div_duration_f32(STANDARD_REPLY + start);
+        (100.0 * running * self.worth(id, Window::WHOLE, STANDARD).best()) as u32
     }
 
     fn move_to(&mut self, id: PeerId, place: Place) {
@@ -257,7 +262,9 @@ impl Pool {
     }
 
     pub(crate) fn begin_probes(&mut self, now: Instant) {
-        while self.probes.len() < MAX_PROBES
+        let busy = self.probes.values().filter(|probe| probe.is_busy(now)).count();
+        let most = MAX_PROBES.min(self.probes.len() + MAX_BUSY_PROBES.saturating_sub(busy));
+        while self.probes.len() < most
             && let Some(&(from, id)) = self.waiting.first()
             && from <= now
         {
@@ -365,7 +372,7 @@ impl Pool {
             }
             Outcome::Held { time, delivered } => {
                 // Where no choice was right, the stream gains its next token only by a pass.
-                let seconds = time.as_secs_f32().min(conditions.pass)
+                let seconds = time.as_secs_f32().min(conditions.pass).max(peer.speed.step)
                     + if delivered { 0.0 } else { conditions.pass };
                 let predicted = seconds / peer.ability(peer.window).team_seconds(conditions);
                 peer.reputation.deliver(delivered.into(), true, predicted);

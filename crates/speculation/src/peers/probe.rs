@@ -39,6 +39,8 @@ const TOTAL_TIME: Duration = Duration::from_secs(10);
 /// Those times are for a model whose shortest pass is no longer than this. A slower one can use
 /// slower peers, so they grow in proportion.
 const QUICK_PASS: Duration = Duration::from_millis(50);
+/// A probe whose rounds take longer than this makes next to no work.
+const BUSY_ROUND: Duration = Duration::from_millis(400);
 
 /// The text that peers are probed on.
 #[derive(Clone, Debug)]
@@ -125,6 +127,11 @@ impl Probe {
         };
         let (right, steps, rounds) = Default::default();
         (Self { job, text, questions, right, began: now, round_began: now, steps, rounds }, start)
+    }
+
+    /// Its rounds have so far been quick.
+    pub(super) fn is_busy(&self, now: Instant) -> bool {
+        now < self.began + BUSY_ROUND * (self.rounds.len() as u32 + 1)
     }
 
     pub(super) fn is_overdue(&self, shortest_pass: Duration, now: Instant) -> bool {

@@ -32,7 +32,9 @@ pub(crate) struct Claim {
 impl Claim {
     pub(crate) fn new(rank: usize, confidence: f32) -> Self {
         let confidence = if confidence.is_nan() { 0.0 } else { confidence };
-        Self { first_choice: rank == 0, confidence: confidence.clamp(0.01, 1.0) }
+        // A ratio to next to nothing would take too long to learn, and a first choice is never a long shot.
+        let least = if rank == 0 { 0.25 } else { 0.01 };
+        Self { first_choice: rank == 0, confidence: confidence.clamp(least, 1.0) }
     }
 
     fn band(self) -> usize {
@@ -190,6 +192,7 @@ mod tests {
         let modest = after(500, 0.3, 8).chance(Claim::new(0, 0.3));
         assert!((boastful - 0.6).abs() < 0.03, "{boastful}");
         assert!((modest - 0.8).abs() < 0.08, "{modest}");
+        assert!(after(500, 0.0, 10).chance(Claim::new(0, 0.0)) > 0.85);
     }
 
     #[test]

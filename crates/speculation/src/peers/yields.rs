@@ -46,6 +46,7 @@ const WINDOWS: [(u32, f32); 4] = [(64, 0.84), (128, 0.88), (256, 0.90), (512, 0.
 
 impl Window {
     pub(crate) const WHOLE: Self = Self(None);
+    pub(crate) const NARROWEST: Self = Self(Some(WINDOWS[0].0));
 
     /// The windows that would spare a peer some of `unread` tokens, narrowest first, and the whole.
     pub(crate) fn choices(unread: usize) -> impl Iterator<Item = Self> {
