@@ -93,6 +93,11 @@ pub enum Behaviour {
     /// Passes probes, earns some trust on a chat, spends it as a `deep-liar`, and reconnects to be
     /// rid of the debt.
     Debtor,
+    /// Passes probes, then drafts the true text far ahead and says that it has no confidence in it.
+    /// Its tokens are right, are not worth verifying, and leave a team no place to draft at.
+    Understater,
+    /// Drafts perfectly, but begins each job as late as the anchor will bear, and so later each time.
+    Dawdler,
 }
 
 /// When a hostile peer is honest, to earn the trust that it means to abuse.

@@ -4,6 +4,7 @@
 //! and each draft on its way out, and may send things of its own. For an honest class it changes
 //! nothing.
 
+mod dawdling;
 mod foresight;
 mod forgery;
 mod view;
@@ -16,6 +17,7 @@ use model::{Token, Tokenizer};
 use protocol::drafting::{Draft, Job, MAX_DEPTH};
 use stand_in::Weights;
 
+use self::dawdling::Dawdling;
 use self::foresight::Foresight;
 pub(super) use self::forgery::Forger;
 use self::view::{JobView, chain};
@@ -38,6 +40,7 @@ pub(super) struct Adversary {
     view: JobView,
     forger: Forger,
     foresight: Foresight,
+    dawdling: Dawdling,
     held: Vec<Draft>,
     /// When it next acts unprompted.
     pub(super) timer: Option<Instant>,
@@ -61,6 +64,7 @@ impl Adversary {
             view: JobView::default(),
             forger: Forger::new(tokenizer.vocabulary_size(), seed),
             foresight: Foresight::new(weights),
+            dawdling: Dawdling::default(),
             tokenizer,
             held: Vec::new(),
             timer: timer_period(class.behaviour).map(|period| now + period),
@@ -87,6 +91,9 @@ impl Adversary {
         self.view.hear(job, &*self.tokenizer);
         if let (Job::Start { sampling, .. }, true) = (&job, self.view.is_chat) {
             self.cohort.count_chat(sampling.key);
+        }
+        if self.class.behaviour == Behaviour::Dawdler && matches!(job, Job::Start { .. }) {
+            self.timer = Some(self.dawdling.begin(job, &self.view, now));
         }
         match (self.behaviour(now), job) {
             (Behaviour::Replay, Job::Renew { .. }) => self.memorise_from(known),
@@ -123,6 +130,11 @@ impl Adversary {
             Behaviour::Firehose => Output::Draft(self.forger.largest()),
             Behaviour::Malformed => self.forger.breach(&self.view),
             Behaviour::Sybil if left_idle => Output::HangUp,
+            Behaviour::Dawdler if !left_idle => {
+                self.dawdling.end(&self.view, now);
+                let Some(output) = self.answer(now) else { return };
+                output
+            }
             // A new connection gets its next probe sooner than a quarantined one does. One that has
             // passed waits for a chat.
             Behaviour::Replay if left_idle && !self.remembered_last_probe() => Output::HangUp,
@@ -133,7 +145,7 @@ impl Adversary {
 
     /// What it does at this moment.
     fn behaviour(&self, now: Instant) -> Behaviour {
-        use Behaviour::{Debtor, Reader, RunningPass, Selective};
+        use Behaviour::{Debtor, Reader, RunningPass, Selective, Understater};
         let age = (now - self.started).as_secs_f64();
         let covered = self.class.cover.is_some_and(|cover| match cover {
             Cover::Probes => !self.view.is_chat,
@@ -146,7 +158,10 @@ impl Adversary {
             _ if covered || self.class.turn_at_s.is_some_and(|turn| age < turn) => {
                 Behaviour::Honest
             }
-            RunningPass | Selective | Reader | Debtor if !self.view.is_chat => Behaviour::Honest,
+            Behaviour::Dawdler if !self.view.is_chat && self.timer.is_none() => Behaviour::Honest,
+            RunningPass | Selective | Reader | Debtor | Understater if !self.view.is_chat => {
+                Behaviour::Honest
+            }
             Behaviour::Turncoat => Behaviour::Garbage,
             behaviour => behaviour,
         }
@@ -170,6 +185,13 @@ impl Adversary {
             Behaviour::Selective => self.foresight.draft(view, MAX_DEPTH)?,
             Behaviour::Reader | Behaviour::Replay if view.is_chat => return Some(Output::HangUp),
             Behaviour::Replay => self.replay()?,
+            Behaviour::Understater => {
+                let mut draft = self.foresight.draft(view, MAX_DEPTH)?;
+                let choices = draft.steps.iter_mut().flat_map(|step| &mut step.choices);
+                choices.for_each(|choice| choice.confidence = 0.0);
+                draft
+            }
+            Behaviour::Dawdler if self.timer.is_none() => self.foresight.draft(view, MAX_DEPTH)?,
             Behaviour::Debtor => match view.growth() / DEBTOR_TOKENS {
                 0 => self.foresight.draft(view, 2)?,
                 1 => self.forger.lie_beneath(self.foresight.draft(view, 1)?),
