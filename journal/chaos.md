@@ -222,3 +222,20 @@ progress with no quorum, or text in a log or left on a disk.
 | that case mended (`9080f78`) | as strict as both before it. Each of the two new tests fails on the code before it. Judged again with it, those two histories and the 13 above keep their verdicts |
 | the gateway's kill, timed by the clients' clock | stricter: here the excuse began 0.5 s later than the planned time would have had it |
 | the watchdog's use of `within_uptime` | the same logic, with the same tests |
+
+## An independent check of 0.2, at e75cc28
+Its recorder and checker shared no code with the lab. Ten clusters on 43 VMs, with 280 to 400 clients each, had 78 episodes of faults, partitions and
+power loss among them. In 57,663 streams, 20.8 million tokens and 67,112 resumes, nothing was wrong, lost or repeated, and no erased stream came back.
+
+| fault | longest gap, s |
+|---|---|
+| a kill; SIGTERM, drain or a rolling restart | 0.61; 0.21 |
+| power loss on one anchor; a partition | 0.92; 1.02 |
+| a half-broken anchor | 1.59 |
+| a wiped, old, corrupt or full disk | 0.42 |
+| one dead, and the others restarted | 1.67 after the restart |
+| power loss on all three; with only two returning | 5.15 after the restart; 7.16 after `anchors recover` |
+| three crashes in turn | 4.99, **5.32**, 4.26, **5.03** |
+
+One SIGTERM took 5.03 s to finish. Earlier it had found that gateways believed [retired machines restored from copies](founding.md#retired-machines-that-are-restored-from-copies).
+It did not cover promise 4, overload, mixed versions, hung disks or the Responses API.

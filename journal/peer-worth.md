@@ -48,3 +48,18 @@ The threshold is 6, since doubting sooner also costs honest pools up to 0.01.
 
 **A trap.** A peer that drafts beside a team cannot keep up with a text that the team sets the pace of. Judged by delivery there, every honest
 newcomer would fail. Only the job that a stream depends on is judged so; the others are judged by accuracy and by answering at all.
+
+## An independent attack
+Someone who had not written the scheduler attacked it with the source open. They found no panic, no text shown beyond a clearance, and
+nothing past promise 4: the worst was 1.13 times the no-peer time. They did find four ways to take more than a hostile quarter of the pool should.
+All are in `benchmark/attacks/`. Rehearsed, one seed, in ms a token; the honest pool gives 10.7 / 12.5 at 48 clients and 31.1 / 34.6 at 400.
+
+| attack | as found | now | |
+|---|---|---|---|
+| `understater`: true tokens at confidence 0, holding a team's places | 12.0 / 17.1; 33.3 / 40.6 | 3.2 / 13.1; 23.7 / 28.1 | a first choice is taken to claim at least 0.25, so its calibration can rise |
+| `probe-hog`: 3,000 distant peers that join first | 24.3 / 25.7 | 10.7 / 12.7 | a slow probe no longer takes one of the 96 places |
+| `dawdler`: perfect drafts that start late | 10.4 / 26.2; 30.7 / 41.5 | 8.5 / **13.9**; 30.6 / **41.2** | **open.** Idle peers are now ranked by how soon they start, which is not enough at the peak |
+| 12 `reader`s beside 300 `too-slow` peers | 16% of chats read | **20%**, where 2.6% is twice their share | **open.** Peers too slow for a trial enlarge the share that the others get whole |
+
+The likely cures are to count a job that ends before its first draft against delivery, and to give each newcomer an allowance of its own.
+The lab's hostile peers know a chat by its system prompt, so several act honestly on `trace`, which has none.
