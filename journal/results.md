@@ -1,3 +1,54 @@
+# Results on the way to version 0.2
+
+At `46d4e22`, on fresh seeds, each run on an 8-core VM of its own. No run is left out, every run in the first table kept the benchmark's
+rules, and no output differed. Speed-ups are over the same anchors with no peers. Bold medians miss their floors.
+
+| scenario | floor | 0.1 | at p50 | at p99 | from the send, medians |
+|---|---|---|---|---|---|
+| `trace`, 5 a second | 2.6 / 2.1 | 2.43 / 1.09 | 2.64: 2.64 2.59 2.67 | 2.22: 2.22 2.21 2.26 | 2.49 / 1.78 |
+| `trace`, 14 a second | 2.6 / 2.1 | 2.63 / 1.28 | 2.64: 2.70 2.63 2.64 | 2.30: 2.30 2.21 2.33 | 2.51 / 1.82 |
+| `trace-peak` | 1.15 / 1.1 | TTFT 8.6 s | 1.24: 1.25 1.24 1.24 | 1.10: 1.07 1.10 1.14 | 1.22 / 1.04 |
+| `shared`, in ms a token | 45 / 50 | TTFT 6.7 s | 41.0: 41.1 41.0 40.7 | 47.1: 47.1 46.7 47.2 | 1.50 / 1.35 |
+| `far-peers` | 1.35 / 1.25 | 1.00 / 0.99 | 1.36: 1.36 1.33 1.36 | **1.249**: 1.25 1.19 1.26 | 1.35 / 1.23 |
+| `slow-peers` | 1.35 / 1.2 | 1.25 / 1.05 | **1.23**: 1.23 1.23 1.22 | **1.14**: 1.15 1.13 1.14 | 1.22 / 1.11 |
+| `full-pool` | 1.55 / 1.48 | 1.55 / 1.41 | **1.51**: 1.52 1.51 1.49 | **1.40**: 1.40 1.39 1.40 | 1.49 / 1.37 |
+| `quiet` | 2.6 / 2.2 | 2.60 / 1.86 | **2.58**: 2.56 2.58 2.62 | 2.23: 2.26 2.23 2.19 | 2.53 / 2.11 |
+| `peak` | 1.41 / 1.34 | 1.45 / 1.38 | 1.43: 1.43 1.43 1.43 | **1.33**: 1.35 1.32 1.33 | 1.42 / 1.34 |
+| `chat` | 1.68 / 1.51 | 1.73 / 1.56 | **1.65**: 1.61 1.70 1.65 | **1.46**: 1.38 1.53 1.46 | 1.63 / 1.45 |
+
+`failover` gave longest gaps of 589, 534 and 582 ms. `goodput` over 4,000 requests has not been run.
+
+**The scheduler's first version was faster in several.** Two runs of each at `0ae8a0b` gave `slow-peers` 1.33 / 1.22 and 1.30 / 1.21, `far-peers` 1.39 / 1.29
+and 1.39 / 1.28, `full-pool` 1.55 / 1.49 and 1.50 / 1.43, `chat` 1.74 / 1.61 and 1.72 / 1.57, and `peak` 1.46 / 1.33 and 1.45 / 1.34. Those were other VMs, on
+which `trace-peak` still refused requests. Since then peers are doubted sooner, moved more readily and ranked by how soon they start.
+
+One run of each, at `46d4e22`:
+
+| | the anchor's own drafter | both together | the mesh, from above |
+|---|---|---|---|
+| `peak` | 1.31 / 1.29 | 1.37 / 1.30, with a TTFT 10 ms over the rule | 1.43 / 1.33 |
+| `quiet` | 2.57 / 2.39 | 2.70 / 2.52 | 2.58 / 2.23 |
+| `trace`, 5 a second | 2.67 / 2.18 | | 2.64 / 2.22 |
+| `trace`, 14 a second | 2.16 / 1.77 | 2.42 / 1.84 | 2.64 / 2.30 |
+
+| | |
+|---|---|
+| `peak`, an anchor three times slower | 1.52 / 1.41, with a median TTFT of 413 ms where the rule allows 408 |
+| `peak`, half under a schema or penalties | those 1.43 / 1.19, the others 1.34 / 1.20. The run does not count, since the no-peer arm drafts forced tokens |
+| 1,500 connections sending the largest drafts | 1.08 / 1.07 times slower |
+| 12,000 idle peers, `trusted` streams, fast cost | 1.03 / 1.04 times the no-peer time |
+| long prompts from one key, or one patron | no other refused, TTFT under 0.6 s; but **2.7 / 3.1 times slower**, where a patron may cause 1.5 |
+| a patron who hangs up | none refused; 1.33 / 1.34 times slower |
+
+With peers, timed alternately against 0.1 on an idle 32-core machine, at `e75cc28`, in ms a token at p50 / p99. Mirroring is 1 to 3% of the loss at `peak`.
+
+| | 0.1 | now |
+|---|---|---|
+| `peak` | 31.3 / 34.6, 30.8 / 33.6, 30.9 / 34.1 | 32.0 / 36.0, 31.7 / 36.2, 32.6 / 36.3 |
+| `quiet` | 8.40 / 10.75, 8.45 / 12.02, 8.60 / 11.64 | 8.55 / 9.85, 8.49 / 10.07, 8.59 / 10.61 |
+
+10,000 simulation seeds pass at `46d4e22`.
+
 # Results of version 0.1
 
 ## The release

@@ -5,7 +5,8 @@ peers. Each had been added for one case at `peak`. On real traffic its p99 speed
 hostile peers could stop all drafting ([attacks.md](attacks.md)).
 
 Figures are speed-ups at p50 / p99. Those here are rehearsed, as means of three or four seeds, and one mean's noise is
-about 0.01 at p50 and 0.01 to 0.05 at p99. Real runs are in [results.md](results.md).
+about 0.01 at p50 and 0.01 to 0.05 at p99. Real runs are in [results.md](results.md), and are
+lower by up to 0.15: a rehearsal has no jitter, no mirroring, and no cost for messages.
 
 ## What replaced them
 Each stream has one weight: `lag^6 * sqrt(64 / (tokens + 64))`, where `lag` is the TPOT that it would have, against the
