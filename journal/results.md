@@ -18,9 +18,11 @@ rules, and no output differed. Speed-ups are over the same anchors with no peers
 
 `failover` gave longest gaps of 589, 534 and 582 ms. `goodput` over 4,000 requests has not been run.
 
-**The scheduler's first version was faster in several.** Two runs of each at `0ae8a0b` gave `slow-peers` 1.33 / 1.22 and 1.30 / 1.21, `far-peers` 1.39 / 1.29
+**The VMs matter.** Two runs of each at `0ae8a0b` gave `slow-peers` 1.33 / 1.22 and 1.30 / 1.21, `far-peers` 1.39 / 1.29
 and 1.39 / 1.28, `full-pool` 1.55 / 1.49 and 1.50 / 1.43, `chat` 1.74 / 1.61 and 1.72 / 1.57, and `peak` 1.46 / 1.33 and 1.45 / 1.34. Those were other VMs, on
-which `trace-peak` still refused requests. Since then peers are doubted sooner, moved more readily and ranked by how soon they start.
+which `trace-peak` still refused requests. I took the difference for a regression. But side by side on one idle machine and one seed, `0ae8a0b` and
+`46d4e22` took 34.7 / 37.8 and 34.8 / 38.5 ms a token at `slow-peers`, and 30.1 / 33.1 both at `full-pool`. With peers, an anchor spends 4.5% of its time outside
+passes, of which exports are about 1.7. That is the first place to look for what `peak` and `full-pool` lack.
 
 One run of each, at `46d4e22`:
 

@@ -45,7 +45,8 @@ Sixteen were moved both ways, most by a factor of two, on five scenarios. Only t
 | the ceiling on a peer's yield, halved | `trace` at 14 a second 2.76 to 2.56 at p50 |
 | doubting a peer on 5.5 nats and not 7.7 | `trace` 0.05 to 0.07 lower at p50; see [peer-worth.md](peer-worth.md) for why it is 6 |
 
-The price of a message is the one number here that was chosen and not measured. It is 1.5 microseconds, at which an anchor
+There are fewer rules than before, but not fewer constants: 99 against 81, leaving out the KV cache's. Most are bounds on work, time-outs and
+the priors of estimators. The price of a message was chosen from those runs, and not measured. It is 1.5 microseconds, at which an anchor
 with slow peers handles 22,000 messages a second.
 
 ## Prefill
