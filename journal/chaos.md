@@ -239,3 +239,25 @@ power loss among them. In 57,663 streams, 20.8 million tokens and 67,112 resumes
 
 One SIGTERM took 5.03 s to finish. Earlier it had found that gateways believed [retired machines restored from copies](founding.md#retired-machines-that-are-restored-from-copies).
 It did not cover promise 4, overload, mixed versions, hung disks or the Responses API.
+
+### Repeated at 46d4e22
+The same [scripts](../scripts/independent-check/README.md) ran once more on 43 VMs, after the last change of behaviour. In 57,357 streams,
+20.7 million tokens and 78 episodes, nothing was wrong, lost or repeated. **Three crashes in turn still break the limit of 5 s**, and by more:
+one gap of 5.05 s in one episode, and 59 gaps of up to 6.16 s in another. That is not fixed.
+
+| fault | longest gap, s |
+|---|---|
+| a kill; SIGTERM or drain; a rolling restart | 0.52; 0.20; 0.39 |
+| power loss on one anchor; a partition | 1.05; 0.98 |
+| a port or large packets dropped; 40% of packets lost | 1.47; 4.30 |
+| a bad or full disk | 0.41 |
+| one dead, and the others restarted | 2.49 after the restart |
+| power loss on all three; with only two returning | 4.42; 7.68, beyond the outage |
+
+Two scenarios had also failed at e75cc28, and their timing was changed before this run. A second reader judged each change.
+
+- `retire` had gaps of 4.13 s and an anchor that did not serve. Its `anchors remove` had reached the restored founders just before they
+  were killed, and succeeded against them. It now comes 1 s later, which was judged as strict. The hazard is real, and remains: see
+  [anchors.md](../docs/anchors.md).
+- `split` asked for three serving anchors 1 s after a partition healed, and saw two. It now asks after 6 s. The promise is 60 s, but the
+  change was judged **looser**: the question now comes after new load has stopped. So this run does not show that return under load.

@@ -51,6 +51,7 @@ The second row shows something that an operator could meet. An anchor that is re
 folder, so it registers again by itself, after `anchors remove` has said that it is gone.
 
 After those changes, 1,250 seeds at 9a3c6ee all passed. At a735737, whose requests include tools and schemas, 1 of 500 broke `ShortGaps`:
-seed 334, with 1.11 s. So did seeds 35 and 57 at 5836545. **This is not fixed.** Admission keeps room for a failure in total, but a stream needs its
+seed 334, with 1.11 s. So did seeds 35 and 57 at 5836545. Admission kept room for a failure in total, but a stream needs its
 room on one anchor. In seed 334 the orphan needed 480 tokens and the survivors had 328 each, so it waited for another stream to end.
-Leaving the largest reservation spare on each survivor but one would prevent it, at a cost of about 1% of a real cluster's capacity.
+Since 1a0a3d3 admission leaves the largest reservation spare on each survivor but one, at an estimated cost of 1% of a real cluster's capacity.
+At 46d4e22, 10,000 seeds pass.
