@@ -259,5 +259,6 @@ Two scenarios had also failed at e75cc28, and their timing was changed before th
 - `retire` had gaps of 4.13 s and an anchor that did not serve. Its `anchors remove` had reached the restored founders just before they
   were killed, and succeeded against them. It now comes 1 s later, which was judged as strict. The hazard is real, and remains: see
   [anchors.md](../docs/anchors.md).
-- `split` asked for three serving anchors 1 s after a partition healed, and saw two. It now asks after 6 s. The promise is 60 s, but the
-  change was judged **looser**: the question now comes after new load has stopped. So this run does not show that return under load.
+- `split` asked for three serving anchors 1 s after a partition healed, and saw two. For this run it asked after 6 s. The promise is 60 s, but the
+  change was judged **looser**: the question came after new load had stopped. So the change is undone, and the check stands as failed at e75cc28.
+  It has not been run in that form since.

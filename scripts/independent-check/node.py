@@ -124,7 +124,7 @@ class Node:
             loads = [sp.Popen([sys.executable, HERE + "/record.py", f"{s.data}/record{i}.jsonl", f"{s.name}{i}", str(each), str(s.t0), str(s.t0 + LENGTH), HERE + "/keys.txt"]) for i in range(4)]
             s.log(t0=s.t0, clients=4 * each); s.fault("warm-up", 99); s.at(12); s.fault("no fault", 1)
         import scenarios; getattr(scenarios, s.name)(s)
-        s.at(LENGTH + 5 * (s.name == "split"))  # Its last partition ends at about LENGTH.
+        s.at(LENGTH)
         if s.me == "client":
             s.health('^200 .*"anchors_serving":3')
             for i in range(len(s.hosts)): s.log(anchor=i, metrics={k: v for k, v in s.metrics(i).items() if re.match("kv_tokens|ledger_(alarms|term|evic)|pass_tokens", k)})
