@@ -11,7 +11,8 @@ const SILENCE_MS = 10_000;
 const PAUSE_MS = 100;
 const RETRIED_STATUSES = [502, 503, 504];
 
-const isEvents = (response) => response.headers.get("content-type")?.startsWith("text/event-stream");
+const isEvents = (response) =>
+  response.headers.get("content-type")?.startsWith("text/event-stream");
 
 /** It gives up after failing for `giveUpMs`, which should be less than the anchors' --grace. */
 export function resumingFetch(gateways, { giveUpMs = 25_000, fetch = globalThis.fetch } = {}) {
@@ -23,9 +24,13 @@ export function resumingFetch(gateways, { giveUpMs = 25_000, fetch = globalThis.
     const events = call.events(response);
     const pull = async (output) => {
       const { done, value } = await events.next();
-      done ? output.close() : output.enqueue(new TextEncoder().encode(value));
+      if (done) output.close();
+      else output.enqueue(new TextEncoder().encode(value));
     };
-    return new Response(new ReadableStream({ pull, cancel: () => call.cancelled.abort() }), response);
+    return new Response(
+      new ReadableStream({ pull, cancel: () => call.cancelled.abort() }),
+      response,
+    );
   };
 }
 
@@ -49,7 +54,9 @@ class Call {
       try {
         [this.gateway, this.attempt] = [this.shared.gateways[0], new AbortController()];
         const url = new URL(this.url.pathname + this.url.search, this.gateway);
-        this.signals = [this.attempt.signal, this.cancelled.signal, this.init.signal].filter(Boolean);
+        this.signals = [this.attempt.signal, this.cancelled.signal, this.init.signal].filter(
+          Boolean,
+        );
         const init = { ...this.init, headers: this.headers, signal: AbortSignal.any(this.signals) };
         const response = await this.unlessSilent(this.shared.fetch.call(undefined, url, init));
         if (isEvents(response)) return response;
@@ -66,7 +73,9 @@ class Call {
   async *events(response) {
     while (isEvents(response)) {
       try {
-        return yield* this.newEvents(response.body.pipeThrough(new TextDecoderStream()).getReader());
+        return yield* this.newEvents(
+          response.body.pipeThrough(new TextDecoderStream()).getReader(),
+        );
       } catch (error) {
         if (!(await this.mayRetry())) throw error;
       }
@@ -78,7 +87,7 @@ class Call {
   /** The whole events that the caller has not had. */
   async *newEvents(reader) {
     let [partial, toSkip] = ["", this.unnumbered];
-    for (let chunk; !(chunk = await this.unlessSilent(reader.read())).done; ) {
+    for (let chunk; !(chunk = await this.unlessSilent(reader.read())).done;) {
       const events = (partial + chunk.value).split("\n\n");
       partial = events.pop();
       for (const event of events.filter(() => toSkip-- <= 0)) {

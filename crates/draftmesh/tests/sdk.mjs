@@ -22,7 +22,10 @@ async function chat(body) {
   const { completions } = client.chat;
   return [
     (await completions.create(body)).choices[0].message.content,
-    await joined(completions.create({ ...body, stream: true }), (it) => it.choices[0].delta.content),
+    await joined(
+      completions.create({ ...body, stream: true }),
+      (it) => it.choices[0].delta.content,
+    ),
     await completions.stream(body).finalContent(),
   ];
 }

@@ -10,7 +10,12 @@ const cluster = JSON.parse(readFileSync(process.argv[2]));
 const nodes = cluster.nodes.filter((node) => node.role === "gateway");
 const gateways = cluster.urls;
 const fetch = resumingFetch(gateways);
-const client = new OpenAI({ baseURL: `${gateways[0]}/v1`, apiKey: cluster.api_key, maxRetries: 0, fetch });
+const client = new OpenAI({
+  baseURL: `${gateways[0]}/v1`,
+  apiKey: cluster.api_key,
+  maxRetries: 0,
+  fetch,
+});
 
 const bodies = JSON.parse(process.argv[3]);
 let begun = 0;

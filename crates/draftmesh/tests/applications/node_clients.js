@@ -20,16 +20,28 @@ test("openai", async (t) => {
   const first = await client.chat.completions.create({ model: MODEL, messages: [hello] });
   const tools = [zodFunction({ name: "get_weather", parameters: Place, function: weather })];
   const messages = [hello, first.choices[0].message, question];
-  assert.ok(await client.chat.completions.runTools({ model: MODEL, messages, tools, stream: true }).finalContent());
+  assert.ok(
+    await client.chat.completions
+      .runTools({ model: MODEL, messages, tools, stream: true })
+      .finalContent(),
+  );
   assert.ok(weather.mock.callCount());
   const text = { format: zodTextFormat(Book, "book") };
   Book.parse((await client.responses.parse({ model: MODEL, input: "A book", text })).output_parsed);
 });
 
 // This provider sends no schema unless it is told that the server takes one.
-const compatible = createOpenAICompatible({ name: "mesh", baseURL, apiKey, supportsStructuredOutputs: true });
+const compatible = createOpenAICompatible({
+  name: "mesh",
+  baseURL,
+  apiKey,
+  supportsStructuredOutputs: true,
+});
 
-for (const [name, model] of [["@ai-sdk/openai", openai(MODEL)], ["@ai-sdk/openai-compatible", compatible(MODEL)]]) {
+for (const [name, model] of [
+  ["@ai-sdk/openai", openai(MODEL)],
+  ["@ai-sdk/openai-compatible", compatible(MODEL)],
+]) {
   test(name, async (t) => {
     const weather = t.mock.fn(async () => "Sunny");
     const first = await generateText({ model, messages: [hello] });
@@ -41,6 +53,9 @@ for (const [name, model] of [["@ai-sdk/openai", openai(MODEL)], ["@ai-sdk/openai
     });
     assert.ok(await second.text);
     assert.ok(weather.mock.callCount());
-    Book.parse((await generateText({ model, prompt: "A book", output: Output.object({ schema: Book }) })).output);
+    Book.parse(
+      (await generateText({ model, prompt: "A book", output: Output.object({ schema: Book }) }))
+        .output,
+    );
   });
 }

@@ -14,8 +14,14 @@ const data = mkdtempSync(join(tmpdir(), "open-webui-"));
 // No sign-in, and no downloads: its embedding model serves only documents.
 const settings = { WEBUI_AUTH: "false", OFFLINE_MODE: "true", RAG_EMBEDDING_ENGINE: "openai" };
 const env = { ...process.env, ...settings, DATA_DIR: data, OPENAI_API_BASE_URL: OPENAI_BASE_URL };
-const server = spawn(OPEN_WEBUI, ["serve", "--host", "127.0.0.1", "--port", PORT], { env, cwd: data, stdio: process.env.VERBOSE ? "inherit" : "ignore" });
-const browser = await chromium.launch({ executablePath: CHROMIUM ?? `${execSync("command -v chromium")}`.trim() });
+const server = spawn(OPEN_WEBUI, ["serve", "--host", "127.0.0.1", "--port", PORT], {
+  env,
+  cwd: data,
+  stdio: process.env.VERBOSE ? "inherit" : "ignore",
+});
+const browser = await chromium.launch({
+  executablePath: CHROMIUM ?? `${execSync("command -v chromium")}`.trim(),
+});
 const page = await browser.newPage();
 page.setDefaultTimeout(120_000);
 
@@ -29,10 +35,16 @@ try {
   for (const [turn, question] of ["How do I renew a book?", "And when are you open?"].entries()) {
     await page.locator("#chat-input").fill(question);
     await page.keyboard.press("Enter");
-    await page.getByRole("button", { name: "Good Response" }).nth(turn).waitFor({ state: "attached" });
+    await page
+      .getByRole("button", { name: "Good Response" })
+      .nth(turn)
+      .waitFor({ state: "attached" });
     // An error is shown in the same place, but not as a paragraph.
     const paragraphs = page.locator("#response-content-container").nth(turn).locator("p");
-    assert.ok((await paragraphs.allInnerTexts()).join(" ").split(" ").length > 10, "there is no reply");
+    assert.ok(
+      (await paragraphs.allInnerTexts()).join(" ").split(" ").length > 10,
+      "there is no reply",
+    );
   }
   console.log("ok open-webui");
 } finally {

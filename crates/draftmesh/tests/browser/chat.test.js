@@ -12,13 +12,16 @@ let cluster, browser;
 before(async () => ([cluster, browser] = await Promise.all([Cluster.start(), launch()])));
 after(() => Promise.all([cluster.stop(), browser.close()]));
 
-const arrive = (test, tokens, options) => Patron.arrive(test, { cluster, browser, tokens, ...options });
+const arrive = (test, tokens, options) =>
+  Patron.arrive(test, { cluster, browser, tokens, ...options });
 
 test("a whole chat can be had by keyboard, and is spoken once for each reply", async (t) => {
   assert(cluster.greeting.includes(`chat page: ${cluster.url}/\n`));
   const patron = await arrive(t, 30);
   const { page } = patron;
-  const press = async (...keys) => { for (const key of keys) await page.keyboard.press(key); };
+  const press = async (...keys) => {
+    for (const key of keys) await page.keyboard.press(key);
+  };
   await patron.sees("Other library computers can read this chat");
   await assertAccessible(page);
 
@@ -58,7 +61,10 @@ test("Private stays on through clicks and reloads, until the chat ends", async (
   await patron.press("End chat");
   await patron.ask("Hello");
   await patron.hasEnded();
-  assert.deepEqual(patron.asked.map(({ body }) => body.privacy), ["private", "open"]);
+  assert.deepEqual(
+    patron.asked.map(({ body }) => body.privacy),
+    ["private", "open"],
+  );
   assert.notEqual(...patron.asked.map(({ headers }) => headers.authorization));
 });
 
@@ -144,7 +150,8 @@ test("End chat erases it here at once, and on the servers as soon as they answer
   await patron.sees("Erasing from the library’s servers");
   await page.getByLabel("Your question").press("Control+z");
   assert.equal(await page.getByLabel("Your question").inputValue(), "");
-  const stored = () => page.evaluate(() => JSON.stringify([sessionStorage, localStorage, document.cookie]));
+  const stored = () =>
+    page.evaluate(() => JSON.stringify([sessionStorage, localStorage, document.cookie]));
   assert.doesNotMatch((await stored()) + (await page.content()), /secret/);
 
   await page.context().setOffline(false);
@@ -160,11 +167,16 @@ test("a busy service is waited for, and markup in its reply is only text", async
   await patron.page.route(COMPLETIONS, (route) => route.fulfill({ status: 429, json: {} }));
   await patron.ask(content);
   await patron.sees("The service is busy");
-  await patron.page.route(COMPLETIONS, (route) => route.fulfill({ body: `id: 1\ndata: ${chunk}\n\n` }));
+  await patron.page.route(COMPLETIONS, (route) =>
+    route.fulfill({ body: `id: 1\ndata: ${chunk}\n\n` }),
+  );
   await patron.hasEnded();
   assert.equal(await patron.shown(), content);
   assert.equal(await patron.page.locator("main :is(img, script)").count(), 0);
-  await assert.rejects(patron.page.evaluate(() => (document.body.innerHTML = "<b>")), /TrustedHTML/);
+  await assert.rejects(
+    patron.page.evaluate(() => (document.body.innerHTML = "<b>")),
+    /TrustedHTML/,
+  );
 });
 
 test("a question that is too long goes back to its box, with advice that fits", async (t) => {
@@ -182,7 +194,10 @@ test("a question that is too long goes back to its box, with advice that fits", 
 
 test("a gateway that is not open to patrons asks for a key", async (t) => {
   await cluster.kill("gateway-0");
-  cluster.restart("gateway-0", cluster.node("gateway-0").command.filter((flag) => flag !== "--patrons"));
+  cluster.restart(
+    "gateway-0",
+    cluster.node("gateway-0").command.filter((flag) => flag !== "--patrons"),
+  );
   await cluster.untilHealthy();
   const patron = await arrive(t, 10);
   await patron.page.getByLabel("API key").fill(cluster.operator_key);

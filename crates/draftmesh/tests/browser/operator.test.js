@@ -2,7 +2,15 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { after, before, test } from "node:test";
 
-import { Cluster, assertAccessible, draftmesh, freeAddress, launch, newPage, until } from "./rig.js";
+import {
+  Cluster,
+  assertAccessible,
+  draftmesh,
+  freeAddress,
+  launch,
+  newPage,
+  until,
+} from "./rig.js";
 
 const HOSTILE_NAME = "<img src=x onerror=alert(1)>";
 const messages = [{ role: "user", content: "Is my secret safe?" }];
@@ -10,7 +18,12 @@ const messages = [{ role: "user", content: "Is my secret safe?" }];
 let cluster, browser, stopLoad;
 before(async () => {
   [cluster, browser] = await Promise.all([Cluster.start("--gateways=2"), launch()]);
-  stopLoad = cluster.load(6, () => ({ messages, temperature: 0.7, max_tokens: 200, ignore_eos: true }));
+  stopLoad = cluster.load(6, () => ({
+    messages,
+    temperature: 0.7,
+    max_tokens: 200,
+    ignore_eos: true,
+  }));
 });
 after(() => (stopLoad(), Promise.all([cluster.stop(), browser.close()])));
 
@@ -30,7 +43,10 @@ test("nothing is shown without the operator's key, or after signing out", async 
   await page.getByText("That is not the operator’s key").waitFor();
   assert.doesNotMatch(await page.content(), /anchor-0/);
   await assertAccessible(page);
-  assert.throws(() => status("--url", cluster.url, "--operator-key", cluster.api_key), /refused the key/);
+  assert.throws(
+    () => status("--url", cluster.url, "--operator-key", cluster.api_key),
+    /refused the key/,
+  );
   assert.throws(() => status("--url", "http://192.0.2.1"), /unencrypted/);
 
   await page.getByLabel("Operator’s key").fill(cluster.operator_key);
@@ -43,10 +59,16 @@ test("nothing is shown without the operator's key, or after signing out", async 
 
 test("a bad peer is shown quarantined with the reason, and its name is only text", async (t) => {
   const [program, , ...flags] = cluster.node("fleet-0").command;
-  const borrowed = ["--join", "--join-token-file"].flatMap((flag) => [flag, flags[flags.indexOf(flag) + 1]]);
+  const borrowed = ["--join", "--join-token-file"].flatMap((flag) => [
+    flag,
+    flags[flags.indexOf(flag) + 1],
+  ]);
   cluster.spawn([program, "peer", ...borrowed, "--name", HOSTILE_NAME, "--agreement=0.1"]);
   const page = await signIn(t, cluster.operator_key, { viewport: { width: 360, height: 700 } });
-  await page.getByRole("row", { name: /Drafting Its draft tokens.* \d+% / }).first().waitFor();
+  await page
+    .getByRole("row", { name: /Drafting Its draft tokens.* \d+% / })
+    .first()
+    .waitFor();
   await page.getByLabel("Find a peer by name").fill("onerror");
   const rows = page.locator("#peers tr");
   await until("only that peer is listed", async () => (await rows.count()) === 1);
@@ -70,7 +92,9 @@ test("every gateway gives the same view, which holds no text and no stream", asy
   assert.doesNotMatch(views.join(), /secret|[0-9a-f]{32}|\d{24}/);
   for (const { activity } of JSON.parse(views[1]).anchors) {
     const shares = Object.values(activity.time);
-    assert(Math.abs(shares.reduce((sum, share) => sum + share) - 1) < 1e-6 && Math.min(...shares) >= 0);
+    assert(
+      Math.abs(shares.reduce((sum, share) => sum + share) - 1) < 1e-6 && Math.min(...shares) >= 0,
+    );
   }
   assert.match(status(), /speed-up about \d\.\d\dx/);
 });
@@ -78,7 +102,9 @@ test("every gateway gives the same view, which holds no text and no stream", asy
 test("one gateway's dashboard counts what went through another, by key", async (t) => {
   const headers = { Authorization: `Bearer ${cluster.api_keys[3]}` };
   const body = JSON.stringify({ model: "default", messages, max_tokens: 7, ignore_eos: true });
-  const { usage } = await (await fetch(`${cluster.urls[1]}/v1/chat/completions`, { method: "POST", headers, body })).json();
+  const { usage } = await (
+    await fetch(`${cluster.urls[1]}/v1/chat/completions`, { method: "POST", headers, body })
+  ).json();
   const page = await signIn(t, cluster.operator_key);
   await page.getByRole("row", { name: `caller-3 None 1 0 ${usage.prompt_tokens} 7` }).waitFor();
   assert.equal(await page.locator("#gateways").getByText("Serving").count(), 2);
@@ -95,8 +121,13 @@ test("a key and a join token are added and revoked, and a branch's reading is co
     await page.getByLabel(limit).fill("7");
     await press("Add");
   };
-  const opens = async (key) => (await fetch(`${cluster.urls[1]}/v1/models`, { headers: { Authorization: `Bearer ${key}` } })).ok;
-  await page.locator("#branches").getByRole("row", { name: /^terminals None( [1-9][\d,]*){3}/ }).waitFor();
+  const opens = async (key) =>
+    (await fetch(`${cluster.urls[1]}/v1/models`, { headers: { Authorization: `Bearer ${key}` } }))
+      .ok;
+  await page
+    .locator("#branches")
+    .getByRole("row", { name: /^terminals None( [1-9][\d,]*){3}/ })
+    .waitFor();
 
   await add("Add an API key", "caller-0", "Most streams at once");
   await page.getByRole("dialog").getByRole("alert").getByText("has that name already").waitFor();
@@ -134,17 +165,27 @@ test("status speaks HTTPS, and only to a gateway whose authority it trusts", () 
 });
 
 test("every metric that an alert rule or the Grafana dashboard names is one that a node exports", async () => {
-  const read = (file) => readFileSync(new URL(`../../../../deploy/${file}`, import.meta.url), "utf8");
+  const read = (file) =>
+    readFileSync(new URL(`../../../../deploy/${file}`, import.meta.url), "utf8");
   const rules = read("alerts.yml") + JSON.stringify(JSON.parse(read("grafana.json")));
   // A counter with labels appears only once it has counted.
-  const headers = { Authorization: `Bearer ${cluster.api_key}`, "Idempotency-Key": "unknown", "Last-Event-ID": "1" };
+  const headers = {
+    Authorization: `Bearer ${cluster.api_key}`,
+    "Idempotency-Key": "unknown",
+    "Last-Event-ID": "1",
+  };
   const body = JSON.stringify({ model: "default", messages, stream: true });
   await fetch(`${cluster.url}/v1/chat/completions`, { method: "POST", headers, body });
-  const pages = await Promise.all(cluster.nodes.map(async (node) => (await fetch(node.metrics)).text()));
+  const pages = await Promise.all(
+    cluster.nodes.map(async (node) => (await fetch(node.metrics)).text()),
+  );
   const names = rules.match(/\b(draftmesh_|vllm:)[\w:]+/g);
   const isExported = (name) => new RegExp(`^${name}[ {]`, "m").test(pages.join("\n"));
   assert(names.length > 10);
-  assert.deepEqual(names.filter((name) => !isExported(name)), []);
+  assert.deepEqual(
+    names.filter((name) => !isExported(name)),
+    [],
+  );
 });
 
 test("the dashboard follows an anchor that joins, is drained and is removed", async (t) => {
@@ -154,8 +195,19 @@ test("the dashboard follows an anchor that joins, is drained and is removed", as
   const known = (await cluster.overview()).anchors[0].address;
   const [link, door] = await Promise.all([freeAddress(), freeAddress()]);
   const secrets = `--secrets=${cluster.data}/secrets`;
-  cluster.spawn([program, "anchor", "--id=7", `--join=${known}`, `--address=${link}`, `--listen=${link}`,
-    `--peer-listen=${door}`, `--data=${cluster.data}/anchor-7`, secrets, "--metrics-listen=127.0.0.1:0", "--pacing=sleep"]);
+  cluster.spawn([
+    program,
+    "anchor",
+    "--id=7",
+    `--join=${known}`,
+    `--address=${link}`,
+    `--listen=${link}`,
+    `--peer-listen=${door}`,
+    `--data=${cluster.data}/anchor-7`,
+    secrets,
+    "--metrics-listen=127.0.0.1:0",
+    "--pacing=sleep",
+  ]);
   await sees("All 4 anchors are serving.");
   await sees(`${link}, no vote`);
   draftmesh(["anchors", "drain", "7", `--anchors=${known}`, secrets]);
@@ -180,14 +232,21 @@ test("the dashboard follows the leader's death, a reload, a lost quorum and the 
   await sees(`The ledger is led by ${successor}`);
   assert.match(status(), new RegExp(`${leader} .* UNREACHABLE`));
   await page.getByRole("radio", { name: "Day" }).check();
-  for (const event of [`${leader} stopped answering, and its streams fail over`, `${successor} leads the ledger`]) {
+  for (const event of [
+    `${leader} stopped answering, and its streams fail over`,
+    `${successor} leads the ledger`,
+  ]) {
     await page.locator("#events").getByText(event).first().waitFor();
   }
   assert.equal(await page.locator(".chart canvas").count(), 6);
   await assertAccessible(page);
 
   await cluster.kill(successor);
-  await sees(new RegExp(`No anchor is serving: waiting for 2 of the voters \\(.*${successor}.*\\) to reach each other`));
+  await sees(
+    new RegExp(
+      `No anchor is serving: waiting for 2 of the voters \\(.*${successor}.*\\) to reach each other`,
+    ),
+  );
   assert.throws(status, /No anchor is serving/);
 
   for (const name of [leader, successor]) cluster.restart(name);

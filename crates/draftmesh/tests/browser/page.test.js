@@ -15,29 +15,50 @@ const PHONE = { viewport: { width: 320, height: 568 }, isMobile: true, hasTouch:
 let cluster, browser;
 before(async () => {
   [cluster, browser] = await Promise.all([Cluster.start("--fleet=none"), launch()]);
-  const file = (name, text) => (writeFileSync(join(cluster.data, name), text), join(cluster.data, name));
-  await cluster.restartWith("gateway-0",
-    "--page-name=Ask Tallwater", "--page-name=es=Pregunte a Tallwater", "--greeting=Good evening, <b>reader</b>",
-    "--logo", file("logo.svg", LOGO), "--system-prompt-file", file("facts.txt", `\uFEFF${SYSTEM_PROMPT.content}\r\n`),
-    "--language", file("fr.json", '{"send": "Envoyer"}'), "--erase-idle-chats=2m");
+  const file = (name, text) => (
+    writeFileSync(join(cluster.data, name), text),
+    join(cluster.data, name)
+  );
+  await cluster.restartWith(
+    "gateway-0",
+    "--page-name=Ask Tallwater",
+    "--page-name=es=Pregunte a Tallwater",
+    "--greeting=Good evening, <b>reader</b>",
+    "--logo",
+    file("logo.svg", LOGO),
+    "--system-prompt-file",
+    file("facts.txt", `\uFEFF${SYSTEM_PROMPT.content}\r\n`),
+    "--language",
+    file("fr.json", '{"send": "Envoyer"}'),
+    "--erase-idle-chats=2m",
+  );
 });
 after(() => Promise.all([cluster.stop(), browser.close()]));
 
-const arrive = (test, tokens, options) => Patron.arrive(test, { cluster, browser, tokens, ...options });
+const arrive = (test, tokens, options) =>
+  Patron.arrive(test, { cluster, browser, tokens, ...options });
 
 /** Has the page receive `markdown` as a reply, a few characters in each frame. */
 async function receive(patron, markdown, size = 5) {
-  await patron.page.evaluate(([markdown, size]) => {
-    const pieces = markdown.match(new RegExp(`[^]{1,${size}}`, "gu"));
-    let id = 0;
-    const pull = async (stream) => {
-      await new Promise(requestAnimationFrame);
-      const choice = { delta: { content: pieces[id++] }, finish_reason: id === pieces.length ? "stop" : null };
-      stream.enqueue(new TextEncoder().encode(`id: ${id}\ndata: ${JSON.stringify({ choices: [choice] })}\n\n`));
-      if (choice.finish_reason) stream.close();
-    };
-    window.fetch = async () => new Response(new ReadableStream({ pull }));
-  }, [markdown, size]);
+  await patron.page.evaluate(
+    ([markdown, size]) => {
+      const pieces = markdown.match(new RegExp(`[^]{1,${size}}`, "gu"));
+      let id = 0;
+      const pull = async (stream) => {
+        await new Promise(requestAnimationFrame);
+        const choice = {
+          delta: { content: pieces[id++] },
+          finish_reason: id === pieces.length ? "stop" : null,
+        };
+        stream.enqueue(
+          new TextEncoder().encode(`id: ${id}\ndata: ${JSON.stringify({ choices: [choice] })}\n\n`),
+        );
+        if (choice.finish_reason) stream.close();
+      };
+      window.fetch = async () => new Response(new ReadableStream({ pull }));
+    },
+    [markdown, size],
+  );
   await patron.ask("Show me");
 }
 
@@ -45,7 +66,9 @@ test("the page has the operator's name, logo and greeting, and replies follow th
   const patron = await arrive(t, 20);
   assert.equal(await patron.page.title(), "Ask Tallwater");
   await patron.sees("Good evening, <b>reader</b>");
-  await until("the logo is shown", () => patron.page.locator("header img").evaluate((it) => it.naturalWidth === 96));
+  await until("the logo is shown", () =>
+    patron.page.locator("header img").evaluate((it) => it.naturalWidth === 96),
+  );
   await patron.ask("When do you close?");
   await patron.getsExactlyTheRightReply([SYSTEM_PROMPT]);
 });
@@ -58,7 +81,10 @@ test("it speaks the browser's language, and a new language is one file", async (
   ]) {
     const { page } = await arrive(t, 10, { locale, ...PHONE });
     await page.getByRole("button", { name: send }).waitFor();
-    assert.deepEqual([await page.locator("html").getAttribute("lang"), await page.title()], [lang, title]);
+    assert.deepEqual(
+      [await page.locator("html").getAttribute("lang"), await page.title()],
+      [lang, title],
+    );
     await assertAccessible(page);
     assert((await page.locator("#privacy").boundingBox()).height < 0.1 * PHONE.viewport.height);
   }
@@ -67,11 +93,20 @@ test("it speaks the browser's language, and a new language is one file", async (
 test("Markdown is rendered while it streams", async (t) => {
   const patron = await arrive(t, 10, PHONE);
   const wide = "wide".repeat(30);
-  await receive(patron, `# Hours\n**Open** late.\n\n3. One\n4. [Two](https://example.org/)\n\n| a | b |\n|--|--:|\n| ${wide} | 2 |\n\n\`\`\`\n<${wide}>\n\`\`\``);
-  const whileWriting = () => document.querySelector("li:has(.writing) .reply strong")?.textContent === "Open";
+  await receive(
+    patron,
+    `# Hours\n**Open** late.\n\n3. One\n4. [Two](https://example.org/)\n\n| a | b |\n|--|--:|\n| ${wide} | 2 |\n\n\`\`\`\n<${wide}>\n\`\`\``,
+  );
+  const whileWriting = () =>
+    document.querySelector("li:has(.writing) .reply strong")?.textContent === "Open";
   await patron.page.waitForFunction(whileWriting);
   await patron.hasEnded();
-  for (const part of ["h3", "ol[start='3'] a[href='https://example.org/'][rel~=noreferrer]", "td[align=right]", "pre code"]) {
+  for (const part of [
+    "h3",
+    "ol[start='3'] a[href='https://example.org/'][rel~=noreferrer]",
+    "td[align=right]",
+    "pre code",
+  ]) {
     assert.equal(await patron.page.locator(`.reply ${part}`).count(), 1, part);
   }
   await assertAccessible(patron.page);
@@ -86,12 +121,23 @@ test("hostile Markdown runs no script, fetches nothing and cannot dress up as th
   await page.evaluate(() => {
     // Every state that a reply passes through is checked, and not only the last.
     window.offences = [];
-    const allowed = /^(A|BLOCKQUOTE|BR|CODE|DEL|EM|H3|HR|LI|OL|P|PRE|STRONG|TABLE|TBODY|TD|TH|THEAD|TR|UL)$/;
+    const allowed =
+      /^(A|BLOCKQUOTE|BR|CODE|DEL|EM|H3|HR|LI|OL|P|PRE|STRONG|TABLE|TBODY|TD|TH|THEAD|TR|UL)$/;
     const isSafe = ({ name, value }) =>
-      name === "href" ? /^(https?:\/\/|mailto:|tel:)/.test(value) : /^(target|rel|title|start|align|tabindex)$/.test(name);
-    const offends = (it) => !it.matches("p.plain") && !(allowed.test(it.tagName) && [...it.attributes].every(isSafe));
-    const check = () => offences.push(...[...document.querySelectorAll(".reply *")].filter(offends).map((it) => it.outerHTML));
-    new MutationObserver(check).observe(document.body, { subtree: true, childList: true, attributes: true });
+      name === "href"
+        ? /^(https?:\/\/|mailto:|tel:)/.test(value)
+        : /^(target|rel|title|start|align|tabindex)$/.test(name);
+    const offends = (it) =>
+      !it.matches("p.plain") && !(allowed.test(it.tagName) && [...it.attributes].every(isSafe));
+    const check = () =>
+      offences.push(
+        ...[...document.querySelectorAll(".reply *")].filter(offends).map((it) => it.outerHTML),
+      );
+    new MutationObserver(check).observe(document.body, {
+      subtree: true,
+      childList: true,
+      attributes: true,
+    });
   });
   const attacks = [
     `![a](${elsewhere}) ![b](/leak) ![c][ref] <img src=${elsewhere} onerror="window.ran=1">\n\n[ref]: ${elsewhere}`,
@@ -100,9 +146,13 @@ test("hostile Markdown runs no script, fetches nothing and cannot dress up as th
     `a <script><img src=${elsewhere} </script> <pre><b id=turns </pre>\n\n<style>@import "${elsewhere}";</style>`,
     `<form action=${elsewhere}><input name=key></form>\n\n<meta http-equiv=refresh content="0;${elsewhere}"><base href=${elsewhere}>`,
     '```"><img src=/leak>\n</code></pre><iframe src=/leak>\n```\n- [x] <button data-action=retry data-index=0>Copy</button>',
-    "<math><mtext><table><mglyph><style><!--</style><img title=\"--><img src=/leak onerror=window.ran=1>\">",
+    '<math><mtext><table><mglyph><style><!--</style><img title="--><img src=/leak onerror=window.ran=1>">',
   ];
-  for (const [attack, size] of [...attacks.map((it) => [it, 5]), [`${"> ".repeat(6000)}deep`, 4000], ["[".repeat(4000), 2000]]) {
+  for (const [attack, size] of [
+    ...attacks.map((it) => [it, 5]),
+    [`${"> ".repeat(6000)}deep`, 4000],
+    ["[".repeat(4000), 2000],
+  ]) {
     await receive(patron, attack, size);
     await patron.hasEnded();
     assert.equal(await patron.reply(), attack);
@@ -120,7 +170,10 @@ test("a reply can be copied, asked for again and printed", async (t) => {
   await patron.press("Retry");
   await patron.getsExactlyTheRightReply([SYSTEM_PROMPT]);
   const [first, second] = patron.asked;
-  assert.deepEqual([second.body.messages, await page.locator(".reply").count()], [first.body.messages, 1]);
+  assert.deepEqual(
+    [second.body.messages, await page.locator(".reply").count()],
+    [first.body.messages, 1],
+  );
   assert.notEqual(second.body.seed, first.body.seed);
   await until("the first is erased", async () => (await patron.replay(first)) === 410);
 
@@ -132,7 +185,10 @@ test("a reply can be copied, asked for again and printed", async (t) => {
   await patron.press("Print");
   await page.emulateMedia({ media: "print" });
   assert(await page.evaluate(() => window.printed));
-  assert.deepEqual([await page.getByRole("button").count(), await page.locator(".reply").isVisible()], [0, true]);
+  assert.deepEqual(
+    [await page.getByRole("button").count(), await page.locator(".reply").isVisible()],
+    [0, true],
+  );
   await page.emulateMedia({ media: "screen" });
 
   await patron.press("End chat");
@@ -145,22 +201,35 @@ test("a chat that is left alone is erased after a warning, which can put that of
   await patron.ask("A secret");
   await patron.hasEnded();
   await page.clock.fastForward(95_000);
-  await page.getByRole("alertdialog").getByText(/erased in \d+ seconds/).waitFor();
+  await page
+    .getByRole("alertdialog")
+    .getByText(/erased in \d+ seconds/)
+    .waitFor();
   await patron.press("Keep chatting");
-  await until("the erasure is put off", () => page.evaluate(() => JSON.parse(sessionStorage["draftmesh.chat"]).expires > Date.now() + 100_000));
+  await until("the erasure is put off", () =>
+    page.evaluate(
+      () => JSON.parse(sessionStorage["draftmesh.chat"]).expires > Date.now() + 100_000,
+    ),
+  );
   await page.clock.fastForward(95_000);
   await page.getByRole("alertdialog").waitFor();
   assert.equal(await patron.replay(patron.asked[0]), 200);
   await page.clock.fastForward(30_000);
   await patron.sees("Your chat has been erased.");
-  assert.doesNotMatch((await page.content()) + (await page.evaluate(() => JSON.stringify(sessionStorage))), /secret/);
+  assert.doesNotMatch(
+    (await page.content()) + (await page.evaluate(() => JSON.stringify(sessionStorage))),
+    /secret/,
+  );
   assert.equal(await patron.replay(patron.asked[0]), 410);
 
   await page.getByLabel("Your question").fill("An unsent secret");
   await page.clock.fastForward(95_000);
   await page.getByRole("alertdialog").waitFor();
   await page.clock.fastForward(30_000);
-  await until("the box is empty", async () => (await page.getByLabel("Your question").inputValue()) === "");
+  await until(
+    "the box is empty",
+    async () => (await page.getByLabel("Your question").inputValue()) === "",
+  );
 });
 
 test("a tab that is reopened hours later does not show its chat", async (t) => {
@@ -189,6 +258,9 @@ test("a private cluster's page does not say that peers read it, and asks that no
   await until("the gateway has heard", async () => (await settings()).privacy === "private");
   const patron = await arrive(t, 10);
   assert(!(await patron.page.locator("#privacy").isVisible()));
-  const [request] = await Promise.all([patron.page.waitForRequest(COMPLETIONS), patron.ask("Hello")]);
+  const [request] = await Promise.all([
+    patron.page.waitForRequest(COMPLETIONS),
+    patron.ask("Hello"),
+  ]);
   assert.equal(request.postDataJSON().privacy, "private");
 });

@@ -36,7 +36,8 @@ export class Patron {
   sees = (text) => this.page.getByText(text).first().waitFor();
   shown = () => this.page.locator(".reply").last().textContent();
   /** The Markdown that the last reply is drawn from. */
-  reply = () => this.page.evaluate(() => JSON.parse(sessionStorage["draftmesh.chat"]).turns.at(-1).reply);
+  reply = () =>
+    this.page.evaluate(() => JSON.parse(sessionStorage["draftmesh.chat"]).turns.at(-1).reply);
   hasBegun = () => until("the reply has begun", async () => (await this.shown()).length > 20);
   hasEnded = () => this.page.getByRole("button", { name: "Send" }).waitFor();
   keys = () => new Set(this.asked.map(({ headers }) => headers["idempotency-key"]));
@@ -50,8 +51,13 @@ export class Patron {
     assert.equal(await this.reply(), right);
     const drawsExactly = async (markdown) => {
       const { render } = await import("/assets/chat/markdown.js");
-      const [shown, due] = [[...document.querySelectorAll(".reply")].at(-1).children, render(markdown)];
-      return shown.length === due.length && due.every((block, index) => block.isEqualNode(shown[index]));
+      const [shown, due] = [
+        [...document.querySelectorAll(".reply")].at(-1).children,
+        render(markdown),
+      ];
+      return (
+        shown.length === due.length && due.every((block, index) => block.isEqualNode(shown[index]))
+      );
     };
     assert(await this.page.evaluate(drawsExactly, right));
     assert.equal(letters(await this.shown()), letters(right));

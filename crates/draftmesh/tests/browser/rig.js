@@ -64,7 +64,12 @@ export class Cluster {
 
   async kill(name) {
     this.signal(name, "SIGKILL");
-    await until(`${name} is dead`, () => fetch(this.node(name).metrics).then(() => false, () => true));
+    await until(`${name} is dead`, () =>
+      fetch(this.node(name).metrics).then(
+        () => false,
+        () => true,
+      ),
+    );
   }
 
   /** Starts a node again, from its own command unless given another. */
@@ -102,8 +107,15 @@ export class Cluster {
     const client = async (_, number) => {
       const headers = { Authorization: `Bearer ${this.api_keys[number % 3]}` };
       while (!stop.signal.aborted) {
-        const request = { method: "POST", headers, body: JSON.stringify({ model: "default", ...body() }) };
-        await fetch(`${this.url}/v1/chat/completions`, request).then((it) => it.text(), () => sleep(100));
+        const request = {
+          method: "POST",
+          headers,
+          body: JSON.stringify({ model: "default", ...body() }),
+        };
+        await fetch(`${this.url}/v1/chat/completions`, request).then(
+          (it) => it.text(),
+          () => sleep(100),
+        );
       }
     };
     Array.from({ length: clients }, client);
@@ -121,7 +133,8 @@ export const draftmesh = (flags, input) =>
   execFileSync(PROGRAM, flags, { input, encoding: "utf8", stdio: "pipe" });
 
 /** The text that a request must get, by `draftmesh generate`. */
-export const oracle = (body) => JSON.parse(draftmesh(["generate"], `${JSON.stringify(body)}\n`)).text;
+export const oracle = (body) =>
+  JSON.parse(draftmesh(["generate"], `${JSON.stringify(body)}\n`)).text;
 
 export function launch() {
   const onPath = process.env.PATH.split(delimiter).map((folder) => join(folder, "chromium"));
@@ -150,8 +163,12 @@ export async function assertAccessible(page) {
   for (const colorScheme of ["dark", "light"]) {
     await page.emulateMedia({ colorScheme });
     const { violations } = await page.evaluate(() => axe.run({ preload: false }));
-    assert.deepEqual(violations.map(({ id, nodes }) => `${id}: ${nodes[0].html}`), []);
+    assert.deepEqual(
+      violations.map(({ id, nodes }) => `${id}: ${nodes[0].html}`),
+      [],
+    );
   }
-  const overhang = () => document.documentElement.scrollWidth - document.documentElement.clientWidth;
+  const overhang = () =>
+    document.documentElement.scrollWidth - document.documentElement.clientWidth;
   assert.equal(await page.evaluate(overhang), 0);
 }

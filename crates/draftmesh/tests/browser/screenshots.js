@@ -10,17 +10,24 @@ const [cluster, browser] = await Promise.all([
   Cluster.start("--fleet", inRepository("benchmark/fleet-600.json")),
   launch(),
 ]);
-const shoot = (page, name, options) => page.screenshot({ path: inRepository(`docs/images/${name}.png`), ...options });
+const shoot = (page, name, options) =>
+  page.screenshot({ path: inRepository(`docs/images/${name}.png`), ...options });
 
 async function visit(path, width, height, options) {
-  const page = await browser.newPage({ viewport: { width, height }, deviceScaleFactor: 1.5, ...options });
+  const page = await browser.newPage({
+    viewport: { width, height },
+    deviceScaleFactor: 1.5,
+    ...options,
+  });
   await page.goto(cluster.url + path);
   return page;
 }
 
 /** Makes the window as tall as the whole conversation. */
 async function fit(page) {
-  const hidden = await page.locator("#scroller").evaluate((it) => it.scrollHeight - it.clientHeight);
+  const hidden = await page
+    .locator("#scroller")
+    .evaluate((it) => it.scrollHeight - it.clientHeight);
   const { width, height } = page.viewportSize();
   await page.setViewportSize({ width, height: height + hidden });
 }
@@ -33,14 +40,22 @@ async function ask(page, question) {
 }
 
 try {
-  await cluster.restartWith("gateway-0", "--page-name=Ask Tallwater Library", "--page-name=es=Biblioteca de Tallwater");
+  await cluster.restartWith(
+    "gateway-0",
+    "--page-name=Ask Tallwater Library",
+    "--page-name=es=Biblioteca de Tallwater",
+  );
   const desk = await visit("/", 1000, 600);
   await ask(desk, "Is there a quiet room where my daughter can study?");
   await desk.getByRole("button", { name: "Retry" }).waitFor();
   await fit(desk);
   await shoot(desk, "chat");
 
-  const phone = await visit("/", 390, 720, { colorScheme: "dark", isMobile: true, locale: "es-MX" });
+  const phone = await visit("/", 390, 720, {
+    colorScheme: "dark",
+    isMobile: true,
+    locale: "es-MX",
+  });
   await phone.getByRole("switch").click();
   await ask(phone, "¿Dónde puedo pedir consejo sobre deudas?");
   await phone.locator("#send").waitFor();
@@ -50,7 +65,12 @@ try {
   const upTo = (most) => 1 + Math.floor(most * Math.random());
   const stop = cluster.load(300, () => {
     const content = `Question ${upTo(1e9)}. ${"Tell me about the library. ".repeat(upTo(100))}`;
-    return { messages: [{ role: "user", content }], temperature: 0.7, max_tokens: 100 + upTo(400), ignore_eos: true };
+    return {
+      messages: [{ role: "user", content }],
+      temperature: 0.7,
+      max_tokens: 100 + upTo(400),
+      ignore_eos: true,
+    };
   });
   const dashboard = await visit("/operator", 1360, 1060);
   await dashboard.getByLabel("Operator’s key").fill(cluster.operator_key);

@@ -134,7 +134,10 @@ function stop() {
 const ACTIONS = {
   async copy(turn) {
     const copying = navigator.clipboard?.writeText(turn.reply.trim());
-    const copied = await copying?.then(() => true, () => false);
+    const copied = await copying?.then(
+      () => true,
+      () => false,
+    );
     hasCopied ||= copied;
     setText(status, say(copied ? "copied" : "not_copied"));
   },
@@ -153,13 +156,18 @@ async function endChat() {
   // A new box, since the old one's undo history would bring back what the patron typed.
   question.value = "";
   question.replaceWith((question = question.cloneNode()));
-  if (hasCopied) navigator.clipboard.writeText("").then(() => (hasCopied = false), () => {});
+  if (hasCopied)
+    navigator.clipboard.writeText("").then(
+      () => (hasCopied = false),
+      () => {},
+    );
   setText(spoken, "");
   draw();
   checkCredential();
   setText(status, say("erasing"));
   const allErased = await eraser.drain();
-  if (chat === next && !chat.turns.length) setText(status, say(allErased ? "erased" : "erased_here"));
+  if (chat === next && !chat.turns.length)
+    setText(status, say(allErased ? "erased" : "erased_here"));
 }
 
 function makePrivate() {
@@ -185,7 +193,10 @@ async function signIn() {
   if (!(await accepts(key))) return setText(byId("refused"), say("key_refused"));
   await loadSettings(key);
   // Streams can be erased only with the credential that opened them.
-  eraser.add(chat.credential, chat.turns.flatMap((turn) => turn.keys));
+  eraser.add(
+    chat.credential,
+    chat.turns.flatMap((turn) => turn.keys),
+  );
   eraser.drain();
   chat.credential = key;
   chat.save();
@@ -201,14 +212,17 @@ onSubmit("composer", send);
 onSubmit("sign-in", signIn);
 document.addEventListener("keydown", (event) => {
   if (event.key === "Escape" && !byId("idle").open) stop();
-  if (event.target !== question || event.key !== "Enter" || event.shiftKey || event.isComposing) return;
+  if (event.target !== question || event.key !== "Enter" || event.shiftKey || event.isComposing)
+    return;
   event.preventDefault();
   send();
 });
 byId("stop").addEventListener("click", stop);
 byId("private").addEventListener("click", makePrivate);
 byId("end").addEventListener("click", endChat);
-byId("turns").addEventListener("click", ({ target: { dataset } }) => ACTIONS[dataset.action]?.(chat.turns[dataset.index]));
+byId("turns").addEventListener("click", ({ target: { dataset } }) =>
+  ACTIONS[dataset.action]?.(chat.turns[dataset.index]),
+);
 watchForIdleness({
   deadline: () => (chat.turns.length || chat.hasKey || question.value ? chat.expires : null),
   onActivity: putOffErasure,

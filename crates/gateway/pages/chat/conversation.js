@@ -99,7 +99,10 @@ export class Conversation {
 
   /** Forgets the chat here at once, and queues its erasure from the servers. */
   end() {
-    eraser.add(this.credential, this.turns.flatMap((turn) => turn.keys));
+    eraser.add(
+      this.credential,
+      this.turns.flatMap((turn) => turn.keys),
+    );
     store(CHAT, null);
   }
 }

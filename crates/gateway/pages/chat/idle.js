@@ -24,7 +24,8 @@ export function watchForIdleness({ deadline, onActivity, erase }) {
     check();
     if (!dialog.open) onActivity();
   };
-  for (const type of ACTIVITY) document.addEventListener(type, notice, { capture: true, passive: true });
+  for (const type of ACTIVITY)
+    document.addEventListener(type, notice, { capture: true, passive: true });
   document.addEventListener("visibilitychange", check);
   dialog.addEventListener("close", onActivity);
   byId("idle-erase").addEventListener("click", erase);

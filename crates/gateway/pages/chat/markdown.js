@@ -6,7 +6,8 @@ import * as marked from "../marked.js";
 import { element } from "../dom.js";
 
 const ALLOWED = {
-  ALLOWED_TAGS: "a blockquote br code del em h3 hr li ol p pre strong table tbody td th thead tr ul".split(" "),
+  ALLOWED_TAGS:
+    "a blockquote br code del em h3 hr li ol p pre strong table tbody td th thead tr ul".split(" "),
   ALLOWED_ATTR: ["align", "href", "start"],
   ADD_URI_SAFE_ATTR: ["align", "start"],
   ALLOWED_URI_REGEXP: /^(https?:\/\/|mailto:|tel:)/i,

@@ -91,14 +91,19 @@ async function* attempt({ credential, body, key, resumeAfter, signal }) {
       // With an API key too, the chat is to open with the operator's system prompt.
       "X-Draftmesh-Assistant": "1",
     };
-    const request = { method: "POST", headers, body: JSON.stringify(body), signal: connection.signal };
+    const request = {
+      method: "POST",
+      headers,
+      body: JSON.stringify(body),
+      signal: connection.signal,
+    };
     const answer = await fetch(COMPLETIONS, request);
     if (!answer.ok) {
       const explained = await answer.json().catch(() => null);
       throw new Refusal(answer.status, explained?.error ?? {});
     }
     const reader = answer.body.pipeThrough(new TextDecoderStream()).getReader();
-    for (let unfinished = ""; ; ) {
+    for (let unfinished = ""; ;) {
       const { value, done } = await reader.read();
       if (done) return;
       clearTimeout(watchdog);

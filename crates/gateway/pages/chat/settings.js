@@ -6,13 +6,16 @@ import { sleep } from "../dom.js";
 export const settings = {};
 let texts = {};
 
-export const say = (name, values = {}) => texts[name].replace(/\{(\w+)\}/g, (all, key) => values[key] ?? all);
+export const say = (name, values = {}) =>
+  texts[name].replace(/\{(\w+)\}/g, (all, key) => values[key] ?? all);
 
 /** Keeps trying until the gateway answers. */
 export async function loadSettings(credential) {
   for (; ; await sleep(1000)) {
     try {
-      const answer = await fetch("assets/settings.json", { headers: { Authorization: `Bearer ${credential}` } });
+      const answer = await fetch("assets/settings.json", {
+        headers: { Authorization: `Bearer ${credential}` },
+      });
       if (answer.ok) return translate(Object.assign(settings, await answer.json()));
     } catch {}
   }
@@ -20,7 +23,9 @@ export async function loadSettings(credential) {
 
 function translate({ languages, name, greeting }) {
   // For "es-MX", first "es-mx" and then "es".
-  const wanted = navigator.languages.flatMap((tag) => [tag, tag.split("-")[0]]).map((tag) => tag.toLowerCase());
+  const wanted = navigator.languages
+    .flatMap((tag) => [tag, tag.split("-")[0]])
+    .map((tag) => tag.toLowerCase());
   const language = wanted.find((tag) => languages[tag]) ?? "en";
   texts = { ...languages.en, ...languages[language] };
   texts.name = name[language] ?? name[""] ?? texts.name;
@@ -29,7 +34,12 @@ function translate({ languages, name, greeting }) {
   document.documentElement.lang = language;
   document.dir = texts.direction ?? "ltr";
   document.title = texts.name;
-  for (const [key, property] of [["text", "textContent"], ["label", "ariaLabel"], ["placeholder", "placeholder"]]) {
-    for (const target of document.querySelectorAll(`[data-${key}]`)) target[property] = texts[target.dataset[key]];
+  for (const [key, property] of [
+    ["text", "textContent"],
+    ["label", "ariaLabel"],
+    ["placeholder", "placeholder"],
+  ]) {
+    for (const target of document.querySelectorAll(`[data-${key}]`))
+      target[property] = texts[target.dataset[key]];
   }
 }

@@ -10,18 +10,40 @@ const NOTES = ["stopped", "length", "refused"];
 export const noteOn = (turn) => (NOTES.includes(turn.end) ? say(turn.end) : "");
 
 export function drawTurns(turns) {
-  patch(byId("turns"), turns.map((turn, index) => {
-    const [question, reply] = [element("p", "question", turn.question), element("div", "reply", ...render(turn.reply))];
-    question.dir = reply.dir = "auto";
-    const asker = element("h2", "asker", say(turn.privacy === "private" ? "you_in_private" : "you"));
-    const item = element("li", "", asker, question, element("h2", "answerer", say("assistant")), reply);
-    if (!turn.end) item.append(element("p", "writing"));
-    if (noteOn(turn)) item.append(element("p", "note", noteOn(turn)));
-    const actions = [turn.reply && "copy", ...(index === turns.length - 1 ? ["retry", "print"] : [])];
-    const buttons = actions.filter(Boolean).map((action) => button("action", say(action), { action, index }));
-    if (turn.end) item.append(element("div", "actions", ...buttons));
-    return item;
-  }));
+  patch(
+    byId("turns"),
+    turns.map((turn, index) => {
+      const [question, reply] = [
+        element("p", "question", turn.question),
+        element("div", "reply", ...render(turn.reply)),
+      ];
+      question.dir = reply.dir = "auto";
+      const asker = element(
+        "h2",
+        "asker",
+        say(turn.privacy === "private" ? "you_in_private" : "you"),
+      );
+      const item = element(
+        "li",
+        "",
+        asker,
+        question,
+        element("h2", "answerer", say("assistant")),
+        reply,
+      );
+      if (!turn.end) item.append(element("p", "writing"));
+      if (noteOn(turn)) item.append(element("p", "note", noteOn(turn)));
+      const actions = [
+        turn.reply && "copy",
+        ...(index === turns.length - 1 ? ["retry", "print"] : []),
+      ];
+      const buttons = actions
+        .filter(Boolean)
+        .map((action) => button("action", say(action), { action, index }));
+      if (turn.end) item.append(element("div", "actions", ...buttons));
+      return item;
+    }),
+  );
 }
 
 /** The last reply as it is shown, without Markdown's marks. */
@@ -30,7 +52,10 @@ export const lastReply = () => byId("turns").lastChild.querySelector(".reply");
 export const drawLastReply = (turn) => patch(lastReply(), render(turn.reply));
 
 /** On a low screen nothing is pinned, and the whole page scrolls. */
-const scroller = () => (getComputedStyle(byId("scroller")).overflowY === "auto" ? byId("scroller") : document.scrollingElement);
+const scroller = () =>
+  getComputedStyle(byId("scroller")).overflowY === "auto"
+    ? byId("scroller")
+    : document.scrollingElement;
 
 export const scrollToEnd = () => scroller().scrollTo(0, scroller().scrollHeight);
 

@@ -9,10 +9,22 @@ export const signOut = () => sessionStorage.removeItem(KEY);
 /** Never throws. The status is 0 if the gateway did not answer. */
 export async function call(method, path, body) {
   try {
-    const headers = { Authorization: `Bearer ${sessionStorage.getItem(KEY)}`, "Content-Type": "application/json" };
+    const headers = {
+      Authorization: `Bearer ${sessionStorage.getItem(KEY)}`,
+      "Content-Type": "application/json",
+    };
     const signal = AbortSignal.timeout(method === "GET" ? 5000 : 15_000);
-    const answer = await fetch(`operator/${path}`, { method, headers, body: JSON.stringify(body), signal });
-    return { ok: answer.ok, status: answer.status, body: answer.status === 204 ? null : await answer.json() };
+    const answer = await fetch(`operator/${path}`, {
+      method,
+      headers,
+      body: JSON.stringify(body),
+      signal,
+    });
+    return {
+      ok: answer.ok,
+      status: answer.status,
+      body: answer.status === 204 ? null : await answer.json(),
+    };
   } catch {
     return { ok: false, status: 0, body: { error: { message: "This gateway did not answer." } } };
   }

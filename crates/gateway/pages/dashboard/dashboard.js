@@ -23,15 +23,29 @@ function drawTile(name, figure, detail) {
 }
 
 function drawTiles({ speed, traffic, ledger, peer_counts }) {
-  const tpot = speed && `${ms(speed.tpot_ms)} a token, against ${ms(speed.tpot_ms_without_peers)} with no peers`;
+  const tpot =
+    speed &&
+    `${ms(speed.tpot_ms)} a token, against ${ms(speed.tpot_ms_without_peers)} with no peers`;
   drawTile("speedup", times(speed?.speedup), tpot ?? "No replies are being written");
-  drawTile("ttft", wholeMs(traffic.ttft_p50_ms), `The last minute’s median; ${wholeMs(traffic.ttft_p99_ms)} at p99`);
-  drawTile("requests", count(traffic.requests), `${count(traffic.refusals)} were refused, and ${count(traffic.errors)} failed`);
+  drawTile(
+    "ttft",
+    wholeMs(traffic.ttft_p50_ms),
+    `The last minute’s median; ${wholeMs(traffic.ttft_p99_ms)} at p99`,
+  );
+  drawTile(
+    "requests",
+    count(traffic.requests),
+    `${count(traffic.refusals)} were refused, and ${count(traffic.errors)} failed`,
+  );
   drawTile("tokens", count(speed?.tokens_per_second ?? 0), "All anchors together");
   const reserved = ledger && `They have reserved ${percent(ledger.kv_reserved)} of the KV cache`;
   drawTile("streams", count(ledger?.running_streams), reserved ?? "The ledger cannot be reached");
   const { drafting, idle, probing, quarantined } = peer_counts;
-  drawTile("drafting", count(drafting), `${count(idle)} idle, ${count(probing)} probing, ${count(quarantined)} quarantined`);
+  drawTile(
+    "drafting",
+    count(drafting),
+    `${count(idle)} idle, ${count(probing)} probing, ${count(quarantined)} quarantined`,
+  );
 }
 
 function draw(overview) {
@@ -47,7 +61,10 @@ function draw(overview) {
 /** Figures that are not live must say so. */
 function drawStale(tone, why) {
   byId("overview").classList.toggle("stale", !paused);
-  drawHealth(tone, latest ? `${why} These figures are from ${answeredAt.toLocaleTimeString()}.` : why);
+  drawHealth(
+    tone,
+    latest ? `${why} These figures are from ${answeredAt.toLocaleTimeString()}.` : why,
+  );
 }
 
 function showSignIn(shown) {
@@ -57,14 +74,19 @@ function showSignIn(shown) {
 }
 
 async function refreshHistory() {
-  const { ok, body } = await call("GET", `history?seconds=${byId("periods").querySelector(":checked").value}`);
+  const { ok, body } = await call(
+    "GET",
+    `history?seconds=${byId("periods").querySelector(":checked").value}`,
+  );
   if (ok) drawHistory(body);
 }
 
 async function watch() {
   showSignIn(false);
   for (; ; await sleep(1000)) {
-    const answer = paused ? null : await call("GET", `status?${new URLSearchParams({ peer: byId("named").value.trim() })}`);
+    const answer = paused
+      ? null
+      : await call("GET", `status?${new URLSearchParams({ peer: byId("named").value.trim() })}`);
     if (paused) continue;
     if (answer.status === 401) break;
     if (answer.ok) {

@@ -4,7 +4,11 @@ import { button, byId, onSubmit, patch, setText } from "../dom.js";
 import { call } from "./api.js";
 import { count, row } from "./format.js";
 
-const KINDS = { "api-key": "API key", "join-token": "join token", "operator-key": "operator’s key" };
+const KINDS = {
+  "api-key": "API key",
+  "join-token": "join token",
+  "operator-key": "operator’s key",
+};
 
 function revokeButton({ name, kind }) {
   if (!kind) return "";
@@ -27,11 +31,30 @@ function describeLimits({ kind, limits: { privacy, at_once, per_minute, trusted,
 
 export function drawKeys({ keys }) {
   // By name, since the busiest first would move a Revoke button from under the pointer.
-  keys.sort((a, b) => Boolean(a.kind) - Boolean(b.kind) || a.name.localeCompare(b.name, "en", { numeric: true }));
+  keys.sort(
+    (a, b) =>
+      Boolean(a.kind) - Boolean(b.kind) || a.name.localeCompare(b.name, "en", { numeric: true }),
+  );
   const rows = (chosen, figures) =>
-    keys.filter(chosen).map((key) => row(key.name, [describeLimits(key)], figures.map((it) => count(key[it])), revokeButton(key)));
-  patch(byId("keys"), rows(({ kind }) => kind !== "join-token", ["requests", "refusals", "prompt_tokens", "reply_tokens"]));
-  patch(byId("branches"), rows(({ kind }) => kind === "join-token", ["terminals", "chats_read", "accepted_tokens"]));
+    keys.filter(chosen).map((key) =>
+      row(
+        key.name,
+        [describeLimits(key)],
+        figures.map((it) => count(key[it])),
+        revokeButton(key),
+      ),
+    );
+  patch(
+    byId("keys"),
+    rows(
+      ({ kind }) => kind !== "join-token",
+      ["requests", "refusals", "prompt_tokens", "reply_tokens"],
+    ),
+  );
+  patch(
+    byId("branches"),
+    rows(({ kind }) => kind === "join-token", ["terminals", "chats_read", "accepted_tokens"]),
+  );
 }
 
 /** Sends a dialog's request, and shows the gateway's reason there if it fails. */
@@ -62,9 +85,14 @@ document.addEventListener("click", ({ target }) => {
 onSubmit("add", async () => {
   const [{ kind }, form] = [adding.dataset, new FormData(byId("add"))];
   const number = (name) => Number(form.get(name)) || null;
-  const limits = kind === "api-key"
-    ? { privacy: form.get("privacy"), at_once: number("at_once"), per_minute: number("per_minute") }
-    : { trusted: form.has("trusted"), terminals: number("terminals") };
+  const limits =
+    kind === "api-key"
+      ? {
+          privacy: form.get("privacy"),
+          at_once: number("at_once"),
+          per_minute: number("per_minute"),
+        }
+      : { trusted: form.has("trusted"), terminals: number("terminals") };
   const made = await submit(adding, "POST", "keys", { name: form.get("name"), kind, limits });
   if (!made) return;
   byId("secret").value = made.secret;
@@ -72,5 +100,7 @@ onSubmit("add", async () => {
   byId("secret").select();
 });
 
-onSubmit("revoke", () => submit(revoking, "DELETE", `keys/${encodeURIComponent(revoking.dataset.name)}`));
+onSubmit("revoke", () =>
+  submit(revoking, "DELETE", `keys/${encodeURIComponent(revoking.dataset.name)}`),
+);
 added.addEventListener("close", () => (byId("secret").value = ""));

@@ -3,29 +3,50 @@
 import { byId, element, patch, setText } from "../dom.js";
 import { badge, count, duration, ms, percent, row, times, words } from "./format.js";
 
-const fact = (name, value, className = "") => element("div", className, element("dt", "", name), element("dd", "", value));
+const fact = (name, value, className = "") =>
+  element("div", className, element("dt", "", name), element("dd", "", value));
 
 export function drawAnchors({ anchors, ledger }) {
   const leader = ledger?.leader == null ? "has no leader" : `is led by anchor-${ledger.leader}`;
-  const kept = ledger && `The ledger ${leader} in term ${ledger.term}, and keeps ${count(ledger.kept_streams)} ended streams for a resume.`;
+  const kept =
+    ledger &&
+    `The ledger ${leader} in term ${ledger.term}, and keeps ${count(ledger.kept_streams)} ended streams for a resume.`;
   setText(byId("ledger"), kept ?? "");
   patch(byId("anchors"), anchors.map(drawAnchor));
 }
 
 function drawAnchor({ id, address, role, voter, activity }) {
   const where = voter ? address : `${address}, no vote`;
-  const title = element("div", "title", element("h3", "", `anchor-${id}`), element("span", "quiet", where), badge(role));
-  const silence = element("p", "quiet", "It does not answer this gateway. If it has stopped, the others take over its streams and peers for as long as they have a quorum.");
-  return element("article", `card anchor ${role}`, title, ...(activity ? drawActivity(activity) : [silence]));
+  const title = element(
+    "div",
+    "title",
+    element("h3", "", `anchor-${id}`),
+    element("span", "quiet", where),
+    badge(role),
+  );
+  const silence = element(
+    "p",
+    "quiet",
+    "It does not answer this gateway. If it has stopped, the others take over its streams and peers for as long as they have a quorum.",
+  );
+  return element(
+    "article",
+    `card anchor ${role}`,
+    title,
+    ...(activity ? drawActivity(activity) : [silence]),
+  );
 }
 
 function drawActivity({ running_streams, waiting_streams, peers, cache_usage, speed, time }) {
-  const facts = element("dl", "facts",
+  const facts = element(
+    "dl",
+    "facts",
     fact("Streams", count(running_streams + waiting_streams)),
     fact("Peers", count(peers)),
     fact("KV cache", percent(cache_usage)),
     fact("TPOT", ms(speed?.tpot_ms)),
-    fact("Speed-up", times(speed?.speedup)));
+    fact("Speed-up", times(speed?.speedup)),
+  );
   const [bar, uses] = [element("div", "bar"), element("dl", "uses")];
   for (const [use, share] of Object.entries(time)) {
     bar.appendChild(element("span", use)).style.width = `${100 * share}%`;
@@ -35,23 +56,39 @@ function drawActivity({ running_streams, waiting_streams, peers, cache_usage, sp
 }
 
 export function drawGateways({ gateways }) {
-  patch(byId("gateways"), gateways.map(({ name, answering, uptime_s, connections, streams }) => {
-    const figures = [duration(uptime_s), count(connections), count(streams)].map((it) => (answering ? it : "–"));
-    return row(name, [badge(answering ? "serving" : "silent")], figures);
-  }));
+  patch(
+    byId("gateways"),
+    gateways.map(({ name, answering, uptime_s, connections, streams }) => {
+      const figures = [duration(uptime_s), count(connections), count(streams)].map((it) =>
+        answering ? it : "–",
+      );
+      return row(name, [badge(answering ? "serving" : "silent")], figures);
+    }),
+  );
 }
 
 export function drawPeers({ peer_counts, peers }) {
-  const total = (state) => peer_counts[state] ?? Object.values(peer_counts).reduce((sum, each) => sum + each);
-  for (const choice of byId("states").elements) setText(choice.nextElementSibling, count(total(choice.value)));
+  const total = (state) =>
+    peer_counts[state] ?? Object.values(peer_counts).reduce((sum, each) => sum + each);
+  for (const choice of byId("states").elements)
+    setText(choice.nextElementSibling, count(total(choice.value)));
   const state = byId("states").querySelector(":checked").value;
   const shown = peers.filter((peer) => !state || peer.state === state);
   // By name, so that a row stays where it is when its peer takes or leaves a job.
   shown.sort((a, b) => a.name.localeCompare(b.name, "en", { numeric: true }));
-  patch(byId("peers"), shown.map((peer) => {
-    const figures = [percent(peer.accuracy), count(peer.steps_per_second), ms(peer.round_trip_ms), peer.strikes, peer.anchor];
-    return row(peer.name || "(no name)", [badge(peer.state), peer.reason], figures);
-  }));
+  patch(
+    byId("peers"),
+    shown.map((peer) => {
+      const figures = [
+        percent(peer.accuracy),
+        count(peer.steps_per_second),
+        ms(peer.round_trip_ms),
+        peer.strikes,
+        peer.anchor,
+      ];
+      return row(peer.name || "(no name)", [badge(peer.state), peer.reason], figures);
+    }),
+  );
   const hint = shown.length < total(state) ? " Any peer can be found by its name." : "";
   setText(byId("listed"), `${count(shown.length)} of ${count(total(state))} listed.${hint}`);
 }
