@@ -87,7 +87,7 @@ impl Anchor {
         let mut anchor = Self {
             engine: Engine::new(
                 Policy::default(),
-                (model.tokenizer(), model.limits()),
+                model.tokenizer(),
                 KvCache::new(model.weights_fingerprint(), model.block_tokens(), 10_000),
                 PROBE_TEXT.clone(),
             ),

@@ -252,18 +252,9 @@ fn warm_up(
 ) -> (Fingerprint, ProbeText, Vec<(usize, Duration)>) {
     // A stand-in's passes take the time that they are charged, and that is paid only once it serves.
     let is_timed = pacing != Pacing::Simulated && cost.pass(1, 0).is_zero();
-    let mut work = || {
-        let (fingerprint, probe_text) = (model::fingerprint(model), ProbeText::new(model, seed));
-        let timed = is_timed.then(|| model::time_passes(model, std::time::Instant::now));
-        (fingerprint, probe_text, timed.unwrap_or_default())
-    };
-    if pacing == Pacing::Simulated { work() } else { on_a_passing_thread(work) }
-}
-
-/// Runs a model on a thread that then ends. OpenMP keeps a team of workers for every living thread
-/// that has used it, and stops them all from spinning once they outnumber the cores.
-pub fn on_a_passing_thread<T: Send>(work: impl FnOnce() -> T + Send) -> T {
-    std::thread::scope(|scope| scope.spawn(work).join()).expect("the model has failed")
+    let (fingerprint, probe_text) = (model::fingerprint(model), ProbeText::new(model, seed));
+    let timed = is_timed.then(|| model::time_passes(model, std::time::Instant::now));
+    (fingerprint, probe_text, timed.unwrap_or_default())
 }
 
 async fn listen(

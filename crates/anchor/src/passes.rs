@@ -86,7 +86,7 @@ pub fn start(
     let own = policy.self_draft.then(|| SelfDrafter::new(cost));
     let cache = KvCache::new(fingerprint, model.block_tokens(), cost.cache_tokens)
         .with_host_memory(transfer_cost.host_tokens);
-    let mut engine = Engine::new(policy, (model.tokenizer(), model.limits()), cache, probe_text);
+    let mut engine = Engine::new(policy, model.tokenizer(), cache, probe_text);
     timed_passes.into_iter().for_each(|(tokens, time)| engine.calibrate(tokens, time));
     let runner = Runner::new(Models { target: model, own, cost, transfer_cost }, pacing);
     let mut maintenance = interval(MAINTENANCE_PERIOD);

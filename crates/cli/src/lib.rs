@@ -83,8 +83,8 @@ fn abort_on_panic() {
 }
 
 fn start_log() {
-    let filter = EnvFilter::try_from_env("DRAFTMESH_LOG")
-        .unwrap_or_else(|_| "info,openraft=off,llama-cpp-2=off".into());
+    let filter =
+        EnvFilter::try_from_env("DRAFTMESH_LOG").unwrap_or_else(|_| "info,openraft=off".into());
     // At debug level libraries log their payloads, which hold patrons' text and join tokens.
     let ours =
         Targets::new().with_target("draftmesh", LevelFilter::TRACE).with_default(LevelFilter::WARN);

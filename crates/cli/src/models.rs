@@ -22,18 +22,12 @@ pub struct Choice {
     /// Run this real model instead of the stand-in. See docs/real-models.md
     #[arg(long, value_name = "FILE.gguf", conflicts_with = "corpus")]
     pub model: Option<PathBuf>,
-    /// The most tokens in one chat with --model, reply included [default: 8192; 2048 with llama]
+    /// The most tokens in one chat with --model, reply included [default: 8192]
     #[arg(long, value_name = "N")]
     pub context_tokens: Option<usize>,
     /// A Jinja chat template for --model, instead of the one in its file
     #[arg(long, value_name = "FILE", requires = "model")]
     pub chat_template: Option<PathBuf>,
-    /// What runs --model. llama, which is llama.cpp, knows more architectures and is slower
-    #[arg(long, default_value = "cpu", value_parser = ["cpu", "llama"])]
-    pub backend: String,
-    /// How the llama backend stores its cache. Each way yields its own text
-    #[arg(long, default_value = "bf16", value_parser = ["bf16", "q8_0", "f16"])]
-    pub cache_type: String,
     /// The threads that run --model [default: one for each core, up to 32]
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZero<u16>>,
@@ -48,7 +42,7 @@ pub struct CacheSize {
     /// The most memory that --model's KV cache takes. It always holds two whole chats
     #[arg(long, value_name = "MiB", default_value_t = 4096)]
     pub cache_mib: u32,
-    /// Size that cache for this many whole chats instead [default with llama: 16]
+    /// Size that cache for this many whole chats instead
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(2..=256))]
     pub slots: Option<u16>,
 }
@@ -83,11 +77,7 @@ impl Choice {
             threads: self.threads.unwrap_or_else(|| threads_each(1)),
             instructions: self.instructions.unwrap_or_else(InstructionSet::best),
         };
-        let loaded = match self.backend.as_str() {
-            "cpu" => cpu_target(path, &settings, hardware, serving),
-            _ => llama_target(path, &settings, hardware.threads, &self.cache_type, serving),
-        };
-        loaded.with_context(|| unusable(path))
+        cpu_target(path, &settings, hardware, serving).with_context(|| unusable(path))
     }
 }
 
@@ -104,42 +94,6 @@ fn cpu_target(
         None => (((cache_mib as usize) << 20) / model.bytes_per_token()).max(2 * chat_tokens),
     });
     Ok(Loaded { model: Box::new(model), cache_tokens })
-}
-
-/// To serve, it must first pass the invariance test, since llama.cpp promises none.
-#[cfg(feature = "llama")]
-fn llama_target(
-    path: &Path,
-    settings: &cpu::Settings,
-    threads: NonZero<u16>,
-    cache_type: &str,
-    serving: Option<CacheSize>,
-) -> Result<Loaded> {
-    let cache = match cache_type {
-        "q8_0" => llama::CacheType::Q8_0,
-        "bf16" => llama::CacheType::Bf16,
-        _ => llama::CacheType::F16,
-    };
-    let context_tokens = settings.context_tokens.unwrap_or(2048);
-    let slots = serving.map_or(1, |size| size.slots.unwrap_or(16).into());
-    let weights = llama::Weights::load_with(path, settings.chat_template.as_deref())?;
-    let model = llama::LlamaTarget::new(
-        weights,
-        llama::Settings { context_tokens, slots, cache, threads },
-    )?;
-    let model = if serving.is_some() { model.tested()? } else { model };
-    Ok(Loaded { model: Box::new(model), cache_tokens: Some(slots * context_tokens) })
-}
-
-#[cfg(not(feature = "llama"))]
-fn llama_target(
-    _: &Path,
-    _: &cpu::Settings,
-    _: NonZero<u16>,
-    _: &str,
-    _: Option<CacheSize>,
-) -> Result<Loaded> {
-    anyhow::bail!("--backend llama needs a build with `--features llama`")
 }
 
 fn instructions(name: &str) -> Result<InstructionSet, String> {
@@ -183,22 +137,9 @@ pub fn drafter(
     threads: Option<NonZero<u16>>,
 ) -> Result<(Box<dyn DraftModel>, Fingerprint)> {
     let threads = threads.unwrap_or_else(|| threads_each(2).min(MOST_DRAFT_THREADS));
-    let model = match CpuDraft::load(path, Hardware::new(threads)) {
-        // Drafts need not be exact, so any backend will do.
-        #[cfg(feature = "llama")]
-        Err(cpu::Error::Unsupported(_)) => {
-            return llama_drafter(path, threads).with_context(|| unusable(path));
-        }
-        other => other.with_context(|| unusable(path))?,
-    };
+    let model = CpuDraft::load(path, Hardware::new(threads)).with_context(|| unusable(path))?;
     let vocabulary = model.vocabulary_fingerprint();
     Ok((Box::new(model), vocabulary))
-}
-
-#[cfg(feature = "llama")]
-fn llama_drafter(path: &Path, threads: NonZero<u16>) -> Result<(Box<dyn DraftModel>, Fingerprint)> {
-    let weights = llama::Weights::load(path)?;
-    Ok((Box::new(llama::LlamaDraft::new(&weights, threads)?), weights.tokenizer().fingerprint()))
 }
 
 /// The threads for one of `sharers` models on this machine. They wait for each other many times a

@@ -15,8 +15,7 @@ pub enum Error {
     /// It needs something that this backend lacks.
     #[error(
         "this backend does not support {0}. It runs the dense Llama, Qwen 2, Qwen 3 and Gemma 3 \
-         families in Q4_K_M, Q5_K_M, Q6_K, Q8_0, Q4_0 and Q4_1; docs/real-models.md says how to \
-         run others"
+         families in Q4_K_M, Q5_K_M, Q6_K, Q8_0, Q4_0 and Q4_1"
     )]
     Unsupported(String),
     /// It has no chat template, and none was given.

@@ -138,8 +138,8 @@ async fn kill_in_mid_reply(cluster: &Cluster) -> u32 {
     }
 }
 
-async fn serve_through_lies_and_a_kill(file: &str, backend: &str) {
-    let model_flags = ["--threads", "1", "--context-tokens", "512", "--backend", backend];
+async fn serve_through_lies_and_a_kill(file: &str) {
+    let model_flags = ["--threads", "1", "--context-tokens", "512"];
     let folder = tempfile::tempdir().unwrap();
     let cost = folder.path().join("cost.json");
     std::fs::write(&cost, COST).unwrap();
@@ -192,22 +192,12 @@ async fn serve_through_lies_and_a_kill(file: &str, backend: &str) {
     assert_eq!(mismatches.unwrap(), [""; 0]);
 }
 
-async fn check(backend: &str) {
+#[tokio::test(flavor = "multi_thread")]
+async fn long_prompts_equal_the_oracle_through_batching_a_lying_peer_and_a_killed_anchor() {
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/small-model");
     let file = String::from_utf8(Command::new(script).output().await.unwrap().stdout).unwrap();
     let hardware = Hardware::new(NonZero::<u16>::MIN);
     let model = CpuTarget::load(file.trim().as_ref(), &Default::default(), hardware).unwrap();
     assert!(model.tokenizer().encode_chat(&request(0, 0).chat.messages).len() > LONG);
-    timeout(PATIENCE, serve_through_lies_and_a_kill(file.trim(), backend)).await.unwrap();
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn long_prompts_equal_the_oracle_through_batching_a_lying_peer_and_a_killed_anchor() {
-    check("cpu").await;
-}
-
-#[cfg(feature = "llama")]
-#[tokio::test(flavor = "multi_thread")]
-async fn the_same_holds_with_llama_cpp_as_the_backend() {
-    check("llama").await;
+    timeout(PATIENCE, serve_through_lies_and_a_kill(file.trim())).await.unwrap();
 }

@@ -119,7 +119,7 @@ impl Rehearsal {
         let cache =
             KvCache::new(model.weights_fingerprint(), model.block_tokens(), self.cost.cache_tokens);
         let policy = Policy { privacy: self.requests.privacy, ..self.policy.clone() };
-        let engine = Engine::new(policy, (model.tokenizer(), model.limits()), cache, scripts);
+        let engine = Engine::new(policy, model.tokenizer(), cache, scripts);
         Anchor {
             engine,
             balancer: PeerBalancer::default(),

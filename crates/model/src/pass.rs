@@ -59,13 +59,8 @@ pub trait Model: Send {
     /// The most tokens that one stream may hold, prompt and reply together.
     fn context_tokens(&self) -> usize;
 
-    /// The tokens in one block. A model whose cache is not paged has one block for a whole context.
+    /// The tokens in one block.
     fn block_tokens(&self) -> usize;
-
-    /// What its passes must keep within.
-    fn limits(&self) -> crate::Limits {
-        crate::Limits::default()
-    }
 
     /// A digest of its weights.
     fn weights_fingerprint(&self) -> crate::Fingerprint;
@@ -86,17 +81,12 @@ pub trait Model: Send {
     /// Erases a block, which may be empty already.
     fn free(&mut self, block: BlockId);
 
-    /// A copy of a full block. A block as long as the context is never full, since a stream's last
-    /// token is never cached, so a model whose cache is not paged needs neither this nor `import`.
-    fn export(&mut self, _block: BlockId) -> Vec<u8> {
-        Vec::new()
-    }
+    /// A copy of a full block.
+    fn export(&mut self, block: BlockId) -> Vec<u8>;
 
     /// Fills a block with what a model of the same fingerprint exported from the same position. The
     /// caller vouches for the bytes: a model can check only their length. An error changes nothing.
-    fn import(&mut self, _block: BlockId, _bytes: &[u8]) -> Result<(), NotABlock> {
-        Err(NotABlock)
-    }
+    fn import(&mut self, block: BlockId, bytes: &[u8]) -> Result<(), NotABlock>;
 }
 
 /// The `index`th of a row of block tables that each hold `tokens`, for running a model with no

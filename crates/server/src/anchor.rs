@@ -136,8 +136,7 @@ async fn run(flags: Flags) -> Result<()> {
             "this machine's clock is years behind, so replies will have wrong dates; set it"
         );
     }
-    let Loaded { model, cache_tokens } =
-        anchor::on_a_passing_thread(|| flags.choice.load(Some(flags.cache)))?;
+    let Loaded { model, cache_tokens } = flags.choice.load(Some(flags.cache))?;
     let settings = flags.settings(&*model, cache_tokens)?;
     let metrics_listener = scraping::listen(flags.metrics_listen).await?;
     let (tls, stop) = (settings.identity.acceptor(), stop::signal()?);

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use model::{Limits, Segment, Token, Tokenizer};
+use model::{Segment, Token, Tokenizer};
 use protocol::report::TimeUse;
 use protocol::{Epoch, LoadReport, Privacy, StreamId};
 
@@ -47,10 +47,10 @@ pub struct Engine {
 }
 
 impl Engine {
-    /// An anchor with no streams and no peers, for a model that has this tokenizer and these limits.
+    /// An anchor with no streams and no peers, for a model that has this tokenizer.
     pub fn new(
         policy: Policy,
-        (tokenizer, limits): (Arc<dyn Tokenizer>, Limits),
+        tokenizer: Arc<dyn Tokenizer>,
         cache: KvCache,
         probe_text: ProbeText,
     ) -> Self {
@@ -59,7 +59,7 @@ impl Engine {
             tokenizer,
             streams: BTreeMap::new(),
             cache,
-            scheduler: Scheduler::new(policy, limits),
+            scheduler: Scheduler::new(policy),
             pool: Pool::new(probe_text),
             followers: Followers::default(),
             pass_ends: None,
@@ -97,7 +97,7 @@ impl Engine {
         let Some(mut stream) = self.streams.remove(&stream) else { return };
         stream.end_jobs(&mut self.pool);
         if let Some(table) = stream.table {
-            self.cache.release(table, &stream.text, now);
+            self.cache.release(table, now);
         }
     }
 

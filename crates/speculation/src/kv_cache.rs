@@ -73,27 +73,13 @@ struct Table {
     cached: usize,
     /// This many leading blocks have gone to host memory.
     exported: usize,
-    /// The length of its text when it was admitted.
-    prompt_tokens: usize,
 }
 
-/// The computed blocks of a stream that has left.
+/// The full blocks of a stream that has left.
 struct Retained {
     stream: StreamId,
     blocks: Vec<BlockId>,
-    /// Set while the last block is one that is not full.
-    tail: Option<Tail>,
     since: Instant,
-}
-
-/// A partly filled block cannot be shared, but the chat's next turn can take it over. That is all
-/// the reuse there is for a model whose one block is a whole context.
-struct Tail {
-    /// The digest of no tokens, in its place and scope.
-    key: BlockDigest,
-    tokens: Vec<Token>,
-    /// A text that shares fewer of them is another chat, which would destroy more than it gains.
-    least_shared: usize,
 }
 
 impl KvCache {
@@ -125,17 +111,8 @@ impl KvCache {
     /// Gives a stream its table, if there is room.
     pub(crate) fn admit(&mut self, admission: Admission) -> Option<TableId> {
         let Admission { stream, scope, text, reservation } = admission;
-        let (blocks, digests, prompt_tokens) = (Vec::new(), Vec::new(), text.len());
-        let mut table = Table {
-            stream,
-            scope,
-            blocks,
-            digests,
-            named: 0,
-            cached: 0,
-            exported: 0,
-            prompt_tokens,
-        };
+        let (blocks, digests) = (Vec::new(), Vec::new());
+        let mut table = Table { stream, scope, blocks, digests, named: 0, cached: 0, exported: 0 };
         table.digest(text, self.root, self.block_tokens);
         table.blocks = table.digests.iter().map_while(|digest| self.pool.find(digest)).collect();
         let length = reservation.div_ceil(self.block_tokens);
@@ -146,7 +123,6 @@ impl KvCache {
         table.named = table.blocks.len();
         self.admissions += 1;
         let id = TableId(self.admissions);
-        self.take_over_tail(id, &mut table, text);
         while table.blocks.len() < length {
             table.blocks.push(self.allocate());
         }
@@ -159,33 +135,13 @@ impl KvCache {
         Some(id)
     }
 
-    fn take_over_tail(&mut self, id: TableId, table: &mut Table, text: &[Token]) {
-        let start = table.named * self.block_tokens;
-        let key = table.tail_key(table.named, self.root);
-        let rest = &text[start..text.len() - 1];
-        let shared = |retained: &Retained| {
-            let tail = retained.tail.as_ref().filter(|tail| tail.key == key)?;
-            let shared = tail.tokens.iter().zip(rest).take_while(|(old, new)| old == new).count();
-            (shared >= tail.least_shared).then_some(shared)
-        };
-        let tails = self.retained.iter_mut().filter_map(|it| Some((shared(it)?, it)));
-        if let Some((shared, retained)) = tails.max_by_key(|&(shared, _)| shared) {
-            let block = retained.pop().expect("a tail is a block");
-            self.pool.acquire(block);
-            self.pool.drop_retained(block);
-            self.pool.set_state(block, State::Claimed(id));
-            table.blocks.push(block);
-            table.cached = start + shared;
-        }
-    }
-
     /// Evicts from the end of the least recently used table, so that a prefix outlasts what follows it.
     fn allocate(&mut self) -> BlockId {
         loop {
             if let Some(block) = self.pool.allocate() {
                 return block;
             }
-            match self.retained.front_mut().expect("there is room").pop() {
+            match self.retained.front_mut().expect("there is room").blocks.pop() {
                 Some(block) => self.pool.drop_retained(block),
                 None => _ = self.retained.pop_front(),
             }
@@ -240,20 +196,12 @@ impl KvCache {
         }
     }
 
-    /// A stream has finished or left. What was computed for it is retained.
-    pub(crate) fn release(&mut self, id: TableId, text: &[Token], now: Instant) {
+    /// A stream has finished or left. The blocks that it filled are retained.
+    pub(crate) fn release(&mut self, id: TableId, now: Instant) {
         let table = self.running.remove(&id).expect("the stream is admitted");
         self.by_stream.remove(&table.stream);
         let full = table.named.min(table.cached / self.block_tokens);
-        let start = full * self.block_tokens;
-        let has_tail =
-            full == table.named && (1..self.block_tokens).contains(&(table.cached - start));
-        let tail = has_tail.then(|| Tail {
-            key: table.tail_key(full, self.root),
-            tokens: text[start..table.cached].to_vec(),
-            least_shared: table.prompt_tokens.saturating_sub(start) / 2 + 1,
-        });
-        let blocks = table.blocks[..full + usize::from(has_tail)].to_vec();
+        let blocks = table.blocks[..full].to_vec();
         blocks.iter().for_each(|&block| self.pool.retain(block));
         for &block in table.blocks.iter().rev() {
             if self.pool.state(block) == State::Claimed(id) {
@@ -261,7 +209,7 @@ impl KvCache {
             }
             self.pool.release(block);
         }
-        self.retained.push_back(Retained { stream: table.stream, blocks, tail, since: now });
+        self.retained.push_back(Retained { stream: table.stream, blocks, since: now });
         self.ended.push(id);
     }
 
@@ -309,16 +257,5 @@ impl Table {
             pool.set_state(block, State::Computed);
         }
         self.cached = cached;
-    }
-
-    fn tail_key(&self, full_blocks: usize, root: BlockDigest) -> BlockDigest {
-        self.digests[..full_blocks].last().unwrap_or(&root).then(self.scope.id, &[])
-    }
-}
-
-impl Retained {
-    fn pop(&mut self) -> Option<BlockId> {
-        self.tail = None;
-        self.blocks.pop()
     }
 }

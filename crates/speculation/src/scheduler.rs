@@ -16,7 +16,6 @@ mod waste;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use model::Limits;
 use protocol::report::TimeUse;
 use protocol::{LoadReport, StreamId};
 
@@ -42,7 +41,6 @@ const SURPRISE: f32 = 10.0;
 #[derive(Debug)]
 pub(crate) struct Scheduler {
     policy: Policy,
-    limits: Limits,
     cost: CostModel,
     prefill: PrefillQueue,
     waste: WasteCap,
@@ -73,9 +71,9 @@ pub(crate) struct PassTime {
 }
 
 impl Scheduler {
-    pub(crate) fn new(policy: Policy, limits: Limits) -> Self {
+    pub(crate) fn new(policy: Policy) -> Self {
         let (cost, prefill, waste, usual) = Default::default();
-        Self { policy, limits, cost, prefill, waste, usual }
+        Self { policy, cost, prefill, waste, usual }
     }
 
     /// Lets streams begin their prefill, as their callers' shares allow.
@@ -108,11 +106,7 @@ impl Scheduler {
                 seconds: self.seconds_for_drafts(streams.values()),
             };
             let streams: Vec<&Stream> = chosen.iter().map(|&(stream, _)| stream).collect();
-            if self.limits.even_chains {
-                budget.spend_on_even_chains(&mut plan, &streams);
-            } else {
-                budget.spend_on_trees(&mut plan, &streams);
-            }
+            budget.spend(&mut plan, &streams);
         }
         plan.expected = Duration::from_secs_f32(self.cost.seconds(PassShape::of(&plan)));
         plan

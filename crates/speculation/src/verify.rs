@@ -119,6 +119,11 @@ impl Plan {
         self.batch[segment].drafts.len() - 1
     }
 
+    /// One segment for each stream in the pass.
+    pub fn batch(&self) -> &[Segment] {
+        &self.batch
+    }
+
     /// The tokens that the model must process.
     pub fn tokens(&self) -> usize {
         self.batch.iter().map(|segment| segment.tokens.len() + segment.drafts.len()).sum()

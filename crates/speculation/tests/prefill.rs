@@ -27,8 +27,7 @@ impl Anchor {
         let mut model = Target::new(Weights::built_in());
         let probe_text = ProbeText::new(&mut model, 0);
         let cache = KvCache::new(model.weights_fingerprint(), model.block_tokens(), cache_tokens);
-        let engine =
-            Engine::new(Policy::default(), (model.tokenizer(), model.limits()), cache, probe_text);
+        let engine = Engine::new(Policy::default(), model.tokenizer(), cache, probe_text);
         let (now, (heard, longest_pass)) = (Instant::now() + 60 * SECOND, Default::default());
         Self { engine, model, now, streams: 0, heard, longest_pass }
     }

@@ -4,8 +4,6 @@ mod draft_model;
 mod files;
 mod invariance;
 mod loading;
-#[cfg(feature = "llama")]
-mod reference;
 mod small_model;
 
 use std::num::NonZero;

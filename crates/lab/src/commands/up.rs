@@ -54,16 +54,8 @@ pub(crate) struct Flags {
 impl Flags {
     fn settings(self) -> Result<Settings> {
         let cost = self.cost.unwrap_or_else(|| self.choice.usual_cost().into());
-        let Choice {
-            corpus,
-            model,
-            context_tokens,
-            chat_template,
-            backend,
-            cache_type,
-            threads,
-            instructions,
-        } = self.choice;
+        let Choice { corpus, model, context_tokens, chat_template, threads, instructions } =
+            self.choice;
         let threads = threads.unwrap_or_else(|| usual_threads(model.as_deref(), self.anchors));
         let if_real = |value: String| model.is_some().then_some(value);
         let fleet = match self.fleet.as_deref() {
@@ -90,8 +82,6 @@ impl Flags {
             ("--context-tokens", context_tokens.map(|tokens| tokens.to_string())),
             ("--chat-template", chat_template.map(|file| file.display().to_string())),
             ("--instructions", instructions.map(|set| set.name().into())),
-            ("--backend", if_real(backend)),
-            ("--cache-type", if_real(cache_type)),
             ("--threads", if_real(threads.to_string())),
         ];
         let given = passed_on.into_iter().filter_map(|(flag, value)| Some([flag.into(), value?]));

@@ -65,8 +65,8 @@ impl Rig {
     }
 
     pub(super) fn release(&mut self, stream: u128) {
-        if let Some((table, text)) = self.streams.remove(&stream) {
-            self.cache.release(table, &text, self.now);
+        if let Some((table, _)) = self.streams.remove(&stream) {
+            self.cache.release(table, self.now);
         }
     }
 
@@ -118,7 +118,7 @@ fn nothing_is_shared_between_scopes_but_the_operators_system_prompt() {
     let scopes = [KEY, KEY, CacheScope::new(2), patron(3), patron(4), patron(3)];
     let computed: Vec<_> =
         (0..).zip(scopes).map(|(id, it)| rig.prefill(id, it, prompt())).collect();
-    assert_eq!(computed, [100, 1, 100, 100, 100 - 32, 1]);
+    assert_eq!(computed, [100, 100 % BLOCK, 100, 100, 100 - 32, 100 % BLOCK]);
 }
 
 #[test]
@@ -127,7 +127,7 @@ fn erasing_a_stream_frees_the_blocks_that_only_it_used() {
     rig.prefill(0, KEY, text(&[(1, 64), (2, 40)]));
     rig.prefill(1, KEY, text(&[(1, 64), (3, 20)]));
     rig.cache.take_work().run(&mut rig.model);
-    for (stream, blocks) in [(0, 3), (1, 4 + 2)] {
+    for (stream, blocks) in [(0, 2), (1, 4 + 1)] {
         rig.erase(stream);
         assert_eq!(rig.cache.take_work().free.len(), blocks);
     }
@@ -135,27 +135,10 @@ fn erasing_a_stream_frees_the_blocks_that_only_it_used() {
 
 #[test]
 fn eviction_takes_the_end_of_the_least_recently_used_text() {
-    let mut rig = Rig::new(21);
+    let mut rig = Rig::new(19);
     let mut prefill = |stream, token| rig.prefill(stream, KEY, text(&[(token, 97)]));
     assert_eq!([prefill(0, 1), prefill(1, 2), prefill(2, 1), prefill(3, 3)], [97, 97, 1, 97]);
     assert_eq!([prefill(4, 1), prefill(5, 2)], [1, 97 - 4 * BLOCK]);
-}
-
-#[test]
-fn a_model_with_one_block_for_a_context_reuses_it_for_the_next_turn_only() {
-    let mut cache = KvCache::new(Fingerprint([0; 16]), 1024, 4 * 1024);
-    let mut turn = |text: Vec<Token>| {
-        let admission =
-            Admission { stream: StreamId(0), scope: KEY, text: &text, reservation: 500 };
-        let table = cache.admit(admission).unwrap();
-        let cached = cache.resume(table).unwrap();
-        cache.grew(table, &text, text.len() - 1);
-        cache.release(table, &text, Instant::now());
-        cached
-    };
-    assert_eq!(turn(text(&[(1, 10), (2, 90)])), 0);
-    assert_eq!(turn(text(&[(1, 10), (3, 90)])), 0);
-    assert_eq!(turn(text(&[(1, 10), (2, 90), (4, 50)])), 99);
 }
 
 proptest! {

@@ -3,7 +3,6 @@
 
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
-use std::iter;
 
 use model::{DraftNode, Token};
 use protocol::drafting::MAX_DEPTH;
@@ -13,9 +12,6 @@ use crate::draft_tree::Node;
 use crate::stream::Stream;
 use crate::tree::{NodeId, Tree};
 use crate::verify::Plan;
-
-/// The longest chain for a model that takes no trees.
-const MAX_CHAIN: usize = 15;
 
 /// What one pass may spend on drafts, and at what prices.
 pub(super) struct Budget<'a> {
@@ -37,13 +33,13 @@ struct Purchase<'a> {
 }
 
 impl Purchase<'_> {
-    /// Adds `tokens` that are together worth `value`, if they pay and the budget allows.
-    fn buy(&mut self, tokens: usize, value: f32) -> bool {
-        let price: f32 = (0..tokens).map(|more| self.cost.further_token(self.tokens + more)).sum();
+    /// Adds a draft token that is worth `value`, if it pays and the budget allows.
+    fn buy(&mut self, value: f32) -> bool {
+        let price = self.cost.further_token(self.tokens);
         let pays = value * self.seconds > price * self.value;
         let bought = pays && self.seconds + price <= self.limit;
         if bought {
-            self.tokens += tokens;
+            self.tokens += 1;
             self.value += value;
             self.seconds += price;
         }
@@ -61,7 +57,7 @@ impl<'a> Budget<'a> {
     }
 
     /// The plan has one segment for each of `streams`. Tokens that a grammar forces go first.
-    pub(super) fn spend_on_trees(&self, plan: &mut Plan, streams: &[&Stream]) {
+    pub(super) fn spend(&self, plan: &mut Plan, streams: &[&Stream]) {
         let mut purchase = self.begin(plan);
         let trees: Vec<_> = streams.iter().map(|it| it.drafters.best_tree().tree()).collect();
         let mut candidates = BinaryHeap::new();
@@ -72,7 +68,7 @@ impl<'a> Budget<'a> {
             let (weight, room) = (plan.parts[segment].weight, plan.parts[segment].room);
             let (mut forced, mut parent) = (plan.parts[segment].sampler.forced(), None);
             let affordable =
-                forced.iter().take(room.min(MAX_DEPTH)).take_while(|_| purchase.buy(1, weight));
+                forced.iter().take(room.min(MAX_DEPTH)).take_while(|_| purchase.buy(weight));
             forced.truncate(affordable.count());
             for &token in &forced {
                 parent = Some(plan.add_draft(segment, DraftNode { token, parent }, 1.0));
@@ -83,46 +79,12 @@ impl<'a> Budget<'a> {
                 candidates.extend(root.children(tree, parent, room));
             }
         }
-        while let Some(best) = candidates.pop().filter(|best| purchase.buy(1, best.value())) {
+        while let Some(best) = candidates.pop().filter(|best| purchase.buy(best.value())) {
             let index = plan.add_draft(best.segment, best.draft, best.chance);
             let room = plan.parts[best.segment].room;
             candidates.extend(best.children(trees[best.segment], Some(index), room));
         }
     }
-
-    /// For a model that takes only chains, all of one length. A short chain is padded.
-    pub(super) fn spend_on_even_chains(&self, plan: &mut Plan, streams: &[&Stream]) {
-        let mut purchase = self.begin(plan);
-        let decoding = streams.iter().take_while(|stream| stream.is_decoding());
-        let mut chains: Vec<_> =
-            decoding.map(|it| chain(it.sampler.forced(), it.drafters.best_tree().tree())).collect();
-        let room = plan.parts.iter().take(chains.len()).map(|part| part.room);
-        for depth in 0..room.fold(MAX_CHAIN, usize::min) {
-            let level = chains.iter_mut().map(|chain| chain.next().unwrap_or((Token(0), 0.0)));
-            let level: Vec<_> = level.collect();
-            let values = level.iter().zip(&plan.parts).map(|((_, chance), it)| chance * it.weight);
-            if !purchase.buy(level.len(), values.sum()) {
-                break;
-            }
-            for (segment, (token, chance)) in level.into_iter().enumerate() {
-                plan.add_draft(segment, DraftNode { token, parent: depth.checked_sub(1) }, chance);
-            }
-        }
-    }
-}
-
-/// The forced tokens and then the likeliest child at each level, each with the chance that it and all
-/// before it are right.
-fn chain(forced: Vec<Token>, tree: &Tree<Node>) -> impl Iterator<Item = (Token, f32)> {
-    let (mut node, mut chance) = (tree.find(&forced), 1.0);
-    let drafted = iter::from_fn(move || {
-        let children = tree.children(node?);
-        let (child, token) =
-            children.max_by(|a, b| tree[a.0].chance.total_cmp(&tree[b.0].chance))?;
-        (node, chance) = (Some(child), chance * tree[child].chance);
-        Some((token, chance))
-    });
-    forced.into_iter().map(|token| (token, 1.0)).chain(drafted)
 }
 
 /// A draft token whose parent is in the pass.

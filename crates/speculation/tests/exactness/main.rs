@@ -1,7 +1,7 @@
 //! Promise 1: whatever peers send, however passes are batched and prompts are cut, and wherever a
 //! stream is handed over, its tokens are those of `generate`.
 
-mod limits;
+mod dear_tokens;
 mod noise;
 mod peers;
 
@@ -91,14 +91,10 @@ struct Anchor {
 
 impl Anchor {
     fn new(policy: Policy, cache_tokens: usize, peers: u64) -> Self {
-        Self::of(Box::new(Target::new(Weights::built_in())), policy, cache_tokens, peers)
-    }
-
-    fn of(mut model: Box<dyn Model>, policy: Policy, cache_tokens: usize, peers: u64) -> Self {
+        let mut model: Box<dyn Model> = Box::new(Target::new(Weights::built_in()));
         let probe_text = ProbeText::new(&mut *model, 0);
         let cache = KvCache::new(model.weights_fingerprint(), model.block_tokens(), cache_tokens);
-        let mut engine =
-            Engine::new(policy, (model.tokenizer(), model.limits()), cache, probe_text);
+        let mut engine = Engine::new(policy, model.tokenizer(), cache, probe_text);
         let cost = Cost::named("reference").unwrap();
         let price = Box::new(move |plan: &Plan| cost.pass(plan.tokens(), plan.context_tokens()));
         let now = Instant::now();

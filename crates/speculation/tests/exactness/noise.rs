@@ -1,8 +1,8 @@
-//! Promise 4 for a model like llama.cpp on a CPU, on a machine whose speed comes and goes.
+//! Promise 4 for a model on a CPU, on a machine whose speed comes and goes.
 
 use std::cell::Cell;
 
-use super::limits::{request, strict_anchor};
+use super::dear_tokens::request;
 use super::*;
 
 const REPLY_TOKENS: u32 = 96;
@@ -22,7 +22,12 @@ struct Rehearsal {
 impl Rehearsal {
     fn new(seed: u8) -> Self {
         let rng = TestRng::from_seed(RngAlgorithm::ChaCha, &[seed; 32]);
-        Self { anchor: strict_anchor(8, 4).0, rng, streams_begun: 0, reply_tokens: REPLY_TOKENS }
+        Self {
+            anchor: Anchor::new(Policy::default(), 8192, 4),
+            rng,
+            streams_begun: 0,
+            reply_tokens: REPLY_TOKENS,
+        }
     }
 
     /// An anchor that has learned the quiet prices, trusts its peers, and has savings to spend.

@@ -3,7 +3,7 @@
 use protocol::AnchorId;
 use protocol::drafting::Ticket;
 
-use super::limits::request;
+use super::dear_tokens::request;
 use super::*;
 
 const STREAM: StreamId = StreamId(0x5eed);
