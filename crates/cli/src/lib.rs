@@ -21,8 +21,12 @@ pub use crate::text::read_text;
 /// The exit code for settings that cannot be read, as clap has it. Restarting will not help.
 const MISUSE: u8 = 2;
 
+/// The work of unknown cost that the programs run in child processes.
+const SANDBOXED: &[sandbox::Entry] = &[];
+
 /// Parses the flags, the environment and the config file, calls `run`, and reports its error.
 pub fn main<Flags: Parser>(run: impl FnOnce(Flags) -> Result<()>) -> ExitCode {
+    sandbox::init(SANDBOXED);
     let program = Flags::command().arg(config::flag());
     let config = match Config::gather(&program) {
         Ok(config) => config,

@@ -1,0 +1,122 @@
+//! Runs work of unknown cost in a child process, with limits on its time and memory.
+//!
+//! Compiling a caller's schema or rendering a model file's template can take any amount of either,
+//! and a thread cannot be stopped. So such work is written as a [`Service`], and called through a
+//! [`Worker`]: a second copy of this program, which exits as soon as a call passes its [`Limits`].
+//! The caller gets an error, and the next call starts a new process.
+//!
+//! A program lists its services in a call to [`init`], first thing in `main`. Without that call, a
+//! service runs in the calling thread with no limits, which suits most tests. A test that needs the
+//! limits calls [`init`] before `main`, as `tests/limits.rs` does.
+//!
+//! This guards against cost and crashes. It is no barrier to code that an attacker controls.
+
+mod child;
+mod frame;
+mod memory;
+mod worker;
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+pub use crate::worker::{Pool, Worker};
+
+/// Tells a process that it is a worker, and for which service.
+const SERVICE_VARIABLE: &str = "DRAFTMESH_SANDBOX";
+
+static IS_ENABLED: AtomicBool = AtomicBool::new(false);
+
+/// A computation that a worker can run. It must not wait for anything, since only its CPU time is
+/// limited, and must not print. Its messages are sent with postcard.
+pub trait Service: Send + Sized + 'static {
+    /// Differs from the name of every other service.
+    const NAME: &str;
+    /// Deeper recursion than this allows ends the call with [`Stopped::Crashed`].
+    const STACK_BYTES: usize = 8 << 20;
+    /// What each new process is given once, such as a vocabulary.
+    type Setup: Serialize + DeserializeOwned + Send + Sync;
+    /// What a call is given.
+    type Request: Serialize + DeserializeOwned;
+    /// What a call returns.
+    type Response: Serialize + DeserializeOwned;
+
+    /// Builds the state that calls share. It is lost whenever a call is stopped.
+    fn new(setup: &Self::Setup) -> Self;
+
+    /// Answers one call.
+    fn handle(&mut self, request: Self::Request) -> Self::Response;
+}
+
+/// The most that one call may cost.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Limits {
+    /// Time on a processor, so a busy machine makes a call slower but does not make it fail.
+    pub cpu_time: Duration,
+    /// How far the heap may grow during the call, its response included. A service that keeps memory
+    /// from call to call needs a caller that adds up [`Usage::heap_growth`].
+    pub heap_bytes: usize,
+}
+
+/// What one call did cost. It is zero where there is no child process.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Usage {
+    /// Time on a processor.
+    pub cpu_time: Duration,
+    /// The bytes that the service allocated and kept, less those that it freed.
+    pub heap_growth: isize,
+}
+
+/// Why a call has no response.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Stopped {
+    /// It passed [`Limits::cpu_time`].
+    #[error("it takes too much time")]
+    OutOfTime,
+    /// It passed [`Limits::heap_bytes`].
+    #[error("it takes too much memory")]
+    OutOfMemory,
+    /// It panicked or overflowed its stack.
+    #[error("it is nested too deeply, or crashes the code that reads it")]
+    Crashed,
+    /// The process could not start, or was killed from outside. The request is not at fault.
+    #[error("the worker process is unavailable: {0}")]
+    Unavailable(String),
+}
+
+/// A service as [`init`] takes it.
+pub struct Entry {
+    name: &'static str,
+    serve: fn() -> !,
+}
+
+impl Entry {
+    /// The entry for `S`.
+    pub const fn of<S: Service>() -> Self {
+        Self { name: S::NAME, serve: child::serve::<S> }
+    }
+}
+
+/// In a worker process, runs its service and never returns. In any other process, makes workers use
+/// child processes from now on. `services` must list every service that the program calls.
+pub fn init(services: &[Entry]) {
+    if let Some(name) = std::env::var_os(SERVICE_VARIABLE) {
+        match services.iter().find(|entry| name == entry.name) {
+            Some(entry) => (entry.serve)(),
+            None => child::Exit::UnknownService.now(),
+        }
+    }
+    IS_ENABLED.store(true, Ordering::Relaxed);
+}
+
+/// Undoes [`init`], for a simulation, whose results must not depend on real time.
+pub fn disable() {
+    IS_ENABLED.store(false, Ordering::Relaxed);
+}
+
+/// Whether workers use child processes.
+pub fn is_enabled() -> bool {
+    IS_ENABLED.load(Ordering::Relaxed)
+}
