@@ -87,6 +87,7 @@ struct Run {
 impl Rehearsal {
     /// Runs until the last measured stream has ended.
     pub fn run(&self) -> Outcome {
+        sandbox::disable();
         let start = Instant::now();
         let mut events = EventQueue::default();
         events.add(start, Event::Maintenance);
