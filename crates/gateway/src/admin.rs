@@ -9,15 +9,18 @@ pub(crate) mod usage;
 mod use_by_key;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::http::header;
 use axum::response::IntoResponse;
+use protocol::report::GatewayReport;
 use serde::Deserialize;
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
-use self::history::DAY_S;
+use self::history::{DAY_S, SAMPLE_EVERY};
 use self::monitor::unix_seconds;
 use crate::state::Gateway;
 use crate::{ApiError, Operator};
@@ -41,7 +44,8 @@ pub(crate) async fn status(
     let search = search.ok().filter(|search| search.peer.len() <= MAX_SEARCH_BYTES);
     let search = search.ok_or_else(|| ApiError::invalid("peer", "give a part of a peer's name"))?;
     let reports = gateway.upstream.survey(&search.peer).await;
-    let overview = gateway.monitor().overview(&gateway, reports, unix_seconds());
+    let overview =
+        gateway.monitor().overview(&gateway.upstream, &gateway.keys, reports, unix_seconds());
     Ok(([(header::CACHE_CONTROL, "no-store")], Json(overview)))
 }
 
@@ -60,4 +64,31 @@ pub(crate) async fn history(
     let (seconds, now) = (period.seconds.unwrap_or(DAY_S).min(DAY_S), unix_seconds());
     let span = gateway.monitor().history.since(now.saturating_sub(seconds), now);
     Ok(([(header::CACHE_CONTROL, "no-store")], Json(span)))
+}
+
+/// Samples the service for as long as it is polled. `name` is this gateway's.
+pub(crate) async fn sample(gateway: Arc<Gateway>, name: String) {
+    let (started, mut ticks) = (Instant::now(), interval(SAMPLE_EVERY));
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let metrics = &gateway.upstream.metrics;
+    // An anchor would look down while its link was still being made.
+    gateway.upstream.model().await.ok();
+    sleep(Duration::from_secs(1)).await;
+    ticks.reset_immediately();
+    loop {
+        ticks.tick().await;
+        let own = GatewayReport {
+            name: name.clone(),
+            uptime: started.elapsed(),
+            connections: metrics.connections.get() as u32,
+            streams: metrics.followed.get() as u32,
+            counts: metrics.usage.counts(),
+        };
+        gateway.upstream.publish(&own);
+        let reports = gateway.upstream.survey("").await;
+        let (mut monitor, now) = (gateway.monitor(), unix_seconds());
+        let growth = monitor.take_reports(own, &reports, now);
+        let overview = monitor.overview(&gateway.upstream, &gateway.keys, reports, now);
+        monitor.record(overview, &growth, now);
+    }
 }

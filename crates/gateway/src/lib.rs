@@ -6,6 +6,7 @@
 //! | module | what it does |
 //! |---|---|
 //! | `server`, `routes`, `state` | accept connections, and send each request to its handler |
+//! | `health`, `openapi` | whether a request would be served; the description of the API |
 //! | `openai` | the wire formats; knows nothing of anchors |
 //! | `auth` | API keys, the operator's key, and patrons |
 //! | `cors` | which other origins' pages may call |
@@ -18,9 +19,11 @@ mod admin;
 mod assistant;
 mod auth;
 mod cors;
+mod health;
 mod limits;
 mod metrics;
 mod openai;
+mod openapi;
 mod pages;
 mod routes;
 mod server;
@@ -41,8 +44,8 @@ pub use admin::overview;
 pub use assistant::{Assistant, Logo, Translated};
 pub use auth::Operator;
 pub use openai::error::{ApiError, ErrorBody};
-pub use openai::oracle::describe_reply;
-pub use openai::request::{FieldNames, parse_chat};
+pub use openai::oracle::{describe_reply, parse_chat};
+pub use openai::request::FieldNames;
 
 use crate::metrics::Metrics;
 use crate::state::Gateway;
@@ -120,7 +123,7 @@ pub fn run<Stop: Future<Output = ()>>(
         let _connections = upstream.connect(&Links::new(network, identity), &settings.anchors);
         let (gateway, mut monitor) = (Gateway::new(upstream, &settings, authority), JoinSet::new());
         if let Some(name) = settings.name.clone() {
-            monitor.spawn(admin::monitor::run(gateway.clone(), name));
+            monitor.spawn(admin::sample(gateway.clone(), name));
         }
         let router = routes::router(gateway, metrics.clone(), &settings.allowed_origins);
         server::serve(listener, tls, router, &settings, &metrics, stop).await;

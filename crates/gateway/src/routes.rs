@@ -2,19 +2,18 @@
 
 use std::sync::Arc;
 
+use axum::Router;
 use axum::extract::State;
 use axum::http::{StatusCode, Uri};
 use axum::middleware::{from_fn, from_fn_with_state, map_response_with_state};
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use axum::routing::{MethodRouter, delete, get, post};
-use axum::{Json, Router};
-use serde_json::{Value, json};
-use utoipa::OpenApi;
 
+use crate::health::health;
 use crate::limits::body;
 use crate::metrics::Metrics;
-use crate::openai::spec::Document;
 use crate::openai::{chat, models, responses, tokenize};
+use crate::openapi::openapi;
 use crate::state::Gateway;
 use crate::{ApiError, admin, cors, pages};
 
@@ -81,26 +80,14 @@ async fn count(State(metrics): State<Arc<Metrics>>, response: Response) -> Respo
     response
 }
 
-/// Say whether any anchor serves, as one does only while the ledger commits; and if none, why.
-#[utoipa::path(get, path = "/health", security(()), responses((status = OK, body = Value)))]
-async fn health(State(gateway): State<Arc<Gateway>>) -> Result<Json<Value>, ApiError> {
-    match gateway.upstream.anchors_serving() {
-        0 => Err(ApiError::unavailable(gateway.upstream.awaited())),
-        anchors => Ok(Json(json!({"status": "ok", "anchors_serving": anchors}))),
-    }
-}
-
-/// This document.
-#[utoipa::path(get, path = "/openapi.json", security(()), responses((status = OK, body = Value)))]
-async fn openapi() -> impl IntoResponse {
-    Json(Document::openapi())
-}
-
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;
 
+    use utoipa::OpenApi;
+
     use super::*;
+    use crate::openapi::Document;
 
     #[test]
     fn the_openapi_document_lists_exactly_the_paths_of_the_api() {

@@ -1,20 +1,16 @@
-//! The state that every handler shares, and what all APIs do with it: name a model, and open a stream.
+//! The state that every handler shares.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use axum::http::StatusCode;
-use protocol::Position;
-use protocol::serving::Refusal;
 use secrets::Keyring;
 
 use crate::admin::monitor::Monitor;
-use crate::auth::Caller;
-use crate::openai::request::ChatRequest;
-use crate::upstream::{OpenRequest, Reply, StreamOptions, Upstream};
+use crate::upstream::Upstream;
 use crate::{ApiError, Assistant, Settings};
 
 /// Stands for whichever model is served.
-const ANY_MODEL: &str = "default";
+pub(crate) const ANY_MODEL: &str = "default";
 
 /// What every route can reach.
 pub(crate) struct Gateway {
@@ -57,53 +53,5 @@ impl Gateway {
             return Err(error.about("model"));
         }
         Ok(served)
-    }
-
-    /// As [`model`](Self::model), for a request for a reply, which must name one.
-    pub(crate) async fn model_for(&self, request: &ChatRequest) -> Result<String, ApiError> {
-        let wanted = request.model.as_deref().ok_or_else(|| {
-            let message = format!("name a `model`; `{ANY_MODEL}` means whichever is served");
-            ApiError::invalid("model", message)
-        })?;
-        self.model(Some(wanted)).await
-    }
-
-    /// Starts or finds the stream that `request` asks for. Every API opens its streams here.
-    pub(crate) async fn open(
-        &self,
-        caller: Caller,
-        request: ChatRequest,
-        options: StreamOptions,
-    ) -> Result<Reply, ApiError> {
-        let ChatRequest { mut chat, names, privacy, cache_salt, .. } = request;
-        if caller.asks_assistant {
-            self.assistant.introduce(&mut chat)?;
-        }
-        let Caller { id, permit, .. } = caller;
-        let operator_prompt =
-            permit.account().is_patrons() && self.assistant.system_prompt.is_some();
-        let (privacy, repeatable) = (privacy.max(caller.privacy), options.repeatable);
-        let open = OpenRequest {
-            caller: id,
-            account: permit.account(),
-            at_once: permit.at_once(),
-            may_start: permit.may_start(),
-            chat,
-            cache_salt,
-            operator_prompt,
-            privacy,
-            options,
-        };
-        let reply =
-            self.upstream.open(open, permit.clone()).await.map_err(|refusal| match refusal {
-                Refusal::Invalid { field, message } => names.error_for(&field, &message, false),
-                Refusal::TooLong { field, message } => names.error_for(&field, &message, true),
-                Refusal::Erased => permit.over_quota().unwrap_or_else(|| refusal.into()),
-                refusal => refusal.into(),
-            })?;
-        if repeatable && reply.opened.committed > Position(0) {
-            permit.recount_as_repeat();
-        }
-        Ok(reply)
     }
 }

@@ -9,18 +9,16 @@ mod retry;
 mod router;
 mod transcript;
 
-use std::num::NonZeroU32;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use link::Links;
-use model::Chat;
 use protocol::cluster::Awaited;
 use protocol::serving::{
     FromGateway, OpenStream, Opened, Refusal, StreamAction, Tokenized, TokenizerTask,
 };
-use protocol::{AccountId, Address, CallerId, Position, Privacy, StreamId};
+use protocol::{AccountId, Address, CallerId, Position, StreamId};
 use secrets::Keyring;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -37,35 +35,14 @@ const QUORUM_TIMEOUT: Duration = Duration::from_secs(4);
 /// How often gaps are repaired and unawaited requests forgotten.
 const SWEEP_EVERY: Duration = Duration::from_millis(100);
 
-/// A caller's request for a stream, whichever API it came through.
-pub(crate) struct OpenRequest {
-    pub(crate) caller: CallerId,
-    pub(crate) account: AccountId,
-    pub(crate) at_once: Option<NonZeroU32>,
-    /// If not, the stream must be there already.
-    pub(crate) may_start: bool,
-    pub(crate) chat: Chat,
-    pub(crate) cache_salt: Option<String>,
-    pub(crate) operator_prompt: bool,
-    pub(crate) privacy: Privacy,
-    pub(crate) options: StreamOptions,
-}
-
-/// What a stream is called, and how its caller may come back to it.
-#[derive(Default)]
-pub(crate) struct StreamOptions {
-    pub(crate) stream: StreamId,
-    /// The id comes from an idempotency key, so the caller can find the stream by asking again.
+/// How a client reads the stream that it opens. Only the gateway needs to know this.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Reading {
+    /// The stream's id comes from an idempotency key, so the client can find it by asking again.
     pub(crate) repeatable: bool,
-    /// It must be found, and never started.
-    pub(crate) must_exist: bool,
-    /// It runs to its end whether or not anyone reads it.
-    pub(crate) background: bool,
-    /// It is erased as soon as its caller has all of it, or has gone.
+    /// The stream is erased as soon as the client has all of it, or has gone.
     pub(crate) unstored: bool,
-    /// Kept with the stream, for whichever gateway is asked about it.
-    pub(crate) label: Vec<u8>,
-    /// How much of the reply the caller has already.
+    /// How much of the reply the client has already.
     pub(crate) seen: Position,
 }
 
@@ -142,53 +119,32 @@ impl Upstream {
         stream_id("draftmesh keyless stream", self.seed, &number.to_le_bytes())
     }
 
-    /// Starts the stream that `request` describes, or finds it, and follows it.
+    /// Starts the stream that `opening` describes, or finds it, and follows it.
     ///
     /// An opening outlives a client that hangs up, so it holds the client's `permit` until it is done.
     pub(crate) async fn open(
         self: &Arc<Self>,
-        request: OpenRequest,
+        opening: OpenStream,
+        reading: Reading,
         permit: impl Send + 'static,
     ) -> Result<Reply, Refusal> {
         let upstream = self.clone();
         // In a task of its own, so that if the client leaves meanwhile there is still a `Reply`
         // to drop, which cancels the stream.
-        let opening = tokio::spawn(async move {
+        let task = tokio::spawn(async move {
             let _permit = permit;
-            upstream.open_and_follow(request).await
+            upstream.open_and_follow(opening, reading).await
         });
-        opening.await.unwrap_or(Err(Refusal::Unavailable))
+        task.await.unwrap_or(Err(Refusal::Unavailable))
     }
 
-    async fn open_and_follow(self: Arc<Self>, request: OpenRequest) -> Result<Reply, Refusal> {
+    async fn open_and_follow(
+        self: Arc<Self>,
+        opening: OpenStream,
+        Reading { repeatable, unstored, seen }: Reading,
+    ) -> Result<Reply, Refusal> {
         let asked = Instant::now();
-        let OpenRequest {
-            caller,
-            account,
-            at_once,
-            may_start,
-            chat,
-            cache_salt,
-            operator_prompt,
-            privacy,
-            options,
-        } = request;
-        let StreamOptions { stream, repeatable, must_exist, background, unstored, label, seen } =
-            options;
-        let resuming = seen > Position(0) || must_exist || !may_start;
-        let opening = OpenStream {
-            stream,
-            caller,
-            account,
-            at_once,
-            chat,
-            cache_salt,
-            operator_prompt,
-            privacy,
-            resuming,
-            background,
-            label,
-        };
+        let OpenStream { stream, caller, resuming, background, .. } = opening;
         let request = |request_id| FromGateway::Open { request_id, opening: opening.clone() };
         let opened: Result<Opened, _> = retry::ask(&self, request, self.round_robin()).await;
         if !repeatable && opened == Err(Refusal::Unavailable) {

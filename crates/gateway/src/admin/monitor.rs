@@ -4,18 +4,17 @@
 //! all that they have, so every gateway keeps the same history.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use protocol::Privacy;
 use protocol::report::{Count, Counts, GatewayReport, Report};
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
+use secrets::Keyring;
 
 use super::events;
 use super::history::{History, SAMPLE_EVERY};
 use super::overview::{self, Overview};
 use super::use_by_key::{self, Traffic};
-use crate::state::Gateway;
+use crate::upstream::Upstream;
 
 /// A gateway that has missed two reports is taken to be down.
 const SILENT_AFTER_S: u64 = 3 * SAMPLE_EVERY.as_secs();
@@ -36,40 +35,19 @@ pub(crate) struct Monitor {
     began: u64,
 }
 
-/// Samples the service for as long as it is polled. `name` is this gateway's.
-pub(crate) async fn run(gateway: Arc<Gateway>, name: String) {
-    let (started, mut ticks) = (Instant::now(), interval(SAMPLE_EVERY));
-    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let metrics = &gateway.upstream.metrics;
-    // An anchor would look down while its link was still being made.
-    gateway.upstream.model().await.ok();
-    sleep(Duration::from_secs(1)).await;
-    ticks.reset_immediately();
-    loop {
-        ticks.tick().await;
-        let own = GatewayReport {
-            name: name.clone(),
-            uptime: started.elapsed(),
-            connections: metrics.connections.get() as u32,
-            streams: metrics.followed.get() as u32,
-            counts: metrics.usage.counts(),
-        };
-        gateway.upstream.publish(&own);
-        let reports = gateway.upstream.survey("").await;
-        let (mut monitor, now) = (gateway.monitor(), unix_seconds());
-        let growth = monitor.take_reports(own, &reports, now);
-        let overview = monitor.overview(&gateway, reports, now);
-        monitor.record(overview, &growth, now);
-    }
-}
-
 pub(super) fn unix_seconds() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }
 
 impl Monitor {
     /// The anchors' `reports`, with what only the history can tell.
-    pub(super) fn overview(&self, gateway: &Gateway, reports: Vec<Report>, now: u64) -> Overview {
+    pub(super) fn overview(
+        &self,
+        upstream: &Upstream,
+        keys: &Keyring,
+        reports: Vec<Report>,
+        now: u64,
+    ) -> Overview {
         let listed = |(report, heard): &(GatewayReport, u64)| overview::Gateway {
             name: overview::printable(&report.name),
             answering: now.saturating_sub(*heard) <= SILENT_AFTER_S,
@@ -78,16 +56,21 @@ impl Monitor {
             streams: report.streams,
         };
         Overview {
-            model: gateway.upstream.known_model(),
+            model: upstream.known_model(),
             traffic: Traffic::of(&self.history.last_minute(now)),
             gateways: self.gateways.values().map(listed).collect(),
-            keys: use_by_key::list(&gateway.keys.grants(), &self.history.last_day(), &reports),
+            keys: use_by_key::list(&keys.grants(), &self.history.last_day(), &reports),
             ..Overview::new(reports)
         }
     }
 
     /// Returns how much all counters have grown since the last reports.
-    fn take_reports(&mut self, own: GatewayReport, reports: &[Report], now: u64) -> Counts {
+    pub(super) fn take_reports(
+        &mut self,
+        own: GatewayReport,
+        reports: &[Report],
+        now: u64,
+    ) -> Counts {
         if self.previous.is_none() {
             self.began = now;
         }
@@ -147,7 +130,7 @@ impl Monitor {
         self.counters.insert(node.into(), (uptime, counts));
     }
 
-    fn record(&mut self, overview: Overview, growth: &Counts, now: u64) {
+    pub(super) fn record(&mut self, overview: Overview, growth: &Counts, now: u64) {
         for (kind, text) in
             self.previous.iter().flat_map(|before| events::between(before, &overview))
         {

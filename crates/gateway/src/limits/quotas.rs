@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::num::NonZeroU32;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
 
 use axum::http::StatusCode;
 use protocol::serving::Refusal;
@@ -12,7 +11,7 @@ use protocol::{AccountId, CallerId};
 use secrets::KeyLimits;
 use tokio::time::Instant;
 
-use super::usage::Usage;
+use super::usage::{RETRY_AFTER, Usage};
 use crate::ApiError;
 use crate::limits::request_kind::RequestKind;
 
@@ -23,7 +22,6 @@ const READERS_PER_STREAM: NonZeroU32 = NonZeroU32::new(2).unwrap();
 /// Even the smallest quota leaves room to poll a response, and to resume over a bad network.
 const MIN_READERS: NonZeroU32 = NonZeroU32::new(16).unwrap();
 const MIN_READS_PER_MINUTE: NonZeroU32 = NonZeroU32::new(600).unwrap();
-pub(super) const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// Whom a request is charged to.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

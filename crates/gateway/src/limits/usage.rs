@@ -6,9 +6,9 @@ use link::RateLimiter;
 use secrets::KeyLimits;
 use tokio::time::Instant;
 
-use super::quotas::RETRY_AFTER;
 use crate::ApiError;
 
+pub(super) const RETRY_AFTER: Duration = Duration::from_secs(1);
 const MINUTE: Duration = Duration::from_secs(60);
 
 pub(super) struct Usage {

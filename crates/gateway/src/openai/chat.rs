@@ -13,7 +13,8 @@ use axum::response::{IntoResponse, Response};
 use protocol::Position;
 
 use self::choices::Choices;
-use self::response::{Completion, CompletionEncoder, CompletionEvent, CompletionEvents};
+use self::request::{ChatCompletionRequest, CompletionRequest};
+use self::response::{Completion, CompletionEncoder, CompletionEvent, CompletionEvents, Endpoint};
 use crate::ApiError;
 use crate::auth::Caller;
 use crate::limits::body;
@@ -21,16 +22,10 @@ use crate::openai::headers::{
     self, IDEMPOTENCY_KEY, LAST_EVENT_ID, ResumeHeaders, idempotency_key, last_event_id,
 };
 use crate::openai::json;
-use crate::openai::spec::{ChatCompletionRequest, CompletionRequest};
+use crate::openai::open::model_for;
 use crate::openai::sse;
 use crate::state::Gateway;
-use crate::upstream::{StreamOptions, keyed_stream};
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Endpoint {
-    ChatCompletions,
-    Completions,
-}
+use crate::upstream::{Reading, keyed_stream};
 
 /// Reply to a conversation.
 #[utoipa::path(post, path = "/v1/chat/completions", params(ResumeHeaders),
@@ -80,12 +75,11 @@ async fn answer(
         let message = "to resume, repeat a streamed request with the same `Idempotency-Key`";
         return Err(ApiError::invalid(LAST_EVENT_ID, message));
     }
-    let model = gateway.model_for(&request).await?;
+    let model = model_for(gateway, &request).await?;
     let stream =
         key.map_or_else(|| gateway.upstream.fresh_id(), |key| keyed_stream(caller.id, key));
-    let options =
-        StreamOptions { stream, repeatable: key.is_some(), seen, ..StreamOptions::default() };
-    let replies = choices::open(gateway, caller, request, options).await?;
+    let reading = Reading { repeatable: key.is_some(), seen, ..Reading::default() };
+    let replies = choices::open_all(gateway, &caller, request, stream, reading).await?;
 
     let stream_headers = headers::stream_headers(&replies[0].opened);
     let encoder = CompletionEncoder::new(endpoint, stream, &replies[0].opened, model, output);

@@ -58,16 +58,20 @@ impl TokenLogprob {
 
 impl ChoiceLogprobs {
     pub(crate) fn chat(steps: &[Step]) -> Option<Self> {
-        let content =
-            steps.iter().map(|step| step.logprob.as_deref().cloned()).collect::<Option<_>>()?;
+        let content = steps
+            .iter()
+            .map(|step| TokenLogprob::of(step.logprob.as_ref()?))
+            .collect::<Option<_>>()?;
         Some(Self::Chat { content, refusal: None })
     }
 
     pub(crate) fn completion(steps: &[Step]) -> Option<Self> {
-        let all: Vec<_> =
-            steps.iter().map(|step| step.logprob.as_deref()).collect::<Option<_>>()?;
+        let all: Vec<_> = steps
+            .iter()
+            .map(|step| TokenLogprob::of(step.logprob.as_ref()?))
+            .collect::<Option<_>>()?;
         // Of two tokens with one spelling, the likelier comes last and stays.
-        let top = |it: &&TokenLogprob| {
+        let top = |it: &TokenLogprob| {
             it.top_logprobs
                 .iter()
                 .rev()

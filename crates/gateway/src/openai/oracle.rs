@@ -1,11 +1,26 @@
-//! The line that `draftmesh generate` prints for a reply, under a chat completion's names.
+//! What `draftmesh generate` needs: to read a request as a gateway does, and to print a reply under
+//! a chat completion's names.
 
-use model::{Reply, Tokenizer, ToolCall};
+use model::{Chat, Reply, Tokenizer, ToolCall};
 use protocol::serving::Piece;
 use serde_json::{Value, json};
 
 use super::logprobs::TokenLogprob;
+use super::request::FieldNames;
+use super::{chat, json, responses};
+use crate::ApiError;
 use crate::upstream::finish_reason;
+
+/// The chat in the body of a request to any of the three APIs, read exactly as a gateway reads it.
+pub fn parse_chat(body: &[u8]) -> Result<(Chat, FieldNames), ApiError> {
+    let body = json::parse(body)?;
+    let request = match ["messages", "input", "prompt"].map(|name| body.get(name).is_some()) {
+        [false, true, _] => responses::request::read_alone(&body)?,
+        [false, false, true] => chat::request::read_completion(&body)?,
+        _ => chat::request::read_chat(&body)?,
+    };
+    Ok((request.chat, request.names))
+}
 
 /// Reasoning, calls and log probabilities appear only if there are any.
 pub fn describe_reply(reply: &Reply, tokenizer: &dyn Tokenizer) -> Value {

@@ -11,7 +11,6 @@ use serde_json::Value;
 use utoipa::ToSchema;
 
 use super::json::{self, TextOr, must_be, within};
-use super::{chat, responses};
 use crate::ApiError;
 
 const MAX_STOP_STRINGS: usize = 16;
@@ -114,7 +113,7 @@ pub struct FieldNames {
     pub(crate) max_tokens: &'static str,
 }
 
-#[derive(Clone)]
+/// A request's body, checked and with the differences between the APIs removed.
 pub(crate) struct ChatRequest {
     /// A gateway needs it, and the oracle does not.
     pub(crate) model: Option<String>,
@@ -125,17 +124,6 @@ pub(crate) struct ChatRequest {
     pub(crate) streamed: bool,
     /// Its `n`.
     pub(crate) choices: u8,
-}
-
-/// The chat in the body of a request to any of the three APIs, read exactly as a gateway reads it.
-pub fn parse_chat(body: &[u8]) -> Result<(Chat, FieldNames), ApiError> {
-    let body = json::parse(body)?;
-    let request = match ["messages", "input", "prompt"].map(|name| body.get(name).is_some()) {
-        [false, true, _] => responses::request::read_alone(&body)?,
-        [false, false, true] => chat::request::read_completion(&body)?,
-        _ => chat::request::read_chat(&body)?,
-    };
-    Ok((request.chat, request.names))
 }
 
 impl ChatRequest {

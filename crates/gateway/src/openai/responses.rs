@@ -3,6 +3,7 @@
 mod events;
 mod history;
 mod id;
+mod lookup;
 mod object;
 pub(crate) mod request;
 mod stored;
@@ -12,29 +13,27 @@ use std::sync::Arc;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::rejection::QueryRejection;
-use axum::extract::{FromRequestParts, Path, Query, State};
-use axum::http::request::Parts;
-use axum::http::{HeaderMap, StatusCode};
+use axum::extract::{Query, State};
+use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
-use protocol::serving::{Refusal, StreamAction};
-use protocol::{CallerId, StreamId};
+use protocol::serving::{OpenStream, StreamAction};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use self::events::{ResponseEvent, ResponseEvents};
 use self::id::ResponseId;
+use self::lookup::{StoredResponse, read_to_end};
 use self::object::{ResponseHead, ResponseObject};
-use self::request::ResponseParams;
-use self::stored::StoredSettings;
+use self::request::{ResponseParams, ResponseRequest};
 use crate::ApiError;
 use crate::auth::Caller;
 use crate::limits::body;
 use crate::openai::headers::{ResumeHeaders, idempotency_key, stream_headers};
 use crate::openai::json;
-use crate::openai::spec::ResponseRequest;
-use crate::openai::sse::{self, EventSource};
+use crate::openai::open::{model_for, open, opening};
+use crate::openai::sse;
 use crate::state::Gateway;
-use crate::upstream::{Reply, StreamError, StreamOptions};
+use crate::upstream::Reading;
 
 /// Start a response.
 #[utoipa::path(post, path = "/v1/responses", params(ResumeHeaders),
@@ -54,17 +53,17 @@ pub(crate) async fn create(
     drop(body);
     let (streamed, background) = (request.streamed, label.background);
     let key = idempotency_key(&headers)?;
-    let model = gateway.model_for(&request).await?;
+    let model = model_for(&gateway, &request).await?;
     let name = ResponseId::new(&gateway.upstream, caller.id, key);
-    let options = StreamOptions {
-        stream: name.stream(caller.id),
-        repeatable: key.is_some(),
+    let names = request.names;
+    let opening = OpenStream {
         background,
-        unstored: !label.store,
         label: protocol::encode(&label),
-        ..StreamOptions::default()
+        ..opening(&gateway, &caller, request, name.stream(caller.id))?
     };
-    let reply = gateway.open(caller, request, options).await?;
+    let reading =
+        Reading { repeatable: key.is_some(), unstored: !label.store, ..Reading::default() };
+    let reply = open(&gateway, &caller, opening, names, reading).await?;
 
     let head = ResponseHead { name, model, label, opened: reply.opened.clone() };
     let stream_headers = stream_headers(&head.opened);
@@ -136,76 +135,6 @@ pub(crate) struct Deleted {
     responses((status = OK, body = Deleted)))]
 pub(crate) async fn delete(stored: StoredResponse) -> Result<Json<Deleted>, ApiError> {
     stored.act(StreamAction::Find).await?;
-    stored.gateway.upstream.erase(stored.stream).await?;
+    stored.erase().await?;
     Ok(Json(Deleted { id: stored.name.to_string(), object: "response", deleted: true }))
-}
-
-/// The response that a path names for a caller. The ledger has yet to say whether it exists.
-pub(crate) struct StoredResponse {
-    gateway: Arc<Gateway>,
-    name: ResponseId,
-    stream: StreamId,
-}
-
-impl FromRequestParts<Arc<Gateway>> for StoredResponse {
-    type Rejection = ApiError;
-
-    async fn from_request_parts(
-        request: &mut Parts,
-        gateway: &Arc<Gateway>,
-    ) -> Result<Self, ApiError> {
-        let caller = Caller::from_request_parts(request, gateway).await?;
-        let id = Path::<String>::from_request_parts(request, gateway).await;
-        let name = id.ok().and_then(|id| ResponseId::parse(&id)).ok_or_else(not_found)?;
-        Ok(Self::new(gateway, name, caller.id))
-    }
-}
-
-impl StoredResponse {
-    fn new(gateway: &Arc<Gateway>, name: ResponseId, caller: CallerId) -> Self {
-        Self { gateway: gateway.clone(), name, stream: name.stream(caller) }
-    }
-
-    async fn act(&self, action: StreamAction) -> Result<ResponseHead, ApiError> {
-        let opened = match self.gateway.upstream.act(self.stream, action).await {
-            Err(Refusal::Erased) => return Err(not_found()),
-            outcome => outcome?,
-        };
-        let label =
-            protocol::decode::<StoredSettings>(&opened.label).ok().filter(|label| label.store);
-        let label = label.ok_or_else(not_found)?;
-        Ok(ResponseHead { name: self.name, model: self.gateway.model(None).await?, label, opened })
-    }
-
-    fn reread(&self, head: &ResponseHead) -> Reply {
-        self.gateway.upstream.reread(self.stream, head.opened.clone(), &head.label.stop)
-    }
-
-    /// The response as it stands. One that is running shows no text, so that polling is cheap.
-    async fn describe(&self, head: ResponseHead) -> Result<Response, ApiError> {
-        let headers = stream_headers(&head.opened);
-        if !head.opened.ended {
-            return Ok((headers, Json(head.in_progress())).into_response());
-        }
-        match read_to_end(self.reread(&head), head).await {
-            Ok(events) => Ok((headers, Json(events.object())).into_response()),
-            Err(StreamError::Erased) => Err(not_found()),
-            Err(error) => Err(error.into()),
-        }
-    }
-}
-
-/// Goes through a response's events without sending any.
-async fn read_to_end(reply: Reply, head: ResponseHead) -> Result<ResponseEvents, StreamError> {
-    let mut events = ResponseEvents::new(reply, head, u64::MAX);
-    loop {
-        if let Some(end) = events.next().await.end {
-            return end.map(|()| events);
-        }
-    }
-}
-
-fn not_found() -> ApiError {
-    let message = "this API key has no such response; it may have been deleted, or have expired";
-    ApiError::new(StatusCode::NOT_FOUND, "response_not_found", message)
 }

@@ -4,14 +4,13 @@ use std::sync::Arc;
 
 use model::{Finish, ReplyParser, ReplyParts, ReplyText, Token};
 use protocol::report::Count;
-use protocol::serving::{DraftCounts, Opened};
+use protocol::serving::{DraftCounts, Opened, Piece};
 use protocol::{CallerId, Position, StreamId};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::Upstream;
 use super::transcript::{StreamError, Transcript};
-use crate::openai::logprobs::TokenLogprob;
 
 /// Keeps each write to a client who is far behind to a modest size.
 const MAX_STEPS: usize = 128;
@@ -49,7 +48,8 @@ pub(crate) struct Step {
     pub(crate) position: Position,
     pub(crate) token: Token,
     pub(crate) parts: ReplyParts,
-    pub(crate) logprob: Option<Box<TokenLogprob>>,
+    /// The token again, if it has log probabilities.
+    pub(crate) logprob: Option<Piece>,
     /// How many characters of content, and how many calls, came before.
     pub(crate) text_offset: usize,
     pub(crate) earlier_calls: usize,
@@ -159,7 +159,7 @@ impl Reply {
             self.calls += parts.calls.len();
             if self.read > self.seen {
                 let (position, token, logprob) =
-                    (self.read, piece.token, TokenLogprob::of(piece).map(Box::new));
+                    (self.read, piece.token, piece.logprobs.is_some().then(|| piece.clone()));
                 steps.push(Step { position, token, parts, logprob, text_offset, earlier_calls });
             }
         }

@@ -2,15 +2,16 @@
 
 use std::collections::VecDeque;
 
-use protocol::serving::{Refusal, StreamAction};
+use protocol::serving::{OpenStream, Refusal, StreamAction};
 use protocol::{Position, StreamId};
 
 use crate::ApiError;
 use crate::auth::Caller;
 use crate::openai::headers::LAST_EVENT_ID;
+use crate::openai::open::{open, opening};
 use crate::openai::request::ChatRequest;
 use crate::state::Gateway;
-use crate::upstream::{Finished, Reply, Step, StreamError, StreamOptions, Upstream, stream_id};
+use crate::upstream::{Finished, Reading, Reply, Step, StreamError, Upstream, stream_id};
 
 /// Reads the choices a token at a time and by turns, so that events come in the same order at every
 /// reading, whichever anchors were faster.
@@ -48,31 +49,30 @@ pub(super) enum Next {
 }
 
 /// Opens or finds every choice. The first fixes the seed, and its prefill serves the others.
-pub(super) async fn open(
+pub(super) async fn open_all(
     gateway: &Gateway,
-    caller: Caller,
+    caller: &Caller,
     request: ChatRequest,
-    options: StreamOptions,
+    stream: StreamId,
+    reading: Reading,
 ) -> Result<Vec<Reply>, ApiError> {
-    if request.choices == 1 {
-        return Ok(vec![gateway.open(caller, request, options).await?]);
-    }
-    if caller.permit.account().is_patrons() {
+    let (choices, names, seen) = (request.choices, request.names, reading.seen);
+    if choices > 1 && caller.permit.account().is_patrons() {
         return Err(ApiError::invalid("n", "several choices need an API key"));
     }
-    let StreamOptions { stream, repeatable, seen, .. } = options;
-    let options = |index| StreamOptions {
-        stream: choice_stream(stream, index),
-        repeatable,
-        must_exist: seen > Position(0),
-        label: vec![request.choices],
-        ..StreamOptions::default()
-    };
-    let first = gateway.open(caller.clone(), request.clone(), options(0)).await?;
-    let others = (1..request.choices).map(|index| {
-        let mut request = request.clone();
-        request.chat.seed = Some(first.opened.seed.wrapping_add(index.into()));
-        gateway.open(caller.clone(), request, options(index))
+    let mut opening = opening(gateway, caller, request, stream)?;
+    opening.resuming |= seen > Position(0);
+    if choices == 1 {
+        return Ok(vec![open(gateway, caller, opening, names, reading).await?]);
+    }
+    opening.label = vec![choices];
+    // `seen` counts the tokens of all choices together, so each is read from its start.
+    let reading = Reading { seen: Position(0), ..reading };
+    let first = open(gateway, caller, opening.clone(), names, reading).await?;
+    let others = (1..choices).map(|index| {
+        let mut other = OpenStream { stream: choice_stream(stream, index), ..opening.clone() };
+        other.chat.seed = Some(first.opened.seed.wrapping_add(index.into()));
+        open(gateway, caller, other, names, reading)
     });
     let others = futures::future::try_join_all(others).await?;
     let replies: Vec<_> = [first].into_iter().chain(others).collect();

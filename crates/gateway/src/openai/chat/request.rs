@@ -10,13 +10,17 @@ use utoipa::ToSchema;
 use crate::ApiError;
 use crate::openai::json::{self, TextOr, missing, must_be, within};
 use crate::openai::message::InputMessage;
-use crate::openai::request::{ChatRequest, FieldNames, ReasoningEffort, refuse};
+use crate::openai::request::{ChatRequest, CommonParams, FieldNames, ReasoningEffort, refuse};
+use crate::openai::spec::all_of;
 use crate::openai::tools::{ChatTool, ResponseFormat, ToolParams};
 
 /// As at OpenAI and in vLLM.
 const DEFAULT_COMPLETION_TOKENS: u32 = 16;
 /// Each is a stream of its own.
 const MAX_CHOICES: u8 = 16;
+
+all_of!(ChatCompletionRequest: CommonParams, OutputParams, ToolParams, ChatParams);
+all_of!(CompletionRequest: CommonParams, OutputParams, CompletionParams);
 
 #[derive(Deserialize, ToSchema)]
 pub(crate) struct ChatParams {

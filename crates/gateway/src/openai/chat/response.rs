@@ -7,7 +7,6 @@ use serde::Serialize;
 use serde_with::skip_serializing_none;
 use utoipa::ToSchema;
 
-use super::Endpoint;
 use super::choices::{ChoiceStep, Choices, Next};
 use super::request::OutputParams;
 use crate::ApiError;
@@ -18,6 +17,12 @@ use crate::openai::sse::{Batch, EventSource, data};
 use crate::upstream::{Finished, Reply, Step, StreamError};
 
 const CHUNK: &str = "chat.completion.chunk";
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Endpoint {
+    ChatCompletions,
+    Completions,
+}
 
 /// Writes one completion. All of it comes from the ledger, so every gateway writes the same bytes.
 pub(super) struct CompletionEncoder {

@@ -108,7 +108,11 @@ impl ResponseEvents {
             self.add_text(true, &step.parts.reasoning, None);
         }
         if !step.parts.content.is_empty() || self.open.as_ref().is_some_and(|it| !it.is_reasoning) {
-            self.add_text(false, &step.parts.content, step.logprob.map(|it| *it));
+            self.add_text(
+                false,
+                &step.parts.content,
+                step.logprob.as_ref().and_then(TokenLogprob::of),
+            );
         }
         step.parts.calls.into_iter().for_each(|call| self.add_call(call));
     }

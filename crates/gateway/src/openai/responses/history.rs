@@ -12,9 +12,9 @@ use protocol::serving::StreamAction;
 use protocol::{CallerId, Privacy};
 
 use super::id::ResponseId;
+use super::lookup::{StoredResponse, read_to_end};
 use super::request::{Input, append};
 use super::stored::StoredSettings;
-use super::{StoredResponse, read_to_end};
 use crate::ApiError;
 use crate::openai::json::must_be;
 use crate::state::Gateway;

@@ -8,7 +8,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 use utoipa::ToSchema;
 
-use super::ResponseId;
+use super::id::ResponseId;
 use super::request::call_message;
 use super::stored::StoredSettings;
 use crate::openai::draft_metrics::ReplyMetrics;

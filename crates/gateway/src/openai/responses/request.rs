@@ -13,13 +13,16 @@ use super::stored::StoredSettings;
 use crate::ApiError;
 use crate::openai::json::{self, TextOr, missing, must_be, within};
 use crate::openai::message::{InputRole, TextPart};
-use crate::openai::request::{ChatRequest, FieldNames, ReasoningEffort, refuse};
+use crate::openai::request::{ChatRequest, CommonParams, FieldNames, ReasoningEffort, refuse};
+use crate::openai::spec::all_of;
 use crate::openai::tools::{Function, ResponseFormat, ToolParams};
 
 const NAMES: FieldNames = FieldNames { messages: "input", max_tokens: "max_output_tokens" };
 /// As at OpenAI.
 const MAX_METADATA: usize = 16;
 const MAX_METADATA_BYTES: usize = 64 + 512;
+
+all_of!(ResponseRequest: CommonParams, ToolParams, ResponseParams);
 
 #[derive(Deserialize, ToSchema)]
 pub(crate) struct ResponseParams {
