@@ -16,6 +16,7 @@ mod results;
 mod rules;
 mod scenario;
 mod slo;
+mod sparse;
 mod statistics;
 mod text;
 mod timeline;
@@ -38,10 +39,10 @@ pub async fn run(
     mut on_point: impl FnMut(&Report) -> Result<()>,
 ) -> Result<Report> {
     let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
-    let one_trial = options.arm.len() == 1 && scenario != Scenario::Failover;
+    let one_trial = options.arm.len() == 1 && !scenario.kills_an_anchor();
     ensure!(
         options.cluster.is_none() || one_trial,
-        "--cluster is measured as it is: name the one --arm that it runs, and not failover"
+        "--cluster is measured as it is: name the one --arm that it runs, and a scenario with no faults"
     );
     let mut report = Report::default();
     for point in scenario.points(options, seed)? {

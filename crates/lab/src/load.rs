@@ -13,7 +13,7 @@ use tokio::time::{sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::client::{Client, Exchange};
-use crate::workload::{CallerAttack, SampleRequest, Workload, arrivals};
+use crate::workload::{CallerAttack, SampleRequest, Workload};
 
 /// More clients than this have more anchors to prefill for them, and take no longer to start.
 const MOST_STAGGERED: u32 = 600;
@@ -157,7 +157,7 @@ impl Clients {
 
     async fn keep_arriving(self: Arc<Self>, per_second: f64, report: mpsc::Sender<Exchange>) {
         let mut running = JoinSet::new();
-        for arrival in arrivals(self.workload.seed(), per_second) {
+        for arrival in self.workload.arrivals(per_second) {
             // Written before it is due, so that the writing is no part of the wait.
             let request = self.begin_chat().await;
             let due = sleep_until(self.client.epoch() + arrival);

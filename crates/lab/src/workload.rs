@@ -4,6 +4,7 @@
 mod attack;
 pub(crate) mod constraints;
 mod dataset;
+mod replay;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,6 +21,7 @@ use stand_in::Weights;
 pub use self::attack::{ATTACKER, CallerAttack};
 pub use self::dataset::Dataset;
 use self::dataset::SHORTEST_PROMPT;
+pub use self::replay::Replay;
 
 /// How many callers there are, each with an API key of its own.
 pub const CALLERS: usize = 20;
@@ -165,6 +167,7 @@ pub struct Workload {
     seed: u64,
     requests: Requests,
     system_prompts: Arc<[String]>,
+    replay: Option<Replay>,
 }
 
 impl Workload {
@@ -172,7 +175,14 @@ impl Workload {
     pub fn new(weights: Arc<Weights>, seed: u64) -> Self {
         let (tokenizer, system_prompts) =
             (weights.tokenizer(), SYSTEM_PROMPTS.map(Into::into).into());
-        Self { tokenizer, weights, seed, requests: Requests::default(), system_prompts }
+        Self {
+            tokenizer,
+            weights,
+            seed,
+            requests: Requests::default(),
+            system_prompts,
+            replay: None,
+        }
     }
 
     /// The same seed and language, with other requests.
@@ -194,6 +204,22 @@ impl Workload {
     /// The same requests, with this share of the chats marked private.
     pub fn with_private_share(self, private_share: f64) -> Self {
         Self { requests: Requests { private_share, ..self.requests }, ..self }
+    }
+
+    /// The same requests, but with the lengths and arrival times of a recorded trace.
+    pub fn replaying(self, replay: Replay) -> Self {
+        Self { replay: Some(replay), ..self }
+    }
+
+    /// When open-loop requests arrive, at a mean of `per_second`.
+    pub fn arrivals(&self, per_second: f64) -> Box<dyn Iterator<Item = Duration> + Send> {
+        let Some(replay) = self.replay.clone() else {
+            return Box::new(arrivals(self.seed, per_second));
+        };
+        Box::new((0..).scan(Duration::ZERO, move |time, number| {
+            *time += Duration::from_secs_f64(replay.row(number).gap / per_second);
+            Some(*time)
+        }))
     }
 
     /// What fixes these requests.
@@ -219,7 +245,10 @@ impl Workload {
             prompt_tokens: 0,
             chat: Chat { temperature: TEMPERATURE, ignore_eos: true, ..Chat::new(messages) },
         };
-        let (prompt, reply) = self.dataset().lengths(rng);
+        let (prompt, reply) = match self.replay.as_ref().map(|replay| replay.row(number)) {
+            Some(row) => (row.prompt_tokens, row.reply_tokens),
+            None => self.dataset().lengths(rng),
+        };
         self.write_turn(&mut request, prompt + self.dataset().shared_tokens(), reply, rng);
         if rng.random::<f64>() < self.requests.constrained_share {
             constraints::impose(&mut request.chat, rng);

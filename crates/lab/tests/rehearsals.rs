@@ -11,7 +11,8 @@ use model::Cost;
 use speculation::Policy;
 
 fn alone(clients: usize, streams: usize) -> Rehearsal {
-    let (cost, policy) = (Cost::named("reference").unwrap(), Policy::default());
+    let cost = Cost::named("reference").unwrap();
+    let policy = Policy { self_draft: false, ..Policy::default() };
     let (traffic, requests) = (Traffic::Closed { clients, turns: 1 }, Requests::default());
     Rehearsal { traffic, requests, streams, fleet: None, cost, policy, seed: 1 }
 }

@@ -77,10 +77,14 @@ pub struct Options {
     /// Open-loop arrivals at this many requests a second, in place of the scenario's load.
     #[arg(long, value_name = "PER_SECOND", conflicts_with = "clients")]
     pub rate: Option<f64>,
+    /// Take arrival times and lengths from a recorded trace: a CSV file of arrival time, prompt
+    /// tokens and reply tokens. It is sped up or slowed down to the scenario's rate, or to --rate.
+    #[arg(long, value_name = "FILE")]
+    pub replay: Option<PathBuf>,
     /// Another number of measured streams.
     #[arg(long, value_name = "N")]
     pub streams: Option<NonZero<usize>>,
-    /// Changes to the anchors' speculation policy, in every arm.
+    /// Changes to the anchors' speculation policy, in every arm. The arm decides `self_draft`.
     #[arg(long, value_name = "JSON", default_value = "{}")]
     pub policy: String,
     /// Changes to the requests.

@@ -8,6 +8,7 @@ use super::options::Arm;
 use super::results::{Results, Speedup};
 use super::rules::{self, Rule};
 use super::scenario::Point;
+use super::statistics::Percentiles;
 
 /// Every point that was measured.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -24,14 +25,31 @@ pub(super) struct Comparison {
     pub(super) counts: bool,
     /// Over the no-peer arm.
     pub(super) speedups: BTreeMap<Arm, Speedup>,
+    /// Each arm's main figures.
+    #[serde(default)]
+    pub(super) summary: BTreeMap<Arm, Summary>,
     pub(super) rules: Vec<Rule>,
     pub(super) arms: BTreeMap<Arm, Results>,
 }
 
+/// One arm's main figures.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Summary {
+    pub(super) tpot_ms: Percentiles,
+    pub(super) ttft_ms: Percentiles,
+    /// In `goodput`, the highest rate that met the SLO.
+    pub(super) goodput: Option<f64>,
+    /// In `pilot`, the share of replies that were a third faster than with no peers.
+    pub(super) share_a_third_faster: Option<f64>,
+    /// Whether every rule holds, for this arm and for the no-peer arm. It is null if no rule is
+    /// broken but the no-peer arm did not run, since the limits on TTFT depend on that arm.
+    pub(super) counts: Option<bool>,
+}
+
 impl Comparison {
     pub(super) fn new(point: Point) -> Self {
-        let (speedups, rules, arms) = Default::default();
-        Self { point, counts: false, speedups, rules, arms }
+        let (speedups, summary, rules, arms) = Default::default();
+        Self { point, counts: false, speedups, summary, rules, arms }
     }
 
     /// The arm that the last line gives: the mesh, if it ran.
@@ -43,10 +61,24 @@ impl Comparison {
         self.speedups.get(self.main_arm()?.0).copied()
     }
 
+    fn summarise(&self, arm: Arm, results: &Results) -> Summary {
+        let base = self.arms.get(&Arm::NoPeers);
+        let mut broken = self.rules.iter().filter(|rule| !rule.holds);
+        let is_void = broken.any(|rule| [arm, Arm::NoPeers].contains(&rule.arm));
+        Summary {
+            tpot_ms: results.all.tpot_ms,
+            ttft_ms: results.all.ttft_ms,
+            goodput: results.goodput(),
+            share_a_third_faster: base.and_then(|base| results.share_a_third_faster_than(base)),
+            counts: (is_void || base.is_some()).then_some(!is_void),
+        }
+    }
+
     fn judge(&mut self) {
         self.rules = rules::check(&self.point, &self.arms);
-        let judged = [Some(Arm::NoPeers), self.main_arm().map(|(&arm, _)| arm)];
-        self.counts = self.rules.iter().all(|rule| rule.holds || !judged.contains(&Some(rule.arm)));
+        self.summary = self.arms.iter().map(|(&arm, it)| (arm, self.summarise(arm, it))).collect();
+        self.counts =
+            self.main_arm().is_none_or(|(arm, _)| self.summary[arm].counts != Some(false));
         let base = self.arms.get(&Arm::NoPeers);
         let others = self.arms.iter().filter(|(arm, _)| **arm != Arm::NoPeers);
         self.speedups =
@@ -105,7 +137,8 @@ impl Report {
     /// An arm without peers need not run again for a point that differs only in its fleet.
     pub(super) fn peerless_results(&self, point: &Point, arm: Arm) -> Option<&Results> {
         let same = |known: &&Comparison| {
-            (known.point.traffic, known.point.cost) == (point.traffic, point.cost)
+            let load = |it: &Point| (it.traffic, it.requests, it.cost);
+            load(&known.point) == load(point)
         };
         self.points.iter().find(same)?.arms.get(&arm).filter(|_| !arm.has_peers())
     }
@@ -132,6 +165,26 @@ mod tests {
         report.merge(saved(Arm::NoPeers));
         let line = "p99_ms=25.50 p50_ms=22.50 p99_speedup=1.882 p50_speedup=2.000 mismatches=0";
         assert_eq!(report.last_line(), line);
+    }
+
+    #[test]
+    fn an_arm_that_breaks_a_rule_voids_only_itself() {
+        let (point, mut arms) = sound(Scenario::Peak);
+        arms.insert(Arm::Both, Results { refusals: 1, ..arms[&Arm::Mesh].clone() });
+        let mut report = Report::default();
+        report.add(Comparison { arms, ..Comparison::new(point) });
+        let counts = report.points[0].summary.values().map(|arm| arm.counts);
+        assert!(counts.eq([Some(true), Some(true), Some(false)]) && report.points[0].counts);
+        assert_eq!(saved(Arm::Mesh).points[0].summary[&Arm::Mesh].counts, None);
+    }
+
+    #[test]
+    fn a_pilots_reply_is_compared_with_the_same_request() {
+        let arm = |ms: [f64; 2]| Results {
+            tpot_by_request_ms: (0..).zip(ms).collect(),
+            ..Results::default()
+        };
+        assert_eq!(arm([15.0, 31.0]).share_a_third_faster_than(&arm([20.0, 40.0])), Some(0.5));
     }
 
     #[test]

@@ -26,6 +26,9 @@ pub(super) struct Results {
     pub(super) constrained: Option<Latencies>,
     /// Of the rest, if there were either.
     pub(super) others: Option<Latencies>,
+    /// In `pilot`, the TPOT of each measured stream, by the number of its request.
+    #[serde(default)]
+    pub(super) tpot_by_request_ms: BTreeMap<u64, f64>,
     /// What the cost formula says that time per token would be with no drafts.
     pub(super) predicted_ms: Option<f64>,
     /// Measured requests that missed goodput's SLO.
@@ -59,6 +62,16 @@ impl Results {
     pub(super) fn longest_gap_ms(&self) -> f64 {
         let gaps = self.failover.iter().flat_map(|it| [it.moved_gap_ms.max, it.unmoved_gap_ms.max]);
         gaps.fold(self.all.longest_gap_ms.max, f64::max)
+    }
+
+    /// The share of replies whose tokens came at least 4/3 times as fast as the same request's
+    /// did in `base`.
+    pub(super) fn share_a_third_faster_than(&self, base: &Self) -> Option<f64> {
+        let requests = &base.tpot_by_request_ms;
+        let faster = requests.iter().filter(|&(number, &base_ms)| {
+            self.tpot_by_request_ms.get(number).is_some_and(|ms| base_ms / ms >= 4.0 / 3.0)
+        });
+        (!requests.is_empty()).then(|| faster.count() as f64 / requests.len() as f64)
     }
 
     /// The highest rate that passed, in requests a second.

@@ -69,8 +69,15 @@ fn service(point: &Point, results: &Results) -> Vec<Finding> {
     } else {
         findings.push(("nothing is refused", *refusals == 0, format!("{refusals} of {requests}")));
     }
-    let (streams, needed) = (point.streams, point.scenario.fewest_streams(point.traffic));
-    findings.push(("enough streams", streams >= needed, format!("{streams}, at least {needed}")));
+    // `sparse` measures for a fixed time, however many streams that makes.
+    if point.scenario != Scenario::Sparse {
+        let (streams, needed) = (point.streams, point.scenario.fewest_streams(point.traffic));
+        findings.push((
+            "enough streams",
+            streams >= needed,
+            format!("{streams}, at least {needed}"),
+        ));
+    }
     findings
 }
 

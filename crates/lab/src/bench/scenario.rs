@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::num::NonZero;
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
@@ -20,11 +21,16 @@ pub(super) const QUIET: usize = 12;
 const STREAMS: usize = 1_000;
 /// A queue can take this many requests to show that a rate is too high.
 const GOODPUT_STREAMS: usize = 4_000;
+/// Enough to give the share of faster replies to one percent, in under six minutes for each arm.
+const PILOT_STREAMS: usize = 100;
+const PILOT_REPLY_TOKENS: u32 = 150;
 
 const FLEET_600: &str = include_str!("../../../../benchmark/fleet-600.json");
 const FLEET_2400: &str = include_str!("../../../../benchmark/fleet-2400.json");
 const FLEET_FAR: &str = include_str!("../../../../benchmark/fleet-far.json");
 const FLEET_SLOW: &str = include_str!("../../../../benchmark/fleet-slow.json");
+const FLEET_SPARSE: &str = include_str!("../../../../benchmark/fleet-sparse.json");
+const FLEET_PILOT: &str = include_str!("../../../../benchmark/fleet-pilot.json");
 const FLEET_ALL_BAD: &str = include_str!("../../../../benchmark/fleet-all-bad.json");
 
 /// A named load, fleet and cost, or a series of them.
@@ -51,6 +57,12 @@ pub enum Scenario {
     TracePeak,
     /// As peak, but each key has a system prompt of over 1,000 tokens.
     Shared,
+    /// As peak, with 2% and with 10% of the requests hidden from peers.
+    Private,
+    /// As quiet, with few good peers, after one anchor was paused and another was restarted.
+    Sparse,
+    /// One client with short replies, and one peer.
+    Pilot,
     /// As peak, with 600 good peers that are 75 ms away.
     FarPeers,
     /// As peak, with 2,400 peers that are a quarter as fast as a recent desktop.
@@ -89,6 +101,8 @@ pub(super) struct Point {
     pub(super) streams: usize,
     #[serde(flatten)]
     pub(super) requests: Requests,
+    /// The recorded trace that gives the lengths and arrival times, if any.
+    pub(super) replay: Option<PathBuf>,
     pub(super) cost_name: String,
     pub(super) cost: Cost,
     pub(super) pacing: String,
@@ -126,6 +140,10 @@ impl Scenario {
         Ok(points)
     }
 
+    pub(super) fn kills_an_anchor(self) -> bool {
+        matches!(self, Self::Failover | Self::Sparse)
+    }
+
     fn loads(self, options: &Options) -> Vec<Traffic> {
         let turns = if self == Self::Chat { TURNS } else { 1 };
         let closed = |clients| Traffic::Closed { clients: options.in_proportion(clients), turns };
@@ -133,7 +151,8 @@ impl Scenario {
         match (options.clients, options.rate, self) {
             (Some(clients), ..) => vec![Traffic::Closed { clients: clients.get(), turns }],
             (_, Some(per_second), _) => vec![Traffic::Open { per_second }],
-            (.., Self::Quiet) => vec![closed(QUIET)],
+            (.., Self::Quiet | Self::Sparse) => vec![closed(QUIET)],
+            (.., Self::Pilot) => vec![closed(1)],
             (.., Self::AllBad) => [PEAK, QUIET].map(closed).into(),
             (.., Self::Trace) => [5.0, 14.0].map(open).into(),
             (.., Self::LoadSweep) => [1, 3, 12, 48, 120, 240, 400, 600].map(closed).into(),
@@ -157,7 +176,11 @@ impl Scenario {
         cost_name: &str,
     ) -> Result<Point> {
         let dataset = options.requests.dataset.unwrap_or(self.dataset());
-        let requests = Requests { dataset: Some(dataset), ..options.requests };
+        let max_reply_tokens = options
+            .requests
+            .max_reply_tokens
+            .or((self == Self::Pilot).then_some(PILOT_REPLY_TOKENS));
+        let requests = Requests { dataset: Some(dataset), max_reply_tokens, ..options.requests };
         ensure!((0.0..=1.0).contains(&requests.private_share), "--private must be from 0 to 1");
         ensure!(
             (0.0..=1.0).contains(&requests.constrained_share),
@@ -171,6 +194,8 @@ impl Scenario {
             (None, Self::AllBad) => FLEET_ALL_BAD.parse()?,
             (None, Self::FarPeers) => FLEET_FAR.parse()?,
             (None, Self::SlowPeers) => FLEET_SLOW.parse()?,
+            (None, Self::Sparse) => FLEET_SPARSE.parse()?,
+            (None, Self::Pilot) => FLEET_PILOT.parse()?,
             (None, _) => FLEET_600.parse()?,
         };
         let fleet = if options.fleet.is_some() { fleet } else { resized(&fleet, options.scale()) };
@@ -199,6 +224,7 @@ impl Scenario {
             searches_rate,
             streams: options.streams.map_or(options.in_proportion(streams), NonZero::get),
             requests,
+            replay: options.replay.clone(),
             cost_name: cost_name.into(),
             cost,
             pacing: options.pacing.clone(),
@@ -213,6 +239,7 @@ impl Scenario {
     /// `quiet` does with its 200.
     pub(super) fn fewest_streams(self, traffic: Traffic) -> usize {
         match traffic {
+            _ if self == Self::Pilot => PILOT_STREAMS,
             Traffic::Closed { clients, .. } => (16 * clients + 8).min(STREAMS),
             Traffic::Open { .. } if self == Self::Goodput => GOODPUT_STREAMS,
             Traffic::Open { .. } => STREAMS,
@@ -235,6 +262,13 @@ impl Scenario {
                 vec![Point { name: format!("{axis}={load},cost={}", base.cost_name), ..base }]
             }
             Self::Trace => vec![Point { name: format!("{axis}={load}"), ..base }],
+            Self::Private if base.requests.private_share == 0.0 => [0.02, 0.1]
+                .map(|private_share| Point {
+                    name: format!("private={private_share}"),
+                    requests: Requests { private_share, ..base.requests },
+                    ..base.clone()
+                })
+                .into(),
             Self::LoadSweep => vec![swept(axis, load, base.fleet.clone())],
             Self::PoolSweep => [150.0, 300.0, 600.0, 1_200.0, 2_400.0]
                 .map(|peers| {
@@ -325,6 +359,8 @@ pub(super) mod tests {
             (Scenario::Failover, 400, 1, 600, 1_000),
             (Scenario::TracePeak, 400, 1, 600, 1_000),
             (Scenario::Shared, 400, 1, 600, 1_000),
+            (Scenario::Sparse, 12, 1, 1_296, 200),
+            (Scenario::Pilot, 1, 1, 1, 100),
             (Scenario::FarPeers, 400, 1, 600, 1_000),
             (Scenario::SlowPeers, 400, 1, 2_400, 1_000),
         ] {
@@ -333,6 +369,10 @@ pub(super) mod tests {
             assert_eq!((point.peers(), point.streams), (peers, streams));
             assert_eq!(Some(point.cost), Cost::named("reference"));
         }
+        let private =
+            points(Scenario::Private, &[]).into_iter().map(|it| it.requests.private_share);
+        assert!(private.eq([0.02, 0.1]));
+        assert_eq!(points(Scenario::Pilot, &[])[0].requests.max_reply_tokens, Some(150));
         assert_eq!(points(Scenario::AllBad, &[]).len(), 6);
         assert_eq!(points(Scenario::Goodput, &[])[0].streams, 4_000);
         let trace =

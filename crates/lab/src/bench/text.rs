@@ -29,6 +29,9 @@ impl Display for Point {
         }
         let Requests { dataset, max_reply_tokens, think_s, privacy, attack, .. } = self.requests;
         write!(out, ", the {:?} dataset", dataset.unwrap_or_default())?;
+        if let Some(path) = &self.replay {
+            write!(out, ", replaying {}", path.display())?;
+        }
         max_reply_tokens
             .iter()
             .try_for_each(|most| write!(out, ", replies cut to {most} tokens"))?;
@@ -212,6 +215,13 @@ fn gains(out: &mut Formatter, arm: Arm, results: &Results, base: &Results) -> fm
                 speedup.p50, speedup.p99, speedup.from_send_p50, speedup.from_send_p99
             )?;
         }
+    }
+    if let Some(share) = results.share_a_third_faster_than(base) {
+        writeln!(
+            out,
+            "{arm}: {:.0}% of replies were a third faster than with no peers",
+            100.0 * share
+        )?;
     }
     if let Some(failover) = &results.failover {
         let (all, unmoved) = (results.longest_gap_ms(), failover.unmoved_gap_ms.max);

@@ -17,14 +17,15 @@ use super::progress::Progress;
 use super::results::{Latencies, Results, measured_chats};
 use super::scenario::{Point, Scenario};
 use super::slo::{allowed_misses, meets_slo};
-use super::statistics::{Percentiles, Sample, ratio};
+use super::sparse;
+use super::statistics::{Percentiles, Sample, milliseconds, ratio};
 use super::timeline::Timeline;
 use crate::client::{Client, Exchange, Outcome};
 use crate::cluster::{Cluster, Role, Settings};
 use crate::load::{Load, Traffic};
 use crate::oracle;
 use crate::workload::constraints::is_constrained;
-use crate::workload::{Requests, SampleRequest, Workload};
+use crate::workload::{Replay, Requests, SampleRequest, Workload};
 
 /// Short enough that the load is at its height before the earliest turncoats turn, at 12 s.
 const PROBE_WAIT: Duration = Duration::from_secs(3);
@@ -83,17 +84,23 @@ impl Trial<'_> {
         cluster: &Cluster,
         progress: &mut Progress,
     ) -> Result<(Results, Vec<Exchange>)> {
-        let Point { seed, requests, cost, scenario, .. } = self.point;
-        let workload = Workload::new(Weights::built_in(), *seed).with(*requests);
+        let Point { cost, scenario, .. } = self.point;
+        let workload = self.workload()?;
         let at_rest = Snapshot::take(cluster).await?;
         let manifest = cluster.manifest();
         let client = Client::new(&manifest.urls, &manifest.api_keys);
         let epoch = client.epoch();
         let load = Load::start(client, workload.clone(), self.traffic);
-        let mut run = Run { trial: self, cluster, progress, load, exchanges: Vec::new() };
+        let measured = measured_chats(self.traffic, self.point.streams);
+        let mut run = Run { trial: self, cluster, progress, load, measured, exchanges: Vec::new() };
 
         run.warm_up().await?;
-        let warm = Snapshot::take(cluster).await?;
+        let mut lost_counters = Vec::new();
+        if *scenario == Scenario::Sparse {
+            lost_counters.push(run.during("causing faults", sparse::cause_faults(cluster)).await??);
+        }
+        let mut warm = Snapshot::take(cluster).await?;
+        lost_counters.iter().for_each(|(victim, counters)| warm.carry(victim, counters));
         let over = CancellationToken::new();
         let lag = tokio::spawn(timer_lag(over.clone()));
         let stop_timing = over.drop_guard();
@@ -113,7 +120,7 @@ impl Trial<'_> {
         exchanges.extend(run.load.stop().await);
         exchanges.sort_by_key(|each| (each.request.number, each.request.turn));
         let mut end = Snapshot::take(cluster).await?;
-        let lost = outage.iter().flat_map(|outage| &outage.lost_counters);
+        let lost = lost_counters.iter().chain(outage.iter().flat_map(|it| &it.lost_counters));
         lost.for_each(|(victim, counters)| end.carry(victim, counters));
         let audit = Audit::new(end.passes_since(&at_rest, cost), &workload, &exchanges);
         let classes = self.point.fleet["peers"].as_array().filter(|_| self.arm.has_peers());
@@ -124,13 +131,18 @@ impl Trial<'_> {
             nodes: end.usage_since(&warm, cost),
             generator_lag_ms: lag.await?,
             failover: outage.map(|outage| outage.effect_on(&exchanges)),
-            ..self.clients_view(&exchanges, audit, end_s)
+            ..self.clients_view(&exchanges, run.measured, audit, end_s)
         };
         Ok((results, exchanges))
     }
 
-    fn clients_view(&self, exchanges: &[Exchange], audit: Audit, end_s: f64) -> Results {
-        let chats = self.measured();
+    fn clients_view(
+        &self,
+        exchanges: &[Exchange],
+        chats: Range<u64>,
+        audit: Audit,
+        end_s: f64,
+    ) -> Results {
         let measured = || exchanges.iter().filter(|each| chats.contains(&each.request.number));
         let Requests { private_share, constrained_share, .. } = self.point.requests;
         let apart = |share: f64, belongs: fn(&SampleRequest) -> bool| {
@@ -153,6 +165,10 @@ impl Trial<'_> {
             others: apart(private_share + constrained_share, |request| {
                 !request.private && !is_constrained(&request.chat)
             }),
+            tpot_by_request_ms: measured()
+                .filter(|each| self.point.scenario == Scenario::Pilot && each.is_finished())
+                .filter_map(|each| Some((each.request.number, milliseconds(each.tpot()?))))
+                .collect(),
             predicted_ms: self.point.steady_clients().map(|n| totals.tpot_ms(&self.point.cost, n)),
             requests: exchanges.len(),
             refusals: outcomes().filter(|outcome| matches!(outcome, Outcome::Refused(_))).count(),
@@ -166,9 +182,7 @@ impl Trial<'_> {
 
     fn settings(&self, folder: &Path) -> Settings {
         let mut policy = self.point.policy.clone();
-        if self.arm.self_drafts() {
-            policy.insert("self_draft".into(), true.into());
-        }
+        policy.insert("self_draft".into(), self.arm.self_drafts().into());
         let policy = serde_json::Value::Object(policy).to_string();
         let privacy = self.point.requests.privacy.to_string();
         Settings {
@@ -193,8 +207,12 @@ impl Trial<'_> {
         }
     }
 
-    fn measured(&self) -> Range<u64> {
-        measured_chats(self.traffic, self.point.streams)
+    fn workload(&self) -> Result<Workload> {
+        let Point { seed, requests, streams, replay, .. } = self.point;
+        let workload = Workload::new(Weights::built_in(), *seed).with(*requests);
+        let Some(path) = replay else { return Ok(workload) };
+        let used = measured_chats(self.traffic, *streams).end as usize;
+        Ok(workload.replaying(Replay::read(path, *seed, used)?))
     }
 
     /// A rate that has already failed needs no more time.
@@ -217,13 +235,15 @@ struct Run<'a> {
     cluster: &'a Cluster,
     progress: &'a mut Progress,
     load: Load,
+    /// The numbers of the chats that are measured.
+    measured: Range<u64>,
     exchanges: Vec<Exchange>,
 }
 
 impl Run<'_> {
     /// Returns when the first measured chat begins.
     async fn warm_up(&mut self) -> Result<()> {
-        let first = self.trial.measured().start;
+        let first = self.measured.start;
         while self.load.chats_begun() <= first {
             self.progress.show("warming up", self.load.chats_begun(), first);
             if let Ok(exchange) = timeout(POLL, self.next()).await {
@@ -235,7 +255,12 @@ impl Run<'_> {
 
     /// Keeps the load on until the last measured chat ends. Returns how many requests missed.
     async fn finish_measured(&mut self) -> Result<usize> {
-        let chats = self.trial.measured();
+        if self.trial.point.scenario == Scenario::Sparse {
+            let first = self.load.chats_begun();
+            self.during("measuring", sleep(sparse::MEASURED)).await?;
+            self.measured = first..self.load.chats_begun();
+        }
+        let chats = self.measured.clone();
         let turns = self.trial.traffic.turns();
         let (mut seen, mut ended, mut misses) = (0, 0, 0);
         while ended < chats.end - chats.start && !self.trial.has_failed(misses) {
@@ -254,12 +279,28 @@ impl Run<'_> {
         Ok(misses)
     }
 
+    /// Records the exchanges that end while `event` takes place.
+    async fn during<T>(
+        &mut self,
+        phase: &'static str,
+        event: impl Future<Output = T>,
+    ) -> Result<T> {
+        self.progress.show(phase, 0, 1);
+        let mut event = std::pin::pin!(event);
+        loop {
+            tokio::select! {
+                outcome = &mut event => return Ok(outcome),
+                recorded = self.next() => recorded?,
+            }
+        }
+    }
+
     /// Records the next exchange to end. Cancel-safe.
     async fn next(&mut self) -> Result<()> {
-        let planned = self.trial.point.scenario == Scenario::Failover;
+        let planned = self.trial.point.scenario.kills_an_anchor();
         tokio::select! {
             exchange = self.load.next() => self.exchanges.push(exchange),
-            // In a failover, a second death shows when that node's counters cannot be read.
+            // Where one death is planned, a second one shows when that node's counters cannot be read.
             death = self.cluster.next_death(), if !planned => bail!("{death}"),
         }
         Ok(())

@@ -11,7 +11,7 @@ use crate::bench::{Arm, ttft_limits_ms};
 use crate::fleet::Fleet;
 use crate::load::Traffic;
 use crate::rehearsal::{Outcome, Rehearsal, Timing};
-use crate::workload::{CallerAttack, Requests};
+use crate::workload::Requests;
 
 #[derive(clap::Args)]
 pub(crate) struct Flags {
@@ -52,7 +52,7 @@ pub(crate) struct Flags {
 pub(crate) fn run(flags: Flags) -> Result<()> {
     ensure!(flags.rate.is_none_or(|rate| rate > 0.0), "--rate must be above 0");
     ensure!(
-        flags.requests.attack.is_none_or(|attack| attack == CallerAttack::LongPrompts),
+        flags.requests.attack.is_none_or(|attack| !attack.is_among_patrons()),
         "--attack: patrons' limits are the gateway's, and a rehearsal has none; use `bench`"
     );
     let clients = Traffic::Closed { clients: flags.clients.into(), turns: flags.turns.into() };
@@ -64,12 +64,12 @@ pub(crate) fn run(flags: Flags) -> Result<()> {
         streams: flags.streams,
         fleet: None,
         cost: models::cost(&flags.cost)?,
-        policy: Policy::default(),
+        policy: Policy { self_draft: false, ..Policy::default() },
         seed: flags.seed,
     };
     let rehearsal = |arm: &Arm| Rehearsal {
         fleet: arm.has_peers().then(|| fleet.clone()),
-        policy: Policy { self_draft: policy.self_draft || arm.self_drafts(), ..policy.clone() },
+        policy: Policy { self_draft: arm.self_drafts(), ..policy.clone() },
         ..plain.clone()
     };
     if flags.json {

@@ -2,6 +2,7 @@
 
 use model::{Chat, Message, Role};
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 
 use super::{CALLERS, SampleRequest, Workload};
 
@@ -19,17 +20,24 @@ pub enum CallerAttack {
     /// One patron sends 20 requests a second with an Idempotency-Key, and hangs up on each. The
     /// others are patrons at other addresses.
     PatronHangsUp,
+    /// One key keeps 24 streams running whose JSON schema allows only one reply, so that the
+    /// grammar forces every token.
+    ForcedTokens,
 }
 
 impl CallerAttack {
     /// Whether the attacker and the others are patrons.
     pub fn is_among_patrons(self) -> bool {
-        self != Self::LongPrompts
+        matches!(self, Self::PatronLongPrompts | Self::PatronHangsUp)
     }
 
     /// How many requests the attacker has open at once.
     pub fn connections(self) -> usize {
-        if self == Self::PatronHangsUp { 1 } else { 64 }
+        match self {
+            Self::LongPrompts | Self::PatronLongPrompts => 64,
+            Self::PatronHangsUp => 1,
+            Self::ForcedTokens => 24,
+        }
     }
 }
 
@@ -41,9 +49,11 @@ impl Workload {
 
     /// The attacker's request `number`, if there is an attack. No two share a prefix.
     pub fn hostile_request(&self, number: u64) -> Option<SampleRequest> {
-        let (prompt, reply) = match self.requests.attack? {
+        let attack = self.requests.attack?;
+        let (prompt, reply) = match attack {
             CallerAttack::LongPrompts | CallerAttack::PatronLongPrompts => (8_000, 2),
             CallerAttack::PatronHangsUp => (32, 4_000),
+            CallerAttack::ForcedTokens => (32, 2_000),
         };
         let number = u64::MAX / 2 + number;
         let opening = Message::new(Role::System, number.to_string());
@@ -57,6 +67,10 @@ impl Workload {
             chat,
         };
         self.write_turn(&mut request, prompt, reply, &mut self.rng(number, 0));
+        if attack == CallerAttack::ForcedTokens {
+            let text = self.weights.prose(self.seed, reply);
+            request.chat.json_schema = Some(json!({"const": text}).to_string());
+        }
         Some(request)
     }
 }
