@@ -13,6 +13,13 @@ const GEMMA_PERIOD: usize = 6;
 /// Its 27B model, which alone has this many layers, scales queries differently. No key says so.
 const GEMMA_27B_LAYERS: usize = 62;
 
+/// The weights must be at least this many times the size of one token's KV cache entry. Those of
+/// published models are 3,000 times or more.
+const WEIGHTS_PER_KV_ENTRY: usize = 512;
+/// Each row of a matrix makes one float for each token of a pass. Rows at least this long keep a
+/// token's activations and logits under a twentieth of the size of the weights.
+const LEAST_WIDTH: usize = 256;
+
 pub(crate) struct Architecture {
     pub(crate) layers: usize,
     pub(crate) width: usize,
@@ -55,11 +62,13 @@ impl Architecture {
             embedding_scale: 1.0,
             query_scale: 1.0 / (head_width as f32).sqrt(),
             activation: Activation::Silu,
-            ropes: vec![keys.rope(pairing, head_width)?],
+            ropes: Vec::new(),
             sliding_window: None,
         };
         this.check(&keys)?;
+        this.check_memory(file.tensor_bytes())?;
 
+        this.ropes.push(keys.rope(pairing, head_width)?);
         if family == "gemma3" {
             this.adapt_to_gemma(&keys);
         }
@@ -99,6 +108,24 @@ impl Architecture {
             let base = keys.float("rope.freq_base_swa").unwrap_or(10_000.0);
             self.ropes.push(Rope::new(Pairing::Halves, self.head_width, base));
         }
+    }
+
+    /// Keeps the memory that the metadata can ask for in proportion to the file's own size. Nothing
+    /// may be allocated by a size from the metadata before this, or before a tensor confirms it.
+    fn check_memory(&self, tensor_bytes: usize) -> Result<(), Error> {
+        // A key and a value, of two bytes for each dimension.
+        let factors = [self.layers, self.kv_heads, self.head_width, 2 * 2];
+        let kv_bytes = factors.into_iter().fold(1, usize::saturating_mul);
+        if kv_bytes > tensor_bytes / WEIGHTS_PER_KV_ENTRY {
+            return Err(Error::Damaged(format!(
+                "block_count, head_count_kv and key_length ask for {kv_bytes} bytes of KV cache \
+                 a token, which is too much for {tensor_bytes} bytes of weights"
+            )));
+        }
+        if self.width < LEAST_WIDTH {
+            return Err(Error::Unsupported(format!("an embedding_length under {LEAST_WIDTH}")));
+        }
+        Ok(())
     }
 
     fn check(&self, keys: &Keys) -> Result<(), Error> {

@@ -117,6 +117,11 @@ impl Gguf {
         Ok(Rows { format, columns, bytes: &self.buffer })
     }
 
+    /// The bytes of all its tensors. Opening the file checked that it really holds them.
+    pub(crate) fn tensor_bytes(&self) -> usize {
+        self.reader.tensor_infos().iter().map(|info| info.expected_data_size() as usize).sum()
+    }
+
     /// Reads a tensor into the buffer.
     fn read(&mut self, name: &str, shape: &[usize]) -> Result<GGUFTensorType, Error> {
         let damaged = |fault: &str| Error::Damaged(format!("{name} {fault}"));

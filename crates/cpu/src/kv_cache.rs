@@ -156,6 +156,11 @@ pub(crate) fn store(page: &mut [Line], offset: usize, key: &[f32], value: &[f32]
     for (lines, group) in values.chunks_mut(BLOCK_TOKENS).zip(value.as_chunks().0) {
         *halves_mut(&mut lines[offset]) = to_halves(group);
     }
+    // A NaN must still reach the logits of the tokens that see this one. A key can carry it safely,
+    // because the score of a masked key is discarded.
+    if key.iter().chain(value).fold(false, |so_far, number| so_far | number.is_nan()) {
+        halves_mut(&mut keys[0])[offset] = f16::NAN;
+    }
 }
 
 /// Always finite, since attention multiplies masked values by zero.

@@ -1,5 +1,7 @@
 //! What a model's tokens mean. This is all that a peer needs of a tokenizer.
 
+use std::collections::BTreeSet;
+
 use gguf_rs_lib::format::MetadataValue;
 use model::{Fingerprint, GrammarCache, Logits, Token, Vocabulary as _};
 
@@ -20,6 +22,11 @@ const ENDINGS: [&str; 8] = [
     "<|eot_id|>",
     "<|im_end|>",
 ];
+
+/// The tokenizer's automata and the grammars' trie take tens of bytes for each byte of the tokens'
+/// text, and the trie cannot hold more than these. Gemma 3's vocabulary, the largest, has 2 MB.
+const MAX_VOCABULARY_BYTES: usize = 4_000_000;
+const MAX_TOKEN_BYTES: usize = 1000;
 
 /// How text becomes tokens.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -76,12 +83,14 @@ impl Vocabulary {
             .zip(&types)
             .map(|(spelling, &it)| Entry::new(scheme, spelling, it))
             .collect();
-        let is_ending = |&id: &usize| {
-            named.contains(&Some(id))
-                || entries[id].kind != Kind::Normal && ENDINGS.contains(&spellings[id])
+        check_size(&entries)?;
+        let spelled = |ending| {
+            (0..entries.len())
+                .find(|&id| entries[id].kind != Kind::Normal && spellings[id] == ending)
         };
-        let other_endings: Vec<usize> =
-            (0..entries.len()).rev().filter(is_ending).filter(|&id| id != eos).collect();
+        let endings: BTreeSet<usize> =
+            named.into_iter().chain(ENDINGS.map(spelled)).flatten().collect();
+        let other_endings: Vec<usize> = endings.into_iter().rev().filter(|&id| id != eos).collect();
         other_endings.iter().chain([&eos]).for_each(|&id| entries[id].kind = Kind::Control);
         Ok(Self {
             scheme,
@@ -154,6 +163,19 @@ impl Entry {
         };
         Self { kind, bytes }
     }
+}
+
+fn check_size(entries: &[Entry]) -> Result<(), Error> {
+    // An empty token takes room too.
+    let lengths = entries.iter().map(|entry| entry.bytes.len().max(1));
+    if lengths.clone().any(|length| length > MAX_TOKEN_BYTES) {
+        return Err(Error::Unsupported(format!("a token of over {MAX_TOKEN_BYTES} bytes")));
+    }
+    if lengths.sum::<usize>() > MAX_VOCABULARY_BYTES {
+        let what = format!("a vocabulary of over {MAX_VOCABULARY_BYTES} bytes");
+        return Err(Error::Unsupported(what));
+    }
+    Ok(())
 }
 
 /// GPT-2 writes each printable Latin-1 byte as itself, and the other 68 in order from U+0100.

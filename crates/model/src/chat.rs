@@ -210,4 +210,6 @@ pub enum Finish {
     Length,
     /// Its grammar took more work than is allowed, so it was cut short.
     GrammarLimit,
+    /// The model's logits were NaN or infinite. Callers get an error instead of a finish reason.
+    InvalidLogits,
 }

@@ -27,6 +27,9 @@ impl DraftToken {
         path: &[Token],
         index: usize,
     ) -> Vec<Self> {
+        if !crate::pass::are_finite(logits) {
+            return Vec::new();
+        }
         let (sampling, logits) = sampler.process(path, logits, index);
         let leaders = sampling.leaders(&logits, index, MAX_CANDIDATES);
         let odds = |score: f32| ((score - leaders[0].1) / CONFIDENCE_SCALE).exp();

@@ -43,6 +43,12 @@ pub struct DraftNode {
 /// The scores of the tokens that may come next. A token that is not listed is impossible.
 pub type Logits = Vec<(Token, f32)>;
 
+/// Whether no logit is NaN or infinite, as those of a damaged model can be.
+pub(crate) fn are_finite(logits: &Logits) -> bool {
+    // Without the early exit of `all`, the compiler can use SIMD instructions.
+    logits.iter().fold(true, |so_far, (_, logit)| so_far & logit.is_finite())
+}
+
 /// Bytes that a model cannot take as a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the bytes are not a KV block of this model")]

@@ -8,6 +8,7 @@ use std::borrow::Cow;
 use serde::{Deserialize, Serialize};
 
 use crate::grammar::Grammar;
+use crate::pass::are_finite;
 use crate::{Finish, Logits, Sampling, Token, Vocabulary, noise};
 
 /// The logit, before its bias, of a token that a model with sparse logits does not list.
@@ -49,6 +50,17 @@ pub struct Sampler {
     sampling: Sampling,
     /// `None` for a request with no processors, which then pays nothing for them.
     state: Option<Box<State>>,
+    end_of_reply: Token,
+    health: Health,
+}
+
+/// Whether the model has given a reply logits that are NaN or infinite.
+#[derive(Clone, Copy, PartialEq)]
+enum Health {
+    Running,
+    /// The reply has ended by itself. A pass may sample beyond that, but nothing there counts.
+    Ended,
+    InvalidLogits,
 }
 
 #[derive(Clone)]
@@ -68,9 +80,10 @@ struct TokenState {
     in_reply: u16,
 }
 
+/// For ranking a draft model's candidates, which needs no vocabulary.
 impl From<Sampling> for Sampler {
     fn from(sampling: Sampling) -> Self {
-        Self { sampling, state: None }
+        Self { sampling, state: None, end_of_reply: Token(0), health: Health::Running }
     }
 }
 
@@ -85,7 +98,8 @@ impl Sampler {
     ) -> Self {
         let is_used = *processors != LogitProcessors::default();
         let state = is_used.then(|| Box::new(State::new(processors, vocabulary, prompt)));
-        let mut sampler = Self { sampling, state };
+        let end_of_reply = vocabulary.end_of_reply();
+        let mut sampler = Self { sampling, state, end_of_reply, health: Health::Running };
         for &token in reply {
             // Each mask is made again, so that the grammar's work is counted as it was at first.
             sampler.grammar().map(|grammar| grammar.allowed(&[]));
@@ -104,9 +118,20 @@ impl Sampler {
     }
 
     /// Draws the token that follows `index` earlier ones, and adds it to the reply.
+    ///
+    /// Logits that are NaN or infinite end the reply, and [`Self::finish`] then says so.
     pub fn sample(&mut self, logits: &Logits, index: usize) -> Token {
+        if !are_finite(logits) {
+            if self.health == Health::Running {
+                self.health = Health::InvalidLogits;
+            }
+            return self.end_of_reply;
+        }
         let (sampling, logits) = self.process(&[], logits, index);
         let token = sampling.sample(&logits, index);
+        if token == self.end_of_reply && self.health == Health::Running {
+            self.health = Health::Ended;
+        }
         self.extend(&[token]);
         token
     }
@@ -146,8 +171,12 @@ impl Sampler {
         self.state.as_mut()?.grammar.as_mut()
     }
 
-    /// Why a reply ended with `last`: as `finish` says, unless its grammar hit a limit.
+    /// Why a reply ended with `last`: as `finish` says, unless the model failed or the grammar hit
+    /// a limit.
     pub fn finish(&self, last: Token, finish: Finish) -> Finish {
+        if last == self.end_of_reply && self.health == Health::InvalidLogits {
+            return Finish::InvalidLogits;
+        }
         let was_cut = |state: &State| {
             last == state.end_of_reply && state.grammar.as_ref().is_some_and(Grammar::has_failed)
         };

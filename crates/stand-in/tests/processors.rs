@@ -1,7 +1,7 @@
 //! Penalties, bias, `min_p` and log probabilities, against values worked out by hand.
 
 use draftmesh_stand_in::Weights;
-use model::{LogitProcessors, Logits, Logprobs, Sampler, Sampling, Token};
+use model::{Finish, LogitProcessors, Logits, Logprobs, Sampler, Sampling, Token};
 
 const GREEDY: Sampling = Sampling { key: 1, temperature: 0.0, top_k: 0, top_p: 1.0, banned: None };
 const PROMPT: [Token; 1] = [Token(0)];
@@ -62,4 +62,16 @@ fn log_probabilities_are_the_softmax_in_whatever_order_the_logits_come() {
     logits.reverse();
     assert_eq!(Logprobs::new(&logits, Token(0), 2), found);
     assert_eq!(Logprobs::new(&logits, Token(9), 0).logprob, -9999.0);
+}
+
+#[test]
+fn logits_that_are_not_numbers_end_a_reply_unless_it_has_already_ended() {
+    let tokenizer = Weights::built_in().tokenizer();
+    let end = tokenizer.end_of_reply();
+    for (first, expected) in [(Token(9), Finish::InvalidLogits), (end, Finish::Stop)] {
+        let mut sampler = Sampler::new(GREEDY, &Default::default(), &*tokenizer, &PROMPT, &[]);
+        sampler.sample(&vec![(first, 0.0)], 1);
+        assert_eq!(sampler.sample(&logits(&[1.0, f32::NAN]), 2), end);
+        assert_eq!(sampler.finish(end, Finish::Stop), expected);
+    }
 }

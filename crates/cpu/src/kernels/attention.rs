@@ -107,7 +107,9 @@ fn softmax<S: Simd, const QUERIES: usize>(
             let mut halves = page[query].load(simd);
             for half in &mut halves {
                 let below = *half - highest;
-                *half = below.simd_lt(-EXP_LIMIT).select(f32x16::splat(simd, 0.0), exp(below));
+                // `exp` would hide a NaN. Adding zero times the score keeps it, and changes no number.
+                let weight = below.mul_add_precise(0.0, exp(below));
+                *half = below.simd_lt(-EXP_LIMIT).select(f32x16::splat(simd, 0.0), weight);
             }
             page[query].store(halves);
         }

@@ -89,10 +89,13 @@ impl Activation {
     }
 }
 
-/// Rounds a group to 8 bits, with its largest magnitude at 127.
+/// Rounds a group to 8 bits, with its largest magnitude at 127. If any value is NaN then so is the
+/// scale, so that it reaches the logits and is noticed.
 #[inline(always)]
 pub(super) fn round<S: Simd>([low, high]: [f32x16<S>; 2]) -> Quants {
-    let largest = low.abs().max(high.abs()).reduce_max();
+    // Magnitudes are ordered as their bits are, and by its bits NaN is the largest of all.
+    let bits = low.abs().bitcast::<i32x16<S>>().max(high.abs().bitcast::<i32x16<S>>());
+    let largest = f32::from_bits(bits.reduce_max().cast_unsigned());
     let inverse = if largest > 1e-30 { 127.0 / largest } else { 0.0 };
     let low: i32x16<S> = (low * inverse).round_ties_even().to_int();
     let high: i32x16<S> = (high * inverse).round_ties_even().to_int();

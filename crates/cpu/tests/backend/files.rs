@@ -22,6 +22,8 @@ pub(crate) struct Recipe {
     pub(crate) metadata: BTreeMap<String, MetadataValue>,
     /// Each one's shape, with its columns first, and its type.
     pub(crate) tensors: BTreeMap<String, (Vec<usize>, GGUFTensorType)>,
+    /// Bytes that replace the first of a tensor's random ones.
+    pub(crate) overwrites: BTreeMap<String, Vec<u8>>,
 }
 
 impl Recipe {
@@ -32,7 +34,8 @@ impl Recipe {
             "qwen3" => (2, 64),
             _ => (2, WIDTH / HEADS),
         };
-        let mut this = Self { metadata: tokenizer(), tensors: BTreeMap::new() };
+        let mut this =
+            Self { metadata: tokenizer(), tensors: BTreeMap::new(), overwrites: BTreeMap::new() };
         this.metadata.insert("general.architecture".into(), MetadataValue::String(family.into()));
         let mut set = |key: &str, value| this.metadata.insert(format!("{family}.{key}"), value);
         // The Qwen models have a product that is long enough to be cut into slices.
@@ -71,7 +74,10 @@ impl Recipe {
             builder = builder.add_metadata(key, value.clone());
         }
         for (seed, (name, (shape, kind))) in (0..).zip(&self.tensors) {
-            let data = random_tensor(seed, name, shape, *kind);
+            let mut data = random_tensor(seed, name, shape, *kind);
+            if let Some(bytes) = self.overwrites.get(name) {
+                data[..bytes.len()].copy_from_slice(bytes);
+            }
             let shape = shape.iter().map(|&size| size as u64).collect();
             builder = builder.add_tensor(name, shape, *kind, data).unwrap();
         }
@@ -168,9 +174,6 @@ fn tokenizer() -> BTreeMap<String, MetadataValue> {
     let words = words.into_iter().chain((0..).map(|index| format!("x{index}"))).map(|it| (it, 1));
     let (spellings, types): (Vec<_>, Vec<_>) =
         controls.into_iter().chain(bytes).chain(words).take(VOCABULARY).unzip();
-    let array = |values: Vec<MetadataValue>| {
-        MetadataValue::Array(Box::new(MetadataArray::new(values[0].value_type(), values).unwrap()))
-    };
     let template = "{% for it in messages %}{{ it.content + eos_token }}{% endfor %}";
     [
         ("ggml.model", MetadataValue::String("llama".into())),
@@ -186,4 +189,8 @@ fn tokenizer() -> BTreeMap<String, MetadataValue> {
     ]
     .map(|(key, value)| (format!("tokenizer.{key}"), value))
     .into()
+}
+
+pub(crate) fn array(values: Vec<MetadataValue>) -> MetadataValue {
+    MetadataValue::Array(Box::new(MetadataArray::new(values[0].value_type(), values).unwrap()))
 }

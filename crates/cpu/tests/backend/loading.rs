@@ -10,7 +10,7 @@ use model::{Chat, Message, Model, Role};
 use crate::files::Recipe;
 use crate::{load, one_thread};
 
-fn refusal(recipe: &Recipe) -> String {
+pub(crate) fn refusal(recipe: &Recipe) -> String {
     let outcome = CpuTarget::load(recipe.write().path(), &Settings::default(), one_thread());
     outcome.err().expect("it is refused").to_string()
 }

@@ -2,6 +2,7 @@
 
 mod draft_model;
 mod files;
+mod hostile_files;
 mod invariance;
 mod loading;
 mod small_model;

@@ -119,6 +119,7 @@ impl From<StreamError> for ApiError {
         let (status, code) = match broken {
             StreamError::Cancelled => (StatusCode::GONE, "stream_cancelled"),
             StreamError::NoRoom => (StatusCode::GONE, "stream_cancelled"),
+            StreamError::InvalidLogits => (StatusCode::INTERNAL_SERVER_ERROR, "invalid_logits"),
             StreamError::Erased => (StatusCode::GONE, "stream_erased"),
             StreamError::Contradicted => (StatusCode::BAD_GATEWAY, "stream_contradicted"),
         };

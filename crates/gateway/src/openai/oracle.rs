@@ -1,7 +1,7 @@
 //! What `draftmesh generate` needs: to read a request as a gateway does, and to print a reply under
 //! a chat completion's names.
 
-use model::{Chat, Reply, Tokenizer, ToolCall};
+use model::{Chat, Finish, Reply, Tokenizer, ToolCall};
 use protocol::serving::Piece;
 use serde_json::{Value, json};
 
@@ -9,7 +9,7 @@ use super::logprobs::TokenLogprob;
 use super::request::FieldNames;
 use super::{chat, json, responses};
 use crate::ApiError;
-use crate::upstream::finish_reason;
+use crate::upstream::{StreamError, finish_reason};
 
 /// The chat in the body of a request to any of the three APIs, read exactly as a gateway reads it.
 pub fn parse_chat(body: &[u8]) -> Result<(Chat, FieldNames), ApiError> {
@@ -22,8 +22,12 @@ pub fn parse_chat(body: &[u8]) -> Result<(Chat, FieldNames), ApiError> {
     Ok((request.chat, request.names))
 }
 
-/// Reasoning, calls and log probabilities appear only if there are any.
+/// Reasoning, calls and log probabilities appear only if there are any. A reply that the model
+/// failed to finish is the same error as a gateway would send.
 pub fn describe_reply(reply: &Reply, tokenizer: &dyn Tokenizer) -> Value {
+    if reply.finish == Finish::InvalidLogits {
+        return json!(ApiError::from(StreamError::InvalidLogits).body());
+    }
     let finish = finish_reason(reply.finish, !reply.tool_calls.is_empty());
     let mut line = json!({"token_ids": reply.tokens, "text": reply.text, "finish_reason": finish});
     if !reply.reasoning.is_empty() {

@@ -77,6 +77,7 @@ pub(crate) fn finish_reason(finish: Finish, has_calls: bool) -> &'static str {
         Finish::Stop if has_calls => "tool_calls",
         Finish::Stop => "stop",
         Finish::Length | Finish::GrammarLimit => "length",
+        Finish::InvalidLogits => "error",
     }
 }
 
@@ -190,7 +191,9 @@ impl Reply {
                 Count::Errors(caller),
                 matches!(
                     progress.end,
-                    Some(Err(StreamError::Cancelled | StreamError::Contradicted))
+                    Some(Err(StreamError::Cancelled
+                        | StreamError::Contradicted
+                        | StreamError::InvalidLogits))
                 )
                 .into(),
             );

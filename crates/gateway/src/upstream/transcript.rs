@@ -15,6 +15,8 @@ pub(crate) enum StreamError {
     Erased,
     #[error("the anchors gave conflicting accounts of this stream")]
     Contradicted,
+    #[error("the model's logits were NaN or infinite; its file is probably damaged")]
+    InvalidLogits,
 }
 
 /// A gap-free prefix of a reply, which only grows. The model's context bounds it, however far
@@ -69,6 +71,7 @@ impl Transcript {
         let repeated = known.len();
         self.pieces.extend(pieces.into_iter().skip(repeated));
         self.end = end.map(|end| match end {
+            End::Finished(Finish::InvalidLogits, _) => Err(StreamError::InvalidLogits),
             End::Finished(finish, drafts) => Ok((finish, drafts)),
             End::Cancelled => Err(StreamError::Cancelled),
             End::NoRoom => Err(StreamError::NoRoom),

@@ -187,7 +187,7 @@ impl Running {
             None => length < longest,
             Some((Finish::Length, _)) => length == longest,
             // A client is promised the end together with the last token.
-            Some((Finish::Stop | Finish::GrammarLimit, _)) => {
+            Some((Finish::Stop | Finish::GrammarLimit | Finish::InvalidLogits, _)) => {
                 length <= longest && !fresh.is_empty()
             }
         };
