@@ -4,6 +4,7 @@
 //! harmless then.
 
 use model::{Finish, Logprobs, Token};
+use protocol::drafting::TicketKey;
 use protocol::keys::Grant;
 use protocol::operating::AdminError;
 use protocol::serving::{DraftCounts, Opened, Refusal, StreamAction};
@@ -107,6 +108,7 @@ pub(crate) struct Submission {
     pub request: StreamRequest,
     /// Seconds since 1970.
     pub created: u64,
+    pub ticket_key: TicketKey,
 }
 
 /// Verified tokens, on their way to being committed.

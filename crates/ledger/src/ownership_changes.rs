@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use model::{Request, Token};
+use protocol::drafting::TicketKey;
 use protocol::{AccountId, AnchorId, CacheScope, ChatId, Epoch, Privacy, StreamId};
 use tokio::sync::watch;
 
@@ -29,6 +30,8 @@ pub enum OwnershipChange {
         cache_scope: CacheScope,
         /// Which peers may see it.
         privacy: Privacy,
+        /// Signs the tickets with which its drafters follow it.
+        ticket_key: TicketKey,
         /// What fixes its text.
         request: Arc<Request>,
         /// What is committed so far. The next token is this anchor's to find.
@@ -130,6 +133,7 @@ impl OwnershipChanges {
                     account: request.account,
                     cache_scope: request.cache_scope,
                     privacy: request.privacy,
+                    ticket_key: stream.ticket_key,
                     request: request.generation.clone(),
                     reply: stream.reply.clone(),
                     pause: stream.waited(state.now()),

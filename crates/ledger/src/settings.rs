@@ -42,6 +42,9 @@ pub struct Settings {
     pub started: SystemTime,
     /// The source of all randomness. Outside a simulation it must differ at every start.
     pub seed: u64,
+    /// The source of the keys that sign peers' tickets. Outside a simulation it must be random.
+    /// The seed would not do, since peers are shown things that are made from it.
+    pub secret: [u8; 32],
 }
 
 impl Settings {
@@ -62,6 +65,7 @@ impl Settings {
             placement: Policy::default(),
             started: SystemTime::UNIX_EPOCH,
             seed: 0,
+            secret: [0; 32],
         }
     }
 

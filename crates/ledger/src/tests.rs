@@ -238,7 +238,7 @@ fn join(anchor: u32) -> Join {
 }
 
 fn submit(request: StreamRequest) -> Command {
-    Command::Submit(Submission { request, created: 0 })
+    Command::Submit(Submission { request, created: 0, ticket_key: Default::default() })
 }
 
 /// Its prompt is like no other stream's.

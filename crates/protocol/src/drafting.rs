@@ -48,10 +48,14 @@ pub struct Hello {
     pub ticket: Option<Ticket>,
 }
 
+/// The key that signs one stream's tickets. The ledger holds it, and only anchors ever see it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TicketKey(pub [u8; 32]);
+
 /// One anchor's word to another about a peer, which the peer carries and need not understand.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ticket {
-    /// Names the stream to those who know its id, and to no one else.
+    /// Names the stream to those who have its [`TicketKey`], and to no one else.
     pub stream: [u8; 16],
     /// What is said.
     pub body: Vec<u8>,

@@ -230,6 +230,7 @@ impl Flags {
             grace: self.grace,
             started: SystemTime::now(),
             seed: rand::random(),
+            secret: rand::random(),
         })
     }
 }

@@ -80,7 +80,7 @@ impl Engine {
         stream.drafters.open_to_trials = self.pool.opens_to_trials(stream.privacy);
         let is_moved = stream.is_recovering();
         if stream.epoch > Epoch::default() {
-            self.followers.stream_came(stream.id, now);
+            self.followers.stream_came(&stream, now);
         }
         self.streams.insert(stream.id, stream);
         self.admit();

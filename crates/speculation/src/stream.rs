@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use model::{Ending, Finish, Logprobs, Request, Token, Tokenizer};
+use protocol::drafting::TicketKey;
 use protocol::serving::DraftCounts;
 use protocol::{AccountId, AnchorId, CacheScope, Epoch, Position, Privacy, StreamId};
 
@@ -25,6 +26,8 @@ pub struct Assignment {
     pub cache_scope: CacheScope,
     /// Which peers may see it.
     pub privacy: Privacy,
+    /// Signs the tickets with which its drafters follow it.
+    pub ticket_key: TicketKey,
     /// What fixes its text.
     pub request: Arc<Request>,
     /// The tokens that earlier owners committed.
@@ -58,6 +61,7 @@ pub(crate) struct Stream {
     pub(crate) account: AccountId,
     pub(crate) cache_scope: CacheScope,
     pub(crate) privacy: Privacy,
+    pub(crate) ticket_key: TicketKey,
     pub(crate) request: Arc<Request>,
     /// The prompt, then the reply so far.
     pub(crate) text: Vec<Token>,
@@ -84,8 +88,9 @@ pub(crate) struct Stream {
 
 impl Stream {
     pub(crate) fn new(assignment: Assignment, tokenizer: Arc<dyn Tokenizer>, now: Instant) -> Self {
-        let Assignment { stream, epoch, account, cache_scope, privacy, request, reply, pause } =
-            assignment;
+        let Assignment {
+            stream, epoch, account, cache_scope, privacy, request, reply, pause, ..
+        } = assignment;
         let sampler = StreamSampler::new(&request, &*tokenizer, &reply);
         let mut ending = Ending::new(&request, tokenizer);
         for &token in &reply {
@@ -99,6 +104,7 @@ impl Stream {
             account,
             cache_scope,
             privacy,
+            ticket_key: assignment.ticket_key,
             prefixes: Prefixes::of(&text[..text.len() - 1], cache_scope),
             text,
             request,

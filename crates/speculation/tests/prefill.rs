@@ -54,6 +54,7 @@ impl Anchor {
             request: Arc::new(Request { prompt, max_tokens, ..request }),
             reply: Vec::new(),
             pause: Duration::ZERO,
+            ticket_key: Default::default(),
         }
     }
 

@@ -153,6 +153,7 @@ impl Clients {
             request: Arc::new(prepared.expect("the workload fits the context")),
             reply: Vec::new(),
             pause: Duration::ZERO,
+            ticket_key: Default::default(),
         };
         self.slots[slot] = Some(Client {
             request,

@@ -4,12 +4,14 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use model::{Request, Token};
+use protocol::drafting::TicketKey;
 use protocol::serving::{Opened, Refusal, StreamAction};
 use protocol::{AnchorId, CacheScope, Position, StreamId};
 use tokio::time::timeout;
 
 use super::{Ledger, OPEN_TIMEOUT};
 use crate::command::{Command, Outcome, Submission};
+use crate::request::digest;
 use crate::{Append, Follower, Placement, StreamRequest};
 
 impl Ledger {
@@ -27,7 +29,9 @@ impl Ledger {
         }
         let date = self.settings.started + self.started.elapsed();
         let created = date.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-        let submission = Submission { request: request.clone(), created };
+        let ticket_key =
+            TicketKey(digest("draftmesh ticket key", &(self.settings.secret, request.stream)));
+        let submission = Submission { request: request.clone(), created, ticket_key };
         match self.replica.propose(Command::Submit(submission)).await {
             Ok(Outcome::Answer(answer)) => answer,
             Ok(_) => self.await_decision(&request).await,

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use model::{Finish, Logprobs, Token};
+use protocol::drafting::TicketKey;
 use protocol::serving::{End, Opened};
 use protocol::{AnchorId, Epoch, Position};
 use serde::{Deserialize, Serialize};
@@ -26,6 +27,7 @@ pub struct Placement {
 pub(crate) struct Running {
     pub request: StreamRequest,
     pub created: u64,
+    pub ticket_key: TicketKey,
     pub placement: Placement,
     /// As in its latest [`Destination`].
     pub cached_at: Option<AnchorId>,
@@ -103,6 +105,7 @@ impl Running {
         Self {
             request: submission.request,
             created: submission.created,
+            ticket_key: submission.ticket_key,
             placement: to.placement,
             cached_at: to.cached_at,
             mirrored: false,

@@ -29,8 +29,8 @@ pub(super) struct DraftJob {
     /// Where in the text the window begins.
     pub(super) window_start: usize,
     pub(super) speed: Speed,
-    /// The anchor that it has been told to follow the stream to.
-    pub(super) referred_to: Option<AnchorId>,
+    /// The anchor that it has been told to follow the stream to, and which renewal of its ticket it has.
+    pub(super) referred_to: Option<(AnchorId, usize)>,
     /// What the peer is expected to add once it is ready. Renewed for each pass.
     pub(super) worth: Yield,
     /// The tree that it drafts by itself. A member of a team has none, and adds to the team's.

@@ -68,7 +68,7 @@ enum Place {
 }
 
 pub(super) struct Peer {
-    credentials: Credentials,
+    pub(super) credentials: Credentials,
     place: Place,
     pub(super) reputation: Reputation,
     pub(super) speed: Speed,
@@ -244,6 +244,7 @@ impl Pool {
         let is_new =
             |peer: &&mut Peer| matches!(peer.place, Place::Waiting(_)) && peer.strikes == 0;
         let peer = self.peers.get_mut(&id).filter(is_new).filter(|peer| peer.may_see(privacy));
+        let peer = peer.filter(|peer| peer.credentials.join_token == referral.join_token);
         let Some(peer) = peer else { return false };
         let served = referral.served.min(HALF_PROVEN as u32);
         (peer.speed, peer.reputation) =

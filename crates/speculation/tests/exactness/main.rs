@@ -161,6 +161,7 @@ fn serve(
                     request: Arc::new(requests[index].clone()),
                     reply: replies[index].clone(),
                     pause: Duration::ZERO,
+                    ticket_key: Default::default(),
                 };
                 anchor.engine.take(assignment, anchor.now);
             }

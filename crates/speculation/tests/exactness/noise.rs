@@ -67,6 +67,7 @@ impl Rehearsal {
             request: Arc::new(request(self.streams_begun.into(), self.reply_tokens)),
             reply: Vec::new(),
             pause: Duration::ZERO,
+            ticket_key: Default::default(),
         };
         self.anchor.engine.take(assignment, self.anchor.now);
     }

@@ -1,7 +1,7 @@
 //! What a peer must do before it is shown a patron's text.
 
-use protocol::AnchorId;
-use protocol::drafting::Ticket;
+use protocol::drafting::{Ticket, TicketKey};
+use protocol::{AnchorId, JoinTokenId};
 
 use super::dear_tokens::request;
 use super::*;
@@ -18,6 +18,7 @@ fn assignment(epoch: u32) -> Assignment {
         request: Arc::new(request(1, 700)),
         reply: Vec::new(),
         pause: Duration::ZERO,
+        ticket_key: TicketKey([7; 32]),
     }
 }
 
@@ -41,20 +42,26 @@ fn ticket() -> Ticket {
     run(&mut owner, 30);
     let [(_, AnchorId(1), ticket)] = &owner.engine.take_referrals()[..] else { panic!() };
     assert!(owner.engine.take_referrals().is_empty());
+    run(&mut owner, 64);
+    assert_eq!(owner.engine.take_referrals().len(), 1, "it is renewed");
     ticket.clone()
 }
 
 /// How many of the peers that show `tickets` are given the stream, with leave to reuse their caches.
 fn followers(tickets: Vec<Ticket>, epoch: u32) -> usize {
+    followers_of(assignment(epoch), tickets, Credentials::default())
+}
+
+fn followers_of(moved: Assignment, tickets: Vec<Ticket>, credentials: Credentials) -> usize {
     let Anchor { mut engine, now, .. } = Anchor::new(Policy::default(), 10_000, 0);
     for (peer, ticket) in (0..).zip(tickets) {
-        engine.peer_followed(PeerId(peer), Credentials::default(), ticket, now);
+        engine.peer_followed(PeerId(peer), credentials, ticket, now);
     }
-    engine.take(assignment(epoch), now);
+    let prompt = moved.request.prompt.clone();
+    engine.take(moved, now);
     engine.dispatch(now);
-    let prompt = &assignment(epoch).request.prompt;
-    let resumes = |(_, job): &(PeerId, Job)| matches!(job, Job::Start { text, reuse, .. } if text == prompt && *reuse as usize == text.len());
-    std::iter::from_fn(|| engine.poll_job()).filter(resumes).count()
+    let reads = |(_, job): &(PeerId, Job)| matches!(job, Job::Start { text, reuse, .. } if text.starts_with(&prompt) && *reuse as usize == text.len());
+    std::iter::from_fn(|| engine.poll_job()).filter(reads).count()
 }
 
 #[test]
@@ -69,6 +76,23 @@ fn a_ticket_is_good_once_unaltered_and_only_after_a_move() {
     let mut altered = ticket();
     *altered.body.last_mut().unwrap() ^= 1;
     assert_eq!(followers(vec![altered], 1), 0);
+}
+
+#[test]
+fn a_client_that_knows_its_streams_id_cannot_make_a_ticket() {
+    // The forger runs an anchor of its own, on the same stream.
+    let real = Assignment { ticket_key: TicketKey([8; 32]), ..assignment(1) };
+    assert_eq!(followers_of(real, vec![ticket()], Credentials::default()), 0);
+}
+
+#[test]
+fn a_ticket_is_void_under_another_join_token_after_a_second_move_or_when_old() {
+    let other = Credentials { join_token: JoinTokenId(9), ..Credentials::default() };
+    assert_eq!(followers_of(assignment(1), vec![ticket()], other), 0);
+    assert_eq!(followers(vec![ticket()], 2), 0);
+    let after = |tokens| Assignment { reply: vec![Token(300); tokens], ..assignment(1) };
+    assert_eq!(followers_of(after(100), vec![ticket()], Credentials::default()), 1);
+    assert_eq!(followers_of(after(600), vec![ticket()], Credentials::default()), 0);
 }
 
 #[test]
