@@ -4,6 +4,10 @@
 //! release, and runs on sound memory. So every blank entry is a checkpoint: each replica digests
 //! its state there, off the path of commits, and compares. One that is outvoted stops with
 //! [`Error::Diverged`], and comes back on an empty disk to copy the others' state.
+//!
+//! Two voters that differ have no majority, and either may hold the only good copy. So neither
+//! discards anything. Each stops with [`Error::Disputed`] and replays its own disk, which cures a
+//! fault in memory. If they still differ after that, they only say so.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -39,7 +43,9 @@ pub(crate) async fn log_checkpoints(node: &Node, raft: &Raft) -> Infallible {
 }
 
 /// Digests and compares each checkpoint, until this replica is found to differ.
-pub(crate) async fn compare(node: &Node, raft: &Raft) -> Error {
+pub(crate) async fn compare(node: &Node, raft: &Raft, began_empty: bool) -> Error {
+    // If it has differed ever since it replayed its disk, doing so again would only stop service.
+    let mut may_replay = began_empty;
     loop {
         let (index, encode) = node.applier.next_checkpoint().await;
         let (started, mut hasher) = (Instant::now(), blake3::Hasher::new());
@@ -53,30 +59,26 @@ pub(crate) async fn compare(node: &Node, raft: &Raft) -> Error {
         let Some(leader) = node.status.borrow().leader else { continue };
         let voters = raft.server_metrics().borrow_watched().membership_config.clone();
         let voters = Vec::from_iter(voters.voter_ids());
+        let count =
+            |digests: &BTreeMap<_, _>, one| digests.values().filter(|it| **it == one).count();
         // Agreeing with the leader is enough, and takes no more links.
-        let agrees = |digests: BTreeMap<_, _>| digests.values().all(|its| *its == digest);
-        if leader != node.settings.id && agrees(ask(node, &[leader], index).await) {
+        if leader != node.settings.id && count(&ask(node, &[leader], index).await, digest) == 1 {
+            may_replay = true;
             continue;
         }
         let digests = ask(node, &voters, index).await;
-        if reference(&digests, voters.len(), leader).is_some_and(|right| right != digest) {
-            return Error::Diverged { index };
+        match digests.values().find(|&&one| 2 * count(&digests, one) > voters.len()) {
+            Some(&majority) if majority != digest => return Error::Diverged { index },
+            Some(_) => may_replay = true,
+            None if may_replay && digests.len() == voters.len() => {
+                return Error::Disputed { index };
+            }
+            None => {}
         }
-        if !agrees(digests) {
+        if count(&digests, digest) < digests.len() {
             tracing::error!(index, "the anchors' copies of the ledger differ at this entry");
         }
     }
-}
-
-/// The digest that most voters have. If all have answered and there is none, the leader's.
-fn reference(
-    digests: &BTreeMap<AnchorId, Digest>,
-    voters: usize,
-    leader: AnchorId,
-) -> Option<Digest> {
-    let count = |digest| digests.values().filter(|other| *other == digest).count();
-    let majority = digests.values().find(|digest| 2 * count(*digest) > voters);
-    majority.or(digests.get(&leader).filter(|_| digests.len() == voters)).copied()
 }
 
 async fn ask(node: &Node, replicas: &[AnchorId], index: u64) -> BTreeMap<AnchorId, Digest> {

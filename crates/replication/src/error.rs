@@ -68,6 +68,15 @@ pub enum Error {
         /// Where the digests were compared.
         index: u64,
     },
+    /// The voters' states differ, and no majority says which is right. The disk is kept.
+    #[error(
+        "the voters' copies of the ledger differ at entry {index} and none has a majority, so this \
+         anchor rebuilds its own from its disk; if this recurs, check their memory and releases"
+    )]
+    Disputed {
+        /// Where the digests were compared.
+        index: u64,
+    },
     /// An operator has forced a recovery, which Raft must not be running for.
     #[error("an operator has forced the ledger to resume")]
     Recovering,
@@ -85,7 +94,7 @@ pub enum Error {
 impl Error {
     /// Whether starting again, with the same settings and nothing kept from this run, mends it.
     pub fn needs_restart(&self) -> bool {
-        self.voids_disk() || *self == Self::Recovering
+        self.voids_disk() || matches!(self, Self::Recovering | Self::Disputed { .. })
     }
 
     pub(crate) fn voids_disk(&self) -> bool {

@@ -104,6 +104,7 @@ async fn run(node: Arc<Node>, disk: Arc<dyn Disk>, writer: Writer, data: Option<
 }
 
 async fn take_part(node: &Node, data: Option<StoredSnapshot>) -> Result<Infallible, Error> {
+    let began_empty = node.log.last().is_none();
     rejoin::prepare(node).await?;
     // Only now, so that the machine never holds the state of another cluster's disk.
     if let Some((meta, data)) = data {
@@ -126,7 +127,7 @@ async fn take_part(node: &Node, data: Option<StoredSnapshot>) -> Result<Infallib
         error = health::watch(node, raft) => Err(error),
         refused = campaigning => refused,
         removed = rejoin::await_removal(node) => Err(removed),
-        diverged = divergence::compare(node, raft) => Err(diverged),
+        diverged = divergence::compare(node, raft, began_empty) => Err(diverged),
         never = divergence::log_checkpoints(node, raft) => Ok(never),
         never = health::ping(node) => Ok(never),
         never = follow_membership(node, raft) => Ok(never),
