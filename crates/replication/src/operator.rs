@@ -95,6 +95,9 @@ async fn try_to_found(links: &Links, addresses: &[Address]) -> Result<ClusterId,
 }
 
 /// What a forced recovery would do.
+///
+/// It does not say that nothing would be lost, because the survivors cannot prove that. Any of their
+/// disks may be an old copy, whose list of voters is as old as its log.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Recovery {
     /// The anchor whose log is newest, and will be everyone's.
@@ -103,11 +106,8 @@ pub struct Recovery {
     pub entries: u64,
     /// The anchors that answer, and will serve. The source is the first.
     pub survivors: Vec<AnchorId>,
-    /// The voters that do not answer. Whatever only they have will be lost.
+    /// The anchors that do not answer, voters or not. Whatever only they have will be lost.
     pub missing: Vec<AnchorId>,
-    /// Whether every quorum includes a survivor that has a log. If so, nothing that was committed
-    /// is lost, unless a survivor's disk is an old copy.
-    pub covers_every_quorum: bool,
     ledger: LedgerId,
 }
 
@@ -172,15 +172,11 @@ fn plan(answers: &[Answer]) -> Result<(Recovery, &Answer), Refusal> {
             && report.summary.ledger().is_none_or(|its| its.cluster == ledger.cluster)
     });
     let survivors = Vec::from_iter(ranked.iter().map(|answer| answer.report.id));
-    let voters = Vec::from_iter(newest.members.voter_ids());
-    let witnesses = ranked.iter().filter(|Answer { report, .. }| {
-        voters.contains(&report.id) && report.summary.ledger() == Some(ledger)
-    });
+    let members = newest.members.nodes().map(|(&id, _)| id);
     let recovery = Recovery {
         source: source.report.id,
         entries: newest.last.next_index(),
-        covers_every_quorum: 2 * witnesses.count() >= voters.len(),
-        missing: voters.iter().copied().filter(|id| !survivors.contains(id)).collect(),
+        missing: members.filter(|id| !survivors.contains(id)).collect(),
         survivors,
         ledger,
     };

@@ -38,7 +38,7 @@ fn two_of_three_that_return_say_whom_they_await_and_resume_on_order_with_nothing
         assert_eq!(cluster.awaited(survivors[0]), Some(Awaited::Voters(vec![id(lost)])));
 
         let plan = plan(&mut cluster).unwrap();
-        assert_eq!((&plan.missing[..], plan.covers_every_quorum), (&[id(lost)][..], true));
+        assert_eq!(plan.missing, [id(lost)]);
         carry_out(&mut cluster, plan);
         cluster.recovers_on(&survivors);
         assert_eq!(cluster.take_restarts(), []);
@@ -60,7 +60,7 @@ fn a_survivor_that_never_stopped_is_the_source_for_one_that_lost_its_disk() {
     cluster.restart_after(wiped, MemoryDisk::wipe);
     stays_down(&mut cluster);
     let plan = plan(&mut cluster).unwrap();
-    assert_eq!((plan.source, plan.covers_every_quorum), (id(survivor), false));
+    assert_eq!(plan.source, id(survivor));
     carry_out(&mut cluster, plan);
     cluster.recovers_on(&[survivor, wiped]);
     assert_eq!(cluster.take_restarts(), [(survivor, Error::Recovering)]);
@@ -82,7 +82,7 @@ fn one_survivor_resumes_alone_and_the_others_give_up_what_only_they_had() {
         cluster.accept_loss(cluster.state(survivor).notes.len());
         cluster.hide_from_operators(&[first, second]);
         let plan = plan(&mut cluster).unwrap();
-        assert_eq!((&plan.survivors[..], plan.covers_every_quorum), (&[id(survivor)][..], false));
+        assert_eq!(plan.survivors, [id(survivor)]);
         carry_out(&mut cluster, plan);
 
         cluster.heal();
@@ -117,6 +117,23 @@ fn a_disk_copied_while_its_anchor_voted_alone_does_not_serve_alone_again() {
     cluster.always(ms(4_000), |cluster| !cluster.status(0).serving);
     cluster.heal();
     cluster.recovers();
+}
+
+#[test]
+fn a_survivor_with_an_old_list_of_two_voters_names_both_others_as_missing() {
+    let mut cluster = Cluster::serving(3, 10);
+    let [leader, survivor, returning] = cluster.roles();
+    cluster.cut_power(returning);
+    cluster.until(|cluster| cluster.members(survivor)[1] == [returning]);
+    cluster.run(ms(1_000));
+    let with_two_voters = cluster.disk(survivor).copy();
+    cluster.start(returning);
+    cluster.recovers();
+    [leader, returning].into_iter().for_each(|anchor| cluster.cut_power(anchor));
+    cluster.restart_after(survivor, |disk| disk.roll_back(&with_two_voters));
+    stays_down(&mut cluster);
+    let missing = Vec::from_iter(cluster.others(survivor).map(id));
+    assert_eq!(plan(&mut cluster).unwrap().missing, missing);
 }
 
 #[test]

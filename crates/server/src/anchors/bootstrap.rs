@@ -13,6 +13,22 @@ use secrets::Folder;
 /// How long `found` waits before it says what for.
 const QUIET_WAIT: Duration = Duration::from_secs(3);
 
+const MAY_BE_LOST: &str = "\
+Anything that was committed after that log ends will be lost. These anchors cannot tell whether
+there is any such thing, or how much. It could be:
+  - new streams, whose clients are then told that they were erased;
+  - the last tokens of other streams, so that a client's resume is refused;
+  - erasures, so that an erased stream can be read again, or runs again;
+  - revocations, so that a revoked key or join token works again;
+  - new keys, and orders to drain or remove an anchor.";
+
+const AFTER_RECOVERY: &str = "\
+Now undo what may have come back:
+  - Run `draftmesh secrets list`, and revoke again whatever should not be there.
+  - Have applications repeat their latest erasures. A stream that has come back is otherwise kept
+    for the retention time.
+  - Run `draftmesh anchors list`, and repeat any drain or removal that it does not show.";
+
 /// Founds the cluster, and records its id beside the certificates.
 pub(super) async fn found(
     links: &Links,
@@ -56,29 +72,17 @@ pub(super) async fn recover(
         ensure!(answer.trim() == "yes", "nothing was changed; answer yes, or pass --yes");
     }
     operator::recover(links, anchors, &plan, wait).await?;
-    println!("The cluster is serving.");
+    println!("The cluster is serving.\n{AFTER_RECOVERY}");
     Ok(())
 }
 
 fn describe(plan: &Recovery) -> String {
-    let Recovery { source, entries, survivors, missing, covers_every_quorum, .. } = plan;
+    let Recovery { source, entries, survivors, missing, .. } = plan;
     let mut lines = vec![format!(
         "Service would resume on {}, from the {entries} entries in the log of {source}.",
         names(survivors)
     )];
-    lines.push(match covers_every_quorum {
-        true => "Nothing committed is lost, unless one of their disks was restored from a copy. \
-                 In that case, whatever came after that log is lost:"
-            .into(),
-        false => {
-            "They may lack what the others committed. Whatever came after that log is lost:".into()
-        }
-    });
-    lines.extend([
-        "  - the newest streams, whose clients are told that they were erased;".into(),
-        "  - the last tokens of others, so that a client's resume may be refused;".into(),
-        "  - the newest erasures, so that a stream may return until its retention ends.".into(),
-    ]);
+    lines.push(MAY_BE_LOST.into());
     if !missing.is_empty() {
         lines.push(format!(
             "No answer from {}. Make sure that no client can still reach it: when it returns, it \
