@@ -88,10 +88,8 @@ impl Connection {
             tokio::select! {
                 biased;
                 Ok(()) = grants.changed() => {
-                    let grants: Vec<_> = grants.borrow_and_update().iter().cloned().collect();
-                    if !grants.is_empty() {
-                        self.send(ToGateway::Grants(grants)).await?;
-                    }
+                    let grants = grants.borrow_and_update().iter().cloned().collect();
+                    self.send(ToGateway::Grants(grants)).await?;
                 }
                 Ok(()) = serving.changed() => {
                     is_serving = *serving.borrow_and_update();
@@ -122,6 +120,7 @@ impl Connection {
         match message {
             FromGateway::Open { request_id, .. }
             | FromGateway::Act { request_id, .. }
+            | FromGateway::ChangeKeys { request_id, .. }
             | FromGateway::Tokenize { request_id, .. }
                 if self.answers.len() >= MAX_UNANSWERED =>
             {
@@ -158,6 +157,12 @@ impl Connection {
                 self.reports.spawn(async move {
                     ledger.record_grants(grants).await;
                     None
+                });
+            }
+            FromGateway::ChangeKeys { request_id, change } => {
+                let ledger = self.service.ledger.clone();
+                self.answers.spawn(async move {
+                    ToGateway::KeysChanged { request_id, outcome: ledger.change_keys(change).await }
                 });
             }
             FromGateway::Unfollow(stream) => self.follower.unfollow(stream),

@@ -50,8 +50,16 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
     }
 }
 
-/// Someone who sent the operator's key.
-pub struct Operator;
+/// Someone who sent an operator key that is in force, as far as this gateway has heard. That is
+/// enough to read the dashboard. A change must name the key, for the ledger to check it again.
+pub struct Operator(pub(crate) CallerId);
+
+impl Operator {
+    pub(crate) fn refusal() -> ApiError {
+        let message = "send the operator's key, as `Authorization: Bearer KEY`";
+        ApiError::new(StatusCode::UNAUTHORIZED, "invalid_operator_key", message)
+    }
+}
 
 impl FromRequestParts<Arc<Gateway>> for Operator {
     type Rejection = ApiError;
@@ -60,11 +68,9 @@ impl FromRequestParts<Arc<Gateway>> for Operator {
         request: &mut Parts,
         gateway: &Arc<Gateway>,
     ) -> Result<Self, ApiError> {
-        let grant = find_grant(request, gateway, Kind::OperatorKey).ok_or_else(|| {
-            let message = "send the operator's key, as `Authorization: Bearer KEY`";
-            ApiError::new(StatusCode::UNAUTHORIZED, "invalid_operator_key", message)
-        })?;
-        ClientConnection::of(request).admit(grant, RequestKind::New).map(|_| Self)
+        let grant = find_grant(request, gateway, Kind::OperatorKey).ok_or_else(Self::refusal)?;
+        let operator = Self(grant.caller());
+        ClientConnection::of(request).admit(grant, RequestKind::New).map(|_| operator)
     }
 }
 

@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use link::Links;
 use protocol::cluster::Awaited;
+use protocol::keys::{KeyChange, KeyRefusal};
 use protocol::serving::{
     FromGateway, OpenStream, Opened, Refusal, StreamAction, Tokenized, TokenizerTask,
 };
@@ -202,6 +203,15 @@ impl Upstream {
     ) -> Result<Tokenized, Refusal> {
         let request =
             |request_id| FromGateway::Tokenize { request_id, account, task: task.clone() };
+        retry::ask(self, request, self.round_robin()).await
+    }
+
+    /// Has the ledger add or revoke keys. It is the ledger that decides whether the operator may.
+    pub(crate) async fn change_keys(
+        &self,
+        change: &KeyChange,
+    ) -> Result<Result<(), KeyRefusal>, Refusal> {
+        let request = |request_id| FromGateway::ChangeKeys { request_id, change: change.clone() };
         retry::ask(self, request, self.round_robin()).await
     }
 

@@ -5,7 +5,7 @@
 
 use model::{Finish, Logprobs, Token};
 use protocol::drafting::TicketKey;
-use protocol::keys::Grant;
+use protocol::keys::{Grant, KeyChange, KeyRefusal};
 use protocol::operating::AdminError;
 use protocol::serving::{DraftCounts, Opened, Refusal, StreamAction};
 use protocol::{Address, AnchorId, Epoch, LoadReport, Position, StreamId};
@@ -24,8 +24,10 @@ pub(crate) enum Command {
     Decide(Decisions),
     Act(StreamId, StreamAction),
     ChangeAnchor(AnchorId, AnchorChange),
-    /// Adds and revokes keys and join tokens.
+    /// Adds and revokes keys and join tokens, on the word of a node's secrets folder.
     RecordGrants(Vec<Grant>),
+    /// The same for the holder of an operator key, if that key is still in force.
+    ChangeKeys(KeyChange),
     /// Replaces all of an anchor's earlier claims.
     ClaimTerminals(AnchorId, Vec<TerminalClaim>),
 }
@@ -42,6 +44,7 @@ pub(crate) enum Outcome {
     /// The submission awaits the leader's decision.
     Pending,
     Answer(Result<Opened, Refusal>),
+    KeysChanged(Result<(), KeyRefusal>),
     AnchorChanged(Result<(), AdminError>),
 }
 

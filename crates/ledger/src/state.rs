@@ -175,6 +175,9 @@ impl State {
                 Arc::make_mut(&mut self.grants).merge(grants.iter().map(Grant::committed));
                 Outcome::Recorded
             }
+            Command::ChangeKeys(change) => {
+                Outcome::KeysChanged(Arc::make_mut(&mut self.grants).apply(&change))
+            }
             Command::ClaimTerminals(anchor, claims) => match self.anchors.session(anchor) {
                 Some(_) => Outcome::Terminals(self.terminals.claim(anchor, &claims)),
                 None => Outcome::SessionEnded,

@@ -121,6 +121,26 @@ impl Grant {
     }
 }
 
+/// What an operator asks for through a gateway.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyChange {
+    /// The operator key that the request showed.
+    pub operator: CallerId,
+    /// The grants to add, or to revoke.
+    pub grants: Vec<Grant>,
+}
+
+/// Why a [`KeyChange`] was not made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum KeyRefusal {
+    /// Whoever asks has no operator key that is in force.
+    NotAnOperator,
+    /// Another key or token in force has the new one's name.
+    NameTaken,
+    /// No operator key would be left.
+    LastOperatorKey,
+}
+
 /// Every grant that one place knows of, revoked ones included.
 ///
 /// It holds them by digest, so the time that a look-up takes says nothing about a secret.
@@ -139,6 +159,32 @@ impl Grants {
             }
         }
         changed
+    }
+
+    /// Commits all of an operator's change or none of it. Only the ledger calls this, so the key
+    /// that asks is checked in the same order as its own revocation, whatever a gateway believes.
+    pub fn apply(&mut self, change: &KeyChange) -> Result<(), KeyRefusal> {
+        let fresh: Vec<_> =
+            change.grants.iter().map(Grant::committed).filter(|it| !self.covers(it)).collect();
+        // A repeat succeeds again, even if the change revoked the key that asked for it.
+        if fresh.is_empty() {
+            return Ok(());
+        }
+        if self.operators().all(|operator| operator.caller() != change.operator) {
+            return Err(KeyRefusal::NotAnOperator);
+        }
+        if fresh.iter().any(|new| new.is_in_force() && self.named(&new.name).next().is_some()) {
+            return Err(KeyRefusal::NameTaken);
+        }
+        if self.operators().all(|operator| fresh.iter().any(|it| it.digest == operator.digest)) {
+            return Err(KeyRefusal::LastOperatorKey);
+        }
+        self.merge(fresh);
+        Ok(())
+    }
+
+    fn operators(&self) -> impl Iterator<Item = &Grant> {
+        self.iter().filter(|grant| grant.is_in_force() && grant.kind == Kind::OperatorKey)
     }
 
     /// Whether this has `grant`, or a later copy of it.
@@ -192,4 +238,46 @@ impl From<Grants> for Vec<Grant> {
 fn digest(secret: &str) -> String {
     let mut hasher = blake3::Hasher::new_derive_key("draftmesh secret");
     hasher.update(secret.as_bytes()).finalize().to_string()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn operator(name: &str) -> Grant {
+        Grant::new(name, Kind::OperatorKey, KeyLimits::default(), name)
+    }
+
+    fn by(asker: &str, grant: Grant) -> KeyChange {
+        KeyChange { operator: operator(asker).caller(), grants: vec![grant] }
+    }
+
+    #[test]
+    fn of_two_operators_who_revoke_each_other_the_second_can_do_nothing_more() {
+        let mut keys = Grants::from(["ann", "bob", "cy"].map(operator).to_vec());
+        assert_eq!(keys.apply(&by("ann", operator("bob").revoked())), Ok(()));
+        let before = keys.clone();
+        for grant in [operator("ann").revoked(), operator("back door")] {
+            assert_eq!(keys.apply(&by("bob", grant)), Err(KeyRefusal::NotAnOperator));
+        }
+        assert_eq!(keys, before);
+    }
+
+    #[test]
+    fn an_operator_may_retire_its_own_key_unless_it_is_the_last() {
+        let mut keys = Grants::from(["ann", "bob"].map(operator).to_vec());
+        let retire = |name| by(name, operator(name).revoked());
+        assert_eq!(keys.apply(&retire("ann")), Ok(()));
+        assert_eq!(keys.apply(&retire("ann")), Ok(()), "a repeat has the same answer");
+        assert_eq!(keys.apply(&retire("bob")), Err(KeyRefusal::LastOperatorKey));
+    }
+
+    #[test]
+    fn an_api_key_changes_nothing_and_a_name_is_given_once() {
+        let api = |secret| Grant::new("app", Kind::ApiKey, KeyLimits::default(), secret);
+        let mut keys = Grants::from(vec![operator("ann")]);
+        assert_eq!(keys.apply(&by("ann", api("one"))), Ok(()));
+        assert_eq!(keys.apply(&by("ann", api("two"))), Err(KeyRefusal::NameTaken));
+        assert_eq!(keys.apply(&by("one", operator("bob"))), Err(KeyRefusal::NotAnOperator));
+    }
 }

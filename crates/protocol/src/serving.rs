@@ -11,7 +11,7 @@ use model::{Chat, Finish, Logprobs, ReplyFormat, Token, Tokenizer};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::{Awaited, LedgerId};
-use crate::keys::Grant;
+use crate::keys::{Grant, KeyChange, KeyRefusal};
 use crate::report::{GatewayReport, Report};
 use crate::{AccountId, Address, AnchorId, CallerId, Epoch, Position, Privacy, StreamId};
 
@@ -67,8 +67,16 @@ pub enum FromGateway {
     },
     /// Put this in your reports, so that the other gateways see it.
     Publish(GatewayReport),
-    /// Commit these changes to keys. They are repeated until [`ToGateway::Grants`] shows them.
+    /// Commit these, which the gateway has from its secrets folder or from an earlier ledger. They
+    /// are repeated until [`ToGateway::Grants`] shows them.
     Grants(Vec<Grant>),
+    /// Add or revoke keys for an operator. Answered by [`ToGateway::KeysChanged`].
+    ChangeKeys {
+        /// Comes back with the answer.
+        request_id: u64,
+        /// What to change, and who asks.
+        change: KeyChange,
+    },
 }
 
 /// Work for an anchor's tokenizer.
@@ -185,6 +193,13 @@ pub enum ToGateway {
     Anchors(BTreeMap<AnchorId, Address>),
     /// Every key that the ledger has, before it says that it serves, and again whenever they change.
     Grants(Vec<Grant>),
+    /// The answer to a `ChangeKeys`.
+    KeysChanged {
+        /// As in the request.
+        request_id: u64,
+        /// What the ledger said, if it could be reached.
+        outcome: Result<Result<(), KeyRefusal>, Refusal>,
+    },
 }
 
 /// How an anchor is doing.

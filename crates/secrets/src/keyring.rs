@@ -56,17 +56,35 @@ impl Keyring {
         }
     }
 
-    /// The changes that the ledger has yet to commit: at once, and again and again until it has.
-    pub fn uncommitted(&self) -> impl Stream<Item = Vec<Grant>> + use<> {
-        stream::unfold((self.subscribe(), Duration::ZERO), async |(mut grants, pause)| {
-            if !pause.is_zero() {
-                sleep(pause).await;
-            }
-            let known =
-                grants.wait_for(|all| all.iter().any(|it| !it.is_committed())).await.ok()?;
-            let changes = known.iter().filter(|grant| !grant.is_committed()).cloned().collect();
-            drop(known);
-            Some((changes, (grants, REPEAT_EVERY)))
-        })
+    /// What this keyring has and `ledger` lacks: at once, and again and again until it has them.
+    /// That is a change made in the secrets folder, or one that a forced recovery has lost.
+    /// `ledger` is `None` while it is not known.
+    pub fn missing_from(
+        &self,
+        ledger: watch::Receiver<Option<Arc<Grants>>>,
+    ) -> impl Stream<Item = Vec<Grant>> + use<> {
+        stream::unfold(
+            (self.subscribe(), ledger, false),
+            async |(mut own, mut ledger, is_repeat)| {
+                if is_repeat {
+                    sleep(REPEAT_EVERY).await;
+                }
+                loop {
+                    let recorded = ledger.borrow_and_update().clone();
+                    let is_missing =
+                        |grant: &&Grant| recorded.as_ref().is_some_and(|it| !it.covers(grant));
+                    let missing: Vec<_> =
+                        own.borrow_and_update().iter().filter(is_missing).cloned().collect();
+                    if !missing.is_empty() {
+                        return Some((missing, (own, ledger, true)));
+                    }
+                    tokio::select! {
+                        biased;
+                        changed = own.changed() => changed.ok()?,
+                        changed = ledger.changed() => changed.ok()?,
+                    }
+                }
+            },
+        )
     }
 }

@@ -263,7 +263,9 @@ impl Gateway {
             ToGateway::Grants(_) => {}
             ToGateway::Status(status) => self.serving = status.serving,
             ToGateway::Answer { outcome, .. } => self.answer = Some(outcome),
-            ToGateway::Report { .. } | ToGateway::Tokenized { .. } => {
+            ToGateway::KeysChanged { .. }
+            | ToGateway::Report { .. }
+            | ToGateway::Tokenized { .. } => {
                 panic!("it was not asked for")
             }
             ToGateway::Gone(stream) => self.replies.get_mut(&stream.0).unwrap().gone = true,

@@ -9,7 +9,7 @@ use link::{Error, Link, Links, Purpose};
 use protocol::cluster::LedgerId;
 use protocol::serving::{FromGateway, Status, ToGateway};
 use protocol::{Address, AnchorId};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 
 use super::Upstream;
@@ -100,20 +100,24 @@ async fn pump(
     mut queued: mpsc::Receiver<FromGateway>,
 ) -> Error {
     let (mut sender, mut receiver) = link.split::<FromGateway, ToGateway>();
+    let (in_ledger, recorded) = watch::channel(None);
     let receiving = async {
         loop {
             match receiver.recv().await {
-                Ok(ToGateway::Grants(grants)) => upstream.keys.merge(grants),
+                Ok(ToGateway::Grants(grants)) => {
+                    upstream.keys.merge(grants.iter().cloned());
+                    in_ledger.send_replace(Some(Arc::new(grants.into())));
+                }
                 Ok(message) => upstream.router().handle(connection, message),
                 Err(failure) => return failure,
             }
         }
     };
     let sending = async {
-        let mut key_changes = pin!(upstream.keys.uncommitted().map(FromGateway::Grants));
+        let mut key_changes = pin!(upstream.keys.missing_from(recorded).map(FromGateway::Grants));
         while let Some(message) = tokio::select! {
             biased;
-            changes = key_changes.next() => changes,
+            Some(changes) = key_changes.next() => Some(changes),
             message = queued.recv() => message,
         } {
             let sent = timeout(SEND_TIME_LIMIT, sender.send(&message)).await;

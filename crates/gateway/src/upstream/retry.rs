@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use protocol::keys::KeyRefusal;
 use protocol::serving::{FromGateway, Opened, Refusal, Tokenized};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -21,6 +22,7 @@ const MAX_UNANSWERED: usize = 3;
 pub(super) enum Outcome {
     Opened(Opened),
     Tokenized(Tokenized),
+    KeysChanged(Result<(), KeyRefusal>),
 }
 
 /// The answer that one kind of request expects.
@@ -37,6 +39,12 @@ impl Expected for Opened {
 impl Expected for Tokenized {
     fn of(outcome: Outcome) -> Option<Self> {
         if let Outcome::Tokenized(tokenized) = outcome { Some(tokenized) } else { None }
+    }
+}
+
+impl Expected for Result<(), KeyRefusal> {
+    fn of(outcome: Outcome) -> Option<Self> {
+        if let Outcome::KeysChanged(changed) = outcome { Some(changed) } else { None }
     }
 }
 

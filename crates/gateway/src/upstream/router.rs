@@ -140,6 +140,9 @@ impl AnchorRouter {
             ToGateway::Tokenized { request_id, outcome } => {
                 self.answer(request_id, outcome.map(Outcome::Tokenized))
             }
+            ToGateway::KeysChanged { request_id, outcome } => {
+                self.answer(request_id, outcome.map(Outcome::KeysChanged))
+            }
             ToGateway::Report { request_id, report } => {
                 let is_ours = self.connections[connection.0].is_ours();
                 if let Some((_, reports)) = self.surveys.remove(&request_id).filter(|_| is_ours) {

@@ -6,6 +6,7 @@ mod choices;
 mod clients;
 mod failover;
 mod hostile;
+mod keys;
 mod limits;
 mod openapi;
 mod pages;

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use protocol::keys::{Grant, Grants};
+use protocol::keys::{Grant, Grants, KeyChange, KeyRefusal};
+use protocol::serving::Refusal;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -22,6 +23,14 @@ impl Ledger {
         grants.retain(|grant| !recorded.covers(grant));
         if !grants.is_empty() {
             timeout(OPEN_TIMEOUT, self.replica.propose(Command::RecordGrants(grants))).await.ok();
+        }
+    }
+
+    /// Makes an operator's change, if the operator's key is in force when the change is applied.
+    pub async fn change_keys(&self, change: KeyChange) -> Result<Result<(), KeyRefusal>, Refusal> {
+        match timeout(OPEN_TIMEOUT, self.replica.propose(Command::ChangeKeys(change))).await {
+            Ok(Ok(Outcome::KeysChanged(outcome))) => Ok(outcome),
+            _ => Err(Refusal::Unavailable),
         }
     }
 

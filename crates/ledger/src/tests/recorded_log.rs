@@ -4,7 +4,7 @@
 //! an outcome or the state has changed its encoding or its meaning, or if there is a new kind of
 //! command. It does not run the planner, whose policies are free to change.
 
-use protocol::keys::{Grant, KeyLimits, Kind};
+use protocol::keys::{Grant, KeyChange, KeyLimits, Kind};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -112,6 +112,12 @@ fn history() -> Vec<Command> {
     let claim = TerminalClaim { token: grant.token_id(), wanted: 3, limit: 4 };
     for change in [grant.clone(), grant.revoked()] {
         cluster.apply(Command::RecordGrants(vec![change]));
+    }
+    let operator = |name| Grant::new(name, Kind::OperatorKey, KeyLimits::default(), name);
+    cluster.apply(Command::RecordGrants(vec![operator("ann")]));
+    for (asker, grant) in [("ann", operator("bob")), ("bob", operator("ann").revoked())] {
+        let change = KeyChange { operator: operator(asker).caller(), grants: vec![grant] };
+        cluster.apply(Command::ChangeKeys(change));
     }
     for anchor in [2, 1] {
         cluster.apply(Command::ClaimTerminals(AnchorId(anchor), vec![claim]));

@@ -94,7 +94,9 @@ impl Ledger {
                     ToGateway::Tokenized { request_id, outcome: Ok(Default::default()) },
                 );
             }
-            FromGateway::GetReport { .. } | FromGateway::Publish(_) => {
+            FromGateway::ChangeKeys { .. }
+            | FromGateway::GetReport { .. }
+            | FromGateway::Publish(_) => {
                 panic!("no operator is here")
             }
         }
