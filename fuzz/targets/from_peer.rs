@@ -14,7 +14,7 @@ use model::{Chat, Cost, Message, Model, Request, Role, Token};
 use protocol::drafting::{Draft, FromPeer, Job};
 use protocol::{AccountId, CacheScope, Epoch, JobId, Position, Privacy, StreamId};
 use speculation::{
-    Assignment, Credentials, Drafter, Engine, KvCache, PeerId, Plan, Policy, ProbeText,
+    Assignment, Credentials, Drafter, Engine, KvCache, PeerId, PassPlan, Policy, ProbeText,
 };
 use stand_in::{StandInDraft, Target, Weights};
 
@@ -69,7 +69,7 @@ struct Peer {
 struct Anchor {
     engine: Engine,
     model: Target,
-    running: Option<Plan>,
+    running: Option<PassPlan>,
     replies: [Vec<Token>; STREAMS],
     peers: BTreeMap<usize, Peer>,
     joined: u64,

@@ -1,22 +1,20 @@
 //! One anchor's state: its streams, its peers, and the passes that join them.
 
-mod dispatch;
+mod peer_events;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use model::{Segment, Token, Tokenizer};
 use protocol::report::TimeUse;
-use protocol::{Epoch, LoadReport, Privacy, StreamId};
+use protocol::{LoadReport, Privacy, StreamId};
 
-use crate::Policy;
-use crate::draft_tree::StepCounts;
 use crate::kv_cache::KvCache;
-use crate::peers::{Followers, Pool, ProbeText};
-use crate::scheduler::{PassTime, Scheduler};
-use crate::stream::{Assignment, Stream, Verified};
-use crate::verify::{Part, PassOutput, Plan, TokenCounts};
+use crate::peers::{Peers, ProbeText};
+use crate::policy::Policy;
+use crate::scheduler::Scheduler;
+use crate::stream::{Assignment, Phase, Stream, Streams, Verified};
+use crate::verify::{Part, PassOutput, PassPlan, TokenCounts};
 
 /// What one pass achieved.
 #[derive(Debug, Default)]
@@ -36,14 +34,12 @@ pub struct Engine {
     /// The least privacy that any stream has here.
     privacy: Privacy,
     tokenizer: Arc<dyn Tokenizer>,
-    streams: BTreeMap<StreamId, Stream>,
+    streams: Streams,
     cache: KvCache,
     scheduler: Scheduler,
-    pool: Pool,
-    followers: Followers,
+    peers: Peers,
     /// When the latest pass should end.
     pass_ends: Option<Instant>,
-    steps: StepCounts,
 }
 
 impl Engine {
@@ -57,13 +53,11 @@ impl Engine {
         Self {
             privacy: policy.privacy,
             tokenizer,
-            streams: BTreeMap::new(),
+            streams: Streams::new(),
             cache,
             scheduler: Scheduler::new(policy),
-            pool: Pool::new(probe_text),
-            followers: Followers::default(),
+            peers: Peers::new(probe_text),
             pass_ends: None,
-            steps: StepCounts::default(),
         }
     }
 
@@ -76,12 +70,9 @@ impl Engine {
     pub fn take(&mut self, mut assignment: Assignment, now: Instant) {
         assignment.privacy = assignment.privacy.max(self.privacy);
         self.release(assignment.stream, now);
-        let mut stream = Stream::new(assignment, Arc::clone(&self.tokenizer), now);
-        stream.drafters.open_to_trials = self.pool.opens_to_trials(stream.privacy);
+        let stream = Stream::new(assignment, Arc::clone(&self.tokenizer), now);
         let is_moved = stream.is_recovering();
-        if stream.epoch > Epoch::default() {
-            self.followers.stream_came(&stream, now);
-        }
+        self.peers.stream_began(&stream, now);
         self.streams.insert(stream.id, stream);
         self.admit();
         // A peer's prefill takes longer than the model's, so it starts at once. Moved streams come
@@ -94,36 +85,43 @@ impl Engine {
 
     /// Drops a stream, if it is here.
     pub fn release(&mut self, stream: StreamId, now: Instant) {
-        let Some(mut stream) = self.streams.remove(&stream) else { return };
-        stream.end_jobs(&mut self.pool);
-        if let Some(table) = stream.table {
+        let Some(stream) = self.streams.remove(&stream) else { return };
+        self.peers.stream_ended(&stream);
+        if let Some(table) = stream.table() {
             self.cache.release(table, now);
         }
     }
 
-    /// Gives waiting streams their block tables. In order of arrival, or small streams could keep a large
-    /// one out for ever. One that could never fit is passed over, until the ledger moves it.
+    /// Gives waiting streams their block tables. They are served in order of arrival, since otherwise
+    /// small streams could keep a large one waiting for ever. A stream that could never fit is passed
+    /// over, until the ledger moves it.
     fn admit(&mut self) {
-        let mut waiting: Vec<_> =
-            self.streams.values_mut().filter(|stream| stream.table.is_none()).collect();
+        let waiting = self.streams.values_mut().filter(|it| it.phase == Phase::WaitingForCache);
+        let mut waiting: Vec<_> = waiting.collect();
         waiting.sort_by_key(|stream| stream.arrived);
-        waiting.into_iter().all(|stream| {
-            stream.table = self.cache.admit(stream.admission());
-            stream.table.is_some() || self.cache.is_too_small(stream.reservation())
-        });
+        for stream in waiting {
+            match self.cache.admit(stream.admission()) {
+                Some(table) => stream.phase = Phase::Queued(table),
+                None if self.cache.is_too_small(stream.reservation()) => {}
+                None => break,
+            }
+        }
     }
 
     /// The next pass, with whatever drafts have arrived. `None` if there is nothing to do.
-    pub fn plan(&mut self, now: Instant) -> Option<Plan> {
+    pub fn plan(&mut self, now: Instant) -> Option<PassPlan> {
         self.admit();
         self.scheduler.begin_prefills(&mut self.streams, &mut self.cache, now);
         for stream in self.streams.values_mut() {
-            if stream.is_prefilling() {
-                stream.resume(&mut self.cache);
+            if let Phase::Prefilling(table, turn) | Phase::Blocked(table, turn) = stream.phase {
+                stream.phase = match stream.skip_cached(&mut self.cache) {
+                    true => Phase::Prefilling(table, turn),
+                    false => Phase::Blocked(table, turn),
+                };
             }
-            stream.drafters.mark_planned();
         }
-        let mut plan = self.scheduler.plan(&self.streams, now);
+        self.peers.mark_planned();
+        let mut plan = self.scheduler.plan(&self.streams, &self.peers, now);
         if plan.batch.is_empty() {
             return None;
         }
@@ -137,7 +135,7 @@ impl Engine {
 
     /// Looks after probes. Call it a few times a second.
     pub fn tidy(&mut self, now: Instant) {
-        self.pool.run_probes(self.scheduler.shortest_pass(), now);
+        self.peers.run_probes(self.scheduler.shortest_pass(), now);
     }
 
     /// The KV cache, for erasure and for its work when there is no next plan.
@@ -154,15 +152,13 @@ impl Engine {
             counts.add(segment, gained.as_ref().map_or(0, |gained| gained.tokens.len()));
             verified.extend(gained);
         }
-        let (time, time_use) = self.scheduler.settle(&counts, elapsed, plan.own_drafts);
-        verified.iter().for_each(|verified| self.record(verified, time, now));
-        Progress { verified, counts, time_use }
-    }
-
-    fn record(&mut self, verified: &Verified, time: PassTime, now: Instant) {
-        if let Some(stream) = self.streams.get_mut(&verified.stream) {
-            stream.slack.record(verified.tokens.len(), time, now);
+        let time = self.scheduler.learn(&counts, elapsed, plan.own_drafts);
+        for Verified { stream, tokens, .. } in &verified {
+            if let Some(stream) = self.streams.get_mut(stream) {
+                stream.timing.record(tokens.len(), time.charged(), time.baseline, now);
+            }
         }
+        Progress { verified, counts, time_use: time.report(&counts) }
     }
 
     fn advance_stream(
@@ -173,8 +169,10 @@ impl Engine {
         now: Instant,
     ) -> Option<Verified> {
         // The stream may have left during the pass, and may even have come back.
-        let stream =
-            self.streams.get_mut(&part.stream).filter(|stream| stream.table == Some(part.table))?;
+        let stream = self
+            .streams
+            .get_mut(&part.stream)
+            .filter(|stream| stream.table() == Some(part.table))?;
         if !segment.samples {
             stream.cached += segment.tokens.len();
             self.cache.grew(part.table, &stream.text, stream.cached);
@@ -182,7 +180,7 @@ impl Engine {
         }
         let verified = stream.extend(tokens, segment.drafts.len());
         self.cache.grew(part.table, &stream.text, stream.cached);
-        stream.score_drafters(&verified.tokens, self.scheduler.conditions(), &mut self.pool, now);
+        self.peers.score(stream, &verified.tokens, self.scheduler.conditions(), now);
         if verified.finish.is_some() {
             self.release(part.stream, now);
         }
@@ -191,7 +189,7 @@ impl Engine {
 
     /// How many streams are in the cache, and how many wait for room.
     pub fn stream_counts(&self) -> (usize, usize) {
-        let running = self.streams.values().filter(|stream| stream.table.is_some()).count();
+        let running = self.streams.values().filter(|stream| stream.table().is_some()).count();
         (running, self.streams.len() - running)
     }
 

@@ -4,24 +4,26 @@
 //! peer's. Both take the time as an argument, so the same code runs in a server, in a unit test and
 //! in a simulated evening.
 
-mod draft_tree;
+mod constants;
 mod drafting;
 mod engine;
 mod kv_cache;
 mod peers;
 mod policy;
 mod scheduler;
+mod seconds;
 mod stream;
 mod stream_sampler;
 mod tree;
 mod verify;
 
-pub use draft_tree::StepCounts;
 pub use drafting::{Drafter, StepWork};
 pub use engine::{Engine, Progress};
 pub use kv_cache::{CacheWork, CopiedTokens, KvCache, Mirror, Offload, Offloaded};
-pub use peers::{AnchorSupply, Credentials, PeerBalancer, PeerCounts, PeerId, ProbeText};
+pub use peers::{
+    AnchorSupply, Credentials, PeerBalancer, PeerCounts, PeerId, ProbeText, StepCounts,
+};
 pub use policy::Policy;
 pub use scheduler::SelfDrafter;
 pub use stream::{Assignment, Verified};
-pub use verify::{PassOutput, Plan, TokenCounts};
+pub use verify::{PassOutput, PassPlan, TokenCounts};

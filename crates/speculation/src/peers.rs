@@ -1,27 +1,243 @@
-//! Who the peers are, what each is worth, and which stream each drafts for.
+//! An anchor's peers: who they are, what each is worth, and which stream each drafts for.
+//!
+//! A new peer takes a [probe], then drafts on [trial](trials), and is then given jobs by the
+//! [assignment]. Its [reputation] decides how far its drafts are believed, and the [pool] quarantines
+//! it if it fails. This module reads streams, and never changes one.
 
 mod assignment;
 mod balancing;
+mod draft_tree;
 mod drafters;
 mod id;
+mod index;
 mod job;
 mod newcomers;
+mod outbox;
+mod peer;
 mod pool;
 mod prefixes;
 mod probe;
+mod prober;
 mod referral;
 mod reputation;
 mod team;
+mod trials;
 mod yields;
 
-pub(crate) use assignment::{Demand, assign};
-pub use balancing::{AnchorSupply, PeerBalancer};
-pub(crate) use drafters::Drafters;
-pub use id::PeerId;
-pub(crate) use pool::Pool;
-pub use pool::{Credentials, PeerCounts};
-pub(crate) use prefixes::Prefixes;
-pub use probe::ProbeText;
-pub(crate) use referral::Followers;
-pub(crate) use reputation::{Claim, Reputation};
-pub(crate) use yields::Conditions;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use model::Token;
+use protocol::drafting::{Draft, Job, Ticket};
+use protocol::report::{JoinTokenUse, PeerStats};
+use protocol::{AnchorId, Epoch, JoinTokenId, StreamId};
+
+pub(crate) use self::assignment::Demand;
+pub use self::balancing::{AnchorSupply, PeerBalancer};
+pub(crate) use self::draft_tree::Node;
+pub use self::draft_tree::StepCounts;
+use self::drafters::Drafters;
+pub use self::id::PeerId;
+pub use self::index::PeerCounts;
+pub use self::peer::Credentials;
+use self::peer::Peer;
+use self::pool::Pool;
+pub use self::probe::ProbeText;
+use self::prober::Prober;
+use self::referral::Followers;
+pub(crate) use self::yields::Conditions;
+use crate::stream::{Stream, Streams};
+
+pub(crate) struct Peers {
+    pool: Pool,
+    prober: Prober,
+    /// One for each of the anchor's streams.
+    drafters: BTreeMap<StreamId, Drafters>,
+    followers: Followers,
+    steps: StepCounts,
+}
+
+/// What happens to streams.
+impl Peers {
+    pub(crate) fn new(probe_text: ProbeText) -> Self {
+        let (pool, drafters, followers, steps) = Default::default();
+        Self { pool, prober: Prober::new(probe_text), drafters, followers, steps }
+    }
+
+    pub(crate) fn stream_began(&mut self, stream: &Stream, now: Instant) {
+        let open_to_trials = self.pool.opens_to_trials(stream.privacy);
+        self.drafters.insert(stream.id, Drafters::new(stream, open_to_trials));
+        if stream.epoch > Epoch::default() {
+            self.followers.stream_came(stream, now);
+        }
+    }
+
+    pub(crate) fn stream_ended(&mut self, stream: &Stream) {
+        let mut drafters = self.drafters.remove(&stream.id).expect("every stream has drafters");
+        for index in (0..drafters.jobs.len()).rev() {
+            drafters.end_job(stream, index, &mut self.pool);
+        }
+    }
+
+    pub(crate) fn of(&self, stream: &Stream) -> &Drafters {
+        &self.drafters[&stream.id]
+    }
+
+    /// A pass is being planned. Draft tokens that arrive from now on are too late for it.
+    pub(crate) fn mark_planned(&mut self) {
+        self.drafters.values_mut().for_each(Drafters::mark_planned);
+    }
+
+    /// A pass has added `tokens` to a stream, which shows how good its drafters were.
+    pub(crate) fn score(
+        &mut self,
+        stream: &Stream,
+        tokens: &[Token],
+        conditions: Conditions,
+        now: Instant,
+    ) {
+        let drafters = self.drafters.get_mut(&stream.id).expect("every stream has drafters");
+        drafters.score(stream, tokens, conditions, &mut self.pool, now);
+    }
+
+    /// Begins, moves and ends jobs. `demands` has an entry for each of `streams`, which is `None` if
+    /// that stream wants no peers.
+    pub(crate) fn assign(
+        &mut self,
+        streams: &Streams,
+        demands: Vec<Option<Demand>>,
+        conditions: Conditions,
+        now: Instant,
+    ) {
+        let all = streams.values().zip(self.drafters.values_mut()).zip(demands);
+        let bidders = all.filter_map(|((stream, drafters), it)| Some((stream, drafters, it?)));
+        assignment::assign(bidders, &mut self.pool, conditions, now);
+        let all = streams.values().zip(self.drafters.values_mut());
+        trials::begin(all.filter(|(it, _)| it.wants_peers()), &mut self.pool, conditions, now);
+    }
+
+    /// Tells every drafter what the last pass verified, and what to draft for the next.
+    pub(crate) fn renew_jobs(
+        &mut self,
+        streams: &Streams,
+        pass_left: Duration,
+        conditions: Conditions,
+        now: Instant,
+    ) {
+        for (stream, drafters) in streams.values().zip(self.drafters.values_mut()) {
+            drafters.renew_jobs(stream, pass_left, conditions, &mut self.pool, now);
+        }
+    }
+}
+
+/// What peers do.
+impl Peers {
+    /// A peer has connected. One that shows a ticket waits a moment for its stream before it is probed.
+    pub(crate) fn join(
+        &mut self,
+        id: PeerId,
+        credentials: Credentials,
+        ticket: Option<Ticket>,
+        now: Instant,
+    ) {
+        let probe_from = ticket.map_or(now, |ticket| self.followers.peer_came(id, ticket, now));
+        self.pool.join(id, Peer::new(credentials, probe_from));
+        self.prober.begin(&mut self.pool, now);
+    }
+
+    pub(crate) fn leave(&mut self, id: PeerId) {
+        if let Some(stream) = self.pool.get(id).and_then(Peer::stream) {
+            self.drafters.get_mut(&stream).expect("a job ends with its stream").remove(id);
+        }
+        self.prober.cancel(id);
+        self.pool.leave(id);
+    }
+
+    /// Takes in a draft, which may hold anything at all.
+    pub(crate) fn hear(
+        &mut self,
+        streams: &Streams,
+        id: PeerId,
+        draft: &Draft,
+        vocabulary_size: u32,
+        now: Instant,
+    ) {
+        let Some(stream) = self.pool.get(id).and_then(Peer::stream) else {
+            return self.prober.hear(id, draft, &mut self.pool, now);
+        };
+        let drafters = self.drafters.get_mut(&stream).expect("a job ends with its stream");
+        self.steps +=
+            drafters.hear(&streams[&stream], (id, draft), vocabulary_size, &mut self.pool, now);
+    }
+
+    /// Fails the probes that have run out of time, and begins those for which there is room.
+    pub(crate) fn run_probes(&mut self, shortest_pass: Duration, now: Instant) {
+        self.prober.end_overdue(shortest_pass, &mut self.pool, now);
+        self.prober.begin(&mut self.pool, now);
+    }
+
+    pub(crate) fn poll_job(&mut self) -> Option<(PeerId, Job)> {
+        self.pool.outbox.poll()
+    }
+}
+
+/// Peers that go to other anchors, or come from them.
+impl Peers {
+    /// Gives the peers that have followed streams here their jobs back.
+    pub(crate) fn reunite_followers(&mut self, streams: &Streams, now: Instant) {
+        self.followers.reunite(streams, &mut self.drafters, &mut self.pool, now);
+    }
+
+    /// Tickets for the proven drafters of a stream that have no fresh one for `anchor`.
+    pub(crate) fn refer(&mut self, stream: &Stream, anchor: AnchorId) -> Vec<(PeerId, Ticket)> {
+        let drafters = self.drafters.get_mut(&stream.id).expect("every stream has drafters");
+        referral::refer(stream, drafters, anchor, &self.pool)
+    }
+
+    /// Removes all the proven drafters of a stream, which are to follow it to `anchor`.
+    pub(crate) fn send_drafters(
+        &mut self,
+        stream: &Stream,
+        anchor: AnchorId,
+    ) -> Vec<(PeerId, Ticket)> {
+        let drafters = self.drafters.get_mut(&stream.id).expect("every stream has drafters");
+        drafters.jobs.iter_mut().for_each(|job| job.referred_to = None);
+        let tickets = referral::refer(stream, drafters, anchor, &self.pool);
+        for &(peer, _) in &tickets {
+            drafters.remove(peer);
+            self.pool.remove(peer);
+        }
+        tickets
+    }
+
+    pub(crate) fn drafting_power(&self) -> u32 {
+        balancing::drafting_power(&self.pool)
+    }
+
+    /// Removes a peer that has no job, if another anchor should have it, and says which anchor.
+    pub(crate) fn give_away(&mut self, balancer: &mut PeerBalancer) -> Option<(PeerId, AnchorId)> {
+        balancer.next_move(&self.pool).inspect(|&(peer, _)| self.leave(peer))
+    }
+}
+
+/// What the operator is shown.
+impl Peers {
+    pub(crate) fn counts(&self) -> PeerCounts {
+        self.pool.index().counts
+    }
+
+    pub(crate) fn stats(
+        &self,
+        conditions: Conditions,
+    ) -> impl Iterator<Item = (PeerId, PeerStats)> {
+        self.pool.peers().map(move |(id, peer)| (id, peer.stats(conditions)))
+    }
+
+    pub(crate) fn join_tokens(&self) -> &BTreeMap<JoinTokenId, JoinTokenUse> {
+        &self.pool.join_tokens
+    }
+
+    pub(crate) fn take_step_counts(&mut self) -> StepCounts {
+        std::mem::take(&mut self.steps)
+    }
+}

@@ -1,5 +1,6 @@
-//! One reply in the making.
+//! One reply that this anchor is generating: its text so far, its phase and its timing.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -9,8 +10,7 @@ use protocol::serving::DraftCounts;
 use protocol::{AccountId, AnchorId, CacheScope, Epoch, Position, Privacy, StreamId};
 
 use crate::kv_cache::{Admission, KvCache, TableId};
-use crate::peers::{Drafters, Prefixes};
-use crate::scheduler::{Slack, Turn};
+use crate::seconds::Seconds;
 use crate::stream_sampler::StreamSampler;
 
 /// A stream for this anchor to run.
@@ -53,6 +53,48 @@ pub struct Verified {
     pub finish: Option<(Finish, DraftCounts)>,
 }
 
+/// Where a stream is on its way from arrival to its first token. It only moves down this list,
+/// except between `Queued` and `Deferred`, and between `Prefilling` and `Blocked`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Phase {
+    /// The KV cache has no room for it yet.
+    WaitingForCache,
+    /// It has a block table, and is waiting for its prefill to begin.
+    Queued(TableId),
+    /// Its prefill may not begin yet, because its account has had more than its share of prefill.
+    Deferred(TableId),
+    /// Passes take chunks of its text.
+    Prefilling(TableId, Turn),
+    /// Its prefill has begun, but its next block is being imported or computed for another stream.
+    Blocked(TableId, Turn),
+    /// It has had its first token here, and every pass gives it at least one more.
+    Decoding(TableId),
+}
+
+/// A stream's place in the order in which prompts are prefilled. The least goes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Turn {
+    /// False for a stream that has moved here. Those go first, or a backlog of new prompts would
+    /// lengthen a failover's pause.
+    pub(crate) is_new: bool,
+    pub(crate) deadline: Instant,
+}
+
+/// How fast a stream has gone on this anchor, since its first token here.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Timing {
+    pub(crate) first_token_at: Option<Instant>,
+    /// The tokens after the first.
+    pub(crate) tokens: usize,
+    /// The time that the model spent on the passes which made them.
+    pub(crate) taken: Seconds,
+    /// What they would have taken with no drafts for any stream.
+    pub(crate) baseline: Seconds,
+}
+
+/// All of an anchor's streams.
+pub(crate) type Streams = BTreeMap<StreamId, Stream>;
+
 pub(crate) struct Stream {
     pub(crate) id: StreamId,
     pub(crate) epoch: Epoch,
@@ -69,20 +111,11 @@ pub(crate) struct Stream {
     pub(crate) sampler: StreamSampler,
     /// When it began to wait for its next token, here or elsewhere.
     pub(crate) arrived: Instant,
-    /// `None` while it waits for room in the cache.
-    pub(crate) table: Option<TableId>,
-    /// Its next block is being computed for another stream, or imported, so no pass may take it yet.
-    pub(crate) blocked: bool,
-    /// How much of the text the model has cached. Never all: the last token starts the next pass.
+    pub(crate) phase: Phase,
+    /// How much of the text the model has cached. It is never the whole text, because the last
+    /// token is the input of the next pass.
     pub(crate) cached: usize,
-    /// Set once its prefill may begin.
-    pub(crate) turn: Option<Turn>,
-    /// Its prefill waits, because its caller has had more than its share.
-    pub(crate) deferred: bool,
-    /// Of its text as it arrived.
-    pub(crate) prefixes: Prefixes,
-    pub(crate) drafters: Drafters,
-    pub(crate) slack: Slack,
+    pub(crate) timing: Timing,
     counts: DraftCounts,
 }
 
@@ -96,7 +129,6 @@ impl Stream {
         for &token in &reply {
             assert!(ending.push(token).is_none(), "stream {stream} was handed over after its end");
         }
-        let text = [request.prompt.as_slice(), &reply].concat();
         Self {
             id: stream,
             epoch,
@@ -105,33 +137,42 @@ impl Stream {
             cache_scope,
             privacy,
             ticket_key: assignment.ticket_key,
-            prefixes: Prefixes::of(&text[..text.len() - 1], cache_scope),
-            text,
+            text: [request.prompt.as_slice(), &reply].concat(),
             request,
             ending,
             sampler,
             arrived: now.checked_sub(pause).unwrap_or(now),
-            table: None,
-            blocked: false,
+            phase: Phase::WaitingForCache,
             cached: 0,
-            turn: None,
-            deferred: false,
-            drafters: Drafters::default(),
-            slack: Slack::default(),
+            timing: Timing::default(),
             counts: DraftCounts::default(),
         }
     }
 
-    /// It is running or about to, and some peers may see it.
-    pub(crate) fn wants_peers(&self) -> bool {
-        self.privacy != Privacy::Private && self.table.is_some() && !self.deferred
+    /// Its block table, unless it is still waiting for one.
+    pub(crate) fn table(&self) -> Option<TableId> {
+        match self.phase {
+            Phase::WaitingForCache => None,
+            Phase::Queued(table)
+            | Phase::Deferred(table)
+            | Phase::Prefilling(table, _)
+            | Phase::Blocked(table, _)
+            | Phase::Decoding(table) => Some(table),
+        }
     }
 
-    /// Skips whatever the cache has come to hold of its text. Says whether its prefill can go on.
-    pub(crate) fn resume(&mut self, cache: &mut KvCache) -> bool {
-        let cached = self.table.and_then(|table| cache.resume(table));
-        (self.cached, self.blocked) = (cached.unwrap_or(self.cached), cached.is_none());
-        !self.blocked
+    /// Whether it is running or about to run, and some peers may see it.
+    pub(crate) fn wants_peers(&self) -> bool {
+        self.privacy != Privacy::Private
+            && !matches!(self.phase, Phase::WaitingForCache | Phase::Deferred(_))
+    }
+
+    /// Skips the part of its text that has been imported or computed for other streams. Returns
+    /// false if that is still going on, so that its own prefill must wait.
+    pub(crate) fn skip_cached(&mut self, cache: &mut KvCache) -> bool {
+        let cached = self.table().and_then(|table| cache.resume(table));
+        self.cached = cached.unwrap_or(self.cached);
+        cached.is_some()
     }
 
     /// The most cache that it can come to need.
@@ -155,13 +196,8 @@ impl Stream {
         &self.text[self.cached..]
     }
 
-    /// It has had its first token here, so every pass gives it at least one more.
     pub(crate) fn is_decoding(&self) -> bool {
-        self.counts.passes > 0
-    }
-
-    pub(crate) fn is_prefilling(&self) -> bool {
-        self.turn.is_some() && !self.is_decoding()
+        matches!(self.phase, Phase::Decoding(_))
     }
 
     /// It began elsewhere, and its client has heard nothing since.
@@ -179,10 +215,24 @@ impl Stream {
         }
         self.text.extend(&tokens);
         self.cached = self.text.len() - 1;
+        self.phase = Phase::Decoding(self.table().expect("only admitted streams are in a pass"));
         self.counts.count_pass(drafted, &tokens);
         let finish =
             end.map(|(last, finish)| (self.sampler.finish(tokens[last], finish), self.counts));
         let logprobs = self.sampler.take_logprobs(tokens.len());
         Verified { stream: self.id, epoch: self.epoch, from, tokens, logprobs, finish }
+    }
+}
+
+impl Timing {
+    /// A pass that took `time` has given the stream `tokens`. With no drafts, each of them would have
+    /// taken `baseline`.
+    pub(crate) fn record(&mut self, tokens: usize, time: Seconds, baseline: Seconds, now: Instant) {
+        let is_first = self.first_token_at.is_none();
+        self.first_token_at.get_or_insert(now);
+        let tokens = tokens - usize::from(is_first);
+        self.tokens += tokens;
+        self.baseline += baseline * tokens as f32;
+        self.taken += if is_first { Seconds::ZERO } else { time };
     }
 }

@@ -12,7 +12,7 @@ use crate::stream_sampler::StreamSampler;
 
 /// The work of one pass.
 #[derive(Debug, Default)]
-pub struct Plan {
+pub struct PassPlan {
     /// What the KV cache needs done first.
     pub(crate) cache_work: CacheWork,
     pub(crate) batch: Vec<Segment>,
@@ -43,7 +43,7 @@ pub(crate) struct Part {
 /// A pass that has run.
 #[derive(Debug)]
 pub struct PassOutput {
-    pub(crate) plan: Plan,
+    pub(crate) plan: PassPlan,
     /// The tokens that follow each segment: none for an unfinished prompt.
     pub(crate) tokens: Vec<Vec<Token>>,
 }
@@ -69,6 +69,11 @@ impl TokenCounts {
         self.draft_accepted + self.draft_rejected
     }
 
+    /// The tokens that the average stream gained, its own and its accepted drafts.
+    pub(crate) fn tokens_each(&self) -> f32 {
+        1.0 + self.draft_accepted as f32 / self.decode.max(1) as f32
+    }
+
     /// Counts a segment that gave its stream `gained` tokens.
     pub(crate) fn add(&mut self, segment: &Segment, gained: usize) {
         let (decode, accepted) = (usize::from(segment.samples), gained.saturating_sub(1));
@@ -90,13 +95,13 @@ impl AddAssign for TokenCounts {
     }
 }
 
-impl Plan {
+impl PassPlan {
     /// Adds a segment that takes a stream's next `tokens`. The engine fills in its blocks.
     pub(crate) fn add(&mut self, stream: &Stream, tokens: usize, weight: f32) {
         let reused = if stream.is_decoding() { 0 } else { stream.cached };
         self.parts.push(Part {
             stream: stream.id,
-            table: stream.table.expect("only admitted streams are planned"),
+            table: stream.table().expect("only admitted streams are planned"),
             prefix: stream.text[..reused].to_vec(),
             sampler: stream.sampler.clone(),
             room: stream.room_for_drafts(),

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use futures::future::Either;
 use model::{Cost, Model, TransferCost};
-use speculation::{CacheWork, Offload, Offloaded, PassOutput, Plan, SelfDrafter};
+use speculation::{CacheWork, Offload, Offloaded, PassOutput, PassPlan, SelfDrafter};
 use tokio::sync::oneshot;
 
 const STAY_AWAKE: Duration = Duration::from_millis(5);
@@ -40,7 +40,7 @@ pub(super) struct Time {
 
 impl Models {
     /// Does a pass's work, and says what it should cost.
-    fn run(&mut self, mut plan: Plan) -> (PassOutput, Time) {
+    fn run(&mut self, mut plan: PassPlan) -> (PassOutput, Time) {
         let self_draft =
             self.own.as_mut().map_or(Duration::ZERO, |own| own.draft(&mut plan, &*self.target));
         let pass = self.cost.pass(plan.tokens(), plan.context_tokens());
@@ -55,7 +55,7 @@ impl Models {
     }
 
     /// Does a pass's work, takes at least as long as it should, and says how long that was.
-    fn run_and_pay(&mut self, plan: Plan, pacing: Pacing) -> (PassOutput, Time) {
+    fn run_and_pay(&mut self, plan: PassPlan, pacing: Pacing) -> (PassOutput, Time) {
         let began = Instant::now();
         let (output, Time { pass, self_draft }) = self.run(plan);
         (output, Time { pass: pay(began, pass + self_draft, pacing) - self_draft, self_draft })
@@ -83,7 +83,7 @@ fn pay(began: Instant, price: Duration, pacing: Pacing) -> Duration {
 
 /// What the model's thread is asked to do.
 pub(super) enum StepWork {
-    Pass(Plan, oneshot::Sender<(PassOutput, Time)>),
+    Pass(PassPlan, oneshot::Sender<(PassOutput, Time)>),
     Offload(Offload, oneshot::Sender<(Offloaded, Duration)>),
     Free(CacheWork),
 }
@@ -142,7 +142,10 @@ impl Runner {
     }
 
     /// Begins a pass at once. The future yields its output, and how long it took.
-    pub(super) fn start(&mut self, plan: Plan) -> impl Future<Output = (PassOutput, Time)> + use<> {
+    pub(super) fn start(
+        &mut self,
+        plan: PassPlan,
+    ) -> impl Future<Output = (PassOutput, Time)> + use<> {
         match self {
             Self::Thread(orders) => {
                 let (reply, outcome) = oneshot::channel();

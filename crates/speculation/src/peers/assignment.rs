@@ -8,45 +8,39 @@
 
 use std::time::Instant;
 
-use super::drafters::TEAM_PREMIUM;
-use super::yields::{self, MIN_YIELD, Window, Yield};
-use super::{Conditions, PeerId, Pool};
+use super::drafters::Drafters;
+use super::id::PeerId;
+use super::pool::Pool;
+use super::yields::{self, Conditions, Window, Yield};
+use crate::constants::assignment::{
+    HYSTERESIS, MAX_BIDS, MAX_DONORS, MESSAGE_PRICE, MIN_YIELD, TEAM_PREMIUM,
+};
+use crate::constants::trials;
+use crate::seconds::Seconds;
 use crate::stream::Stream;
-
-/// About what a message to or from a peer takes from the passes, in seconds.
-const MESSAGE_SECONDS: f32 = 1.5e-6;
-/// Estimates are noisy, so a change must promise this many times what it gives up.
-const HYSTERESIS: f32 = 1.25;
-/// The most changes weighed in one round, and the most jobs that each may take. These bound its work.
-const BIDS: usize = 64;
-const DONORS: usize = 3;
-/// The most newcomers on trial at once, on one stream and on all, and the longest trial in passes.
-const TRIALS_A_STREAM: usize = 16;
-const TRIALS: usize = 64;
-const TRIAL_PASSES: u32 = 200;
 
 /// What the scheduler says of a stream's need for drafts.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Demand {
     /// Its share of all streams' weight.
     pub(crate) weight: f32,
-    /// Seconds until its first token, which are free for a peer's prefill.
-    pub(crate) starts_in: f32,
-    /// The seconds after that in which it is as likely as not to end.
-    pub(crate) horizon: f32,
+    /// The time until its first token, which is free for a peer's prefill.
+    pub(crate) starts_in: Seconds,
+    /// The time after that in which it is as likely as not to end.
+    pub(crate) horizon: Seconds,
 }
 
 /// What one job promises.
 #[derive(Clone, Copy)]
 struct Offer {
-    ready_in: f32,
+    ready_in: Seconds,
     tokens: Yield,
 }
 
 impl Demand {
     /// The chance that the reply is still running when a peer is ready.
-    fn outlasts(self, ready_in: f32) -> f32 {
-        self.horizon / (self.horizon + (ready_in - self.starts_in).max(0.0))
+    fn outlasts(self, ready_in: Seconds) -> f32 {
+        self.horizon / (self.horizon + (ready_in - self.starts_in).max(Seconds::ZERO))
     }
 
     /// The logarithm of the speed-up that `offers` give, over the rest of the reply, weighted.
@@ -54,20 +48,21 @@ impl Demand {
         let mut offers: Vec<Offer> = offers.collect();
         offers.sort_unstable_by(|a, b| b.tokens.team.total_cmp(&a.tokens.team));
         let (mut value, mut earlier, mut time) = (0.0, 0.0, self.starts_in);
-        while time.is_finite() {
+        while time < Seconds::FOREVER {
             let ready = || offers.iter().filter(|it| it.ready_in <= time).map(|it| it.tokens);
             let team = yields::of_team(ready().map(|tokens| tokens.team)) / TEAM_PREMIUM;
             let speed_up = ready().map(|tokens| tokens.alone).fold(team, f32::max).ln_1p();
             value += (speed_up - std::mem::replace(&mut earlier, speed_up)) * self.outlasts(time);
             let later = offers.iter().map(|offer| offer.ready_in).filter(|&it| it > time);
-            time = later.fold(f32::INFINITY, f32::min);
+            time = later.fold(Seconds::FOREVER, Seconds::min);
         }
         self.weight * value
     }
 }
 
 struct Bidder<'a> {
-    stream: &'a mut Stream,
+    stream: &'a Stream,
+    drafters: &'a mut Drafters,
     demand: Demand,
     /// What its jobs are worth together, and what each adds to the others.
     value: f32,
@@ -95,13 +90,14 @@ struct Round<'a> {
 
 /// Ends the jobs that no longer pay, and makes the changes that do. The neediest streams choose first.
 pub(crate) fn assign<'a>(
-    streams: impl Iterator<Item = (&'a mut Stream, Demand)>,
+    streams: impl Iterator<Item = (&'a Stream, &'a mut Drafters, Demand)>,
     pool: &'a mut Pool,
     conditions: Conditions,
     now: Instant,
 ) {
-    let bidder = |(stream, demand)| Bidder {
+    let bidder = |(stream, drafters, demand)| Bidder {
         stream,
+        drafters,
         demand,
         value: 0.0,
         margins: Vec::new(),
@@ -110,7 +106,7 @@ pub(crate) fn assign<'a>(
     let mut round = Round { bidders: streams.map(bidder).collect(), pool, conditions, now };
     (0..round.bidders.len()).for_each(|index| round.prune(index));
     let mut donors = round.donors();
-    for _ in 0..BIDS {
+    for _ in 0..MAX_BIDS {
         let Some(index) = round.neediest() else { break };
         match round.best_bid(index, &donors) {
             Some(bid) => {
@@ -120,34 +116,34 @@ pub(crate) fn assign<'a>(
             None => round.bidders[index].satisfied = true,
         }
     }
-    round.begin_trials();
 }
 
 impl Round<'_> {
     /// The offers of a bidder's jobs, but for one.
     fn offers(&self, bidder: usize, except: Option<usize>) -> impl Iterator<Item = Offer> + Clone {
-        let jobs = self.bidders[bidder].stream.drafters.jobs.iter().enumerate();
+        let jobs = self.bidders[bidder].drafters.jobs.iter().enumerate();
         jobs.filter(move |&(index, _)| Some(index) != except)
             .map(|(_, job)| Offer { ready_in: job.ready_in(self.now), tokens: job.worth })
     }
 
     /// What the messages of a job beyond a stream's first cost, in the units of [`Demand::value`].
-    fn price(&self, peer: PeerId, demand: Demand, ready_in: f32) -> f32 {
+    fn price(&self, peer: PeerId, demand: Demand, ready_in: Seconds) -> f32 {
         let Conditions { pass, break_even } = self.conditions;
-        let messages = pass.recip() + demand.outlasts(ready_in) / self.pool.peer(peer).speed.step;
-        MESSAGE_SECONDS * messages / (1.0 - break_even).max(f32::EPSILON)
+        let step = self.pool.peer(peer).speed.step;
+        let messages_a_second = pass.0.recip() + demand.outlasts(ready_in) / step.0;
+        MESSAGE_PRICE.0 * messages_a_second / (1.0 - break_even).max(f32::EPSILON)
     }
 
     /// Brings a bidder's figures up to date. A peer on trial counts for nothing.
     fn appraise(&mut self, index: usize) {
-        for job in &mut self.bidders[index].stream.drafters.jobs {
-            let is_proven = f32::from(!self.pool.is_on_trial(job.peer));
+        for job in &mut self.bidders[index].drafters.jobs {
+            let is_proven = f32::from(!self.pool.peer(job.peer).is_on_trial());
             let worth = self.pool.worth(job.peer, job.window, self.conditions);
             job.worth = worth.times(is_proven * (1.0 - job.lateness(self.conditions)).powi(2));
         }
         let demand = self.bidders[index].demand;
         let value = demand.value(self.offers(index, None));
-        let jobs = 0..self.bidders[index].stream.drafters.jobs.len();
+        let jobs = 0..self.bidders[index].drafters.jobs.len();
         let margins = jobs.map(|job| value - demand.value(self.offers(index, Some(job)))).collect();
         (self.bidders[index].value, self.bidders[index].margins) = (value, margins);
     }
@@ -155,8 +151,8 @@ impl Round<'_> {
     fn prune(&mut self, index: usize) {
         loop {
             self.appraise(index);
-            let Bidder { stream, demand, margins, .. } = &self.bidders[index];
-            let jobs = &stream.drafters.jobs;
+            let Bidder { drafters, demand, margins, .. } = &self.bidders[index];
+            let jobs = &drafters.jobs;
             let surplus = jobs.iter().zip(margins).map(|(job, margin)| {
                 let potential = self.pool.peer(job.peer).predict(job.window, self.conditions);
                 // A peer that has gone quiet stays until it answers or is quarantined.
@@ -164,8 +160,8 @@ impl Round<'_> {
                     0.0
                 } else if potential.net(self.conditions) < MIN_YIELD / HYSTERESIS {
                     -1.0
-                } else if self.pool.is_on_trial(job.peer) {
-                    TRIAL_PASSES as f32 - job.passes as f32
+                } else if self.pool.peer(job.peer).is_on_trial() {
+                    trials::MAX_PASSES as f32 - job.passes as f32
                 } else if jobs.iter().filter(|job| job.worth.best() > 0.0).count() <= 1 {
                     0.0
                 } else {
@@ -174,13 +170,14 @@ impl Round<'_> {
             });
             let worst = surplus.enumerate().min_by(|a, b| a.1.total_cmp(&b.1));
             let Some((job, _)) = worst.filter(|&(_, surplus)| surplus < 0.0) else { return };
-            self.bidders[index].stream.end_job(job, self.pool);
+            let Bidder { stream, drafters, .. } = &mut self.bidders[index];
+            drafters.end_job(stream, job, self.pool);
         }
     }
 
     /// The bidder that is furthest from what the best of all peers at work would give it.
     fn neediest(&self) -> Option<usize> {
-        let jobs = self.bidders.iter().flat_map(|bidder| &bidder.stream.drafters.jobs);
+        let jobs = self.bidders.iter().flat_map(|bidder| &bidder.drafters.jobs);
         let best = jobs.map(|job| job.worth.best()).fold(MIN_YIELD, f32::max).ln_1p();
         let open = self.bidders.iter().enumerate().filter(|(_, bidder)| !bidder.satisfied);
         let needs = open.map(|(index, it)| (index, it.demand.weight * best - it.value));
@@ -190,7 +187,7 @@ impl Round<'_> {
     /// The jobs whose peers are the cheapest to take, with what taking each would lose.
     fn donors(&self) -> Vec<((usize, usize), f32)> {
         let jobs = self.bidders.iter().enumerate().flat_map(|(index, bidder)| {
-            let jobs = bidder.stream.drafters.jobs.iter().zip(&bidder.margins).enumerate();
+            let jobs = bidder.drafters.jobs.iter().zip(&bidder.margins).enumerate();
             jobs.filter(|(_, (job, _))| job.worth.best() > 0.0 && job.passes > 0)
                 .map(move |(at, (job, margin))| ((index, at), margin / job.worth.best().powi(2)))
         });
@@ -201,19 +198,19 @@ impl Round<'_> {
             let margin = self.bidders[index].margins[job];
             ((index, job), HYSTERESIS * margin - replacement.max(0.0).min(margin))
         };
-        jobs.into_iter().take(DONORS).map(loss).collect()
+        jobs.into_iter().take(MAX_DONORS).map(loss).collect()
     }
 
     /// What a peer would add to a bidder's jobs, but for one, with the window that suits it best.
     fn bid(&self, index: usize, except: Option<usize>, peer: PeerId) -> Option<Bid> {
-        let Bidder { stream, demand, value, margins, .. } = &self.bidders[index];
+        let Bidder { stream, drafters, demand, value, margins, .. } = &self.bidders[index];
         let others = self.offers(index, except);
         let without = value - except.map_or(0.0, |job| margins[job]);
         let is_first = others.clone().all(|offer| offer.tokens.best() == 0.0);
-        let unread = stream.unread_by(peer, self.pool);
+        let unread = drafters.unread_by(stream, peer, self.pool);
         let bids = Window::choices(unread).filter_map(|window| {
             let tokens = self.pool.worth(peer, window, self.conditions);
-            let ready_in = self.pool.peer(peer).speed.latency(window.tokens(unread)).as_secs_f32();
+            let ready_in = self.pool.peer(peer).speed.latency(window.tokens(unread)).into();
             let with = demand.value(others.clone().chain([Offer { ready_in, tokens }]));
             let price = if is_first { 0.0 } else { self.price(peer, *demand, ready_in) };
             let bid = Bid { peer, window, gain: with - without - price, from: None };
@@ -222,24 +219,28 @@ impl Round<'_> {
         best(bids)
     }
 
+    /// The best bid of an idle peer. It considers the best peer of each clearance, and the best of those
+    /// that already hold the start of the text.
     fn best_idle(&self, index: usize, except: Option<usize>) -> Option<Bid> {
-        let stream = &self.bidders[index].stream;
-        let peers = self.pool.candidates(stream.privacy, &stream.prefixes);
+        let Bidder { stream, drafters, .. } = &self.bidders[index];
+        let holder = self.pool.index().holder(&drafters.prefixes);
+        let holder = holder.filter(|&peer| self.pool.peer(peer).may_see(stream.privacy));
+        let peers = self.pool.index().best_idle(stream.privacy).map(|(_, peer)| peer).chain(holder);
         best(peers.filter_map(|peer| self.bid(index, except, peer)))
     }
 
     /// The best of an idle peer, another stream's, and one of its own with another window.
     fn best_bid(&self, index: usize, donors: &[((usize, usize), f32)]) -> Option<Bid> {
-        let Bidder { stream, margins, .. } = &self.bidders[index];
-        let jobs = stream.drafters.jobs.iter().enumerate();
+        let Bidder { stream, drafters, margins, .. } = &self.bidders[index];
+        let jobs = drafters.jobs.iter().enumerate();
         let narrow = jobs.filter(|(_, job)| job.window != Window::WHOLE && job.is_ready());
         let own = narrow.min_by(|a, b| margins[a.0].total_cmp(&margins[b.0]));
         let own = own.map(|(job, _)| ((index, job), margins[job]));
         let others = donors.iter().copied().filter(|&((donor, _), _)| donor != index);
         let taken = others.chain(own).filter_map(|((donor, job), loss)| {
-            let peer = self.bidders[donor].stream.drafters.jobs[job].peer;
+            let peer = self.bidders[donor].drafters.jobs[job].peer;
             let may_move =
-                self.pool.peer(peer).may_see(stream.privacy) && !self.pool.is_on_trial(peer);
+                self.pool.peer(peer).may_see(stream.privacy) && !self.pool.peer(peer).is_on_trial();
             let bid =
                 self.bid(index, (donor == index).then_some(job), may_move.then_some(peer)?)?;
             Some(Bid { gain: bid.gain - loss, from: Some((donor, job)), ..bid })
@@ -249,34 +250,14 @@ impl Round<'_> {
 
     fn accept(&mut self, index: usize, bid: Bid) {
         if let Some((donor, job)) = bid.from {
-            self.bidders[donor].stream.drafters.jobs.remove(job);
+            self.bidders[donor].drafters.jobs.remove(job);
             self.bidders[donor].satisfied = false;
             self.appraise(donor);
         }
-        self.bidders[index].stream.begin_job(bid.peer, bid.window, self.pool, self.now);
+        let Bidder { stream, drafters, .. } = &mut self.bidders[index];
+        let context = drafters.context(stream, bid.peer, bid.window, self.pool);
+        drafters.begin_job(stream, bid.peer, context, self.pool, self.now);
         self.appraise(index);
-    }
-
-    /// Gives waiting newcomers trials, on the streams open to them that have fewest jobs.
-    fn begin_trials(&mut self) {
-        let mut hosts: Vec<_> = self.bidders.iter_mut().collect();
-        hosts.retain(|host| host.stream.drafters.open_to_trials);
-        for _ in self.pool.on_trial..TRIALS {
-            let pool = &*self.pool;
-            let offers = hosts.iter_mut().filter_map(|host| {
-                let jobs = &host.stream.drafters.jobs;
-                let trials = jobs.iter().filter(|job| pool.is_on_trial(job.peer)).count();
-                let peer = pool.next_newcomer(host.stream.privacy)?;
-                (trials < TRIALS_A_STREAM).then_some((jobs.len(), peer, host))
-            });
-            let Some((_, peer, host)) = offers.min_by_key(|&(jobs, ..)| jobs) else { return };
-            let window = Window::choices(host.stream.text.len()).take(2).last().unwrap_or_default();
-            if pool.peer(peer).predict(window, self.conditions).net(self.conditions) >= MIN_YIELD {
-                host.stream.begin_job(peer, window, self.pool, self.now);
-            } else {
-                self.pool.requeue(peer);
-            }
-        }
     }
 }
 

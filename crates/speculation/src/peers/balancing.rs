@@ -5,9 +5,11 @@
 
 use std::collections::BTreeMap;
 
-use protocol::AnchorId;
+use protocol::{AnchorId, Privacy};
 
-use super::{PeerId, Pool};
+use super::id::PeerId;
+use super::pool::Pool;
+use crate::constants::assignment::MIN_YIELD;
 
 /// How far one review moves what is believed of an anchor's load. Streams come and go much faster
 /// than peers can move.
@@ -37,11 +39,23 @@ pub struct AnchorSupply {
     pub drafting_power: u32,
 }
 
-impl Pool {
-    pub(crate) fn drafting_power(&self) -> u32 {
-        let (ranks, unjudged) = self.supply();
-        (ranks + MIDDLING_POWER * unjudged.min(MOST_UNJUDGED) as u64) as u32
-    }
+/// See [`AnchorSupply::drafting_power`].
+pub(super) fn drafting_power(pool: &Pool) -> u32 {
+    let index = pool.index();
+    let unjudged = index.counts.probing + index.newcomers();
+    (index.total_rank + MIDDLING_POWER * unjudged.min(MOST_UNJUDGED) as u64) as u32
+}
+
+/// The best idle peer, and its rank, if another anchor could use it.
+fn spare(pool: &Pool) -> Option<(PeerId, u32)> {
+    let best = pool.index().best_idle(Privacy::Open).max();
+    best.filter(|&(rank, _)| rank >= (100.0 * MIN_YIELD) as u32).map(|(rank, id)| (id, rank))
+}
+
+/// The peer that has the longest wait ahead of it, for a probe or else for a trial.
+fn least_wanted(pool: &Pool) -> Option<PeerId> {
+    let index = pool.index();
+    index.awaiting_probe.last().map(|&(_, id)| id).or(index.last_newcomer())
 }
 
 /// Decides which peers one anchor should send to which others.
@@ -76,7 +90,7 @@ impl PeerBalancer {
 
     /// A peer that should move, and where to. Anchors compare themselves with one other at a time:
     /// if all gave to the poorest, it would be swamped before they heard of it.
-    pub(crate) fn next_move(&mut self, pool: &Pool) -> Option<(PeerId, AnchorId)> {
+    pub(super) fn next_move(&mut self, pool: &Pool) -> Option<(PeerId, AnchorId)> {
         let turn = (self.reviews + self.own.anchor.0 as usize).checked_rem(self.others.len())?;
         let other = self.others[turn];
         let per_stream = |supply: AnchorSupply, change: f32| {
@@ -84,11 +98,11 @@ impl PeerBalancer {
             (supply.drafting_power as f32 + change) / streams
         };
         // A move never leaves the giver poorer than the taker, so no peer is sent back and forth.
-        let proven = pool.spare().filter(|&(_, power)| {
+        let proven = spare(pool).filter(|&(_, power)| {
             per_stream(self.own, -(power as f32))
                 > (1.0 + DEAD_BAND) * per_stream(other, power as f32)
         });
-        let unproven = || pool.least_wanted().filter(|_| self.emptier().contains(&other.anchor));
+        let unproven = || least_wanted(pool).filter(|_| self.emptier().contains(&other.anchor));
         let (peer, power) = proven.or_else(|| Some((unproven()?, 0)))?;
         self.own.peers = self.own.peers.saturating_sub(1);
         self.own.drafting_power = self.own.drafting_power.saturating_sub(power);

@@ -5,29 +5,42 @@ use std::time::{Duration, Instant};
 use model::Token;
 use protocol::drafting::Draft;
 
+use super::draft_tree::{Author, DraftTree, Outcome, StepCounts};
+use super::id::PeerId;
 use super::job::{DraftJob, Prefill};
-use super::referral::Referral;
+use super::pool::Pool;
+use super::prefixes::Prefixes;
 use super::reputation::Failure;
-use super::yields::{self, Window};
-use super::{Conditions, PeerId, Pool, Prefixes, team};
-use crate::draft_tree::{Author, DraftTree, Outcome, StepCounts};
+use super::team;
+use super::yields::{self, Conditions, Window};
+use crate::constants::assignment::TEAM_PREMIUM;
+use crate::constants::jobs::TIMED_PREFILL_TOKENS;
+use crate::seconds::Seconds;
 use crate::stream::Stream;
 use crate::tree::NodeId;
 
-/// A team forms when it promises this many times what the best of its members would yield alone,
-/// and lasts while it promises as much.
-pub(super) const TEAM_PREMIUM: f32 = 1.1;
-/// A shorter prefill than this says little about a peer's speed.
-const TIMED_PREFILL_TOKENS: usize = 64;
-
-#[derive(Default)]
+/// Each peer either drafts a tree of its own, or is a member of the stream's one [team](team).
 pub(crate) struct Drafters {
     pub(super) jobs: Vec<DraftJob>,
     team: DraftTree,
-    /// Newcomers may be tried on it.
-    pub(crate) open_to_trials: bool,
+    /// Digests of the text that the stream arrived with, for finding peers that hold some of it.
+    pub(super) prefixes: Prefixes,
+    /// Newcomers may be tried on this stream.
+    pub(super) open_to_trials: bool,
 }
 
+/// What a peer must prefill before it can draft.
+pub(super) struct Context {
+    pub(super) window: Window,
+    /// Where in the text the window begins.
+    pub(super) window_start: usize,
+    /// How many tokens of its KV cache it may use again.
+    pub(super) reuse: usize,
+    /// How many tokens that leaves it to prefill.
+    pub(super) unread: usize,
+}
+
+/// What the scheduler needs to know.
 impl Drafters {
     fn trees(&self) -> impl Iterator<Item = &DraftTree> {
         self.jobs.iter().filter_map(|job| job.own.as_ref()).chain([&self.team])
@@ -40,25 +53,142 @@ impl Drafters {
         drafted.max_by(|a, b| promise(a).total_cmp(&promise(b))).unwrap_or(&self.team)
     }
 
-    pub(crate) fn mark_planned(&mut self) {
-        let own = self.jobs.iter_mut().filter_map(|job| job.own.as_mut());
-        own.chain([&mut self.team]).for_each(DraftTree::mark_planned);
-    }
-
-    /// Some peer is expected to draft for it, now or soon.
+    /// Whether some peer is expected to draft for the stream, now or soon.
     pub(crate) fn has_prospects(&self) -> bool {
         self.jobs.iter().any(|job| job.worth.best() > 0.0)
     }
 
-    fn has_team(&self) -> bool {
-        self.jobs.iter().any(|job| job.own.is_none())
+    /// A pass is being planned. Draft tokens that arrive from now on are too late for it.
+    pub(super) fn mark_planned(&mut self) {
+        let own = self.jobs.iter_mut().filter_map(|job| job.own.as_mut());
+        own.chain([&mut self.team]).for_each(DraftTree::mark_planned);
+    }
+}
+
+/// Beginning and ending jobs.
+impl Drafters {
+    pub(super) fn new(stream: &Stream, open_to_trials: bool) -> Self {
+        let prefixes = Prefixes::of(&stream.text[..stream.text.len() - 1], stream.cache_scope);
+        Self { jobs: Vec::new(), team: DraftTree::default(), prefixes, open_to_trials }
     }
 
-    /// The job that the stream depends on, unless it has a team. Any other has to keep up with a text
-    /// that it does not set the pace of, so what it delivers is no measure of it.
-    fn leader(&self) -> Option<PeerId> {
-        let ready = self.jobs.iter().filter(|job| job.is_ready() && !self.has_team());
-        ready.max_by(|a, b| a.worth.alone.total_cmp(&b.worth.alone)).map(|job| job.peer)
+    /// How much of the text a peer would have to prefill, with no window.
+    pub(super) fn unread_by(&self, stream: &Stream, peer: PeerId, pool: &Pool) -> usize {
+        stream.text.len() - pool.peer(peer).cached.shared_with(&self.prefixes)
+    }
+
+    /// What a peer would start from, if it were given this window now.
+    pub(super) fn context(
+        &self,
+        stream: &Stream,
+        peer: PeerId,
+        window: Window,
+        pool: &Pool,
+    ) -> Context {
+        let (length, unread) = (stream.text.len(), self.unread_by(stream, peer, pool));
+        Context {
+            window,
+            window_start: window.0.map_or(0, |tokens| length.saturating_sub(tokens as usize)),
+            reuse: if window == Window::WHOLE { length - unread } else { 0 },
+            unread: window.tokens(unread),
+        }
+    }
+
+    pub(super) fn begin_job(
+        &mut self,
+        stream: &Stream,
+        id: PeerId,
+        context: Context,
+        pool: &mut Pool,
+        now: Instant,
+    ) {
+        let Context { window, window_start, reuse, unread } = context;
+        let job_id = pool.begin_job(id, stream.id, stream.privacy);
+        let peer = pool.peer_mut(id);
+        (peer.window, peer.cached) = (window, Prefixes::default());
+        let (spared, expected) = (stream.text.len() - unread, peer.speed.latency(unread));
+        let prefill = Prefill { began: now, spared, expected };
+        let mut job = DraftJob::new(id, job_id, (window, window_start), peer.speed, prefill);
+        pool.outbox.send(id, job.start(&stream.text, &stream.request, reuse));
+        self.jobs.push(job);
+    }
+
+    /// Ends a job without blaming its peer, whose draft tokens in the team's tree are kept.
+    pub(super) fn end_job(&mut self, stream: &Stream, index: usize, pool: &mut Pool) {
+        let job = self.jobs.remove(index);
+        let holds_all = job.window == Window::WHOLE && job.prefill.is_none();
+        let cached = holds_all.then(|| Prefixes::of(&stream.text, stream.cache_scope));
+        pool.end_job(job.peer, cached.unwrap_or_default());
+    }
+
+    /// Drops the job of a peer that has left the pool.
+    pub(super) fn remove(&mut self, peer: PeerId) {
+        self.jobs.retain(|job| job.peer != peer);
+    }
+}
+
+/// Taking drafts in, and sending orders out.
+impl Drafters {
+    /// Takes in a draft, which may hold anything at all.
+    pub(super) fn hear(
+        &mut self,
+        stream: &Stream,
+        (peer, draft): (PeerId, &Draft),
+        vocabulary_size: u32,
+        pool: &mut Pool,
+        now: Instant,
+    ) -> StepCounts {
+        let Self { jobs, team, .. } = self;
+        let Some(job) = jobs.iter_mut().find(|job| job.peer == peer && job.id == draft.job) else {
+            return StepCounts { unwanted: draft.steps.len() as u64, ..StepCounts::default() };
+        };
+        let reputation = &pool.peer(peer).reputation;
+        let allowance = &mut job.allowance;
+        let author = Author { peer, reputation, allowance, vocabulary_size, now };
+        let counts = job.own.as_mut().unwrap_or(team).merge(&stream.text, draft, author);
+        if counts.merged + counts.late == 0 {
+            return counts;
+        }
+        if let Some(Prefill { began, spared, .. }) = job.prefill {
+            let tokens = stream.text.len() - spared;
+            let time = Seconds::from((now - began).saturating_sub(job.speed.latency(0)));
+            if tokens >= TIMED_PREFILL_TOKENS {
+                let speed = &mut pool.peer_mut(peer).speed;
+                speed.prefill = (speed.prefill + time / tokens as f32) / 2.0;
+            }
+        }
+        let was_ready = job.is_ready();
+        job.heard();
+        // A team is steered as its tree grows, and not only from pass to pass.
+        if !was_ready || job.own.is_none() {
+            let mut changed = if was_ready { Vec::new() } else { self.regroup() };
+            let leaves = self.steer(&mut changed, now);
+            changed.sort_unstable();
+            changed.dedup();
+            for index in changed {
+                self.send_orders(stream, index, leaves[index], None, Conditions::default(), pool);
+            }
+        }
+        counts
+    }
+
+    /// Tells each drafter what the last pass verified, and what to draft for the next.
+    pub(super) fn renew_jobs(
+        &mut self,
+        stream: &Stream,
+        pass_left: Duration,
+        conditions: Conditions,
+        pool: &mut Pool,
+        now: Instant,
+    ) {
+        self.regroup();
+        for (index, leaf) in self.steer(&mut Vec::new(), now).into_iter().enumerate() {
+            self.send_orders(stream, index, leaf, Some(pass_left), conditions, pool);
+        }
+    }
+
+    fn has_team(&self) -> bool {
+        self.jobs.iter().any(|job| job.own.is_none())
     }
 
     /// Forms or dissolves the team, and returns the jobs that joined it.
@@ -84,183 +214,59 @@ impl Drafters {
         }
         joined
     }
-}
 
-/// A stream's dealings with its drafters.
-impl Stream {
-    /// How much of the text a peer would have to prefill, with no window.
-    pub(super) fn unread_by(&self, peer: PeerId, pool: &Pool) -> usize {
-        self.text.len() - pool.peer(peer).cached.shared_with(&self.prefixes)
-    }
-
-    pub(super) fn begin_job(&mut self, id: PeerId, window: Window, pool: &mut Pool, now: Instant) {
-        let (length, unread) = (self.text.len(), self.unread_by(id, pool));
-        let window_start = window.0.map_or(0, |tokens| length.saturating_sub(tokens as usize));
-        let reuse = if window == Window::WHOLE { length - unread } else { 0 };
-        self.start(id, (window, window_start), (reuse, window.tokens(unread)), pool, now);
-    }
-
-    /// Goes on with a job that began at another anchor. The peer holds all the text that it knew.
-    pub(super) fn resume_job(&mut self, id: PeerId, job: &Referral, pool: &mut Pool, now: Instant) {
-        let unread = self.slack.tokens();
-        self.start(id, (job.window, job.window_start), (self.text.len(), unread), pool, now);
-    }
-
-    /// The peer may `reuse` so much of its KV cache, which leaves it `tokens` to prefill.
-    fn start(
-        &mut self,
-        id: PeerId,
-        window: (Window, usize),
-        (reuse, tokens): (usize, usize),
-        pool: &mut Pool,
-        now: Instant,
-    ) {
-        let job_id = pool.begin_job(id, self.id, self.privacy);
-        let peer = pool.peer_mut(id);
-        (peer.window, peer.cached) = (window.0, Prefixes::default());
-        let (spared, expected) = (self.text.len() - tokens, peer.speed.latency(tokens));
-        let prefill = Prefill { began: now, spared, expected };
-        let mut job = DraftJob::new(id, job_id, window, peer.speed, prefill);
-        pool.outbox.push_back((id, job.start(&self.text, &self.request, reuse)));
-        self.drafters.jobs.push(job);
-    }
-
-    /// Ends a job with no blame. The peer's draft tokens in the team's tree are as good as they were.
-    pub(super) fn end_job(&mut self, index: usize, pool: &mut Pool) {
-        let job = self.drafters.jobs.remove(index);
-        let holds_all = job.window == Window::WHOLE && job.prefill.is_none();
-        let cached = holds_all.then(|| Prefixes::of(&self.text, self.cache_scope));
-        pool.end_job(job.peer, cached.unwrap_or_default());
-    }
-
-    pub(crate) fn end_jobs(&mut self, pool: &mut Pool) {
-        (0..self.drafters.jobs.len()).rev().for_each(|index| self.end_job(index, pool));
-    }
-
-    pub(crate) fn drafter_left(&mut self, peer: PeerId) {
-        self.drafters.jobs.retain(|job| job.peer != peer);
-    }
-
-    /// Takes in a draft, which may hold anything at all.
-    pub(crate) fn hear(
-        &mut self,
-        (peer, draft): (PeerId, &Draft),
-        vocabulary_size: u32,
-        pool: &mut Pool,
-        now: Instant,
-    ) -> StepCounts {
-        let Drafters { jobs, team, .. } = &mut self.drafters;
-        let Some(job) = jobs.iter_mut().find(|job| job.peer == peer && job.id == draft.job) else {
-            return StepCounts { unwanted: draft.steps.len() as u64, ..StepCounts::default() };
-        };
-        let reputation = &pool.peer(peer).reputation;
-        let allowance = &mut job.allowance;
-        let author = Author { peer, reputation, allowance, vocabulary_size, now };
-        let counts = job.own.as_mut().unwrap_or(team).merge(&self.text, draft, author);
-        if counts.merged + counts.late == 0 {
-            return counts;
-        }
-        if let Some(Prefill { began, spared, .. }) = job.prefill {
-            let tokens = self.text.len() - spared;
-            let seconds = (now - began).saturating_sub(job.speed.latency(0)).as_secs_f32();
-            if tokens >= TIMED_PREFILL_TOKENS {
-                let speed = &mut pool.peer_mut(peer).speed;
-                speed.prefill = (speed.prefill + seconds / tokens as f32) / 2.0;
-            }
-        }
-        let was_ready = job.is_ready();
-        job.heard();
-        // A team is steered as its tree grows, and not only from pass to pass.
-        if !was_ready || job.own.is_none() {
-            let mut changed = if was_ready { Vec::new() } else { self.drafters.regroup() };
-            let leaves = self.steer(&mut changed, now);
-            changed.sort_unstable();
-            changed.dedup();
-            for index in changed {
-                self.send_orders(index, leaves[index], None, Conditions::default(), pool);
-            }
-        }
-        counts
-    }
-
-    /// Returns each job's leaf, and notes the jobs that need new orders.
+    /// Returns each job's leaf, and adds the jobs that need new orders to `changed`.
     fn steer(&mut self, changed: &mut Vec<usize>, now: Instant) -> Vec<Option<NodeId>> {
-        let Drafters { jobs, team, .. } = &mut self.drafters;
+        let Self { jobs, team, .. } = self;
         let mut leaves = team::leaves(jobs, team);
         changed.extend(team::drop_stalled(jobs, team, &mut leaves, now));
         changed.extend(team::steer(jobs, team, &mut leaves, now));
         leaves
     }
 
-    /// Tells each drafter what the last pass verified, and what to draft for the next.
-    pub(crate) fn renew_jobs(
-        &mut self,
-        pass_left: Option<Duration>,
-        conditions: Conditions,
-        pool: &mut Pool,
-        now: Instant,
-    ) {
-        self.drafters.regroup();
-        for (index, leaf) in self.steer(&mut Vec::new(), now).into_iter().enumerate() {
-            self.send_orders(index, leaf, pass_left, conditions, pool);
-        }
-    }
-
     fn send_orders(
         &mut self,
+        stream: &Stream,
         index: usize,
         leaf: Option<NodeId>,
         pass_left: Option<Duration>,
         conditions: Conditions,
         pool: &mut Pool,
     ) {
-        let Drafters { jobs, team, .. } = &mut self.drafters;
-        let job = &mut jobs[index];
+        let job = &mut self.jobs[index];
         let orders = match job.own {
             Some(_) => job.orders_alone(pass_left, conditions),
-            None => DraftJob::orders_in_team(leaf.map(|leaf| team.tree().path(leaf))),
+            None => DraftJob::orders_in_team(leaf.map(|leaf| self.team.tree().path(leaf))),
         };
-        pool.outbox.push_back((job.peer, job.renew(&self.text, orders)));
+        pool.outbox.send(job.peer, job.renew(&stream.text, orders));
     }
+}
 
-    /// Scores the drafters against the newest tokens, and quarantines any that has failed.
-    pub(crate) fn score_drafters(
+/// Judging the drafters by the tokens that a pass has verified.
+impl Drafters {
+    /// Scores every drafter against the stream's newest `tokens`, and quarantines any that has failed.
+    pub(super) fn score(
         &mut self,
+        stream: &Stream,
         tokens: &[Token],
         conditions: Conditions,
         pool: &mut Pool,
         now: Instant,
     ) {
-        let leader = self.drafters.leader();
+        let sole_drafter = self.sole_drafter();
         let accepted = &tokens[..tokens.len() - 1];
-        let drafted = self.drafters.trees().find(|tree| tree.was_planned(accepted));
+        let drafted = self.trees().find(|tree| tree.was_planned(accepted));
         let authors = drafted.into_iter().flat_map(|tree| tree.authors(accepted));
         authors.for_each(|peer| pool.count_accepted(peer));
-        let Drafters { jobs, team, .. } = &mut self.drafters;
-        // Anyone can draft a forced token, so it says nothing of a peer.
-        let were_forced = self.sampler.take_were_forced();
-        let is_free = |outcome| matches!(outcome, Outcome::Token { depth, .. } if were_forced.get(depth) == Some(&true));
-        team.reveal(tokens, |peer, outcome| {
-            if !is_free(outcome) {
-                pool.score(peer, outcome, conditions);
-            }
-        });
+        let were_forced = stream.sampler.take_were_forced();
+        let Self { jobs, team, .. } = self;
+        score_tree(team, tokens, &were_forced, conditions, pool);
         jobs.retain_mut(|job| {
-            let mut delivered = 0;
-            if let Some(own) = &mut job.own {
-                own.reveal(tokens, |peer, outcome| {
-                    if is_free(outcome) {
-                        return;
-                    }
-                    let counts =
-                        matches!(outcome, Outcome::Token { right: true, in_time: true, .. });
-                    delivered += usize::from(counts);
-                    pool.score(peer, outcome, conditions);
-                });
-            }
+            let score = |own| score_tree(own, tokens, &were_forced, conditions, pool);
+            let delivered = job.own.as_mut().map_or(0, score);
             let peer = pool.peer_mut(job.peer);
-            // In its first pass it can only have anticipated that pass.
-            if leader == Some(job.peer) && job.passes > 0 {
+            // A peer's first pass was planned before it had drafted, so nothing is due from it there.
+            if sole_drafter == Some(job.peer) && job.passes > 0 {
                 let predicted = peer.ability(job.window).alone(conditions);
                 peer.reputation.deliver(delivered, delivered < tokens.len(), predicted);
             }
@@ -273,4 +279,34 @@ impl Stream {
             false
         });
     }
+
+    /// The peer that the stream depends on, unless it has a team. Only this peer is judged by how many
+    /// tokens it delivers. The others must keep up with a text that grows faster than they can
+    /// draft, so even an honest one may deliver few.
+    fn sole_drafter(&self) -> Option<PeerId> {
+        let ready = self.jobs.iter().filter(|job| job.is_ready() && !self.has_team());
+        ready.max_by(|a, b| a.worth.alone.total_cmp(&b.worth.alone)).map(|job| job.peer)
+    }
+}
+
+/// Scores a tree's authors and moves its root past `tokens`. Returns how many of those it had in
+/// time for the pass. Anyone can draft a token that a grammar forces, so those are not scored.
+fn score_tree(
+    tree: &mut DraftTree,
+    tokens: &[Token],
+    were_forced: &[bool],
+    conditions: Conditions,
+    pool: &mut Pool,
+) -> usize {
+    let mut delivered = 0;
+    tree.reveal(tokens, |peer, outcome| {
+        if let Outcome::Token { depth, right, in_time, .. } = outcome {
+            if were_forced.get(depth) == Some(&true) {
+                return;
+            }
+            delivered += usize::from(right && in_time);
+        }
+        pool.score(peer, outcome, conditions);
+    });
+    delivered
 }

@@ -6,21 +6,11 @@ use model::{LogitProcessors, Request, Token};
 use protocol::drafting::{Job, Orders, Processing, Shape};
 use protocol::{AnchorId, JobId, Position};
 
-use super::yields::{Speed, Window, Yield};
-use super::{Conditions, PeerId};
-use crate::draft_tree::DraftTree;
-
-/// The most steps that one set of orders asks for.
-const STEPS: u16 = 24;
-/// A peer holds its steps until this long before they are needed, and sends later ones singly. So a
-/// delay in the network loses a pass one step, and not the whole draft.
-const MARGIN: Duration = Duration::from_millis(14);
-/// A peer that is more than a pass away sends this many drafts a pass.
-const DRAFTS_FROM_AFAR: f32 = 6.0;
-/// A peer is given up on after this many passes of silence...
-const TIMEOUT_PASSES: f32 = 4.0;
-/// ...and this many seconds, so that a stall of the network does not empty the pool.
-const TIMEOUT_SECONDS: f32 = 0.25;
+use super::draft_tree::DraftTree;
+use super::id::PeerId;
+use super::yields::{Conditions, Speed, Window, Yield};
+use crate::constants::jobs::{DRAFTS_FROM_AFAR, MIN_TIMEOUT, SEND_AHEAD, STEPS, TIMEOUT_PASSES};
+use crate::seconds::Seconds;
 
 pub(super) struct DraftJob {
     pub(super) peer: PeerId,
@@ -42,8 +32,8 @@ pub(super) struct DraftJob {
     pub(super) passes: u32,
     /// How much of the text the peer has been sent.
     told: usize,
-    /// The passes, in seconds, for which it has owed a draft.
-    silence: f32,
+    /// How long it has owed a draft, counted in passes of the usual length.
+    silence: Seconds,
     /// It left its team, and has not been heard from since.
     stalled: bool,
 }
@@ -121,12 +111,12 @@ impl DraftJob {
         pass_left: Option<Duration>,
         conditions: Conditions,
     ) -> Orders {
-        let round_trip = Duration::from_secs_f32(self.speed.round_trip);
+        let round_trip = self.speed.round_trip.duration();
         let pass_left = pass_left.filter(|_| self.is_ready());
-        let due_in = pass_left.unwrap_or_default().saturating_sub(round_trip + MARGIN);
+        let due_in = pass_left.unwrap_or_default().saturating_sub(round_trip + SEND_AHEAD);
         let is_far = pass_left.is_some_and(|left| left < round_trip);
         let interval =
-            Duration::from_secs_f32(if is_far { conditions.pass / DRAFTS_FROM_AFAR } else { 0.0 });
+            if is_far { (conditions.pass / DRAFTS_FROM_AFAR).duration() } else { Duration::ZERO };
         Orders { branch: Vec::new(), shape: Shape::Tree, steps: STEPS, due_in, interval }
     }
 
@@ -137,14 +127,14 @@ impl DraftJob {
         Orders { branch: branch.unwrap_or_default(), shape: Shape::Chain, steps, due_in, interval }
     }
 
-    /// Seconds until its first draft. One that is overdue is expected to take as long again.
-    pub(super) fn ready_in(&self, now: Instant) -> f32 {
+    /// The time until its first draft. One that is overdue is expected to take as long again.
+    pub(super) fn ready_in(&self, now: Instant) -> Seconds {
         let to_go = |prefill: Prefill| (now - prefill.began).abs_diff(prefill.expected);
-        self.prefill.map_or(0.0, |prefill| to_go(prefill).as_secs_f32())
+        self.prefill.map_or(Seconds::ZERO, |prefill| to_go(prefill).into())
     }
 
     pub(super) fn heard(&mut self) {
-        (self.silence, self.prefill, self.stalled) = (0.0, None, false);
+        (self.silence, self.prefill, self.stalled) = (Seconds::ZERO, None, false);
     }
 
     /// It has prefilled the text, and keeps up with it.
@@ -162,13 +152,13 @@ impl DraftJob {
         let is_due = |prefill: Prefill| now > prefill.began + prefill.expected.mul_f32(1.5);
         if self.prefill.is_none_or(is_due) {
             self.passes += 1;
-            self.silence += if self.own.is_some() { conditions.pass } else { 0.0 };
+            self.silence += if self.own.is_some() { conditions.pass } else { Seconds::ZERO };
         }
     }
 
     /// From 0, if it drafted during the last pass, to 1, when it is to be given up on.
     pub(super) fn lateness(&self, conditions: Conditions) -> f32 {
-        let timeout = TIMEOUT_SECONDS.max(TIMEOUT_PASSES * conditions.pass);
+        let timeout = MIN_TIMEOUT.max(conditions.pass * TIMEOUT_PASSES);
         ((self.silence - conditions.pass - self.speed.round_trip) / timeout).clamp(0.0, 1.0)
     }
 }

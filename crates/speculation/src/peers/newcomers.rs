@@ -5,16 +5,9 @@
 //! chats; what one read before it failed is taken from that share; and the more of them fail, the
 //! longer the next must serve. A peer that reconnects to escape its debts finds them waiting.
 
-/// The right tokens that a newcomer must draft on trial, however few others have failed.
-const LEAST_SERVED: u32 = 8;
-/// After this many right tokens, a peer is half as likely to fail soon as a newcomer is.
-pub(super) const HALF_PROVEN: f32 = 100.0;
-/// After this many, its failure says nothing about newcomers.
-const VETERAN: f32 = 4.0 * HALF_PROVEN;
-/// How far one peer's fate moves the failure rate.
-const LEARNING_RATE: f32 = 0.05;
-/// The most chats that newcomers can be owed, or owe.
-const MAX_BALANCE: f32 = 32.0;
+use crate::constants::trials::{
+    HALF_PROVEN_TOKENS, LEARNING_RATE, LEAST_SERVED, MAX_BALANCE, VETERAN_TOKENS,
+};
 
 #[derive(Debug, Default)]
 pub(super) struct Newcomers {
@@ -35,7 +28,7 @@ impl Newcomers {
 
     /// The chance that a peer which has `served` so many right tokens will not fail soon.
     pub(super) fn trust(&self, served: u32) -> f32 {
-        1.0 - self.failure_rate * HALF_PROVEN / (HALF_PROVEN + served as f32)
+        1.0 - self.failure_rate * HALF_PROVEN_TOKENS / (HALF_PROVEN_TOKENS + served as f32)
     }
 
     pub(super) fn is_proven(&self, served: u32) -> bool {
@@ -44,14 +37,14 @@ impl Newcomers {
 
     /// A peer has served its `nth` right token.
     pub(super) fn served(&mut self, nth: u32) {
-        if nth == VETERAN as u32 {
+        if nth == VETERAN_TOKENS as u32 {
             self.failure_rate -= LEARNING_RATE * self.failure_rate;
         }
     }
 
     /// A peer has failed, after reading `chats` that were not open to trials.
     pub(super) fn failed(&mut self, served: u32, chats: u32) {
-        let youth = 1.0 - served as f32 / VETERAN;
+        let youth = 1.0 - served as f32 / VETERAN_TOKENS;
         if youth > 0.0 && chats > 0 {
             self.balance = (self.balance - youth * chats as f32).max(-MAX_BALANCE);
             self.failure_rate += LEARNING_RATE * youth * (1.0 - self.failure_rate);

@@ -6,7 +6,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use model::Token;
 use protocol::CacheScope;
 
-use super::PeerId;
+use super::id::PeerId;
 
 const STRIDE: usize = 32;
 

@@ -13,8 +13,13 @@ use model::{Chat, Logits, Message, Model, Role, Sampling, Segment, Token};
 use protocol::drafting::{Draft, Job, Orders, Shape};
 use protocol::{JobId, Position};
 
+use super::reputation::{Claim, Reputation};
 use super::yields::Speed;
-use super::{Claim, Reputation};
+use crate::constants::probes::{
+    BUSY_ROUND, PASS_MARK, QUICK_PASS, ROUND_TIMEOUT, ROUNDS, SHORTEST_STEP, TIMED_ROUNDS,
+    TIMED_STEPS, TOP_K, TOTAL_TIMEOUT,
+};
+use crate::seconds::Seconds;
 
 const QUESTION: &str = "Good evening. I have just moved to the town and would like to join the library. \
     What should I bring with me, how many books may I borrow at a time, and for how long? My daughter needs a \
@@ -23,24 +28,6 @@ const QUESTION: &str = "Good evening. I have just moved to the town and would li
 const REPLY: &str = "Welcome! Bring something that shows where you live, and we will make your card while \
     you wait. Most books go out for three weeks. The upstairs room stays quiet until closing, and on \
     Tuesdays a volunteer sits by the computers to help anyone who asks.";
-/// A probe's sampler keeps only this many tokens, so the anchor need keep no other logits.
-const TOP_K: usize = 40;
-/// The most places at which a peer is asked, and the share at which it must be right.
-const ROUNDS: usize = 24;
-const PASS_MARK: f32 = 0.4;
-/// The first rounds ask for several steps. Their spacing shows the peer's speed apart from its distance.
-const TIMED_ROUNDS: usize = 4;
-const TIMED_STEPS: usize = 6;
-/// No step is taken to be quicker. Steps that arrive together were not made in no time.
-const SHORTEST_STEP: Duration = Duration::from_millis(1);
-/// A peer that takes longer than this over a round, or over all of them, is too slow to be of use.
-const ROUND_TIME: Duration = Duration::from_secs(2);
-const TOTAL_TIME: Duration = Duration::from_secs(10);
-/// Those times are for a model whose shortest pass is no longer than this. A slower one can use
-/// slower peers, so they grow in proportion.
-const QUICK_PASS: Duration = Duration::from_millis(50);
-/// A probe whose rounds take longer than this makes next to no work.
-const BUSY_ROUND: Duration = Duration::from_millis(400);
 
 /// The text that peers are probed on.
 #[derive(Clone, Debug)]
@@ -96,7 +83,7 @@ pub(super) struct Probe {
 }
 
 /// Where a probe stands.
-pub(super) enum Progress {
+pub(super) enum ProbeState {
     Waiting,
     Next(Job),
     Passed(Speed),
@@ -136,8 +123,8 @@ impl Probe {
 
     pub(super) fn is_overdue(&self, shortest_pass: Duration, now: Instant) -> bool {
         let stretch = shortest_pass.div_duration_f64(QUICK_PASS).max(1.0);
-        now > self.round_began + ROUND_TIME.mul_f64(stretch)
-            || now > self.began + TOTAL_TIME.mul_f64(stretch)
+        now > self.round_began + ROUND_TIMEOUT.mul_f64(stretch)
+            || now > self.began + TOTAL_TIMEOUT.mul_f64(stretch)
     }
 
     pub(super) fn hear(
@@ -145,10 +132,10 @@ impl Probe {
         draft: &Draft,
         reputation: &mut Reputation,
         now: Instant,
-    ) -> Progress {
-        let Some(&(place, answer)) = self.questions.last() else { return Progress::Failed };
+    ) -> ProbeState {
+        let Some(&(place, answer)) = self.questions.last() else { return ProbeState::Failed };
         let Some(step) = draft.steps.first().filter(|_| draft.job == self.job) else {
-            return Progress::Waiting;
+            return ProbeState::Waiting;
         };
         let waited = now - self.round_began;
         if self.steps == 0 {
@@ -164,21 +151,21 @@ impl Probe {
         self.rounds[round].1 = waited;
         self.steps += draft.steps.len();
         if self.steps < orders(round).steps.into() {
-            return Progress::Waiting;
+            return ProbeState::Waiting;
         }
         self.questions.pop();
         (self.round_began, self.steps) = (now, 0);
         let at_best = (self.right + self.questions.len()) as f32;
         match self.questions.last() {
             _ if at_best < PASS_MARK * (round + 1 + self.questions.len()) as f32 => {
-                Progress::Failed
+                ProbeState::Failed
             }
-            Some(&(next, _)) => Progress::Next(Job::Renew {
+            Some(&(next, _)) => ProbeState::Next(Job::Renew {
                 version: Position::default() + next,
                 tokens: self.text.0.tokens[place..next].to_vec(),
                 orders: orders(round + 1),
             }),
-            None => Progress::Passed(self.speed()),
+            None => ProbeState::Passed(self.speed()),
         }
     }
 
@@ -192,9 +179,9 @@ impl Probe {
         let step = (spans[(spans.len() - 1) / 2] / (TIMED_STEPS as u32 - 1)).max(SHORTEST_STEP);
         let prompt = self.text.0.tokens.len() - self.text.0.logits.len();
         Speed {
-            round_trip: answer.saturating_sub(step).as_secs_f32(),
-            step: step.as_secs_f32(),
-            prefill: opening.0.saturating_sub(answer).as_secs_f32() / prompt as f32,
+            round_trip: answer.saturating_sub(step).into(),
+            step: step.into(),
+            prefill: Seconds::from(opening.0.saturating_sub(answer)) / prompt as f32,
         }
     }
 }

@@ -13,10 +13,15 @@ use protocol::drafting::{Ticket, TicketKey};
 use protocol::{AnchorId, Epoch, JobId, JoinTokenId, StreamId};
 use serde::{Deserialize, Serialize};
 
+use super::drafters::{Context, Drafters};
+use super::id::PeerId;
 use super::job::DraftJob;
+use super::peer::Stage;
+use super::pool::Pool;
+use super::reputation::Reputation;
 use super::yields::{Speed, Window};
-use super::{PeerId, Pool};
-use crate::stream::Stream;
+use crate::constants::trials::HALF_PROVEN_TOKENS;
+use crate::stream::{Stream, Streams};
 
 /// How long a peer that shows a ticket waits for its stream, before a probe replaces its KV cache.
 pub(super) const WAIT: Duration = Duration::from_secs(1);
@@ -30,18 +35,18 @@ const MAX_WAITING: usize = 1024;
 const MAX_FOLLOWERS: usize = 64;
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Referral {
+struct Referral {
     epoch: Epoch,
     job: JobId,
-    pub(super) join_token: JoinTokenId,
+    join_token: JoinTokenId,
     /// The length of the text when it was written.
     text_tokens: usize,
-    pub(super) window: Window,
+    window: Window,
     /// Where in the text the window begins.
-    pub(super) window_start: usize,
-    pub(super) speed: Speed,
-    pub(super) accuracy: f32,
-    pub(super) served: u32,
+    window_start: usize,
+    speed: Speed,
+    accuracy: f32,
+    served: u32,
 }
 
 fn sign(key: TicketKey, bytes: &[u8]) -> [u8; 16] {
@@ -58,60 +63,69 @@ impl Referral {
         let is_recent = stream.text.len() < referral.text_tokens + 3 * RENEW_AFTER_TOKENS;
         (referral.epoch.0 + 1 == stream.epoch.0 && is_recent).then_some(referral)
     }
+
+    /// Spares a peer that is waiting for its first probe both that and its trial. Returns false if the
+    /// peer is not such a one, or may not see the stream.
+    fn vouch_for(&self, id: PeerId, stream: &Stream, pool: &mut Pool) -> bool {
+        let is_new = pool.get(id).is_some_and(|peer| {
+            matches!(peer.stage, Stage::AwaitingProbe(_))
+                && peer.strikes == 0
+                && peer.may_see(stream.privacy)
+                && peer.credentials.join_token == self.join_token
+        });
+        if is_new {
+            let (peer, served) = (pool.peer_mut(id), self.served.min(HALF_PROVEN_TOKENS as u32));
+            (peer.speed, peer.reputation) =
+                (self.speed, Reputation::referred(self.accuracy, served));
+            pool.move_to(id, Stage::Idle(pool.rank(id)));
+        }
+        is_new
+    }
+
+    /// The peer still holds the text that it knew, and lacks only what this anchor has added.
+    fn context(&self, stream: &Stream) -> Context {
+        let Self { window, window_start, .. } = *self;
+        Context { window, window_start, reuse: stream.text.len(), unread: stream.timing.tokens }
+    }
 }
 
-impl Stream {
-    fn ticket(&self, job: &DraftJob, pool: &Pool) -> Ticket {
-        let (reputation, speed) = (&pool.peer(job.peer).reputation, job.speed);
-        let body = protocol::encode(&Referral {
-            epoch: self.epoch,
-            job: job.id,
-            join_token: pool.peer(job.peer).credentials.join_token,
-            text_tokens: self.text.len(),
-            window: job.window,
-            window_start: job.window_start,
-            speed,
-            accuracy: reputation.accuracy(),
-            served: reputation.served,
-        });
-        Ticket { stream: sign(self.ticket_key, &[]), signature: sign(self.ticket_key, &body), body }
-    }
+fn ticket(stream: &Stream, job: &DraftJob, pool: &Pool) -> Ticket {
+    let reputation = &pool.peer(job.peer).reputation;
+    let body = protocol::encode(&Referral {
+        epoch: stream.epoch,
+        job: job.id,
+        join_token: pool.peer(job.peer).credentials.join_token,
+        text_tokens: stream.text.len(),
+        window: job.window,
+        window_start: job.window_start,
+        speed: job.speed,
+        accuracy: reputation.accuracy(),
+        served: reputation.served,
+    });
+    Ticket { stream: sign(stream.ticket_key, &[]), signature: sign(stream.ticket_key, &body), body }
+}
 
-    /// Tickets for the proven drafters that have no fresh one for `anchor`.
-    pub(crate) fn refer_to(&mut self, anchor: AnchorId, pool: &Pool) -> Vec<(PeerId, Ticket)> {
-        let mut tickets = Vec::new();
-        for index in 0..self.drafters.jobs.len() {
-            let job = &mut self.drafters.jobs[index];
-            let is_sound = pool.peer(job.peer).reputation.soundness() > 0.5;
-            let is_fit = is_sound && job.prefill.is_none() && !pool.is_on_trial(job.peer);
-            let edition = (anchor, self.text.len() / RENEW_AFTER_TOKENS);
-            if is_fit && job.referred_to.replace(edition) != Some(edition) {
-                let job = &self.drafters.jobs[index];
-                tickets.push((job.peer, self.ticket(job, pool)));
-            }
-        }
-        tickets
-    }
-
-    /// Ends the jobs of all its proven drafters, which are to follow it to `anchor`.
-    pub(crate) fn send_drafters(
-        &mut self,
-        anchor: AnchorId,
-        pool: &mut Pool,
-    ) -> Vec<(PeerId, Ticket)> {
-        self.drafters.jobs.iter_mut().for_each(|job| job.referred_to = None);
-        let tickets = self.refer_to(anchor, pool);
-        for &(peer, _) in &tickets {
-            self.drafter_left(peer);
-            pool.forget(peer);
-        }
-        tickets
-    }
+/// Tickets for a stream's proven drafters that have no fresh one for `anchor`.
+pub(super) fn refer(
+    stream: &Stream,
+    drafters: &mut Drafters,
+    anchor: AnchorId,
+    pool: &Pool,
+) -> Vec<(PeerId, Ticket)> {
+    let tickets = drafters.jobs.iter_mut().filter_map(|job| {
+        let peer = pool.peer(job.peer);
+        let is_fit =
+            peer.reputation.soundness() > 0.5 && job.prefill.is_none() && !peer.is_on_trial();
+        let edition = (anchor, stream.text.len() / RENEW_AFTER_TOKENS);
+        let is_news = is_fit && job.referred_to.replace(edition) != Some(edition);
+        is_news.then(|| (job.peer, ticket(stream, job, pool)))
+    });
+    tickets.collect()
 }
 
 /// Peers that have come with tickets, and streams that have come from other anchors.
 #[derive(Default)]
-pub(crate) struct Followers {
+pub(super) struct Followers {
     waiting: VecDeque<(Instant, PeerId, Ticket)>,
     /// By the name that their tickets give them.
     arrivals: BTreeMap<[u8; 16], Arrival>,
@@ -125,7 +139,7 @@ struct Arrival {
 
 impl Followers {
     /// Says until when the peer's probe should be put off.
-    pub(crate) fn peer_came(&mut self, peer: PeerId, ticket: Ticket, now: Instant) -> Instant {
+    pub(super) fn peer_came(&mut self, peer: PeerId, ticket: Ticket, now: Instant) -> Instant {
         if self.waiting.len() == MAX_WAITING {
             return now;
         }
@@ -133,30 +147,32 @@ impl Followers {
         now + WAIT
     }
 
-    pub(crate) fn stream_came(&mut self, stream: &Stream, now: Instant) {
+    pub(super) fn stream_came(&mut self, stream: &Stream, now: Instant) {
         let arrival = Arrival { stream: stream.id, at: now, honoured: Vec::new() };
         self.arrivals.insert(sign(stream.ticket_key, &[]), arrival);
     }
 
     /// Gives each peer whose stream is here its job back.
-    pub(crate) fn reunite(
+    pub(super) fn reunite(
         &mut self,
-        streams: &mut BTreeMap<StreamId, Stream>,
+        streams: &Streams,
+        drafters: &mut BTreeMap<StreamId, Drafters>,
         pool: &mut Pool,
         now: Instant,
     ) {
         self.arrivals.retain(|_, arrival| now < arrival.at + GOOD_FOR);
         self.waiting.retain(|(until, peer, ticket)| {
             let Some(arrival) = self.arrivals.get_mut(&ticket.stream) else { return now < *until };
-            if let Some(stream) = streams.get_mut(&arrival.stream)
+            if let Some(stream) = streams.get(&arrival.stream)
+                && let Some(drafters) = drafters.get_mut(&stream.id)
                 && let Some(referral) = Referral::read(ticket, stream)
                 && referral.window_start < stream.text.len()
                 && arrival.honoured.len() < MAX_FOLLOWERS
                 && !arrival.honoured.contains(&referral.job)
-                && pool.accept_referral(*peer, &referral, stream.privacy)
+                && referral.vouch_for(*peer, stream, pool)
             {
                 arrival.honoured.push(referral.job);
-                stream.resume_job(*peer, &referral, pool, now);
+                drafters.begin_job(stream, *peer, referral.context(stream), pool, now);
             }
             false
         });

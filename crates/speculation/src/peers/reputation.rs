@@ -3,24 +3,10 @@
 //! Means over hundreds of tokens make a reputation slow to gain. CUSUM tests beside them, which
 //! watch for a sudden change, make it quick to lose.
 
-/// Stated confidences are calibrated in bands, which end at these values.
-const BANDS: [f32; 6] = [0.1, 0.25, 0.45, 0.65, 0.85, 0.95];
-/// About how many observations a mean remembers.
-const MEMORY: f32 = 300.0;
-/// A prior counts as this many observations.
-const PRIOR_WEIGHT: f32 = 20.0;
-/// The accuracy of a middling draft model, which is the prior, and of a good one.
-const USUAL_ACCURACY: f32 = 0.65;
-const GOOD_ACCURACY: f32 = 0.8;
-/// No draft token is taken for certain.
-const MAX_CHANCE: f32 = 0.99;
-/// The CUSUM tests suppose that a peer which has failed does this share of what it did before.
-const AFTER_FAILURE: f32 = 0.1;
-/// The evidence, in nats, on which a peer is quarantined. An honest one amasses it once in some
-/// hundred thousand tokens.
-const CONCLUSIVE: f32 = 11.0;
-/// On this much, it is as likely as not to have failed, and its stream looks for another.
-const DOUBTFUL: f32 = 6.0;
+use crate::constants::trust::{
+    AFTER_FAILURE, CONCLUSIVE_EVIDENCE, CONFIDENCE_BANDS, DOUBTFUL_EVIDENCE, GOOD_ACCURACY,
+    MAX_CHANCE, MEMORY, PRIOR_WEIGHT, USUAL_ACCURACY,
+};
 
 /// What a peer said of one draft token.
 #[derive(Clone, Copy, Debug)]
@@ -38,7 +24,7 @@ impl Claim {
     }
 
     fn band(self) -> usize {
-        BANDS.partition_point(|&end| end < self.confidence)
+        CONFIDENCE_BANDS.partition_point(|&end| end < self.confidence)
     }
 }
 
@@ -87,7 +73,7 @@ pub(crate) struct Reputation {
     /// Right first choices, against its own confidence.
     honesty: Ratio,
     /// The same, by whether the token was a first choice and then by band.
-    bands: [[Ratio; BANDS.len() + 1]; 2],
+    bands: [[Ratio; CONFIDENCE_BANDS.len() + 1]; 2],
     /// Tokens that were right and in time, against what its speed and accuracy predicted.
     delivery: Ratio,
     /// Apart for tokens that were in time for a pass, lest right ones that are of no use hide them.
@@ -157,14 +143,14 @@ impl Reputation {
     /// The chance that it has not just failed.
     pub(super) fn soundness(&self) -> f32 {
         let evidence = self.errors[0].0.max(self.errors[1].0).max(self.shortfall.0);
-        1.0 / (1.0 + (evidence - DOUBTFUL).exp())
+        1.0 / (1.0 + (evidence - DOUBTFUL_EVIDENCE).exp())
     }
 
     pub(super) fn failure(&self) -> Option<Failure> {
-        if self.errors.iter().any(|errors| errors.0 > CONCLUSIVE) {
+        if self.errors.iter().any(|errors| errors.0 > CONCLUSIVE_EVIDENCE) {
             Some(Failure::Inaccurate)
         } else {
-            (self.shortfall.0 > CONCLUSIVE).then_some(Failure::Unresponsive)
+            (self.shortfall.0 > CONCLUSIVE_EVIDENCE).then_some(Failure::Unresponsive)
         }
     }
 }

@@ -5,18 +5,12 @@
 //! step. Whenever a leaf with no holder is clearly likelier than some member's, that member is sent
 //! there. So when a first choice fails, what follows the second has usually been drafted already.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
+use super::draft_tree::DraftTree;
 use super::job::DraftJob;
-use crate::draft_tree::DraftTree;
+use crate::constants::jobs::{JITTER, MIN_LEAF_CHANCE, WORTH_MOVING};
 use crate::tree::NodeId;
-
-/// No member is sent to a leaf that is less likely than this.
-const MIN_CHANCE: f32 = 0.003;
-/// Sending a member elsewhere costs it about a step, so the leaf must be this many times likelier.
-const WORTH_MOVING: f32 = 2.0;
-/// An allowance for the jitter of networks and timers.
-const JITTER: Duration = Duration::from_millis(3);
 
 /// For each job, the leaf that it holds.
 pub(super) fn leaves(jobs: &[DraftJob], team: &DraftTree) -> Vec<Option<NodeId>> {
@@ -64,7 +58,7 @@ pub(super) fn steer(
     let chances = team.chances();
     let chance = |node: NodeId| chances[node.index()];
     let is_open = |&node: &NodeId| {
-        chance(node) >= MIN_CHANCE && !team.is_extended(node) && !leaves.contains(&Some(node))
+        chance(node) >= MIN_LEAF_CHANCE && !team.is_extended(node) && !leaves.contains(&Some(node))
     };
     let mut open: Vec<NodeId> = team.tree().nodes().filter(is_open).collect();
     open.sort_by(|&a, &b| chance(b).total_cmp(&chance(a)));

@@ -1,6 +1,6 @@
 //! How many accepted tokens a pass a peer should add to a stream, given its speed and accuracy.
 //!
-//! These formulas are only a prior. [`Reputation`](super::Reputation) multiplies them by what the
+//! These formulas are only a prior. [`Reputation`](super::reputation::Reputation) multiplies them by what the
 //! peer has really delivered.
 
 use std::time::Duration;
@@ -8,31 +8,31 @@ use std::time::Duration;
 use protocol::drafting::WINDOW_HEAD;
 use serde::{Deserialize, Serialize};
 
-/// A peer that would add fewer tokens a pass than this is not worth showing a patron's text to.
-pub(super) const MIN_YIELD: f32 = 0.1;
+use crate::constants::assignment::WINDOWS;
+use crate::seconds::Seconds;
 
-/// Timed by the anchor, in seconds. A peer is never asked.
+/// How fast a peer is. The anchor times all of it, and never asks the peer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Speed {
-    pub(crate) round_trip: f32,
+    pub(crate) round_trip: Seconds,
     /// One step of its draft model.
-    pub(crate) step: f32,
+    pub(crate) step: Seconds,
     /// The prefill of one token.
-    pub(crate) prefill: f32,
+    pub(crate) prefill: Seconds,
 }
 
 impl Speed {
     /// From being sent `tokens` new tokens until its first step is back.
     pub(crate) fn latency(&self, tokens: usize) -> Duration {
-        Duration::from_secs_f32(self.round_trip + self.prefill * tokens as f32 + self.step)
+        (self.round_trip + self.prefill * tokens as f32 + self.step).duration()
     }
 }
 
 /// What the scheduler's recent passes mean for drafting.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Conditions {
-    /// How long a pass usually takes, in seconds.
-    pub(crate) pass: f32,
+    /// How long a pass usually takes.
+    pub(crate) pass: Seconds,
     /// The least chance at which a draft token pays for its place in a pass.
     pub(crate) break_even: f32,
 }
@@ -40,9 +40,6 @@ pub(crate) struct Conditions {
 /// How much of a text a peer prefills: its head, and this many tokens at its end. `None` is all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Window(pub(crate) Option<u32>);
-
-/// The share of its accuracy that a real draft model was measured to keep with each window.
-const WINDOWS: [(u32, f32); 4] = [(64, 0.84), (128, 0.88), (256, 0.90), (512, 0.94)];
 
 impl Window {
     pub(crate) const WHOLE: Self = Self(None);
@@ -98,7 +95,7 @@ pub(crate) struct Ability {
 impl Ability {
     /// For a peer that delivers `delivery` times what is predicted.
     pub(crate) fn predict(self, delivery: f32, conditions: Conditions) -> Yield {
-        let in_team = conditions.pass / self.team_seconds(conditions);
+        let in_team = conditions.pass / self.time_in_team(conditions);
         let team = (delivery * in_team - 1.0).clamp(0.0, delivery * self.ceiling(conditions));
         Yield { alone: delivery * self.alone(conditions), team }
     }
@@ -111,17 +108,17 @@ impl Ability {
         let depth = ((conditions.pass / speed.step - 1.0) / 2.0).max(0.0);
         let run = accuracy * accuracy * (1.0 - accuracy.powf(depth)) / (1.0 - accuracy);
         let run = run.min(self.ceiling(conditions));
-        let unseen = (1.0 + run) * speed.round_trip / conditions.pass.max(f32::MIN_POSITIVE);
+        let unseen = speed.round_trip * (1.0 + run) / conditions.pass.nonzero();
         run * ((1.0 + accuracy) / 2.0).powf(unseen)
     }
 
     /// The time that a team of such peers takes for each token of the true text: a step, a change of
     /// peer if the first choice is wrong, and a pass if all choices are.
-    pub(crate) fn team_seconds(self, conditions: Conditions) -> f32 {
+    pub(crate) fn time_in_team(self, conditions: Conditions) -> Seconds {
         let Self { speed, accuracy } = self;
         let wrong = 1.0 - accuracy;
-        let change = speed.round_trip + speed.step / 2.0 + 4.0 * speed.prefill;
-        speed.step + wrong * change + wrong * wrong * conditions.pass
+        let change = speed.round_trip + speed.step / 2.0 + speed.prefill * 4.0;
+        speed.step + change * wrong + conditions.pass * (wrong * wrong)
     }
 
     /// What instant drafts would yield, since only those above the break-even chance are verified.

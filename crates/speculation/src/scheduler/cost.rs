@@ -4,7 +4,8 @@
 //! CPU does eight tokens in the time of one, and pays for each only after that. It is fitted by ridge
 //! regression, so it stays straight wherever the passes seen do not show a bend.
 
-use crate::verify::{Plan, TokenCounts};
+use crate::seconds::Seconds;
+use crate::verify::{PassPlan, TokenCounts};
 
 /// How much of its weight an old pass keeps when a new one is timed.
 const MEMORY: f64 = 0.998;
@@ -22,8 +23,8 @@ const INERTIA: f64 = 1e-4;
 const RIDGE: f64 = 2.0;
 /// Until this many passes have been timed, no draft is priced by the fit.
 const SETTLED_AFTER: u32 = 8;
-/// No token is taken to cost less, in seconds.
-const CHEAPEST_TOKEN: f32 = 1e-7;
+/// No token is taken to cost less.
+const CHEAPEST_TOKEN: Seconds = Seconds(1e-7);
 
 /// What a pass's cost depends on.
 #[derive(Clone, Copy, Debug)]
@@ -37,7 +38,7 @@ pub(super) struct PassShape {
 impl PassShape {
     pub(super) const ONE_TOKEN: Self = Self { tokens: 1, prefill: 0, context: 0 };
 
-    pub(super) fn of(plan: &Plan) -> Self {
+    pub(super) fn of(plan: &PassPlan) -> Self {
         let prefill = plan.batch.iter().map(|it| it.tokens.len() - usize::from(it.samples)).sum();
         Self { tokens: plan.tokens(), prefill, context: plan.context_tokens() }
     }
@@ -79,38 +80,38 @@ impl CostModel {
         4 * self.largest_pass.max(16)
     }
 
-    pub(super) fn seconds(&self, shape: PassShape) -> f32 {
+    pub(super) fn time(&self, shape: PassShape) -> Seconds {
         let terms = shape.features().into_iter().zip(self.terms);
-        terms.map(|(feature, term)| feature * term).sum::<f64>().max(0.0) as f32
+        Seconds(terms.map(|(feature, term)| feature * term).sum::<f64>().max(0.0) as f32)
     }
 
     /// What one more draft token adds to a pass of `tokens`.
-    pub(super) fn further_token(&self, tokens: usize) -> f32 {
+    pub(super) fn further_token(&self, tokens: usize) -> Seconds {
         let bend = tokens.max(1).ilog2() as usize;
         let bent = self.terms.get(4 + bend).map_or(0.0, |term| term / f64::from(1 << bend));
-        ((self.terms[1] / TOKEN_UNIT + bent) as f32).max(CHEAPEST_TOKEN)
+        Seconds((self.terms[1] / TOKEN_UNIT + bent) as f32).max(CHEAPEST_TOKEN)
     }
 
     /// What a token of a long prompt costs.
-    pub(super) fn prefill_token(&self) -> f32 {
-        (((self.terms[1] + self.terms[3]) / TOKEN_UNIT) as f32).max(CHEAPEST_TOKEN)
+    pub(super) fn prefill_token(&self) -> Seconds {
+        Seconds(((self.terms[1] + self.terms[3]) / TOKEN_UNIT) as f32).max(CHEAPEST_TOKEN)
     }
 
     /// What a cached token adds to a pass.
-    pub(super) fn context_token(&self) -> f32 {
-        (self.terms[2] / CONTEXT_UNIT).max(0.0) as f32
+    pub(super) fn context_token(&self) -> Seconds {
+        Seconds((self.terms[2] / CONTEXT_UNIT).max(0.0) as f32)
     }
 
-    pub(super) fn observe(&mut self, shape: PassShape, mut seconds: f32) {
+    pub(super) fn observe(&mut self, shape: PassShape, mut time: Seconds) {
         if self.is_settled() && shape.tokens <= self.largest_pass {
             // A pass during which the process was stopped says little about the model.
-            seconds = seconds.min(1.5 * self.seconds(shape) + 0.001);
+            time = time.min(self.time(shape) * 1.5 + Seconds(0.001));
         }
         self.passes = self.passes.saturating_add(1);
         self.largest_pass = self.largest_pass.max(shape.tokens);
         let features = shape.features();
         for (row, feature) in features.into_iter().enumerate() {
-            self.targets[row] = MEMORY * self.targets[row] + feature * f64::from(seconds);
+            self.targets[row] = MEMORY * self.targets[row] + feature * f64::from(time);
             for (moment, other) in self.moments[row].iter_mut().zip(features) {
                 *moment = MEMORY * *moment + feature * other;
             }
@@ -145,7 +146,7 @@ mod tests {
     fn fitted(shapes: impl Fn(usize) -> PassShape, truth: impl Fn(PassShape) -> f32) -> CostModel {
         let mut cost = CostModel::default();
         for (pass, shape) in (0..400).map(shapes).enumerate() {
-            cost.observe(shape, if pass == 200 { 30.0 } else { truth(shape) });
+            cost.observe(shape, Seconds(if pass == 200 { 30.0 } else { truth(shape) }));
         }
         cost
     }
@@ -159,9 +160,9 @@ mod tests {
             context: 70_000 + pass * 53 % 4_000,
         };
         let cost = fitted(shape, truth);
-        assert!((cost.further_token(400) / 63e-6 - 1.0).abs() < 0.05);
-        assert!((cost.prefill_token() / 63e-6 - 1.0).abs() < 0.05);
-        assert!((cost.seconds(shape(7)) / truth(shape(7)) - 1.0).abs() < 0.01);
+        assert!((cost.further_token(400).0 / 63e-6 - 1.0).abs() < 0.05);
+        assert!((cost.prefill_token().0 / 63e-6 - 1.0).abs() < 0.05);
+        assert!((cost.time(shape(7)).0 / truth(shape(7)) - 1.0).abs() < 0.01);
     }
 
     #[test]
@@ -169,6 +170,6 @@ mod tests {
         let truth = |it: PassShape| 0.038_f32.max(0.0024 * it.tokens as f32);
         let cost =
             fitted(|pass| PassShape { tokens: 1 + pass * 7 % 64, ..PassShape::ONE_TOKEN }, truth);
-        assert!(cost.further_token(10) < 0.0006 && cost.further_token(40) > 0.002);
+        assert!(cost.further_token(10).0 < 0.0006 && cost.further_token(40).0 > 0.002);
     }
 }

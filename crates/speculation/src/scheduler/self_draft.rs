@@ -10,7 +10,7 @@ use std::time::Duration;
 use model::{Cost, DraftModel, DraftNode, Model, Sampler, Token};
 
 use crate::kv_cache::{CacheWork, TableId};
-use crate::verify::{PassOutput, Plan};
+use crate::verify::{PassOutput, PassPlan};
 
 /// What a pass of the draft model costs, as a share of the same pass of the target.
 const SHARE_OF_COST: f32 = 0.15;
@@ -49,7 +49,7 @@ impl SelfDrafter {
     }
 
     /// Adds draft tokens for as long as they pay, and returns what the draft model's passes cost.
-    pub fn draft(&mut self, plan: &mut Plan, target: &dyn Model) -> Duration {
+    pub fn draft(&mut self, plan: &mut PassPlan, target: &dyn Model) -> Duration {
         self.release(&plan.cache_work);
         for (segment, part) in plan.batch.iter().zip(&plan.parts) {
             let (model, _) = self
@@ -105,7 +105,7 @@ impl SelfDrafter {
     }
 
     /// Drafts at a leaf, and returns the choices that were worth adding to the pass.
-    fn extend(&mut self, leaf: &Leaf, plan: &mut Plan, bar: f32) -> Vec<Leaf> {
+    fn extend(&mut self, leaf: &Leaf, plan: &mut PassPlan, bar: f32) -> Vec<Leaf> {
         let part = &plan.parts[leaf.segment];
         if leaf.path.len() >= part.room {
             return Vec::new();
@@ -138,7 +138,7 @@ impl SelfDrafter {
 }
 
 /// The draft tokens of a segment that nothing follows, or its root if it has none.
-fn leaves(plan: &Plan, segment: usize) -> Vec<Leaf> {
+fn leaves(plan: &PassPlan, segment: usize) -> Vec<Leaf> {
     let (drafts, chances) = (&plan.batch[segment].drafts, &plan.parts[segment].chances);
     let nodes = [None].into_iter().chain((0..drafts.len()).map(Some));
     let leaves =

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use draftmesh_speculation::{
-    Assignment, Credentials, Engine, KvCache, PeerId, Plan, Policy, ProbeText, TokenCounts,
+    Assignment, Credentials, Engine, KvCache, PassPlan, PeerId, Policy, ProbeText, TokenCounts,
 };
 use model::{
     Chat, Cost, DraftModel, DraftToken, LogitProcessors, Message, Model, Request, Role, Sampler,
@@ -78,7 +78,7 @@ impl Trickster {
 struct Anchor {
     engine: Engine,
     model: Box<dyn Model>,
-    price: Box<dyn Fn(&Plan) -> Duration>,
+    price: Box<dyn Fn(&PassPlan) -> Duration>,
     peers: BTreeMap<PeerId, Trickster>,
     /// How many times a peer was told to draft for a stream.
     renewals: usize,
@@ -96,7 +96,8 @@ impl Anchor {
         let cache = KvCache::new(model.weights_fingerprint(), model.block_tokens(), cache_tokens);
         let mut engine = Engine::new(policy, model.tokenizer(), cache, probe_text);
         let cost = Cost::named("reference").unwrap();
-        let price = Box::new(move |plan: &Plan| cost.pass(plan.tokens(), plan.context_tokens()));
+        let price =
+            Box::new(move |plan: &PassPlan| cost.pass(plan.tokens(), plan.context_tokens()));
         let now = Instant::now();
         (0..peers).for_each(|peer| engine.peer_joined(PeerId(peer), Credentials::default(), now));
         Self {

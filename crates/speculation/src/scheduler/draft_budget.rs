@@ -8,58 +8,58 @@ use model::{DraftNode, Token};
 use protocol::drafting::MAX_DEPTH;
 
 use super::cost::{CostModel, PassShape};
-use crate::draft_tree::Node;
-use crate::stream::Stream;
+use crate::peers::Node;
+use crate::seconds::Seconds;
 use crate::tree::{NodeId, Tree};
-use crate::verify::Plan;
+use crate::verify::PassPlan;
 
 /// What one pass may spend on drafts, and at what prices.
-pub(super) struct Budget<'a> {
+pub(super) struct DraftBudget<'a> {
     pub(super) cost: &'a CostModel,
     /// The weights of all the streams that a longer pass delays.
     pub(super) weight: f32,
     /// The most that all drafts together may add.
-    pub(super) seconds: f32,
+    pub(super) limit: Seconds,
 }
 
 /// A pass as it grows.
 struct Purchase<'a> {
     cost: &'a CostModel,
     tokens: usize,
-    /// The weighted tokens that it is expected to yield, and its seconds without prefill.
+    /// The weighted tokens that it is expected to yield.
     value: f32,
-    seconds: f32,
-    limit: f32,
+    /// Its length without prefill, and the most that this may become.
+    time: Seconds,
+    limit: Seconds,
 }
 
 impl Purchase<'_> {
     /// Adds a draft token that is worth `value`, if it pays and the budget allows.
     fn buy(&mut self, value: f32) -> bool {
         let price = self.cost.further_token(self.tokens);
-        let pays = value * self.seconds > price * self.value;
-        let bought = pays && self.seconds + price <= self.limit;
+        let pays = self.time * value > price * self.value;
+        let bought = pays && self.time + price <= self.limit;
         if bought {
             self.tokens += 1;
             self.value += value;
-            self.seconds += price;
+            self.time += price;
         }
         bought
     }
 }
 
-impl<'a> Budget<'a> {
-    fn begin(&self, plan: &Plan) -> Purchase<'a> {
+impl<'a> DraftBudget<'a> {
+    fn begin(&self, plan: &PassPlan) -> Purchase<'a> {
         let shape = PassShape::of(plan);
         let plain = PassShape { tokens: shape.tokens - shape.prefill, prefill: 0, ..shape };
-        let seconds = self.cost.seconds(plain);
-        let (cost, tokens, limit) = (self.cost, shape.tokens, seconds + self.seconds);
-        Purchase { cost, tokens, value: self.weight, seconds, limit }
+        let time = self.cost.time(plain);
+        let (cost, tokens, limit) = (self.cost, shape.tokens, time + self.limit);
+        Purchase { cost, tokens, value: self.weight, time, limit }
     }
 
-    /// The plan has one segment for each of `streams`. Tokens that a grammar forces go first.
-    pub(super) fn spend(&self, plan: &mut Plan, streams: &[&Stream]) {
+    /// The plan has one segment for each of `trees`. Tokens that a grammar forces go first.
+    pub(super) fn spend(&self, plan: &mut PassPlan, trees: &[&Tree<Node>]) {
         let mut purchase = self.begin(plan);
-        let trees: Vec<_> = streams.iter().map(|it| it.drafters.best_tree().tree()).collect();
         let mut candidates = BinaryHeap::new();
         for (segment, tree) in trees.iter().enumerate() {
             if !plan.batch[segment].samples {

@@ -7,10 +7,10 @@ use std::time::{Duration, Instant};
 use model::Token;
 use protocol::drafting::{Draft, MAX_CHOICES, MAX_DEPTH, Step};
 
-use crate::peers::{Claim, PeerId, Reputation};
+use super::id::PeerId;
+use super::reputation::{Claim, Reputation};
+use crate::constants::jobs::MAX_TREE_NODES;
 use crate::tree::{NodeId, Tree};
-
-const MAX_NODES: usize = 1024;
 
 /// What became of the steps that peers sent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -110,7 +110,7 @@ impl DraftTree {
         let Some(place) = self.tree.find(path) else { return false };
         let possible = (1..=MAX_CHOICES).contains(&step.choices.len())
             && step.choices.iter().all(|choice| choice.token.0 < author.vocabulary_size);
-        let room = path.len() <= MAX_DEPTH && self.tree.len() + MAX_CHOICES <= MAX_NODES;
+        let room = path.len() <= MAX_DEPTH && self.tree.len() + MAX_CHOICES <= MAX_TREE_NODES;
         if !possible || !room || self.is_extended(place) {
             return false;
         }

@@ -1,0 +1,177 @@
+//! Every number that shapes how an anchor schedules passes and uses peers.
+//!
+//! Each comment begins with where the number comes from:
+//!
+//! - **Derived**: it follows from a promise or from another number.
+//! - **Measured**: it describes real models or networks.
+//! - **Chosen**: someone picked it. `journal/scheduler.md` says how much each choice matters.
+//! - **Bound**: it limits time or memory, and ordinary traffic does not depend on its exact value.
+//!
+//! None of them depends on the model's speed, which the anchor measures as it runs.
+
+/// How the scheduler compares streams, and how much drafts may cost them.
+pub(crate) mod passes {
+    /// Chosen. The share of the difference by which one pass moves a running average.
+    pub(crate) const SMOOTHING: f32 = 0.03;
+    /// Chosen. No one knows when a reply will end, so each is treated as if it had this many tokens
+    /// to go. A small figure protects short replies, whose TPOT suffers most from a delay.
+    pub(crate) const HORIZON_TOKENS: f32 = 64.0;
+    /// Chosen. The most that being behind multiplies a stream's weight by, or being ahead divides it by.
+    pub(crate) const MAX_URGENCY: f32 = 8.0;
+    /// Derived from promise 4, which is kept for any reply of at least this many tokens.
+    pub(crate) const SHORT_REPLY_TOKENS: f32 = 32.0;
+    /// Chosen. Drafts may take this many times as long as the cost model expects, and still leave
+    /// every stream within its slack. Any longer delay is blamed on the machine and not on them.
+    pub(crate) const MAX_COST_ERROR: f32 = 10.0;
+    /// Chosen. The share of a pass's fixed cost that drafts may waste, pass after pass.
+    pub(crate) const WASTE_SHARE: f32 = 0.02;
+    /// Chosen. The most credit that the waste cap can save up, in passes. This much can be lost at
+    /// once if peers that have been right begin to lie.
+    pub(crate) const MAX_CREDIT_PASSES: f32 = 5.0;
+    /// Derived. An account may prefill this many tokens beyond its share: one prompt of the usual
+    /// greatest length.
+    pub(crate) const PREFILL_BURST_TOKENS: f32 = 8192.0;
+    /// Chosen. A pause in the middle of a reply counts this many times as much as the same wait for
+    /// a first token.
+    pub(crate) const MOVED_STREAM_WEIGHT: f32 = 4.0;
+}
+
+/// Which peer drafts for which stream.
+pub(crate) mod assignment {
+    use std::time::Duration;
+
+    use crate::seconds::Seconds;
+
+    /// Chosen. The price that the assignment puts on one message to or from a peer. It decides how
+    /// large teams grow. It was picked by comparing rehearsals, and is not a measured cost.
+    pub(crate) const MESSAGE_PRICE: Seconds = Seconds(1.5e-6);
+    /// Chosen. Estimates are noisy, so a change must promise this many times what it gives up.
+    pub(crate) const HYSTERESIS: f32 = 1.25;
+    /// Chosen. A peer that would add fewer tokens a pass than this is not shown a patron's text.
+    pub(crate) const MIN_YIELD: f32 = 0.1;
+    /// Chosen. Peers form a team when it promises this many times what the best of them yields alone.
+    pub(crate) const TEAM_PREMIUM: f32 = 1.1;
+    /// Bound. The most changes that one round of assignment considers.
+    pub(crate) const MAX_BIDS: usize = 64;
+    /// Bound. The most peers that a stream considers taking from other streams.
+    pub(crate) const MAX_DONORS: usize = 3;
+    /// Measured on a real draft model. For each window, in tokens, the share of its accuracy that
+    /// it keeps when it has read only that much of the end of a text.
+    pub(crate) const WINDOWS: [(u32, f32); 4] = [(64, 0.84), (128, 0.88), (256, 0.90), (512, 0.94)];
+    /// Chosen. Idle peers are ranked by what they would add to a reply that lasts this long.
+    pub(crate) const RANKING_REPLY: Duration = Duration::from_millis(500);
+}
+
+/// What a peer is told to do, and how long it is waited for.
+pub(crate) mod jobs {
+    use std::time::Duration;
+
+    use crate::seconds::Seconds;
+
+    /// Bound. The most steps that one set of orders asks for.
+    pub(crate) const STEPS: u16 = 24;
+    /// Chosen. A peer holds its steps until this long before the next pass, and sends later ones
+    /// singly. A delay in the network then costs a pass one step, and not the whole draft.
+    pub(crate) const SEND_AHEAD: Duration = Duration::from_millis(14);
+    /// Chosen. A peer whose round trip is longer than a pass sends this many drafts in each pass.
+    pub(crate) const DRAFTS_FROM_AFAR: f32 = 6.0;
+    /// Chosen. A peer is quarantined when it has been silent for this many passes, and for at least
+    /// [`MIN_TIMEOUT`].
+    pub(crate) const TIMEOUT_PASSES: f32 = 4.0;
+    /// Chosen. It is long enough that a brief stall of the network does not quarantine every peer.
+    pub(crate) const MIN_TIMEOUT: Seconds = Seconds(0.25);
+    /// Chosen. A prefill of fewer tokens than this says too little about a peer's speed to be timed.
+    pub(crate) const TIMED_PREFILL_TOKENS: usize = 64;
+    /// Chosen. No member of a team is sent to a leaf whose chance of being right is less than this.
+    pub(crate) const MIN_LEAF_CHANCE: f32 = 0.003;
+    /// Chosen. Moving to another leaf costs a member about one step, so the new leaf must be this
+    /// many times as likely as its present one.
+    pub(crate) const WORTH_MOVING: f32 = 2.0;
+    /// Chosen. What a member's step may be delayed by networks and timers without being overdue.
+    pub(crate) const JITTER: Duration = Duration::from_millis(3);
+    /// Bound. The most draft tokens that an anchor keeps in one tree.
+    pub(crate) const MAX_TREE_NODES: usize = 1024;
+}
+
+/// How peers gain and lose trust.
+pub(crate) mod trust {
+    use std::time::Duration;
+
+    /// Chosen. A peer's stated confidence is calibrated in bands, which end at these values.
+    pub(crate) const CONFIDENCE_BANDS: [f32; 6] = [0.1, 0.25, 0.45, 0.65, 0.85, 0.95];
+    /// Chosen. About how many observations a peer's averages remember.
+    pub(crate) const MEMORY: f32 = 300.0;
+    /// Chosen. What is assumed of a stranger counts as this many observations.
+    pub(crate) const PRIOR_WEIGHT: f32 = 20.0;
+    /// Measured. How often a middling draft model's first choice is right. It is assumed of strangers.
+    pub(crate) const USUAL_ACCURACY: f32 = 0.65;
+    /// Measured. How often a good draft model's first choice is right.
+    pub(crate) const GOOD_ACCURACY: f32 = 0.8;
+    /// Chosen. No draft token is believed to be likelier than this.
+    pub(crate) const MAX_CHANCE: f32 = 0.99;
+    /// Chosen. The tests for failure suppose that a failed peer delivers this share of what it did.
+    pub(crate) const AFTER_FAILURE: f32 = 0.1;
+    /// Derived. The evidence, in nats, on which a peer is quarantined. An honest peer amasses this
+    /// much about once in a hundred thousand tokens.
+    pub(crate) const CONCLUSIVE_EVIDENCE: f32 = 11.0;
+    /// Chosen. On this much evidence a peer is worth half as much, and its stream looks for another.
+    pub(crate) const DOUBTFUL_EVIDENCE: f32 = 6.0;
+    /// Chosen. The length of a peer's first quarantine. Each further one is four times as long.
+    pub(crate) const FIRST_QUARANTINE: Duration = Duration::from_millis(500);
+    /// Bound. Quarantines stop growing after this many.
+    pub(crate) const MAX_STRIKES: u32 = 5;
+    /// Chosen. This many right tokens cancel one earlier quarantine.
+    pub(crate) const TOKENS_TO_FORGIVE: u32 = 1000;
+}
+
+/// How newcomers prove themselves on patrons' streams.
+pub(crate) mod trials {
+    /// Chosen. The fewest right tokens that end a newcomer's trial.
+    pub(crate) const LEAST_SERVED: u32 = 8;
+    /// Chosen. A peer that has drafted this many right tokens is half as likely to fail soon as a newcomer.
+    pub(crate) const HALF_PROVEN_TOKENS: f32 = 100.0;
+    /// Chosen. The failure of a peer that has drafted this many right tokens says nothing about newcomers.
+    pub(crate) const VETERAN_TOKENS: f32 = 4.0 * HALF_PROVEN_TOKENS;
+    /// Chosen. How far one peer's success or failure moves the newcomers' failure rate.
+    pub(crate) const LEARNING_RATE: f32 = 0.05;
+    /// Bound. The most chats that newcomers can be owed, or can owe.
+    pub(crate) const MAX_BALANCE: f32 = 32.0;
+    /// Bound. The most newcomers on trial on one stream.
+    pub(crate) const MAX_ON_A_STREAM: usize = 16;
+    /// Bound. The most newcomers on trial on one anchor.
+    pub(crate) const MAX_AT_ONCE: usize = 64;
+    /// Bound. A trial that has lasted this many passes is ended, so that others get their turn.
+    pub(crate) const MAX_PASSES: u32 = 200;
+}
+
+/// The probe, which is a new peer's first job.
+pub(crate) mod probes {
+    use std::time::Duration;
+
+    /// Bound. A probe samples from only this many tokens, so the anchor need keep no other logits.
+    pub(crate) const TOP_K: usize = 40;
+    /// Chosen. The most questions that a peer is asked.
+    pub(crate) const ROUNDS: usize = 24;
+    /// Chosen. The share of them that it must answer rightly. Real draft models reach 0.6 or more.
+    pub(crate) const PASS_MARK: f32 = 0.4;
+    /// Chosen. The first rounds, this many, ask for [`TIMED_STEPS`] each. The spacing of those steps
+    /// shows the peer's speed apart from its distance.
+    pub(crate) const TIMED_ROUNDS: usize = 4;
+    /// Chosen. See [`TIMED_ROUNDS`].
+    pub(crate) const TIMED_STEPS: usize = 6;
+    /// Chosen. No step is believed to take less, even if the network delivers several together.
+    pub(crate) const SHORTEST_STEP: Duration = Duration::from_millis(1);
+    /// Chosen. A peer that takes longer than this over one round fails.
+    pub(crate) const ROUND_TIMEOUT: Duration = Duration::from_secs(2);
+    /// Chosen. A peer that takes longer than this over all rounds fails.
+    pub(crate) const TOTAL_TIMEOUT: Duration = Duration::from_secs(10);
+    /// Chosen. Those timeouts suit a model whose shortest pass takes this long or less. A slower
+    /// model can use slower peers, so the timeouts grow in proportion.
+    pub(crate) const QUICK_PASS: Duration = Duration::from_millis(50);
+    /// Chosen. A probe counts as busy while its rounds take less than this on average.
+    pub(crate) const BUSY_ROUND: Duration = Duration::from_millis(400);
+    /// Bound. The most busy probes at once. It limits the messages that probes make.
+    pub(crate) const MAX_BUSY: usize = 96;
+    /// Bound. The most probes at once, including those that are waiting for a slow peer.
+    pub(crate) const MAX_AT_ONCE: usize = 1024;
+}

@@ -1,0 +1,70 @@
+//! Divides the measured time of one pass between decoding, prefill and drafts, by the cost model.
+
+use protocol::report::TimeUse;
+
+use super::cost::{CostModel, PassShape};
+use crate::constants::passes::MAX_COST_ERROR;
+use crate::seconds::Seconds;
+use crate::verify::TokenCounts;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct PassTime {
+    /// What the clock showed.
+    elapsed: Seconds,
+    /// What the pass would have taken with neither prefill nor drafts.
+    pub(super) plain: Seconds,
+    /// What its prefill added.
+    pub(super) prefill: Seconds,
+    /// What its draft tokens were expected to add.
+    pub(super) drafts_expected: Seconds,
+    /// What they are blamed for: all the rest of the time, up to a limit.
+    pub(super) drafts: Seconds,
+    /// What the anchor's own draft model took beforehand.
+    pub(super) own_drafts: Seconds,
+    /// What one token would have taken with no drafts at all.
+    pub(crate) baseline: Seconds,
+}
+
+impl PassTime {
+    /// `tokens_a_pass` is what a stream has lately gained from each pass.
+    pub(super) fn new(
+        counts: &TokenCounts,
+        (elapsed, own_drafts): (Seconds, Seconds),
+        cost: &CostModel,
+        tokens_a_pass: f32,
+    ) -> Self {
+        let shape = PassShape::counted(counts);
+        let undrafted = PassShape { tokens: shape.tokens - counts.drafts(), ..shape };
+        let plain = cost.time(PassShape { tokens: counts.decode, prefill: 0, ..shape });
+        let prefill = (cost.time(undrafted) - plain).max(Seconds::ZERO);
+        let drafts_expected = (cost.time(shape) - plain - prefill).max(Seconds::ZERO);
+        let drafts =
+            (elapsed - plain - prefill).max(Seconds::ZERO).min(drafts_expected * MAX_COST_ERROR);
+        // Without drafts, replies would finish more slowly and fewer new prompts would arrive in
+        // each pass, so the baseline is charged less prefill.
+        let baseline = plain + prefill / tokens_a_pass.max(1.0);
+        Self { elapsed, plain, prefill, drafts_expected, drafts, own_drafts, baseline }
+    }
+
+    /// What each stream in the pass is charged. It leaves out delays that the machine is blamed for.
+    pub(crate) fn charged(&self) -> Seconds {
+        self.plain + self.prefill + self.drafts + self.own_drafts
+    }
+
+    /// The same division for the operator, scaled so that its parts add up to the measured time.
+    pub(crate) fn report(&self, counts: &TokenCounts) -> TimeUse {
+        let scale = self.elapsed / (self.plain + self.prefill + self.drafts_expected).nonzero();
+        let draft_token = f64::from(self.drafts_expected * scale) / counts.drafts().max(1) as f64;
+        let tokens = (counts.decode + counts.draft_accepted) as f64;
+        TimeUse {
+            prompts: (self.prefill * scale).into(),
+            decoding: (self.plain * scale).into(),
+            accepted_drafts: draft_token * counts.draft_accepted as f64,
+            rejected_drafts: draft_token * counts.draft_rejected as f64,
+            own_drafts: self.own_drafts.into(),
+            tokens,
+            waited: f64::from(self.elapsed + self.own_drafts) * counts.decode as f64,
+            waited_without_peers: f64::from(self.baseline * scale) * tokens,
+        }
+    }
+}
