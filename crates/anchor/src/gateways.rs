@@ -218,7 +218,10 @@ async fn report(service: Arc<GatewayService>, request_id: u64, named: String) ->
 
 /// The only place where a [`Delivery`] is made.
 fn to_delivery(committed: &Committed, tokenizer: &dyn Tokenizer) -> Delivery {
-    let piece = |(at, &token)| Piece::new(token, committed.logprobs().get(at), tokenizer);
+    let piece = |(at, &token)| Piece {
+        origin: committed.origins().get(at).copied(),
+        ..Piece::new(token, committed.logprobs().get(at), tokenizer)
+    };
     Delivery {
         stream: committed.stream(),
         from: committed.from(),

@@ -14,6 +14,7 @@ use ledger::{Append, Ledger, OwnershipChange, OwnershipChanges};
 use model::{Cost, Fingerprint, Model, TransferCost};
 use prometheus_client::registry::Registry;
 use protocol::drafting::ToPeer;
+use protocol::serving::Origin;
 use protocol::{AnchorId, LoadReport, StreamId};
 use speculation::{
     Assignment, Credentials, Engine, KvCache, PeerId, Policy, ProbeText, SelfDrafter, Verified,
@@ -148,8 +149,17 @@ impl Anchor {
             self.status.count_pass(progress.time_use);
             self.report_load();
             // Clients see these tokens only once a standby has them. The next pass does not wait.
-            self.ledger.append(progress.verified.into_iter().map(append).collect());
+            self.commit(progress.verified);
         }
+    }
+
+    fn commit(&self, verified: Vec<Verified>) {
+        let anchor = self.redirects.anchor;
+        let append = |Verified { stream, epoch, from, tokens, logprobs, drafted_by, finish }| {
+            let origins = drafted_by.into_iter().map(|drafted_by| Origin { anchor, drafted_by });
+            Append { stream, epoch, from, tokens, logprobs, origins: origins.collect(), finish }
+        };
+        self.ledger.append(verified.into_iter().map(append).collect());
     }
 
     /// Imports the KV blocks of streams that have come here, and starts to export those that have
@@ -334,8 +344,4 @@ impl Anchor {
         self.status.peer_left(peer);
         self.engine.peer_left(peer);
     }
-}
-
-fn append(Verified { stream, epoch, from, tokens, logprobs, finish }: Verified) -> Append {
-    Append { stream, epoch, from, tokens, logprobs, finish }
 }

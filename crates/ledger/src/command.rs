@@ -7,7 +7,7 @@ use model::{Finish, Logprobs, Token};
 use protocol::drafting::TicketKey;
 use protocol::keys::{Grant, KeyChange, KeyRefusal};
 use protocol::operating::AdminError;
-use protocol::serving::{DraftCounts, Opened, Refusal, StreamAction};
+use protocol::serving::{DraftCounts, Opened, Origin, Refusal, StreamAction};
 use protocol::{Address, AnchorId, Epoch, LoadReport, Position, StreamId};
 use serde::{Deserialize, Serialize};
 
@@ -127,6 +127,8 @@ pub struct Append {
     pub tokens: Vec<Token>,
     /// One for each token, if the request asked for them.
     pub logprobs: Vec<Logprobs>,
+    /// One for each token, if the request asked for them.
+    pub origins: Vec<Origin>,
     /// Comes with the reply's last token, never after it.
     pub finish: Option<(Finish, DraftCounts)>,
 }

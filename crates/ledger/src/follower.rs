@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
 use model::{Logprobs, Token};
-use protocol::serving::End;
+use protocol::serving::{End, Origin};
 use protocol::{AnchorId, Epoch, Position, StreamId};
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -26,6 +26,7 @@ pub struct Committed {
     from: Position,
     tokens: Vec<Token>,
     logprobs: Vec<Logprobs>,
+    origins: Vec<Origin>,
     end: Option<End>,
 }
 
@@ -48,6 +49,11 @@ impl Committed {
     /// One for each token, if the request asked for them.
     pub fn logprobs(&self) -> &[Logprobs] {
         &self.logprobs
+    }
+
+    /// One for each token, if the request asked for them.
+    pub fn origins(&self) -> &[Origin] {
+        &self.origins
     }
 
     /// Set if no token will follow these.
@@ -153,9 +159,18 @@ impl Follower {
                     cursor.next = Position::after(reply);
                     let logprobs =
                         state.logprobs(stream).get(from.index()..).unwrap_or_default().to_vec();
+                    let origins =
+                        state.origins(stream).get(from.index()..).unwrap_or_default().to_vec();
                     tokens_read +=
                         tokens.len() + logprobs.iter().map(|it| it.top.len()).sum::<usize>();
-                    updates.committed.push(Committed { stream, from, tokens, logprobs, end });
+                    updates.committed.push(Committed {
+                        stream,
+                        from,
+                        tokens,
+                        logprobs,
+                        origins,
+                        end,
+                    });
                 }
             }
         }

@@ -139,6 +139,7 @@ impl Contents {
                     assert_eq!(append.from, next, "an epoch's appends follow one another");
                     earlier.tokens.extend(append.tokens);
                     earlier.logprobs.extend(append.logprobs);
+                    earlier.origins.extend(append.origins);
                     earlier.finish = append.finish;
                 }
                 _ => drop(self.appends.insert(append.stream, append)),
@@ -168,6 +169,7 @@ mod tests {
             from,
             tokens: tokens.map(Token).collect(),
             logprobs: Vec::new(),
+            origins: Vec::new(),
             finish: None,
         }]
     }

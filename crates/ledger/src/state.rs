@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use model::{Logprobs, Token};
 use protocol::keys::{Grant, Grants};
-use protocol::serving::{End, Opened, Refusal, StreamAction};
+use protocol::serving::{End, Opened, Origin, Refusal, StreamAction};
 use protocol::{AnchorId, ChatId, Privacy, StreamId};
 use serde::{Deserialize, Serialize};
 
@@ -139,6 +139,14 @@ impl State {
         match self.running.get(&stream) {
             Some(running) => &running.logprobs,
             None => self.ended.get(stream).map_or(&[], |ended| &ended.logprobs),
+        }
+    }
+
+    /// The origins of a stream's tokens, if its request asked for them.
+    pub(crate) fn origins(&self, stream: StreamId) -> &[Origin] {
+        match self.running.get(&stream) {
+            Some(running) => &running.origins,
+            None => self.ended.get(stream).map_or(&[], |ended| &ended.origins),
         }
     }
 

@@ -285,6 +285,7 @@ fn append(stream: u128, epoch: u32, positions: Range<u32>) -> Append {
         from,
         tokens: positions.map(Token).collect(),
         logprobs: Vec::new(),
+        origins: Vec::new(),
         finish: None,
     }
 }

@@ -35,6 +35,8 @@ pub struct Chat {
     pub processors: LogitProcessors,
     /// See [`Request::logprobs`].
     pub logprobs: Option<u8>,
+    /// See [`Request::origins`].
+    pub origins: bool,
     /// The answer must be JSON that fits this schema.
     pub json_schema: Option<String>,
     /// What the model may call.
@@ -58,6 +60,7 @@ impl Chat {
             ignore_eos: false,
             processors: LogitProcessors::default(),
             logprobs: None,
+            origins: false,
             json_schema: None,
             tools: Tools::default(),
             reasoning_effort: None,
@@ -89,8 +92,18 @@ impl Chat {
             tokenizer,
         )?;
         let processors = LogitProcessors { grammar, ..self.processors.clone() };
-        let (stop, logprobs) = (self.stop.clone(), self.logprobs);
-        Ok(Request { prompt, seed, sampling, processors, logprobs, format, max_tokens, stop })
+        let (stop, logprobs, origins) = (self.stop.clone(), self.logprobs, self.origins);
+        Ok(Request {
+            prompt,
+            seed,
+            sampling,
+            processors,
+            logprobs,
+            origins,
+            format,
+            max_tokens,
+            stop,
+        })
     }
 
     /// The prompt's tokens, and the format of the reply that they ask for.
@@ -186,6 +199,8 @@ pub struct Request {
     pub processors: LogitProcessors,
     /// If set, each token comes with its log probability, and with this many of the likeliest.
     pub logprobs: Option<u8>,
+    /// Record which anchor verified each token, and who drafted it. This changes no token.
+    pub origins: bool,
     /// How to find reasoning and tool calls in the reply.
     pub format: ReplyFormat,
     /// At least one, and no more than the context has room for.

@@ -302,6 +302,27 @@ pub struct Piece {
     pub bytes: Vec<u8>,
     /// If the request asked for them.
     pub logprobs: Option<Box<PieceLogprobs>>,
+    /// If the request asked for it.
+    pub origin: Option<Origin>,
+}
+
+/// How a token came to be. Unlike the token itself, this differs from one run to the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    /// The anchor that decided it.
+    pub anchor: AnchorId,
+    /// Whose draft token it equalled, if anyone's.
+    pub drafted_by: Option<DraftSource>,
+}
+
+/// Who made a draft token.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DraftSource {
+    /// A peer.
+    Peer,
+    /// The anchor's own draft model.
+    Anchor,
 }
 
 /// A token's [`Logprobs`], with bytes in place of tokens.
@@ -348,7 +369,7 @@ impl Piece {
             let top = top.iter().map(|&(token, logprob)| (bytes(token), logprob)).collect();
             Box::new(PieceLogprobs { logprob: *logprob, top })
         });
-        Self { token, bytes: bytes(token), logprobs }
+        Self { token, bytes: bytes(token), logprobs, origin: None }
     }
 }
 

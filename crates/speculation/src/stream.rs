@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use model::{Ending, Finish, Logprobs, Request, Token, Tokenizer};
 use protocol::drafting::TicketKey;
-use protocol::serving::DraftCounts;
+use protocol::serving::{DraftCounts, DraftSource};
 use protocol::{AccountId, AnchorId, CacheScope, Epoch, Position, Privacy, StreamId};
 
 use crate::kv_cache::{Admission, KvCache, TableId};
@@ -49,6 +49,8 @@ pub struct Verified {
     pub tokens: Vec<Token>,
     /// One for each token, if the request asked for them.
     pub logprobs: Vec<Logprobs>,
+    /// Who drafted each token, if the request asked for origins.
+    pub drafted_by: Vec<Option<DraftSource>>,
     /// Set if they complete the reply.
     pub finish: Option<(Finish, DraftCounts)>,
 }
@@ -220,7 +222,13 @@ impl Stream {
         let finish =
             end.map(|(last, finish)| (self.sampler.finish(tokens[last], finish), self.counts));
         let logprobs = self.sampler.take_logprobs(tokens.len());
-        Verified { stream: self.id, epoch: self.epoch, from, tokens, logprobs, finish }
+        let mut drafted_by = Vec::new();
+        if self.request.origins {
+            // A pass yields the draft tokens that were right, and then one token of its own.
+            drafted_by.resize(tokens.len() - 1, Some(DraftSource::Peer));
+            drafted_by.push(None);
+        }
+        Verified { stream: self.id, epoch: self.epoch, from, tokens, logprobs, drafted_by, finish }
     }
 }
 

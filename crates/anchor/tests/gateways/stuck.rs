@@ -53,6 +53,7 @@ async fn a_gateway_that_stops_reading_is_hung_up_on_rather_than_queued_for() {
         from,
         tokens,
         logprobs: Vec::new(),
+        origins: Vec::new(),
         finish: None,
     }]);
     let follow = FromGateway::Follow { stream, from };

@@ -136,6 +136,8 @@ pub struct Activity {
     pub cache_usage: f64,
     /// Its peers, of any status.
     pub peers: u32,
+    /// How many of them stand where.
+    pub peer_counts: BTreeMap<State, u32>,
     /// How fast its replies come, if any are coming.
     pub speed: Option<Speed>,
     /// Where its time goes.
@@ -199,11 +201,7 @@ impl Overview {
         let (health, summary) =
             diagnose(&anchors, reports.iter().filter_map(|it| it.ledger.awaited.as_ref()).max());
 
-        let statuses = [State::Drafting, State::Idle, State::Probing, State::Quarantined];
-        let mut peer_counts = BTreeMap::from(statuses.map(|state| (state, 0)));
-        for &(status, count) in reports.iter().flat_map(|report| &report.work.statuses) {
-            *peer_counts.entry(explain(status).0).or_default() += count;
-        }
+        let peer_counts = peer_counts(&reports);
         let mut peers: Vec<_> = reports.iter().flat_map(peers).collect();
         peers.sort_by_cached_key(|peer| (peer.stats.status, peer.name.clone()));
         let (speed, ledger) = (speed(&reports), best.map(ledger));
@@ -279,10 +277,20 @@ fn anchor(&Listed { id, ref address, voter, draining }: &Listed, reports: &[Repo
         waiting_streams: work.waiting_streams,
         cache_usage: work.cache_usage,
         peers: work.statuses.iter().map(|&(_, count)| count).sum(),
+        peer_counts: peer_counts([report]),
         speed: speed([report]),
         time: time(&work.time_use, work.period),
     });
     Anchor { id, address: address.clone(), role, voter, activity }
+}
+
+fn peer_counts<'a>(reports: impl IntoIterator<Item = &'a Report>) -> BTreeMap<State, u32> {
+    let states = [State::Drafting, State::Idle, State::Probing, State::Quarantined];
+    let mut counts = BTreeMap::from(states.map(|state| (state, 0)));
+    for &(status, count) in reports.into_iter().flat_map(|report| &report.work.statuses) {
+        *counts.entry(explain(status).0).or_default() += count;
+    }
+    counts
 }
 
 /// An anchor that is cut off goes on making tokens, but no one gets them.

@@ -1,6 +1,6 @@
-//! What drafts did for a reply, under vLLM's names, which load tools read.
+//! What drafts did for a reply: in total, under vLLM's names, which load tools read; and for each token.
 
-use protocol::serving::DraftCounts;
+use protocol::serving::{DraftCounts, DraftSource, Origin};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -19,6 +19,22 @@ struct SpeculativeDecoding {
     num_draft_tokens: u32,
     num_verified_tokens: u32,
     num_accepted_draft_tokens: u32,
+}
+
+/// How one token came to be.
+#[derive(Serialize, ToSchema)]
+pub(crate) struct TokenOrigin {
+    /// The number of the anchor that decided it.
+    anchor: u32,
+    /// `peer`, `anchor`, or null if no draft token equalled it.
+    #[schema(value_type = Option<String>)]
+    drafted_by: Option<DraftSource>,
+}
+
+impl From<Origin> for TokenOrigin {
+    fn from(Origin { anchor, drafted_by }: Origin) -> Self {
+        Self { anchor: anchor.0, drafted_by }
+    }
 }
 
 impl From<DraftCounts> for ReplyMetrics {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use model::{Finish, ReplyParser, ReplyParts, ReplyText, Token};
 use protocol::report::Count;
-use protocol::serving::{DraftCounts, Opened, Piece};
+use protocol::serving::{DraftCounts, Opened, Origin, Piece};
 use protocol::{CallerId, Position, StreamId};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -47,6 +47,7 @@ pub(crate) struct Step {
     /// The number of tokens up to and including this one.
     pub(crate) position: Position,
     pub(crate) token: Token,
+    pub(crate) origin: Option<Origin>,
     pub(crate) parts: ReplyParts,
     /// The token again, if it has log probabilities.
     pub(crate) logprob: Option<Piece>,
@@ -161,7 +162,15 @@ impl Reply {
             if self.read > self.seen {
                 let (position, token, logprob) =
                     (self.read, piece.token, piece.logprobs.is_some().then(|| piece.clone()));
-                steps.push(Step { position, token, parts, logprob, text_offset, earlier_calls });
+                steps.push(Step {
+                    position,
+                    token,
+                    origin: piece.origin,
+                    parts,
+                    logprob,
+                    text_offset,
+                    earlier_calls,
+                });
             }
         }
         let end = transcript.end().filter(|_| self.read == transcript.length());

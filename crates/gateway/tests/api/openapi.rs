@@ -134,7 +134,7 @@ impl SpecChecker {
             "cache_salt": "salt",
             "messages": messages,
             "prompt": "Hi", "input": messages, "instructions": "Be brief.", "max_tokens": 2,
-            "max_completion_tokens": 2, "max_output_tokens": 2, "return_token_ids": true,
+            "max_completion_tokens": 2, "max_output_tokens": 2, "return_token_ids": true, "return_token_origins": true,
             "stream_options": {"include_usage": true, "continuous_usage_stats": true},
             "background": false, "store": true, "metadata": {"desk": "3"},
         });

@@ -194,6 +194,7 @@ impl Rig {
             token: Token(id),
             bytes: text.as_ref().into(),
             logprobs: None,
+            origin: None,
         });
         let delivery = Delivery { stream, from: Position(from), pieces: pieces.collect(), end };
         self.say(anchor, ToGateway::Deliveries(vec![delivery]));

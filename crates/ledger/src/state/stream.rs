@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use model::{Finish, Logprobs, Token};
 use protocol::drafting::TicketKey;
-use protocol::serving::{End, Opened};
+use protocol::serving::{End, Opened, Origin};
 use protocol::{AnchorId, Epoch, Position};
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +39,8 @@ pub(crate) struct Running {
     pub reply: Vec<Token>,
     /// As long as the reply, or empty.
     pub logprobs: Vec<Logprobs>,
+    /// As long as the reply, or empty.
+    pub origins: Vec<Origin>,
     /// Set until the first token of its epoch.
     pub wait: Option<Wait>,
     /// When someone was last known to want it.
@@ -63,6 +65,7 @@ pub(crate) struct Ended {
     pub opened: Opened,
     pub reply: Box<[Token]>,
     pub logprobs: Box<[Logprobs]>,
+    pub origins: Box<[Origin]>,
     pub end: End,
 }
 
@@ -87,11 +90,11 @@ pub(crate) enum Alarm {
 }
 
 impl Ended {
-    /// The size of what a request may have kept beyond its tokens: a response's input, and log
-    /// probabilities.
+    /// The size of what a request may have kept beyond its tokens: a response's input, log
+    /// probabilities and origins.
     pub(crate) fn extra_bytes(&self) -> u64 {
         let logprobs: usize = self.logprobs.iter().map(|it| 24 + 8 * it.top.len()).sum();
-        (self.opened.label.len() + logprobs) as u64
+        (self.opened.label.len() + logprobs + size_of_val(&*self.origins)) as u64
     }
 }
 
@@ -113,6 +116,7 @@ impl Running {
             epoch: Epoch::default(),
             reply: Vec::new(),
             logprobs: Vec::new(),
+            origins: Vec::new(),
             wait: Some(Wait { since: now, prefill_tokens: to.prefill_tokens, revision }),
             followed: now,
         }
@@ -172,8 +176,9 @@ impl Running {
         }
         let fresh = self.fresh_tokens(append).map_err(Rejection::Alarm)?;
         self.reply.extend_from_slice(fresh);
-        self.logprobs
-            .extend(append.logprobs.iter().skip(append.tokens.len() - fresh.len()).cloned());
+        let repeated = append.tokens.len() - fresh.len();
+        self.logprobs.extend(append.logprobs.iter().skip(repeated).cloned());
+        self.origins.extend(append.origins.iter().skip(repeated));
         self.wait.take_if(|_| !self.orphaned);
         Ok(())
     }
@@ -201,6 +206,7 @@ impl Running {
         // Copied, since a vector that is shrunk in place leaves a hole behind it in the heap.
         let reply = self.reply.as_slice().into();
         let opened = Opened { ended: true, ..self.opened() };
-        Ended { body: self.request.body, opened, reply, logprobs: self.logprobs.into(), end }
+        let (logprobs, origins) = (self.logprobs.into(), self.origins.into());
+        Ended { body: self.request.body, opened, reply, logprobs, origins, end }
     }
 }

@@ -61,6 +61,9 @@ pub(crate) struct OutputParams {
     /// Adds `token_ids` to each choice.
     #[serde(default)]
     pub(super) return_token_ids: bool,
+    /// Adds `token_origins` to each choice: which anchor decided each token, and who drafted it.
+    #[serde(default)]
+    pub(super) return_token_origins: bool,
     #[serde(default)]
     pub(super) stream_options: StreamParams,
 }
@@ -116,11 +119,13 @@ fn read(
     format: Option<ResponseFormat>,
 ) -> Result<ChatRequest, ApiError> {
     refuse(body, "previous_response_id", &[])?;
-    let OutputParams { n, max_tokens, max_completion_tokens: newer, .. } = json::read(body)?;
+    let OutputParams { n, max_tokens, max_completion_tokens: newer, return_token_origins, .. } =
+        json::read(body)?;
     let length_field = if newer.is_some() { "max_completion_tokens" } else { "max_tokens" };
     let names = FieldNames { messages: field, max_tokens: length_field };
     let mut request = ChatRequest::new(body, messages, newer.or(max_tokens), names)?;
     request.choices = within("n", n, 1..=MAX_CHOICES)?.unwrap_or(1);
+    request.chat.origins = return_token_origins;
     request.chat.json_schema = format.map_or(Ok(None), |it| it.json_schema("response_format"))?;
     Ok(request)
 }

@@ -10,7 +10,7 @@ use utoipa::ToSchema;
 use super::choices::{ChoiceStep, Choices, Next};
 use super::request::OutputParams;
 use crate::ApiError;
-use crate::openai::draft_metrics::ReplyMetrics;
+use crate::openai::draft_metrics::{ReplyMetrics, TokenOrigin};
 use crate::openai::error::ErrorBody;
 use crate::openai::logprobs::ChoiceLogprobs;
 use crate::openai::sse::{Batch, EventSource, data};
@@ -73,6 +73,7 @@ struct Choice<'a> {
     finish_reason: Option<&'static str>,
     #[schema(value_type = Option<Vec<u32>>)]
     token_ids: Option<Vec<Token>>,
+    token_origins: Option<Vec<TokenOrigin>>,
 }
 
 #[skip_serializing_none]
@@ -226,6 +227,10 @@ impl CompletionEncoder {
                 .options
                 .return_token_ids
                 .then(|| steps.iter().map(|step| step.token).collect()),
+            token_origins: self
+                .options
+                .return_token_origins
+                .then(|| steps.iter().filter_map(|step| step.origin.map(Into::into)).collect()),
             ..Choice::default()
         }
     }
