@@ -36,7 +36,7 @@ fn with_one_address(nodes: &mut [Node]) -> anyhow::Result<()> {
                 node.command.splice(at..at + 2, joining);
             }
             Role::Gateway => keep(flag(node, "--anchors"), 1),
-            Role::Fleet => keep(flag(node, "--join"), 1),
+            Role::Fleet | Role::Peer => keep(flag(node, "--join"), 1),
         }
     }
     Ok(())

@@ -185,6 +185,7 @@ impl Cluster {
                 join_token: "join".into(),
                 weights: Weights::built_in(),
                 seed: flags.seed,
+                lying: Default::default(),
             };
             cluster.sim.client("peers", async move {
                 Ok(fleet::run(settings, Arc::new(Simulated), &mut Registry::default())

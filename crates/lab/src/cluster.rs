@@ -77,6 +77,7 @@ impl Cluster {
         cluster.starting("the cluster to serve", cluster.until_serving()).await?;
         // Peers come last so that none backs off, and so that their clocks start with the service.
         cluster.nodes(Role::Fleet).try_for_each(|node| cluster.spawn(node))?;
+        cluster.nodes(Role::Peer).try_for_each(|node| cluster.spawn(node))?;
         cluster.starting("the peers to join", cluster.until_joined(layout.peers)).await?;
         cluster.write_manifest()?;
         Ok(cluster)
@@ -141,6 +142,13 @@ impl Cluster {
         self.write_manifest()
     }
 
+    /// Kills whatever runs under a node's name, and runs that node's command in its place.
+    pub(crate) async fn replace(&self, node: &Node) -> Result<()> {
+        self.kill(&node.name).await?;
+        self.spawn(node)?;
+        self.write_manifest()
+    }
+
     /// Starts an anchor like the first, which joins the others. Does not wait for it to serve.
     pub fn add_anchor(&mut self, id: u32) -> Result<()> {
         let others = self.nodes(Role::Anchor).filter_map(|node| node.flag("--listen"));
@@ -200,7 +208,7 @@ impl Cluster {
     }
 
     /// Asks every node to stop, and kills those that linger.
-    pub async fn stop(self) {
+    pub async fn stop(&self) {
         let processes: Vec<Process> = self.processes().values().cloned().collect();
         for signal in [Signal::SIGTERM, Signal::SIGKILL] {
             processes.iter().for_each(|process| process.signal(signal));
@@ -209,16 +217,19 @@ impl Cluster {
         let _ = fs::remove_file(&self.manifest_path);
     }
 
-    async fn until_joined(&self, peers: usize) {
-        let counted = async |role, metric| {
+    async fn until_joined(&self, simulated: usize) {
+        let real = self.nodes(Role::Peer).count();
+        let counted = async |role, metric, peers| {
             while self.scrape_all(role).await.sum(metric) < peers as f64 {
                 sleep(POLL).await;
             }
         };
-        counted(Role::Fleet, "draftmesh_fleet_peers_joined").await;
+        counted(Role::Fleet, "draftmesh_fleet_peers_joined", simulated).await;
+        counted(Role::Peer, "draftmesh_peer_joined", real).await;
         // The anchors' gauges follow a moment later, but may never show them all: some hostile
         // peers leave as fast as they join.
-        let _ = timeout(20 * POLL, counted(Role::Anchor, "draftmesh_peers")).await;
+        let _ =
+            timeout(20 * POLL, counted(Role::Anchor, "draftmesh_peers", simulated + real)).await;
     }
 
     async fn starting<T>(&self, awaited: &str, condition: impl Future<Output = T>) -> Result<T> {

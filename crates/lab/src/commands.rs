@@ -3,6 +3,7 @@
 mod bench;
 mod chaos;
 mod fleet;
+mod liar;
 mod rehearse;
 mod up;
 
@@ -25,6 +26,9 @@ enum Command {
     Rehearse(rehearse::Flags),
     /// Run many simulated peers, each on its own socket
     Fleet(fleet::Flags),
+    /// Run one peer that drafts random tokens for a real model. The demo page starts this
+    #[command(hide = true)]
+    Liar(liar::Flags),
 }
 
 /// Runs the command that this process was given.
@@ -35,5 +39,6 @@ pub fn main() -> ExitCode {
         Command::Chaos(flags) => Runtime::new()?.block_on(chaos::run(flags)),
         Command::Rehearse(flags) => rehearse::run(flags),
         Command::Fleet(flags) => Runtime::new()?.block_on(fleet::run(flags)),
+        Command::Liar(flags) => Runtime::new()?.block_on(liar::run(flags)),
     })
 }

@@ -6,6 +6,7 @@ pub mod check;
 pub mod client;
 pub mod cluster;
 mod commands;
+mod demo;
 pub mod faults;
 pub mod fleet;
 pub mod history;

@@ -63,7 +63,15 @@ impl Mesh {
         };
         let fleet = Fleet { churn_per_minute, peers: vec![class] };
         let join_token = JOIN_TOKEN.into();
-        let settings = Settings { fleet, shard, anchors, join_token, weights, seed: 1 };
+        let settings = Settings {
+            fleet,
+            shard,
+            anchors,
+            join_token,
+            weights,
+            seed: 1,
+            lying: Default::default(),
+        };
         tokio::spawn(fleet::run(settings, Arc::new(Tcp), &mut registry));
         let events = events.try_into().unwrap();
         Self { registry, events, outboxes: BTreeMap::new(), names: vec![], answers: vec![] }

@@ -19,6 +19,7 @@ const PEERS_PER_PROCESS: usize = 300;
 pub(super) struct Layout {
     pub(super) manifest: Manifest,
     pub(super) manifest_path: PathBuf,
+    /// How many simulated peers there are.
     pub(super) peers: usize,
     /// Where anchor 0 listens for other anchors.
     pub(super) first_anchor: String,
@@ -39,6 +40,8 @@ pub(super) fn lay_out(settings: &Settings) -> Result<Layout> {
 
     let corpus = settings.corpus.as_deref().map(|path| absolute("--corpus", path)).transpose()?;
     let model = settings.model.as_deref().map(|path| absolute("--model", path)).transpose()?;
+    let draft_model = settings.draft_model.as_deref();
+    let draft_model = draft_model.map(|path| absolute("--draft-model", path)).transpose()?;
     let mut plan = Plan {
         settings,
         program: absolute("the program", &settings.program)?,
@@ -49,9 +52,10 @@ pub(super) fn lay_out(settings: &Settings) -> Result<Layout> {
         ports,
         nodes: Vec::new(),
     };
-    plan.add_anchors(model.as_deref())?;
+    plan.add_anchors(&[("--model", &model), ("--draft-model", &draft_model)])?;
     let urls = plan.add_gateways()?;
     let peers = settings.fleet.as_deref().map_or(Ok(0), |fleet| plan.add_fleet(fleet))?;
+    draft_model.map_or(Ok(()), |path| plan.add_real_peers(&path))?;
 
     let manifest = Manifest {
         url: urls[0].clone(),
@@ -87,7 +91,7 @@ struct Plan<'a> {
 }
 
 impl Plan<'_> {
-    fn add_anchors(&mut self, model: Option<&str>) -> Result<()> {
+    fn add_anchors(&mut self, models: &[(&str, &Option<String>)]) -> Result<()> {
         let Settings { anchors, cost, anchor_flags, .. } = self.settings;
         let cost = match Cost::named(cost) {
             Some(_) => cost.clone(),
@@ -106,7 +110,9 @@ impl Plan<'_> {
                 ("--cost", cost.clone()),
             ]);
             flags.extend(self.corpus.iter().chain(anchor_flags).cloned());
-            flags.extend(model.into_iter().flat_map(|path| ["--model".into(), path.into()]));
+            for &(flag, path) in models {
+                flags.extend(path.iter().flat_map(|path| [flag.into(), path.clone()]));
+            }
             flags.extend((*anchors == 1).then(|| "--no-standby".into()));
             self.add(Role::Anchor, id, flags)?.data = Some(data.into());
         }
@@ -163,11 +169,26 @@ impl Plan<'_> {
         Ok(peers)
     }
 
+    fn add_real_peers(&mut self, draft_model: &str) -> Result<()> {
+        for number in 0..self.settings.real_peers {
+            let flags = flags([
+                ("--join", self.peer_addresses.join(",")),
+                ("--join-token-file", format!("{}/issued/join-token", self.data)),
+                ("--model", draft_model.into()),
+                ("--threads", self.settings.peer_threads.to_string()),
+                ("--name", format!("peer-{number}")),
+            ]);
+            self.add(Role::Peer, number, flags)?;
+        }
+        Ok(())
+    }
+
     fn add(&mut self, role: Role, number: usize, flags: Vec<String>) -> Result<&mut Node> {
         let subcommand = match role {
             Role::Anchor => "anchor",
             Role::Gateway => "gateway",
             Role::Fleet => "fleet",
+            Role::Peer => "peer",
         };
         let name = format!("{subcommand}-{number}");
         let metrics = self.ports.take()?;

@@ -21,7 +21,7 @@ pub struct Manifest {
     pub join_token: String,
     /// The name to ask for.
     pub model: String,
-    /// Anchors, then gateways, then fleets.
+    /// Anchors, then gateways, then fleets or peers.
     pub nodes: Vec<Node>,
 }
 
@@ -66,4 +66,6 @@ pub enum Role {
     Gateway,
     /// Runs a share of the simulated peers.
     Fleet,
+    /// Is one real peer.
+    Peer,
 }

@@ -1,6 +1,7 @@
 //! What a cluster is asked to be.
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZero;
 use std::path::PathBuf;
 
 /// Two dozen peers, a few of them hostile: what a cluster has unless told otherwise.
@@ -29,6 +30,12 @@ pub struct Settings {
     pub corpus: Option<PathBuf>,
     /// The real model that the anchors run, if any.
     pub model: Option<PathBuf>,
+    /// A real draft model for it, which the anchors and the real peers run.
+    pub draft_model: Option<PathBuf>,
+    /// How many real peers to start with that.
+    pub real_peers: usize,
+    /// The threads of each.
+    pub peer_threads: NonZero<u16>,
     /// More flags for every anchor, such as `["--pacing", "sleep"]`.
     pub anchor_flags: Vec<String>,
 }
@@ -47,6 +54,9 @@ impl Settings {
             cost: "reference".into(),
             corpus: None,
             model: None,
+            draft_model: None,
+            real_peers: 0,
+            peer_threads: NonZero::<u16>::MIN,
             anchor_flags: Vec::new(),
         }
     }

@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use crate::fleet::{self, Fleet, Settings, Shard};
 use prometheus_client::registry::Registry;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio_util::sync::CancellationToken;
 
 use peer::JoinFlags;
 
@@ -24,8 +26,10 @@ pub(crate) struct Flags {
     seed: u64,
 }
 
-/// Runs the peers until the process is stopped, or every anchor has refused them.
+/// Runs the peers until the process is stopped, or every anchor has refused them. SIGUSR1 turns
+/// them all into liars.
 pub(crate) async fn run(Flags { fleet, joining, shard, seed }: Flags) -> anyhow::Result<()> {
+    let (mut turn, lying) = (signal(SignalKind::user_defined1())?, CancellationToken::new());
     let settings = Settings {
         fleet: Fleet::read(&fleet)?,
         shard,
@@ -33,7 +37,9 @@ pub(crate) async fn run(Flags { fleet, joining, shard, seed }: Flags) -> anyhow:
         join_token: joining.token()?,
         weights: joining.weights()?,
         seed,
+        lying: lying.clone(),
     };
+    tokio::spawn(async move { turn.recv().await.inspect(|()| lying.cancel()) });
     let mut registry = Registry::default();
     let peers = fleet::run(settings, joining.secure(Arc::new(link::Tcp))?, &mut registry);
     joining.serve_metrics(registry).await?;

@@ -3,8 +3,10 @@
 use std::net::SocketAddr;
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use crate::cluster::{Cluster, Manifest, Role, SMALL_FLEET, Settings};
+use crate::demo::Demo;
 use anyhow::{Context, Result, bail};
 
 use cli::models::{CacheSize, Choice, threads_each};
@@ -26,6 +28,15 @@ pub(crate) struct Flags {
     cost: Option<String>,
     #[command(flatten)]
     choice: Choice,
+    /// A smaller model with the vocabulary of --model. Real peers are started to draft with it.
+    #[arg(long, value_name = "FILE.gguf", requires = "model")]
+    draft_model: Option<PathBuf>,
+    /// How many real peers [default: one for each anchor; with --fleet none, none].
+    #[arg(long, value_name = "N", requires = "draft_model", conflicts_with = "fleet")]
+    peers: Option<usize>,
+    /// The threads of each real peer [default: by the size of its model].
+    #[arg(long, value_name = "N", requires = "draft_model")]
+    peer_threads: Option<NonZero<u16>>,
     #[command(flatten)]
     cache: CacheSize,
     /// The folder for ledgers, secrets, logs and cluster.json.
@@ -62,14 +73,17 @@ impl Flags {
             None => model.is_none().then(|| SMALL_FLEET.into()),
             Some("none") => None,
             Some(_) if model.is_some() => bail!(
-                "--fleet: simulated peers know only the stand-in; with --model, run \
-                 `draftmesh peer --model` instead"
+                "--fleet: simulated peers know only the stand-in; with --model, give \
+                 --draft-model, and real peers are started"
             ),
             Some(path) => Some(
                 std::fs::read_to_string(path)
                     .with_context(|| format!("--fleet: cannot read {path}"))?,
             ),
         };
+        let has_real_peers = self.draft_model.is_some() && self.fleet.is_none();
+        let real_peers = if has_real_peers { self.peers.unwrap_or(self.anchors) } else { 0 };
+        let peer_threads = usual_threads(self.draft_model.as_deref(), self.anchors + real_peers);
         let chat_template = chat_template.map(std::path::absolute).transpose()?;
         let passed_on = [
             ("--pacing", self.pacing),
@@ -93,6 +107,9 @@ impl Flags {
             cost,
             corpus,
             model,
+            draft_model: self.draft_model,
+            real_peers,
+            peer_threads: self.peer_threads.unwrap_or(peer_threads),
             anchor_flags: given.flatten().collect(),
             ..Settings::new(cli::sibling("draftmesh")?, self.data)
         })
@@ -101,11 +118,11 @@ impl Flags {
 
 /// A share of the cores, but only as many as the model needs. With six each, the smallest model had
 /// not started after two minutes on a busy machine.
-fn usual_threads(model: Option<&Path>, anchors: usize) -> NonZero<u16> {
+fn usual_threads(model: Option<&Path>, sharers: usize) -> NonZero<u16> {
     const BYTES_FOR_A_THREAD: u64 = 128 << 20;
     let bytes = model.and_then(|file| file.metadata().ok()).map_or(0, |file| file.len());
     let needed = u16::try_from(bytes / BYTES_FOR_A_THREAD).unwrap_or(u16::MAX);
-    NonZero::<u16>::MIN.saturating_add(needed).min(threads_each(anchors + 1))
+    NonZero::<u16>::MIN.saturating_add(needed).min(threads_each(sharers + 1))
 }
 
 pub(crate) async fn run(flags: Flags) -> Result<()> {
@@ -113,29 +130,31 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
     let mut stop = std::pin::pin!(cli::stop::signal()?);
     eprintln!("Starting the cluster...");
     let cluster = tokio::select! {
-        cluster = Cluster::start(&settings) => cluster?,
+        cluster = Cluster::start(&settings) => Arc::new(cluster?),
         () = &mut stop => return Ok(()),
     };
-    greet(&cluster).await;
+    let demo = Demo::start(cluster.clone(), settings).await?;
+    greet(&cluster, &demo.url()).await;
     loop {
         tokio::select! {
-            death = cluster.next_death() => {
+            death = demo.next_accident() => {
                 eprintln!("{death}\nIts command in cluster.json starts it again.");
             }
             () = &mut stop => break,
         }
     }
-    cluster.stop().await;
+    demo.stop().await;
     Ok(())
 }
 
-async fn greet(cluster: &Cluster) {
+async fn greet(cluster: &Cluster, demo: &str) {
     let Manifest { url, urls, api_key, operator_key, model, nodes, .. } = cluster.manifest();
     let anchors = nodes.iter().filter(|node| node.role == Role::Anchor).count();
     let peers = cluster.scrape_all(Role::Anchor).await.sum("draftmesh_peers");
     let question = r#"[{"role":"user","content":"How do I renew a book?"}]"#;
     println!(
-        "draftmesh is serving at {}\n\
+        "To see the mesh at work, open {demo}\n\n\
+         draftmesh is serving at {}\n\
          anchors: {anchors}, peers: {peers}; keys, logs and metrics are listed in {}\n\n\
          chat page: {url}/\n\
          dashboard: {url}/operator (sign in with {operator_key})\n\n\

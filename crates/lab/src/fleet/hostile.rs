@@ -79,6 +79,11 @@ impl Adversary {
         self.timer = timer_period(self.class.behaviour).map(|period| now + period);
     }
 
+    pub(super) fn start_lying(&mut self) {
+        let Class { behaviour, cover, turn_at_s, .. } = &mut self.class;
+        (*behaviour, *cover, *turn_at_s) = (Behaviour::Garbage, None, None);
+    }
+
     /// Whether the honest peer behind it is to draft at this moment.
     pub(super) fn runs_a_model(&self, now: Instant) -> bool {
         use Behaviour::{DeepLiar, Honest, Late, Overconfident};

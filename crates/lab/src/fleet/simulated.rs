@@ -89,6 +89,11 @@ impl SimulatedPeer {
         self.drafting.handle(Job::Stop, now);
     }
 
+    /// From now on it behaves as `garbage`, on the same connection and with the same job.
+    pub fn start_lying(&mut self) {
+        self.adversary.start_lying();
+    }
+
     /// The next thing that has reached the anchor by `now`. Call it until it returns `None`.
     pub fn poll(&mut self, now: Instant) -> Option<Output> {
         while let Some((time, event)) = self.next_event().filter(|&(time, _)| time <= now) {

@@ -21,6 +21,7 @@ use stand_in::Weights;
 use tokio::io::AsyncWriteExt;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until};
+use tokio_util::sync::CancellationToken;
 
 use super::hostile::Forger;
 use super::{Behaviour, Class, Cohort, Fleet, Output, SimulatedPeer, wire};
@@ -50,6 +51,8 @@ pub struct Settings {
     pub weights: Arc<Weights>,
     /// Fixes every peer's choices, however the fleet is sharded.
     pub seed: u64,
+    /// Once this is triggered, every peer sends garbage, whatever its class.
+    pub lying: CancellationToken,
 }
 
 /// Every `of`th peer of a fleet, starting at `index`. Written `index/of`.
@@ -277,6 +280,9 @@ async fn converse(
             _ = next_frame.tick(), if firehose.is_some() => {
                 connection.io().write_all(firehose.as_deref().unwrap_or_default()).await?;
             }
+        }
+        if shared.settings.lying.is_cancelled() {
+            peer.start_lying();
         }
         let now = Instant::now();
         while let Some(output) = peer.poll(now.into_std()) {

@@ -174,6 +174,7 @@ pub(super) fn peers(setup: Setup, random: &mut StdRng) -> impl Future<Output = (
         join_token: JOIN_TOKEN.into(),
         weights: Weights::built_in(),
         seed: random.random(),
+        lying: Default::default(),
     };
     let running = fleet::run(settings, Arc::new(Simulated), &mut Registry::default());
     async { running.await.map(drop).expect("the peers have the right token and vocabulary") }
