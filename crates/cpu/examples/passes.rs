@@ -8,9 +8,9 @@ use std::time::Instant;
 use draftmesh_cpu::{CpuTarget, Hardware, InstructionSet, Settings};
 use model::{BlockId, Model, Segment, Token};
 
-const STREAMS: [usize; 10] = [1, 4, 6, 8, 12, 16, 20, 24, 32, 64];
+const STREAMS: [usize; 11] = [1, 2, 4, 8, 16, 32, 64, 96, 128, 192, 256];
 const PROMPT_TOKENS: usize = 512;
-const REPEATS: usize = 9;
+const REPEATS: usize = 5;
 
 fn main() -> Result<(), Box<dyn Error>> {
     let [_, file, threads, set @ ..] = &std::env::args().collect::<Vec<_>>()[..] else {
@@ -28,7 +28,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let segment = |stream: usize, cached: usize, tokens: usize| Segment {
         blocks: (0..shared).chain([shared + stream as u32]).map(BlockId).collect(),
         cached,
-        tokens: (0..tokens).map(|index| Token((stream + index) as u32 % 256)).collect(),
+        tokens: (0..tokens).map(|index| Token(256 + (stream + index) as u32)).collect(),
         drafts: Vec::new(),
         samples: true,
     };

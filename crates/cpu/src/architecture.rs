@@ -23,7 +23,9 @@ const LEAST_WIDTH: usize = 256;
 pub(crate) struct Architecture {
     pub(crate) layers: usize,
     pub(crate) width: usize,
+    /// In a mixture of experts, that of one expert.
     pub(crate) feed_forward_width: usize,
+    pub(crate) experts: Option<Experts>,
     pub(crate) heads: usize,
     pub(crate) kv_heads: usize,
     pub(crate) head_width: usize,
@@ -38,12 +40,20 @@ pub(crate) struct Architecture {
     sliding_window: Option<usize>,
 }
 
+/// The feed-forward networks of each layer in a mixture of experts.
+#[derive(Clone, Copy)]
+pub(crate) struct Experts {
+    pub(crate) count: usize,
+    /// How many of them serve each token.
+    pub(crate) active: usize,
+}
+
 impl Architecture {
     pub(crate) fn read(file: &mut Gguf) -> Result<Self, Error> {
         let family = file.require("general.architecture", MetadataValue::as_str)?.to_owned();
         let pairing = match &*family {
             "llama" => Pairing::Neighbours,
-            "qwen2" | "qwen3" | "gemma3" => Pairing::Halves,
+            "qwen2" | "qwen3" | "qwen3moe" | "gemma3" => Pairing::Halves,
             _ => return Err(Error::Unsupported(format!("the architecture {family}"))),
         };
         let keys = Keys { file, family: &family };
@@ -53,7 +63,10 @@ impl Architecture {
         let mut this = Self {
             layers,
             width,
-            feed_forward_width: keys.size("feed_forward_length")?,
+            feed_forward_width: keys
+                .size("expert_feed_forward_length")
+                .or_else(|_| keys.size("feed_forward_length"))?,
+            experts: keys.experts()?,
             heads,
             kv_heads: keys.count("attention.head_count_kv").unwrap_or(heads),
             head_width,
@@ -74,7 +87,7 @@ impl Architecture {
         }
         // Llama 3 slows its low frequencies for long texts.
         if file.has_tensor("rope_freqs.weight") {
-            this.ropes[0].slow_down(file.vector("rope_freqs.weight", head_width / 2)?);
+            this.ropes[0].slow_down(file.floats("rope_freqs.weight", &[head_width / 2])?);
         }
         Ok(this)
     }
@@ -133,12 +146,12 @@ impl Architecture {
         let widths = [self.width, self.feed_forward_width, self.head_width];
         let period = keys.file.get(&keys.name("attention.sliding_window_pattern"), Some);
         let lacks = [
-            (keys.count("expert_count").is_some(), "a mixture of experts"),
-            (widths.iter().any(|&it| it == 0 || it % GROUP > 0), "widths that 32 does not divide"),
-            (!self.heads.is_multiple_of(self.kv_heads), "KV heads that serve unequal groups"),
-            (!is_whole_head("attention.value_length"), "keys and values of different widths"),
+            (keys.float("expert_weights_scale").is_some_and(|it| it != 1.0), "scaling of experts"),
+            (widths.iter().any(|&it| it == 0 || it % GROUP > 0), "a width that 32 does not divide"),
+            (!self.heads.is_multiple_of(self.kv_heads), "an uneven sharing of KV heads"),
+            (!is_whole_head("attention.value_length"), "a value_length other than the key_length"),
             (!is_whole_head("rope.dimension_count"), "RoPE on part of a head"),
-            (keys.float("final_logit_softcapping").is_some(), "soft-capped logits"),
+            (keys.float("final_logit_softcapping").is_some(), "soft-capping of logits"),
             (
                 period.is_some_and(|it| count(it) != Some(GEMMA_PERIOD)),
                 "this sliding-window pattern",
@@ -172,6 +185,15 @@ impl Keys<'_> {
 
     fn float(&self, key: &str) -> Option<f64> {
         self.file.get(&self.name(key), MetadataValue::as_f64).filter(|&number| number > 0.0)
+    }
+
+    fn experts(&self) -> Result<Option<Experts>, Error> {
+        let Some(count) = self.count("expert_count") else { return Ok(None) };
+        let active = self.size("expert_used_count")?;
+        if active > count {
+            return Err(Error::Damaged("it uses more experts than it has".into()));
+        }
+        Ok(Some(Experts { count, active }))
     }
 
     fn rope(&self, pairing: Pairing, head_width: usize) -> Result<Rope, Error> {

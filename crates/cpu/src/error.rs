@@ -12,10 +12,17 @@ pub enum Error {
     /// It breaks the format, or contradicts itself.
     #[error("the file is damaged or cut short ({0}); fetch it again")]
     Damaged(String),
+    /// The model is in this many files, and the one given is not named as the first is.
+    #[error("the model is in {0} files; give the first, whose name ends in -00001-of-{0:05}.gguf")]
+    NotFirstPart(usize),
+    /// One of the model's further files cannot be used.
+    #[error("it continues in {}, but {}", .0.display(), .1)]
+    Part(std::path::PathBuf, Box<Error>),
     /// It needs something that this backend lacks.
     #[error(
-        "this backend does not support {0}. It runs the dense Llama, Qwen 2, Qwen 3 and Gemma 3 \
-         families in Q4_K_M, Q5_K_M, Q6_K, Q8_0, Q4_0 and Q4_1"
+        "{0} is not supported. The architectures that are supported are llama, qwen2, qwen3, \
+         qwen3moe and gemma3, with tensors of the types Q3_K, Q4_K, Q5_K, Q6_K, Q4_0, Q4_1, Q5_0, \
+         Q5_1, Q8_0, IQ4_NL, IQ4_XS, F16, BF16 and F32"
     )]
     Unsupported(String),
     /// It has no chat template, and none was given.

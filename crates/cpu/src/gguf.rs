@@ -1,44 +1,74 @@
-//! A GGUF file's metadata and tensors, with errors that name the key or the tensor.
+//! A GGUF model's metadata and tensors, with errors that name the key or the tensor.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufReader, Read, Seek, SeekFrom};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use gguf_rs_lib::format::{GGUFTensorType, MetadataValue};
+use gguf_rs_lib::format::{GGUFTensorType, Metadata, MetadataValue};
 use gguf_rs_lib::reader::GGUFFileReader;
-use half::{bf16, f16};
 
 use crate::Error;
 use crate::kernels::GROUP;
-use crate::matrix::{Format, Rows, round_to_q8_0};
+use crate::matrix::{Format, Rows, floats};
 
-/// The tensors that some quantized files leave in floats. They are rounded to Q8_0.
-const MAY_BE_FLOATS: [&str; 2] = ["token_embd.weight", "output.weight"];
-
+/// One file, or the several into which `llama-gguf-split` has cut a large model.
 pub(crate) struct Gguf {
-    reader: GGUFFileReader<BufReader<File>>,
-    file: File,
-    unread: BTreeSet<String>,
+    pub(crate) paths: Vec<PathBuf>,
+    /// The first file has it all.
+    metadata: Metadata,
+    /// A tensor is removed from here when it is read.
+    tensors: BTreeMap<String, Tensor>,
     buffer: Vec<u8>,
 }
 
+struct Tensor {
+    kind: GGUFTensorType,
+    /// With its columns first.
+    shape: Vec<usize>,
+    /// Which of the files has it, and where.
+    part: usize,
+    offset: u64,
+    bytes: usize,
+}
+
 impl Gguf {
+    /// For a model in several files, `path` is the first.
     pub(crate) fn open(path: &Path) -> Result<Self, Error> {
-        let file = File::open(path)?;
+        let (metadata, tensors) = (Metadata::new(), BTreeMap::new());
+        let mut this = Self { paths: Vec::new(), metadata, tensors, buffer: Vec::new() };
+        this.metadata = this.add_part(path)?.metadata().clone();
+        let parts = this.get("split.count", count).unwrap_or(1);
+        for part in 2..=parts {
+            let path = path_of_part(path, part, parts).ok_or(Error::NotFirstPart(parts))?;
+            this.add_part(&path).map_err(|error| Error::Part(path, error.into()))?;
+        }
+        Ok(this)
+    }
+
+    fn add_part(&mut self, path: &Path) -> Result<GGUFFileReader<BufReader<File>>, Error> {
         let mut magic = Vec::new();
-        (&file).take(4).read_to_end(&mut magic)?;
+        File::open(path)?.take(4).read_to_end(&mut magic)?;
         if magic != b"GGUF" {
             return Err(Error::NotGguf);
         }
+        // This checks that every tensor lies inside the file, and that no two overlap.
         let reader = GGUFFileReader::new(BufReader::new(File::open(path)?))
             .map_err(|error| Error::Damaged(error.to_string()))?;
-        if reader.metadata().get_u64("split.count").is_some_and(|parts| parts > 1) {
-            let what = "a model in several files (join them with `llama-gguf-split --merge`)";
-            return Err(Error::Unsupported(what.into()));
+        for info in reader.tensor_infos() {
+            let tensor = Tensor {
+                kind: info.tensor_type(),
+                shape: info.shape().dims().iter().map(|&size| size as usize).collect(),
+                part: self.paths.len(),
+                offset: reader.tensor_data_offset() + info.data_offset(),
+                bytes: info.expected_data_size() as usize,
+            };
+            if self.tensors.insert(info.name().into(), tensor).is_some() {
+                return Err(Error::Damaged(format!("{} is in two files", info.name())));
+            }
         }
-        let unread = reader.tensor_names().into_iter().map(String::from).collect();
-        Ok(Self { reader, file, unread, buffer: Vec::new() })
+        self.paths.push(path.into());
+        Ok(reader)
     }
 
     /// The value of `key`, if it has one that `read` accepts.
@@ -47,7 +77,7 @@ impl Gguf {
         key: &str,
         read: impl Fn(&'a MetadataValue) -> Option<T>,
     ) -> Option<T> {
-        self.reader.metadata().get(key).and_then(read)
+        self.metadata.get(key).and_then(read)
     }
 
     pub(crate) fn require<'a, T>(
@@ -70,72 +100,68 @@ impl Gguf {
     }
 
     pub(crate) fn has_tensor(&self, name: &str) -> bool {
-        self.reader.get_tensor_info(name).is_some()
+        self.tensors.contains_key(name)
     }
 
     /// A tensor that nothing has asked for, which must belong to a feature that is not supported.
     pub(crate) fn unread_tensor(&self) -> Option<&str> {
-        self.unread.first().map(String::as_str)
+        self.tensors.keys().next().map(String::as_str)
+    }
+
+    /// The size of the tensors that are yet to be read.
+    pub(crate) fn tensor_bytes(&self) -> usize {
+        self.tensors.values().map(|tensor| tensor.bytes).sum()
     }
 
     /// Enough lines for all its matrices.
     pub(crate) fn arena_lines(&self) -> usize {
-        let lines = self.reader.tensor_infos().iter().map(|info| match *info.shape().dims() {
-            [columns, rows] => {
-                let format = Format::of(info.tensor_type()).unwrap_or(Format::Q8_0);
-                (rows as usize).div_ceil(GROUP) * format.strip_lines(columns as usize / GROUP)
+        let lines = self.tensors.values().map(|tensor| match &tensor.shape[..] {
+            [] | [_] => 0,
+            [columns, rows @ ..] => {
+                let format = Format::of(tensor.kind).unwrap_or(Format::Q8_0);
+                rows.iter().product::<usize>().div_ceil(GROUP) * format.strip_lines(columns / GROUP)
             }
-            _ => 0,
         });
         lines.sum()
     }
 
-    pub(crate) fn vector(&mut self, name: &str, length: usize) -> Result<Vec<f32>, Error> {
-        let kind = self.read(name, &[length])?;
+    /// A tensor that is kept in floats.
+    pub(crate) fn floats(&mut self, name: &str, shape: &[usize]) -> Result<Vec<f32>, Error> {
+        let kind = self.read(name, shape)?;
         floats(kind, &self.buffer).ok_or_else(|| unsupported(name, kind))
     }
 
-    pub(crate) fn matrix(
-        &mut self,
-        name: &str,
-        rows: usize,
-        columns: usize,
-    ) -> Result<Rows<'_>, Error> {
-        let kind = self.read(name, &[columns, rows])?;
-        let format = match Format::of(kind) {
-            Some(format) => format,
-            None if MAY_BE_FLOATS.contains(&name) => {
-                let values = floats(kind, &self.buffer).ok_or_else(|| unsupported(name, kind))?;
-                self.buffer = round_to_q8_0(&values);
-                Format::Q8_0
-            }
-            None => return Err(unsupported(name, kind)),
-        };
-        if !columns.is_multiple_of(GROUP * format.superblock_groups()) {
+    /// `shape` has the columns, the rows, and for a tensor of experts their number.
+    pub(crate) fn matrix(&mut self, name: &str, shape: &[usize]) -> Result<Rows<'_>, Error> {
+        let kind = self.read(name, shape)?;
+        let format = Format::of(kind).or_else(|| floats(kind, &[]).map(|_| Format::Q8_0));
+        let format = format.ok_or_else(|| unsupported(name, kind))?;
+        if !shape[0].is_multiple_of(GROUP * format.superblock_groups()) {
             return Err(Error::Damaged(format!("{name} has rows that end inside a block")));
         }
-        Ok(Rows { format, columns, bytes: &self.buffer })
-    }
-
-    /// The bytes of all its tensors. Opening the file checked that it really holds them.
-    pub(crate) fn tensor_bytes(&self) -> usize {
-        self.reader.tensor_infos().iter().map(|info| info.expected_data_size() as usize).sum()
+        Ok(Rows { kind, format, count: shape[1..].iter().product(), bytes: &self.buffer })
     }
 
     /// Reads a tensor into the buffer.
     fn read(&mut self, name: &str, shape: &[usize]) -> Result<GGUFTensorType, Error> {
         let damaged = |fault: &str| Error::Damaged(format!("{name} {fault}"));
-        let info = self.reader.get_tensor_info(name).ok_or_else(|| damaged("is missing"))?;
-        let found = info.shape().dims();
-        if !found.iter().map(|&size| size as usize).eq(shape.iter().copied()) {
-            return Err(damaged(&format!("has the shape {found:?}, and not {shape:?}")));
+        let tensor = self.tensors.remove(name).ok_or_else(|| damaged("is missing"))?;
+        if tensor.shape != shape {
+            return Err(damaged(&format!("has the shape {:?}, and not {shape:?}", tensor.shape)));
         }
-        self.buffer.resize(info.expected_data_size() as usize, 0);
-        self.file.seek(SeekFrom::Start(self.reader.tensor_data_offset() + info.data_offset()))?;
-        self.file.read_exact(&mut self.buffer)?;
-        self.unread.remove(name);
-        Ok(info.tensor_type())
+        self.buffer.resize(tensor.bytes, 0);
+        let mut file = File::open(&self.paths[tensor.part])?;
+        file.seek(SeekFrom::Start(tensor.offset))?;
+        file.read_exact(&mut self.buffer)?;
+        Ok(tensor.kind)
     }
+}
+
+/// For example `big-00002-of-00003.gguf`, if `first` is `big-00001-of-00003.gguf`.
+fn path_of_part(first: &Path, part: usize, parts: usize) -> Option<PathBuf> {
+    let suffix = |part: usize| format!("-{part:05}-of-{parts:05}.gguf");
+    let stem = first.file_name()?.to_str()?.strip_suffix(&suffix(1))?;
+    Some(first.with_file_name(stem.to_owned() + &suffix(part)))
 }
 
 /// Reads a whole number, of any width, that fits in 32 bits.
@@ -146,16 +172,4 @@ pub(crate) fn count(value: &MetadataValue) -> Option<usize> {
 
 fn unsupported(name: &str, kind: GGUFTensorType) -> Error {
     Error::Unsupported(format!("the type {kind:?}, of {name}"))
-}
-
-fn floats(kind: GGUFTensorType, bytes: &[u8]) -> Option<Vec<f32>> {
-    let halves = bytes.as_chunks().0.iter().copied();
-    Some(match kind {
-        GGUFTensorType::F32 => {
-            bytes.as_chunks().0.iter().copied().map(f32::from_le_bytes).collect()
-        }
-        GGUFTensorType::F16 => halves.map(|half| f16::from_le_bytes(half).to_f32()).collect(),
-        GGUFTensorType::BF16 => halves.map(|half| bf16::from_le_bytes(half).to_f32()).collect(),
-        _ => return None,
-    })
 }

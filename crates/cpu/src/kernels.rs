@@ -85,7 +85,7 @@ impl InstructionSet {
     pub fn available() -> Vec<Self> {
         let levels = [
             #[cfg(target_arch = "x86_64")]
-            fearless_simd::Level::new().as_avx512().map(Level::Avx512),
+            instructions::avx512().map(Level::Avx512),
             #[cfg(target_arch = "x86_64")]
             fearless_simd::Level::new().as_avx2().map(Level::Avx2),
             Some(Level::Portable(portable())),

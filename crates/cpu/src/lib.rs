@@ -4,7 +4,6 @@
 //! which adds its terms in an order that only the model's shape and the text decide. So they have
 //! the same bits in any batch, tree or block, with any number of threads, and with AVX-512, AVX2 or
 //! neither. `transformer.rs` is the pass, and `kernels/matmul.rs` is where its time goes.
-#![forbid(unsafe_code)]
 
 mod architecture;
 mod draft;

@@ -5,10 +5,11 @@ mod pack;
 
 use std::ops::Range;
 
+use gguf_rs_lib::format::GGUFTensorType;
 use memmap2::MmapMut;
 
-pub(crate) use self::format::{Format, Scaling};
-pub(crate) use self::pack::round_to_q8_0;
+pub(crate) use self::format::{Format, IQ4_LEVELS, Scaling};
+pub(crate) use self::pack::floats;
 use crate::kernels::{GROUP, Line};
 use crate::threads::Threads;
 
@@ -32,9 +33,25 @@ pub(crate) struct Strip<'a> {
 
 /// A tensor as a GGUF file stores it: row after row.
 pub(crate) struct Rows<'a> {
+    pub(crate) kind: GGUFTensorType,
+    /// The same, except that floats are rounded to Q8_0.
     pub(crate) format: Format,
-    pub(crate) columns: usize,
+    pub(crate) count: usize,
     pub(crate) bytes: &'a [u8],
+}
+
+impl Matrix {
+    /// Cuts it across into equal matrices, as a tensor of experts needs.
+    pub(crate) fn split(self, parts: usize) -> impl Iterator<Item = Self> {
+        let strips = self.strips / parts;
+        let lines = strips * self.format.strip_lines(self.groups.len());
+        let part = move |index| Self {
+            strips,
+            first_line: self.first_line + index * lines,
+            ..self.clone()
+        };
+        (0..parts).map(part)
+    }
 }
 
 /// One mapping for all of a model's matrices, so that even small ones get huge pages.
@@ -55,10 +72,10 @@ impl Arena {
 
     /// Copies in the columns of `groups`, which must not cut a K-quant's superblock.
     pub(crate) fn add(&mut self, threads: &Threads, rows: &Rows, groups: Range<usize>) -> Matrix {
-        let Rows { format, columns, bytes } = *rows;
-        let row_bytes = format.file_bytes(columns / GROUP);
+        let Rows { kind, format, count, bytes } = *rows;
+        let row_bytes = bytes.len() / count;
         let wanted = format.file_bytes(groups.start)..format.file_bytes(groups.end);
-        let strips = (bytes.len() / row_bytes).div_ceil(GROUP);
+        let strips = count.div_ceil(GROUP);
         let strip_lines = format.strip_lines(groups.len());
         let first_line = self.used_lines;
         self.used_lines += strips * strip_lines;
@@ -66,6 +83,8 @@ impl Arena {
         threads.for_each_chunk(lines, strip_lines, |strip, lines| {
             let rows = bytes[strip * GROUP * row_bytes..].chunks(row_bytes).take(GROUP);
             for (row, bytes) in rows.enumerate() {
+                let rounded = floats(kind, bytes).as_deref().map(pack::round_to_q8_0);
+                let bytes = rounded.as_deref().unwrap_or(bytes);
                 pack::pack_row(format, &bytes[wanted.clone()], row, lines);
             }
         });

@@ -1,7 +1,7 @@
 //! The model that anchors run.
 
 use std::fs::File;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use model::{BlockId, DraftModel, Fingerprint, Logits, Model, NotABlock, Segment, Tokenizer};
@@ -66,9 +66,8 @@ impl CpuTarget {
         let tokenizer = Arc::new(ChatTokenizer::read(&file, vocabulary.clone(), template)?);
 
         let (engine, digest) = std::thread::scope(|scope| {
-            // Of the whole file, so that anchors notice if one copy has a flipped bit.
-            let digest =
-                scope.spawn(|| blake3::Hasher::new().update_reader(File::open(path)?).cloned());
+            let paths = file.paths.clone();
+            let digest = scope.spawn(move || digest_files(&paths));
             (
                 hardware.load(file, architecture, &vocabulary),
                 digest.join().expect("hashing does not panic"),
@@ -94,6 +93,15 @@ impl CpuTarget {
     pub fn bytes_per_token(&self) -> usize {
         self.transformer.cache.block_bytes() / BLOCK_TOKENS
     }
+}
+
+/// Every byte goes into the digest, so that anchors notice if one's copy has a flipped bit.
+fn digest_files(paths: &[PathBuf]) -> std::io::Result<blake3::Hasher> {
+    let mut digest = blake3::Hasher::new();
+    for path in paths {
+        digest.update_reader(File::open(path)?)?;
+    }
+    Ok(digest)
 }
 
 impl Model for CpuTarget {

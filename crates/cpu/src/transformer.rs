@@ -1,6 +1,7 @@
 //! The forward pass, which the target model and the draft model share.
 
 mod attention;
+mod experts;
 mod grid;
 mod ops;
 
@@ -13,10 +14,13 @@ use self::ops::Ops;
 use crate::kernels::{Floats, InstructionSet, Quants, even_ranges};
 use crate::kv_cache::{KvCache, Slot};
 use crate::threads::Threads;
-use crate::weights::Weights;
+use crate::weights::{FeedForward, Weights};
 
 /// A larger pass is run in parts of at most this many tokens, whose activations fit in the caches.
 const MICRO_BATCH_TOKENS: usize = 96;
+/// Each part reads the weights again, and a mixture of experts does little arithmetic with each. So
+/// its parts are larger.
+const MIXTURE_MICRO_BATCH_TOKENS: usize = 512;
 
 /// One token of a pass, and what it attends to.
 pub(crate) struct Input<'a> {
@@ -93,7 +97,9 @@ impl Transformer {
     /// Stores each input's keys and values, and computes the logits of those that want them.
     pub(crate) fn forward(&mut self, inputs: &[Input]) {
         let Self { engine, cache, activations, logits } = self;
-        let parts = even_ranges(inputs.len(), MICRO_BATCH_TOKENS);
+        let is_dense = engine.weights.architecture.experts.is_none();
+        let most = if is_dense { MICRO_BATCH_TOKENS } else { MIXTURE_MICRO_BATCH_TOKENS };
+        let parts = even_ranges(inputs.len(), most);
         logits.resize_with(logits.len().max(parts.len()), Grid::default);
         engine.threads.run(|| {
             for (part, logits) in parts.zip(logits) {
@@ -144,8 +150,16 @@ impl Activations {
                 }
             }
             ops.normalize(residual, &layer.feed_forward_norm, inputs);
-            ops.gate(layer, inputs, hidden);
-            ops.project(&layer.down, hidden, products, residual);
+            match &layer.feed_forward {
+                FeedForward::Dense { gate, up, down } => {
+                    ops.gate([gate, up], inputs, hidden);
+                    ops.project(down, hidden, products, residual);
+                }
+                FeedForward::Mixture(mixture) => {
+                    let shares = experts::route(ops, mixture, &layer.feed_forward_norm, residual);
+                    experts::run(ops, mixture, &shares, inputs, residual);
+                }
+            }
         }
         ops.normalize(residual, &weights.output_norm, inputs);
         ops.multiply(std::slice::from_ref(&weights.output), inputs, logits);

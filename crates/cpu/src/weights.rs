@@ -1,7 +1,7 @@
 //! A model's tensors, in memory.
 
 use crate::Error;
-use crate::architecture::Architecture;
+use crate::architecture::{Architecture, Experts};
 use crate::gguf::Gguf;
 use crate::kernels::{Floats, GROUP};
 use crate::matrix::{Arena, Matrix};
@@ -31,9 +31,28 @@ pub(crate) struct Layer {
     pub(crate) qkv_norms: [Option<Vec<f32>>; 3],
     pub(crate) attention_output: Projection,
     pub(crate) feed_forward_norm: Vec<Floats>,
+    pub(crate) feed_forward: FeedForward,
+}
+
+pub(crate) enum FeedForward {
+    Dense { gate: Matrix, up: Matrix, down: Projection },
+    Mixture(Mixture),
+}
+
+/// Many small feed-forward networks, of which a router chooses a few for each token.
+pub(crate) struct Mixture {
+    /// For each 32 experts, their weights for each column. These stay in floats, since rounding
+    /// would change which experts are chosen.
+    pub(crate) router: Vec<Vec<Floats>>,
+    pub(crate) experts: Vec<Expert>,
+    /// How many of them serve each token.
+    pub(crate) active: usize,
+}
+
+pub(crate) struct Expert {
     pub(crate) gate: Matrix,
     pub(crate) up: Matrix,
-    pub(crate) down: Projection,
+    pub(crate) down: Matrix,
 }
 
 /// A product that is added to the residual stream.
@@ -79,7 +98,7 @@ struct Loader<'a> {
 impl Loader<'_> {
     fn layer(&mut self, sizes: &Architecture, index: usize) -> Result<Layer, Error> {
         let name = |part: &str| format!("blk.{index}.{part}");
-        let Architecture { width, feed_forward_width, head_width, .. } = *sizes;
+        let Architecture { width, feed_forward_width: hidden, head_width, .. } = *sizes;
         let (queries, keys) = (sizes.heads * head_width, sizes.kv_heads * head_width);
         Ok(Layer {
             attention_norm: self.norm(&name("attn_norm"))?,
@@ -104,20 +123,51 @@ impl Loader<'_> {
                 &name("post_attention_norm"),
             )?,
             feed_forward_norm: self.norm(&name("ffn_norm"))?,
-            gate: self.matrix(&name("ffn_gate"), feed_forward_width, width)?,
-            up: self.matrix(&name("ffn_up"), feed_forward_width, width)?,
-            down: self.projection(&name("ffn_down"), feed_forward_width, &name("post_ffw_norm"))?,
+            feed_forward: match sizes.experts {
+                Some(experts) => FeedForward::Mixture(self.mixture(name, experts, hidden)?),
+                None => FeedForward::Dense {
+                    gate: self.matrix(&name("ffn_gate"), hidden, width)?,
+                    up: self.matrix(&name("ffn_up"), hidden, width)?,
+                    down: self.projection(&name("ffn_down"), hidden, &name("post_ffw_norm"))?,
+                },
+            },
         })
     }
 
+    /// `name` gives the full name of a part of the layer, and `hidden` is the width of one expert.
+    fn mixture(
+        &mut self,
+        name: impl Fn(&str) -> String,
+        Experts { count, active }: Experts,
+        hidden: usize,
+    ) -> Result<Mixture, Error> {
+        let width = self.width;
+        let rows = self.file.floats(&name("ffn_gate_inp.weight"), &[width, count])?;
+        let column = |rows: &[f32], index: usize| {
+            Floats(std::array::from_fn(|row| rows.get(row * width + index).copied().unwrap_or(0.0)))
+        };
+        let strip = |rows| (0..width).map(|index| column(rows, index)).collect();
+        let router = rows.chunks(GROUP * width).map(strip).collect();
+
+        let mut matrices = |part: &str, rows: usize, columns: usize| {
+            let rows = self.file.matrix(&name(part), &[columns, rows, count])?;
+            Ok::<_, Error>(self.arena.add(self.threads, &rows, 0..columns / GROUP).split(count))
+        };
+        let gates = matrices("ffn_gate_exps.weight", hidden, width)?;
+        let ups = matrices("ffn_up_exps.weight", hidden, width)?;
+        let downs = matrices("ffn_down_exps.weight", width, hidden)?;
+        let experts = gates.zip(ups).zip(downs).map(|((gate, up), down)| Expert { gate, up, down });
+        Ok(Mixture { router, experts: experts.collect(), active })
+    }
+
     fn matrix(&mut self, name: &str, rows: usize, columns: usize) -> Result<Matrix, Error> {
-        let rows = self.file.matrix(&format!("{name}.weight"), rows, columns)?;
+        let rows = self.file.matrix(&format!("{name}.weight"), &[columns, rows])?;
         Ok(self.arena.add(self.threads, &rows, 0..columns / GROUP))
     }
 
     fn projection(&mut self, name: &str, columns: usize, norm: &str) -> Result<Projection, Error> {
         let norm = self.optional(&format!("{norm}.weight"), self.width)?.as_deref().map(in_groups);
-        let rows = self.file.matrix(&format!("{name}.weight"), self.width, columns)?;
+        let rows = self.file.matrix(&format!("{name}.weight"), &[columns, self.width])?;
         let (groups, each) = (columns / GROUP, rows.format.superblock_groups());
         let slices = crate::kernels::even_ranges(groups / each, SLICE_GROUPS / each)
             .map(|slice| self.arena.add(self.threads, &rows, slice.start * each..slice.end * each));
@@ -125,11 +175,11 @@ impl Loader<'_> {
     }
 
     fn norm(&mut self, name: &str) -> Result<Vec<Floats>, Error> {
-        Ok(in_groups(&self.file.vector(&format!("{name}.weight"), self.width)?))
+        Ok(in_groups(&self.file.floats(&format!("{name}.weight"), &[self.width])?))
     }
 
     fn optional(&mut self, name: &str, length: usize) -> Result<Option<Vec<f32>>, Error> {
-        self.file.has_tensor(name).then(|| self.file.vector(name, length)).transpose()
+        self.file.has_tensor(name).then(|| self.file.floats(name, &[length])).transpose()
     }
 }
 

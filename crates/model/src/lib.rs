@@ -37,8 +37,10 @@ pub use timing::time_passes;
 pub use tokenizer::{Fingerprint, PromptOptions, Token, Tokenizer, Vocabulary};
 pub use tools::{CallFormat, Tool, ToolChoice, Tools, tools_as_text};
 
-/// What clients call the model in this file, or the stand-in.
+/// What clients call the model in this file, or the stand-in. A model that begins in
+/// `big-00001-of-00003.gguf` is called `big`.
 pub fn name(file: Option<&std::path::Path>) -> String {
-    file.and_then(|file| file.file_stem())
-        .map_or("stand-in".into(), |stem| stem.to_string_lossy().into())
+    let Some(stem) = file.and_then(|file| file.file_stem()) else { return "stand-in".into() };
+    let stem = stem.to_string_lossy();
+    stem.split_once("-00001-of-").map_or(&*stem, |(name, _)| name).into()
 }

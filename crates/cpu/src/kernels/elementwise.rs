@@ -40,6 +40,39 @@ pub(crate) fn add(set: InstructionSet, terms: &[Floats], sums: &mut [Floats]) {
     }));
 }
 
+/// Adds each of `terms`, times a weight, to one of `sums`. Its entry in `shares` has the index of that
+/// sum, and the weight.
+pub(crate) fn add_weighted(
+    set: InstructionSet,
+    terms: &[Floats],
+    shares: &[(usize, f32)],
+    sums: &mut [Floats],
+) {
+    dispatch!(set, simd => vectorize!(simd, {
+        for (term, &(token, weight)) in terms.iter().zip(shares) {
+            let ([low, high], so_far) = (term.load(simd), sums[token].load(simd));
+            sums[token].store([
+                low.mul_add_precise(weight, so_far[0]),
+                high.mul_add_precise(weight, so_far[1]),
+            ]);
+        }
+    }));
+}
+
+/// The product of 32 rows of floats, given column by column, with one token's `input`.
+pub(crate) fn multiply_floats(set: InstructionSet, columns: &[Floats], input: &[f32]) -> Floats {
+    dispatch!(set, simd => vectorize!(simd, {
+        let mut sums = [f32x16::splat(simd, 0.0); 2];
+        for (column, &value) in columns.iter().zip(input) {
+            let [low, high] = column.load(simd);
+            sums = [low.mul_add_precise(value, sums[0]), high.mul_add_precise(value, sums[1])];
+        }
+        let mut product = Floats::default();
+        product.store(sums);
+        product
+    }))
+}
+
 /// Quantizes each token's values, times its own `factors` entry, times `weights`.
 pub(crate) fn scale_and_quantize(
     set: InstructionSet,

@@ -79,6 +79,25 @@ impl Instructions for Portable {
     }
 }
 
+/// AVX-512 as Ice Lake and Zen 4 have it, if this machine does.
+///
+/// `fearless_simd` would ask for every feature of an Ice Lake. Hypervisors and kernels hide some of
+/// those, such as XSAVES and RDSEED, and the kernels would then fall back to AVX2 for no reason.
+#[cfg(target_arch = "x86_64")]
+#[expect(unsafe_code, reason = "the library has no safe way to ask for fewer features")]
+pub(super) fn avx512() -> Option<fearless_simd::Avx512> {
+    macro_rules! has {
+        ($($feature:tt)*) => { $(std::arch::is_x86_feature_detected!($feature))&&* };
+    }
+    let is_supported = fearless_simd::Level::new().as_avx2().is_some()
+        && has!("avx512f" "avx512bw" "avx512cd" "avx512dq" "avx512vl" "avx512vnni")
+        && has!("avx512vbmi" "avx512vbmi2" "avx512bitalg" "avx512ifma" "avx512vpopcntdq" "gfni");
+    // SAFETY: these are all the features from which a compiler chooses instructions by itself. The
+    // token also stands for ADX, AES, PCLMULQDQ, RDRAND, RDSEED, SHA and the XSAVE extensions. Their
+    // instructions come only from their own intrinsics, which no kernel calls.
+    is_supported.then(|| unsafe { fearless_simd::Avx512::assume_supported() })
+}
+
 #[cfg(target_arch = "x86_64")]
 mod x86 {
     use std::arch::x86_64::*;
@@ -138,7 +157,7 @@ mod x86 {
             inputs: &[i32],
             offset: i32,
         ) -> i32x16<Self> {
-            let run = (128 >> bits).max(1);
+            let run = (128 >> bits).clamp(1, weights.len());
             let mut sums = i32x16::splat(self, if bits == 8 { 0 } else { offset });
             let mut pairs = i16x32::splat(self, 0);
             for (index, (weights, &inputs)) in weights.iter().zip(inputs).enumerate() {

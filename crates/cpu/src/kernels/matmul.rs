@@ -3,14 +3,18 @@
 //! Each output is an exact integer dot product for each group of 32 columns, and then a fused
 //! multiply-add for each group, from the first to the last.
 
-use fearless_simd::prelude::*;
-use fearless_simd::{f32x16, i32x16};
+use std::ops::Range;
 
-use super::{Floats, InstructionSet, Instructions, Line, Quants};
-use crate::matrix::{Format, Scaling, Strip};
+use fearless_simd::prelude::*;
+use fearless_simd::{f32x16, i32x16, u8x64};
+
+use super::{Floats, InstructionSet, Instructions, Line, Quants, even_ranges};
+use crate::matrix::{Format, IQ4_LEVELS, Scaling, Strip};
 
 /// How far ahead of the arithmetic weights are fetched.
 const PREFETCH_BYTES: usize = 4096;
+/// The most tokens whose sums are kept in the L1 cache. More take several sweeps of the strip.
+const TILE_TOKENS: usize = 96;
 
 /// Fills `outputs`, which has an entry for each token. `inputs` has one for each token of the
 /// strip's first group, then for each token of its second, and so on.
@@ -21,14 +25,16 @@ pub(crate) fn multiply(
     outputs: &mut [Floats],
 ) {
     macro_rules! by_format {
-        ($simd:ident: $($index:literal)*) => {
+        ($simd:ident, $tile:ident: $($index:literal)*) => {
             match strip.format as usize {
-                $($index => multiply_as::<_, $index>($simd, strip, inputs, outputs),)*
+                $($index => multiply_as::<_, $index>($simd, strip, inputs, $tile, outputs),)*
                 _ => unreachable!(),
             }
         };
     }
-    dispatch!(set, simd => by_format!(simd: 0 1 2 3 4 5 6 7));
+    for tile in even_ranges(outputs.len(), TILE_TOKENS) {
+        dispatch!(set, simd => by_format!(simd, tile: 0 1 2 3 4 5 6 7 8 9 10));
+    }
 }
 
 /// The weights of one row in one group, as an embedding table is read.
@@ -50,15 +56,18 @@ fn multiply_as<S: Instructions, const FORMAT: usize>(
     simd: S,
     strip: Strip,
     inputs: &[Quants],
+    tile: Range<usize>,
     outputs: &mut [Floats],
 ) {
+    let (tokens, outputs) = (outputs.len(), &mut outputs[tile.clone()]);
     vectorize!(simd, {
         let format = const { Format::ALL[FORMAT] };
         // Aligns the stack frame, or half the vectors that AVX2 spills would straddle two cache lines.
         std::hint::black_box(&mut Line([0; 64]));
         outputs.fill(Floats::default());
-        for (group, inputs) in inputs.chunks_exact(outputs.len()).enumerate() {
-            let weights = Weights::new(format, strip.lines, group);
+        for (group, inputs) in inputs.chunks_exact(tokens).enumerate() {
+            let (weights, inputs) =
+                (Weights::new(format, strip.lines, group), &inputs[tile.start..]);
             for line in 0..format.group_lines() + format.header_lines() {
                 simd.prefetch(
                     weights.scales.as_ptr().wrapping_add(line).wrapping_byte_add(PREFETCH_BYTES),
@@ -116,9 +125,10 @@ impl<S: Instructions> Unpacked<S> {
         offset: i32,
         sums: f32x16<S>,
     ) -> f32x16<S> {
-        let offset = offset * i32::from(self.format.zero() / 8);
+        let zero = i32::from(self.format.zero());
+        let offset = if zero == 4 { offset >> 1 } else { offset * (zero / 8) };
         let dot = sums.simd.dot(
-            self.format.bits(),
+            self.format.unpacked_bits(),
             &self.quads[FROM..TO],
             &input.quads[FROM..TO],
             offset,
@@ -161,19 +171,18 @@ impl<'a> Weights<'a> {
 
     #[inline(always)]
     fn quad<S: Simd>(self, simd: S, half: usize, quad: usize) -> i32x16<S> {
-        let bits = self.format.bits();
+        let (bits, low_bits) = (self.format.bits(), self.format.low_bits());
         let lines = &self.quants[half * bits..][..bits];
-        if bits == 8 {
-            return words(simd, &lines[quad]);
+        let mut quants = bit_field(simd, lines, quad * low_bits, low_bits, 0);
+        if bits > low_bits {
+            let high_bits = bits - low_bits;
+            quants |= bit_field(simd, &lines[low_bits..], quad * high_bits, high_bits, low_bits);
         }
-        let low = (words(simd, &lines[quad / 2]) >> (4 * (quad as u32 % 2))) & 0x0f0f_0f0f;
-        if bits == 4 {
-            return low;
+        if self.format.has_levels() {
+            let levels = u8x64::load_array_ref(simd, &UNSIGNED_LEVELS);
+            quants = levels.swizzle_dyn_within_blocks(quants.bitcast::<u8x64<S>>()).bitcast();
         }
-        let (high_bits, mask) = if bits == 5 { (1, 0x1010_1010) } else { (2, 0x3030_3030) };
-        let (high, shift) = (words(simd, &lines[4 + quad * high_bits / 8]), quad * high_bits % 8);
-        let high = if shift < 4 { high << (4 - shift as u32) } else { high >> (shift as u32 - 4) };
-        low | (high & mask)
+        quants
     }
 
     /// `part` is 0 for the group's first 16 columns, and 1 for the others.
@@ -210,3 +219,22 @@ impl<'a> Weights<'a> {
 fn words<S: Simd>(simd: S, line: &Line) -> i32x16<S> {
     i32x16::load_array_ref(simd, bytemuck::cast_ref(line))
 }
+
+/// In every byte, the `width` bits that begin at bit `from` of `lines`, moved to begin at bit `to`.
+/// The first line holds bits 0 to 7, the second 8 to 15, and so on.
+#[inline(always)]
+fn bit_field<S: Simd>(simd: S, lines: &[Line], from: usize, width: usize, to: usize) -> i32x16<S> {
+    let (words, from, to) = (words(simd, &lines[from / 8]), from as u32 % 8, to as u32);
+    let moved = if from < to { words << (to - from) } else { words >> (from - to) };
+    moved & i32::from_ne_bytes([u8::MAX >> (8 - width) << to; 4])
+}
+
+/// [`IQ4_LEVELS`] plus 128, once for each 16 bytes of a vector.
+const UNSIGNED_LEVELS: [u8; 64] = {
+    let (mut levels, mut index) = ([0; 64], 0);
+    while index < 64 {
+        levels[index] = IQ4_LEVELS[index % 16].cast_unsigned() ^ 0x80;
+        index += 1;
+    }
+    levels
+};

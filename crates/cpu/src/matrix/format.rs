@@ -4,8 +4,8 @@
 //! 15, then those of rows 16 to 31. A K-quant also has a header before every 8 groups.
 //!
 //! A line of quants has a word of 4 bytes for each row, and byte `i` serves column `4 * quad + i`.
-//! With 8 bits, line `n` holds quad `n`. With fewer, lines 0 to 3 hold the low nibbles of two quads
-//! each, and the lines after them hold the higher bits of all eight, in order.
+//! With 8 bits, line `n` holds quad `n`. With fewer, the first lines hold the [`Format::low_bits`]
+//! of all eight quads, in order, and the lines after them hold their higher bits.
 
 use gguf_rs_lib::format::GGUFTensorType;
 
@@ -20,7 +20,14 @@ pub(crate) enum Format {
     Q4K,
     Q5K,
     Q6K,
+    Q3K,
+    Iq4Nl,
+    Iq4Xs,
 }
+
+/// The quants of IQ4_NL and IQ4_XS are indices into these unevenly spaced levels.
+pub(crate) const IQ4_LEVELS: [i8; 16] =
+    [-127, -104, -83, -65, -49, -35, -22, -10, 1, 13, 25, 38, 53, 69, 89, 113];
 
 /// How a quant becomes a weight.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,7 +45,7 @@ pub(crate) enum Scaling {
 
 impl Format {
     /// In the order of their discriminants.
-    pub(crate) const ALL: [Self; 8] = [
+    pub(crate) const ALL: [Self; 11] = [
         Self::Q4_0,
         Self::Q4_1,
         Self::Q5_0,
@@ -47,6 +54,9 @@ impl Format {
         Self::Q4K,
         Self::Q5K,
         Self::Q6K,
+        Self::Q3K,
+        Self::Iq4Nl,
+        Self::Iq4Xs,
     ];
 
     pub(crate) fn of(kind: GGUFTensorType) -> Option<Self> {
@@ -59,27 +69,50 @@ impl Format {
             GGUFTensorType::Q4_K => Self::Q4K,
             GGUFTensorType::Q5_K => Self::Q5K,
             GGUFTensorType::Q6_K => Self::Q6K,
+            GGUFTensorType::Q3_K => Self::Q3K,
+            GGUFTensorType::IQ4_NL => Self::Iq4Nl,
+            GGUFTensorType::IQ4_XS => Self::Iq4Xs,
             _ => return None,
         })
     }
 
+    /// The size of a quant in a strip.
     #[inline(always)]
     pub(crate) const fn bits(self) -> usize {
         match self {
-            Self::Q4_0 | Self::Q4_1 | Self::Q4K => 4,
+            Self::Q3K => 3,
+            Self::Q4_0 | Self::Q4_1 | Self::Q4K | Self::Iq4Nl | Self::Iq4Xs => 4,
             Self::Q5_0 | Self::Q5_1 | Self::Q5K => 5,
             Self::Q6K => 6,
             Self::Q8_0 => 8,
         }
     }
 
+    /// How many of a quant's bits are stored together: 2, 4 or 8, so that they divide a byte.
+    #[inline(always)]
+    pub(crate) const fn low_bits(self) -> usize {
+        1 << self.bits().ilog2()
+    }
+
+    /// Whether its quants are indices into [`IQ4_LEVELS`].
+    #[inline(always)]
+    pub(crate) const fn has_levels(self) -> bool {
+        matches!(self, Self::Iq4Nl | Self::Iq4Xs)
+    }
+
+    /// The size of a quant once it is unpacked, and replaced by its level if it has one.
+    #[inline(always)]
+    pub(crate) const fn unpacked_bits(self) -> usize {
+        if self.has_levels() { 8 } else { self.bits() }
+    }
+
     #[inline(always)]
     pub(crate) const fn scaling(self) -> Scaling {
         match self {
-            Self::Q4_0 | Self::Q5_0 | Self::Q8_0 => Scaling::Symmetric,
+            Self::Q4_0 | Self::Q5_0 | Self::Q8_0 | Self::Iq4Nl => Scaling::Symmetric,
             Self::Q4_1 | Self::Q5_1 => Scaling::Affine,
             Self::Q4K | Self::Q5K => Scaling::KAffine,
-            Self::Q6K => Scaling::KHalves,
+            Self::Q3K | Self::Q6K | Self::Iq4Xs => Scaling::KHalves,
         }
     }
 
@@ -88,10 +121,10 @@ impl Format {
         matches!(self.scaling(), Scaling::Affine | Scaling::KAffine)
     }
 
-    /// The quant that is subtracted before scaling.
+    /// What is subtracted from an unpacked quant before scaling.
     #[inline(always)]
     pub(crate) const fn zero(self) -> u8 {
-        if self.has_minimums() { 0 } else { 1 << (self.bits() - 1) }
+        if self.has_minimums() { 0 } else { 1 << (self.unpacked_bits() - 1) }
     }
 
     /// The groups that share a header.
@@ -138,11 +171,13 @@ impl Format {
 
     /// The size in a file of one row of whole superblocks.
     pub(crate) const fn file_bytes(self, groups: usize) -> usize {
-        let scale_bytes = match self.scaling() {
-            Scaling::Symmetric => 2,
-            Scaling::Affine => 4,
-            Scaling::KAffine => 16,
-            Scaling::KHalves => 18,
+        let scale_bytes = match self {
+            Self::Q4_0 | Self::Q5_0 | Self::Q8_0 | Self::Iq4Nl => 2,
+            Self::Q4_1 | Self::Q5_1 => 4,
+            Self::Iq4Xs => 8,
+            Self::Q3K => 14,
+            Self::Q4K | Self::Q5K => 16,
+            Self::Q6K => 18,
         };
         groups / self.superblock_groups() * scale_bytes + groups * 4 * self.bits()
     }

@@ -2,7 +2,8 @@
 
 use std::array::from_fn;
 
-use half::f16;
+use gguf_rs_lib::format::GGUFTensorType;
+use half::{bf16, f16};
 
 use super::{Format, Scaling};
 use crate::kernels::{GROUP, Line};
@@ -15,7 +16,7 @@ pub(super) fn pack_row(format: Format, bytes: &[u8], row: usize, strip: &mut [Li
             let (header, start) = format.locate(index * each + group);
             pack_scales(format, block, group, row, &mut strip[header..], start - header);
             let lines = &mut strip[start + format.scale_lines() + row / 16 * format.bits()..];
-            pack_quants(format.bits(), quants(format, block, group), row % 16, lines);
+            pack_quants(format, quants(format, block, group), row % 16, lines);
         }
     }
 }
@@ -44,8 +45,9 @@ fn pack_scales(
             six_bit_factors(&block[4..16], group)
         }
         Scaling::KHalves => {
-            set_half(0, [block[208], block[209]]);
-            [block[192 + 2 * group], block[193 + 2 * group]]
+            let (scale, factors) = scale_and_half_factors(format, block, group);
+            set_half(0, [block[scale], block[scale + 1]]);
+            factors
         }
     };
     let byte = row % 16 * 4 + row / 16;
@@ -59,6 +61,30 @@ fn six_bit_factors(bytes: &[u8], group: usize) -> [u8; 2] {
     }
     let nibbles = bytes[group + 4];
     [nibbles & 15 | bytes[group - 4] >> 6 << 4, nibbles >> 4 | bytes[group] >> 6 << 4]
+}
+
+/// Where a block's scale is, and the signed factors of the two halves of one of its groups.
+fn scale_and_half_factors(format: Format, block: &[u8], group: usize) -> (usize, [u8; 2]) {
+    // Six bits, which are stored plus 32, as a nibble and two higher bits.
+    let signed = |low: u8, high: u8| (low & 15 | (high & 3) << 4).wrapping_sub(32);
+    let halves = [2 * group, 2 * group + 1];
+    match format {
+        Format::Q3K => {
+            let factor = |half: usize| {
+                signed(
+                    block[96 + half % 8] >> (half / 8 * 4),
+                    block[104 + half % 4] >> (half / 4 * 2),
+                )
+            };
+            (108, halves.map(factor))
+        }
+        // It has one factor for the whole group.
+        Format::Iq4Xs => {
+            let low = block[4 + group / 2] >> (group % 2 * 4);
+            (0, [signed(low, block[2 + group / 4] >> (group % 4 * 2)); 2])
+        }
+        _ => (208, halves.map(|half| block[192 + half])),
+    }
 }
 
 /// A group's unsigned quants, in the order of their columns.
@@ -77,13 +103,16 @@ fn quants(format: Format, block: &[u8], group: usize) -> [u8; GROUP] {
         let bytes = &block[start..][..GROUP];
         from_fn::<u8, GROUP, _>(|i| bytes[i] >> shift & mask)
     };
-    let join = |low: [u8; GROUP], high: [u8; GROUP]| from_fn(|i| low[i] | high[i] << 4);
+    let join =
+        |low: [u8; GROUP], high: [u8; GROUP]| from_fn(|i| low[i] | high[i] << format.low_bits());
     match format {
-        Format::Q4_0 => small(2, false),
+        Format::Q4_0 | Format::Iq4Nl => small(2, false),
+        Format::Iq4Xs => small(8 + 16 * group, false),
         Format::Q4_1 => small(4, false),
         Format::Q5_0 => small(6, true),
         Format::Q5_1 => small(8, true),
         Format::Q8_0 => field(2, 0, 0xff).map(|signed| signed ^ 0x80),
+        Format::Q3K => join(field(32 + group / 4 * 32, group % 4 * 2, 3), field(0, group, 1)),
         Format::Q4K => field(16 + group / 2 * 32, group % 2 * 4, 15),
         Format::Q5K => join(field(48 + group / 2 * 32, group % 2 * 4, 15), field(16, group, 1)),
         Format::Q6K => join(
@@ -93,14 +122,15 @@ fn quants(format: Format, block: &[u8], group: usize) -> [u8; GROUP] {
     }
 }
 
-fn pack_quants(bits: usize, quants: [u8; GROUP], lane: usize, lines: &mut [Line]) {
-    let mut words: [u32; 8] = bytemuck::cast(quants);
-    if bits < 8 {
-        let quads = std::mem::take(&mut words);
-        for (index, quad) in quads.into_iter().enumerate() {
-            words[index / 2] |= (quad & 0x0f0f_0f0f) << (index % 2 * 4);
-            let high_bit = index * (bits - 4);
-            words[4 + high_bit / 8] |= (quad >> 4 & 0x0f0f_0f0f) << (high_bit % 8);
+fn pack_quants(format: Format, quants: [u8; GROUP], lane: usize, lines: &mut [Line]) {
+    let (bits, low_bits) = (format.bits(), format.low_bits());
+    let low_mask = u32::from_ne_bytes([u8::MAX >> (8 - low_bits); 4]);
+    let mut words = [0u32; 8];
+    for (index, quad) in bytemuck::cast::<_, [u32; 8]>(quants).into_iter().enumerate() {
+        let (low, high) = (index * low_bits, 8 * low_bits + index * (bits - low_bits));
+        words[low / 8] |= (quad & low_mask) << (low % 8);
+        if bits > low_bits {
+            words[high / 8] |= (quad & !low_mask) >> low_bits << (high % 8);
         }
     }
     for (line, word) in lines.iter_mut().zip(&words[..bits]) {
@@ -108,10 +138,24 @@ fn pack_quants(bits: usize, quants: [u8; GROUP], lane: usize, lines: &mut [Line]
     }
 }
 
-/// Floats as a file's Q8_0 blocks.
-pub(crate) fn round_to_q8_0(values: &[f32]) -> Vec<u8> {
+/// The values in the bytes of a tensor, unless it is quantized.
+pub(crate) fn floats(kind: GGUFTensorType, bytes: &[u8]) -> Option<Vec<f32>> {
+    let halves = bytes.as_chunks().0.iter().copied();
+    Some(match kind {
+        GGUFTensorType::F32 => {
+            bytes.as_chunks().0.iter().copied().map(f32::from_le_bytes).collect()
+        }
+        GGUFTensorType::F16 => halves.map(|half| f16::from_le_bytes(half).to_f32()).collect(),
+        GGUFTensorType::BF16 => halves.map(|half| bf16::from_le_bytes(half).to_f32()).collect(),
+        _ => return None,
+    })
+}
+
+/// Floats as a file's Q8_0 blocks. A block that has a NaN gets it for its scale.
+pub(super) fn round_to_q8_0(values: &[f32]) -> Vec<u8> {
     let block = |group: &[f32; GROUP]| {
-        let scale = group.iter().fold(0.0, |largest: f32, value| largest.max(value.abs())) / 127.0;
+        let largest = group.iter().map(|value| value.abs()).max_by(f32::total_cmp);
+        let scale = largest.unwrap_or(0.0) / 127.0;
         let quants = group.map(|value| ((value / scale).round() as i8).cast_unsigned());
         f16::from_f32(scale).to_le_bytes().into_iter().chain(quants)
     };

@@ -46,6 +46,15 @@ impl<T: Copy + Default> Grid<T> {
         self.cells(0..self.groups)[token..].iter().step_by(self.tokens)
     }
 
+    /// A copy that has only these tokens.
+    pub(super) fn select(&self, tokens: impl ExactSizeIterator<Item = usize> + Clone) -> Self {
+        let mut cells = Vec::with_capacity(self.groups * tokens.len());
+        for group in (0..self.groups).map(|group| self.group(group)) {
+            cells.extend(tokens.clone().map(|token| group[token]));
+        }
+        Self { cells, groups: self.groups, tokens: tokens.len() }
+    }
+
     pub(super) fn retain_tokens(&mut self, keep: impl Fn(usize) -> bool) {
         let kept: Vec<usize> = (0..self.tokens).filter(|&token| keep(token)).collect();
         for group in 0..self.groups {

@@ -4,7 +4,7 @@ use super::grid::Grid;
 use super::{Engine, Input};
 use crate::kernels::{Floats, GROUP, Quants, elementwise, matmul};
 use crate::matrix::Matrix;
-use crate::weights::{Layer, Projection};
+use crate::weights::Projection;
 
 /// A step that visits fewer cells than this takes one thread less time than sharing it would.
 pub(super) const MANY_CELLS: usize = 512;
@@ -61,14 +61,19 @@ impl Ops<'_> {
     }
 
     /// The first half of a gated feed-forward layer.
-    pub(super) fn gate(self, layer: &Layer, inputs: &Grid<Quants>, hidden: &mut Grid<Quants>) {
+    pub(super) fn gate(
+        self,
+        [gate, up]: [&Matrix; 2],
+        inputs: &Grid<Quants>,
+        hidden: &mut Grid<Quants>,
+    ) {
         let (tokens, activation) = (inputs.tokens(), self.0.weights.architecture.activation);
-        let cells = hidden.reshape(layer.gate.strips, tokens);
+        let cells = hidden.reshape(gate.strips, tokens);
         self.0.threads.for_each_chunk(cells, tokens, |strip, cells| {
             let mut products = vec![Floats::default(); 2 * tokens];
             let (gates, ups) = products.split_at_mut(tokens);
-            self.multiply_strip(&layer.gate, strip, inputs, gates);
-            self.multiply_strip(&layer.up, strip, inputs, ups);
+            self.multiply_strip(gate, strip, inputs, gates);
+            self.multiply_strip(up, strip, inputs, ups);
             elementwise::gate_and_quantize(self.0.instructions, activation, gates, ups, cells);
         });
     }
@@ -118,7 +123,7 @@ impl Ops<'_> {
     }
 
     /// For each token, one over the root mean square of its first `groups`.
-    fn inverse_rms(self, values: &Grid<Floats>, groups: usize) -> Vec<f32> {
+    pub(super) fn inverse_rms(self, values: &Grid<Floats>, groups: usize) -> Vec<f32> {
         let (cells, tokens) = (values.cells(0..groups), values.tokens());
         let mut factors = vec![0.0; tokens];
         self.0.threads.for_each_chunk_if(

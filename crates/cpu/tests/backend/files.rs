@@ -1,16 +1,21 @@
 //! GGUF files with random weights, in which every bit of every quant is random.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 
 use gguf_rs_lib::builder::GGUFBuilder;
 use gguf_rs_lib::format::GGUFTensorType::{self, *};
 use gguf_rs_lib::format::{MetadataArray, MetadataValue};
-use half::f16;
+use half::{bf16, f16};
 use model::noise;
 use tempfile::NamedTempFile;
 
-pub(crate) const FAMILIES: [&str; 4] = ["llama", "qwen2", "qwen3", "gemma3"];
-pub(crate) const FORMATS: [GGUFTensorType; 8] = [Q4_0, Q4_1, Q5_0, Q5_1, Q8_0, Q4_K, Q5_K, Q6_K];
+pub(crate) const FAMILIES: [&str; 5] = ["llama", "qwen2", "qwen3", "gemma3", "qwen3moe"];
+pub(crate) const FORMATS: [GGUFTensorType; 13] =
+    [Q4_0, Q4_1, Q5_0, Q5_1, Q8_0, Q4_K, Q5_K, Q6_K, Q3_K, IQ4_NL, IQ4_XS, F16, BF16];
+/// More than the 32 that the router scores at once.
+pub(crate) const EXPERTS: usize = 40;
+pub(crate) const ACTIVE_EXPERTS: usize = 4;
 /// Not a whole number of strips.
 pub(crate) const VOCABULARY: usize = 300;
 const WIDTH: usize = 256;
@@ -31,15 +36,18 @@ impl Recipe {
     pub(crate) fn new(family: &str, formats: &[GGUFTensorType]) -> Self {
         let (layers, head) = match family {
             "gemma3" => (6, 64),
-            "qwen3" => (2, 64),
+            "qwen3" | "qwen3moe" => (2, 64),
             _ => (2, WIDTH / HEADS),
         };
         let mut this =
             Self { metadata: tokenizer(), tensors: BTreeMap::new(), overwrites: BTreeMap::new() };
         this.metadata.insert("general.architecture".into(), MetadataValue::String(family.into()));
         let mut set = |key: &str, value| this.metadata.insert(format!("{family}.{key}"), value);
-        // The Qwen models have a product that is long enough to be cut into slices.
-        let hidden = if family.starts_with("qwen") { 4352 } else { 512 };
+        let hidden = match family {
+            // Long enough for a product to be cut into slices.
+            "qwen2" | "qwen3" => 4352,
+            _ => 512,
+        };
         for (key, size) in [
             ("block_count", layers),
             ("context_length", 16_384),
@@ -65,15 +73,47 @@ impl Recipe {
             let kind = if shape.len() == 1 { F32 } else { formats.next().unwrap() };
             this.tensors.insert(name, (shape, kind));
         }
-        this
+        if family == "qwen3moe" { this.with_experts(family) } else { this }
+    }
+
+    /// Replaces each feed-forward network with a mixture of experts.
+    pub(crate) fn with_experts(mut self, family: &str) -> Self {
+        // Qwen 3 has a key for the experts' width. Mixtral, whose family is llama, does not.
+        let key =
+            if family == "llama" { "feed_forward_length" } else { "expert_feed_forward_length" };
+        let sizes =
+            [(key, WIDTH), ("expert_count", EXPERTS), ("expert_used_count", ACTIVE_EXPERTS)];
+        for (key, size) in sizes {
+            self.metadata.insert(format!("{family}.{key}"), MetadataValue::U32(size as u32));
+        }
+        for (name, (_, kind)) in self.tensors.clone() {
+            if name.contains("ffn_norm") {
+                self.tensors.insert(name.replace("norm", "gate_inp"), (vec![WIDTH, EXPERTS], F32));
+            } else if name.contains("ffn_") {
+                self.tensors.remove(&name);
+                let name = name.replace(".weight", "_exps.weight");
+                self.tensors.insert(name, (vec![WIDTH, WIDTH, EXPERTS], kind));
+            }
+        }
+        self
     }
 
     pub(crate) fn write(&self) -> NamedTempFile {
+        let file = NamedTempFile::new().unwrap();
+        self.write_part(file.path(), 0, 1);
+        file
+    }
+
+    /// Writes one of several `parts`. The first has the metadata, and the tensors are dealt out in turn.
+    pub(crate) fn write_part(&self, path: &Path, part: usize, parts: usize) {
         let mut builder = GGUFBuilder::new();
-        for (key, value) in &self.metadata {
+        for (key, value) in self.metadata.iter().filter(|_| part == 0) {
             builder = builder.add_metadata(key, value.clone());
         }
-        for (seed, (name, (shape, kind))) in (0..).zip(&self.tensors) {
+        if parts > 1 {
+            builder = builder.add_metadata("split.count", MetadataValue::U16(parts as u16));
+        }
+        for (seed, (name, (shape, kind))) in (0..).zip(&self.tensors).skip(part).step_by(parts) {
             let mut data = random_tensor(seed, name, shape, *kind);
             if let Some(bytes) = self.overwrites.get(name) {
                 data[..bytes.len()].copy_from_slice(bytes);
@@ -81,9 +121,7 @@ impl Recipe {
             let shape = shape.iter().map(|&size| size as u64).collect();
             builder = builder.add_tensor(name, shape, *kind, data).unwrap();
         }
-        let file = NamedTempFile::new().unwrap();
-        builder.build_to_file(file.path()).unwrap();
-        file
+        builder.build_to_file(path).unwrap();
     }
 }
 
@@ -110,7 +148,7 @@ fn shapes(family: &str, layers: usize, head: usize, hidden: usize) -> Vec<(Strin
             ("attn_k.bias", vec![keys]),
             ("attn_v.bias", vec![keys]),
         ]),
-        "qwen3" => layer.extend(head_norms),
+        "qwen3" | "qwen3moe" => layer.extend(head_norms),
         _ => {
             layer.extend(head_norms);
             layer.extend(
@@ -131,21 +169,18 @@ fn shapes(family: &str, layers: usize, head: usize, hidden: usize) -> Vec<(Strin
 fn random_tensor(seed: u64, name: &str, shape: &[usize], kind: GGUFTensorType) -> Vec<u8> {
     let bell = |index: usize| noise::bell(noise::hash(seed, index as u64));
     let (count, deviation) = (shape.iter().product::<usize>(), (shape[0] as f32).sqrt().recip());
+    let floats = (0..count).map(|index| deviation * bell(index));
     // A block's weights and bytes, where its scale is, the deviation of the integers that this
     // multiplies, and the ratio to it of the minimum that centres them.
     let (weights, bytes, scale_at, spread, minimum) = match kind {
-        F32 => {
+        F32 if shape.len() == 1 => {
             let mean = if name.ends_with("bias") { 0.0 } else { 1.0 };
-            return (0..count)
-                .flat_map(|index| (mean + 0.25 * bell(index)).to_le_bytes())
-                .collect();
+            return (0..count).flat_map(|it| (mean + 0.25 * bell(it)).to_le_bytes()).collect();
         }
-        F16 => {
-            return (0..count)
-                .flat_map(|it| f16::from_f32(deviation * bell(it)).to_le_bytes())
-                .collect();
-        }
-        Q4_0 | IQ4_NL => (32, 18, 0, 4.6, None),
+        F32 => return floats.flat_map(f32::to_le_bytes).collect(),
+        F16 => return floats.flat_map(|it| f16::from_f32(it).to_le_bytes()).collect(),
+        BF16 => return floats.flat_map(|it| bf16::from_f32(it).to_le_bytes()).collect(),
+        Q4_0 => (32, 18, 0, 4.6, None),
         Q4_1 => (32, 20, 0, 4.6, Some(-7.5)),
         Q5_0 => (32, 22, 0, 9.2, None),
         Q5_1 => (32, 24, 0, 9.2, Some(-15.5)),
@@ -153,6 +188,10 @@ fn random_tensor(seed: u64, name: &str, shape: &[usize], kind: GGUFTensorType) -
         Q4_K => (256, 144, 0, 260.0, Some(7.5)),
         Q5_K => (256, 176, 0, 520.0, Some(15.5)),
         Q6_K => (256, 210, 208, 1370.0, None),
+        Q3_K => (256, 110, 108, 43.0, None),
+        IQ4_NL => (32, 18, 0, 68.0, None),
+        IQ4_XS => (256, 136, 0, 1260.0, None),
+        Q2_K => (256, 84, 80, 1.0, None),
         _ => unimplemented!("{kind:?}"),
     };
     let random = (0..).flat_map(|index| noise::hash(!seed, index).to_le_bytes());

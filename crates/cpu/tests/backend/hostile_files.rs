@@ -3,7 +3,7 @@
 use std::num::NonZero;
 
 use draftmesh_cpu::{CpuDraft, CpuTarget, Hardware, InstructionSet, Settings};
-use gguf_rs_lib::format::GGUFTensorType::{F32, Q4_0, Q8_0};
+use gguf_rs_lib::format::GGUFTensorType::{F16, F32, Q4_0, Q8_0};
 use gguf_rs_lib::format::MetadataValue;
 use half::f16;
 use model::{Chat, DraftModel, Finish, Message, Model, Role};
@@ -19,7 +19,7 @@ fn chat() -> Chat {
 
 #[test]
 fn any_number_in_the_metadata_may_be_absurd() {
-    for family in ["llama", "gemma3"] {
+    for family in ["qwen3moe", "gemma3"] {
         let mut recipe = Recipe::new(family, &[Q4_0]);
         // Without this key, nothing in the metadata contradicts a huge `key_length`.
         recipe.metadata.remove(&format!("{family}.attention.value_length"));
@@ -75,7 +75,7 @@ fn a_huge_token_or_vocabulary_is_refused() {
 
 #[test]
 fn a_nan_in_any_tensor_ends_the_reply_with_an_error_and_silences_the_draft_model() {
-    let mut recipe = Recipe::new("qwen3", &[Q8_0]);
+    let mut recipe = Recipe::new("qwen3", &[Q8_0, F16]);
     for (name, (_, kind)) in recipe.tensors.clone() {
         // The first row of the embedding belongs to a token that is not in the chat.
         if name == "token_embd.weight" {

@@ -3,9 +3,10 @@
 use std::num::NonZero;
 
 use draftmesh_cpu::{CpuTarget, Hardware, InstructionSet, Settings};
+use gguf_rs_lib::format::GGUFTensorType::Q8_0;
 use model::{BlockId, DraftNode, Logits, Model, NotABlock, Segment, Token, block_table, noise};
 
-use crate::files::{FAMILIES, FORMATS, Recipe};
+use crate::files::{ACTIVE_EXPERTS, EXPERTS, FAMILIES, FORMATS, Recipe};
 use crate::{load, logits_after, random_text};
 
 /// The most tokens that a stream reaches here.
@@ -85,14 +86,48 @@ fn every_instruction_set_and_number_of_threads_gives_the_same_bits() {
 /// Machines of every kind and releases of every age share a cluster only while this holds.
 #[test]
 fn the_logits_are_those_that_earlier_releases_computed() {
-    let mut digest = blake3::Hasher::new();
-    for family in FAMILIES {
-        let mut model = load(Recipe::new(family, &FORMATS).write().path());
-        for (_, logit) in logits_after(&mut model, &random_text(1, 100), 0) {
-            digest.update(&logit.to_le_bytes());
+    let digest = |families: &[&str], formats| {
+        let mut digest = blake3::Hasher::new();
+        for family in families {
+            let mut model = load(Recipe::new(family, formats).write().path());
+            for (_, logit) in logits_after(&mut model, &random_text(1, 100), 0) {
+                digest.update(&logit.to_le_bytes());
+            }
         }
-    }
-    assert_eq!(&digest.finalize().to_hex()[..16], "525348e1f1a5526f");
+        digest.finalize().to_hex()[..16].to_owned()
+    };
+    assert_eq!(digest(&FAMILIES[..4], &FORMATS[..8]), "525348e1f1a5526f");
+    assert_eq!(digest(&FAMILIES[4..], &FORMATS), "9af3bd902ed63ce1");
+}
+
+#[test]
+fn experts_that_tie_are_chosen_by_their_numbers() {
+    // Every score is zero. An expert whose `down` matrix is zero adds nothing, if it is chosen.
+    let with_silent_experts = |count: usize| {
+        let mut recipe = Recipe::new("qwen3moe", &[Q8_0]);
+        for (name, (shape, _)) in &recipe.tensors {
+            let zeros = match name.split('.').nth(2) {
+                Some("ffn_gate_inp") => shape[0] * EXPERTS * size_of::<f32>(),
+                Some("ffn_down_exps") => shape[0] * shape[1] * count * 34 / 32,
+                _ => continue,
+            };
+            recipe.overwrites.insert(name.clone(), vec![0; zeros]);
+        }
+        bits(&logits_after(&mut load(recipe.write().path()), &random_text(6, 50), 0))
+    };
+    let all = with_silent_experts(EXPERTS);
+    assert!(with_silent_experts(ACTIVE_EXPERTS) == all);
+    assert!(with_silent_experts(ACTIVE_EXPERTS - 1) != all);
+}
+
+#[test]
+fn a_mixture_of_experts_is_invariant_in_passes_of_hundreds_of_tokens() {
+    let mut model = load(Recipe::new("qwen3moe", &FORMATS).write().path());
+    let text = random_text(7, 700);
+    let whole = logits_after(&mut model, &text, 0);
+    let pieces =
+        (0..700).step_by(7).map(|cached| logits_after(&mut model, &text[..cached + 7], cached));
+    assert_eq!(bits(&pieces.reduce(|_, later| later).unwrap()), bits(&whole));
 }
 
 #[test]

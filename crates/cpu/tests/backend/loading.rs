@@ -1,6 +1,7 @@
 //! A file that cannot be served gets an error that says why.
 
 use std::fs;
+use std::path::Path;
 
 use draftmesh_cpu::{CpuDraft, CpuTarget, Error, Settings};
 use gguf_rs_lib::format::GGUFTensorType::*;
@@ -8,7 +9,7 @@ use gguf_rs_lib::format::MetadataValue;
 use model::{Chat, Message, Model, Role};
 
 use crate::files::Recipe;
-use crate::{load, one_thread};
+use crate::{load, logits_after, one_thread, random_text};
 
 pub(crate) fn refusal(recipe: &Recipe) -> String {
     let outcome = CpuTarget::load(recipe.write().path(), &Settings::default(), one_thread());
@@ -34,22 +35,45 @@ fn a_missing_foreign_or_truncated_file_is_an_error() {
 fn whatever_is_not_supported_is_named() {
     let text = |text: &str| MetadataValue::String(text.into());
     for (key, value, named) in [
-        ("general.architecture", text("mamba"), "architecture mamba"),
+        (
+            "general.architecture",
+            text("mamba"),
+            "mamba is not supported. The architectures that are",
+        ),
         ("tokenizer.ggml.model", text("bert"), "tokenizer bert"),
         ("llama.rope.scaling.type", text("yarn"), "yarn"),
-        ("llama.expert_count", MetadataValue::U32(8), "mixture of experts"),
+        ("llama.expert_count", MetadataValue::U32(8), "expert_used_count is missing"),
         ("llama.rope.dimension_count", MetadataValue::U32(16), "part of a head"),
         ("llama.block_count", MetadataValue::U32(3), "blk.2.attn_norm.weight is missing"),
         ("llama.block_count", MetadataValue::U32(1), "the tensor blk.1."),
         ("llama.feed_forward_length", MetadataValue::U32(64), "ffn_gate.weight has the shape"),
-        ("split.count", MetadataValue::U16(2), "several files"),
+        ("split.count", MetadataValue::U16(2), "in 2 files; give the first"),
     ] {
         let mut recipe = Recipe::new("llama", &[Q4_0]);
         recipe.metadata.insert(key.into(), value);
         assert!(refusal(&recipe).contains(named), "{}", refusal(&recipe));
     }
-    assert!(refusal(&Recipe::new("llama", &[Q4_0, IQ4_NL])).contains("IQ4_NL, of blk.0."));
-    assert!(refusal(&Recipe::new("llama", &[F16])).contains("F16, of blk.0."));
+    assert!(refusal(&Recipe::new("llama", &[Q4_0, Q2_K])).contains("Q2_K, of blk.0."));
+}
+
+#[test]
+fn a_model_in_several_files_is_the_same_model_and_needs_them_all() {
+    let (mut recipe, folder) = (Recipe::new("qwen3moe", &[Q4_0]), tempfile::tempdir().unwrap());
+    let paths = [1, 2, 3].map(|part| folder.path().join(format!("big-{part:05}-of-00003.gguf")));
+    (0..3).for_each(|part| recipe.write_part(&paths[part], part, 3));
+    let (mut split, text) = (load(&paths[0]), random_text(8, 20));
+    let expected = logits_after(&mut load(recipe.write().path()), &text, 0);
+    assert_eq!(logits_after(&mut split, &text, 0), expected);
+    assert_eq!(model::name(Some(&paths[0])), "big");
+
+    recipe.overwrites = recipe.tensors.keys().map(|name| (name.clone(), vec![0])).collect();
+    recipe.write_part(&paths[2], 2, 3);
+    assert_ne!(load(&paths[0]).weights_fingerprint(), split.weights_fingerprint());
+
+    let refusal = |path: &Path| CpuDraft::load(path, one_thread()).err().unwrap().to_string();
+    assert!(refusal(&paths[1]).contains("give the first"));
+    fs::remove_file(&paths[2]).unwrap();
+    assert!(refusal(&paths[0]).contains("big-00003-of-00003.gguf, but the file cannot be read"));
 }
 
 #[test]

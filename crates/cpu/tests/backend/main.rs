@@ -5,6 +5,7 @@ mod files;
 mod hostile_files;
 mod invariance;
 mod loading;
+mod reference;
 mod small_model;
 
 use std::num::NonZero;
