@@ -11,7 +11,7 @@ use model::{BlockId, DraftModel, DraftToken, Fingerprint, Logits, Sampler, Token
 use crate::architecture::Architecture;
 use crate::gguf::Gguf;
 use crate::kv_cache::{BLOCK_TOKENS, Slot};
-use crate::transformer::{Engine, Input, Transformer};
+use crate::transformer::{Input, Runtime, Transformer};
 use crate::vocabulary::Vocabulary;
 use crate::{Error, Hardware};
 
@@ -52,10 +52,10 @@ impl CpuDraft {
         Ok(Self::new(hardware.load(file, architecture, &vocabulary)?, vocabulary))
     }
 
-    pub(crate) fn new(engine: Engine, vocabulary: Arc<Vocabulary>) -> Self {
-        let tokens = engine.weights.architecture.context_tokens.min(MAX_CONTEXT_TOKENS);
+    pub(crate) fn new(runtime: Runtime, vocabulary: Arc<Vocabulary>) -> Self {
+        let tokens = runtime.weights.architecture.context_tokens.min(MAX_CONTEXT_TOKENS);
         Self {
-            transformer: Transformer::new(engine),
+            transformer: Transformer::new(runtime),
             vocabulary,
             table: (0..tokens.div_ceil(BLOCK_TOKENS) as u32).map(BlockId).collect(),
             context: Vec::new(),

@@ -50,11 +50,11 @@ impl Hardware {
         file: gguf::Gguf,
         architecture: architecture::Architecture,
         vocabulary: &vocabulary::Vocabulary,
-    ) -> Result<transformer::Engine, Error> {
+    ) -> Result<transformer::Runtime, Error> {
         let threads = Arc::new(threads::Threads::new(self.threads));
         let weights = threads
             .run(|| weights::Weights::load(file, architecture, vocabulary.size(), &threads))?;
-        Ok(transformer::Engine {
+        Ok(transformer::Runtime {
             weights: Arc::new(weights),
             threads,
             instructions: self.instructions,

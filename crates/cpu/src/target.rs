@@ -65,7 +65,7 @@ impl CpuTarget {
         let template = settings.chat_template.as_deref();
         let tokenizer = Arc::new(ChatTokenizer::read(&file, vocabulary.clone(), template)?);
 
-        let (engine, digest) = std::thread::scope(|scope| {
+        let (runtime, digest) = std::thread::scope(|scope| {
             let paths = file.paths.clone();
             let digest = scope.spawn(move || digest_files(&paths));
             (
@@ -79,7 +79,7 @@ impl CpuTarget {
             .update(&(context_tokens as u64).to_le_bytes())
             .update(template.unwrap_or("").as_bytes());
         Ok(Self {
-            transformer: Transformer::new(engine?),
+            transformer: Transformer::new(runtime?),
             vocabulary,
             tokenizer,
             context_tokens,
@@ -122,7 +122,7 @@ impl Model for CpuTarget {
     }
 
     fn draft_model(&self) -> Box<dyn DraftModel> {
-        Box::new(CpuDraft::new(self.transformer.engine.clone(), self.vocabulary.clone()))
+        Box::new(CpuDraft::new(self.transformer.runtime.clone(), self.vocabulary.clone()))
     }
 
     fn forward(&mut self, batch: &[Segment]) {

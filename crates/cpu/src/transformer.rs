@@ -65,14 +65,14 @@ impl<'a> Input<'a> {
 
 /// Weights, and how to run them. Clones share both the memory and the threads.
 #[derive(Clone)]
-pub(crate) struct Engine {
+pub(crate) struct Runtime {
     pub(crate) weights: Arc<Weights>,
     pub(crate) threads: Arc<Threads>,
     pub(crate) instructions: InstructionSet,
 }
 
 pub(crate) struct Transformer {
-    pub(crate) engine: Engine,
+    pub(crate) runtime: Runtime,
     pub(crate) cache: KvCache,
     activations: Activations,
     /// The logits of each micro-batch of the last pass. Later entries are only spare memory.
@@ -89,21 +89,21 @@ struct Activations {
 }
 
 impl Transformer {
-    pub(crate) fn new(engine: Engine) -> Self {
-        let cache = KvCache::new(&engine.weights.architecture);
-        Self { engine, cache, activations: Activations::default(), logits: Vec::new() }
+    pub(crate) fn new(runtime: Runtime) -> Self {
+        let cache = KvCache::new(&runtime.weights.architecture);
+        Self { runtime, cache, activations: Activations::default(), logits: Vec::new() }
     }
 
     /// Stores each input's keys and values, and computes the logits of those that want them.
     pub(crate) fn forward(&mut self, inputs: &[Input]) {
-        let Self { engine, cache, activations, logits } = self;
-        let is_dense = engine.weights.architecture.experts.is_none();
+        let Self { runtime, cache, activations, logits } = self;
+        let is_dense = runtime.weights.architecture.experts.is_none();
         let most = if is_dense { MICRO_BATCH_TOKENS } else { MIXTURE_MICRO_BATCH_TOKENS };
         let parts = even_ranges(inputs.len(), most);
         logits.resize_with(logits.len().max(parts.len()), Grid::default);
-        engine.threads.run(|| {
+        runtime.threads.run(|| {
             for (part, logits) in parts.zip(logits) {
-                activations.run(Ops(engine), cache, &inputs[part], logits);
+                activations.run(Ops(runtime), cache, &inputs[part], logits);
             }
         });
     }

@@ -1,7 +1,7 @@
 //! The steps of a layer other than attention, each shared among the threads.
 
 use super::grid::Grid;
-use super::{Engine, Input};
+use super::{Input, Runtime};
 use crate::kernels::{Floats, GROUP, Quants, elementwise, matmul};
 use crate::matrix::Matrix;
 use crate::weights::Projection;
@@ -10,7 +10,7 @@ use crate::weights::Projection;
 pub(super) const MANY_CELLS: usize = 512;
 
 #[derive(Clone, Copy)]
-pub(super) struct Ops<'a>(pub(super) &'a Engine);
+pub(super) struct Ops<'a>(pub(super) &'a Runtime);
 
 impl Ops<'_> {
     pub(super) fn embed(self, batch: &[Input], residual: &mut Grid<Floats>) {
