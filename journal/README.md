@@ -8,6 +8,7 @@ commit and the machine named beside it. The current ones are in [results.md](res
 - [baseline.md](baseline.md): the first whole version, which later ones are measured against.
 - [results.md](results.md): every scenario, on the finished code.
 - [stand-in.md](stand-in.md): small models that guess, and err, as real ones do.
+- [charging.md](charging.md): charging a model a cost from outside the anchor.
 - [simulated-peers.md](simulated-peers.md): making thousands of peers pay a desktop's price.
 
 ## Speculating

@@ -10,7 +10,8 @@ use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use arbitrary::Arbitrary;
-use model::{Chat, Cost, Message, Model, Request, Role, Token};
+use cost::Cost;
+use model::{Chat, Message, Model, Request, Role, Token};
 use protocol::drafting::{Draft, FromPeer, Job};
 use protocol::{AccountId, CacheScope, Epoch, JobId, Position, Privacy, StreamId};
 use speculation::{

@@ -14,7 +14,6 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
 use ledger::Ledger;
 use link::Links;
-use model::TransferCost;
 use prometheus_client::registry::Registry;
 use protocol::kv_transfer::{Request, Response};
 use protocol::{AnchorId, StreamId};
@@ -45,7 +44,6 @@ pub(crate) enum Event {
 pub struct KvTransfer {
     mirror: Mirror,
     is_enabled: bool,
-    cost: TransferCost,
     ledger: Ledger,
     links: Links,
     outboxes: BTreeMap<AnchorId, Outbox>,
@@ -60,24 +58,23 @@ impl KvTransfer {
     /// Also returns what serves the links that other anchors dial.
     pub(crate) fn new(
         anchor: AnchorId,
-        cost: TransferCost,
+        tokens_per_s: f64,
         block_tokens: usize,
         ledger: Ledger,
         links: Links,
         registry: &mut Registry,
     ) -> (Self, Receiving) {
-        let is_enabled = cost.link_gbit_per_s > 0.0;
+        let is_enabled = tokens_per_s > 0.0;
         let (events, metrics) = (mpsc::channel(EVENTS), TransferMetrics::register(registry));
-        let egress = Pacer::new(cost, block_tokens, metrics.tokens("sent"));
-        let ingress = Pacer::new(cost, block_tokens, metrics.tokens("received"));
+        let egress = Pacer::new(tokens_per_s, block_tokens, metrics.tokens("sent"));
+        let ingress = Pacer::new(tokens_per_s, block_tokens, metrics.tokens("received"));
         let receiving = Receiving { events: events.0.clone(), ingress, is_enabled };
-        let block_time = if is_enabled { cost.send(block_tokens, 1) } else { BATCH_TIME };
-        let mirror = Mirror::new(anchor, BATCH_TIME.div_duration_f64(block_time).ceil() as usize);
+        let batch_blocks = BATCH_TIME.as_secs_f64() * tokens_per_s / block_tokens as f64;
+        let mirror = Mirror::new(anchor, batch_blocks.ceil() as usize);
         let (outboxes, diallers, exports) = Default::default();
         let transfer = Self {
             mirror,
             is_enabled,
-            cost,
             ledger,
             links,
             outboxes,
@@ -160,10 +157,9 @@ impl KvTransfer {
         }
     }
 
-    /// How fast blocks would be imported, going by all copies so far. Zero if there have been none.
+    /// How fast blocks would be imported. Zero if none has been copied yet.
     pub fn import_tokens_per_s(&self) -> f32 {
-        let charged = self.cost.copy(0, 1).as_secs_f64();
-        self.metrics.seconds_per_token().map_or(0.0, |measured| 1.0 / measured.max(charged)) as f32
+        self.metrics.import_tokens_per_s() as f32
     }
 
     /// Refreshes the gauges.

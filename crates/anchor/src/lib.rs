@@ -8,6 +8,7 @@ pub mod gateways;
 mod keys;
 mod kv_transfer;
 mod maintenance;
+mod models;
 mod operators;
 pub mod passes;
 pub mod peers;
@@ -18,12 +19,11 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use ledger::Ledger;
 use link::{Identity, Incoming, Links, Listener, Network, Purpose};
-use model::{Cost, Fingerprint, Model, TransferCost};
 use prometheus_client::registry::Registry;
 use protocol::Address;
 use replication::Disk;
 use secrets::Keyring;
-use speculation::{Policy, ProbeText};
+use speculation::Policy;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -31,7 +31,8 @@ use tokio::time::sleep;
 use self::gateways::{GatewayService, RequestTokenizer, Tokenizing};
 use self::kv_transfer::{KvTransfer, Receiving};
 use self::maintenance::Maintenance;
-pub use self::passes::Pacing;
+pub use self::models::Models;
+pub use self::passes::ModelThread;
 use self::passes::{PassSettings, StatusClient};
 use self::peers::{DraftModelFile, JoinRules, TerminalLimits};
 
@@ -61,14 +62,32 @@ pub struct Settings {
     pub draft_model: Option<Arc<DraftModelFile>>,
     /// What clients call the model.
     pub model_name: String,
-    /// What a pass is charged.
-    pub cost: Cost,
-    /// What a copy of a KV block is charged, and the limits on copies.
-    pub transfer_cost: TransferCost,
-    /// How they are charged. [`Pacing::Simulated`] also keeps the anchor from starting any thread.
-    pub pacing: Pacing,
+    /// The sizes of its KV cache.
+    pub kv_cache: KvCacheSettings,
+    /// Where the model runs.
+    pub model_thread: ModelThread,
     /// How to speculate.
     pub policy: Policy,
+}
+
+/// How much KV cache an anchor keeps, and how fast it copies it to other anchors.
+#[derive(Clone, Copy, Debug)]
+pub struct KvCacheSettings {
+    /// The most tokens in the model's cache.
+    pub tokens: usize,
+    /// The most tokens in host memory, which holds the copies that a failover needs.
+    pub host_tokens: usize,
+    /// The most tokens that all copies together may move in a second, in each direction. Zero turns
+    /// mirroring off.
+    pub link_tokens_per_s: f64,
+}
+
+impl KvCacheSettings {
+    /// A cache of `tokens`, with the usual amount of host memory. That has room for the anchor's own
+    /// streams, as many again for which it is the standby, and some that have ended.
+    pub fn new(tokens: usize, link_tokens_per_s: f64) -> Self {
+        Self { tokens, host_tokens: (tokens * 5 / 2).min(1_000_000), link_tokens_per_s }
+    }
 }
 
 /// Why an anchor cannot run.
@@ -114,7 +133,7 @@ impl Anchor {
     /// Starts an anchor, without waiting for the others.
     pub async fn start(
         settings: Settings,
-        mut model: Box<dyn Model>,
+        models: Models,
         network: Arc<dyn Network>,
         disk: Arc<dyn Disk>,
         registry: &mut Registry,
@@ -124,37 +143,35 @@ impl Anchor {
             max_peers,
             draft_model,
             model_name,
-            cost,
-            transfer_cost,
-            pacing,
+            kv_cache,
+            model_thread,
             policy,
             ..
         } = settings;
-        let (id, seed) = (settings.ledger.id, settings.ledger.seed);
-        let (fingerprint, probe_text, timed_passes) = warm_up(&mut *model, seed, cost, pacing);
+        let (id, model, fingerprint) = (settings.ledger.id, &models.target, models.fingerprint);
         let link_listener = listen(&*network, "--listen", settings.listen).await?;
         let peer_listener = listen(&*network, "--peer-listen", settings.peer_listen).await?;
         let tls = settings.identity.acceptor();
         let links = Links::new(network, settings.identity);
         let incoming = links.incoming(link_listener);
         // The ledger must count room as the KV cache does, or it admits streams that then wait for some.
-        let (block_tokens, cache_tokens) = (model.block_tokens() as u64, cost.cache_tokens as u64);
+        let (block_tokens, cache_tokens) = (model.block_tokens() as u64, kv_cache.tokens as u64);
         let cache_tokens = cache_tokens - cache_tokens % block_tokens;
         let ledger_settings = ledger::Settings { block_tokens, cache_tokens, ..settings.ledger };
         let (ledger, ownership) =
             Ledger::start(ledger_settings, fingerprint, links.clone(), disk, registry).await?;
         let (kv_transfer, receiving) = KvTransfer::new(
             id,
-            transfer_cost,
+            kv_cache.link_tokens_per_s,
             model.block_tokens(),
             ledger.clone(),
             links,
             registry,
         );
 
-        let tokenizing = match pacing {
-            Pacing::Simulated => Tokenizing::Inline,
-            Pacing::Spin | Pacing::Sleep => Tokenizing::OnThreads,
+        let tokenizing = match model_thread {
+            ModelThread::Simulated(_) => Tokenizing::Inline,
+            ModelThread::Dedicated | ModelThread::Shared => Tokenizing::OnThreads,
         };
         let tokenizer =
             RequestTokenizer::new(model.tokenizer(), model.context_tokens(), tokenizing);
@@ -183,17 +200,7 @@ impl Anchor {
             max_peers,
             draft_model,
         };
-        let pass_settings = PassSettings {
-            id,
-            fingerprint,
-            cost,
-            transfer_cost,
-            kv_transfer,
-            pacing,
-            policy,
-            probe_text,
-            timed_passes,
-        };
+        let pass_settings = PassSettings { id, kv_cache, kv_transfer, model_thread, policy };
         let (events, peer_events) = mpsc::channel(PEER_EVENTS);
 
         let mut parts = JoinSet::new();
@@ -205,7 +212,7 @@ impl Anchor {
         );
         parts.spawn(passes::start(
             pass_settings,
-            model,
+            models,
             ledger.clone(),
             ownership,
             peer_events,
@@ -240,21 +247,6 @@ impl Anchor {
         sleep(SHUTDOWN_DELAY).await;
         Ok(())
     }
-}
-
-/// All that the model must do before it serves. That can take a while, so it comes before the ledger
-/// is told that this anchor wants streams.
-fn warm_up(
-    model: &mut dyn Model,
-    seed: u64,
-    cost: Cost,
-    pacing: Pacing,
-) -> (Fingerprint, ProbeText, Vec<(usize, Duration)>) {
-    // A stand-in's passes take the time that they are charged, and that is paid only once it serves.
-    let is_timed = pacing != Pacing::Simulated && cost.pass(1, 0).is_zero();
-    let (fingerprint, probe_text) = (model::fingerprint(model), ProbeText::new(model, seed));
-    let timed = is_timed.then(|| model::time_passes(model, std::time::Instant::now));
-    (fingerprint, probe_text, timed.unwrap_or_default())
 }
 
 async fn listen(

@@ -11,26 +11,23 @@ use std::pin::pin;
 use std::time::Duration;
 
 use ledger::{Append, Ledger, OwnershipChange, OwnershipChanges};
-use model::{Cost, Fingerprint, Model, TransferCost};
 use prometheus_client::registry::Registry;
 use protocol::drafting::ToPeer;
 use protocol::serving::Origin;
 use protocol::{AnchorId, LoadReport, StreamId};
-use speculation::{
-    Assignment, Credentials, Engine, KvCache, PeerId, Policy, ProbeText, SelfDrafter, Verified,
-};
+use speculation::{Assignment, Credentials, Engine, KvCache, PeerId, Policy, Verified};
 use tokio::sync::mpsc;
 use tokio::time::{Interval, MissedTickBehavior, interval};
 
 use self::metrics::PassMetrics;
 use self::redirects::Redirects;
-pub use self::runner::Pacing;
-use self::runner::{Models, Runner};
+pub use self::runner::ModelThread;
+use self::runner::Runner;
 pub use self::status::{StatusClient, StatusRecorder};
 use self::watchdog::{Watchdog, watch_copy};
 use crate::kv_transfer::{Event, KvTransfer};
 use crate::peers::PeerEvent;
-use crate::{Error, now};
+use crate::{Error, KvCacheSettings, Models, now};
 
 /// How often the gauges are refreshed, and probes are looked after when there are no passes.
 const MAINTENANCE_PERIOD: Duration = Duration::from_millis(100);
@@ -45,51 +42,33 @@ const MOVES_AT_ONCE: usize = 4;
 pub struct PassSettings {
     /// Which anchor this is.
     pub id: AnchorId,
-    /// The model's fingerprint, which is hashed into every KV block's digest.
-    pub fingerprint: Fingerprint,
-    /// What a pass is charged.
-    pub cost: Cost,
-    /// What a copy of a KV block is charged.
-    pub transfer_cost: TransferCost,
-    /// Its links for those copies.
+    /// The sizes of its KV cache.
+    pub kv_cache: KvCacheSettings,
+    /// Its links for copies of KV blocks.
     pub kv_transfer: KvTransfer,
-    /// How they are charged.
-    pub pacing: Pacing,
+    /// Where the model runs.
+    pub model_thread: ModelThread,
     /// How to speculate.
     pub policy: Policy,
-    /// What peers are probed on.
-    pub probe_text: ProbeText,
-    /// The tokens and times of passes that were run at start-up.
-    pub timed_passes: Vec<(usize, Duration)>,
 }
 
 /// Sets up the loop, which runs for as long as the returned future does. That ends only in failure.
 pub fn start(
     settings: PassSettings,
-    model: Box<dyn Model>,
+    models: Models,
     ledger: Ledger,
     ownership: OwnershipChanges,
     peer_events: mpsc::Receiver<PeerEvent>,
     status: StatusRecorder,
     registry: &mut Registry,
 ) -> impl Future<Output = Error> + use<> {
-    let PassSettings {
-        id,
-        fingerprint,
-        cost,
-        transfer_cost,
-        kv_transfer,
-        pacing,
-        policy,
-        probe_text,
-        timed_passes,
-    } = settings;
-    let own = policy.self_draft.then(|| SelfDrafter::new(cost));
-    let cache = KvCache::new(fingerprint, model.block_tokens(), cost.cache_tokens)
-        .with_host_memory(transfer_cost.host_tokens);
-    let mut engine = Engine::new(policy, model.tokenizer(), cache, probe_text);
+    let PassSettings { id, kv_cache, kv_transfer, model_thread, policy } = settings;
+    let Models { target, own, fingerprint, probe_text, timed_passes } = models;
+    let cache = KvCache::new(fingerprint, target.block_tokens(), kv_cache.tokens)
+        .with_host_memory(kv_cache.host_tokens);
+    let mut engine = Engine::new(policy, target.tokenizer(), cache, probe_text);
     timed_passes.into_iter().for_each(|(tokens, time)| engine.calibrate(tokens, time));
-    let runner = Runner::new(Models { target: model, own, cost, transfer_cost }, pacing);
+    let runner = Runner::new(target, own, model_thread);
     let mut maintenance = interval(MAINTENANCE_PERIOD);
     maintenance.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (outboxes, metrics) = (BTreeMap::new(), PassMetrics::register(registry));

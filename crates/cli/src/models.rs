@@ -1,4 +1,4 @@
-//! Which model a subcommand runs, the stand-in or a real one, and what its passes are charged.
+//! Which model a subcommand runs, the stand-in or a real one.
 
 use std::fs::read_to_string;
 use std::num::NonZero;
@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
 use cpu::{CpuDraft, CpuTarget, Hardware, InstructionSet};
-use model::{Cost, DraftModel, Fingerprint, Model};
+use model::{DraftModel, Fingerprint, Model};
 use stand_in::{StandInDraft, Target, Weights};
 
 /// A draft model is small, and more threads would mostly wait for each other.
@@ -51,8 +51,11 @@ pub struct CacheSize {
 pub struct Loaded {
     /// The model.
     pub model: Box<dyn Model>,
-    /// The tokens that its KV cache may hold, unless a cost profile decides that.
+    /// The tokens that its KV cache may hold. The stand-in's cache takes next to no memory, so it has
+    /// no size of its own.
     pub cache_tokens: Option<usize>,
+    /// What one token takes in its KV cache.
+    pub bytes_per_token: usize,
 }
 
 impl Choice {
@@ -65,7 +68,11 @@ impl Choice {
     pub fn load(&self, serving: Option<CacheSize>) -> Result<Loaded> {
         let Some(path) = &self.model else {
             let model = Box::new(Target::new(weights(self.corpus.as_deref())?));
-            return Ok(Loaded { model, cache_tokens: None });
+            return Ok(Loaded {
+                model,
+                cache_tokens: None,
+                bytes_per_token: Target::BYTES_PER_TOKEN,
+            });
         };
         let read = |file: &PathBuf| {
             read_to_string(file)
@@ -93,7 +100,7 @@ fn cpu_target(
         Some(slots) => usize::from(slots) * chat_tokens,
         None => (((cache_mib as usize) << 20) / model.bytes_per_token()).max(2 * chat_tokens),
     });
-    Ok(Loaded { model: Box::new(model), cache_tokens })
+    Ok(Loaded { bytes_per_token: model.bytes_per_token(), model: Box::new(model), cache_tokens })
 }
 
 fn instructions(name: &str) -> Result<InstructionSet, String> {
@@ -109,17 +116,6 @@ pub fn weights(corpus: Option<&Path>) -> Result<Arc<Weights>> {
     let corpus =
         read_to_string(path).with_context(|| format!("cannot read --corpus {}", path.display()))?;
     Weights::from_corpus(&corpus).map_err(|error| anyhow!("cannot use --corpus: {error}"))
-}
-
-/// The profile that `--cost` names.
-pub fn cost(name: &str) -> Result<Cost> {
-    if let Some(cost) = Cost::named(name) {
-        return Ok(cost);
-    }
-    let profile = read_to_string(name).with_context(|| {
-        format!("--cost {name} is not reference, fast, compute-bound, free or a file")
-    })?;
-    serde_json::from_str(&profile).with_context(|| format!("cannot use --cost {name}"))
 }
 
 /// A stand-in draft model, and the fingerprint of its vocabulary.

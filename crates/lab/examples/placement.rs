@@ -7,14 +7,15 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anchor::{Anchor, Pacing};
+use anchor::{Anchor, KvCacheSettings, ModelThread, Models};
 use clap::{Parser, ValueEnum};
+use cost::{Charged, Cost, Pacing, TransferCost};
 use draftmesh_lab::client::{Client, Exchange, Outcome};
 use draftmesh_lab::fleet::{self, Fleet, Shard};
 use draftmesh_lab::load::{Load, Traffic};
 use draftmesh_lab::workload::{Requests, Workload};
 use link::{Identity, Simulated};
-use model::{Cost, TransferCost};
+use model::SimulatedClock;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::registry::Registry;
 use protocol::AnchorId;
@@ -138,19 +139,20 @@ impl Cluster {
             anchors.push(process.clone());
             let (flags, disk, lives) = (flags.clone(), MemoryDisk::new(), RefCell::new(0..));
             sim.host(host(id), move || {
-                let settings = settings(&flags, id, lives.borrow_mut().next().unwrap_or(0));
+                let clock = SimulatedClock::default();
+                let settings =
+                    settings(&flags, id, lives.borrow_mut().next().unwrap_or(0), clock.clone());
                 let (process, disk) = (process.clone(), Arc::new(disk.clone()));
                 async move {
                     let (model, mut registry) =
                         (Target::new(Weights::built_in()), Registry::default());
-                    let anchor = Anchor::start(
-                        settings,
-                        Box::new(model),
-                        Arc::new(Simulated),
-                        disk,
-                        &mut registry,
-                    )
-                    .await?;
+                    let models =
+                        Models::new(Box::new(model), settings.ledger.seed).wrapped(|target| {
+                            Charged::new(target, Cost::reference(), Pacing::Simulated(clock))
+                        });
+                    let anchor =
+                        Anchor::start(settings, models, Arc::new(Simulated), disk, &mut registry)
+                            .await?;
                     process.metrics.replace(registry);
                     tokio::select! {
                     ended = anchor.run(process.sigterm.notified()) => return Ok(ended?),
@@ -321,7 +323,7 @@ fn report(exchanges: &[Exchange]) {
     );
 }
 
-fn settings(flags: &Flags, id: u32, life: u64) -> anchor::Settings {
+fn settings(flags: &Flags, id: u32, life: u64, clock: SimulatedClock) -> anchor::Settings {
     let cost = Cost::named("reference").expect("it is built in");
     let founders = (0..flags.anchors).map(|id| (AnchorId(id), format!("{}:7000", host(id))));
     let usual = ledger::Settings::new(AnchorId(id), founders.collect(), cost.cache_tokens as u64);
@@ -342,12 +344,11 @@ fn settings(flags: &Flags, id: u32, life: u64) -> anchor::Settings {
         secrets: None,
         draft_model: None,
         model_name: "stand-in".into(),
-        cost,
-        transfer_cost: TransferCost {
-            link_gbit_per_s: flags.link_gbit,
-            ..TransferCost::beside(&cost)
-        },
-        pacing: Pacing::Simulated,
+        kv_cache: KvCacheSettings::new(
+            cost.cache_tokens,
+            TransferCost::beside(&cost).link_tokens_per_s(flags.link_gbit, Target::BYTES_PER_TOKEN),
+        ),
+        model_thread: ModelThread::Simulated(clock),
         policy: Default::default(),
     }
 }

@@ -10,7 +10,8 @@ mod peers;
 
 use std::time::{Duration, Instant};
 
-use model::{Cost, Model};
+use cost::{Charged, Cost, Pacing};
+use model::{Clock, Model, SimulatedClock};
 use speculation::{
     Engine, KvCache, PassOutput, PeerBalancer, Policy, ProbeText, SelfDrafter, TokenCounts,
 };
@@ -70,13 +71,13 @@ pub struct Outcome {
 struct Anchor {
     engine: Engine,
     balancer: PeerBalancer,
-    model: Target,
+    model: Charged,
+    clock: Clock,
     own: Option<SelfDrafter>,
     pass: Option<(PassOutput, Duration)>,
 }
 
 struct Run {
-    cost: Cost,
     anchors: Vec<Anchor>,
     clients: Clients,
     peers: Peers,
@@ -93,7 +94,6 @@ impl Rehearsal {
         events.add(start, Event::Maintenance);
         let workload = Workload::new(Weights::built_in(), self.seed).with(self.requests);
         let mut run = Run {
-            cost: self.cost,
             anchors: (0..ANCHORS).map(|_| self.anchor()).collect(),
             clients: Clients::new(self, workload, start, &mut events),
             peers: Peers::new(self.fleet.as_ref(), self.seed, start, &mut events),
@@ -121,11 +121,14 @@ impl Rehearsal {
             KvCache::new(model.weights_fingerprint(), model.block_tokens(), self.cost.cache_tokens);
         let policy = Policy { privacy: self.requests.privacy, ..self.policy.clone() };
         let engine = Engine::new(policy, model.tokenizer(), cache, scripts);
+        let clock = SimulatedClock::default();
+        let pacing = Pacing::Simulated(clock.clone());
         Anchor {
             engine,
             balancer: PeerBalancer::default(),
-            model,
-            own: self.policy.self_draft.then(|| SelfDrafter::new(self.cost)),
+            model: Charged::new(Box::new(model), self.cost, pacing.clone()),
+            clock: Clock::Simulated(clock),
+            own: self.policy.self_draft.then(|| SelfDrafter::new(self.cost, pacing)),
             pass: None,
         }
     }
@@ -168,12 +171,11 @@ impl Run {
                 .own
                 .as_mut()
                 .map_or(Duration::ZERO, |own| own.draft(&mut plan, &anchor.model));
-            let price = self.cost.pass(plan.tokens(), plan.context_tokens());
-            let output = plan.run(&mut anchor.model);
+            let (output, time) = anchor.clock.time(&mut anchor.model, |model| plan.run(model));
             anchor.own.iter_mut().for_each(|own| own.follow(&output));
-            anchor.pass = Some((output, price));
+            anchor.pass = Some((output, time));
             anchor.engine.dispatch(now);
-            self.events.add(now + drafting + price + BETWEEN_PASSES, Event::PassEnds(index));
+            self.events.add(now + drafting + time + BETWEEN_PASSES, Event::PassEnds(index));
         }
     }
 

@@ -3,11 +3,11 @@
 
 use std::path::Path;
 
+use cost::Cost;
 use draftmesh_lab::fleet::{Class, Fleet};
 use draftmesh_lab::load::Traffic;
 use draftmesh_lab::rehearsal::{Outcome, Rehearsal, Timing};
 use draftmesh_lab::workload::{Dataset, Requests};
-use model::Cost;
 use speculation::Policy;
 
 fn alone(clients: usize, streams: usize) -> Rehearsal {

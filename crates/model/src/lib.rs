@@ -1,9 +1,9 @@
-//! The model interface, the seeded sampler, grammars, tool calls and cost profiles.
+//! The model interface, the seeded sampler, grammars and tool calls.
 //!
-//! Nothing here does I/O or reads a clock.
+//! Nothing here does I/O, and only a [`Clock`] reads the time.
 
 mod chat;
-mod cost;
+mod clock;
 mod draft;
 mod grammar;
 mod invariance;
@@ -21,7 +21,7 @@ mod tokenizer;
 mod tools;
 
 pub use chat::{Chat, Finish, Request, Unservable};
-pub use cost::{Cost, TransferCost};
+pub use clock::{Clock, SimulatedClock};
 pub use draft::{DraftModel, DraftToken};
 pub use grammar::GrammarCache;
 pub use invariance::{INVARIANCE_TEST_TOKENS, Variance, test_invariance};

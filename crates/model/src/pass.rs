@@ -84,6 +84,10 @@ pub trait Model: Send {
     /// others. Called once for each segment that had drafts, after its logits have been read.
     fn keep(&mut self, segment: usize, path: &[usize]);
 
+    /// Waits until all the work that it was given has finished, as one does for a GPU. Call it before
+    /// reading the clock to time that work, as [`Clock::time`](crate::Clock::time) does.
+    fn synchronize(&mut self) {}
+
     /// Erases a block, which may be empty already.
     fn free(&mut self, block: BlockId);
 

@@ -1,8 +1,8 @@
 //! A first estimate of what passes cost, from passes that are run before any stream is.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use crate::{BlockId, DraftNode, Model, Segment, Token, block_table};
+use crate::{BlockId, Clock, DraftNode, Model, Segment, Token, block_table};
 
 /// A CPU's curve is flat while it waits for memory, and turns upwards somewhere among these.
 const SIZES: [usize; 8] = [1, 4, 8, 12, 16, 24, 32, 64];
@@ -10,8 +10,8 @@ const SIZES: [usize; 8] = [1, 4, 8, 12, 16, 24, 32, 64];
 const REPEATS: usize = 2;
 
 /// For some sizes from 1 to 64, the time of a pass that computes logits for that many tokens, with
-/// an empty cache. `now` reads the clock. Uses the first blocks, and leaves them empty.
-pub fn time_passes(model: &mut dyn Model, now: impl Fn() -> Instant) -> Vec<(usize, Duration)> {
+/// an empty cache. Uses the first blocks, and leaves them empty.
+pub fn time_passes(model: &mut dyn Model, clock: &Clock) -> Vec<(usize, Duration)> {
     let blocks: Vec<BlockId> = block_table(model, 0, SIZES[SIZES.len() - 1]);
     let mut time = |tokens: usize| {
         let node = |index: usize| DraftNode { token: Token(0), parent: index.checked_sub(1) };
@@ -23,9 +23,7 @@ pub fn time_passes(model: &mut dyn Model, now: impl Fn() -> Instant) -> Vec<(usi
             drafts,
             samples: true,
         };
-        let began = now();
-        model.forward(&[segment]);
-        now() - began
+        clock.time(model, |model| model.forward(&[segment])).1
     };
     let best = |tokens| (tokens, (0..REPEATS).map(|_| time(tokens)).min().unwrap_or_default());
     let times = SIZES.map(best).to_vec();

@@ -10,18 +10,20 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anchor::peers::DraftModelFile;
-use anchor::{Anchor, Pacing, Settings};
+use anchor::{Anchor, KvCacheSettings, ModelThread, Models, Settings};
 use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
+use cost::{Charged, Cost, Pacing, TransferCost};
 use link::Tcp;
-use model::{Cost, Model, TransferCost};
+use model::Model;
 use prometheus_client::registry::Registry;
 use protocol::{Address, AnchorId, Privacy};
 use replication::Folder;
 use secrets::Role;
+use speculation::SelfDrafter;
 use tokio::runtime::Runtime;
 
-use cli::models::{self, CacheSize, Choice, Loaded};
+use cli::models::{CacheSize, Choice, Loaded};
 use cli::{scraping, stop};
 
 /// The flags of `draftmesh anchor`.
@@ -136,27 +138,22 @@ async fn run(flags: Flags) -> Result<()> {
             "this machine's clock is years behind, so replies will have wrong dates; set it"
         );
     }
-    let Loaded { model, cache_tokens } = flags.choice.load(Some(flags.cache))?;
-    let settings = flags.settings(&*model, cache_tokens)?;
+    let cost = Cost::load(flags.cost.as_deref().unwrap_or(flags.choice.usual_cost()))?;
+    let loaded = flags.choice.load(Some(flags.cache))?;
+    let settings = flags.settings(flags.kv_cache(&loaded, &cost)?)?;
     let metrics_listener = scraping::listen(flags.metrics_listen).await?;
     let (tls, stop) = (settings.identity.acceptor(), stop::signal()?);
 
     let mut registry = Registry::default();
+    let models = flags.models(loaded.model, cost, &settings);
     let disk = Arc::new(Folder::new(flags.data));
-    let anchor = Anchor::start(settings, model, Arc::new(Tcp), disk, &mut registry).await?;
+    let anchor = Anchor::start(settings, models, Arc::new(Tcp), disk, &mut registry).await?;
     tokio::spawn(metrics::serve(metrics_listener, Some(tls), registry));
     Ok(anchor.run(stop).await?)
 }
 
 impl Flags {
-    fn settings(&self, model: &dyn Model, cache_tokens: Option<usize>) -> Result<Settings> {
-        let mut cost = models::cost(self.cost.as_deref().unwrap_or(self.choice.usual_cost()))?;
-        cost.cache_tokens = cache_tokens.unwrap_or(cost.cache_tokens);
-        ensure!(
-            cost.cache_tokens >= model.context_tokens(),
-            "--cost: cache_tokens must be at least the model's context, {}",
-            model.context_tokens()
-        );
+    fn settings(&self, kv_cache: KvCacheSettings) -> Result<Settings> {
         let policy = self.policy.as_deref().map(serde_json::from_str).transpose();
         let policy: speculation::Policy =
             policy.context("cannot use --policy")?.unwrap_or_default();
@@ -166,7 +163,7 @@ impl Flags {
         );
         let secrets = secrets::Folder::at(&self.secrets);
         Ok(Settings {
-            ledger: self.ledger(cost.cache_tokens as u64)?,
+            ledger: self.ledger(kv_cache.tokens as u64)?,
             listen: self.listen.to_string(),
             peer_listen: self.peer_listen.to_string(),
             identity: secrets.followed_identity(Role::Anchor).context("cannot use --secrets")?,
@@ -176,23 +173,42 @@ impl Flags {
             draft_model: (self.draft_model.clone())
                 .map(|path| Arc::new(DraftModelFile::new(path, self.download_rate))),
             model_name: model::name(self.choice.model.as_deref()),
-            cost,
-            transfer_cost: self.transfer_cost(&cost)?,
-            pacing: self.pacing,
+            kv_cache,
+            model_thread: match self.pacing {
+                Pacing::Sleep => ModelThread::Shared,
+                _ => ModelThread::Dedicated,
+            },
             policy: speculation::Policy { privacy: self.privacy, ..policy },
         })
     }
 
-    fn transfer_cost(&self, cost: &Cost) -> Result<TransferCost> {
+    fn kv_cache(&self, loaded: &Loaded, cost: &Cost) -> Result<KvCacheSettings> {
+        let tokens = loaded.cache_tokens.unwrap_or(cost.cache_tokens);
+        let context = loaded.model.context_tokens();
+        ensure!(
+            tokens >= context,
+            "--cost: cache_tokens must be at least the model's context, {context}"
+        );
         ensure!(
             self.link_gbit == 0.0 || (0.001..1e6).contains(&self.link_gbit),
             "--link-gbit must be 0, or from 0.001 up"
         );
-        let published = TransferCost::beside(cost);
-        // Its own streams, as many that it stands by for, and some that have ended.
-        let usual = published.host_tokens.min(cost.cache_tokens * 5 / 2);
-        let host_tokens = self.host_cache_tokens.unwrap_or(usual);
-        Ok(TransferCost { link_gbit_per_s: self.link_gbit, host_tokens, ..published })
+        let rate =
+            TransferCost::beside(cost).link_tokens_per_s(self.link_gbit, loaded.bytes_per_token);
+        let usual = KvCacheSettings::new(tokens, rate);
+        let host_tokens = self.host_cache_tokens.unwrap_or(usual.host_tokens);
+        Ok(KvCacheSettings { host_tokens, ..usual })
+    }
+
+    /// A model is charged only for what it serves, and not for the passes that it runs at start-up.
+    fn models(&self, target: Box<dyn Model>, cost: Cost, settings: &Settings) -> Models {
+        let own = settings.policy.self_draft.then(|| SelfDrafter::new(cost, self.pacing.clone()));
+        let models = Models::new(target, settings.ledger.seed).drafting_with(own);
+        if cost.is_free() {
+            models.calibrated()
+        } else {
+            models.wrapped(|target| Charged::new(target, cost, self.pacing.clone()))
+        }
     }
 
     fn ledger(&self, cache_tokens: u64) -> Result<ledger::Settings> {

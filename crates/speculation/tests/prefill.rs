@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use cost::Cost;
 use draftmesh_speculation::{Assignment, Engine, KvCache, Policy, ProbeText};
-use model::{Chat, Cost, Message, Model, Request, Role, Token};
+use model::{Chat, Message, Model, Request, Role, Token};
 use protocol::{AccountId, CacheScope, Epoch, Privacy, StreamId};
 use stand_in::{Target, Weights};
 

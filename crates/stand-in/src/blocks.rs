@@ -10,7 +10,7 @@ use crate::weights::Entry;
 pub(crate) const BLOCK_TOKENS: usize = 16;
 
 /// What a block follows, its entries, and a hash of both.
-const EXPORTED_BYTES: usize = 8 + BLOCK_TOKENS * Entry::BYTES + 8;
+pub(crate) const EXPORTED_BYTES: usize = 8 + BLOCK_TOKENS * Entry::BYTES + 8;
 
 #[derive(Default)]
 pub(crate) struct Blocks(Vec<Block>);

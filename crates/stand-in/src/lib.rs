@@ -1,8 +1,8 @@
 //! Small deterministic models that behave, where speculation can tell, as real ones do.
 //!
 //! [`Weights`] are learnt from a corpus at start-up. [`Target`] runs them for an anchor, and
-//! [`StandInDraft`] runs a blurred copy of them for a peer. Neither charges for its time: see
-//! [`Cost`](model::Cost).
+//! [`StandInDraft`] runs a blurred copy of them for a peer. Both run as fast as they can. The `cost`
+//! crate makes a model take as long as a large one.
 
 mod blocks;
 mod calibration;

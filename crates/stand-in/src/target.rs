@@ -6,7 +6,7 @@ use std::sync::Arc;
 use model::{BlockId, DraftModel, Fingerprint, Logits, Model, NotABlock, Segment, Tokenizer};
 
 use crate::StandInDraft;
-use crate::blocks::{BLOCK_TOKENS, Blocks};
+use crate::blocks::{BLOCK_TOKENS, Blocks, EXPORTED_BYTES};
 use crate::weights::{Entry, Weights};
 
 const CONTEXT_TOKENS: usize = 8192;
@@ -36,6 +36,9 @@ struct Tree {
 }
 
 impl Target {
+    /// The size of its KV cache, when that is exported.
+    pub const BYTES_PER_TOKEN: usize = EXPORTED_BYTES / BLOCK_TOKENS;
+
     /// A model with an empty cache.
     pub fn new(weights: Arc<Weights>) -> Self {
         Self { weights, blocks: Blocks::default(), trees: Vec::new(), logits: Logits::new() }

@@ -4,7 +4,6 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use link::{Error, Link, Links, Purpose};
-use model::TransferCost;
 use prometheus_client::metrics::counter::Counter;
 use protocol::kv_transfer::{Request, Response};
 use protocol::{Address, AnchorId};
@@ -22,15 +21,20 @@ pub(super) type Outbox = mpsc::UnboundedSender<(Instant, Request)>;
 /// One direction of the anchor's network, which all its links share.
 #[derive(Clone)]
 pub(super) struct Pacer {
-    cost: TransferCost,
+    tokens_per_s: f64,
     block_tokens: usize,
     busy_until: Arc<Mutex<Instant>>,
     tokens: Counter,
 }
 
 impl Pacer {
-    pub(super) fn new(cost: TransferCost, block_tokens: usize, tokens: Counter) -> Self {
-        Self { cost, block_tokens, busy_until: Arc::new(Mutex::new(Instant::now())), tokens }
+    pub(super) fn new(tokens_per_s: f64, block_tokens: usize, tokens: Counter) -> Self {
+        Self {
+            tokens_per_s,
+            block_tokens,
+            busy_until: Arc::new(Mutex::new(Instant::now())),
+            tokens,
+        }
     }
 
     /// When a request that is given to the network now will have gone out.
@@ -47,7 +51,7 @@ impl Pacer {
     fn pace(&self, request: &Request, end: fn(Instant, Instant, Duration) -> Instant) -> Instant {
         let Request::Store(blocks) = request else { return Instant::now() };
         let tokens = blocks.len() * self.block_tokens;
-        let time = self.cost.send(tokens, blocks.iter().map(|block| block.copy.bytes.len()).sum());
+        let time = Duration::from_secs_f64(tokens as f64 / self.tokens_per_s);
         self.tokens.inc_by(tokens as u64);
         let mut busy_until = self.busy_until.lock().expect("no holder panics");
         *busy_until = end(*busy_until, Instant::now(), time);

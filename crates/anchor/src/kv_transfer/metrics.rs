@@ -12,19 +12,22 @@ use speculation::CopiedTokens;
 pub(super) struct TransferMetrics {
     tokens: Labelled<Counter>,
     seconds: Counter<f64, AtomicU64>,
+    /// The part of `seconds` that went on imports.
+    import_seconds: f64,
     pub(super) host_tokens: Gauge,
 }
 
 impl TransferMetrics {
     pub(super) fn register(registry: &mut Registry) -> Self {
         let help = "Time that the model's thread spent exporting and importing KV blocks";
-        let metrics = Self {
+        let mut metrics = Self {
             tokens: add(
                 registry,
                 "draftmesh_kv_tokens",
                 "Tokens in the KV blocks that were copied",
             ),
             seconds: add(registry, "draftmesh_kv_copy_seconds", help),
+            import_seconds: 0.0,
             host_tokens: add(registry, "draftmesh_kv_host_tokens", "Tokens copied to host memory"),
         };
         metrics.count(CopiedTokens::default(), Duration::ZERO);
@@ -35,13 +38,16 @@ impl TransferMetrics {
         self.tokens.get_or_create(&[("op", op)]).clone()
     }
 
-    pub(super) fn seconds_per_token(&self) -> Option<f64> {
-        let (tokens, seconds) =
-            (self.tokens("exported").get() + self.tokens("imported").get(), self.seconds.get());
-        (tokens > 0 && seconds > 0.0).then(|| seconds / tokens as f64)
+    /// The mean speed of all imports so far. Until the first, that of exports stands in for it.
+    pub(super) fn import_tokens_per_s(&self) -> f64 {
+        let (tokens, seconds) = match self.tokens("imported").get() {
+            0 => (self.tokens("exported").get(), self.seconds.get()),
+            imported => (imported, self.import_seconds),
+        };
+        if seconds > 0.0 { tokens as f64 / seconds } else { 0.0 }
     }
 
-    pub(super) fn count(&self, tokens: CopiedTokens, time: Duration) {
+    pub(super) fn count(&mut self, tokens: CopiedTokens, time: Duration) {
         let CopiedTokens { exported, imported, rejected } = tokens;
         if rejected > 0 {
             tracing::warn!(
@@ -53,5 +59,8 @@ impl TransferMetrics {
             self.tokens(op).inc_by(tokens as u64);
         }
         self.seconds.inc_by(time.as_secs_f64());
+        if imported > 0 {
+            self.import_seconds += time.as_secs_f64();
+        }
     }
 }

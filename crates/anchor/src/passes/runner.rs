@@ -1,4 +1,4 @@
-//! Runs passes one after another, and makes each take as long as its cost says.
+//! Runs passes and copies of KV blocks one after another on the model's thread, and times them.
 
 use std::sync::mpsc;
 use std::thread;
@@ -6,29 +6,23 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::Either;
-use model::{Cost, Model, TransferCost};
+use model::{Clock, Model, SimulatedClock};
 use speculation::{CacheWork, Offload, Offloaded, PassOutput, PassPlan, SelfDrafter};
 use tokio::sync::oneshot;
 
+/// How long a dedicated thread polls for more work before it sleeps.
 const STAY_AWAKE: Duration = Duration::from_millis(5);
 
-/// How a stand-in model pays for a pass.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Pacing {
-    /// Its thread stays busy, as a real model's would.
-    Spin,
-    /// Its thread sleeps, so that many anchors fit on few cores.
-    Sleep,
-    /// It has no thread, and the time passes on the runtime's clock.
-    Simulated,
-}
-
-/// What runs on the model's thread.
-pub(super) struct Models {
-    pub(super) target: Box<dyn Model>,
-    pub(super) own: Option<SelfDrafter>,
-    pub(super) cost: Cost,
-    pub(super) transfer_cost: TransferCost,
+/// Where the model runs.
+#[derive(Clone, Debug)]
+pub enum ModelThread {
+    /// On a thread that has a core to itself, and so polls for the next pass.
+    Dedicated,
+    /// On a thread that shares its core with other programs, and so sleeps between passes.
+    Shared,
+    /// In a simulation, where the anchor starts no thread at all. Work takes as long on the runtime's
+    /// clock as the model moves this one.
+    Simulated(SimulatedClock),
 }
 
 /// Where a pass's time went.
@@ -38,150 +32,125 @@ pub(super) struct Time {
     pub(super) self_draft: Duration,
 }
 
-impl Models {
-    /// Does a pass's work, and says what it should cost.
-    fn run(&mut self, mut plan: PassPlan) -> (PassOutput, Time) {
+/// What the model's thread owns.
+pub(super) struct Worker {
+    target: Box<dyn Model>,
+    own: Option<SelfDrafter>,
+    clock: Clock,
+}
+
+impl Worker {
+    fn pass(&mut self, mut plan: PassPlan) -> (PassOutput, Time) {
         let self_draft =
             self.own.as_mut().map_or(Duration::ZERO, |own| own.draft(&mut plan, &*self.target));
-        let pass = self.cost.pass(plan.tokens(), plan.context_tokens());
-        let output = plan.run(&mut *self.target);
+        let (output, pass) = self.clock.time(&mut *self.target, |target| plan.run(target));
         self.own.iter_mut().for_each(|own| own.follow(&output));
         (output, Time { pass, self_draft })
+    }
+
+    fn offload(&mut self, offload: Offload) -> (Offloaded, Duration) {
+        self.own.iter_mut().for_each(|own| own.release(&offload.work));
+        self.clock.time(&mut *self.target, |target| offload.run(target))
     }
 
     fn free(&mut self, work: CacheWork) {
         work.run(&mut *self.target);
         self.own.iter_mut().for_each(|own| own.release(&work));
     }
-
-    /// Does a pass's work, takes at least as long as it should, and says how long that was.
-    fn run_and_pay(&mut self, plan: PassPlan, pacing: Pacing) -> (PassOutput, Time) {
-        let began = Instant::now();
-        let (output, Time { pass, self_draft }) = self.run(plan);
-        (output, Time { pass: pay(began, pass + self_draft, pacing) - self_draft, self_draft })
-    }
-
-    /// Exports or imports blocks, and says what that should cost.
-    fn offload(&mut self, offload: Offload) -> (Offloaded, Duration) {
-        self.own.iter_mut().for_each(|own| own.release(&offload.work));
-        let done = offload.run(&mut *self.target);
-        let price = self.transfer_cost.copy(done.tokens.exported, done.tokens.imported);
-        (done, price)
-    }
 }
 
-/// Keeps the thread until `price` has passed since it `began`, and says how long that really was.
-fn pay(began: Instant, price: Duration, pacing: Pacing) -> Duration {
-    if pacing == Pacing::Sleep {
-        thread::sleep(price.saturating_sub(began.elapsed()));
-    }
-    while began.elapsed() < price {
-        std::hint::spin_loop();
-    }
-    began.elapsed()
-}
+type Task = Box<dyn FnOnce(&mut Worker) + Send>;
 
-/// What the model's thread is asked to do.
-pub(super) enum StepWork {
-    Pass(PassPlan, oneshot::Sender<(PassOutput, Time)>),
-    Offload(Offload, oneshot::Sender<(Offloaded, Duration)>),
-    Free(CacheWork),
-}
-
-/// The next plan is usually a moment away, and a thread that sleeps may be slow to get its core back.
-fn next<T>(queue: &mpsc::Receiver<T>, pacing: Pacing) -> Option<T> {
-    let began = Instant::now();
-    while pacing == Pacing::Spin && began.elapsed() < STAY_AWAKE {
-        if let Ok(plan) = queue.try_recv() {
-            return Some(plan);
-        }
-        std::hint::spin_loop();
-    }
-    queue.recv().ok()
-}
-
+/// The pass loop's handle on the model's thread. Work is done in the order in which it is given.
 pub(super) enum Runner {
-    Thread(mpsc::Sender<StepWork>),
-    /// With the time at which the model will have paid for all that it has been given.
-    Inline(Box<Models>, tokio::time::Instant),
+    Thread(mpsc::Sender<Task>),
+    Simulated {
+        worker: Box<Worker>,
+        /// When the model will have finished all that it has been given.
+        busy_until: tokio::time::Instant,
+    },
 }
 
 impl Runner {
-    pub(super) fn new(mut models: Models, pacing: Pacing) -> Self {
-        if pacing == Pacing::Simulated {
-            return Self::Inline(Box::new(models), tokio::time::Instant::now());
-        }
-        let (orders, queue) = mpsc::channel();
+    pub(super) fn new(
+        target: Box<dyn Model>,
+        own: Option<SelfDrafter>,
+        model_thread: ModelThread,
+    ) -> Self {
+        let stay_awake = match model_thread {
+            ModelThread::Dedicated => STAY_AWAKE,
+            ModelThread::Shared => Duration::ZERO,
+            ModelThread::Simulated(clock) => {
+                let worker = Box::new(Worker { target, own, clock: Clock::Simulated(clock) });
+                return Self::Simulated { worker, busy_until: tokio::time::Instant::now() };
+            }
+        };
+        let mut worker = Worker { target, own, clock: Clock::Real };
+        let (tasks, queue) = mpsc::channel();
         let work = move || {
-            while let Some(work) = next(&queue, pacing) {
-                match work {
-                    // No one waits for the last pass of an anchor that is stopping.
-                    StepWork::Pass(plan, reply) => _ = reply.send(models.run_and_pay(plan, pacing)),
-                    StepWork::Offload(offload, reply) => {
-                        let began = Instant::now();
-                        let (done, price) = models.offload(offload);
-                        _ = reply.send((done, pay(began, price, pacing)));
-                    }
-                    StepWork::Free(work) => models.free(work),
-                }
+            while let Some(task) = next_task(&queue, stay_awake) {
+                task(&mut worker);
             }
         };
         thread::Builder::new().name("model".into()).spawn(work).expect("the model needs a thread");
-        Self::Thread(orders)
+        Self::Thread(tasks)
     }
 
-    /// Frees caches with no pass, so that an idle anchor keeps no text that it has let go.
-    pub(super) fn free(&mut self, work: CacheWork) {
-        match self {
-            _ if work.is_empty() => {}
-            Self::Thread(orders) => {
-                orders.send(StepWork::Free(work)).expect("the model has failed")
-            }
-            Self::Inline(models, _) => models.free(work),
-        }
-    }
-
-    /// Begins a pass at once. The future yields its output, and how long it took.
+    /// Begins a pass. The future yields its output, and how long it took.
     pub(super) fn start(
         &mut self,
         plan: PassPlan,
     ) -> impl Future<Output = (PassOutput, Time)> + use<> {
-        match self {
-            Self::Thread(orders) => {
-                let (reply, outcome) = oneshot::channel();
-                orders.send(StepWork::Pass(plan, reply)).expect("the model has failed");
-                Either::Left(async { outcome.await.expect("the model has failed") })
-            }
-            Self::Inline(models, busy_until) => {
-                let (output, time) = models.run(plan);
-                Either::Right(
-                    occupy(busy_until, time.pass + time.self_draft).map(move |()| (output, time)),
-                )
-            }
-        }
+        self.submit(|worker| worker.pass(plan))
     }
 
-    /// Begins to export or import blocks, as soon as the model is free.
+    /// Begins to export or import KV blocks. The future yields the outcome, and how long it took.
     pub(super) fn offload(
         &mut self,
         offload: Offload,
     ) -> impl Future<Output = (Offloaded, Duration)> + use<> {
+        self.submit(|worker| worker.offload(offload))
+    }
+
+    /// Frees KV blocks with no pass, so that an idle anchor keeps no text that it has let go.
+    pub(super) fn free(&mut self, work: CacheWork) {
+        if !work.is_empty() {
+            drop(self.submit(|worker| worker.free(work)));
+        }
+    }
+
+    /// Queues `task` at once. It runs whether or not the future, which yields its outcome, is awaited.
+    fn submit<T, F>(&mut self, task: F) -> impl Future<Output = T> + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce(&mut Worker) -> T + Send + 'static,
+    {
         match self {
-            Self::Thread(orders) => {
+            Self::Thread(tasks) => {
                 let (reply, outcome) = oneshot::channel();
-                orders.send(StepWork::Offload(offload, reply)).expect("the model has failed");
-                Either::Left(async { outcome.await.expect("the model has failed") })
+                let task = Box::new(|worker: &mut Worker| _ = reply.send(task(worker)));
+                tasks.send(task).expect("the model has failed");
+                Either::Left(outcome.map(|outcome| outcome.expect("the model has failed")))
             }
-            Self::Inline(models, busy_until) => {
-                let (done, price) = models.offload(offload);
-                Either::Right(occupy(busy_until, price).map(move |()| (done, price)))
+            Self::Simulated { worker, busy_until } => {
+                let began = worker.clock.now();
+                let outcome = task(worker);
+                let time = worker.clock.now() - began;
+                *busy_until = tokio::time::Instant::now().max(*busy_until) + time;
+                Either::Right(tokio::time::sleep_until(*busy_until).map(|()| outcome))
             }
         }
     }
 }
 
-/// Queues work that takes `price` for a simulated model, and resolves when it is done.
-fn occupy(busy_until: &mut tokio::time::Instant, price: Duration) -> tokio::time::Sleep {
-    *busy_until = tokio::time::Instant::now().max(*busy_until) + price;
-    tokio::time::sleep_until(*busy_until)
+/// The next pass is usually a moment away, and a thread that sleeps may be slow to get its core back.
+fn next_task(queue: &mpsc::Receiver<Task>, stay_awake: Duration) -> Option<Task> {
+    let began = Instant::now();
+    while began.elapsed() < stay_awake {
+        if let Ok(task) = queue.try_recv() {
+            return Some(task);
+        }
+        std::hint::spin_loop();
+    }
+    queue.recv().ok()
 }

@@ -6,9 +6,10 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use draftmesh_anchor::{Anchor, Pacing, Settings};
+use cost::{Charged, Cost, Pacing, TransferCost};
+use draftmesh_anchor::{Anchor, KvCacheSettings, ModelThread, Models, Settings};
 use link::{Identity, Links, Purpose, Receiver, Sender, Simulated};
-use model::{Chat, Cost, Message, Model, Role, Token};
+use model::{Chat, Message, Model, Role, SimulatedClock, Token};
 use prometheus_client::encoding::text::encode;
 use prometheus_client::registry::Registry;
 use protocol::serving::{End, FromGateway, OpenStream, Opened, Refusal, ToGateway};
@@ -52,6 +53,14 @@ impl Cluster {
 
     /// The same, once `adjust` has seen each anchor's settings.
     pub(crate) fn start_with(adjust: impl Fn(&mut Settings) + Clone + 'static) -> Self {
+        Self::start_charging(move |settings| {
+            adjust(settings);
+            Cost::reference()
+        })
+    }
+
+    /// The same, where `adjust` also says what that anchor's passes cost.
+    pub(crate) fn start_charging(adjust: impl Fn(&mut Settings) -> Cost + Clone + 'static) -> Self {
         let mut sim = turmoil::Builder::new()
             .rng_seed(1)
             .simulation_duration(Duration::from_secs(120))
@@ -70,10 +79,13 @@ impl Cluster {
                 let (model, metrics) = (caches.model(id), metrics.clone());
                 async move {
                     let (network, mut registry) = (Arc::new(Simulated), Registry::default());
-                    let mut settings = settings(id, seed);
-                    adjust(&mut settings);
+                    let clock = SimulatedClock::default();
+                    let mut settings = settings(id, seed, clock.clone());
+                    let cost = adjust(&mut settings);
+                    let charged = |model| Charged::new(model, cost, Pacing::Simulated(clock));
+                    let models = Models::new(model, seed).wrapped(charged);
                     let anchor =
-                        Anchor::start(settings, model, network, disk, &mut registry).await?;
+                        Anchor::start(settings, models, network, disk, &mut registry).await?;
                     metrics.0.borrow_mut()[id as usize] = registry;
                     Ok(anchor.run(stop.notified()).await?)
                 }
@@ -133,8 +145,13 @@ fn address(anchor: u32) -> Address {
     format!("{}:7000", host(anchor))
 }
 
-fn settings(id: u32, seed: u64) -> Settings {
-    let cost = Cost::named("reference").unwrap();
+/// The tokens of KV cache that a link of `gbit_per_s` carries in a second.
+pub(crate) fn link_rate(gbit_per_s: f64) -> f64 {
+    TransferCost::beside(&Cost::reference()).link_tokens_per_s(gbit_per_s, Target::BYTES_PER_TOKEN)
+}
+
+fn settings(id: u32, seed: u64, clock: SimulatedClock) -> Settings {
+    let cost = Cost::reference();
     let anchors = (0..3).map(|id| (AnchorId(id), address(id))).collect();
     let usual = ledger::Settings::new(AnchorId(id), anchors, cost.cache_tokens as u64);
     Settings {
@@ -153,9 +170,8 @@ fn settings(id: u32, seed: u64) -> Settings {
         secrets: None,
         draft_model: None,
         model_name: "stand-in".into(),
-        cost,
-        transfer_cost: model::TransferCost::beside(&cost),
-        pacing: Pacing::Simulated,
+        kv_cache: KvCacheSettings::new(cost.cache_tokens, link_rate(25.0)),
+        model_thread: ModelThread::Simulated(clock),
         policy: Default::default(),
     }
 }

@@ -10,6 +10,7 @@ mod upgrade;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use cost::Cost;
 use draftmesh_anchor::Error;
 use protocol::serving::{End, FromGateway, OpenStream, Refusal};
 use protocol::{AnchorId, CallerId, StreamId};
@@ -178,7 +179,7 @@ fn a_stream_that_is_cancelled_or_unfollowed_ends_and_is_later_erased() {
 #[test]
 fn admission_counts_room_in_whole_blocks_as_the_kv_cache_does() {
     // Five streams of 209 tokens would be admitted, but each takes 224 in whole blocks.
-    let mut cluster = Cluster::start_with(|settings| settings.cost.cache_tokens = 655);
+    let mut cluster = Cluster::start_with(|settings| settings.kv_cache.tokens = 655);
     cluster.with_gateway(0, async |gateway| {
         let mut admitted = 0;
         for stream in 0..9 {
@@ -243,14 +244,13 @@ fn one_slow_disk_neither_moves_streams_nor_bunches_their_tokens() {
 
 #[test]
 fn an_anchor_whose_model_hangs_stops_and_its_streams_finish_elsewhere() {
-    let mut cluster = Cluster::start_with(|settings| {
+    let mut cluster = Cluster::start_charging(|settings| {
         // No one reads the replies until the anchor has stopped, a minute from now.
         settings.ledger.grace = Duration::from_secs(600);
         settings.ledger.retention = Duration::from_secs(600);
-        if settings.ledger.id == AnchorId(2) {
-            // Its first pass has no context to pay for, and its second would take days.
-            settings.cost.context_token_ms = 1e8;
-        }
+        // The first pass on anchor 2 has no context to pay for, and its second would take days.
+        let hanging = Cost { context_token_ms: 1e8, ..Cost::reference() };
+        if settings.ledger.id == AnchorId(2) { hanging } else { Cost::reference() }
     });
     cluster.with_gateway(0, async |gateway| {
         for stream in 0..6 {

@@ -9,7 +9,7 @@ use stand_in::Weights;
 use tokio::time::sleep;
 
 use crate::Replies;
-use crate::cluster::{Cluster, host, opening, truth_of};
+use crate::cluster::{Cluster, host, link_rate, opening, truth_of};
 
 const STREAMS: u128 = 9;
 const PROMPT_TOKENS: usize = 1000;
@@ -84,7 +84,7 @@ fn streams_that_have_failed_over_are_mirrored_again_in_time_for_the_next_crash()
 
 #[test]
 fn on_a_slow_link_what_has_arrived_is_imported_and_the_rest_is_computed() {
-    let mut cluster = Cluster::start_with(|it| it.transfer_cost.link_gbit_per_s = 1.0);
+    let mut cluster = Cluster::start_with(|it| it.kv_cache.link_tokens_per_s = link_rate(1.0));
     let begun = begin(&mut cluster, 30);
     let tokens_per_s = 1e9 / 8.0 / 131_072.0;
     let most = cluster.sim.elapsed().as_secs_f64() * tokens_per_s;
@@ -97,8 +97,8 @@ fn on_a_slow_link_what_has_arrived_is_imported_and_the_rest_is_computed() {
 fn with_no_host_memory_or_no_link_everything_is_computed() {
     for (host_tokens, link_gbit_per_s) in [(0, 25.0), (100_000, 0.0)] {
         let mut cluster = Cluster::start_with(move |settings| {
-            settings.transfer_cost.host_tokens = host_tokens;
-            settings.transfer_cost.link_gbit_per_s = link_gbit_per_s;
+            settings.kv_cache.host_tokens = host_tokens;
+            settings.kv_cache.link_tokens_per_s = link_rate(link_gbit_per_s);
         });
         let begun = begin(&mut cluster, 30);
         let [computed, imported] = finish_after(&mut cluster, begun, |it| it.cut_power(0));

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::fs;
 
 use anyhow::Result;
+use cost::Cost;
 use futures::future::try_join_all;
-use model::Cost;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 

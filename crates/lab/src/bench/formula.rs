@@ -1,7 +1,7 @@
 //! What the cost formula predicts for anchors that decode one token a pass.
 
 use anyhow::{Result, ensure};
-use model::Cost;
+use cost::Cost;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 

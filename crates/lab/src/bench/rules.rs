@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use model::{Cost, TransferCost};
+use cost::{Cost, TransferCost};
 use serde::{Deserialize, Serialize};
 
 use super::counters::{Audit, Copies};

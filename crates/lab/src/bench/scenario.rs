@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
-use model::Cost;
+use cost::Cost;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 

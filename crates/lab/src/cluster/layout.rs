@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use model::Cost;
+use cost::Cost;
 
 use super::ports::{Ports, probe};
 use super::secrets::Issued;

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use cli::models;
+use cost::Cost;
 use serde_json::{Value, json};
 use speculation::Policy;
 
@@ -63,7 +63,7 @@ pub(crate) fn run(flags: Flags) -> Result<()> {
         requests: flags.requests,
         streams: flags.streams,
         fleet: None,
-        cost: models::cost(&flags.cost)?,
+        cost: Cost::load(&flags.cost)?,
         policy: Policy { self_draft: false, ..Policy::default() },
         seed: flags.seed,
     };

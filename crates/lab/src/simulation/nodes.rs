@@ -5,9 +5,10 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anchor::{Anchor, Pacing};
+use anchor::{Anchor, KvCacheSettings, ModelThread, Models};
+use cost::{Charged, Cost, Pacing, TransferCost};
 use link::{Identity, Network, Simulated};
-use model::{Cost, TransferCost};
+use model::SimulatedClock;
 use prometheus_client::registry::Registry;
 use protocol::{Address, AnchorId};
 use rand::RngExt;
@@ -71,7 +72,12 @@ impl Host {
     }
 }
 
-fn anchor_settings(setup: Setup, id: u32, launch: &Launch) -> anchor::Settings {
+fn anchor_settings(
+    setup: Setup,
+    id: u32,
+    launch: &Launch,
+    clock: SimulatedClock,
+) -> anchor::Settings {
     let (node, seed) = (Host::Anchor(id), launch.seed);
     let others = launch.anchors.iter().filter(|host| **host != node).map(|host| host.address());
     let (ids, join) = match id < setup.anchors {
@@ -84,7 +90,14 @@ fn anchor_settings(setup: Setup, id: u32, launch: &Launch) -> anchor::Settings {
     // Any restart may be an upgrade or a downgrade, to a release that places streams differently.
     let placement = if seed % 5 < 2 { ledger::Policy::rival() } else { Default::default() };
     let found = launch.is_first;
-    let reference = Cost::named("reference").expect("it is built in");
+    // Each run of an anchor has its own sizes, so that copies also fall behind and run out of room.
+    let link_gbit = [25.0, 25.0, 10.0, 0.1][seed as usize % 4];
+    let kv_cache = KvCacheSettings {
+        tokens: CACHE_TOKENS,
+        host_tokens: [CACHE_TOKENS * 5 / 2, CACHE_TOKENS, 200][seed as usize % 3],
+        link_tokens_per_s: TransferCost::beside(&Cost::reference())
+            .link_tokens_per_s(link_gbit, Target::BYTES_PER_TOKEN),
+    };
     anchor::Settings {
         ledger: ledger::Settings { peer_address, retention, seed, join, found, placement, ..usual },
         listen: node.address(),
@@ -95,14 +108,8 @@ fn anchor_settings(setup: Setup, id: u32, launch: &Launch) -> anchor::Settings {
         secrets: None,
         draft_model: None,
         model_name: "stand-in".into(),
-        cost: Cost { cache_tokens: CACHE_TOKENS, ..reference },
-        // Each run of an anchor has its own, so that copies also fall behind and run out of room.
-        transfer_cost: TransferCost {
-            link_gbit_per_s: [25.0, 25.0, 10.0, 0.1][seed as usize % 4],
-            host_tokens: [CACHE_TOKENS * 5 / 2, CACHE_TOKENS, 200][seed as usize % 3],
-            ..TransferCost::beside(&reference)
-        },
-        pacing: Pacing::Simulated,
+        kv_cache,
+        model_thread: ModelThread::Simulated(clock),
         policy: Default::default(),
     }
 }
@@ -120,10 +127,12 @@ pub(super) async fn anchor(
     disk: MemoryDisk,
     monitor: Monitor,
 ) -> anyhow::Result<()> {
-    let (settings, mut registry) = (anchor_settings(setup, id, &launch), Registry::default());
-    let model = Box::new(Target::new(Weights::built_in()));
+    let (clock, mut registry) = (SimulatedClock::default(), Registry::default());
+    let settings = anchor_settings(setup, id, &launch, clock.clone());
+    let models = Models::new(Box::new(Target::new(Weights::built_in())), launch.seed)
+        .wrapped(|target| Charged::new(target, Cost::reference(), Pacing::Simulated(clock)));
     let network = Arc::new(BadCopies(network, launch.seed));
-    let anchor = Anchor::start(settings, model, network, Arc::new(disk), &mut registry).await?;
+    let anchor = Anchor::start(settings, models, network, Arc::new(disk), &mut registry).await?;
     launch.metrics.replace(registry);
     let ledger = anchor.ledger().clone();
     tokio::select! {

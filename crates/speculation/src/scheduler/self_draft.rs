@@ -7,7 +7,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use model::{Cost, DraftModel, DraftNode, Model, Sampler, Token};
+use cost::{Cost, Pacing};
+use model::{DraftModel, DraftNode, Model, Sampler, Token};
 
 use crate::kv_cache::{CacheWork, TableId};
 use crate::verify::{PassOutput, PassPlan};
@@ -24,6 +25,7 @@ const MAX_ADDED_MS: f32 = 30.0;
 /// A draft model beside the target, with a cache for each of the target's block tables.
 pub struct SelfDrafter {
     cost: Cost,
+    pacing: Pacing,
     models: BTreeMap<TableId, (Box<dyn DraftModel>, Sampler)>,
     /// Milliseconds of a pass, and of its drafting, for each token that it gives the average stream.
     token_ms: f32,
@@ -39,8 +41,8 @@ struct Leaf {
 
 impl SelfDrafter {
     /// For a target that is charged `cost`.
-    pub fn new(cost: Cost) -> Self {
-        Self { cost, models: BTreeMap::new(), token_ms: cost.pass_ms as f32 }
+    pub fn new(cost: Cost, pacing: Pacing) -> Self {
+        Self { cost, pacing, models: BTreeMap::new(), token_ms: cost.pass_ms as f32 }
     }
 
     /// Frees the draft model's caches for the streams that have left.
@@ -48,8 +50,10 @@ impl SelfDrafter {
         work.ended.iter().for_each(|table| _ = self.models.remove(table));
     }
 
-    /// Adds draft tokens for as long as they pay, and returns what the draft model's passes cost.
+    /// Adds draft tokens for as long as they pay, takes as long as the draft model's passes cost,
+    /// and returns that time.
     pub fn draft(&mut self, plan: &mut PassPlan, target: &dyn Model) -> Duration {
+        let began = self.pacing.now();
         self.release(&plan.cache_work);
         for (segment, part) in plan.batch.iter().zip(&plan.parts) {
             let (model, _) = self
@@ -100,7 +104,8 @@ impl SelfDrafter {
             let token_ms = (pass + drafting) / (1.0 + drafted / streams as f32);
             self.token_ms += 0.05 * (token_ms - self.token_ms);
         }
-        plan.own_drafts = price.mul_f32(SHARE_OF_COST);
+        self.pacing.wait_until(began + price.mul_f32(SHARE_OF_COST));
+        plan.own_drafts = self.pacing.now() - began;
         plan.own_drafts
     }
 

@@ -9,11 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use cost::Cost;
 use draftmesh_speculation::{
     Assignment, Credentials, Engine, KvCache, PassPlan, PeerId, Policy, ProbeText, TokenCounts,
 };
 use model::{
-    Chat, Cost, DraftModel, DraftToken, LogitProcessors, Message, Model, Request, Role, Sampler,
+    Chat, DraftModel, DraftToken, LogitProcessors, Message, Model, Request, Role, Sampler,
     Sampling, Token, Tool, ToolChoice, Tools,
 };
 use proptest::prelude::*;

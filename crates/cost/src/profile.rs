@@ -1,7 +1,8 @@
-//! What a pass of the stand-in is charged, so that it takes as long as a real model's would.
+//! Cost profiles: how long a large model takes over a pass, and over a copy of its KV cache.
 
 use std::time::Duration;
 
+use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
 /// A cost profile, as in `benchmark/cost-*.json`.
@@ -13,7 +14,7 @@ pub struct Cost {
     pub token_ms: f64,
     /// Charged for each cached token of the streams in the pass.
     pub context_token_ms: f64,
-    /// The most tokens that an anchor may cache at once.
+    /// How many tokens the large model's KV cache holds. The stand-in's cache is given this size.
     pub cache_tokens: usize,
 }
 
@@ -34,6 +35,37 @@ impl Cost {
         Some(serde_json::from_str(profile).expect("the built-in cost profiles are well formed"))
     }
 
+    /// The profile that gives the benchmark's headline figures.
+    pub fn reference() -> Self {
+        Self::named("reference").expect("it is built in")
+    }
+
+    /// The profile that `--cost` gives, by its name or as a JSON file.
+    pub fn load(name: &str) -> anyhow::Result<Self> {
+        if let Some(cost) = Self::named(name) {
+            return Ok(cost);
+        }
+        let profile = std::fs::read_to_string(name).with_context(|| {
+            format!("--cost {name} is not reference, fast, compute-bound, free or a file")
+        })?;
+        serde_json::from_str(&profile).with_context(|| format!("cannot use --cost {name}"))
+    }
+
+    /// The profile of a model whose passes take `share` of the time, such as a draft model.
+    pub fn scaled(self, share: f64) -> Self {
+        Self {
+            pass_ms: share * self.pass_ms,
+            token_ms: share * self.token_ms,
+            context_token_ms: share * self.context_token_ms,
+            ..self
+        }
+    }
+
+    /// Whether it charges nothing.
+    pub fn is_free(&self) -> bool {
+        self.pass(1, 1).is_zero()
+    }
+
     /// The price of a pass over `tokens`, for streams that have `context_tokens` cached.
     pub fn pass(&self, tokens: usize, context_tokens: usize) -> Duration {
         let ms = self.pass_ms
@@ -44,7 +76,7 @@ impl Cost {
 }
 
 /// What moving a KV cache costs, as in `benchmark/cache-transfer.json`.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
 pub struct TransferCost {
     /// A block is paced on a link as if each of its tokens weighed at least this.
     pub bytes_per_token: usize,
@@ -52,21 +84,16 @@ pub struct TransferCost {
     pub export_ms_per_token: f64,
     /// The same, for each that is copied in.
     pub import_ms_per_token: f64,
-    /// The most that an anchor's transfers take together, in each direction. Zero turns them off.
-    pub link_gbit_per_s: f64,
-    /// The most tokens that an anchor keeps in host memory.
-    pub host_tokens: usize,
 }
 
 impl TransferCost {
     /// The benchmark's figures, unless passes are free: then copies cost only what they take.
     pub fn beside(cost: &Cost) -> Self {
-        let published = include_str!("../../../benchmark/cache-transfer.json");
-        let published = serde_json::from_str(published).expect("the built-in file is well formed");
-        if !cost.pass(1, 1).is_zero() {
-            return published;
+        if cost.is_free() {
+            return Self::default();
         }
-        Self { bytes_per_token: 0, export_ms_per_token: 0.0, import_ms_per_token: 0.0, ..published }
+        let published = include_str!("../../../benchmark/cache-transfer.json");
+        serde_json::from_str(published).expect("the built-in file is well formed")
     }
 
     /// The price of exporting and importing these many tokens.
@@ -76,10 +103,10 @@ impl TransferCost {
         Duration::from_secs_f64(ms / 1000.0)
     }
 
-    /// How long a link takes over `tokens`, which are really `bytes` long.
-    pub fn send(&self, tokens: usize, bytes: usize) -> Duration {
-        let bits = 8 * bytes.max(tokens * self.bytes_per_token);
-        Duration::from_secs_f64(bits as f64 / (self.link_gbit_per_s * 1e9))
+    /// How many tokens of KV cache a link of `gbit_per_s` carries in a second, for a model whose
+    /// cache really takes `bytes_per_token`.
+    pub fn link_tokens_per_s(&self, gbit_per_s: f64, bytes_per_token: usize) -> f64 {
+        gbit_per_s * 1e9 / (8 * bytes_per_token.max(self.bytes_per_token)) as f64
     }
 }
 
@@ -89,9 +116,17 @@ mod tests {
 
     #[test]
     fn a_pass_costs_what_the_benchmarks_formula_says() {
-        let pass = Cost::named("reference").unwrap().pass(100, 50_000);
+        let pass = Cost::reference().pass(100, 50_000);
         assert!((pass.as_secs_f64() * 1000.0 - (21.27 + 6.3 + 5.85)).abs() < 1e-5);
         assert_eq!(Cost::named("free").unwrap().pass(100, 50_000), Duration::ZERO);
+    }
+
+    #[test]
+    fn a_link_is_paced_by_the_heavier_of_the_real_cache_and_the_large_models() {
+        let charged = TransferCost::beside(&Cost::reference());
+        assert_eq!(charged.link_tokens_per_s(25.0, 20).round(), 23_842.0);
+        assert_eq!(charged.link_tokens_per_s(8.0, 1_000_000), 1_000.0);
+        assert_eq!(TransferCost::beside(&Cost::FREE).link_tokens_per_s(8.0, 20), 5e7);
     }
 
     #[test]

@@ -1,0 +1,148 @@
+//! The wrapper that makes a model take as long as its cost profile says.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use model::{
+    BlockId, DraftModel, Fingerprint, Logits, Model, NotABlock, Segment, SimulatedClock, Tokenizer,
+};
+
+use crate::{Cost, TransferCost};
+
+/// How the model's thread spends the time that it is charged.
+#[derive(Clone, Debug)]
+pub enum Pacing {
+    /// It stays busy, as a real model's thread would.
+    Spin,
+    /// It sleeps, so that many anchors fit on few cores.
+    Sleep,
+    /// It moves this clock forward, and no real time passes.
+    Simulated(SimulatedClock),
+}
+
+impl Pacing {
+    /// The time on the clock that it goes by.
+    pub fn now(&self) -> Instant {
+        match self {
+            Self::Spin | Self::Sleep => Instant::now(),
+            Self::Simulated(clock) => clock.now(),
+        }
+    }
+
+    /// Returns once that clock has reached `due`.
+    pub fn wait_until(&self, due: Instant) {
+        let left = || due.saturating_duration_since(self.now());
+        match self {
+            Self::Spin => {
+                while !left().is_zero() {
+                    std::hint::spin_loop();
+                }
+            }
+            Self::Sleep => std::thread::sleep(left()),
+            Self::Simulated(clock) => clock.advance(left()),
+        }
+    }
+}
+
+/// A model whose passes, and whose copies of KV blocks, take at least as long as a [`Cost`] says.
+///
+/// The inner model's own work and the sampling of its logits count towards the price, and are not added
+/// to it. So `forward` returns a little early, to leave time for sampling, and [`Model::synchronize`]
+/// waits for the rest. For example, a pass that is priced at 25 ms, and really takes 3 ms to compute
+/// and 1 ms to sample, has its logits after 23 ms and ends after 25 ms.
+pub struct Charged {
+    model: Box<dyn Model>,
+    cost: Cost,
+    transfer_cost: TransferCost,
+    pacing: Pacing,
+    /// When the work since the last `synchronize` will have been paid for, if there has been any.
+    paid_at: Option<Instant>,
+    /// When `forward` returned, until the next `synchronize`.
+    sampling_since: Option<Instant>,
+    /// How long the logits of the last pass were sampled.
+    last_sampling: Duration,
+}
+
+impl Charged {
+    /// Charges `model` for its passes by `cost`, and for its copies by [`TransferCost::beside`] it.
+    pub fn new(model: Box<dyn Model>, cost: Cost, pacing: Pacing) -> Self {
+        Self {
+            model,
+            cost,
+            transfer_cost: TransferCost::beside(&cost),
+            pacing,
+            paid_at: None,
+            sampling_since: None,
+            last_sampling: Duration::ZERO,
+        }
+    }
+
+    /// Returns the time at which all the work so far will have been paid for.
+    fn charge(&mut self, price: Duration) -> Instant {
+        *self.paid_at.insert(self.paid_at.unwrap_or_else(|| self.pacing.now()) + price)
+    }
+}
+
+impl Model for Charged {
+    fn forward(&mut self, batch: &[Segment]) {
+        let tokens = batch.iter().map(|segment| segment.tokens.len() + segment.drafts.len()).sum();
+        let price = self.cost.pass(tokens, batch.iter().map(|segment| segment.cached).sum());
+        let paid_at = self.charge(price);
+        self.model.forward(batch);
+        // This pass may have more to sample than the last one, so it is left twice as long.
+        self.pacing.wait_until(paid_at - price.min(2 * self.last_sampling));
+        self.sampling_since = Some(self.pacing.now());
+    }
+
+    fn export(&mut self, block: BlockId) -> Vec<u8> {
+        self.charge(self.transfer_cost.copy(self.block_tokens(), 0));
+        self.model.export(block)
+    }
+
+    fn import(&mut self, block: BlockId, bytes: &[u8]) -> Result<(), NotABlock> {
+        self.charge(self.transfer_cost.copy(0, self.block_tokens()));
+        self.model.import(block, bytes)
+    }
+
+    fn synchronize(&mut self) {
+        self.model.synchronize();
+        if let Some(since) = self.sampling_since.take() {
+            self.last_sampling = self.pacing.now() - since;
+        }
+        if let Some(due) = self.paid_at.take() {
+            self.pacing.wait_until(due);
+        }
+    }
+
+    fn tokenizer(&self) -> Arc<dyn Tokenizer> {
+        self.model.tokenizer()
+    }
+
+    fn context_tokens(&self) -> usize {
+        self.model.context_tokens()
+    }
+
+    fn block_tokens(&self) -> usize {
+        self.model.block_tokens()
+    }
+
+    fn weights_fingerprint(&self) -> Fingerprint {
+        self.model.weights_fingerprint()
+    }
+
+    fn draft_model(&self) -> Box<dyn DraftModel> {
+        self.model.draft_model()
+    }
+
+    fn logits(&mut self, segment: usize, after: Option<usize>) -> &Logits {
+        self.model.logits(segment, after)
+    }
+
+    fn keep(&mut self, segment: usize, path: &[usize]) {
+        self.model.keep(segment, path);
+    }
+
+    fn free(&mut self, block: BlockId) {
+        self.model.free(block);
+    }
+}
