@@ -240,6 +240,9 @@ power loss among them. In 57,663 streams, 20.8 million tokens and 67,112 resumes
 One SIGTERM took 5.03 s to finish. Earlier it had found that gateways believed [retired machines restored from copies](founding.md#retired-machines-that-are-restored-from-copies).
 It did not cover promise 4, overload, mixed versions, hung disks or the Responses API.
 
+The scripts were later rewritten to be read, and their first form is at 9f69e83. With the operating system replaced by a recorder, both
+forms gave the same 2,813 actions and marks at the same times, over all 43 machines and three choices of leader.
+
 ### Repeated at 46d4e22
 The same [scripts](../scripts/independent-check/README.md) ran once more on 43 VMs, after the last change of behaviour. In 57,357 streams,
 20.7 million tokens and 78 episodes, nothing was wrong, lost or repeated. **Three crashes in turn still break the limit of 5 s**, and by more:

@@ -14,7 +14,7 @@ whole anchor or a whole link, was undone within seconds, and met one release and
 
 One firewall serves both drivers. It works on the byte stream: a dropped packet stalls its connection until the rule is lifted, which
 is what TCP's users see. turmoil's own partitions cannot tell ports or sizes apart, and the kernel's filter needs root;
-`scripts/kernel-faults` and `scripts/inflict` use that. The simulation's prompts are short, so it also tries 150 and 400 bytes as "large".
+`scripts/drop-packets` sets that filter for every script that needs it. The simulation's prompts are short, so it also tries 150 and 400 bytes as "large".
 
 Waiting out 5 s and 15 s is slow, so only a quarter of the seeds have one fault at full length, and a tenth a lasting one. That took a
 seed from 9 to 15 simulated seconds. The short forms also come in the bursts.

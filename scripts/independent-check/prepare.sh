@@ -1,8 +1,23 @@
-#!/bin/bash
-# prepare.sh TARGET/release : takes new binaries, and makes fresh secrets.
-set -e; cd "$(dirname "$0")"; rm -rf prog secrets secrets.authority-key; mkdir -p prog nft
-for p in draftmesh draftmesh-lab; do strip -o prog/$p "$1/$p"; done; cp ../../benchmark/fleet-{600,nasty,small}.json prog/
+#!/usr/bin/env bash
+# Puts all that a machine needs into this folder: the programs, nft, and fresh secrets.
+#
+#   prepare.sh ABSOLUTE-PATH-OF-target/release
+set -euo pipefail
+
+cd "$(dirname "$0")"
+rm -rf prog secrets secrets.authority-key
+mkdir -p prog nft
+
+for program in draftmesh draftmesh-lab; do
+    strip -o "prog/$program" "$1/$program"
+done
+cp ../../benchmark/fleet-{600,nasty,small}.json prog/
 git -C "$1" rev-parse --short HEAD | tee prog/commit
-prog/draftmesh secrets init secrets 2>/dev/null | awk '$1=="join-token"{print $2}' > token.txt
-for n in $(seq 20); do prog/draftmesh secrets add secrets api-key caller-$n --per-minute 0; done > keys.txt 2>/dev/null
-cp /usr/sbin/nft $(ldd /usr/sbin/nft | awk '/=>/ && !/libc.so/{print $3}') nft/
+
+prog/draftmesh secrets init secrets 2>/dev/null | awk '$1 == "join-token" {print $2}' >token.txt
+for n in $(seq 20); do
+    prog/draftmesh secrets add secrets api-key "caller-$n" --per-minute 0
+done >keys.txt 2>/dev/null
+
+mapfile -t libraries < <(ldd /usr/sbin/nft | awk '/=>/ && !/libc.so/ {print $3}')
+cp ../drop-packets /usr/sbin/nft "${libraries[@]}" nft/

@@ -1,78 +1,386 @@
-"""The timetables. Limits in seconds are those of docs/promises.md: 1 for an anchor that exits, 3 for one that falls silent or
-within 10 s of another fault, 5 for a partial failure or within 2 s of another, 8.5 after an outage; 99 where nothing is promised."""
-C, ALL = "client", (0, 1, 2)
-def kills(c):
-    for k, (how, who) in enumerate([("kill", 0), ("kill", 1), ("term", 0), ("term", 1), ("kill", 0), ("kill", 2), ("drain", 0), ("kill", 0)]):
-        t = 20 + 23 * k; v = c.pick(t)[who]; c.fault(f"{how} {'follower' if who else 'leader'}", 1)
-        if how == "drain": c.on(C, "admin", "drain", v); c.at(t + 8); c.on(C, "admin", "resume", v)
-        else: c.on(v, how); c.at(t + (12 if k == 4 else 6)); c.on(v, "start")
-def turns(c):
-    for t, how in [(20, "kill"), (50, "term"), (90, "kill"), (120, "term"), (160, "kill"), (185, "kill")]:
-        order = c.pick(t); c.fault("three crashes in turn" if how == "kill" else "rolling restart", 5 if how == "kill" else 3)
-        for v in order[::-1] if t in (90, 120) else order:
-            c.on(v, how); c.wait(v, False)
-            if c.me == v: c.at(c.now() - c.t0 + .4)
-            c.on(v, "start"); c.wait(v, True)
-def half(c):
-    big = "meta length gt 1400 drop"
-    for k, (who, what, rule) in enumerate([(0, "inbound port", ("input", "dport")), (0, "large outbound", ("output", "sport dport", big)), (0, "large inbound", ("input", "sport dport", big)),
-            (0, "outbound port", ("output", "dport")), (1, "large inbound", ("input", "sport dport", big)), (1, "large outbound", ("output", "sport dport", big)),
-            (1, "inbound port", ("input", "dport")), (0, "40% loss inbound", ("input", "sport dport", "numgen random mod 100 lt 40 drop"))]):
-        t = 20 + 23 * k; v = c.pick(t)[who]; c.fault(f"{'follower' if who else 'leader'}: {what}", 5)
-        c.on(v, "drop", *rule); c.at(t + 12); c.on(v, "heal")
-def dead(c):
-    for t, who, how in [(20, 0, "kill"), (110, 1, "term")]:
-        o = c.pick(t); v = o[who]; c.fault("kill, and stay dead", 1); c.on(v, "kill")
-        for k, w in enumerate([x for x in o if x != v] * 2):
-            u = t + 15 + 14 * k; c.at(u); c.fault(f"one dead: {how} and restart another", 5); c.outage(1, False); c.on(w, how); c.wait(w, False)
-            if c.me in (w, C): c.at(c.now() - c.t0 + 1)
-            c.on(w, "start"); c.outage(0)
-        c.at(t + 72); c.fault("the dead one returns" + " wiped" * who, 3)
-        if who: c.on(v, "wipe")
-        c.on(v, "start"); c.wait(v, True, 15)
-def disks(c):
-    c.at(15); c.on(ALL, "save")
-    for t, who, what, op in [(22, 0, "wiped", ("wipe",)), (42, 0, "old", ("restore",)), (62, 1, "bytes damaged", ("damage", "bytes")), (82, 0, "truncated", ("damage", "truncate"))]:
-        v = c.pick(t)[who]; c.fault(f"kill, back with disk {what}", 1); c.on(v, "kill"); c.on(v, *op); c.at(t + 3); c.on(v, "start"); c.wait(v, True, 14)
-    for t, op in [(102, "restore"), (140, "wipe")]:
-        # One falls behind; the leader, which alone has the newest tokens, is frozen; the third loses them. The two that run must serve nothing.
-        l, a, b = c.pick(t); c.fault(f"stale majority ({op})", 8.5); c.on(a, "signal", "STOP"); c.at(t + 4); c.outage(1, False)
-        c.on(l, "signal", "STOP"); c.on(b, "kill"); c.on(b, op); c.on(b, "start"); c.at(t + 4.5); c.on(a, "signal", "CONT"); c.outage(1)
-        c.at(t + 16); c.on(C, "health", "^503"); c.at(t + 18); c.outage(0); c.on(l, "signal", "CONT"); c.wait(b, True, 18)
-    v = c.pick(178)[0]; c.fault("leader's disk full", 5); c.on(v, "fill"); c.at(192); c.on(v, "unfill"); c.on(v, "revive")
-def odd(c):
-    v = c.pick(20)[0]; c.fault("leader frozen 6 s", 3); c.on(v, "signal", "STOP"); c.at(26); c.on(v, "signal", "CONT")
-    v = c.pick(40)[0]; c.fault("leader frozen 0.45 s in each second", 5)
-    for k in range(10): c.at(40 + k); c.on(v, "signal", "STOP"); c.at(40.45 + k); c.on(v, "signal", "CONT")
-    v = c.pick(62)[0]; c.fault("leader's clock +1 day, then 1970", 3); c.on(v, "clock", 86400); c.at(67); c.on(v, "clock", "1970"); c.at(72); c.on(v, "clock", 0)
-    v = c.pick(78)[1]; c.fault("live follower answers its port with resets", 5); c.on(v, "drop", "input", "dport", "reject with tcp reset"); c.at(88); c.on(v, "heal")
-    l, a, b = c.pick(100); c.fault("leader and one follower cut, third sees both", 5); c.on(l, "cut", c.hosts[a]); c.at(114); c.on(l, "heal")
-    v = c.pick(126)[0]; c.fault("SIGTERM, then SIGKILL in mid-move", 3); c.on(v, "signal", "TERM"); c.at(126.25); c.on(v, "sweep"); c.at(129); c.on(v, "start")
-    v = c.pick(144)[0]; c.fault("leader cut off, destroyed, gateways killed", 5); c.on(v, "drop", "output", "dport"); c.at(144.25); c.on(v, "kill"); c.on(v, "wipe"); c.on(v, "heal")
-    for g in (0, 1): c.on(C, "kill", f"gateway{g}")
-    for g in (0, 1): c.on(C, "gateway", g)
-    c.at(149); c.on(v, "start")
-    v = c.pick(165)[0]; c.fault("leader frozen 14 s, past losing its vote", 3); c.on(v, "signal", "STOP"); c.at(179); c.on(v, "signal", "CONT")
-    c.at(190); c.fault("all peers frozen", 1); c.on(C, "signal", "STOP", "fleet"); c.at(200); c.on(C, "signal", "CONT", "fleet")
-def odder(c):
-    c.at(15); c.on(ALL, "save")
-    v = c.pick(20)[0]; c.fault("a clone of the leader boots from an old disk", 5); c.on(v, "start", None, None, "clone", 7500); c.at(32); c.on(v, "sweep", "clone")
-    c.at(42); c.fault("SIGTERM to all three", 8.5); c.outage(1, False); c.on(ALL, "term"); c.at(58); c.on(ALL, "start"); c.outage(0)
-    l, a, b = c.pick(76); c.fault("owner and standby killed 100 ms apart", 8.5); c.outage(1, False); c.on(a, "kill"); c.at(76.1); c.on(b, "kill"); c.at(76.4); c.outage(1); c.at(82); c.outage(0); c.on((a, b), "start")
-    v = c.pick(98)[0]; c.fault("crash loop: killed while it catches up", 5)
-    for k in range(8): c.at(98 + 1.3 * k); c.on(v, "kill"); k % 3 == 1 and c.on(v, "wipe"); c.on(v, "start")
-    l, a, b = c.pick(124); c.fault("restart just as a dead voter loses its vote", 8.5); c.on(a, "kill"); c.at(134.2); c.outage(1, False); c.on(l, "kill"); c.on(l, "start"); c.at(139); c.on(a, "start"); c.outage(0)
-    # The two that were left go on; then the dropped voter, with its stale membership, meets one of them on an old disk.
-    l, a, b = c.pick(153); c.fault("ex-voter and an old disk, holder frozen", 8.5); c.on(b, "save"); c.on(a, "signal", "STOP"); c.at(168); c.outage(1, False)
-    c.on(l, "signal", "STOP"); c.on(b, "kill"); c.on(b, "restore"); c.on(b, "start"); c.at(168.5); c.on(a, "signal", "CONT"); c.outage(1); c.at(182); c.outage(0); c.on(l, "signal", "CONT")
-def retire(c):
-    c.at(15); c.on(ALL, "save"); c.at(18); c.fault("add three", 3); c.on((3, 4, 5), "start", ALL)
-    for i in ALL: c.at(30 + 12 * i); c.fault("remove a founder", 3); c.on(C, "admin", "remove", i)
-    c.at(68); c.on(ALL, "sweep"); c.fault("retired machines boot, erased", 1); c.on(ALL, "wipe"); c.on(ALL, "start")
-    v = 3; c.at(80); c.fault("kill a new anchor while they run", 1); c.on(v, "kill"); c.at(84); c.on(v, "start", (4, 5))
-    c.at(98); c.on(ALL, "sweep"); c.fault("retired machines boot, from backups", 1); c.on(ALL, "restore"); c.on(ALL, "start")
-    c.at(112); c.fault("real anchors frozen while the backups run", 8.5); c.outage(1, False); c.on((3, 4, 5), "signal", "STOP"); c.at(112.3); c.outage(1); c.at(120); c.outage(0); c.on((3, 4, 5), "signal", "CONT")
-    c.at(138); c.on(ALL, "sweep"); c.fault("anchor 5 again, at a new address", 3); c.at(139); c.on(C, "admin", "remove", 5); c.at(150); c.on(5, "sweep"); c.on(0, "wipe"); c.on(0, "start", (3, 4), 5); c.wait(0, True, 15)
-    c.at(175); c.fault("kill, back wiped, founders long gone", 1); c.on(4, "kill"); c.on(4, "wipe"); c.at(178); c.on(4, "start", (3, 0)); c.wait(4, True, 20)
-def split(c): pass  # These two are struck from outside: see README.md.
-def power(c): pass
+"""The timetables of faults. Each function is one scenario, and runs on a cluster of its own.
+
+Times are in seconds from the start. A fault's `limit` is the longest pause that docs/promises.md
+allows: 1 for an anchor that exits; 3 for one that falls silent, or within 10 s of another fault;
+5 for a partial failure, or within 2 s of another fault; 8.5 after an outage.
+"""
+
+import time
+
+from machine import CLIENT, FOUNDERS
+
+# Places in what `roles_at` returns.
+LEADER, FOLLOWER, OTHER_FOLLOWER = 0, 1, 2
+
+
+def describe(role):
+    return "leader" if role == LEADER else "follower"
+
+
+def kills(run):
+    """One anchor at a time is killed, terminated or drained."""
+    for start, how, role, away in [
+        (20, "kill", LEADER, 6),
+        (43, "kill", FOLLOWER, 6),
+        (66, "terminate", LEADER, 6),
+        (89, "terminate", FOLLOWER, 6),
+        (112, "kill", LEADER, 12),
+        (135, "kill", OTHER_FOLLOWER, 6),
+        (158, "drain", LEADER, 8),
+        (181, "kill", LEADER, 6),
+    ]:
+        victim = run.roles_at(start)[role]
+        run.fault(f"{how} {describe(role)}", limit=1)
+        if how == "drain":
+            run.on(CLIENT).admin("drain", victim)
+            run.at(start + away)
+            run.on(CLIENT).admin("resume", victim)
+        else:
+            getattr(run.on(victim), how)()
+            run.at(start + away)
+            run.on(victim).start()
+
+
+def turns(run):
+    """All three anchors stop in turn, each as soon as the one before it serves again."""
+    for start, how, leader_last in [
+        (20, "kill", False),
+        (50, "terminate", False),
+        (90, "kill", True),
+        (120, "terminate", True),
+        (160, "kill", False),
+        (185, "kill", False),
+    ]:
+        anchors = run.roles_at(start)
+        if how == "kill":
+            run.fault("three crashes in turn", limit=5)
+        else:
+            run.fault("rolling restart", limit=3)
+        for victim in reversed(anchors) if leader_last else anchors:
+            getattr(run.on(victim), how)()
+            run.await_down(victim)
+            if run.me == victim:
+                time.sleep(0.4)
+            run.on(victim).start()
+            run.await_serving(victim)
+
+
+def half(run):
+    """One anchor at a time is half broken: it loses only some of its packets, for 12 s."""
+    for start, role, fault in [
+        (20, LEADER, "drop-inbound-port"),
+        (43, LEADER, "drop-large-outbound"),
+        (66, LEADER, "drop-large-inbound"),
+        (89, LEADER, "drop-outbound-port"),
+        (112, FOLLOWER, "drop-large-inbound"),
+        (135, FOLLOWER, "drop-large-outbound"),
+        (158, FOLLOWER, "drop-inbound-port"),
+        (181, LEADER, "drop-40-percent-inbound"),
+    ]:
+        victim = run.roles_at(start)[role]
+        run.fault(f"{describe(role)}: {fault}", limit=5)
+        run.on(victim).drop(fault)
+        run.at(start + 12)
+        run.on(victim).heal()
+
+
+def dead(run):
+    """One anchor stays dead while the other two are restarted in turn, twice each."""
+    for start, role, how, wiped in [
+        (20, LEADER, "kill", False),
+        (110, FOLLOWER, "terminate", True),
+    ]:
+        anchors = run.roles_at(start)
+        victim = anchors[role]
+        run.fault("kill, and stay dead", limit=1)
+        run.on(victim).kill()
+
+        survivors = [anchor for anchor in anchors if anchor != victim]
+        for turn, survivor in enumerate(2 * survivors):
+            run.at(start + 15 + 14 * turn)
+            run.fault(f"one dead: {how} and restart another", limit=5)
+            run.outage_may_begin()
+            getattr(run.on(survivor), how)()
+            run.await_down(survivor)
+            if run.me in (survivor, CLIENT):
+                time.sleep(1)
+            run.on(survivor).start()
+            run.outage_ends()
+
+        run.at(start + 72)
+        run.fault("the dead one returns wiped" if wiped else "the dead one returns", limit=3)
+        if wiped:
+            run.on(victim).wipe()
+        run.on(victim).start()
+        run.await_serving(victim, within=15)
+
+
+def disks(run):
+    """Anchors come back on empty, old or damaged disks, and the leader's disk fills up."""
+    run.at(15)
+    run.on(*FOUNDERS).back_up()
+    for start, role, loss, state in [
+        (22, LEADER, "wipe", "wiped"),
+        (42, LEADER, "restore", "old"),
+        (62, FOLLOWER, "damage", "bytes damaged"),
+        (82, LEADER, "truncate", "truncated"),
+    ]:
+        victim = run.roles_at(start)[role]
+        run.fault(f"kill, back with disk {state}", limit=1)
+        run.on(victim).kill()
+        getattr(run.on(victim), loss)()
+        run.at(start + 3)
+        run.on(victim).start()
+        run.await_serving(victim, within=14)
+
+    stale_majority(run, 102, "restore")
+    stale_majority(run, 140, "wipe")
+
+    leader = run.roles_at(178)[LEADER]
+    run.fault("leader's disk full", limit=5)
+    run.on(leader).fill_disk()
+    run.at(192)
+    run.on(leader).free_disk()
+    run.on(leader).start_if_stopped()
+
+
+def stale_majority(run, start, loss):
+    """One follower falls behind, and the other loses its disk. The leader alone has the newest
+    tokens, and it is frozen. The two followers are a majority, and yet must serve nothing."""
+    leader, behind, forgetful = run.roles_at(start)
+    run.fault(f"stale majority ({loss})", limit=8.5)
+    run.on(behind).freeze()
+    run.at(start + 4)
+    run.outage_may_begin()
+    run.on(leader).freeze()
+    run.on(forgetful).kill()
+    getattr(run.on(forgetful), loss)()
+    run.on(forgetful).start()
+    run.at(start + 4.5)
+    run.on(behind).wake()
+    run.outage_is_certain()
+    run.at(start + 16)
+    run.on(CLIENT).health("^503")
+    run.at(start + 18)
+    run.outage_ends()
+    run.on(leader).wake()
+    run.await_serving(forgetful, within=18)
+
+
+def odd(run):
+    """Unusual faults that leave a quorum: freezes, wrong clocks, resets and lost gateways."""
+    leader = run.roles_at(20)[LEADER]
+    run.fault("leader frozen 6 s", limit=3)
+    freeze(run, leader, until=26)
+
+    leader = run.roles_at(40)[LEADER]
+    run.fault("leader frozen 0.45 s in each second", limit=5)
+    for second in range(40, 50):
+        run.at(second)
+        freeze(run, leader, until=second + 0.45)
+
+    leader = run.roles_at(62)[LEADER]
+    run.fault("leader's clock +1 day, then 1970", limit=3)
+    run.on(leader).set_clock(ahead=86400)
+    run.at(67)
+    run.on(leader).set_clock(to=86400)
+    run.at(72)
+    run.on(leader).set_clock(ahead=0)
+
+    follower = run.roles_at(78)[FOLLOWER]
+    run.fault("live follower answers its port with resets", limit=5)
+    run.on(follower).drop("reset-inbound-port")
+    run.at(88)
+    run.on(follower).heal()
+
+    leader, follower, _ = run.roles_at(100)
+    run.fault("leader and one follower cut, third sees both", limit=5)
+    run.on(leader).drop("isolate", run.hosts[follower])
+    run.at(114)
+    run.on(leader).heal()
+
+    leader = run.roles_at(126)[LEADER]
+    run.fault("SIGTERM, then SIGKILL in mid-move", limit=3)
+    run.on(leader).terminate(await_exit=False)
+    run.at(126.25)
+    run.on(leader).kill_if_running()
+    run.at(129)
+    run.on(leader).start()
+
+    destroy_leader_and_gateways(run, 144)
+
+    leader = run.roles_at(165)[LEADER]
+    run.fault("leader frozen 14 s, past losing its vote", limit=3)
+    freeze(run, leader, until=179)
+
+    run.at(190)
+    run.fault("all peers frozen", limit=1)
+    freeze(run, CLIENT, until=200, process="fleet")
+
+
+def freeze(run, machine, until, process="anchor"):
+    run.on(machine).freeze(process)
+    run.at(until)
+    run.on(machine).wake(process)
+
+
+def destroy_leader_and_gateways(run, start):
+    """If the leader delivered a token before a standby had it, that token is now nowhere."""
+    leader = run.roles_at(start)[LEADER]
+    run.fault("leader cut off, destroyed, gateways killed", limit=5)
+    run.on(leader).drop("drop-outbound-port")
+    run.at(start + 0.25)
+    run.on(leader).kill()
+    run.on(leader).wipe()
+    run.on(leader).heal()
+    run.on(CLIENT).kill("gateway0")
+    run.on(CLIENT).kill("gateway1")
+    run.on(CLIENT).start_gateway(0)
+    run.on(CLIENT).start_gateway(1)
+    run.at(start + 5)
+    run.on(leader).start()
+
+
+def odder(run):
+    """Unusual faults, most of which cost the quorum for a while, among hostile peers."""
+    run.at(15)
+    run.on(*FOUNDERS).back_up()
+
+    leader = run.roles_at(20)[LEADER]
+    run.fault("a clone of the leader boots from an old disk", limit=5)
+    run.on(leader).start(clone=True)
+    run.at(32)
+    run.on(leader).kill_if_running("clone")
+
+    run.at(42)
+    run.fault("SIGTERM to all three", limit=8.5)
+    run.outage_may_begin()
+    run.on(*FOUNDERS).terminate()
+    run.at(58)
+    run.on(*FOUNDERS).start()
+    run.outage_ends()
+
+    _, first, second = run.roles_at(76)
+    run.fault("owner and standby killed 100 ms apart", limit=8.5)
+    run.outage_may_begin()
+    run.on(first).kill()
+    run.at(76.1)
+    run.on(second).kill()
+    run.at(76.4)
+    run.outage_is_certain()
+    run.at(82)
+    run.outage_ends()
+    run.on(first, second).start()
+
+    victim = run.roles_at(98)[LEADER]
+    run.fault("crash loop: killed while it catches up", limit=5)
+    for crash in range(8):
+        run.at(98 + 1.3 * crash)
+        run.on(victim).kill()
+        if crash % 3 == 1:
+            run.on(victim).wipe()
+        run.on(victim).start()
+
+    leader, follower, _ = run.roles_at(124)
+    run.fault("restart just as a dead voter loses its vote", limit=8.5)
+    run.on(follower).kill()
+    run.at(134.2)
+    run.outage_may_begin()
+    run.on(leader).kill()
+    run.on(leader).start()
+    run.at(139)
+    run.on(follower).start()
+    run.outage_ends()
+
+    former_voter_meets_old_disk(run)
+
+
+def former_voter_meets_old_disk(run):
+    """One follower is frozen until it loses its vote, and the other two go on without it. It wakes
+    to find the leader frozen, and the other follower back on a disk from before all this. Both
+    believe that all three still vote, and yet they must serve nothing."""
+    leader, former_voter, forgetful = run.roles_at(153)
+    run.fault("ex-voter and an old disk, holder frozen", limit=8.5)
+    run.on(forgetful).back_up()
+    run.on(former_voter).freeze()
+    run.at(168)
+    run.outage_may_begin()
+    run.on(leader).freeze()
+    run.on(forgetful).kill()
+    run.on(forgetful).restore()
+    run.on(forgetful).start()
+    run.at(168.5)
+    run.on(former_voter).wake()
+    run.outage_is_certain()
+    run.at(182)
+    run.outage_ends()
+    run.on(leader).wake()
+
+
+def retire(run):
+    """Three new anchors replace the founders, whose machines then boot again by mistake."""
+    founders, newcomers = run.on(*FOUNDERS), run.on(3, 4, 5)
+    run.at(15)
+    founders.back_up()
+    run.at(18)
+    run.fault("add three", limit=3)
+    newcomers.start(join=FOUNDERS)
+    for founder in FOUNDERS:
+        run.at(30 + 12 * founder)
+        run.fault("remove a founder", limit=3)
+        run.on(CLIENT).admin("remove", founder)
+
+    run.at(68)
+    founders.kill_if_running()
+    run.fault("retired machines boot, erased", limit=1)
+    founders.wipe()
+    founders.start()
+
+    run.at(80)
+    run.fault("kill a new anchor while they run", limit=1)
+    run.on(3).kill()
+    run.at(84)
+    run.on(3).start(join=(4, 5))
+
+    run.at(98)
+    founders.kill_if_running()
+    run.fault("retired machines boot, from backups", limit=1)
+    founders.restore()
+    founders.start()
+
+    run.at(112)
+    run.fault("real anchors frozen while the backups run", limit=8.5)
+    run.outage_may_begin()
+    newcomers.freeze()
+    run.at(112.3)
+    run.outage_is_certain()
+    run.at(120)
+    run.outage_ends()
+    newcomers.wake()
+
+    run.at(138)
+    founders.kill_if_running()
+    run.fault("anchor 5 again, at a new address", limit=3)
+    run.at(139)
+    run.on(CLIENT).admin("remove", 5)
+    run.at(150)
+    run.on(5).kill_if_running()
+    run.on(0).wipe()
+    run.on(0).start(join=(3, 4), id=5)
+    run.await_serving(0, within=15)
+
+    run.at(175)
+    run.fault("kill, back wiped, founders long gone", limit=1)
+    run.on(4).kill()
+    run.on(4).wipe()
+    run.at(178)
+    run.on(4).start(join=(3, 0))
+    run.await_serving(4, within=20)
+
+
+def split(run):
+    """Partitions, which are made from outside. README.md has their timetable."""
+
+
+def power(run):
+    """Losses of power, which are caused from outside. README.md has their timetable."""
