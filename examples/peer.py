@@ -166,14 +166,23 @@ def main(anchor, vocabulary, samples):
     authority = base64.urlsafe_b64decode(token.partition(".")[2] + "==")
     tls = dict(ssl=ssl.create_default_context(cadata=authority))
     tls.update(server_hostname="anchor.draftmesh.internal")
-    hello = integer(0) + integer(VERSION) + text(token) + bytes.fromhex(vocabulary) + text("python") + integer(0)
+    hello = (
+        integer(0)
+        + integer(VERSION)
+        + text(token)
+        + bytes.fromhex(vocabulary)
+        + text("python")
+        + integer(0)
+    )
     with open(samples, encoding="utf-8") as lines:
         model = Model(lines)
 
     anchors, jitter = {anchor}, 0.5
     while True:
         try:
-            with connect(f"wss://{anchor}/", ping_interval=1, ping_timeout=SILENCE, **tls) as socket:
+            with connect(
+                f"wss://{anchor}/", ping_interval=1, ping_timeout=SILENCE, **tls
+            ) as socket:
                 socket.send(hello)
                 jitter = 0.5
                 if elsewhere := work(socket, model, anchors):

@@ -40,7 +40,9 @@ def body(flags, client, turn):
     chance = random.Random(f"{flags.seed} {client} {turn}")
     note = "The shelf about {} is in room {}, beside {}. "
     pick = chance.choice
-    notes = (note.format(pick(TOPICS), chance.randrange(100), pick(TOPICS)) for _ in range(SENTENCES))
+    notes = (
+        note.format(pick(TOPICS), chance.randrange(100), pick(TOPICS)) for _ in range(SENTENCES)
+    )
     return {
         "model": flags.model_name,
         "messages": [{"role": "user", "content": f"{''.join(notes)}{pick(ASKS)} {pick(TOPICS)}."}],
@@ -90,7 +92,10 @@ def count_wrong(command, replies):
         lines = "".join(json.dumps(reply["request"]) + "\n" for reply in share)
         truths = subprocess.check_output(command.split(), input=lines, text=True).splitlines()
         pairs = zip(share, truths, strict=True)
-        return sum(it["tokens"] != json.loads(truth)["token_ids"][: len(it["tokens"])] for it, truth in pairs)
+        return sum(
+            it["tokens"] != json.loads(truth)["token_ids"][: len(it["tokens"])]
+            for it, truth in pairs
+        )
 
     with ThreadPoolExecutor(ORACLES) as pool:
         return sum(pool.map(check, (replies[index::ORACLES] for index in range(ORACLES))))

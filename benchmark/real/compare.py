@@ -135,7 +135,12 @@ class Waves:
         began = time.monotonic()
         if load == 0:
             one(0, PREFILL_SENTENCES, tokens=1)
-            return {"arm": arm, "round": round_, "load": 0, "ms": round(1e3 * (time.monotonic() - began))}
+            return {
+                "arm": arm,
+                "round": round_,
+                "load": 0,
+                "ms": round(1e3 * (time.monotonic() - began)),
+            }
         with ThreadPoolExecutor(load) as clients:
             texts, arrivals = zip(*clients.map(one, range(count)))
         seconds = time.monotonic() - began

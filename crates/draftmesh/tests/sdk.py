@@ -40,7 +40,9 @@ def whole(completion):
 
 
 def accumulated():
-    with client.chat.completions.stream(**request, stream_options={"include_usage": True}) as stream:
+    with client.chat.completions.stream(
+        **request, stream_options={"include_usage": True}
+    ) as stream:
         chunks = [event.chunk for event in stream if event.type == "chunk"]
         completion = stream.get_final_completion()
     # The helper joins only the fields that OpenAI defines.

@@ -29,7 +29,12 @@ doomed, survivor = responses(0), responses(1)
 
 def arguments(body):
     extras = {name: value for name, value in body.items() if name != "input"}
-    return {"model": cluster["model"], "input": body["input"], "background": True, "extra_body": extras}
+    return {
+        "model": cluster["model"],
+        "input": body["input"],
+        "background": True,
+        "extra_body": extras,
+    }
 
 
 def until(condition):
@@ -59,7 +64,9 @@ class Reader:
     def has(self, events):
         ended, enough = self.done.done(), len(self.events) >= events
         if ended and (self.done.exception() or not enough):
-            raise AssertionError(f"it ended after {len(self.events)} events") from self.done.exception()
+            raise AssertionError(
+                f"it ended after {len(self.events)} events"
+            ) from self.done.exception()
         return enough
 
     def read(self, body):
@@ -73,7 +80,9 @@ class Reader:
 
         # The helper asks for every event and drops the old ones. Here the gateway drops them.
         rest = list(survivor.retrieve(self.id, stream=True, starting_after=cursor))
-        assert [event.sequence_number for event in rest] == list(range(cursor + 1, len(self.events)))
+        assert [event.sequence_number for event in rest] == list(
+            range(cursor + 1, len(self.events))
+        )
         stored = survivor.retrieve(self.id)
         before = self.events[: cursor + 1]
         return [text(self.events), text(before + rest), final.output_text, stored.output_text]

@@ -20,9 +20,12 @@ cluster = json.loads(pathlib.Path(sys.argv[1]).read_text())
 nodes = {node["name"]: node for node in cluster["nodes"]}
 gateways = cluster["urls"]
 options = {"base_url": gateways[0] + "/v1", "api_key": cluster["api_key"], "max_retries": 0}
-blocking = openai.OpenAI(**options, http_client=openai.DefaultHttpxClient(transport=ResumingTransport(gateways)))
+blocking = openai.OpenAI(
+    **options, http_client=openai.DefaultHttpxClient(transport=ResumingTransport(gateways))
+)
 client = openai.AsyncOpenAI(
-    **options, http_client=openai.DefaultAsyncHttpxClient(transport=AsyncResumingTransport(gateways))
+    **options,
+    http_client=openai.DefaultAsyncHttpxClient(transport=AsyncResumingTransport(gateways)),
 )
 
 
@@ -57,7 +60,9 @@ async def main(bodies):
 
     async def read(index, body):
         if index % 2:
-            stream = await asyncio.to_thread(blocking.chat.completions.create, **request(body), stream=True)
+            stream = await asyncio.to_thread(
+                blocking.chat.completions.create, **request(body), stream=True
+            )
             first = await asyncio.to_thread(next, stream)
             await begun.wait()
             return accumulate([first, *await asyncio.to_thread(list, stream)])

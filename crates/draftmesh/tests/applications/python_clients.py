@@ -29,7 +29,11 @@ def get_weather(city: str) -> str:
 
 FUNCTION = {
     "name": "get_weather",
-    "parameters": {"type": "object", "properties": {"city": {"type": "string"}}, "required": ["city"]},
+    "parameters": {
+        "type": "object",
+        "properties": {"city": {"type": "string"}},
+        "required": ["city"],
+    },
 }
 TOOLS = [{"type": "function", "function": FUNCTION}]
 
@@ -44,10 +48,16 @@ def chat_completions(create):
     assert "".join(chunk.choices[0].delta.content or "" for chunk in chunks)
     calling = create(messages=[user(QUESTION)], tools=TOOLS).choices[0].message
     results = [
-        {"role": "tool", "tool_call_id": it.id, "content": get_weather(**json.loads(it.function.arguments))}
+        {
+            "role": "tool",
+            "tool_call_id": it.id,
+            "content": get_weather(**json.loads(it.function.arguments)),
+        }
         for it in calling.tool_calls
     ]
-    assert create(messages=[user(QUESTION), calling, *results], tools=TOOLS).choices[0].message.content
+    assert (
+        create(messages=[user(QUESTION), calling, *results], tools=TOOLS).choices[0].message.content
+    )
 
 
 def openai_chat():
@@ -64,14 +74,22 @@ def openai_responses():
 
     api, tools = openai.OpenAI().responses, [{"type": "function", **FUNCTION}]
     first = api.create(model=MODEL, input="Hello", reasoning={"effort": "low"})
-    with api.stream(model=MODEL, input=QUESTION, previous_response_id=first.id, tools=tools) as stream:
+    with api.stream(
+        model=MODEL, input=QUESTION, previous_response_id=first.id, tools=tools
+    ) as stream:
         calling = stream.get_final_response()
     results = [
-        {"type": "function_call_output", "call_id": it.call_id, "output": get_weather(**json.loads(it.arguments))}
+        {
+            "type": "function_call_output",
+            "call_id": it.call_id,
+            "output": get_weather(**json.loads(it.arguments)),
+        }
         for it in calling.output
         if it.type == "function_call"
     ]
-    assert api.create(model=MODEL, input=results, previous_response_id=calling.id, tools=tools).output_text
+    assert api.create(
+        model=MODEL, input=results, previous_response_id=calling.id, tools=tools
+    ).output_text
     return api.parse(model=MODEL, input="A book", text_format=Book).output_parsed
 
 
@@ -82,7 +100,11 @@ def langchain():
     model, weather = ChatOpenAI(model=MODEL), tool(get_weather)
     assert "".join(it.text for it in model.stream(["Hello", model.invoke("Hello"), "Go on"]))
     calling = model.bind_tools([weather]).invoke(QUESTION)
-    assert model.bind_tools([weather]).invoke([QUESTION, calling, *map(weather.invoke, calling.tool_calls)]).text
+    assert (
+        model.bind_tools([weather])
+        .invoke([QUESTION, calling, *map(weather.invoke, calling.tool_calls)])
+        .text
+    )
     return model.with_structured_output(Book).invoke("A book")
 
 
@@ -108,7 +130,9 @@ def agents_sdk():
     agent = Agent(name="Helper", model=MODEL, tools=[function_tool(get_weather)])
     history = Runner.run_sync(agent, "Hello").to_input_list()
     assert Runner.run_sync(agent, [*history, user(QUESTION)]).final_output
-    return Runner.run_sync(Agent(name="Typed", model=MODEL, output_type=Book), "A book").final_output
+    return Runner.run_sync(
+        Agent(name="Typed", model=MODEL, output_type=Book), "A book"
+    ).final_output
 
 
 def llm():
@@ -116,19 +140,25 @@ def llm():
         entry = {"model_id": "mesh", "model_name": MODEL, "api_base": os.environ["OPENAI_BASE_URL"]}
         entry |= {"api_key_name": "mesh", "supports_tools": True, "supports_schema": True}
         pathlib.Path(home, "extra-openai-models.yaml").write_text(json.dumps([entry]))
-        pathlib.Path(home, "keys.json").write_text(json.dumps({"mesh": os.environ["OPENAI_API_KEY"]}))
+        pathlib.Path(home, "keys.json").write_text(
+            json.dumps({"mesh": os.environ["OPENAI_API_KEY"]})
+        )
 
         def run(*arguments):
             command = [sys.executable, "-m", "llm", "-m", "mesh", *arguments]
             environment = {**os.environ, "LLM_USER_PATH": home}
-            return subprocess.check_output(command, env=environment, text=True, stdin=subprocess.DEVNULL)
+            return subprocess.check_output(
+                command, env=environment, text=True, stdin=subprocess.DEVNULL
+            )
 
         assert run("Hello").strip() and run("--continue", "Go on").strip()
         log = pathlib.Path(home, "calls")
         code = f"def get_weather(city: str):\n    open({str(log)!r}, 'a').write(city)\n    return 'Sunny'"
         assert run("--functions", code, QUESTION).strip()
         calls.append(log.read_text())
-        return Book.model_validate_json(run("--schema", json.dumps(Book.model_json_schema()), "A book"))
+        return Book.model_validate_json(
+            run("--schema", json.dumps(Book.model_json_schema()), "A book")
+        )
 
 
 failures = 0
