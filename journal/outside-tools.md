@@ -31,7 +31,8 @@ The served `/openapi.json` also passes `openapi-spec-validator`.
 
 aiperf loads a tokenizer even when the server counts the tokens. Any will do; ours was a byte-level BPE trained on the
 corpus with `tokenizers`, and saved with `PreTrainedTokenizerFast.save_pretrained`. A path fails to load if
-`HF_HUB_OFFLINE` is set to anything. To leave no doubt about the workload, aiperf is given `bench`'s very requests:
+`HF_HUB_OFFLINE` is set to anything. To leave no doubt about the workload, aiperf is given `bench`'s very requests,
+by a small program that is kept at commit 9f69e83:
 
     cargo run --release -p draftmesh-lab --example aiperf_input 1 3000 >peak.jsonl
     draftmesh up --fleet benchmark/fleet-600.json --pacing sleep

@@ -26,7 +26,7 @@ below), and was kept because it has no holder to be descheduled.
 
 ## What honest load costs
 800 peers and 25,000 messages a second took 0.27 to 0.39 of a core and about 20 MB, counting the stand-in pass
-loop of `crates/lab/examples/peer_sockets.rs`. Under `fleet-all-bad.json`, memory there stayed between 15 and
+loop of `crates/lab/examples/peer_sockets.rs` (kept at commit 9f69e83). Under `fleet-all-bad.json`, memory there stayed between 15 and
 17 MB for two minutes.
 
 After an anchor with 2,400 peers was paused for 4 s, all were back within 6 s of its waking. The real peer among

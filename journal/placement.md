@@ -1,6 +1,6 @@
 # Placement: the leader decides, and the log holds the decision
 
-Unless they say otherwise, figures are from `cargo run -p draftmesh-lab --example placement`: whole anchors and a gateway
+Unless they say otherwise, figures are from `crates/lab/examples/placement.rs`, which is kept at commit 9f69e83. It ran whole anchors and a gateway
 under the benchmark's load, in simulated time, with no peers, at `9a3c6ee` or shortly before. Only passes and copies
 take time there, and a message takes up to 1 ms. Each figure is one run. [The rules](../docs/placement.md) are written up apart.
 

@@ -5,7 +5,7 @@ second when an anchor dies. So a commit has to take a few milliseconds whatever 
 failover about half a second. [rejoining.md](rejoining.md) covers disks that lose what they held.
 
 ## Figures
-From `crates/replication/examples/measure.rs`: all replicas in one process on six threads, loopback, one ext4
+From `crates/replication/examples/measure.rs`, which is kept at commit 9f69e83: all replicas in one process on six threads, loopback, one ext4
 disk, entries of 800 bytes. The 32-core machine was busy with builds (load average 20 to 80), so the tails are
 pessimistic. Two runs are given where there were two. No proposal failed, and no load caused an election.
 

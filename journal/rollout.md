@@ -42,7 +42,7 @@ in [SECURITY.md](../SECURITY.md#secrets).
 It uses the port, the TLS and the proxy that a terminal already has. One rate covers all of an anchor's downloads, and only
 eight run at a time: with equal shares, no terminal would draft until all 600 had finished.
 
-`crates/lab/examples/download_crowd.rs` plays 600 terminals that fetch 98 MB each. Six runs of `peak` on one cluster, in this
+`crates/lab/examples/download_crowd.rs`, which is kept at commit 9f69e83, played 600 terminals that fetch 98 MB each. Six runs of `peak` on one cluster, in this
 order, with TPOT in ms:
 
 | | none | fetching | fetching | none | none | fetching |

@@ -11,7 +11,7 @@ clock exactly when their prices say, and polling replays them up to the present.
 release an output, so its rounding is paid once for each draft and never by the next step. No other design was
 built. The same state machine can be driven in virtual time, which is how its tests hold it to the millisecond.
 
-Measured with `crates/lab/examples/peer_sockets.rs`, over loopback, for peers at 200 tokens/s and a 2 ms round
+Measured with `crates/lab/examples/peer_sockets.rs` (kept at commit 9f69e83), over loopback, for peers at 200 tokens/s and a 2 ms round
 trip, in a build at optimisation level 2. Times run from the anchor's message to the draft's arrival.
 
 | peers | draft | priced | least | p50 | p99 | load average, 32 cores |

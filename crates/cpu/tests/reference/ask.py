@@ -51,7 +51,9 @@ def digests(model, texts, chats):
 
 def main():
     question = json.load(sys.stdin)
-    model = Llama(sys.argv[1], n_ctx=512, n_threads=1, n_threads_batch=1, logits_all=True, verbose=False)
+    model = Llama(
+        sys.argv[1], n_ctx=512, n_threads=1, n_threads_batch=1, logits_all=True, verbose=False
+    )
     answer = logits if "passes" in question else digests
     sys.stdout.buffer.write(b"".join(answer(model, **question)))
 
