@@ -1,8 +1,11 @@
 //! Dialling and listening.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use protocol::Address;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -13,6 +16,9 @@ use crate::{
 };
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
+/// TCP waits a second before it repeats a lost request to connect. Asking afresh this often finds out
+/// at once that a partition has healed.
+const CONNECT_EVERY: Duration = Duration::from_millis(100);
 const MAX_HANDSHAKES: usize = 512;
 /// Accepting fails when the process is out of file descriptors, which trying again at once won't cure.
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(50);
@@ -33,10 +39,20 @@ impl Links {
     /// A link to the anchor at `address`. Gives up after about a second.
     pub async fn dial(&self, address: &Address, purpose: Purpose) -> Result<Link, Error> {
         let dialling = async {
-            handshake::as_dialler(self.network.connect(address).await?, &self.identity, purpose)
-                .await
+            handshake::as_dialler(self.connect(address).await?, &self.identity, purpose).await
         };
         timeout(HANDSHAKE_TIMEOUT, dialling).await.map_err(|_| Error::Silent)?
+    }
+
+    /// The outcome of whichever attempt ends first. Earlier ones go on, for the network may be slow.
+    async fn connect(&self, address: &Address) -> io::Result<Box<dyn Io>> {
+        let mut attempts = FuturesUnordered::new();
+        loop {
+            attempts.push(self.network.connect(address));
+            if let Ok(Some(outcome)) = timeout(CONNECT_EVERY, attempts.next()).await {
+                return outcome;
+            }
+        }
     }
 
     /// Starts to take links at `address`.
