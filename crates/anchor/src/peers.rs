@@ -10,9 +10,12 @@ mod terminal_limits;
 mod throttle;
 
 use std::net::IpAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use link::{Acceptor, Io, Listener, PendingConnection, PendingConnections};
 use metrics::{Labelled, add};
 use model::Fingerprint;
@@ -171,11 +174,29 @@ pub fn serve(
         let pending = PendingConnections::default();
         let mut allowance = server.shared_limit.allowance();
         let mut connections = JoinSet::new();
+        // All handshakes run in this one task. So they take at most one core, and however many are
+        // ready, the ledger's heartbeats wait behind one task and not behind thousands.
+        let mut handshakes = FuturesUnordered::new();
         for peer in (0..).map(PeerId) {
-            allowance.pay(ACCEPT_PRICE).await;
-            match listener.accept_from().await {
+            let accepting = async {
+                allowance.pay(ACCEPT_PRICE).await;
+                listener.accept_from().await
+            };
+            let mut accepting = pin!(accepting);
+            let accepted = loop {
+                tokio::select! {
+                    biased;
+                    Some((peer, from, outcome)) = handshakes.next() => {
+                        connections.spawn(server.clone().attend(peer, from, outcome));
+                        while connections.try_join_next().is_some() {}
+                    }
+                    accepted = &mut accepting => break accepted,
+                }
+            };
+            match accepted {
                 Ok((io, from)) => {
-                    connections.spawn(server.clone().attend(peer, io, from, pending.enter(from)));
+                    let handshake = server.handshake(io, pending.enter(from));
+                    handshakes.push(handshake.map(move |outcome| (peer, from, outcome)));
                     pending.trim(MAX_HANDSHAKES);
                 }
                 Err(error) => {
@@ -183,7 +204,6 @@ pub fn serve(
                     sleep(ACCEPT_RETRY).await;
                 }
             }
-            while connections.try_join_next().is_some() {}
         }
     }
 }
@@ -198,19 +218,26 @@ impl PeerServer {
         Self { rules, slots, downloads, shared_limit: SharedLimit::new(), events, drafts, closed }
     }
 
-    /// Sees one connection through from start to end.
-    async fn attend(
-        self: Arc<Self>,
-        peer: PeerId,
+    async fn handshake(
+        &self,
         io: Box<dyn Io>,
-        from: IpAddr,
         place: PendingConnection,
-    ) {
+    ) -> Result<Accepted, CloseReason> {
         // Beneath TLS, so that padding and records with nothing in them are paid for too.
         let io = Throttled::new(io, self.shared_limit.allowance());
         let handshake = timeout(HANDSHAKE_TIMEOUT, handshake::admit(io, &self.rules, &self.slots));
         let admitted = place.during(handshake).await.and_then(Result::ok);
-        match admitted.unwrap_or(Err(CloseReason::SlowHandshake)) {
+        admitted.unwrap_or(Err(CloseReason::SlowHandshake))
+    }
+
+    /// Sees a connection through from the end of its handshake to its own end.
+    async fn attend(
+        self: Arc<Self>,
+        peer: PeerId,
+        from: IpAddr,
+        outcome: Result<Accepted, CloseReason>,
+    ) {
+        match outcome {
             Ok(Accepted::Peer(admitted)) => self.host(peer, from, admitted).await,
             Ok(Accepted::Download(socket, token)) => {
                 let Ok(_place) = self.downloads.try_acquire() else { return };
