@@ -3,6 +3,7 @@
 //! An anchor dials each one that it has something for, and keeps that link. Everything that happens
 //! on a link comes to the pass loop as an [`Event`], since the loop owns the KV cache.
 
+mod host_file;
 mod links;
 mod metrics;
 
@@ -21,6 +22,7 @@ use speculation::{KvCache, Mirror, Offload, Offloaded};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
+pub(crate) use self::host_file::HostFile;
 pub(crate) use self::links::Receiving;
 use self::links::{Outbox, Pacer};
 use self::metrics::TransferMetrics;

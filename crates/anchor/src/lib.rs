@@ -13,23 +13,25 @@ mod operators;
 pub mod passes;
 pub mod peers;
 
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use ledger::Ledger;
 use link::{Identity, Incoming, Links, Listener, Network, Purpose};
+use model::Fingerprint;
 use prometheus_client::registry::Registry;
 use protocol::Address;
 use replication::Disk;
 use secrets::Keyring;
-use speculation::Policy;
+use speculation::{KvCache, Policy};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use self::gateways::{GatewayService, RequestTokenizer, Tokenizing};
-use self::kv_transfer::{KvTransfer, Receiving};
+use self::kv_transfer::{HostFile, KvTransfer, Receiving};
 use self::maintenance::Maintenance;
 pub use self::models::Models;
 pub use self::passes::ModelThread;
@@ -64,6 +66,8 @@ pub struct Settings {
     pub model_name: String,
     /// The sizes of its KV cache.
     pub kv_cache: KvCacheSettings,
+    /// The file in shared memory in which copies of KV blocks outlive a crash, without its extension.
+    pub host_file: Option<PathBuf>,
     /// Where the model runs.
     pub model_thread: ModelThread,
     /// How to speculate.
@@ -157,7 +161,12 @@ impl Anchor {
         // The ledger must count room as the KV cache does, or it admits streams that then wait for some.
         let (block_tokens, cache_tokens) = (model.block_tokens() as u64, kv_cache.tokens as u64);
         let cache_tokens = cache_tokens - cache_tokens % block_tokens;
-        let ledger_settings = ledger::Settings { block_tokens, cache_tokens, ..settings.ledger };
+        let mut cache = KvCache::new(fingerprint, model.block_tokens(), kv_cache.tokens)
+            .with_host_memory(kv_cache.host_tokens);
+        settings.host_file.inspect(|name| restore_copies(&mut cache, name, fingerprint));
+        let kept_copies = cache.host_tokens() > 0;
+        let ledger_settings =
+            ledger::Settings { block_tokens, cache_tokens, kept_copies, ..settings.ledger };
         let (ledger, ownership) =
             Ledger::start(ledger_settings, fingerprint, links.clone(), disk, registry).await?;
         let (kv_transfer, receiving) = KvTransfer::new(
@@ -200,7 +209,7 @@ impl Anchor {
             max_peers,
             draft_model,
         };
-        let pass_settings = PassSettings { id, kv_cache, kv_transfer, model_thread, policy };
+        let pass_settings = PassSettings { id, cache, kv_transfer, model_thread, policy };
         let (events, peer_events) = mpsc::channel(PEER_EVENTS);
 
         let mut parts = JoinSet::new();
@@ -246,6 +255,18 @@ impl Anchor {
         self.ledger.leave().await;
         sleep(SHUTDOWN_DELAY).await;
         Ok(())
+    }
+}
+
+/// An anchor that cannot use the file still works, and keeps its copies in its own memory.
+fn restore_copies(cache: &mut KvCache, name: &Path, model: Fingerprint) {
+    match HostFile::open(name, model) {
+        Ok((file, prefixes)) => cache.restore_host_memory(Box::new(file), prefixes, now()),
+        Err(error) => tracing::warn!(
+            "copies of the KV cache will not outlive a crash, since {} cannot be used: {error}; \
+             set --shared-memory",
+            name.display()
+        ),
     }
 }
 

@@ -27,7 +27,7 @@ pub use self::status::{StatusClient, StatusRecorder};
 use self::watchdog::{Watchdog, watch_copy};
 use crate::kv_transfer::{Event, KvTransfer};
 use crate::peers::PeerEvent;
-use crate::{Error, KvCacheSettings, Models, now};
+use crate::{Error, Models, now};
 
 /// How often the gauges are refreshed, and probes are looked after when there are no passes.
 const MAINTENANCE_PERIOD: Duration = Duration::from_millis(100);
@@ -42,8 +42,8 @@ const MOVES_AT_ONCE: usize = 4;
 pub struct PassSettings {
     /// Which anchor this is.
     pub id: AnchorId,
-    /// The sizes of its KV cache.
-    pub kv_cache: KvCacheSettings,
+    /// Its KV cache, with any copies that an earlier run has left.
+    pub cache: KvCache,
     /// Its links for copies of KV blocks.
     pub kv_transfer: KvTransfer,
     /// Where the model runs.
@@ -62,10 +62,8 @@ pub fn start(
     status: StatusRecorder,
     registry: &mut Registry,
 ) -> impl Future<Output = Error> + use<> {
-    let PassSettings { id, kv_cache, kv_transfer, model_thread, policy } = settings;
-    let Models { target, own, fingerprint, probe_text, timed_passes } = models;
-    let cache = KvCache::new(fingerprint, target.block_tokens(), kv_cache.tokens)
-        .with_host_memory(kv_cache.host_tokens);
+    let PassSettings { id, cache, kv_transfer, model_thread, policy } = settings;
+    let Models { target, own, probe_text, timed_passes, .. } = models;
     let mut engine = Engine::new(policy, target.tokenizer(), cache, probe_text);
     timed_passes.into_iter().for_each(|(tokens, time)| engine.calibrate(tokens, time));
     let runner = Runner::new(target, own, model_thread);
@@ -276,7 +274,9 @@ impl Anchor {
 
     fn maintain(&mut self) {
         self.engine.tidy(now());
-        self.engine.kv_cache().erase(|stream| !self.ledger.holds(stream), now());
+        // Until this anchor has joined, its replica may lack the streams whose copies it has restored.
+        let is_erased = |stream| self.ledger.has_joined() && !self.ledger.holds(stream);
+        self.engine.kv_cache().erase(is_erased, now());
         self.kv_transfer.observe(self.engine.kv_cache());
         self.metrics.read(&mut self.engine);
         self.status.close_round(&self.engine, now());

@@ -69,6 +69,8 @@ pub(crate) struct Join {
     pub cache_tokens: u64,
     /// It was evicted, although it had been running all along.
     pub after_eviction: bool,
+    /// It still has the copies of KV blocks that it had in its last session.
+    pub kept_copies: bool,
 }
 
 /// All that an anchor has to say since its last heartbeat. Even an empty one shows that it is alive.

@@ -86,8 +86,14 @@ impl Heartbeater {
         self.replica.catch_up().await?;
         let Settings { id: anchor, ref peer_address, cache_tokens, .. } = self.settings;
         let after_eviction = self.local.session().is_some();
-        let join =
-            Join { anchor, peer_address: peer_address.clone(), cache_tokens, after_eviction };
+        let kept_copies = after_eviction || self.settings.kept_copies;
+        let join = Join {
+            anchor,
+            peer_address: peer_address.clone(),
+            cache_tokens,
+            after_eviction,
+            kept_copies,
+        };
         self.replica.propose(Command::Join(join)).await
     }
 

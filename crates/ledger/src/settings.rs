@@ -32,6 +32,8 @@ pub struct Settings {
     pub cache_tokens: u64,
     /// The size of its KV blocks. A stream reserves whole ones. An anchor takes it from its model.
     pub block_tokens: u64,
+    /// It has started with the copies of KV blocks that it had when it crashed.
+    pub kept_copies: bool,
     /// How long a stream is kept after it ends. The leader's setting is the one that counts.
     pub retention: Duration,
     /// How long a stream runs on with no one following it. Again the leader's counts.
@@ -60,6 +62,7 @@ impl Settings {
             peer_address: Address::new(),
             cache_tokens,
             block_tokens: 0,
+            kept_copies: false,
             retention: Duration::from_secs(15 * 60),
             grace: Duration::from_secs(30),
             placement: Policy::default(),

@@ -199,11 +199,14 @@ impl State {
     fn join(&mut self, join: Join, events: &mut Vec<Event>) -> Outcome {
         // It may have restarted before anyone missed it.
         self.end_session(join.anchor);
+        for stream in self.running.values_mut().filter(|_| !join.kept_copies) {
+            stream.earlier_copies.remove(&join.anchor);
+        }
         events.push(Event::Joined(join.anchor));
         Outcome::Alive(self.anchors.join(join, self.now))
     }
 
-    /// The anchor's streams become orphans, and the copies that it held are taken to be lost.
+    /// The anchor's streams become orphans, and it stands by for no others.
     fn end_session(&mut self, anchor: AnchorId) {
         self.anchors.end_session(anchor);
         self.terminals.claim(anchor, &[]);

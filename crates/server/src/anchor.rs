@@ -84,6 +84,9 @@ pub(crate) struct Flags {
     /// The most tokens of KV cache kept in host memory, for failovers [default: 2.5 times the model's cache]
     #[arg(long, value_name = "N")]
     host_cache_tokens: Option<usize>,
+    /// A folder that is held in memory, in which those copies outlive a crash of this anchor
+    #[arg(long, default_value = "/dev/shm", value_name = "DIR")]
+    shared_memory: PathBuf,
     /// How long a finished stream can be resumed before it is erased
     #[arg(long, default_value = "15m", value_parser = humantime::parse_duration, value_name = "TIME")]
     retention: Duration,
@@ -174,12 +177,20 @@ impl Flags {
                 .map(|path| Arc::new(DraftModelFile::new(path, self.download_rate))),
             model_name: model::name(self.choice.model.as_deref()),
             kv_cache,
+            host_file: Some(self.host_file()?),
             model_thread: match self.pacing {
                 Pacing::Sleep => ModelThread::Shared,
                 _ => ModelThread::Dedicated,
             },
             policy: speculation::Policy { privacy: self.privacy, ..policy },
         })
+    }
+
+    /// It is named after the data folder, which is the same at every start and is no other anchor's.
+    fn host_file(&self) -> Result<PathBuf> {
+        let data = std::path::absolute(&self.data).context("cannot use --data")?;
+        let name = blake3::hash(data.as_os_str().as_encoded_bytes()).to_hex();
+        Ok(self.shared_memory.join(&name[..16]))
     }
 
     fn kv_cache(&self, loaded: &Loaded, cost: &Cost) -> Result<KvCacheSettings> {
@@ -241,6 +252,7 @@ impl Flags {
             peer_address: self.peer_address.clone().unwrap_or(usual_peer_address),
             cache_tokens,
             block_tokens: 0,
+            kept_copies: false,
             placement: ledger::Policy::default(),
             retention: self.retention,
             grace: self.grace,

@@ -23,6 +23,7 @@ use std::time::{Duration, Instant};
 use model::{BlockId, Fingerprint, Token};
 use protocol::{BlockDigest, CacheScope, StreamId};
 
+pub use self::host::BlockStore;
 use self::host::HostCache;
 pub use self::mirror::Mirror;
 pub use self::offload::{CopiedTokens, Offload, Offloaded};
@@ -101,6 +102,16 @@ impl KvCache {
     /// The same cache, with room for copies of `tokens` in host memory.
     pub fn with_host_memory(self, tokens: usize) -> Self {
         Self { host: HostCache::new(tokens / self.block_tokens), ..self }
+    }
+
+    /// Keeps those copies in `store` from now on. It has the blocks of `prefixes`, from an earlier run.
+    pub fn restore_host_memory(
+        &mut self,
+        store: Box<dyn BlockStore>,
+        prefixes: BTreeMap<StreamId, Vec<BlockDigest>>,
+        now: Instant,
+    ) {
+        self.host.restore(store, prefixes, now);
     }
 
     /// Whether a stream with this reservation would not fit even alone.

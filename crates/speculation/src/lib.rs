@@ -19,7 +19,7 @@ mod verify;
 
 pub use drafting::{Drafter, StepWork};
 pub use engine::{Engine, Progress};
-pub use kv_cache::{CacheWork, CopiedTokens, KvCache, Mirror, Offload, Offloaded};
+pub use kv_cache::{BlockStore, CacheWork, CopiedTokens, KvCache, Mirror, Offload, Offloaded};
 pub use peers::{
     AnchorSupply, Credentials, PeerBalancer, PeerCounts, PeerId, ProbeText, StepCounts,
 };

@@ -166,6 +166,7 @@ fn settings(id: u32, seed: u64, clock: SimulatedClock) -> Settings {
         peer_listen: format!("{}:7001", host(id)),
         identity: Identity::unchecked(),
         keyring: Default::default(),
+        host_file: None,
         max_peers: 1,
         secrets: None,
         draft_model: None,

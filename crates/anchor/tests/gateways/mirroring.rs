@@ -1,5 +1,7 @@
 //! What the anchors compute, and what they copy, when streams move.
 
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
 use model::Token;
@@ -80,6 +82,28 @@ fn streams_that_have_failed_over_are_mirrored_again_in_time_for_the_next_crash()
     cluster.with_gateway(2, async |_| sleep(Duration::from_secs(1)).await);
     let [computed, _] = finish_after(&mut cluster, begun, |it| it.cut_power(0));
     assert!((1.0..=6.0 * TAIL_TOKENS).contains(&computed), "{computed}");
+}
+
+#[test]
+fn anchors_that_all_crash_come_back_with_their_copies() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().to_owned();
+    let mut cluster = Cluster::start_with(move |settings| {
+        settings.host_file = Some(path.join(host(settings.ledger.id.0)));
+    });
+    let begun = begin(&mut cluster, 30);
+    // A simulated crash runs destructors, which delete the files. A real one leaves them.
+    let files = fs::read_dir(&folder).unwrap().map(|file| file.unwrap().path());
+    let files: Vec<_> = files.map(|path| (fs::read(&path).unwrap(), path)).collect();
+    (0..3).for_each(|anchor| cluster.cut_power(anchor));
+    for (bytes, path) in files {
+        fs::write(&path, bytes).unwrap();
+        fs::set_permissions(path, Permissions::from_mode(0o600)).unwrap();
+    }
+    (0..3).for_each(|anchor| cluster.sim.bounce(host(anchor)));
+    finish_after(&mut cluster, begun, |_| {});
+    let computed: f64 = (0..3).map(|anchor| cluster.metrics.read(anchor, COMPUTED)).sum();
+    assert!(computed <= STREAMS as f64 * TAIL_TOKENS, "{computed}");
 }
 
 #[test]

@@ -104,6 +104,7 @@ fn anchor_settings(
         peer_listen: node.peer_address(),
         identity: Identity::unchecked(),
         keyring: keyring(),
+        host_file: None,
         max_peers: 64,
         secrets: None,
         draft_model: None,

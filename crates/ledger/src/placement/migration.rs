@@ -1,8 +1,8 @@
 //! When a running stream changes its owner, and to whom.
 //!
 //! A migration has one price: the time for which its new owner works before the stream goes on. That
-//! is an import if the stream is mirrored there, and otherwise a prefill. Orphans move at once. All
-//! other moves wait until their destination has no more than [`LONGEST_PAUSE_S`] of such work.
+//! is an import of the KV blocks that it has copies of, and a prefill of the rest. Orphans move at once.
+//! All other moves wait until their destination has no more than [`LONGEST_PAUSE_S`] of such work.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -188,8 +188,9 @@ impl Plan<'_> {
         }
     }
 
-    /// The standby if the stream is mirrored there. Otherwise it is the anchor that would resume the
-    /// stream soonest, with a head start for the standby, which may have part of a copy.
+    /// The standby if the stream is mirrored there, or else an anchor that still has most of an earlier
+    /// copy. Among equals it is the one that would resume the stream soonest, with a head start for
+    /// the standby, which may have part of a copy.
     fn new_owner(&self, stream: &Running) -> Option<AnchorId> {
         let room = self.loads.holding(stream).reserved;
         let able = self.loads.available().filter(|(_, anchor)| anchor.has_room(room));
@@ -197,7 +198,8 @@ impl Plan<'_> {
             let is_standby = stream.placement.standby == Some(id);
             let head_start = if is_standby { stream.text_tokens() } else { 0 };
             let wait = self.resumes_after(id, stream) - head_start.min(self.price(stream, id));
-            (!(is_standby && stream.mirrored), wait, anchor.holding.streams)
+            let lacks_most = 2 * stream.copied_tokens(id) < stream.text_tokens();
+            (!(is_standby && stream.mirrored), lacks_most, wait, anchor.holding.streams)
         });
         best.map(|(id, _)| id)
     }
@@ -213,11 +215,9 @@ impl Plan<'_> {
 
     /// The work of taking a stream over, in tokens of prefill.
     fn price(&self, stream: &Running, owner: AnchorId) -> u64 {
-        if stream.mirrored && stream.placement.standby == Some(owner) {
-            self.tokens(stream.text_tokens() as f64 / self.loads.speeds.import_per_s).ceil() as u64
-        } else {
-            stream.text_tokens()
-        }
+        let copied = stream.copied_tokens(owner);
+        let import = self.tokens(copied as f64 / self.loads.speeds.import_per_s).ceil() as u64;
+        import + stream.text_tokens() - copied
     }
 
     fn tokens(&self, seconds: f64) -> f64 {

@@ -92,7 +92,7 @@ impl AnchorTable {
 
     /// Begins a session. The anchor stays drained if it was.
     pub(super) fn join(&mut self, join: Join, now: Duration) -> Session {
-        let Join { anchor: id, peer_address, cache_tokens, after_eviction } = join;
+        let Join { anchor: id, peer_address, cache_tokens, after_eviction, .. } = join;
         let anchor = self.0.entry(id).or_default();
         let Member { draining, streams, .. } = anchor.member;
         anchor.member =

@@ -1,5 +1,6 @@
 //! One stream's record, and the rule by which it grows.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use model::{Finish, Logprobs, Token};
@@ -33,6 +34,9 @@ pub(crate) struct Running {
     pub cached_at: Option<AnchorId>,
     /// The standby has caught up with its KV cache.
     pub mirrored: bool,
+    /// The anchors that have been its owner or its standby, and how many tokens' KV blocks each had by
+    /// then. They keep those in host memory, even through a crash.
+    pub earlier_copies: BTreeMap<AnchorId, u64>,
     /// Its owner's session has ended, and it needs a new owner.
     pub orphaned: bool,
     pub epoch: Epoch,
@@ -112,6 +116,7 @@ impl Running {
             placement: to.placement,
             cached_at: to.cached_at,
             mirrored: false,
+            earlier_copies: BTreeMap::new(),
             orphaned: false,
             epoch: Epoch::default(),
             reply: Vec::new(),
@@ -146,17 +151,37 @@ impl Running {
         self.wait.map_or(Duration::ZERO, |wait| now - wait.since)
     }
 
+    /// How much of its text `anchor` should be able to import.
+    pub(crate) fn copied_tokens(&self, anchor: AnchorId) -> u64 {
+        if self.mirrored && self.placement.standby == Some(anchor) {
+            return self.text_tokens();
+        }
+        self.earlier_copies.get(&anchor).copied().unwrap_or(0)
+    }
+
+    /// Records who has its KV blocks, before its placement changes.
+    fn remember_copies(&mut self) {
+        let owner = self.wait.is_none().then_some(self.placement.owner);
+        let standby = self.placement.standby.filter(|_| self.mirrored);
+        for anchor in owner.into_iter().chain(standby) {
+            self.earlier_copies.insert(anchor, self.text_tokens());
+        }
+    }
+
     pub(super) fn orphan(&mut self, now: Duration) {
+        self.remember_copies();
         self.orphaned = true;
         self.wait.get_or_insert(Wait { since: now, ..Wait::default() });
     }
 
     pub(super) fn set_standby(&mut self, standby: Option<AnchorId>) {
+        self.remember_copies();
         self.mirrored &= self.placement.standby == standby;
         self.placement.standby = standby;
     }
 
     pub(super) fn migrate(&mut self, to: Destination, revision: u64, now: Duration) {
+        self.remember_copies();
         (self.placement, self.mirrored, self.orphaned) = (to.placement, false, false);
         self.cached_at = to.cached_at;
         self.begin_epoch(to.prefill_tokens, revision, now);

@@ -85,6 +85,22 @@ fn a_pause_runs_on_through_a_second_move() {
 }
 
 #[test]
+fn three_crashes_in_turn_need_no_prefill_if_each_anchor_comes_back_with_its_copies() {
+    let prefill_after_three_crashes = |kept_copies| {
+        let mut cluster = busy(400, true);
+        for anchor in [2, 1, 0] {
+            cluster.crash(anchor);
+            cluster.apply(Command::Join(Join { kept_copies, ..join(anchor) }));
+            cluster.decide(TICK);
+        }
+        let waits = cluster.state.running().values().filter_map(|stream| stream.wait);
+        waits.map(|wait| wait.prefill_tokens).sum::<u64>() as f64 / (400 * PROMPT_TOKENS) as f64
+    };
+    assert!(prefill_after_three_crashes(false) > 0.99);
+    assert!(prefill_after_three_crashes(true) < 0.06, "an import costs a twentieth of a prefill");
+}
+
+#[test]
 fn an_anchor_that_returns_is_mirrored_to_and_then_relieves_the_others_without_a_prefill() {
     let mut cluster = busy(400, true);
     cluster.crash(2);

@@ -13,12 +13,40 @@ use super::RETENTION;
 /// that the ledger does not show within this time has been erased.
 const REPLICA_LAG: Duration = Duration::from_secs(2);
 
+/// Where the bytes of the copies are. [`KvCache`](super::KvCache) decides which are kept.
+pub trait BlockStore: Send {
+    /// Keeps a block that it does not have. `parent` is the block before it in the text.
+    fn put(&mut self, block: Block, parent: Option<BlockDigest>);
+
+    /// A block that it has. As with any copy, the reader must check the checksum.
+    fn get(&self, digest: &BlockDigest) -> BlockCopy;
+
+    /// Forgets a block.
+    fn remove(&mut self, digest: &BlockDigest);
+}
+
+/// The process's own memory.
+impl BlockStore for HashMap<BlockDigest, BlockCopy> {
+    fn put(&mut self, block: Block, _: Option<BlockDigest>) {
+        self.insert(block.digest, block.copy);
+    }
+
+    fn get(&self, digest: &BlockDigest) -> BlockCopy {
+        self[digest].clone()
+    }
+
+    fn remove(&mut self, digest: &BlockDigest) {
+        HashMap::remove(self, digest);
+    }
+}
+
 /// Each stream holds a prefix of its blocks, with no gaps, since a block is of no use without all
 /// those before it. A copy lives as long as some stream holds it.
 pub(super) struct HostCache {
     capacity: usize,
-    /// With how many streams hold each.
-    copies: HashMap<BlockDigest, (BlockCopy, u32)>,
+    store: Box<dyn BlockStore>,
+    /// How many streams hold each copy.
+    holders: HashMap<BlockDigest, u32>,
     prefixes: BTreeMap<StreamId, Prefix>,
 }
 
@@ -31,15 +59,34 @@ struct Prefix {
 
 impl HostCache {
     pub(super) fn new(capacity: usize) -> Self {
-        Self { capacity, copies: HashMap::new(), prefixes: BTreeMap::new() }
+        let store = Box::new(HashMap::new());
+        Self { capacity, store, holders: HashMap::new(), prefixes: BTreeMap::new() }
+    }
+
+    /// Begins afresh in `store`, which has exactly the blocks of `prefixes`.
+    pub(super) fn restore(
+        &mut self,
+        store: Box<dyn BlockStore>,
+        prefixes: BTreeMap<StreamId, Vec<BlockDigest>>,
+        now: Instant,
+    ) {
+        *self = Self { store, ..Self::new(self.capacity) };
+        for (stream, digests) in prefixes {
+            digests.iter().for_each(|&digest| *self.holders.entry(digest).or_default() += 1);
+            self.prefixes.insert(stream, Prefix { digests, used: now, awaited_until: now });
+        }
     }
 
     pub(super) fn blocks(&self) -> usize {
-        self.copies.len()
+        self.holders.len()
     }
 
-    pub(super) fn get(&self, digest: &BlockDigest) -> Option<&BlockCopy> {
-        self.copies.get(digest).map(|(copy, _)| copy)
+    pub(super) fn has(&self, digest: &BlockDigest) -> bool {
+        self.holders.contains_key(digest)
+    }
+
+    pub(super) fn get(&self, digest: &BlockDigest) -> Option<BlockCopy> {
+        self.has(digest).then(|| self.store.get(digest))
     }
 
     /// The blocks that a stream holds.
@@ -54,7 +101,8 @@ impl HostCache {
         digests: &[BlockDigest],
         now: Instant,
     ) -> usize {
-        // An id may be used again for another text. A digest covers all before it, so one tells.
+        // An id may be used again for another text. Each block's digest includes the blocks before it,
+        // so comparing the last one compares the whole prefix.
         let held = self.prefix(stream);
         if held.iter().zip(digests).next_back().is_some_and(|(held, wanted)| held != wanted) {
             self.truncate(stream, 0);
@@ -62,7 +110,7 @@ impl HostCache {
         let prefix = self.prefixes.entry(stream).or_insert_with(|| Prefix::new(now));
         prefix.used = now;
         for digest in digests.iter().skip(prefix.digests.len()) {
-            let Some((_, holders)) = self.copies.get_mut(digest) else { break };
+            let Some(holders) = self.holders.get_mut(digest) else { break };
             *holders += 1;
             prefix.digests.push(*digest);
         }
@@ -71,11 +119,14 @@ impl HostCache {
 
     /// Keeps a block if it is its stream's next, and room can be made for it.
     pub(super) fn store(&mut self, block: Block, now: Instant) {
-        let Block { stream, index, digest, copy } = block;
+        let Block { stream, index, digest, .. } = block;
         if index != self.prefix(stream).len() || !self.make_room(stream, &digest) {
             return;
         }
-        self.copies.entry(digest).or_insert((copy, 0)).1 += 1;
+        if !self.has(&digest) {
+            self.store.put(block, self.prefix(stream).last().copied());
+        }
+        *self.holders.entry(digest).or_default() += 1;
         let prefix = self.prefixes.entry(stream).or_insert_with(|| Prefix::new(now));
         prefix.digests.push(digest);
         prefix.used = now;
@@ -84,7 +135,7 @@ impl HostCache {
     /// Evicts whole streams, least recently used first. Those that have ended stop growing and so go
     /// before any that runs. A running one that is evicted has its later blocks refused.
     fn make_room(&mut self, stream: StreamId, digest: &BlockDigest) -> bool {
-        while self.copies.len() >= self.capacity && !self.copies.contains_key(digest) {
+        while self.blocks() >= self.capacity && !self.has(digest) {
             let others = self.prefixes.iter().filter(|&(&other, _)| other != stream);
             let Some((&oldest, _)) = others.min_by_key(|(_, prefix)| prefix.used) else {
                 return false;
@@ -125,12 +176,13 @@ impl HostCache {
     fn truncate(&mut self, stream: StreamId, length: usize) {
         let Some(prefix) = self.prefixes.get_mut(&stream) else { return };
         for digest in prefix.digests.drain(length..) {
-            let Entry::Occupied(mut copy) = self.copies.entry(digest) else {
+            let Entry::Occupied(mut holders) = self.holders.entry(digest) else {
                 unreachable!("a copy outlives its holders");
             };
-            copy.get_mut().1 -= 1;
-            if copy.get().1 == 0 {
-                copy.remove();
+            *holders.get_mut() -= 1;
+            if *holders.get() == 0 {
+                holders.remove();
+                self.store.remove(&digest);
             }
         }
     }

@@ -207,7 +207,7 @@ impl Batch {
             if self.blocks.len() >= self.room || self.bytes >= BATCH_BYTES {
                 return false;
             }
-            let copy = cache.host.get(&digest).expect("a copy outlives its holders").clone();
+            let copy = cache.host.get(&digest).expect("a copy outlives its holders");
             self.bytes += copy.bytes.len();
             self.blocks.push(Block { stream, index, digest, copy });
             *next += 1;

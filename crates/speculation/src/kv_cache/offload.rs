@@ -101,7 +101,7 @@ impl KvCache {
             let table = &self.running[&id];
             let first = table.cached / self.block_tokens;
             let wanted = table.blocks.iter().zip(&table.digests).skip(first).take(room);
-            let copy = |(&block, &digest)| Some((block, digest, self.host.get(&digest)?.clone()));
+            let copy = |(&block, &digest)| Some((block, digest, self.host.get(&digest)?));
             let blocks: Vec<_> = wanted.map_while(copy).collect();
             room -= blocks.len();
             imports.extend((!blocks.is_empty()).then_some(Import { table: id, first, blocks }));
@@ -112,7 +112,7 @@ impl KvCache {
     /// Whether host memory has the table's next block. Importing it costs far less than computing it.
     pub(super) fn can_import(&self, table: &Table) -> bool {
         let next = table.digests.get(table.cached / self.block_tokens);
-        next.is_some_and(|digest| self.host.get(digest).is_some())
+        next.is_some_and(|digest| self.host.has(digest))
     }
 
     /// The next step of exporting the full blocks of `streams` that host memory does not have yet.
