@@ -23,6 +23,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
 use protocol::drafting::{Draft, Ticket, ToPeer};
 use protocol::{JoinTokenId, Privacy};
+use rustix::process::Resource;
 use secrets::Keyring;
 use speculation::PeerId;
 use tokio::sync::{Semaphore, mpsc};
@@ -169,6 +170,13 @@ pub fn serve(
     events: mpsc::Sender<PeerEvent>,
     registry: &mut Registry,
 ) -> impl Future<Output = ()> + use<> {
+    let open_files = rustix::process::getrlimit(Resource::Nofile).current;
+    // The ledger stops if it cannot open a file, so peers never get the last eighth of them.
+    let max_sockets = open_files.map_or(usize::MAX, |limit| limit as usize / 8 * 7);
+    let max_handshakes = MAX_HANDSHAKES.min(max_sockets / 4);
+    if rules.max_peers > max_sockets - max_handshakes {
+        tracing::warn!("the limit on open files is too low for --max-peers; raise it");
+    }
     let server = Arc::new(PeerServer::new(rules, events, registry));
     async move {
         let pending = PendingConnections::default();
@@ -187,8 +195,10 @@ pub fn serve(
                 tokio::select! {
                     biased;
                     Some((peer, from, outcome)) = handshakes.next() => {
-                        connections.spawn(server.clone().attend(peer, from, outcome));
                         while connections.try_join_next().is_some() {}
+                        if connections.len() < max_sockets - max_handshakes {
+                            connections.spawn(server.clone().attend(peer, from, outcome));
+                        }
                     }
                     accepted = &mut accepting => break accepted,
                 }
@@ -197,7 +207,7 @@ pub fn serve(
                 Ok((io, from)) => {
                     let handshake = server.handshake(io, pending.enter(from));
                     handshakes.push(handshake.map(move |outcome| (peer, from, outcome)));
-                    pending.trim(MAX_HANDSHAKES);
+                    pending.trim(max_handshakes);
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a peer");

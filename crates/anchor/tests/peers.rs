@@ -415,3 +415,19 @@ async fn a_whole_county_can_connect_at_once() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn peers_leave_the_ledger_some_of_the_limit_on_open_files() {
+    let (usual, most) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
+    setrlimit(Resource::RLIMIT_NOFILE, 256, most).unwrap();
+    let mut anchor = Anchor::new(1000);
+    setrlimit(Resource::RLIMIT_NOFILE, usual, most).unwrap();
+    let mut joined = Vec::new();
+    for _ in 0..256 {
+        let socket = greet(anchor.connect(), protocol::encode(&FromPeer::Hello(hello()))).await;
+        if let Ok(event) = timeout(SECOND / 200, anchor.event()).await {
+            joined.push((socket, event));
+        }
+    }
+    assert!((128..224).contains(&joined.len()), "{}", joined.len());
+}

@@ -20,6 +20,8 @@ const BUFFER_BYTES: usize = 2 * 1024;
 /// Room for the longest text that a job can start with.
 const MAX_UNSENT_BYTES: usize = 1024 * 1024;
 const MAX_NAME_CHARACTERS: usize = 64;
+/// Several times what an anchor writes.
+const MAX_TICKET_BYTES: usize = 512;
 
 pub(super) const WRONG_TOKEN: &str =
     "the join token is wrong, or has been revoked; ask the operator for one";
@@ -103,6 +105,7 @@ fn judge(
         return Err(CloseReason::Malformed);
     };
     let name = hello.name.chars().filter(|c| !c.is_control()).take(MAX_NAME_CHARACTERS).collect();
+    let ticket = hello.ticket.filter(|ticket| ticket.body.len() <= MAX_TICKET_BYTES);
     Ok(match rules.keyring.find(Kind::JoinToken, &hello.join_token) {
         None => Err(WRONG_TOKEN.into()),
         Some(_) if hello.vocabulary != rules.vocabulary => {
@@ -112,6 +115,6 @@ fn judge(
                  give the anchors a --draft-model of their model's family, or give both the same --corpus"
             ))
         }
-        Some(grant) => Ok((Hello { name, ..hello }, grant)),
+        Some(grant) => Ok((Hello { name, ticket, ..hello }, grant)),
     })
 }
