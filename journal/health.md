@@ -55,4 +55,7 @@ leader logs one every 2 s, or every 50 digests' time if that is longer. A replic
 and compares it with the leader's; if they differ, with every voter's. A running digest kept inside `apply` would notice sooner, but would miss whatever
 it did not fold in, such as damaged memory. So a replica can serve from a wrong state for one interval: 2 s, and about 10 s with a ledger of 40 MB.
 
-With two voters there is no majority, and the leader's state stands, right or wrong.
+With two voters there is no majority. At first the leader's state stood, right or wrong. An outside check corrupted the leader: the other voter discarded its
+good copy, and the third anchor was outvoted when it returned. Asking the learners to break the tie would not help, since the third is dead when this
+happens, and may come back with the leader's snapshot. But each voter has a second witness, which is its own disk: the last snapshot is minutes old, and
+the check runs every 2 s. So in a tie both restart and replay their logs, once. If they still differ, they log that and the operator chooses.

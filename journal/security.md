@@ -53,3 +53,14 @@ For 25 s, all from 127.0.0.1 like the honest clients: some 900 idle sockets a se
 showed a real key with no quota and never sent their body, 1,500 a second at one anchor's door for peers, and 1,000 at its
 door for nodes. The gateway sat at 8,120 connections and 233 MB. Meanwhile 100 clients with another key finished 855 replies of
 855, with the first token in at most 0.12 s; a new peer joined in 0.24 s; and there was no election.
+
+## Three holes that an outside check found
+
+- **A revoked operator key worked through a stale gateway.** The gateway checked the key, put the change in its own keyring, and the ledger merged whatever
+  a gateway held. Making gateways refuse while they are out of touch would only have narrowed the window. The change now names the operator's key,
+  and the ledger checks it as it applies the change. The price is that the dashboard cannot revoke a key during an outage, when no key can start a stream anyway.
+- **Tickets were signed with the stream's id, which its client knows.** A key made from the anchors' certificate would differ between anchors after a rotation, and one made
+  from an anchor's seed would be related to the probes' noise keys. So the anchor that submits a stream gives it a random key, which the ledger keeps with it.
+  Reading the rest of that code showed that a ticket also outlived the job that earned it, and was good again at every move.
+- **`anchors recover` said that nothing was lost** when the survivors met every quorum in the newest list of voters that they had. That list is as old as their disks, so it
+  proves nothing, and the claim is gone. Gateways now also send the ledger any revocation that it lacks, as anchors already did.
