@@ -92,3 +92,20 @@ pub(crate) async fn sample(gateway: Arc<Gateway>, name: String) {
         monitor.record(overview, &growth, now);
     }
 }
+
+/// Whether the chat page should speak of peers. A cluster's first peers join between two samples,
+/// so a "no" is checked with the anchors, though at most once a second however many pages ask.
+pub(crate) async fn has_peers(gateway: &Gateway) -> bool {
+    {
+        let mut monitor = gateway.monitor();
+        let has_just_asked = monitor.asked_about_peers.is_some_and(|at| at.elapsed().as_secs() < 1);
+        if monitor.has_peers || has_just_asked {
+            return monitor.has_peers;
+        }
+        monitor.asked_about_peers = Some(Instant::now());
+    }
+    let reports = gateway.upstream.survey("").await;
+    let mut monitor = gateway.monitor();
+    monitor.note_peers(&reports);
+    monitor.has_peers
+}

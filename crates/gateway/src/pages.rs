@@ -16,7 +16,7 @@ use secrets::Kind;
 use serde_json::json;
 
 use crate::state::Gateway;
-use crate::{Assistant, auth};
+use crate::{Assistant, admin, auth};
 
 macro_rules! ours {
     ($($name:literal),*) => { [$(($name, include_str!(concat!("../pages/", $name)))),*] };
@@ -115,6 +115,8 @@ async fn settings(State(gateway): State<Arc<Gateway>>, request: Parts) -> impl I
         "greeting": greeting,
         "erase_after_s": erase_after.as_secs(),
         "privacy": privacy,
+        "has_peers": admin::has_peers(&gateway).await,
+        "is_stand_in": gateway.upstream.known_model() == Some(model::name(None)),
         "languages": languages,
     });
     ([(header::CACHE_CONTROL, "no-store")], Json(settings))

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::http::{Request, StatusCode};
+use axum::http::uri::Authority;
+use axum::http::{HeaderMap, Method, Request, StatusCode, Uri, header};
+use axum::response::{IntoResponse, Redirect, Response};
 use http_body_util::BodyExt;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
@@ -117,15 +119,26 @@ impl Server {
         if is_tls || from.is_loopback() || self.behind_proxy {
             Ok((io, self.router.clone()))
         } else {
-            Ok((io, Router::new().fallback(async || use_https())))
+            Ok((io, Router::new().fallback(use_https)))
         }
     }
 }
 
-fn use_https() -> ApiError {
+/// Sends a browser on to HTTPS, at the same host and port. A request with a key or a body gets an
+/// error instead: a client that followed a redirect would go on sending both in the clear.
+async fn use_https(method: Method, uri: Uri, headers: HeaderMap) -> Response {
+    let host = headers.get(header::HOST).and_then(|host| Authority::try_from(host.as_bytes()).ok());
+    if let (Some(host), Some(path)) = (host, uri.path_and_query())
+        && method.is_safe()
+        && !headers.contains_key(header::AUTHORIZATION)
+    {
+        // A browser leaves out port 80, which is not the default for HTTPS.
+        let (name, port) = (host.host(), host.port_u16().unwrap_or(80));
+        return Redirect::temporary(&format!("https://{name}:{port}{path}")).into_response();
+    }
     let message = "use https://; plain HTTP is only for the gateway's own machine, unless it is \
                    started with --behind-proxy";
-    ApiError::new(StatusCode::BAD_REQUEST, "https_required", message)
+    ApiError::new(StatusCode::BAD_REQUEST, "https_required", message).into_response()
 }
 
 async fn serve_http(

@@ -42,9 +42,18 @@ test("a whole chat can be had by keyboard, and is spoken once for each reply", a
   await patron.sees("Other computers may have read what came before");
   await assertAccessible(page);
 
-  // Past Private, the last reply's three buttons, the first one's Copy, and the conversation.
-  await press(...Array(7).fill("Shift+Tab"), "Enter");
+  // Past Private, the last reply's five buttons, the first one's two, and the conversation.
+  await press(...Array(10).fill("Shift+Tab"), "Enter");
   await patron.sees("Your chat has been erased.");
+});
+
+test("on a phone, the notice about peers takes a tenth of the screen at most", async (t) => {
+  const viewport = { width: 320, height: 568 };
+  for (const locale of ["en-US", "es-MX"]) {
+    const { page } = await arrive(t, 10, { locale, viewport, isMobile: true });
+    assert((await page.locator("#privacy").boundingBox()).height < 0.1 * viewport.height);
+    await assertAccessible(page);
+  }
 });
 
 test("Private stays on through clicks and reloads, until the chat ends", async (t) => {

@@ -249,6 +249,10 @@ test("the dashboard follows the leader's death, a reload, a lost quorum and the 
   );
   assert.throws(status, /No anchor is serving/);
 
+  await page.reload();
+  await page.getByText("Last measured").waitFor();
+  assert.match(await page.locator("#speedup").textContent(), /\d×/);
+
   for (const name of [leader, successor]) cluster.restart(name);
   await sees("All 3 anchors are serving.");
   await cluster.kill("gateway-0");

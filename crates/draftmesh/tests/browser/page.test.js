@@ -86,7 +86,6 @@ test("it speaks the browser's language, and a new language is one file", async (
       [lang, title],
     );
     await assertAccessible(page);
-    assert((await page.locator("#privacy").boundingBox()).height < 0.1 * PHONE.viewport.height);
   }
 });
 
@@ -193,6 +192,50 @@ test("a reply can be copied, asked for again and printed", async (t) => {
 
   await patron.press("End chat");
   await until("the clipboard is empty", async () => (await clipboard()) === "");
+});
+
+test("with no peers and the stand-in, the page says so of the model and nothing of peers", async (t) => {
+  const patron = await arrive(t, 10);
+  await patron.sees("This is a trial with a stand-in model.");
+  assert.doesNotMatch(await patron.page.locator("body").innerText(), /computers|Private/);
+  await patron.ask("Hello");
+  await patron.hasEnded();
+  assert.equal(patron.asked[0].body.privacy, "private");
+});
+
+test("a reply that reached its limit is continued, and an edited question replaces what followed", async (t) => {
+  const patron = await arrive(t, 10);
+  const asked = () => patron.asked.at(-1).body.messages.map(({ content }) => content);
+  await patron.ask("What is new?");
+  await patron.hasEnded();
+  const beginning = await patron.reply();
+  await patron.press("Continue");
+  await patron.getsExactlyTheRightReply([SYSTEM_PROMPT]);
+  assert.deepEqual(asked(), ["What is new?", beginning, "Please continue from where you stopped."]);
+
+  const editFirst = () => patron.page.getByRole("button", { name: "Edit" }).first().click();
+  await editFirst();
+  await patron.press("Cancel editing");
+  assert.equal(await patron.page.locator(".reply").count(), 2);
+  await editFirst();
+  await patron.page.keyboard.type(" And old?");
+  await patron.page.keyboard.press("Enter");
+  await patron.getsExactlyTheRightReply([SYSTEM_PROMPT]);
+  assert.deepEqual(asked(), ["What is new? And old?"]);
+  for (const replaced of patron.asked.slice(0, 2))
+    await until("it is erased", async () => (await patron.replay(replaced)) === 410);
+});
+
+test("a thinking model's reasoning is folded, and stays unfolded once it is opened", async (t) => {
+  const patron = await arrive(t, 150, { fields: { reasoning_effort: "low", seed: 1 } });
+  const reasoning = patron.page.locator(".reasoning p");
+  await patron.ask("What is new?");
+  await patron.sees("Reasoning");
+  assert(!(await reasoning.isVisible()));
+  await patron.page.getByText("Reasoning").click();
+  await patron.getsExactlyTheRightReply([SYSTEM_PROMPT]);
+  assert((await reasoning.isVisible()) && (await reasoning.textContent()).length > 10);
+  await assertAccessible(patron.page);
 });
 
 test("a chat that is left alone is erased after a warning, which can put that off", async (t) => {

@@ -12,12 +12,12 @@ export class Patron {
   /** Every request for a reply, as the gateway got it. */
   asked = [];
 
-  static async arrive(test, { cluster, browser, tokens, clock, ...options }) {
+  static async arrive(test, { cluster, browser, tokens, fields, clock, ...options }) {
     const patron = Object.assign(new Patron(), { cluster });
     patron.page = await newPage(test, browser, options);
     await patron.page.route(COMPLETIONS, (route, request) => {
       if (request.method() !== "POST") return route.continue();
-      const body = { ...request.postDataJSON(), ignore_eos: true, max_tokens: tokens };
+      const body = { ...request.postDataJSON(), ignore_eos: true, max_tokens: tokens, ...fields };
       patron.asked.push({ body, headers: request.headers() });
       return route.continue({ postData: JSON.stringify(body) });
     });

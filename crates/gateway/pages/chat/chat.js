@@ -5,7 +5,18 @@ import { Conversation, eraser } from "./conversation.js";
 import { watchForIdleness } from "./idle.js";
 import { accepts, follow } from "./service.js";
 import { loadSettings, say, settings } from "./settings.js";
-import { drawLastReply, drawTurns, keepingUp, lastReply, noteOn, scrollToEnd } from "./turns.js";
+import {
+  drawLastReply,
+  drawTurns,
+  keepingUp,
+  lastReply,
+  noteOn,
+  rememberFold,
+  scrollToEnd,
+} from "./turns.js";
+
+/** How often an empty chat asks whether the cluster has peers by now. */
+const SETTINGS_EVERY_MS = 60_000;
 
 let question = byId("question");
 const [status, spoken] = ["status", "spoken"].map(byId);
@@ -13,9 +24,12 @@ let chat = Conversation.restore();
 /** Stops the reply that is being written. */
 let writing = new AbortController();
 let hasCopied = false;
+/** The turn whose question is back in the box. The next question that is sent replaces it. */
+let edited = null;
 
 function draw() {
-  drawTurns(chat.turns);
+  drawTurns(chat.turns, edited);
+  byId("stand-in").hidden = !settings.is_stand_in;
   byId("welcome").hidden = chat.turns.length > 0 || !byId("sign-in").hidden;
   drawControls();
   scrollToEnd();
@@ -30,14 +44,17 @@ function drawControls() {
   if (hadFocus) byId("scroller").focus({ preventScroll: true });
 
   const [lead, why] = whoCanRead();
-  byId("privacy").hidden = settings.privacy === "private" && lead === "readers_none";
+  byId("privacy").hidden = clusterPrivacy() === "private" && lead === "readers_none";
   byId("privacy").classList.toggle("on", chat.private);
   byId("private").ariaChecked = byId("private").ariaDisabled = chat.private;
   byId("readers").replaceChildren(say(lead), element("span", "why", why ? ` ${say(why)}` : ""));
 }
 
+/** With no peers the page says nothing of them, so none that joins later may read this chat. */
+const clusterPrivacy = () => (settings.has_peers ? settings.privacy : "private");
+
 /** The request asks for this level too, so the notice is true even if the cluster's has changed. */
-const privacy = () => (chat.private ? "private" : settings.privacy);
+const privacy = () => (chat.private ? "private" : clusterPrivacy());
 
 function whoCanRead() {
   if (privacy() !== "private") return [`readers_${privacy()}`, "readers_why"];
@@ -69,6 +86,7 @@ async function write(turn) {
   try {
     for await (const token of tokens) {
       if (signal.aborted) return;
+      turn.reasoning += token.reasoning;
       turn.reply += token.text;
       turn.seen = token.id;
       frame ??= requestAnimationFrame(drawOnce);
@@ -88,8 +106,8 @@ function finish(turn, end) {
   turn.end = end;
   chat.save();
   keepingUp(() => {
-    setText(status, "");
-    drawTurns(chat.turns);
+    setText(status, edited ? say("editing") : "");
+    drawTurns(chat.turns, edited);
     drawControls();
   });
   // Whole, and once: a screen reader that was told of every token would only stutter.
@@ -106,6 +124,7 @@ function takeBack(turn) {
 }
 
 function ask(text) {
+  edited = null;
   putOffErasure();
   const turn = chat.ask(text, privacy());
   setText(status, "");
@@ -118,6 +137,7 @@ function send() {
   const text = question.value.trim().replace(/\p{Surrogate}/gu, "\uFFFD");
   if (chat.unfinished || !text) return;
   question.value = "";
+  chat.dropFrom(edited);
   ask(text);
 }
 
@@ -131,7 +151,22 @@ function stop() {
   finish(turn, "stopped");
 }
 
+/** Puts a turn's question back in the box, or with no turn, stops editing. */
+function edit(turn) {
+  edited = turn;
+  question.value = turn?.question ?? "";
+  setText(status, turn ? say("editing") : "");
+  drawTurns(chat.turns, edited);
+  question.focus();
+}
+
 const ACTIONS = {
+  edit,
+  keep: () => edit(null),
+  continue() {
+    byId("scroller").focus({ preventScroll: true });
+    ask(say("continue_question"));
+  },
   async copy(turn) {
     const copying = navigator.clipboard?.writeText(turn.reply.trim());
     const copied = await copying?.then(
@@ -152,6 +187,7 @@ const ACTIONS = {
 async function endChat() {
   writing.abort();
   chat.end();
+  edited = null;
   const next = (chat = new Conversation());
   // A new box, since the old one's undo history would bring back what the patron typed.
   question.value = "";
@@ -223,6 +259,16 @@ byId("end").addEventListener("click", endChat);
 byId("turns").addEventListener("click", ({ target: { dataset } }) =>
   ACTIONS[dataset.action]?.(chat.turns[dataset.index]),
 );
+byId("turns").addEventListener(
+  "toggle",
+  ({ target }) => rememberFold(chat.turns[target.parentNode.dataset.index] ?? {}, target.open),
+  { capture: true },
+);
+setInterval(async () => {
+  if (chat.turns.length) return;
+  await loadSettings(chat.credential);
+  drawControls();
+}, SETTINGS_EVERY_MS);
 watchForIdleness({
   deadline: () => (chat.turns.length || chat.hasKey || question.value ? chat.expires : null),
   onActivity: putOffErasure,

@@ -58,7 +58,18 @@ export class Conversation {
 
   ask(question, privacy) {
     const [seed] = random(1);
-    const turn = { question, privacy, seed, keys: [], reply: "", seen: 0, end: null };
+    const turn = {
+      question,
+      privacy,
+      seed,
+      keys: [],
+      reasoning: "",
+      reply: "",
+      seen: 0,
+      end: null,
+    };
+    // Later turns repeat this one, so they must be as private as it was.
+    this.private ||= privacy === "private";
     this.turns.push(turn);
     this.newKey(turn);
     return turn;
@@ -71,6 +82,11 @@ export class Conversation {
     this.save();
     eraser.add(this.credential, turn.keys);
     eraser.drain();
+  }
+
+  /** Forgets a turn and all that followed it. */
+  dropFrom(turn) {
+    while (this.turns.includes(turn)) this.dropLastTurn();
   }
 
   /** Whether peers may have read any of it. */

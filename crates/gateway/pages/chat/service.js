@@ -129,5 +129,10 @@ function* tokensIn(event) {
   const { error, choices } = JSON.parse(field("data: "));
   if (error) throw new Refusal(500, error);
   const [{ delta, finish_reason: finish }] = choices;
-  yield { id: Number(field("id: ")), text: delta.content ?? "", finish };
+  yield {
+    id: Number(field("id: ")),
+    text: delta.content ?? "",
+    reasoning: delta.reasoning_content ?? "",
+    finish,
+  };
 }

@@ -22,11 +22,19 @@ function drawTile(name, figure, detail) {
   setText(byId(`${name}-detail`), detail);
 }
 
+/** While no replies are being written, the last figures stay, with their time. */
+function drawSpeedup({ speed: current, last_speed: last }) {
+  const speed = current ?? last?.speed;
+  if (!speed) return drawTile("speedup", times(null), "No reply has been written yet");
+  const tpot = `${ms(speed.tpot_ms)} a token, against ${ms(speed.tpot_ms_without_peers)} with no peers`;
+  const style = { dateStyle: "short", timeStyle: "short" };
+  const when = current
+    ? ""
+    : `. Last measured ${new Date(1000 * last.at).toLocaleString([], style)}`;
+  drawTile("speedup", times(speed.speedup), tpot + when);
+}
+
 function drawTiles({ speed, traffic, ledger, peer_counts }) {
-  const tpot =
-    speed &&
-    `${ms(speed.tpot_ms)} a token, against ${ms(speed.tpot_ms_without_peers)} with no peers`;
-  drawTile("speedup", times(speed?.speedup), tpot ?? "No replies are being written");
   drawTile(
     "ttft",
     wholeMs(traffic.ttft_p50_ms),
@@ -53,7 +61,8 @@ function draw(overview) {
   drawHealth(TONES[overview.health], overview.summary);
   document.title = `${words(overview.health)} · draftmesh`;
   setText(byId("model"), overview.model ? `Model: ${overview.model}` : "");
-  for (const part of [drawTiles, drawAnchors, drawGateways, drawKeys, drawPeers]) part(overview);
+  for (const part of [drawSpeedup, drawTiles, drawAnchors, drawGateways, drawKeys, drawPeers])
+    part(overview);
   byId("overview").hidden = false;
   byId("overview").classList.remove("stale");
 }

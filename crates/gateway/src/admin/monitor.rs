@@ -9,10 +9,11 @@ use std::time::{Duration, SystemTime};
 use protocol::Privacy;
 use protocol::report::{Count, Counts, GatewayReport, Report};
 use secrets::Keyring;
+use tokio::time::Instant;
 
 use super::events;
 use super::history::{History, SAMPLE_EVERY};
-use super::overview::{self, Overview};
+use super::overview::{self, Overview, PastSpeed};
 use super::use_by_key::{self, Traffic};
 use crate::upstream::Upstream;
 
@@ -27,6 +28,12 @@ pub(crate) struct Monitor {
     pub(super) history: History,
     /// The least privacy that any anchor gave its streams, when they last answered.
     pub(crate) privacy: Privacy,
+    /// Whether any anchor had a peer, when they last answered.
+    pub(super) has_peers: bool,
+    /// When a page last made this gateway ask them that.
+    pub(super) asked_about_peers: Option<Instant>,
+    /// The latest sample in which replies were being written.
+    last_speed: Option<PastSpeed>,
     /// Each node's uptime and counters, by its name, as it last reported them.
     counters: BTreeMap<String, (Duration, Counts)>,
     /// Each gateway's latest report, and when that was new.
@@ -57,11 +64,17 @@ impl Monitor {
         };
         Overview {
             model: upstream.known_model(),
+            last_speed: self.last_speed,
             traffic: Traffic::of(&self.history.last_minute(now)),
             gateways: self.gateways.values().map(listed).collect(),
             keys: use_by_key::list(&keys.grants(), &self.history.last_day(), &reports),
             ..Overview::new(reports)
         }
+    }
+
+    pub(super) fn note_peers(&mut self, reports: &[Report]) {
+        let has_peers = reports.iter().map(|report| !report.work.statuses.is_empty()).max();
+        self.has_peers = has_peers.unwrap_or(self.has_peers);
     }
 
     /// Returns how much all counters have grown since the last reports.
@@ -75,6 +88,7 @@ impl Monitor {
             self.began = now;
         }
         self.privacy = reports.iter().map(|report| report.privacy).min().unwrap_or(self.privacy);
+        self.note_peers(reports);
         let mut growth = Counts::default();
         for report in reports {
             let mut counts = Counts::default();
@@ -136,6 +150,8 @@ impl Monitor {
         {
             self.history.mark(now, kind, text);
         }
+        self.last_speed =
+            overview.speed.map(|speed| PastSpeed { at: now, speed }).or(self.last_speed);
         self.history.record(now, &overview, growth);
         self.previous = Some(overview);
     }

@@ -21,6 +21,8 @@ pub struct Overview {
     pub model: Option<String>,
     /// How fast replies come, if any are coming.
     pub speed: Option<Speed>,
+    /// How fast they came when any last did.
+    pub last_speed: Option<PastSpeed>,
     /// Requests in the last minute.
     pub traffic: Traffic,
     /// Every gateway that has reported in the last hour.
@@ -60,6 +62,15 @@ pub struct Speed {
     pub tpot_ms_without_peers: f64,
     /// The one over the other.
     pub speedup: f64,
+}
+
+/// How fast replies came at some time.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PastSpeed {
+    /// When, in seconds since 1970.
+    pub at: u64,
+    /// How fast.
+    pub speed: Speed,
 }
 
 /// One gateway, as of its last report.
@@ -205,11 +216,12 @@ impl Overview {
         let mut peers: Vec<_> = reports.iter().flat_map(peers).collect();
         peers.sort_by_cached_key(|peer| (peer.stats.status, peer.name.clone()));
         let (speed, ledger) = (speed(&reports), best.map(ledger));
-        let (model, traffic, gateways, keys) = Default::default();
+        let (model, last_speed, traffic, gateways, keys) = Default::default();
         Self {
             health,
             summary,
             model,
+            last_speed,
             traffic,
             gateways,
             keys,

@@ -9,7 +9,7 @@ use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::rig::{Event, FINISHED, OWNER, Rig, settle, tokens};
+use crate::rig::{Event, FINISHED, OWNER, Rig, client, settle, tokens};
 
 const OTHER_KEY: (&str, &str) = ("authorization", "Bearer other-key");
 const SECOND: Duration = Duration::from_secs(1);
@@ -148,6 +148,22 @@ async fn plain_http_from_another_machine_is_refused_unless_a_proxy_is_in_front()
         rig.network.dial_from("192.0.2.1");
         assert_eq!(status(&rig, &[]).await, expected);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_browser_that_speaks_plain_http_is_sent_to_https_at_the_same_port() {
+    let rig = Rig::with(|_| {}).await;
+    rig.network.dial_from("192.0.2.1");
+    let ask = async |method, host| {
+        let request = hyper::Request::builder().method(method).uri("/operator?a=1");
+        let request = request.header("host", host).body(Vec::new().into()).unwrap();
+        let answer = client::send(rig.connect().await.unwrap(), request).await;
+        (answer.status, answer.headers.get("location").map(|it| it.to_str().unwrap().to_owned()))
+    };
+    let moved = Some("https://ask.example.org:8443/operator?a=1".to_owned());
+    assert_eq!(ask("GET", "ask.example.org:8443").await, (307, moved));
+    assert_eq!(ask("POST", "ask.example.org:8443").await, (400, None));
+    assert_eq!(ask("GET", "not a/host").await, (400, None));
 }
 
 #[tokio::test(start_paused = true)]

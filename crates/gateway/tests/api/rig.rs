@@ -1,6 +1,6 @@
 //! A real gateway, and three anchors that say only what a test tells them to.
 
-mod client;
+pub(crate) mod client;
 mod ledger;
 mod network;
 
