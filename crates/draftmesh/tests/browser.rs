@@ -1,4 +1,4 @@
-//! Both pages in headless Chromium, against `up`. The tests themselves are in `browser/`.
+//! The pages in headless Chromium, against `up`. The tests themselves are in `browser/`.
 
 use std::path::Path;
 use std::process::Command;
@@ -24,6 +24,11 @@ fn the_chat_page_serves_a_patron_through_reloads_and_failures() {
 #[test]
 fn the_chat_page_is_the_operators_own_and_safe_on_a_shared_terminal() {
     run("page.test.js");
+}
+
+#[test]
+fn the_demo_page_races_and_breaks_the_real_cluster() {
+    run("demo.test.js");
 }
 
 #[test]

@@ -32,7 +32,7 @@ const EXPERIMENTS = {
     about() {
       const { patrons, peers } = demo.evening;
       const more = peers ? `, and ${peers} more peers join` : "";
-      return `${counted(patrons, "patron")} keep asking${more}. The server with no drafts gets one anchor’s share of them.`;
+      return `${counted(patrons, "patron")} keep asking${more}. The anchor with no drafts gets an equal share.`;
     },
     async start(report) {
       report("The patrons are arriving…");
@@ -55,14 +55,18 @@ const EXPERIMENTS = {
     isOn: () => demo.conditions.lying,
     obstacle: () => !demo.simulated_peers && !demo.real_peers && "This cluster has no peers.",
     label: (isOn) => (isOn ? "Bring in honest peers" : "Turn every peer into a liar"),
-    about: () => "Every peer sends random tokens, and claims to be sure of them.",
+    about: () => "Every peer starts to send random tokens, and claims to be sure of each one.",
     async start(report) {
       report("Every peer is lying…");
       await act("start_lying");
       const result = await runRace();
-      return `With every peer lying, ${speeds(result)}. Peers drafted ${result.mesh.draftedBy("peer")} of its tokens.`;
+      return `With every peer lying, ${speeds(result)}.`;
     },
     end: () => act("end_lying"),
+    live() {
+      if (!demo.conditions.lying) return "";
+      return ` ${overview.peer_counts.quarantined} have been given work and caught so far.`;
+    },
   },
 
   crash: {
@@ -96,24 +100,17 @@ const EXPERIMENTS = {
   },
 };
 
-/** Says in one sentence what is not as it would be in production. */
-function whatIsSimulated({ real_model, model, cost, real_peers, simulated_peers }) {
-  const charged =
-    { free: "", reference: "slowed to the pace of an 8B model on a modest GPU" }[cost] ??
-    `charged the cost profile “${cost.split("/").at(-1)}”`;
+/** A label, and one sentence on what is not as it would be in production. */
+function whatIsSimulated({ real_model, model, charged, simulated_peers }) {
   if (!real_model) {
-    const peers = simulated_peers ? ", and the peers’ desktops are simulated" : "";
-    return [
-      "Simulated",
-      `The model is a stand-in that writes nonsense${charged && `, ${charged}`}${peers}; the servers, the crashes and every timing are real.`,
-    ];
+    const speed = charged ? `, slowed to ${charged}` : "";
+    const peers = simulated_peers ? ", and the peers are simulated" : "";
+    const real = "the servers, crashes and timings are real";
+    return ["Simulated", `The model is a stand-in that writes nonsense${speed}${peers}; ${real}.`];
   }
-  const peers = real_peers
-    ? `, its ${counted(real_peers, "peer")} and the servers are`
-    : " and the servers are";
-  return charged
-    ? ["Simulated", `Each pass of the model is ${charged}; the model (${model})${peers} real.`]
-    : ["Nothing is simulated", `The model (${model})${peers} real, and all share this machine.`];
+  const real = "its text, the peers, the servers and the crashes are real";
+  if (charged) return ["Simulated cost", `${model} is slowed to ${charged}; ${real}.`];
+  return ["Nothing is simulated", `${model} runs at its own speed, on this one machine.`];
 }
 
 async function until(condition) {
@@ -207,7 +204,7 @@ async function open() {
   Object.assign(byId("dashboard-link"), { href: `${demo.url}/operator`, hidden: false });
   byId("demo").hidden = false;
   watch();
-  showVerdict("", "Starting a separate server with no drafts, to race against…");
+  showVerdict("", "Starting a separate anchor with no drafts, to race against…");
   runRace().catch(showFailure);
 }
 

@@ -2,9 +2,11 @@
 
 import { byId, element, patch } from "./dom.js";
 
-const [WIDTH, GATEWAY_Y, ANCHOR_Y] = [780, 22, 112];
+const [WIDTH, GATEWAY_Y, ANCHOR_Y] = [780, 24, 100];
 /** From nearest to its anchor to farthest. */
 const STATES = ["drafting", "idle", "probing", "quarantined"];
+/** An anchor with more peers than this has no room for a line to each. */
+const CROWD = 30;
 const GOLDEN_RATIO = 0.618034;
 
 function shape(tag, attributes, ...children) {
@@ -30,11 +32,11 @@ function box(x, y, title, detail, className) {
 /** Spreads `count` places evenly over a fan below an anchor, the nearest first. */
 function fan(x, halfWidth, count) {
   return Array.from({ length: count }, (_, index) => {
-    const radius = Math.sqrt(0.25 + (0.75 * (index + 0.5)) / count);
+    const radius = Math.sqrt(0.2 + (0.8 * (index + 0.5)) / count);
     const angle = Math.PI * (0.09 + 0.82 * ((0.5 + index * GOLDEN_RATIO) % 1));
     return [
       x + halfWidth * radius * Math.cos(angle),
-      ANCHOR_Y + 12 + 138 * radius * Math.sin(angle),
+      ANCHOR_Y + 12 + 126 * radius * Math.sin(angle),
     ].map(Math.round);
   });
 }
@@ -48,7 +50,11 @@ function peers(x, halfWidth, counts) {
   const arm = 0.75 * r;
   const cross = ([x, y]) =>
     `M${x - arm} ${y - arm}l${2 * arm} ${2 * arm}m0 ${-2 * arm}l${-2 * arm} ${2 * arm}`;
-  const lines = places.slice(0, counts.drafting).map((place) => `M${place}L${x} ${ANCHOR_Y}`);
+  const lines = (className, ends) =>
+    shape("path", { class: className, d: ends.map((end) => `M${end}L${x} ${ANCHOR_Y}`).join("") });
+  const isCrowd = total > CROWD;
+  const connections = lines("connections", isCrowd ? [] : places.slice(counts.drafting));
+  const drafts = lines(isCrowd ? "drafts many" : "drafts", places.slice(0, counts.drafting));
   const marks = STATES.map((state) => {
     const d = places
       .splice(0, counts[state])
@@ -56,12 +62,7 @@ function peers(x, halfWidth, counts) {
       .join("");
     return shape("path", { class: `peers ${state}`, d, "stroke-width": r / 2.2 });
   });
-  return shape(
-    "g",
-    {},
-    shape("path", { class: lines.length > 20 ? "drafts many" : "drafts", d: lines.join("") }),
-    ...marks,
-  );
+  return shape("g", {}, connections, drafts, ...marks);
 }
 
 function anchor({ id, role, activity }, x, halfWidth, racingOn) {

@@ -3,7 +3,7 @@
 import { tokensOf } from "./api.js";
 import { byId, element, setText } from "./dom.js";
 
-export const REPLY_TOKENS = 150;
+export const REPLY_TOKENS = 120;
 
 /** One cluster's side of the race. */
 class Lane {
@@ -52,7 +52,12 @@ class Lane {
       this.part(".reply").append(note);
     }
     this.tokens.push(token);
-    this.part(".reply").append(element("span", token.drafted_by, token.text));
+    // A token begins with its space, which is left plain at the start of a coloured run.
+    const space = previous?.drafted_by === token.drafted_by ? "" : token.text.match(/^\s*/)[0];
+    this.part(".reply").append(
+      space,
+      element("span", token.drafted_by, token.text.slice(space.length)),
+    );
     this.frame ??= requestAnimationFrame(() => this.draw());
   }
 
@@ -79,9 +84,8 @@ export function showVerdict(tone, text) {
 /** Says how the mesh's speed compares with the baseline's, whichever was faster. */
 export function comparison({ mesh, baseline }) {
   const speedup = baseline.tpotMs / mesh.tpotMs;
-  return speedup >= 1
-    ? `${speedup.toFixed(2)}× as fast`
-    : `${Math.round(100 * (1 / speedup - 1))}% slower`;
+  const slowerPercent = Math.round(100 * (1 / speedup - 1));
+  return slowerPercent > 0 ? `${slowerPercent}% slower` : `${speedup.toFixed(2)}× as fast`;
 }
 
 /** Resolves when both replies have ended. `onToken` hears of the mesh's tokens. */

@@ -110,7 +110,7 @@ impl Demo {
             "url": manifest.url,
             "model": manifest.model,
             "real_model": model.is_some(),
-            "cost": cost,
+            "charged": charged(cost),
             "anchors": anchors,
             "simulated_peers": fleet.is_some(),
             "real_peers": real_peers,
@@ -235,5 +235,17 @@ impl Demo {
             }
         };
         let _ = timeout(JOIN_TIMEOUT, joining).await;
+    }
+}
+
+/// What a cost profile slows the model to, in words, unless it charges nothing.
+fn charged(cost: &str) -> Option<String> {
+    let file =
+        std::fs::read(cost).ok().and_then(|json| serde_json::from_slice::<Value>(&json).ok());
+    match (cost, file.as_ref().and_then(|file| file["speed_of"].as_str())) {
+        ("free", _) => None,
+        ("reference", _) => Some("the speed of an 8B model on a GPU".into()),
+        (_, Some(model)) => Some(format!("the speed of {model}")),
+        (_, None) => Some(format!("the costs of the profile “{cost}”")),
     }
 }

@@ -46,6 +46,7 @@ export class Cluster {
       cluster.greeting += `${line}\n`;
       if (line.includes("Ctrl-C")) break;
     }
+    cluster.demo = cluster.greeting.match(/http\S+/)?.[0];
     return Object.assign(cluster, JSON.parse(readFileSync(join(cluster.data, "cluster.json"))));
   }
 

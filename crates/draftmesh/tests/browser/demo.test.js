@@ -1,0 +1,91 @@
+// The demo page that `up` serves. What it reports is checked against the processes and the oracle.
+
+import assert from "node:assert/strict";
+import { existsSync, readFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+
+import { Cluster, assertAccessible, launch, newPage, oracle, until } from "./rig.js";
+
+let cluster, browser;
+before(async () => ([cluster, browser] = await Promise.all([Cluster.start(), launch()])));
+after(() => Promise.all([cluster.stop(), browser.close()]));
+
+const isAlive = (name) =>
+  fetch(cluster.node(name).metrics).then(
+    () => true,
+    () => false,
+  );
+
+test("without the token nothing can be read or killed, and an unopened demo starts nothing", async (t) => {
+  const { origin, hostname } = new URL(cluster.demo);
+  assert.equal(hostname, "127.0.0.1");
+  for (const authorization of ["", "Bearer ", `Bearer ${cluster.operator_key}`]) {
+    const headers = { authorization, "content-type": "application/json" };
+    const kill = { method: "POST", headers, body: JSON.stringify({ kill: 0 }) };
+    assert.equal((await fetch(`${origin}/api/actions`, kill)).status, 401);
+    assert.equal((await fetch(`${origin}/api/status`, { headers })).status, 401);
+  }
+  const page = await newPage(t, browser);
+  const served = await page.goto(origin);
+  await page.getByText("Open the whole address").waitFor();
+  assert.match(served.headers()["content-security-policy"], /frame-ancestors 'none'/);
+  assert(await isAlive("anchor-0"));
+  assert(!existsSync(join(cluster.data, "baseline")));
+});
+
+test("the race and each button act on the real cluster, and the text never changes", async (t) => {
+  const page = await newPage(t, browser);
+  const sent = page.waitForRequest("**/api/mesh");
+  await page.goto(cluster.demo);
+  const right = oracle((await sent).postDataJSON());
+  const bothAreRight = async () => {
+    await page.getByText("All 120 tokens are identical").waitFor();
+    assert.deepEqual(await page.locator(".reply").allTextContents(), [right, right]);
+  };
+  const press = async (name) => {
+    await page.getByRole("button", { name }).click();
+    await page.locator("#crash button[aria-disabled=false]").waitFor();
+  };
+  const draftedByPeers = () => page.locator("#mesh .reply .peer").count();
+
+  await bothAreRight();
+  await page.getByText("The model is a stand-in").waitFor();
+  assert.equal(await page.locator("#baseline .reply :is(.peer, .anchor)").count(), 0);
+  await until("peers have drafted", async () => {
+    if (await draftedByPeers()) return true;
+    await page.getByRole("button", { name: "Race" }).click();
+    await page.getByText("Both are writing").waitFor();
+    await bothAreRight();
+  });
+  await assertAccessible(page);
+
+  await press("Turn every peer into a liar");
+  await bothAreRight();
+  assert((await draftedByPeers()) < 5, "a lie is right only by chance");
+  await press("Bring in honest peers");
+
+  await press("Kill an anchor in mid-reply");
+  await bothAreRight();
+  const victim = (await page.locator("#crash p").textContent()).match(/anchor-\d/)[0];
+  assert(!(await isAlive(victim)));
+  await page.locator("#picture .down", { hasText: victim }).waitFor();
+  const killAnother = async (anchor) => (await import("/api.js")).act({ kill: anchor });
+  await assert.rejects(
+    page.evaluate(killAnother, (Number(victim.at(-1)) + 1) % 3),
+    /all are serving/,
+  );
+  await press(`Restart ${victim}`);
+  await cluster.untilHealthy();
+  const { nodes } = JSON.parse(readFileSync(join(cluster.data, "cluster.json")));
+  assert.notEqual(nodes.find(({ name }) => name === victim).pid, cluster.node(victim).pid);
+
+  await page.getByRole("button", { name: "Add the evening’s load" }).click();
+  await until("patrons and peers have come", async () => {
+    const { ledger, peer_counts } = await cluster.overview();
+    return ledger?.running_streams > 30 && Object.values(peer_counts).some((count) => count > 30);
+  });
+  await page.setViewportSize({ width: 360, height: 640 });
+  const overhang = () => document.documentElement.scrollWidth - innerWidth;
+  assert((await page.evaluate(overhang)) <= 0);
+});
