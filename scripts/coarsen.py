@@ -14,7 +14,10 @@ def main(source, destination):
     original = GGUFReader(source)
     copy = GGUFWriter(destination, original.fields["general.architecture"].contents())
     for name, field in original.fields.items():
-        if not name.startswith("GGUF.") and name not in ("general.architecture", "general.file_type"):
+        if not name.startswith("GGUF.") and name not in (
+            "general.architecture",
+            "general.file_type",
+        ):
             element = field.types[-1] if field.types[0] == GGUFValueType.ARRAY else None
             copy.add_key_value(name, field.contents(), field.types[0], element)
     for tensor in original.tensors:
