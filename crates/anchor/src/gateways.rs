@@ -3,23 +3,26 @@
 mod fair_queue;
 mod request_tokenizer;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledger::{Committed, Follower, Ledger, Updates};
+use ledger::{Committed, Follower, Ledger, StreamRequest, Updates};
 use link::{Link, Sender};
 use model::Tokenizer;
 use protocol::AnchorId;
 use protocol::report::Report;
-use protocol::serving::{Delivery, FromGateway, OpenStream, Piece, Refusal, Status, ToGateway};
+use protocol::serving::{Delivery, FromGateway, Piece, Refusal, Status, ToGateway};
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout};
 
 pub use self::request_tokenizer::{RequestTokenizer, Tokenizing};
 use crate::passes::StatusClient;
 
 /// A gateway that reads nothing for this long is disconnected, and can follow its streams afresh.
 const SEND_TIMEOUT: Duration = Duration::from_secs(2);
+/// Well within the time after which a gateway asks a second anchor.
+const SAY_WORKING_EVERY: Duration = Duration::from_millis(100);
 /// The most requests of one gateway that may await their answers.
 const MAX_UNANSWERED: usize = 2048;
 /// Far more than can run at once.
@@ -57,8 +60,16 @@ enum CloseReason {
 pub async fn serve(service: Arc<GatewayService>, link: Link) {
     let (sender, receiver) = link.split();
     let follower = service.ledger.follower();
-    let connection =
-        Connection { service, sender, follower, answers: JoinSet::new(), reports: JoinSet::new() };
+    let connection = Connection {
+        service,
+        sender,
+        follower,
+        preparing: JoinSet::new(),
+        working: BTreeSet::new(),
+        say_working: Instant::now(),
+        answers: JoinSet::new(),
+        reports: JoinSet::new(),
+    };
     let Err(reason) = connection.run(receiver).await;
     tracing::info!(%reason, "a gateway's link ended");
 }
@@ -68,6 +79,11 @@ struct Connection {
     service: Arc<GatewayService>,
     sender: Sender<ToGateway>,
     follower: Follower,
+    /// Openings that are being tokenized, after which they go to the ledger.
+    preparing: JoinSet<(u64, Result<StreamRequest, Refusal>)>,
+    /// The requests that the tokenizer has, and when the gateway is next told so.
+    working: BTreeSet<u64>,
+    say_working: Instant,
     answers: JoinSet<ToGateway>,
     reports: JoinSet<Option<ToGateway>>,
 }
@@ -84,6 +100,7 @@ impl Connection {
         let mut grants = self.service.ledger.grants();
         grants.mark_changed();
         let (mut awaited, mut is_serving) = (self.service.ledger.awaited(), false);
+        let mut full = self.service.ledger.full();
         loop {
             tokio::select! {
                 biased;
@@ -96,6 +113,7 @@ impl Connection {
                     self.send_status(is_serving).await?;
                 }
                 Ok(()) = awaited.changed() => self.send_status(is_serving).await?,
+                Ok(()) = full.changed() => self.send_status(is_serving).await?,
                 // An anchor that does not serve may be far behind.
                 Ok(()) = listings.changed(), if is_serving => {
                     let listings = listings.borrow_and_update().clone();
@@ -103,7 +121,20 @@ impl Connection {
                     self.send(ToGateway::Anchors(anchors.collect())).await?;
                 }
                 Some(answer) = self.answers.join_next() => {
-                    self.send(answer.expect("opening a stream never panics")).await?;
+                    let answer = answer.expect("opening a stream never panics");
+                    if let ToGateway::Tokenized { request_id, .. } = &answer {
+                        self.working.remove(request_id);
+                    }
+                    self.send(answer).await?;
+                }
+                Some(prepared) = self.preparing.join_next() => {
+                    let (request_id, request) = prepared.expect("preparing a request never panics");
+                    self.working.remove(&request_id);
+                    self.answers.spawn(open(self.service.ledger.clone(), request_id, request));
+                }
+                () = sleep_until(self.say_working), if !self.working.is_empty() => {
+                    self.say_working = Instant::now() + SAY_WORKING_EVERY;
+                    self.send(ToGateway::Working(self.working.iter().copied().collect())).await?;
                 }
                 Some(report) = self.reports.join_next() => {
                     if let Some(report) = report.expect("making a report never panics") {
@@ -122,12 +153,14 @@ impl Connection {
             | FromGateway::Act { request_id, .. }
             | FromGateway::ChangeKeys { request_id, .. }
             | FromGateway::Tokenize { request_id, .. }
-                if self.answers.len() >= MAX_UNANSWERED =>
+                if self.preparing.len() + self.answers.len() >= MAX_UNANSWERED =>
             {
                 self.send(ToGateway::Answer { request_id, outcome: Err(BUSY) }).await?;
             }
             FromGateway::Open { request_id, opening } => {
-                self.answers.spawn(answer(self.service.clone(), request_id, opening));
+                let service = self.begin_work(request_id);
+                self.preparing
+                    .spawn(async move { (request_id, service.tokenizer.prepare(opening).await) });
             }
             FromGateway::Act { request_id, stream, action } => {
                 let ledger = self.service.ledger.clone();
@@ -136,7 +169,7 @@ impl Connection {
                 });
             }
             FromGateway::Tokenize { request_id, account, task } => {
-                let service = self.service.clone();
+                let service = self.begin_work(request_id);
                 self.answers.spawn(async move {
                     ToGateway::Tokenized {
                         request_id,
@@ -171,6 +204,15 @@ impl Connection {
         Ok(())
     }
 
+    /// Notes that a request is going to the tokenizer, and returns what its task needs.
+    fn begin_work(&mut self, request_id: u64) -> Arc<GatewayService> {
+        if self.working.is_empty() {
+            self.say_working = Instant::now() + SAY_WORKING_EVERY;
+        }
+        self.working.insert(request_id);
+        self.service.clone()
+    }
+
     async fn deliver(&mut self, updates: Updates) -> Result<(), CloseReason> {
         if !updates.committed.is_empty() {
             let tokenizer = self.service.tokenizer.vocabulary();
@@ -191,7 +233,8 @@ impl Connection {
         let (anchor, model) = (self.service.anchor, self.service.model_name.clone());
         let (ledger, awaited) =
             (self.service.ledger.id(), self.service.ledger.awaited().borrow().clone());
-        self.send(ToGateway::Status(Status { anchor, model, serving, ledger, awaited })).await
+        let full = *self.service.ledger.full().borrow();
+        self.send(ToGateway::Status(Status { anchor, model, serving, full, ledger, awaited })).await
     }
 
     async fn send(&mut self, message: ToGateway) -> Result<(), CloseReason> {
@@ -200,9 +243,13 @@ impl Connection {
     }
 }
 
-async fn answer(service: Arc<GatewayService>, request_id: u64, opening: OpenStream) -> ToGateway {
-    let outcome = match service.tokenizer.prepare(opening).await {
-        Ok(request) => service.ledger.open(request).await,
+async fn open(
+    ledger: Ledger,
+    request_id: u64,
+    request: Result<StreamRequest, Refusal>,
+) -> ToGateway {
+    let outcome = match request {
+        Ok(request) => ledger.open(request).await,
         Err(refusal) => Err(refusal),
     };
     ToGateway::Answer { request_id, outcome }

@@ -108,7 +108,9 @@ impl Anchor {
                 Ok(has_imported) => has_imported,
                 Err(hung) => return hung,
             };
-            let Some(plan) = self.engine.plan(now()) else {
+            // While the ledger cannot commit, more tokens would only pile up in memory.
+            let plan = (!self.ledger.is_backlogged()).then(|| self.engine.plan(now()));
+            let Some(plan) = plan.flatten() else {
                 runner.free(self.engine.kv_cache().take_work());
                 if !has_imported {
                     self.attend().await;

@@ -52,7 +52,7 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
 
 /// Someone who sent an operator key that is in force, as far as this gateway has heard. That is
 /// enough to read the dashboard. A change must name the key, for the ledger to check it again.
-pub struct Operator(pub(crate) CallerId);
+pub struct Operator(pub(crate) CallerId, pub(crate) Arc<Permit>);
 
 impl Operator {
     pub(crate) fn refusal() -> ApiError {
@@ -69,8 +69,10 @@ impl FromRequestParts<Arc<Gateway>> for Operator {
         gateway: &Arc<Gateway>,
     ) -> Result<Self, ApiError> {
         let grant = find_grant(request, gateway, Kind::OperatorKey).ok_or_else(Self::refusal)?;
-        let operator = Self(grant.caller());
-        ClientConnection::of(request).admit(grant, RequestKind::New).map(|_| operator)
+        let caller = grant.caller();
+        ClientConnection::of(request)
+            .admit(grant, RequestKind::New)
+            .map(|permit| Self(caller, permit))
     }
 }
 

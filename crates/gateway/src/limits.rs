@@ -2,6 +2,7 @@
 
 pub(crate) mod body;
 pub(crate) mod connections;
+pub(crate) mod memory;
 pub(crate) mod quotas;
 pub(crate) mod request_kind;
 mod usage;

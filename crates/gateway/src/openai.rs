@@ -1,6 +1,7 @@
 //! OpenAI's APIs on the wire: requests, replies, server-sent events and errors.
 
 pub(crate) mod chat;
+mod cost;
 mod draft_metrics;
 pub(crate) mod error;
 pub(crate) mod headers;

@@ -31,7 +31,7 @@ const HEADER_TIME_LIMIT: Duration = Duration::from_secs(30);
 /// A client that takes no byte for this long is disconnected.
 const STALL_TIME_LIMIT: Duration = Duration::from_secs(60);
 /// Bounds a request's headers, and what is buffered for a slow reader.
-const BUFFER_BYTES: usize = 64 << 10;
+const BUFFER_BYTES: usize = 32 << 10;
 /// Accepting fails when file descriptors have run out, which a retry at once will not cure.
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
 /// How many new connections may be accepted before those that they evict have closed.

@@ -24,8 +24,9 @@ use secrets::Keyring;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-pub(crate) use reply::{Finished, Reply, Step, finish_reason};
-pub(crate) use transcript::StreamError;
+pub(crate) use reply::{Finished, MAX_STEPS, Reply, Step, finish_reason};
+pub(crate) use retry::MAX_UNANSWERED;
+pub(crate) use transcript::{PackedPiece, StreamError};
 
 use self::router::AnchorRouter;
 use crate::Settings;
@@ -98,6 +99,11 @@ impl Upstream {
 
     pub(crate) fn anchors_serving(&self) -> usize {
         self.router().anchors_serving()
+    }
+
+    /// Whether every anchor that serves would refuse any new request.
+    pub(crate) fn is_full(&self) -> bool {
+        self.router().is_full()
     }
 
     /// What the anchors that answer are waiting for: of all their reasons, the nearest to the cause.
@@ -177,7 +183,8 @@ impl Upstream {
         Reply::new(self.clone(), stream, stop, opened, transcript, Position(0), None)
     }
 
-    /// Ends a stream and has the ledger forget it, whether or not it was ever opened.
+    /// Ends a stream and the other choices of its completion, and has the ledger forget them,
+    /// whether or not they were ever opened.
     pub(crate) async fn erase(&self, stream: StreamId) -> Result<(), Refusal> {
         match self.act(stream, StreamAction::Erase).await {
             Ok(_) | Err(Refusal::Erased) => Ok(()),

@@ -4,7 +4,6 @@
 //! harmless then.
 
 use model::{Finish, Logprobs, Token};
-use protocol::drafting::TicketKey;
 use protocol::keys::{Grant, KeyChange, KeyRefusal};
 use protocol::operating::AdminError;
 use protocol::serving::{DraftCounts, Opened, Origin, Refusal, StreamAction};
@@ -20,7 +19,9 @@ pub(crate) enum Command {
     Join(Join),
     Heartbeat(Heartbeat),
     /// Finds a stream, or queues it for the leader to admit or refuse.
-    Submit(Submission),
+    Submit(StreamRequest),
+    /// Finds a stream whose request has been repeated, and notes that it is still wanted.
+    Resume(StreamId),
     Decide(Decisions),
     Act(StreamId, StreamAction),
     ChangeAnchor(AnchorId, AnchorChange),
@@ -106,14 +107,6 @@ pub(crate) enum Intent {
     HandOver,
     /// This is its last heartbeat.
     Leave,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Submission {
-    pub request: StreamRequest,
-    /// Seconds since 1970.
-    pub created: u64,
-    pub ticket_key: TicketKey,
 }
 
 /// Verified tokens, on their way to being committed.

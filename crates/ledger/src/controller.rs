@@ -9,7 +9,7 @@ use replication::Status;
 use tokio::time::{Instant, sleep_until};
 
 use crate::command::Command;
-use crate::local::{Local, Replica};
+use crate::local::{Local, Replica, announce};
 use crate::placement::Round;
 
 /// The time between rounds when no one is waiting for a decision.
@@ -28,7 +28,9 @@ pub(crate) async fn run(local: Arc<Local>, replica: Replica) {
             if last_round >= next_reading {
                 next_reading = last_round + IDLE_INTERVAL;
                 // This also keeps a follower's planner ready to take over.
-                local.metrics.observe(&state, planner.usage(&state));
+                let usage = planner.usage(&state);
+                local.metrics.observe(&state, usage);
+                announce(&local.full, serving && local.session().is_some() && !usage.has_room);
             }
             let round = Round { term, elapsed, crashed: &dead };
             leads.then(|| planner.plan(&state, round))

@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use protocol::serving::Refusal;
-use protocol::{AnchorId, Epoch, StreamId};
+use protocol::serving::{End, Refusal};
+use protocol::{AccountId, AnchorId, Epoch, StreamId};
 use serde::{Deserialize, Serialize};
 
 use crate::Placement;
@@ -36,10 +36,10 @@ pub(crate) enum Decision {
     Evict { anchor: AnchorId, heartbeats: u64 },
     /// Cancels a stream, unless it has been followed since `followed`.
     Abandon { stream: StreamId, followed: Duration },
-    /// Ends a stream that no anchor has room for, unless it has moved.
-    Abort { stream: StreamId, epoch: Epoch },
-    /// Forgets the records of one kind that were written up to this time.
-    Expire { records: Records, up_to: Duration },
+    /// Ends a stream that no anchor can run, unless it has moved.
+    Abort { stream: StreamId, epoch: Epoch, end: End },
+    /// Forgets some records of one kind.
+    Expire { records: Records, expired: Expired },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -59,4 +59,13 @@ pub(crate) enum Records {
     Tombstones,
     Refusals,
     PrivateChats,
+}
+
+/// Which records to forget.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Expired {
+    /// All that were written up to this time.
+    WrittenBy(Duration),
+    /// As many of one account's oldest as it takes to free this many bytes.
+    OldestOf { account: AccountId, bytes: u64 },
 }

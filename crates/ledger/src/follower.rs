@@ -15,7 +15,8 @@ use tokio::time::sleep;
 use crate::command::Session;
 use crate::local::{Local, Replica};
 
-/// Keeps one batch of updates, and the time that the state is locked for it, small.
+/// Keeps one batch of updates, and the time that the state is locked for it, small. Each
+/// alternative in a token's log probabilities counts as a token.
 const TOKENS_AT_ONCE: usize = 16_384;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(50);
 
@@ -155,14 +156,18 @@ impl Follower {
                 Some(_) if tokens_read >= TOKENS_AT_ONCE => break,
                 Some((reply, end)) => {
                     let from = cursor.next.min(Position::after(reply));
-                    let tokens = reply[from.index()..].to_vec();
-                    cursor.next = Position::after(reply);
-                    let logprobs =
-                        state.logprobs(stream).get(from.index()..).unwrap_or_default().to_vec();
+                    let all_logprobs = state.logprobs(stream).filter(|it| !it.is_empty());
+                    let per_token = 1 + all_logprobs.map_or(0, |it| it[0].top.len());
+                    let to = reply.len().min(from.index() + TOKENS_AT_ONCE / per_token);
+                    let tokens = reply[from.index()..to].to_vec();
+                    let logprobs = all_logprobs.map_or_else(Vec::new, |all| {
+                        (from.index()..to).filter_map(|at| all.get(at).cloned()).collect()
+                    });
                     let origins =
-                        state.origins(stream).get(from.index()..).unwrap_or_default().to_vec();
-                    tokens_read +=
-                        tokens.len() + logprobs.iter().map(|it| it.top.len()).sum::<usize>();
+                        state.origins(stream).get(from.index()..to).unwrap_or_default().to_vec();
+                    cursor.next = from + tokens.len();
+                    tokens_read += tokens.len() * per_token;
+                    let end = end.filter(|_| to == reply.len());
                     updates.committed.push(Committed {
                         stream,
                         from,

@@ -88,6 +88,12 @@ impl Ledger {
         self.serving.clone()
     }
 
+    /// Whether even a short request from a caller who has nothing running would be refused, because
+    /// no anchor is available or none has room.
+    pub fn full(&self) -> watch::Receiver<bool> {
+        self.local.full.subscribe()
+    }
+
     /// Whether this anchor has joined at any time since it started.
     pub fn has_joined(&self) -> bool {
         self.local.session().is_some()
@@ -130,7 +136,7 @@ impl Ledger {
         let listings = self.listings().borrow().clone();
         let mut planner = self.local.planner();
         let state = self.local.state();
-        let Usage { reserved_tokens, capacity_tokens } = planner.usage(&state);
+        let Usage { reserved_tokens, capacity_tokens, .. } = planner.usage(&state);
         let listed = |(id, Listing { address, voter })| Listed {
             id,
             address,
@@ -143,7 +149,7 @@ impl Ledger {
             awaited: self.awaited().borrow().clone(),
             anchors: listings.into_iter().map(listed).collect(),
             running_streams: state.running().len() as u32,
-            kept_streams: state.ended_streams() as u32,
+            kept_streams: state.ended().len() as u32,
             reserved_tokens,
             capacity_tokens,
         }

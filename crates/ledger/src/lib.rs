@@ -42,4 +42,4 @@ pub use state::{Member, Placement, TerminalClaim, TerminalCounts};
 
 /// The version of the commands, of the state, and of what each command does to the state. Replicas
 /// of different versions cannot share a ledger. `scripts/record-ledger` raises it.
-pub const VERSION: u32 = 6;
+pub const VERSION: u32 = 8;

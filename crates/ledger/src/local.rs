@@ -4,6 +4,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use protocol::AnchorId;
 use protocol::keys::Grants;
+use protocol::serving::End;
 use tokio::sync::{Notify, watch};
 
 use crate::Settings;
@@ -20,6 +21,8 @@ pub(crate) struct Local {
     pub outbox: Outbox,
     pub metrics: Metrics,
     pub draining: watch::Sender<bool>,
+    /// See [`Ledger::full`](crate::Ledger::full).
+    pub full: watch::Sender<bool>,
     pub grants: watch::Sender<Arc<Grants>>,
     /// Changes when the streams that this anchor is to run may have.
     pub revision: watch::Sender<(Option<Session>, u64)>,
@@ -42,6 +45,7 @@ impl Local {
             outbox,
             metrics,
             draining,
+            full: watch::Sender::default(),
             grants: watch::Sender::default(),
             revision,
             decision_needed,
@@ -96,7 +100,10 @@ impl Local {
             Event::Evicted(anchor) => tracing::warn!(%anchor, "evicted, as dead or silent"),
             Event::Moved(stream) => tracing::debug!(%stream, "migrated"),
             Event::Abandoned(stream) => tracing::debug!(%stream, "abandoned"),
-            Event::Aborted(stream) => tracing::warn!(%stream, "ended, since no anchor has room"),
+            Event::Aborted(stream, End::Deadly) => {
+                tracing::error!(%stream, "ended, since it crashes its owners; please report this");
+            }
+            Event::Aborted(stream, _) => tracing::warn!(%stream, "ended, since no anchor has room"),
             Event::Alarm(anchor, stream, alarm) => {
                 tracing::error!(%anchor, %stream, ?alarm, "refused an append that cannot be right");
             }
@@ -104,7 +111,7 @@ impl Local {
     }
 }
 
-fn announce<T: Copy + PartialEq>(watched: &watch::Sender<T>, new: T) {
+pub(crate) fn announce<T: Copy + PartialEq>(watched: &watch::Sender<T>, new: T) {
     watched.send_if_modified(|value| std::mem::replace(value, new) != new);
 }
 

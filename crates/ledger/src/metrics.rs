@@ -17,6 +17,7 @@ pub(crate) struct Metrics {
     commit_seconds: Histogram,
     running_streams: Gauge,
     ended_streams: Gauge,
+    stored_bytes: Gauge,
     reserved_tokens: Gauge,
     mirrored_streams: Gauge,
     live_anchors: Gauge,
@@ -41,13 +42,14 @@ impl Metrics {
             commit_seconds,
             running_streams: add(registry, "running_streams", "Streams running on any anchor"),
             ended_streams: add(registry, "ended_streams", "Ended streams kept for a resume"),
+            stored_bytes: add(registry, "stored_bytes", "Memory reserved or used for streams"),
             reserved_tokens: add(registry, "reserved_tokens", "Cache reserved by running streams"),
             mirrored_streams: add(registry, "mirrored_streams", "Streams with a copy on a standby"),
             live_anchors: add(registry, "live_anchors", "Anchors that may be given streams"),
             evictions: add(registry, "evictions", "Anchors evicted as dead"),
             moved_streams: add(registry, "moved_streams", "Streams given to another anchor"),
             abandoned_streams: add(registry, "abandoned_streams", "Streams that no one followed"),
-            aborted_streams: add(registry, "aborted_streams", "Streams that fitted on no anchor"),
+            aborted_streams: add(registry, "aborted_streams", "Streams that no anchor could run"),
             alarms: add(registry, "alarms", "Appends that only a faulty anchor could have made"),
             refusals: add(registry, "refusals", "Requests that this anchor refused"),
         }
@@ -55,7 +57,9 @@ impl Metrics {
 
     pub(crate) fn observe(&self, state: &State, usage: Usage) {
         self.running_streams.set(state.running().len() as i64);
-        self.ended_streams.set(state.ended_streams() as i64);
+        self.ended_streams.set(state.ended().len() as i64);
+        self.stored_bytes
+            .set((state.running_charges().total() + state.ended().charges().total()) as i64);
         self.reserved_tokens.set(usage.reserved_tokens as i64);
         let mirrored = state.running().values().filter(|stream| stream.mirrored);
         self.mirrored_streams.set(mirrored.count() as i64);
@@ -69,7 +73,7 @@ impl Metrics {
             Event::Evicted(_) => &self.evictions,
             Event::Moved(_) => &self.moved_streams,
             Event::Abandoned(_) => &self.abandoned_streams,
-            Event::Aborted(_) => &self.aborted_streams,
+            Event::Aborted(..) => &self.aborted_streams,
             Event::Alarm(..) => &self.alarms,
         };
         counter.inc();

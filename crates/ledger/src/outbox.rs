@@ -10,7 +10,13 @@ use tokio::sync::Notify;
 
 use crate::Append;
 use crate::command::{Heartbeat, Load};
+use crate::request::reply_bytes;
 
+/// How far an anchor may run ahead of the ledger: about 260,000 tokens, or 5,000 with the most log
+/// probabilities. While commits keep up, the outbox holds the tokens of one pass at most.
+const MOST_WAITING_BYTES: u64 = 1 << 20;
+/// The most tokens in one heartbeat, which is one entry of the log. The rest wait for the next.
+const MOST_BYTES_PER_HEARTBEAT: u64 = 2 * MOST_WAITING_BYTES;
 /// Past this, a cancelled stream runs until its grace period ends, and followers' reports are dropped.
 const MOST_NOTES: usize = 65_536;
 
@@ -42,6 +48,11 @@ impl Outbox {
             self.contents().add(appends);
             self.urgent.notify_one();
         }
+    }
+
+    pub(crate) fn is_backlogged(&self) -> bool {
+        let bytes = |append: &Append| append.tokens.len() as u64 * bytes_per_token(append);
+        self.contents().appends.values().map(bytes).sum::<u64>() >= MOST_WAITING_BYTES
     }
 
     pub(crate) fn cancel(&self, stream: StreamId) {
@@ -89,7 +100,7 @@ impl Outbox {
         self.urgent.notified().await;
     }
 
-    /// Empties the outbox into a heartbeat, whose other fields are the caller's to fill in.
+    /// Moves all that fits into a heartbeat, whose other fields are the caller's to fill in.
     pub(crate) fn take(&self, with_followed: bool) -> Heartbeat {
         let mut contents = self.contents();
         let mut followed = BTreeSet::new();
@@ -97,12 +108,16 @@ impl Outbox {
             followed = take(&mut contents.lately_followed);
             followed.extend(contents.followers.keys());
         }
+        let appends = contents.take_appends();
+        if !contents.appends.is_empty() {
+            self.urgent.notify_one();
+        }
         Heartbeat {
             drafting_power: contents.drafting_power,
             peers: contents.peers,
             load: contents.load,
             mirrored: take(&mut contents.mirrored).into_iter().collect(),
-            appends: take(&mut contents.appends).into_values().collect(),
+            appends,
             cancelled: take(&mut contents.cancelled).into_iter().collect(),
             followed: followed.into_iter().collect(),
             ..Heartbeat::default()
@@ -130,6 +145,21 @@ impl Outbox {
 }
 
 impl Contents {
+    fn take_appends(&mut self) -> Vec<Append> {
+        let (mut taken, mut room) = (Vec::new(), MOST_BYTES_PER_HEARTBEAT);
+        while let Some(mut waiting) = self.appends.first_entry() {
+            let token_bytes = bytes_per_token(waiting.get());
+            let fitting = (room / token_bytes) as usize;
+            if fitting < waiting.get().tokens.len() {
+                taken.extend((fitting > 0).then(|| split_front(waiting.get_mut(), fitting)));
+                break;
+            }
+            room -= waiting.get().tokens.len() as u64 * token_bytes;
+            taken.push(waiting.remove());
+        }
+        taken
+    }
+
     fn add(&mut self, appends: impl IntoIterator<Item = Append>) {
         for append in appends {
             match self.appends.get_mut(&append.stream) {
@@ -146,6 +176,21 @@ impl Contents {
             }
         }
     }
+}
+
+fn bytes_per_token(append: &Append) -> u64 {
+    reply_bytes(1, append.logprobs.first().map(|logprobs| logprobs.top.len()))
+        + append.origins.first().map_or(0, size_of_val) as u64
+}
+
+/// Removes the first `count` tokens of `append`, and returns them as an append of their own.
+fn split_front(append: &mut Append, count: usize) -> Append {
+    let Append { stream, epoch, from, .. } = *append;
+    append.from = from + count;
+    let tokens = append.tokens.drain(..count).collect();
+    let logprobs = append.logprobs.drain(..count.min(append.logprobs.len())).collect();
+    let origins = append.origins.drain(..count.min(append.origins.len())).collect();
+    Append { stream, epoch, from, tokens, logprobs, origins, finish: None }
 }
 
 fn note(notes: &mut BTreeSet<StreamId>, stream: StreamId) {
@@ -183,6 +228,27 @@ mod tests {
         outbox.append(append(0, 3..5));
         outbox.put_back(failed);
         assert_eq!(outbox.take(false).appends, append(0, 0..5));
+    }
+
+    #[test]
+    fn a_backlog_of_any_size_leaves_in_entries_that_fit() {
+        let (outbox, tokens) = (Outbox::default(), 100_000);
+        let logprobs = model::Logprobs { logprob: 0.0, top: [(Token(7), 0.0); 20].into() };
+        let mut whole = append(0, 0..tokens).remove(0);
+        whole.logprobs = vec![logprobs; tokens as usize];
+        whole.finish = Some((model::Finish::Stop, Default::default()));
+        outbox.append(vec![whole.clone()]);
+        assert!(outbox.is_backlogged());
+        let received = Outbox::default();
+        while let heartbeat = outbox.take(false)
+            && let [part] = &heartbeat.appends[..]
+        {
+            assert!(protocol::encode(&heartbeat).len() < 2 << 20);
+            assert_eq!(part.finish.is_some(), part.from + part.tokens.len() == Position(tokens));
+            received.append(heartbeat.appends);
+        }
+        assert!(received.contents().appends[&whole.stream] == whole);
+        assert!(!outbox.is_backlogged());
     }
 
     #[test]

@@ -133,7 +133,7 @@ impl OwnershipChanges {
                     account: request.account,
                     cache_scope: request.cache_scope,
                     privacy: request.privacy,
-                    ticket_key: stream.ticket_key,
+                    ticket_key: request.ticket_key,
                     request: request.generation.clone(),
                     reply: stream.reply.clone(),
                     pause: stream.waited(state.now()),

@@ -6,10 +6,13 @@
 mod admission;
 pub(crate) mod expiry;
 pub(crate) mod failure_detector;
+mod fallback;
 mod loads;
 mod migration;
 mod prefix_index;
 mod standbys;
+mod storage;
+mod suspects;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -22,6 +25,7 @@ use self::loads::Loads;
 pub(crate) use self::migration::is_handing_over;
 use self::migration::{Departures, Drains};
 use self::prefix_index::PrefixIndex;
+use self::storage::Storage;
 use crate::decision::{Decision, Decisions};
 use crate::state::State;
 use crate::{Settings, StreamRequest};
@@ -77,10 +81,12 @@ pub(crate) struct Round<'a> {
 }
 
 /// How full the cluster is.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Usage {
     pub reserved_tokens: u64,
     pub capacity_tokens: u64,
+    /// A short request from an account that has nothing running would be admitted.
+    pub has_room: bool,
 }
 
 /// All that it remembers is worked out from the state, and is only a hint.
@@ -100,6 +106,7 @@ struct Plan<'a> {
     prefixes: &'a mut PrefixIndex,
     departures: &'a mut Departures,
     loads: Loads,
+    storage: Storage<'a>,
     decisions: Vec<Decision>,
 }
 
@@ -127,17 +134,8 @@ impl Planner {
         }
         // An eviction may be overtaken by a heartbeat, so nothing is built on it until it is logged.
         if decisions.is_empty() {
-            let overdue = self.drains.overdue(state);
-            let mut plan = self.begin(state);
-            plan.place_orphans();
-            let after_failure = !plan.decisions.is_empty();
-            plan.admit_pending();
-            if upkeep || after_failure {
-                plan.drain(&overdue);
-                plan.balance();
-                plan.assign_standbys();
-            }
-            decisions = plan.decisions;
+            let planned = self.run_policy(state, |planner| planner.place(state, upkeep));
+            decisions = planned.unwrap_or_else(|| fallback::decisions(state));
         }
         if upkeep {
             self.last_upkeep = now;
@@ -153,16 +151,48 @@ impl Planner {
 
     /// Whether a request for a new stream would be admitted now.
     pub(crate) fn check(&mut self, state: &State, request: &StreamRequest) -> Result<(), Refusal> {
-        self.begin(state).consider(request).map(drop)
+        let check = |planner: &mut Self| {
+            let plan = planner.begin(state);
+            plan.consider(request).and_then(|_| plan.storage.check(request)).map(drop)
+        };
+        self.run_policy(state, check).unwrap_or(Err(fallback::REFUSAL))
     }
 
     pub(crate) fn usage(&mut self, state: &State) -> Usage {
-        let loads = self.begin(state).loads;
-        Usage { reserved_tokens: loads.reserved(), capacity_tokens: loads.capacity }
+        let usage = |planner: &mut Self| {
+            let plan = planner.begin(state);
+            let (reserved_tokens, capacity_tokens) = (plan.loads.reserved(), plan.loads.capacity);
+            Usage { reserved_tokens, capacity_tokens, has_room: plan.has_room_for_a_newcomer() }
+        };
+        self.run_policy(state, usage).unwrap_or_default()
+    }
+
+    /// `None` if the policy panicked, after which its hints are worked out afresh.
+    fn run_policy<T>(&mut self, state: &State, policy: impl FnOnce(&mut Self) -> T) -> Option<T> {
+        self.detector.observe(state);
+        let result = fallback::catch_panic(|| policy(self));
+        if result.is_none() {
+            let detector = std::mem::take(&mut self.detector);
+            *self = Self { detector, ..Self::new(&self.settings) };
+        }
+        result
+    }
+
+    fn place(&mut self, state: &State, upkeep: bool) -> Vec<Decision> {
+        let overdue = self.drains.overdue(state);
+        let mut plan = self.begin(state);
+        plan.place_orphans();
+        let after_failure = !plan.decisions.is_empty();
+        plan.admit_pending();
+        if upkeep || after_failure {
+            plan.drain(&overdue);
+            plan.balance();
+            plan.assign_standbys();
+        }
+        plan.decisions
     }
 
     fn begin<'a>(&'a mut self, state: &'a State) -> Plan<'a> {
-        self.detector.observe(state);
         self.prefixes.sync(state);
         let policy = self.settings.placement;
         let loads = Loads::of(state, &self.prefixes, self.settings.block_tokens);
@@ -172,6 +202,7 @@ impl Planner {
             prefixes: &mut self.prefixes,
             departures: &mut self.departures,
             loads,
+            storage: Storage::of(state, &self.settings),
             decisions: Vec::new(),
         }
     }
@@ -181,8 +212,11 @@ impl Plan<'_> {
     fn admit_pending(&mut self) {
         for request in self.state.pending() {
             let stream = request.stream;
-            let decision = match self.consider(request) {
-                Ok((owner, prefill_tokens)) => {
+            let offer =
+                self.consider(request).and_then(|it| Ok((it, self.storage.check(request)?)));
+            let decision = match offer {
+                Ok(((owner, prefill_tokens), shortfall)) => {
+                    self.decisions.extend(self.storage.admit(request, shortfall));
                     let mut to = self.destination(owner, prefill_tokens);
                     to.cached_at = self.better_cache(request, owner);
                     self.prefixes.admit(request, owner, prefill_tokens, self.state.now());

@@ -3,10 +3,15 @@
 use std::num::NonZeroU32;
 use std::sync::Arc;
 
-use model::{Request, Role};
-use protocol::serving::OpenStream;
+use bytes::Bytes;
+use model::{Logprobs, Request, Role, Token};
+use protocol::drafting::TicketKey;
+use protocol::serving::{OpenStream, Origin};
 use protocol::{AccountId, CacheScope, ChatId, Privacy, StreamId};
 use serde::{Deserialize, Serialize};
+
+/// The memory that a stream's record and its index entries take, whatever the stream holds.
+pub(crate) const STREAM_BYTES: u64 = 768;
 
 /// Tells a repeat of a request from another request under the same key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,8 +29,13 @@ pub struct StreamRequest {
     pub(crate) privacy: Privacy,
     pub(crate) resuming: bool,
     pub(crate) background: bool,
-    pub(crate) label: Vec<u8>,
+    pub(crate) label: Bytes,
     pub(crate) generation: Arc<Request>,
+    /// When it was submitted, in seconds since 1970.
+    pub(crate) created: u64,
+    pub(crate) ticket_key: TicketKey,
+    /// The most memory that the ledger can come to need for it and its reply.
+    pub(crate) most_bytes: u64,
 }
 
 impl StreamRequest {
@@ -39,6 +49,12 @@ impl StreamRequest {
         let first_turn = &chat.messages[..first_question.map_or(0, |at| at + 1)];
         let salted = (caller, &opening.cache_salt);
         let scope = u128::from_le_bytes(digest("draftmesh cache scope", &salted));
+        let origins =
+            usize::from(generation.origins) * generation.max_tokens as usize * size_of::<Origin>();
+        let most_bytes = STREAM_BYTES
+            + (label.len() + protocol::encoded_len(&generation) + origins) as u64
+            + reply_bytes(generation.prompt.len(), None)
+            + reply_bytes(generation.max_tokens as usize, generation.logprobs.map(usize::from));
         Self {
             stream,
             account: opening.account,
@@ -51,6 +67,9 @@ impl StreamRequest {
             background,
             label: label.clone(),
             generation: Arc::new(generation),
+            created: 0,
+            ticket_key: TicketKey::default(),
+            most_bytes,
         }
     }
 
@@ -63,6 +82,13 @@ impl StreamRequest {
         let longest = self.prompt_tokens() + u64::from(self.generation.max_tokens);
         longest.next_multiple_of(block_tokens.max(1))
     }
+}
+
+/// The memory that `tokens` take, if each has log probabilities with `top` alternatives.
+pub(crate) fn reply_bytes(tokens: usize, top: Option<usize>) -> u64 {
+    const ALLOCATOR_HEADER: usize = 16;
+    let logprobs = |top| size_of::<Logprobs>() + ALLOCATOR_HEADER + top * size_of::<(Token, f32)>();
+    tokens as u64 * (size_of::<Token>() + top.map_or(0, logprobs)) as u64
 }
 
 /// The seed of a request that names none.

@@ -36,6 +36,9 @@ pub struct Settings {
     pub kept_copies: bool,
     /// How long a stream is kept after it ends. The leader's setting is the one that counts.
     pub retention: Duration,
+    /// The most memory that running and finished streams may take in each replica. Again the
+    /// leader's counts.
+    pub storage_bytes: u64,
     /// How long a stream runs on with no one following it. Again the leader's counts.
     pub grace: Duration,
     /// How streams are placed while this anchor leads.
@@ -64,6 +67,7 @@ impl Settings {
             block_tokens: 0,
             kept_copies: false,
             retention: Duration::from_secs(15 * 60),
+            storage_bytes: 256 << 20,
             grace: Duration::from_secs(30),
             placement: Policy::default(),
             started: SystemTime::UNIX_EPOCH,

@@ -5,6 +5,7 @@
 //! module's types or behaviour needs `scripts/record-ledger`.
 
 mod anchors;
+mod charges;
 mod decisions;
 mod expiring;
 mod stream;
@@ -14,21 +15,23 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use imbl::Vector;
 use model::{Logprobs, Token};
 use protocol::keys::{Grant, Grants};
 use protocol::serving::{End, Opened, Origin, Refusal, StreamAction};
-use protocol::{AnchorId, ChatId, Privacy, StreamId};
+use protocol::{AccountId, AnchorId, ChatId, Privacy, StreamId};
 use serde::{Deserialize, Serialize};
 
 pub use self::anchors::Member;
 pub(crate) use self::anchors::{Anchor, AnchorTable};
-use self::expiring::Expiring;
+pub(crate) use self::charges::Charges;
+use self::expiring::{Entry, Expiring};
 pub use self::stream::Placement;
 pub(crate) use self::stream::{Alarm, Running};
 use self::stream::{Ended, Rejection};
 use self::terminals::TerminalTable;
 pub use self::terminals::{TerminalClaim, TerminalCounts};
-use crate::command::{Command, Heartbeat, Intent, Join, Outcome, Submission};
+use crate::command::{Command, Heartbeat, Intent, Join, Outcome};
 use crate::decision::Records;
 use crate::{Append, StreamRequest};
 
@@ -40,14 +43,19 @@ pub(crate) struct State {
     /// The term and the leader of the latest decisions.
     leader: Option<(u64, AnchorId)>,
     anchors: AnchorTable,
+    /// When an anchor was last evicted, or restarted without having left.
+    last_crash: Duration,
+    /// The latest time at which no anchor was available.
+    last_outage: Duration,
     /// Submissions that await the leader's decision, oldest first.
-    pending: Vec<Submission>,
+    pending: Vec<StreamRequest>,
     /// Kept until the anchors that submitted them have looked.
     refusals: Expiring<StreamId, Refusal>,
     running: BTreeMap<StreamId, Running>,
+    /// The `most_bytes` of their requests.
+    running_charges: Charges,
     ended: Expiring<StreamId, Arc<Ended>>,
-    /// The sum of their [`Ended::extra_bytes`].
-    ended_bytes: u64,
+    /// What has been erased or has expired, by [`StreamId::completion`].
     tombstones: Expiring<StreamId, ()>,
     /// The strictest that each chat has been, unless it has always been open.
     private_chats: Expiring<ChatId, Privacy>,
@@ -63,7 +71,7 @@ pub(crate) enum Event {
     Evicted(AnchorId),
     Moved(StreamId),
     Abandoned(StreamId),
-    Aborted(StreamId),
+    Aborted(StreamId, End),
     Alarm(AnchorId, StreamId, Alarm),
 }
 
@@ -80,8 +88,16 @@ impl State {
         &self.anchors
     }
 
+    pub(crate) fn last_crash(&self) -> Duration {
+        self.last_crash
+    }
+
+    pub(crate) fn last_outage(&self) -> Duration {
+        self.last_outage
+    }
+
     pub(crate) fn pending(&self) -> impl Iterator<Item = &StreamRequest> {
-        self.pending.iter().map(|submission| &submission.request)
+        self.pending.iter()
     }
 
     pub(crate) fn is_pending(&self, stream: StreamId) -> bool {
@@ -105,25 +121,22 @@ impl State {
         streams.map(|&id| (id, &self.running[&id]))
     }
 
-    pub(crate) fn ended_streams(&self) -> usize {
-        self.ended.len()
+    pub(crate) fn running_charges(&self) -> &Charges {
+        &self.running_charges
     }
 
-    /// How many records of a kind there are, and when each was written, oldest first.
-    pub(crate) fn ages(
-        &self,
-        records: Records,
-    ) -> (usize, Box<dyn Iterator<Item = Duration> + '_>) {
+    pub(crate) fn ended(&self) -> &Expiring<StreamId, Arc<Ended>> {
+        &self.ended
+    }
+
+    /// When the oldest record of a kind was written, and what all of that kind are charged.
+    pub(crate) fn records(&self, records: Records) -> (Option<Duration>, &Charges) {
         match records {
-            Records::EndedStreams => self.ended.ages(),
-            Records::Tombstones => self.tombstones.ages(),
-            Records::Refusals => self.refusals.ages(),
-            Records::PrivateChats => self.private_chats.ages(),
+            Records::EndedStreams => self.ended.summary(),
+            Records::Tombstones => self.tombstones.summary(),
+            Records::Refusals => self.refusals.summary(),
+            Records::PrivateChats => self.private_chats.summary(),
         }
-    }
-
-    pub(crate) fn ended_bytes(&self) -> u64 {
-        self.ended_bytes
     }
 
     /// A stream's committed tokens, and its end if it has one.
@@ -134,11 +147,11 @@ impl State {
         }
     }
 
-    /// The log probabilities of a stream's committed tokens, if it asked for them.
-    pub(crate) fn logprobs(&self, stream: StreamId) -> &[Logprobs] {
+    /// The log probabilities of a stream's committed tokens. Empty unless it asked for them.
+    pub(crate) fn logprobs(&self, stream: StreamId) -> Option<&Vector<Logprobs>> {
         match self.running.get(&stream) {
-            Some(running) => &running.logprobs,
-            None => self.ended.get(stream).map_or(&[], |ended| &ended.logprobs),
+            Some(running) => Some(&running.logprobs),
+            None => self.ended.get(stream).map(|ended| &ended.logprobs),
         }
     }
 
@@ -164,7 +177,7 @@ impl State {
             (running.request.body, running.opened())
         } else if let Some(ended) = self.ended.get(stream) {
             (ended.body, ended.opened.clone())
-        } else if request.resuming || self.tombstones.contains(stream) {
+        } else if request.resuming || self.tombstones.get(stream.completion()).is_some() {
             return Err(Refusal::Erased);
         } else {
             return Ok(None);
@@ -176,7 +189,11 @@ impl State {
         match command {
             Command::Join(join) => self.join(join, events),
             Command::Heartbeat(heartbeat) => self.heartbeat(heartbeat, events),
-            Command::Submit(submission) => self.submit(submission),
+            Command::Submit(request) => self.submit(request),
+            Command::Resume(stream) => {
+                self.mark_followed(stream);
+                Outcome::Answer(self.describe(stream))
+            }
             Command::Decide(round) => self.decide(round, events),
             Command::Act(stream, action) => Outcome::Answer(self.act(stream, action)),
             Command::RecordGrants(grants) => {
@@ -198,12 +215,22 @@ impl State {
 
     fn join(&mut self, join: Join, events: &mut Vec<Event>) -> Outcome {
         // It may have restarted before anyone missed it.
-        self.end_session(join.anchor);
+        self.crash(join.anchor);
         for stream in self.running.values_mut().filter(|_| !join.kept_copies) {
             stream.earlier_copies.remove(&join.anchor);
         }
         events.push(Event::Joined(join.anchor));
         Outcome::Alive(self.anchors.join(join, self.now))
+    }
+
+    /// Ends the session of an anchor that did not say that it was leaving.
+    fn crash(&mut self, anchor: AnchorId) {
+        if self.anchors.session(anchor).is_some() {
+            self.last_crash = self.now;
+        }
+        let its_own = self.running.values_mut().filter(|it| it.placement.owner == anchor);
+        its_own.for_each(|stream| stream.count_crash(self.now));
+        self.end_session(anchor);
     }
 
     /// The anchor's streams become orphans, and it stands by for no others.
@@ -220,9 +247,9 @@ impl State {
         }
     }
 
-    fn submit(&mut self, submission: Submission) -> Outcome {
-        let stream = submission.request.stream;
-        if let Some(answer) = self.find(&submission.request).transpose() {
+    fn submit(&mut self, request: StreamRequest) -> Outcome {
+        let stream = request.stream;
+        if let Some(answer) = self.find(&request).transpose() {
             if answer.is_ok() {
                 self.mark_followed(stream);
             }
@@ -230,12 +257,12 @@ impl State {
         }
         if !self.is_pending(stream) {
             self.refusals.remove(stream);
-            self.pending.push(submission);
+            self.pending.push(request);
         }
         Outcome::Pending
     }
 
-    fn take_pending(&mut self, stream: StreamId) -> Option<Submission> {
+    fn take_pending(&mut self, stream: StreamId) -> Option<StreamRequest> {
         let index = self.pending().position(|request| request.stream == stream)?;
         Some(self.pending.remove(index))
     }
@@ -245,9 +272,14 @@ impl State {
             StreamAction::Find => {}
             StreamAction::Cancel => self.end(stream, End::Cancelled),
             StreamAction::Erase => {
-                self.end(stream, End::Cancelled);
-                self.ended_bytes -= self.ended.remove(stream).map_or(0, |it| it.extra_bytes());
-                self.tombstones.insert(stream, (), self.now);
+                // Erasures of unknown streams share one account, so a flood of them displaces
+                // no tombstone of a real stream.
+                let mut account = self.tombstones.account(stream.completion()).unwrap_or_default();
+                for choice in stream.choices() {
+                    self.end(choice, End::Cancelled);
+                    account = self.ended.remove(choice).map_or(account, |entry| entry.account);
+                }
+                self.add_tombstone(stream, account);
             }
         }
         self.describe(stream)
@@ -306,8 +338,14 @@ impl State {
     fn end(&mut self, id: StreamId, end: End) {
         let Some(stream) = self.running.remove(&id) else { return drop(self.take_pending(id)) };
         self.anchors.unassign(stream.placement.owner, id);
-        let ended = stream.into_ended(end);
-        self.ended_bytes += ended.extra_bytes();
-        self.ended.insert(id, Arc::new(ended), self.now);
+        let account = stream.request.account;
+        self.running_charges.subtract(account, stream.request.most_bytes);
+        let value = Arc::new(stream.into_ended(end));
+        self.ended.insert(id, Entry { bytes: value.bytes(), value, account, written: self.now });
+    }
+
+    /// A tombstone outlives its stream's text, so it does not name a patron's address.
+    fn add_tombstone(&mut self, stream: StreamId, account: AccountId) {
+        self.tombstones.insert(stream.completion(), Entry::small((), account.group(), self.now));
     }
 }

@@ -10,6 +10,8 @@ mod failure_detection;
 mod histories;
 mod recorded_log;
 mod routing;
+mod storage;
+mod suspects;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -19,7 +21,7 @@ use model::{Chat, Finish, Message, Request, Role, Token};
 use protocol::serving::{DraftCounts, End, OpenStream, Opened, Refusal, StreamAction};
 use protocol::{AccountId, AnchorId, CallerId, Epoch, LoadReport, Position, Privacy, StreamId};
 
-use crate::command::{AnchorChange, Command, Heartbeat, Intent, Join, Load, Outcome, Submission};
+use crate::command::{AnchorChange, Command, Heartbeat, Intent, Join, Load, Outcome};
 use crate::placement::failure_detector::LEASE;
 use crate::placement::{Planner, Round, Usage};
 use crate::state::{Alarm, Event, Running, State};
@@ -182,7 +184,8 @@ impl Cluster {
     fn advance(&mut self, mirror: bool) {
         for anchor in self.alive() {
             let mut heartbeat = self.heartbeat(anchor);
-            for (id, stream) in self.state.streams_of(AnchorId(anchor)) {
+            for (id, stream) in self.state.streams_of(AnchorId(anchor)).filter(|it| !it.1.orphaned)
+            {
                 let next = stream.reply.len() as u32;
                 heartbeat.appends.push(append(id.0, stream.epoch.0, next..next + 1));
                 heartbeat
@@ -238,7 +241,7 @@ fn join(anchor: u32) -> Join {
 }
 
 fn submit(request: StreamRequest) -> Command {
-    Command::Submit(Submission { request, created: 0, ticket_key: Default::default() })
+    Command::Submit(request)
 }
 
 /// Its prompt is like no other stream's.

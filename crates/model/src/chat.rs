@@ -8,7 +8,7 @@ use crate::{
 };
 
 /// The longest reply to a chat that sets no limit of its own.
-const DEFAULT_MAX_TOKENS: u32 = 1024;
+pub const DEFAULT_MAX_TOKENS: u32 = 1024;
 
 /// A conversation and how to continue it, as the caller put it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -20,7 +20,7 @@ mod timing;
 mod tokenizer;
 mod tools;
 
-pub use chat::{Chat, Finish, Request, Unservable};
+pub use chat::{Chat, DEFAULT_MAX_TOKENS, Finish, Request, Unservable};
 pub use clock::{Clock, SimulatedClock};
 pub use draft::{DraftModel, DraftToken};
 pub use grammar::GrammarCache;

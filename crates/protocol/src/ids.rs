@@ -70,6 +70,28 @@ id! {
     Position(u32), "{}"
 }
 
+impl StreamId {
+    /// The most choices that a completion may have. Each is a stream of its own.
+    pub const MAX_CHOICES: u8 = 16;
+    /// The ids of a completion's choices differ only in the bits from here up.
+    const CHOICE_SHIFT: u32 = u128::BITS - Self::MAX_CHOICES.ilog2();
+
+    /// The stream of choice `index`, in the completion whose first choice is this stream.
+    pub fn choice(self, index: u8) -> Self {
+        Self(self.0 ^ (u128::from(index) << Self::CHOICE_SHIFT))
+    }
+
+    /// Every id that a choice of this stream's completion could have, this one included.
+    pub fn choices(self) -> impl Iterator<Item = Self> {
+        (0..Self::MAX_CHOICES).map(move |index| self.choice(index))
+    }
+
+    /// An id that is the same for all the choices of one completion.
+    pub fn completion(self) -> Self {
+        Self(self.0 & ((1 << Self::CHOICE_SHIFT) - 1))
+    }
+}
+
 impl CallerId {
     const PATRON: u64 = 1 << 63;
 
@@ -102,6 +124,11 @@ impl AccountId {
     /// Whether it is not an API key's.
     pub fn is_patrons(self) -> bool {
         self.0 & Self::PATRONS.0 != 0
+    }
+
+    /// The key's own account, or for any patron's, [`PATRONS`](Self::PATRONS).
+    pub fn group(self) -> Self {
+        if self.is_patrons() { Self::PATRONS } else { self }
     }
 
     /// Whether it is one address's.

@@ -35,6 +35,12 @@ pub fn encode(message: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(message).expect("every message can be encoded")
 }
 
+/// The length of [`encode`]'s result.
+pub fn encoded_len(message: &impl Serialize) -> usize {
+    postcard::serialize_with_flavor(message, postcard::ser_flavors::Size::default())
+        .expect("every message can be encoded")
+}
+
 /// The message that `bytes` hold.
 pub fn decode<M: DeserializeOwned>(bytes: &[u8]) -> Result<M, Malformed> {
     Ok(postcard::from_bytes(bytes)?)

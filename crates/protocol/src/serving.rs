@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::time::Duration;
 
+use bytes::Bytes;
 use model::{Chat, Finish, Logprobs, ReplyFormat, Token, Tokenizer};
 use serde::{Deserialize, Serialize};
 
@@ -106,7 +107,8 @@ pub enum StreamAction {
     Find,
     /// End it if it is running, and keep its tokens.
     Cancel,
-    /// End it and forget it. An `Open` that is still on its way will not start it.
+    /// End it and forget it, with the other [choices](StreamId::choice) of its completion. An `Open`
+    /// that is still on its way will not start any of them.
     Erase,
 }
 
@@ -134,7 +136,7 @@ pub struct OpenStream {
     /// Run it to its end even if no one follows it.
     pub background: bool,
     /// What a gateway will need to describe the stream later. The ledger keeps it unread.
-    pub label: Vec<u8>,
+    pub label: Bytes,
 }
 
 impl OpenStream {
@@ -151,7 +153,7 @@ impl OpenStream {
             privacy: Privacy::Open,
             resuming: false,
             background: false,
-            label: Vec::new(),
+            label: Bytes::new(),
         }
     }
 }
@@ -168,6 +170,9 @@ pub enum ToGateway {
         /// What the ledger said.
         outcome: Result<Opened, Refusal>,
     },
+    /// These requests are still waiting for the tokenizer, or are in it. The gateway should not send
+    /// them to another anchor, which would only repeat the work.
+    Working(Vec<u64>),
     /// New tokens and ends of followed streams.
     Deliveries(Vec<Delivery>),
     /// The answer to a `Tokenize`.
@@ -211,6 +216,8 @@ pub struct Status {
     pub model: String,
     /// It is in touch with a quorum, has caught up, and is not draining. If not, ask another.
     pub serving: bool,
+    /// No anchor has room for even a short request from a caller who has nothing running.
+    pub full: bool,
     /// The ledger that it holds, if any.
     pub ledger: Option<LedgerId>,
     /// What its replica is waiting for, if anything.
@@ -235,7 +242,7 @@ pub struct Opened {
     /// How to find reasoning and tool calls in its text.
     pub format: ReplyFormat,
     /// As in the [`OpenStream`].
-    pub label: Vec<u8>,
+    pub label: Bytes,
 }
 
 /// Why there is no stream.
@@ -343,6 +350,8 @@ pub enum End {
     Cancelled,
     /// Its anchor was lost, and no other has a KV cache large enough for it.
     NoRoom,
+    /// Every anchor that ran it crashed, so it is not run again.
+    Deadly,
 }
 
 /// What peers did for a stream, on the anchor that finished it.

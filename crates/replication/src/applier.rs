@@ -24,6 +24,8 @@ pub(crate) struct Applier {
     /// How many entries have been applied.
     count: watch::Sender<u64>,
     checkpointed: Arc<Notify>,
+    /// The size of the commands that have been applied since the last snapshot was begun.
+    logged_bytes: watch::Sender<usize>,
     snapshots: Snapshots,
     io_mode: IoMode,
     fatal: FatalError,
@@ -54,6 +56,7 @@ impl Applier {
             applied,
             count: watch::Sender::new(0),
             checkpointed: Arc::default(),
+            logged_bytes: watch::Sender::new(0),
             snapshots,
             io_mode,
             fatal,
@@ -63,6 +66,11 @@ impl Applier {
     /// Returns once the machine has applied the entry at `index`.
     pub(crate) async fn reaches(&self, index: u64) {
         _ = self.count.subscribe().wait_for(|count| *count > index).await;
+    }
+
+    /// Returns once the commands since the last snapshot come to `bytes`.
+    pub(crate) async fn has_logged(&self, bytes: usize) {
+        _ = self.logged_bytes.subscribe().wait_for(|&logged| logged >= bytes).await;
     }
 
     /// How many entries have been applied.
@@ -102,6 +110,7 @@ impl Applier {
         };
         self.io_mode.run(restore).await?;
         self.count.send_replace(count);
+        self.logged_bytes.send_replace(0);
         Ok(())
     }
 
@@ -120,6 +129,7 @@ impl Applier {
             }
             EntryPayload::Normal(command) => {
                 applied.changed_since_checkpoint = true;
+                self.logged_bytes.send_modify(|logged| *logged += command.0.len());
                 outcome =
                     applied.machine.apply(&command.0).map_err(|error| self.fatal.raise(error))?;
             }
@@ -167,6 +177,7 @@ impl RaftStateMachine<Types> for Applier {
     }
 
     async fn get_snapshot_builder(&mut self) -> Builder {
+        self.logged_bytes.send_replace(0);
         Builder { applier: self.clone(), taken: Mutex::new(Some(self.snapshot())) }
     }
 

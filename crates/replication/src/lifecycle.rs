@@ -9,7 +9,7 @@ use openraft::async_runtime::WatchReceiver;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::applier::{Applier, Raft};
@@ -162,8 +162,14 @@ async fn found_if_asked(node: &Node) -> Infallible {
 async fn compact(node: &Node, raft: &Raft, mut random: SmallRng) -> Infallible {
     let mut share = 0.1..0.4;
     loop {
-        sleep(node.settings.compact_every.mul_f64(random.random_range(share))).await;
+        let wait = node.settings.compact_every.mul_f64(random.random_range(share));
+        let is_large = timeout(wait, node.applier.has_logged(node.settings.compact_after_bytes));
+        let is_large = is_large.await.is_ok();
         _ = raft.trigger().snapshot().await;
+        if is_large {
+            // Raft ignores the trigger while it writes an earlier snapshot, so it may need repeating.
+            sleep(raft::HEARTBEAT).await;
+        }
         share = 0.6..0.9;
     }
 }

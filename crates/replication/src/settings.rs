@@ -29,6 +29,8 @@ pub struct Settings {
     pub model: Fingerprint,
     /// What the machine has dropped is gone from the disk within twice this time.
     pub compact_every: Duration,
+    /// The log is also compacted whenever it has grown by this much, since it is held in memory.
+    pub compact_after_bytes: usize,
     /// The source of all randomness. Outside a simulation it must differ at every start.
     pub seed: u64,
 }
@@ -46,6 +48,7 @@ impl Settings {
             trust_disk: false,
             model,
             compact_every: Duration::from_secs(300),
+            compact_after_bytes: 128 << 20,
             seed: 0,
         }
     }

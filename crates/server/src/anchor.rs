@@ -90,6 +90,9 @@ pub(crate) struct Flags {
     /// How long a finished stream can be resumed before it is erased
     #[arg(long, default_value = "15m", value_parser = humantime::parse_duration, value_name = "TIME")]
     retention: Duration,
+    /// The most memory that the ledger may use for running and finished streams
+    #[arg(long, default_value_t = 256, value_name = "MIB", value_parser = clap::value_parser!(u32).range(1..=2048))]
+    storage_mib: u32,
     /// How long a stream runs on after its client has gone
     #[arg(long, default_value = "30s", value_parser = humantime::parse_duration, value_name = "TIME")]
     grace: Duration,
@@ -255,6 +258,7 @@ impl Flags {
             kept_copies: false,
             placement: ledger::Policy::default(),
             retention: self.retention,
+            storage_bytes: u64::from(self.storage_mib) << 20,
             grace: self.grace,
             started: SystemTime::now(),
             seed: rand::random(),

@@ -11,7 +11,7 @@ use tokio::task::spawn_blocking;
 use super::BUSY;
 use super::fair_queue::FairQueue;
 
-/// A chat longer than this waits in a queue of its own. Nearly every real one is shorter.
+/// A request longer than this waits in a queue of its own. Nearly every real one is shorter.
 const LONG_BYTES: usize = 32 << 10;
 /// Keeps an answer well within what a link carries.
 const MAX_DECODED_BYTES: usize = 2 << 20;
@@ -60,8 +60,7 @@ impl RequestTokenizer {
 
     pub(super) async fn prepare(&self, opening: OpenStream) -> Result<StreamRequest, Refusal> {
         let chat = &opening.chat;
-        let bytes =
-            chat.messages.len() * size_of::<Message>() + protocol::encode(&chat.messages).len();
+        let bytes = chat.messages.len() * size_of::<Message>() + protocol::encoded_len(&opening);
         let has_grammar = chat.json_schema.is_some() || !chat.tools.offered.is_empty();
         let queue = match bytes > LONG_BYTES {
             true => &self.long,
@@ -90,7 +89,7 @@ impl RequestTokenizer {
         task: TokenizerTask,
     ) -> Result<Tokenized, Refusal> {
         let queue =
-            if protocol::encode(&task).len() > LONG_BYTES { &self.long } else { &self.ordinary };
+            if protocol::encoded_len(&task) > LONG_BYTES { &self.long } else { &self.ordinary };
         let tokenizer = self.tokenizer.clone();
         let empty =
             Tokenized { context_tokens: self.context_tokens as u32, ..Tokenized::default() };

@@ -286,7 +286,7 @@ impl Gateway {
                 panic!("it was not asked for")
             }
             ToGateway::Gone(stream) => self.replies.get_mut(&stream.0).unwrap().gone = true,
-            ToGateway::Anchors(_) | ToGateway::Migrated(_) => {}
+            ToGateway::Anchors(_) | ToGateway::Working(_) | ToGateway::Migrated(_) => {}
             ToGateway::Deliveries(deliveries) => {
                 for delivery in deliveries {
                     let reply = self.replies.get_mut(&delivery.stream.0).unwrap();

@@ -44,7 +44,8 @@ pub(crate) async fn add(
     operator: Operator,
     request: Body,
 ) -> Result<impl IntoResponse, ApiError> {
-    let NewKey { name, kind, limits } = json::read(&json::parse(&body::read(request).await?)?)?;
+    let NewKey { name, kind, limits } =
+        json::read(&json::parse(&body::read(request, &operator.1).await?)?)?;
     let is_printable = !name.contains(char::is_control) && !name.trim().is_empty();
     if !is_printable || name.chars().count() > MAX_NAME_CHARACTERS {
         return Err(ApiError::invalid("name", "give a name of 1 to 64 printable characters"));

@@ -1,4 +1,4 @@
-//! Reading a request's body, within limits of size and time.
+//! Reading a request's body, within limits of size, time and memory.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,12 +12,14 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
+use super::memory;
+use super::quotas::Permit;
 use crate::ApiError;
 
 /// Room for a whole context even with every character escaped.
 const MAX_BYTES: usize = 512 << 10;
 /// A socket that is closed with bytes unread is reset, and its client never reads the answer.
-/// So this much of a body that is too long is read anyway, and thrown away.
+/// So this much of a body that is refused is read anyway, and thrown away.
 const MAX_DISCARDED_BYTES: usize = 32 << 20;
 const TIME_LIMIT: Duration = Duration::from_secs(30);
 /// How long an answer waits for a body that its route had no use for.
@@ -47,15 +49,18 @@ async fn discard(body: Body) -> Result<(), axum::Error> {
     body.into_data_stream().try_for_each(async |_| Ok(())).await
 }
 
-pub(crate) async fn read(body: Body) -> Result<Vec<u8>, ApiError> {
-    timeout(TIME_LIMIT, collect(body)).await.map_err(|_| {
+/// Reads a whole body, and charges `permit` for holding and for parsing it.
+pub(crate) async fn read(body: Body, permit: &Permit) -> Result<Vec<u8>, ApiError> {
+    let bytes = timeout(TIME_LIMIT, collect(body, permit)).await.map_err(|_| {
         ApiError::new(StatusCode::REQUEST_TIMEOUT, "body_too_slow", "the body came too slowly")
-    })?
+    })??;
+    permit.charge_traffic(bytes.len())?;
+    Ok(bytes)
 }
 
-async fn collect(body: Body) -> Result<Vec<u8>, ApiError> {
+async fn collect(body: Body, permit: &Permit) -> Result<Vec<u8>, ApiError> {
     let mut chunks = body.into_data_stream();
-    let (mut bytes, mut length) = (Vec::new(), 0);
+    let (mut kept, mut length) = (Ok(Vec::new()), 0);
     while length <= MAX_DISCARDED_BYTES
         && let Some(chunk) = chunks.next().await
     {
@@ -63,15 +68,19 @@ async fn collect(body: Body) -> Result<Vec<u8>, ApiError> {
             ApiError::new(StatusCode::BAD_REQUEST, "body_unreadable", "the body was cut short")
         })?;
         length += chunk.len();
-        if length <= MAX_BYTES {
-            bytes.extend_from_slice(&chunk);
-        }
+        kept = match kept {
+            _ if length > MAX_BYTES => Err(too_long()),
+            Ok(mut bytes) => permit.reserve_memory(memory::for_json(&chunk)).map(|()| {
+                bytes.extend_from_slice(&chunk);
+                bytes
+            }),
+            refused => refused,
+        };
     }
-    if length > MAX_BYTES {
-        let message =
-            format!("the body is longer than {MAX_BYTES} bytes; shorten the conversation");
-        let error = ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "body_too_long", message);
-        return Err(error.about("messages"));
-    }
-    Ok(bytes)
+    kept
+}
+
+fn too_long() -> ApiError {
+    let message = format!("the body is longer than {MAX_BYTES} bytes; shorten the conversation");
+    ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "body_too_long", message).about("messages")
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::num::NonZeroU32;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use axum::http::StatusCode;
@@ -11,6 +12,7 @@ use protocol::{AccountId, CallerId};
 use secrets::KeyLimits;
 use tokio::time::Instant;
 
+use super::memory::{Memory, Traffic};
 use super::usage::{RETRY_AFTER, Usage};
 use crate::ApiError;
 use crate::limits::request_kind::RequestKind;
@@ -32,6 +34,16 @@ pub(crate) enum QuotaOwner {
 }
 
 impl QuotaOwner {
+    fn account(self) -> AccountId {
+        match self {
+            Self::Caller(caller) => caller.into(),
+            Self::Origin(address) => {
+                let digest = blake3::derive_key("draftmesh address", &protocol::encode(&address));
+                AccountId::of_address(u64::from_le_bytes(std::array::from_fn(|at| digest[at])))
+            }
+        }
+    }
+
     fn is_keyless(self) -> bool {
         matches!(self, Self::Origin(_))
     }
@@ -49,6 +61,8 @@ struct QuotaTable {
     accounts: BTreeMap<QuotaOwner, Account>,
     /// Idle accounts are dropped whenever there are this many accounts.
     sweep_at: usize,
+    memory: Memory,
+    traffic: Traffic,
 }
 
 /// Its usage for each [`RequestKind`].
@@ -58,7 +72,11 @@ struct Account([Usage; 3]);
 pub(crate) struct Permit {
     quotas: Quotas,
     owner: QuotaOwner,
+    /// Whose share of the gateway and of the anchors the request uses.
+    account: AccountId,
     limits: KeyLimits,
+    kind: RequestKind,
+    reserved_bytes: AtomicUsize,
     charged_as: Mutex<RequestKind>,
     over_quota: Option<ApiError>,
 }
@@ -72,6 +90,8 @@ impl Quotas {
             keyless: 0,
             accounts: BTreeMap::new(),
             sweep_at: 0,
+            memory: Memory::default(),
+            traffic: Traffic::default(),
         })))
     }
 
@@ -90,10 +110,7 @@ impl Quotas {
         let (mut table, now) = (self.table(), Instant::now());
         table.sweep(now);
         if !table.has_room_for(owner) {
-            return Err(match kind {
-                RequestKind::New => Refusal::Full { retry_after: RETRY_AFTER }.into(),
-                RequestKind::Repeat | RequestKind::Resume => busy("this gateway has no room"),
-            });
+            return Err(no_room(kind));
         }
         let account =
             table.accounts.entry(owner).or_insert_with(|| Account([(); 3].map(|()| Usage::new())));
@@ -110,7 +127,16 @@ impl Quotas {
         table.in_progress += 1;
         table.keyless += usize::from(owner.is_keyless());
         let charged_as = Mutex::new(charged_as);
-        Ok(Permit { quotas: self.clone(), owner, limits: *limits, charged_as, over_quota })
+        Ok(Permit {
+            quotas: self.clone(),
+            owner,
+            account: owner.account(),
+            kind,
+            reserved_bytes: AtomicUsize::new(0),
+            limits: *limits,
+            charged_as,
+            over_quota,
+        })
     }
 
     fn table(&self) -> MutexGuard<'_, QuotaTable> {
@@ -151,13 +177,27 @@ impl Account {
 impl Permit {
     /// Whose share of the anchors the request uses.
     pub(crate) fn account(&self) -> AccountId {
-        match self.owner {
-            QuotaOwner::Caller(caller) => caller.into(),
-            QuotaOwner::Origin(address) => {
-                let digest = blake3::derive_key("draftmesh address", &protocol::encode(&address));
-                AccountId::of_address(u64::from_le_bytes(std::array::from_fn(|at| digest[at])))
-            }
+        self.account
+    }
+
+    /// Sets `bytes` of the gateway's memory aside until the request has been answered.
+    pub(crate) fn reserve_memory(&self, bytes: usize) -> Result<(), ApiError> {
+        if !self.quotas.table().memory.reserve(self.account, bytes) {
+            return Err(no_room(self.kind));
         }
+        self.reserved_bytes.fetch_add(bytes, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Counts `bytes` that are to be parsed, or that pass between this gateway and an anchor.
+    pub(crate) fn charge_traffic(&self, bytes: usize) -> Result<(), ApiError> {
+        let may_start = self.may_start();
+        let charged = self.quotas.table().traffic.charge(self.account, may_start, bytes);
+        let reason = "you are sending large requests too fast";
+        charged.map_err(|wait| match self.kind {
+            RequestKind::New => ApiError::over_quota(format!("{reason}; slow down"), wait),
+            RequestKind::Repeat | RequestKind::Resume => busy(reason),
+        })
     }
 
     /// The most streams that the account may have running. The ledger counts them, since a stream
@@ -196,6 +236,7 @@ impl Permit {
 impl Drop for Permit {
     fn drop(&mut self) {
         let mut table = self.quotas.table();
+        table.memory.release(self.account, *self.reserved_bytes.get_mut());
         table.in_progress -= 1;
         table.keyless -= usize::from(self.owner.is_keyless());
         table.account(self).usage(*self.charged_as()).in_progress -= 1;
@@ -212,6 +253,13 @@ fn allowance(limits: &KeyLimits, kind: RequestKind) -> KeyLimits {
         at_once: limits.at_once.map(|most| readers(most).max(MIN_READERS)),
         per_minute: limits.per_minute.map(|most| most.max(MIN_READS_PER_MINUTE)),
         ..*limits
+    }
+}
+
+fn no_room(kind: RequestKind) -> ApiError {
+    match kind {
+        RequestKind::New => Refusal::Full { retry_after: RETRY_AFTER }.into(),
+        RequestKind::Repeat | RequestKind::Resume => busy("this gateway has no room"),
     }
 }
 

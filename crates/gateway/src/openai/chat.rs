@@ -60,7 +60,7 @@ async fn answer(
     body: Body,
     endpoint: Endpoint,
 ) -> Result<Response, ApiError> {
-    let body = json::parse(&body::read(body).await?)?;
+    let body = json::parse(&body::read(body, &caller.permit).await?)?;
     let request = match endpoint {
         Endpoint::ChatCompletions => request::read_chat(&body)?,
         Endpoint::Completions => request::read_completion(&body)?,
@@ -102,7 +102,7 @@ pub(crate) async fn erase(
     let key = idempotency_key(&headers)?.ok_or_else(|| {
         ApiError::invalid(IDEMPOTENCY_KEY, "send the `Idempotency-Key` of the stream to erase")
     })?;
-    choices::erase(&gateway.upstream, keyed_stream(caller, key)).await?;
+    gateway.upstream.erase(keyed_stream(caller, key)).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -1,22 +1,33 @@
 //! Log probabilities on the wire.
 
-use protocol::serving::Piece;
+use protocol::serving::{Piece, PieceLogprobs};
 use serde::Serialize;
 use serde_json::{Map, Value};
 use utoipa::ToSchema;
 
-use crate::upstream::Step;
+use crate::upstream::{PackedPiece, Step};
+
+/// One token's. A long reply holds thousands, so each is unpacked only while it is being written.
+#[derive(Clone, Serialize, ToSchema)]
+#[serde(into = "Logprob")]
+#[schema(value_type = Logprob)]
+pub(crate) struct TokenLogprob(pub(crate) PackedPiece);
+
+/// The likeliest tokens in one token's place, by their text.
+#[derive(Clone, Serialize)]
+#[serde(into = "Map<String, Value>")]
+pub(crate) struct TopByText(PackedPiece);
 
 /// One token's, in the model's own distribution: before penalties, grammar and temperature.
-#[derive(Clone, Serialize, ToSchema)]
-pub(crate) struct TokenLogprob {
+#[derive(Serialize, ToSchema)]
+struct Logprob {
     token: String,
     logprob: f32,
     bytes: Vec<u8>,
     top_logprobs: Vec<TopLogprob>,
 }
 
-#[derive(Clone, Serialize, ToSchema)]
+#[derive(Serialize, ToSchema)]
 struct TopLogprob {
     token: String,
     logprob: f32,
@@ -35,53 +46,48 @@ pub(crate) enum ChoiceLogprobs {
         tokens: Vec<String>,
         token_logprobs: Vec<f32>,
         #[schema(value_type = Vec<Object>)]
-        top_logprobs: Vec<Map<String, Value>>,
+        top_logprobs: Vec<TopByText>,
         /// Where each token begins in the choice's text, in characters.
         text_offset: Vec<usize>,
     },
 }
 
-impl TokenLogprob {
-    /// `None` if the request did not ask for them.
-    pub(crate) fn of(piece: &Piece) -> Option<Self> {
-        let text = |bytes| String::from_utf8_lossy(bytes).into_owned();
-        let logprobs = piece.logprobs.as_ref()?;
-        let top = logprobs.top.iter().map(|(bytes, logprob)| TopLogprob {
-            token: text(bytes),
-            logprob: *logprob,
-            bytes: bytes.clone(),
+impl From<TokenLogprob> for Logprob {
+    fn from(TokenLogprob(packed): TokenLogprob) -> Self {
+        let text = |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned();
+        let Piece { bytes, logprobs, .. } = packed.unpack();
+        let PieceLogprobs { logprob, top } = *logprobs.expect("only such pieces are wrapped");
+        let top = top.into_iter().map(|(bytes, logprob)| TopLogprob {
+            token: text(&bytes),
+            logprob,
+            bytes,
         });
-        let (token, bytes) = (text(&piece.bytes), piece.bytes.clone());
-        Some(Self { token, logprob: logprobs.logprob, bytes, top_logprobs: top.collect() })
+        Self { token: text(&bytes), logprob, bytes, top_logprobs: top.collect() }
+    }
+}
+
+impl From<TopByText> for Map<String, Value> {
+    fn from(TopByText(packed): TopByText) -> Self {
+        // Of two tokens with one spelling, the likelier comes last and stays.
+        let top = Logprob::from(TokenLogprob(packed)).top_logprobs.into_iter().rev();
+        top.map(|top| (top.token, top.logprob.into())).collect()
     }
 }
 
 impl ChoiceLogprobs {
     pub(crate) fn chat(steps: &[Step]) -> Option<Self> {
-        let content = steps
-            .iter()
-            .map(|step| TokenLogprob::of(step.logprob.as_ref()?))
-            .collect::<Option<_>>()?;
-        Some(Self::Chat { content, refusal: None })
+        let content = steps.iter().map(|step| step.logprob.clone().map(TokenLogprob));
+        Some(Self::Chat { content: content.collect::<Option<_>>()?, refusal: None })
     }
 
     pub(crate) fn completion(steps: &[Step]) -> Option<Self> {
-        let all: Vec<_> = steps
-            .iter()
-            .map(|step| TokenLogprob::of(step.logprob.as_ref()?))
-            .collect::<Option<_>>()?;
-        // Of two tokens with one spelling, the likelier comes last and stays.
-        let top = |it: &TokenLogprob| {
-            it.top_logprobs
-                .iter()
-                .rev()
-                .map(|top| (top.token.clone(), top.logprob.into()))
-                .collect()
-        };
+        let all: Vec<_> = steps.iter().map(|step| step.logprob.clone()).collect::<Option<_>>()?;
+        let own = all.iter().map(|packed| Logprob::from(TokenLogprob(packed.clone())));
+        let (tokens, token_logprobs) = own.map(|it| (it.token, it.logprob)).unzip();
         Some(Self::Completion {
-            tokens: all.iter().map(|it| it.token.clone()).collect(),
-            token_logprobs: all.iter().map(|it| it.logprob).collect(),
-            top_logprobs: all.iter().map(top).collect(),
+            tokens,
+            token_logprobs,
+            top_logprobs: all.into_iter().map(TopByText).collect(),
             text_offset: steps.iter().map(|step| step.text_offset).collect(),
         })
     }

@@ -9,7 +9,7 @@ use super::logprobs::TokenLogprob;
 use super::request::FieldNames;
 use super::{chat, json, responses};
 use crate::ApiError;
-use crate::upstream::{StreamError, finish_reason};
+use crate::upstream::{PackedPiece, StreamError, finish_reason};
 
 /// The chat in the body of a request to any of the three APIs, read exactly as a gateway reads it.
 pub fn parse_chat(body: &[u8]) -> Result<(Chat, FieldNames), ApiError> {
@@ -40,7 +40,9 @@ pub fn describe_reply(reply: &Reply, tokenizer: &dyn Tokenizer) -> Value {
     if !reply.logprobs.is_empty() {
         let pieces = reply.tokens.iter().zip(&reply.logprobs);
         let content: Vec<_> = pieces
-            .map(|(&token, it)| TokenLogprob::of(&Piece::new(token, Some(it), tokenizer)))
+            .map(|(&token, it)| {
+                TokenLogprob(PackedPiece::new(&Piece::new(token, Some(it), tokenizer)))
+            })
             .collect();
         // Through text, which spells an `f32` as the gateway does.
         let content = serde_json::to_string(&content).and_then(|text| text.parse::<Value>());

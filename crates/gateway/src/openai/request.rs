@@ -137,9 +137,6 @@ impl ChatRequest {
         for (name, harmless) in UNSUPPORTED {
             refuse(body, name, harmless)?;
         }
-        if messages.is_empty() {
-            return Err(must_be(names.messages, "an array of at least one message"));
-        }
         let params: CommonParams = json::read(body)?;
         let processors = params.processors()?;
         let level = params.privacy.map_or(Ok(Privacy::Open), |level| level.parse());
@@ -220,6 +217,13 @@ impl FieldNames {
             _ => "invalid_value",
         };
         ApiError::new(StatusCode::BAD_REQUEST, code, message).about(field)
+    }
+
+    pub(crate) fn require_some<T>(self, messages: &[T]) -> Result<(), ApiError> {
+        match messages {
+            [] => Err(must_be(self.messages, "an array of at least one message")),
+            _ => Ok(()),
+        }
     }
 
     fn of(self, field: &str) -> &str {

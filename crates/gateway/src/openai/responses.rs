@@ -20,20 +20,23 @@ use protocol::serving::{OpenStream, StreamAction};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use self::events::{ResponseEvent, ResponseEvents};
+use self::events::{ResponseEvent, ResponseEvents, whole_copies};
 use self::id::ResponseId;
 use self::lookup::{StoredResponse, read_to_end};
 use self::object::{ResponseHead, ResponseObject};
-use self::request::{ResponseParams, ResponseRequest};
+use self::request::{ResponseRequest, add_conversation};
+use self::stored::StoredSettings;
 use crate::ApiError;
 use crate::auth::Caller;
 use crate::limits::body;
+use crate::openai::cost::pay_for;
 use crate::openai::headers::{ResumeHeaders, idempotency_key, stream_headers};
 use crate::openai::json;
 use crate::openai::open::{model_for, open, opening};
+use crate::openai::request::ChatRequest;
 use crate::openai::sse;
 use crate::state::Gateway;
-use crate::upstream::Reading;
+use crate::upstream::{Reading, Reply};
 
 /// Start a response.
 #[utoipa::path(post, path = "/v1/responses", params(ResumeHeaders),
@@ -45,27 +48,27 @@ pub(crate) async fn create(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, ApiError> {
-    let body = json::parse(&body::read(body).await?)?;
-    let (params, inputs) = ResponseParams::read(&body)?;
-    let (messages, privacy) = history::resolve(&gateway, caller.id, inputs).await?;
-    let (request, label) = params.finish(&body, messages, privacy)?;
-    // It takes many times the room of its text, and a reply may take minutes.
-    drop(body);
-    let (streamed, background) = (request.streamed, label.background);
-    let key = idempotency_key(&headers)?;
+    // The JSON takes many times the room of its text, so it is not kept.
+    let (mut request, mut label, inputs) =
+        request::read(&json::parse(&body::read(body, &caller.permit).await?)?)?;
+    let (streamed, background, key) =
+        (request.streamed, label.background, idempotency_key(&headers)?);
     let model = model_for(&gateway, &request).await?;
     let name = ResponseId::new(&gateway.upstream, caller.id, key);
-    let names = request.names;
-    let opening = OpenStream {
-        background,
-        label: protocol::encode(&label),
-        ..opening(&gateway, &caller, request, name.stream(caller.id))?
+    let (reply, head) = match history::resolve(&gateway, &caller, inputs).await {
+        Ok((messages, privacy)) => {
+            add_conversation(&mut request, &mut label, messages, privacy)?;
+            let reply = start(&gateway, &caller, request, &label, name, key.is_some()).await?;
+            let opened = reply.opened.clone();
+            (reply, ResponseHead { name, model, label, opened })
+        }
+        // What it quotes may have been deleted since the first request with this key was answered.
+        Err(error) if key.is_some() => {
+            let earlier = StoredResponse::new(&gateway, name, &caller);
+            earlier.repeat(&label, streamed).await?.ok_or(error)?
+        }
+        Err(error) => return Err(error),
     };
-    let reading =
-        Reading { repeatable: key.is_some(), unstored: !label.store, ..Reading::default() };
-    let reply = open(&gateway, &caller, opening, names, reading).await?;
-
-    let head = ResponseHead { name, model, label, opened: reply.opened.clone() };
     let stream_headers = stream_headers(&head.opened);
     let response = if streamed {
         sse::respond(ResponseEvents::new(reply, head, 0))
@@ -75,6 +78,25 @@ pub(crate) async fn create(
         Json(read_to_end(reply, head).await?.object()).into_response()
     };
     Ok((stream_headers, response).into_response())
+}
+
+async fn start(
+    gateway: &Gateway,
+    caller: &Caller,
+    request: ChatRequest,
+    label: &StoredSettings,
+    name: ResponseId,
+    repeatable: bool,
+) -> Result<Reply, ApiError> {
+    let (names, whole_copies) = (request.names, whole_copies(request.streamed));
+    let opening = OpenStream {
+        background: label.background,
+        label: protocol::encode(label).into(),
+        ..opening(gateway, caller, request, name.stream(caller.id))?
+    };
+    pay_for(&caller.permit, &opening, 1, whole_copies)?;
+    let reading = Reading { repeatable, unstored: !label.store, ..Reading::default() };
+    open(gateway, caller, opening, names, reading).await
 }
 
 /// The query of a retrieval.
@@ -108,7 +130,8 @@ pub(crate) async fn retrieve(
         let message = format!("this response's latest event is number {}", total - 1);
         return Err(ApiError::invalid("starting_after", message));
     }
-    let (stream_headers, reply) = (stream_headers(&head.opened), stored.reread(&head));
+    let (stream_headers, reply) =
+        (stream_headers(&head.opened), stored.reread(&head, whole_copies(true))?);
     Ok((stream_headers, sse::respond(ResponseEvents::new(reply, head, seen))).into_response())
 }
 

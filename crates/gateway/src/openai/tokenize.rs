@@ -17,6 +17,9 @@ use crate::auth::Caller;
 use crate::limits::body;
 use crate::state::Gateway;
 
+/// For encoding, every byte of the text is taken to be a token.
+const ANSWER_BYTES_PER_TOKEN: usize = 16;
+
 /// A text, or else the `messages` and `tools` of a chat completion.
 #[derive(Deserialize, ToSchema)]
 pub(crate) struct TokenizeRequest {
@@ -56,7 +59,7 @@ pub(crate) async fn tokenize(
     caller: Caller,
     body: Body,
 ) -> Result<Json<Tokens>, ApiError> {
-    let body = json::parse(&body::read(body).await?)?;
+    let body = json::parse(&body::read(body, &caller.permit).await?)?;
     let TokenizeRequest { model, prompt } = json::read(&body)?;
     let chat = match prompt {
         Some(text) => Chat { raw: true, ..Chat::new(vec![Message::new(Role::User, text)]) },
@@ -75,7 +78,8 @@ pub(crate) async fn detokenize(
     caller: Caller,
     body: Body,
 ) -> Result<Json<Text>, ApiError> {
-    let DetokenizeRequest { model, tokens } = json::read(&json::parse(&body::read(body).await?)?)?;
+    let DetokenizeRequest { model, tokens } =
+        json::read(&json::parse(&body::read(body, &caller.permit).await?)?)?;
     let Tokenized { text, .. } =
         run(&gateway, &caller, model, TokenizerTask::Decode(tokens)).await?;
     Ok(Json(Text { prompt: text.clone(), content: text }))
@@ -88,5 +92,10 @@ async fn run(
     task: TokenizerTask,
 ) -> Result<Tokenized, ApiError> {
     gateway.model(model.as_deref()).await?;
+    // The answer is held as it came, and again as JSON.
+    caller.permit.reserve_memory(match &task {
+        TokenizerTask::Encode(chat) => ANSWER_BYTES_PER_TOKEN * protocol::encoded_len(chat),
+        TokenizerTask::Decode(tokens) => ANSWER_BYTES_PER_TOKEN * tokens.len(),
+    })?;
     gateway.upstream.tokenize(caller.permit.account(), task).await.map_err(Refusal::into)
 }

@@ -120,6 +120,13 @@ async fn pump(
             Some(changes) = key_changes.next() => Some(changes),
             message = queued.recv() => message,
         } {
+            // No one pays for a request that has been given up, so these must not pile up on a slow link.
+            if let FromGateway::Open { request_id, .. } | FromGateway::Tokenize { request_id, .. } =
+                message
+                && !upstream.router().is_awaited(request_id)
+            {
+                continue;
+            }
             let sent = timeout(SEND_TIME_LIMIT, sender.send(&message)).await;
             if let Err(failure) = sent.unwrap_or(Err(Error::Silent)) {
                 return failure;

@@ -4,23 +4,23 @@ use std::sync::Arc;
 
 use model::{Finish, ReplyParser, ReplyParts, ReplyText, Token};
 use protocol::report::Count;
-use protocol::serving::{DraftCounts, Opened, Origin, Piece};
+use protocol::serving::{DraftCounts, Opened, Origin};
 use protocol::{CallerId, Position, StreamId};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::Upstream;
-use super::transcript::{StreamError, Transcript};
+use super::transcript::{PackedPiece, StreamError, Transcript};
 
 /// Keeps each write to a client who is far behind to a modest size.
-const MAX_STEPS: usize = 128;
+pub(crate) const MAX_STEPS: usize = 32;
 
 /// A stream being read. Dropping it lets the stream go, or cancels it if no one can come back.
 pub(crate) struct Reply {
     stream: StreamId,
     pub(crate) opened: Opened,
     /// Dropping it also erases the stream.
-    pub(super) unstored: bool,
+    pub(crate) unstored: bool,
     /// Whose use it counts as, unless it is only being read again.
     pub(super) charged_to: Option<CallerId>,
     upstream: Arc<Upstream>,
@@ -50,7 +50,7 @@ pub(crate) struct Step {
     pub(crate) origin: Option<Origin>,
     pub(crate) parts: ReplyParts,
     /// The token again, if it has log probabilities.
-    pub(crate) logprob: Option<Piece>,
+    pub(crate) logprob: Option<PackedPiece>,
     /// How many characters of content, and how many calls, came before.
     pub(crate) text_offset: usize,
     pub(crate) earlier_calls: usize,
@@ -148,7 +148,8 @@ impl Reply {
     fn decode_new(&mut self) -> Progress {
         let transcript = self.transcript.borrow();
         let mut steps = Vec::new();
-        for piece in transcript.pieces()[self.read.index()..].iter().take(MAX_STEPS) {
+        for packed in transcript.pieces()[self.read.index()..].iter().take(MAX_STEPS) {
+            let piece = packed.unpack();
             self.read = self.read + 1;
             self.reasoning_tokens += u32::from(self.parser.is_reasoning());
             let mut parts = self.parser.push(self.text.push(&piece.bytes));
@@ -161,7 +162,7 @@ impl Reply {
             self.calls += parts.calls.len();
             if self.read > self.seen {
                 let (position, token, logprob) =
-                    (self.read, piece.token, piece.logprobs.is_some().then(|| piece.clone()));
+                    (self.read, piece.token, piece.logprobs.is_some().then(|| packed.clone()));
                 steps.push(Step {
                     position,
                     token,
@@ -201,6 +202,7 @@ impl Reply {
                 matches!(
                     progress.end,
                     Some(Err(StreamError::Cancelled
+                        | StreamError::Deadly
                         | StreamError::Contradicted
                         | StreamError::InvalidLogits))
                 )

@@ -1,6 +1,8 @@
 //! Retries and hedged requests to the ledger, across anchors.
 //!
-//! Every attempt names the same stream, so any number of them do what one does.
+//! Every attempt names the same stream, so any number of them do what one does. A request might
+//! also be one that crashes whichever anchor reads it. So it is never sent to a second anchor while
+//! the first says that it is working on it, and is given up once two links have broken under it.
 
 use std::time::Duration;
 
@@ -13,10 +15,21 @@ use super::{QUORUM_TIMEOUT, Upstream};
 
 /// An anchor that takes this long may be paused, so another is asked as well.
 const HEDGE_AFTER: Duration = Duration::from_millis(250);
-/// The pause after an anchor finds no quorum, or when there is none to ask.
+/// The pause when there is no anchor to ask, and the shortest after an anchor could not answer.
 const RETRY_AFTER: Duration = Duration::from_millis(25);
 /// When it is the ledger that is slow, more attempts only slow it further.
-const MAX_UNANSWERED: usize = 3;
+pub(crate) const MAX_UNANSWERED: usize = 3;
+/// One anchor may crash at any moment. A second, within seconds, suggests that the request is the cause.
+const MAX_LOST: usize = 2;
+
+/// What became of one attempt.
+pub(super) enum News {
+    Answered(Result<Outcome, Refusal>),
+    /// The anchor's tokenizer still has it.
+    Working,
+    /// The link broke before the answer came.
+    Lost,
+}
 
 /// What an anchor answered, to whichever kind of request.
 pub(super) enum Outcome {
@@ -64,23 +77,31 @@ async fn retry(
     request: impl Fn(u64) -> FromGateway,
     mut next: usize,
 ) -> Result<Outcome, Refusal> {
-    let (answer, mut answers) = mpsc::channel(MAX_UNANSWERED);
-    let mut unanswered = Vec::new();
+    let (sender, mut news) = mpsc::unbounded_channel();
+    let (began, mut unanswered, mut lost) = (Instant::now(), Vec::new(), 0);
     loop {
         let mut next_attempt = Instant::now() + RETRY_AFTER;
         if unanswered.len() < MAX_UNANSWERED
-            && let Some(connection) = upstream.router().ask(&request, next, &unanswered, &answer)
+            && let Some(connection) = upstream.router().ask(&request, next, &unanswered, &sender)
         {
             unanswered.push(connection);
             next = connection.0 + 1;
             next_attempt = Instant::now() + HEDGE_AFTER;
         }
-        while let Ok(Some((connection, outcome))) = timeout_at(next_attempt, answers.recv()).await {
-            if !matches!(outcome, Err(Refusal::Unavailable)) {
-                return outcome;
+        while let Ok(Some((connection, news))) = timeout_at(next_attempt, news.recv()).await {
+            match news {
+                News::Working => {
+                    next_attempt = Instant::now() + HEDGE_AFTER;
+                    continue;
+                }
+                News::Lost if lost + 1 == MAX_LOST => return Err(Refusal::Unavailable),
+                News::Lost => lost += 1,
+                News::Answered(Err(Refusal::Unavailable)) => {}
+                News::Answered(outcome) => return outcome,
             }
             unanswered.retain(|&asked| asked != connection);
-            next_attempt = next_attempt.min(Instant::now() + RETRY_AFTER);
+            // The pauses grow, so that a busy anchor is not sent a large request hundreds of times.
+            next_attempt = next_attempt.min(Instant::now() + RETRY_AFTER.max(began.elapsed() / 4));
         }
     }
 }

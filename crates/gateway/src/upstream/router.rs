@@ -10,13 +10,13 @@ use protocol::{Address, AnchorId, Epoch, StreamId};
 use tokio::sync::{mpsc, watch};
 
 use super::connection::{AnchorConnection, ConnectionId};
-use super::retry::Outcome;
+use super::retry::{News, Outcome};
 use super::transcript::{Merge, StreamError, Transcript};
 use crate::Settings;
 use crate::metrics::Metrics;
 
-/// What became of one attempt to ask the ledger.
-pub(super) type Answer = (ConnectionId, Result<Outcome, Refusal>);
+/// Where the news of a request's attempts goes.
+type Asker = mpsc::UnboundedSender<(ConnectionId, News)>;
 
 pub(super) struct AnchorRouter {
     connections: Vec<AnchorConnection>,
@@ -35,7 +35,7 @@ pub(super) struct AnchorRouter {
     /// Only streams that have not ended.
     follows: BTreeMap<StreamId, Follow>,
     /// Each is answered exactly once: by its anchor, or for it when its connection goes down.
-    unanswered: BTreeMap<u64, (ConnectionId, mpsc::Sender<Answer>)>,
+    unanswered: BTreeMap<u64, (ConnectionId, Asker)>,
     /// Where each awaited report is to go.
     surveys: BTreeMap<u64, (ConnectionId, mpsc::Sender<Report>)>,
     next_ticket: u64,
@@ -86,6 +86,15 @@ impl AnchorRouter {
         self.connections.iter().filter_map(AnchorConnection::serving).collect::<BTreeSet<_>>().len()
     }
 
+    pub(super) fn is_full(&self) -> bool {
+        let serving = self.connections.iter().filter(|it| it.serving().is_some());
+        serving.filter_map(|it| it.status.as_ref()).all(|status| status.full)
+    }
+
+    pub(super) fn is_awaited(&self, request_id: u64) -> bool {
+        self.unanswered.get(&request_id).is_some_and(|(_, asker)| !asker.is_closed())
+    }
+
     pub(super) fn awaited(&self) -> Option<Awaited> {
         let ours = self.connections.iter().filter(|it| it.is_ours());
         ours.filter_map(|it| it.status.as_ref()?.awaited.clone()).max()
@@ -122,7 +131,7 @@ impl AnchorRouter {
         for (_, (_, answers)) in
             self.unanswered.extract_if(.., |_, (asked, _)| *asked == connection)
         {
-            answers.try_send((connection, Err(Refusal::Unavailable))).ok();
+            answers.send((connection, News::Lost)).ok();
         }
         self.surveys.retain(|_, (asked, _)| *asked != connection);
         for follow in self.follows.values_mut() {
@@ -142,6 +151,11 @@ impl AnchorRouter {
             }
             ToGateway::KeysChanged { request_id, outcome } => {
                 self.answer(request_id, outcome.map(Outcome::KeysChanged))
+            }
+            ToGateway::Working(requests) => {
+                for (asked, asker) in requests.iter().filter_map(|id| self.unanswered.get(id)) {
+                    asker.send((*asked, News::Working)).ok();
+                }
             }
             ToGateway::Report { request_id, report } => {
                 let is_ours = self.connections[connection.0].is_ours();
@@ -170,7 +184,7 @@ impl AnchorRouter {
 
     fn answer(&mut self, request_id: u64, outcome: Result<Outcome, Refusal>) {
         if let Some((asked, answers)) = self.unanswered.remove(&request_id) {
-            answers.try_send((asked, outcome)).ok();
+            answers.send((asked, News::Answered(outcome))).ok();
         }
     }
 
@@ -180,7 +194,7 @@ impl AnchorRouter {
         request: impl Fn(u64) -> FromGateway,
         first: usize,
         busy: &[ConnectionId],
-        answers: &mpsc::Sender<Answer>,
+        answers: &Asker,
     ) -> Option<ConnectionId> {
         let connection =
             serving(&self.connections, first).find(|connection| !busy.contains(connection))?;

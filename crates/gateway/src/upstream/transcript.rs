@@ -1,5 +1,7 @@
 //! A stream's committed tokens, put together from deliveries that may repeat or skip.
 
+use std::sync::Arc;
+
 use model::Finish;
 use protocol::Position;
 use protocol::serving::{Delivery, DraftCounts, End, Piece};
@@ -11,6 +13,8 @@ pub(crate) enum StreamError {
     Cancelled,
     #[error("this stream's server was lost, and no other has room for so long a text")]
     NoRoom,
+    #[error("every server that ran this request crashed, so it was ended; do not send it again")]
+    Deadly,
     #[error("this stream has been erased")]
     Erased,
     #[error("the anchors gave conflicting accounts of this stream")]
@@ -19,11 +23,25 @@ pub(crate) enum StreamError {
     InvalidLogits,
 }
 
+/// A [`Piece`] as it is encoded. With log probabilities, that is a seventh of its size as a value.
+#[derive(Clone)]
+pub(crate) struct PackedPiece(Arc<[u8]>);
+
+impl PackedPiece {
+    pub(crate) fn new(piece: &Piece) -> Self {
+        Self(protocol::encode(piece).into())
+    }
+
+    pub(crate) fn unpack(&self) -> Piece {
+        protocol::decode(&self.0).expect("it was encoded here")
+    }
+}
+
 /// A gap-free prefix of a reply, which only grows. The model's context bounds it, however far
 /// behind its readers are.
 #[derive(Default)]
 pub(super) struct Transcript {
-    pieces: Vec<Piece>,
+    pieces: Vec<PackedPiece>,
     end: Option<Result<(Finish, DraftCounts), StreamError>>,
 }
 
@@ -38,7 +56,7 @@ pub(super) enum Merge {
 }
 
 impl Transcript {
-    pub(super) fn pieces(&self) -> &[Piece] {
+    pub(super) fn pieces(&self) -> &[PackedPiece] {
         &self.pieces
     }
 
@@ -58,22 +76,23 @@ impl Transcript {
         let Delivery { from, pieces, end, .. } = delivery;
         let Some(known) = self.pieces.get(from.index()..) else { return Merge::Gap };
         let grows = pieces.len() > known.len();
-        let agrees = known.iter().zip(&pieces).all(|(known, piece)| known == piece);
+        let agrees = known.iter().zip(&pieces).all(|(known, piece)| known.unpack() == *piece);
         let ends_in_time = match end {
             None => true,
             // The last token's event carries the finish, so that token must not have left yet.
             Some(End::Finished(..)) => grows,
-            Some(End::Cancelled | End::NoRoom) => pieces.len() >= known.len(),
+            Some(End::Cancelled | End::NoRoom | End::Deadly) => pieces.len() >= known.len(),
         };
         if !(agrees && ends_in_time) {
             return Merge::Contradiction;
         }
         let repeated = known.len();
-        self.pieces.extend(pieces.into_iter().skip(repeated));
+        self.pieces.extend(pieces[repeated.min(pieces.len())..].iter().map(PackedPiece::new));
         self.end = end.map(|end| match end {
             End::Finished(Finish::InvalidLogits, _) => Err(StreamError::InvalidLogits),
             End::Finished(finish, drafts) => Ok((finish, drafts)),
             End::Cancelled => Err(StreamError::Cancelled),
+            End::Deadly => Err(StreamError::Deadly),
             End::NoRoom => Err(StreamError::NoRoom),
         });
         match (self.end, grows) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use protocol::cluster::LedgerId;
-use protocol::serving::{FromGateway, Refusal, Status, ToGateway};
+use protocol::serving::{End, FromGateway, Refusal, Status, ToGateway};
 use protocol::{AnchorId, ClusterId, Epoch, Position};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
@@ -133,7 +133,14 @@ async fn anchors_of_another_cluster_or_of_an_earlier_generation_are_not_believed
     let serving = |anchor, cluster, generation| {
         let (anchor, model) = (AnchorId(anchor as u32), "stand-in".into());
         let ledger = Some(LedgerId { cluster: ClusterId(cluster), generation });
-        ToGateway::Status(Status { anchor, model, serving: true, ledger, awaited: None })
+        ToGateway::Status(Status {
+            anchor,
+            model,
+            serving: true,
+            full: false,
+            ledger,
+            awaited: None,
+        })
     };
     for changes in [vec![(0, 7, 0), (OWNER, 7, 0)], vec![(2, 0, 1)]] {
         let mut rig = Rig::start().await;
@@ -204,4 +211,50 @@ async fn a_gateway_that_has_never_reached_an_anchor_says_503() {
     let rig = Rig::with(|settings| settings.anchors = vec!["nowhere".into()]).await;
     assert_eq!(rig.get("/health").await.status, 503);
     assert_eq!(rig.ask(&[], json!({})).await.unwrap().status, 503);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_crashes_every_anchor_that_reads_it_reaches_only_two() {
+    let mut rig = Rig::start().await;
+    let response = rig.ask(&[], json!({}));
+    for _ in 0..2 {
+        let asked = rig.hear_open().await;
+        for _ in 0..10 {
+            sleep(Duration::from_millis(100)).await;
+            rig.say(asked.anchor, ToGateway::Working(vec![asked.request_id]));
+        }
+        assert_eq!(rig.all_heard().await, []);
+        rig.set_health(asked.anchor, Health::Killed);
+    }
+    assert_eq!(response.await.unwrap().status, 503);
+    assert!(matches!(rig.all_heard().await[..], [(_, FromGateway::Cancel(_))]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_that_the_ledger_found_deadly_ends_with_an_error_that_clients_do_not_retry() {
+    let mut rig = Rig::start().await;
+    let (stream, response) = rig.open(&[], json!({"stream": false})).await;
+    rig.deliver(OWNER, stream, 0, &["a"], Some(End::Deadly));
+    let response = response.await.unwrap();
+    assert_eq!(response.status, 422);
+    assert_eq!(response.json().await["error"]["code"], "stream_crashed_servers");
+}
+
+#[tokio::test(start_paused = true)]
+async fn health_fails_while_no_anchor_has_room_for_a_new_request() {
+    let rig = Rig::start().await;
+    for (anchor, health) in [(0, 200), (1, 200), (2, 503)] {
+        let (model, ledger) = ("stand-in".into(), Some(LedgerId::default()));
+        let status = Status {
+            anchor: AnchorId(anchor),
+            model,
+            serving: true,
+            full: true,
+            ledger,
+            awaited: None,
+        };
+        rig.say(anchor as usize, ToGateway::Status(status));
+        settle().await;
+        assert_eq!(rig.get("/health").await.status, health);
+    }
 }

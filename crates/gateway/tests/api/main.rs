@@ -8,6 +8,7 @@ mod failover;
 mod hostile;
 mod keys;
 mod limits;
+mod memory;
 mod openapi;
 mod pages;
 mod replies;

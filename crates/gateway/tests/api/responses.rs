@@ -204,3 +204,21 @@ async fn what_cannot_be_honoured_is_refused_by_name() {
     }
     assert!(ledger.streams.is_empty());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_repeat_is_answered_even_after_the_response_that_it_continues_has_been_deleted() {
+    let (mut ledger, mut rig) = (Ledger::new(&["a", "b"], FINISHED), Rig::start().await);
+    let (create, key) = ("POST /v1/responses", [("idempotency-key", "second turn")]);
+    let mut request = json!({"model": "default", "input": "Hello"});
+    let first = ledger.call(&mut rig, create, &[], &request).await.json().await;
+    request["previous_response_id"] = first["id"].clone();
+    let second = ledger.call(&mut rig, create, &key, &request).await.json().await;
+    let delete = format!("DELETE /v1/responses/{}", first["id"].as_str().unwrap());
+    assert_eq!(ledger.call(&mut rig, &delete, &[], &Value::Null).await.status, 200);
+
+    assert_eq!(ledger.call(&mut rig, create, &key, &request).await.json().await, second);
+    let new_key = [("idempotency-key", "third turn")];
+    assert_eq!(ledger.call(&mut rig, create, &new_key, &request).await.status, 400);
+    request["input"] = "Goodbye".into();
+    assert_eq!(ledger.call(&mut rig, create, &key, &request).await.status, 422);
+}

@@ -129,13 +129,6 @@ async fn a_stream_is_erased_only_by_its_own_caller_and_only_once_the_ledger_says
             assert!(!erasing.is_finished());
             rig.say(anchor, ToGateway::Answer { request_id, outcome: Err(outcome) });
         }
-        // It also looks for a second choice.
-        let (anchor, FromGateway::Act { request_id, action: StreamAction::Find, .. }) =
-            rig.hear().await
-        else {
-            panic!()
-        };
-        rig.say(anchor, ToGateway::Answer { request_id, outcome: Err(Refusal::Erased) });
         assert_eq!(erasing.await.unwrap().status, 204);
     }
 }

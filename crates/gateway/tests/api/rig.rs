@@ -48,7 +48,7 @@ pub(crate) struct Rig {
 pub(crate) struct Asked {
     pub(crate) anchor: usize,
     pub(crate) opening: OpenStream,
-    request_id: u64,
+    pub(crate) request_id: u64,
 }
 
 impl Rig {
@@ -230,7 +230,7 @@ pub(crate) fn opened() -> Opened {
         committed: Position(1000),
         ended: false,
         format: Default::default(),
-        label: Vec::new(),
+        label: Default::default(),
     }
 }
 
@@ -249,6 +249,7 @@ fn status(anchor: usize, serving: bool) -> ToGateway {
         anchor,
         model,
         serving,
+        full: false,
         ledger: Some(Default::default()),
         awaited: None,
     })

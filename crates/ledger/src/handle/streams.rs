@@ -10,7 +10,7 @@ use protocol::{AnchorId, CacheScope, Position, StreamId};
 use tokio::time::timeout;
 
 use super::{Ledger, OPEN_TIMEOUT};
-use crate::command::{Command, Outcome, Submission};
+use crate::command::{Command, Outcome};
 use crate::request::digest;
 use crate::{Append, Follower, Placement, StreamRequest};
 
@@ -21,31 +21,39 @@ impl Ledger {
         answer.inspect_err(|refusal| self.local.metrics.refused(refusal))
     }
 
-    async fn submit(&self, request: StreamRequest) -> Result<Opened, Refusal> {
-        // A refusal changes nothing, so a flood of them need not pass through every anchor's disk.
-        if self.check(&request).is_err() {
-            self.replica.catch_up().await.or(Err(Refusal::Unavailable))?;
-            self.check(&request)?;
-        }
+    /// Only the first request for a stream passes through every anchor's disk. A refusal is not
+    /// logged at all, and a repeat is logged without its text.
+    async fn submit(&self, mut request: StreamRequest) -> Result<Opened, Refusal> {
         let date = self.settings.started + self.started.elapsed();
-        let created = date.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-        let ticket_key =
+        request.created = date.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+        request.ticket_key =
             TicketKey(digest("draftmesh ticket key", &(self.settings.secret, request.stream)));
-        let submission = Submission { request: request.clone(), created, ticket_key };
-        match self.replica.propose(Command::Submit(submission)).await {
+        let command = match self.command_for(&request) {
+            Ok(command) => command,
+            Err(_) => {
+                self.replica.catch_up().await.or(Err(Refusal::Unavailable))?;
+                self.command_for(&request)?
+            }
+        };
+        let Some(command) = command else { return self.await_decision(&request).await };
+        match self.replica.propose(command).await {
             Ok(Outcome::Answer(answer)) => answer,
             Ok(_) => self.await_decision(&request).await,
             Err(_) => Err(Refusal::Unavailable),
         }
     }
 
-    /// Whether this anchor would refuse the request if it led.
-    fn check(&self, request: &StreamRequest) -> Result<(), Refusal> {
+    /// What to log for a request: nothing if it already awaits the leader's decision. It fails if
+    /// this anchor would refuse the request if it led.
+    fn command_for(&self, request: &StreamRequest) -> Result<Option<Command>, Refusal> {
         let (mut planner, state) = (self.local.planner(), self.local.state());
-        match state.find(request)? {
-            None if !state.is_pending(request.stream) => planner.check(&state, request),
-            _ => Ok(()),
-        }
+        Ok(match state.find(request)? {
+            Some(_) => Some(Command::Resume(request.stream)),
+            None if state.is_pending(request.stream) => None,
+            None => {
+                planner.check(&state, request).map(|()| Some(Command::Submit(request.clone())))?
+            }
+        })
     }
 
     async fn await_decision(&self, request: &StreamRequest) -> Result<Opened, Refusal> {
@@ -90,6 +98,11 @@ impl Ledger {
     /// with what follows, and sent again through any change of leader.
     pub fn append(&self, appends: Vec<Append>) {
         self.local.outbox.append(appends);
+    }
+
+    /// Whether so many tokens await their commit that the anchor should make no more for now.
+    pub fn is_backlogged(&self) -> bool {
+        self.local.outbox.is_backlogged()
     }
 
     /// Ends a running stream, with the next heartbeat.

@@ -22,6 +22,8 @@ const SHARE_OF_FREE_ROOM: u64 = 8;
 /// The same for an account that holds under a third of all the room. It is starving no one, and is
 /// refused only when the room is all but gone.
 const MODEST_SHARE_OF_FREE_ROOM: u64 = 64;
+/// A question and an answer of a line or two each.
+const SHORT_REQUEST_TOKENS: u64 = 64;
 /// Stands in for the request's own prefill, in seconds, when its wait is estimated.
 const NOMINAL_PREFILL_S: f64 = 1.0;
 
@@ -47,6 +49,16 @@ impl Plan<'_> {
         });
         let cheapest = offers.min_by(|one, other| one.0.total_cmp(&other.0));
         cheapest.map(|(_, owner, prefill)| (owner, prefill)).ok_or(FULL)
+    }
+
+    /// Whether a short request would be admitted for an account that has nothing running.
+    pub(super) fn has_room_for_a_newcomer(&self) -> bool {
+        let room = SHORT_REQUEST_TOKENS.next_multiple_of(self.loads.block_tokens.max(1));
+        let can_start = |(_, anchor): (_, &AnchorLoad)| {
+            anchor.has_room(room) && self.starts_in_time(anchor, AccountId::default())
+        };
+        self.loads.reserved() + self.loads.fragmentation(room) + room <= self.loads.capacity
+            && self.loads.available().any(can_start)
     }
 
     /// What an anchor's next passes would cost beyond their fixed part, in units of one new token.

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use crate::Settings;
-use crate::decision::{Decision, Records};
-use crate::state::State;
+use crate::decision::{Decision, Expired, Records};
+use crate::state::{Running, State};
 
 /// How long a repeat of an erased stream is told that it was erased. With the default retention,
 /// the ledger stops growing after three quarters of an hour.
@@ -13,31 +13,35 @@ pub(crate) const TOMBSTONE_LIFE: Duration = Duration::from_secs(30 * 60);
 const PRIVACY_MEMORY: Duration = Duration::from_secs(24 * 60 * 60);
 /// Longer than an anchor waits for the answer to a submission.
 const REFUSAL_LIFE: Duration = Duration::from_secs(5);
-/// More than thirty anchors finish in a quarter of an hour. Past this the oldest go early.
-const MOST_RECORDS: usize = 500_000;
-/// Past this too. It is 29 KB for each reply that three anchors finish in a quarter of an hour.
-pub(crate) const MOST_ENDED_BYTES: u64 = if cfg!(test) { 1 << 20 } else { 1 << 30 };
 
 pub(super) fn due(state: &State, now: Duration, settings: &Settings) -> Vec<Decision> {
-    let unfollowed = state
-        .running()
-        .iter()
-        .filter(|(_, stream)| !stream.request.background && now - stream.followed > settings.grace);
-    let abandon =
-        unfollowed.map(|(&stream, it)| Decision::Abandon { stream, followed: it.followed });
-    let lives = [
-        (Records::EndedStreams, settings.retention),
-        (Records::Tombstones, TOMBSTONE_LIFE),
-        (Records::Refusals, REFUSAL_LIFE),
-        (Records::PrivateChats, PRIVACY_MEMORY),
-    ];
-    let expire = lives.into_iter().filter_map(|(records, life)| {
-        let (count, written) = state.ages(records);
-        let is_heavy =
-            matches!(records, Records::EndedStreams) && state.ended_bytes() > MOST_ENDED_BYTES;
-        let most = if is_heavy { count * 99 / 100 } else { MOST_RECORDS };
-        let old = written.enumerate().take_while(|&(at, it)| it + life <= now || count - at > most);
-        old.last().map(|(_, up_to)| Decision::Expire { records, up_to })
-    });
-    abandon.chain(expire).collect()
+    // No client can follow a stream while no anchor is available, so its grace begins afterwards.
+    let is_abandoned = |stream: &Running| {
+        !stream.request.background
+            && now - stream.followed.max(state.last_outage()) > settings.grace
+    };
+    let abandoned = state.running().iter().filter(|(_, stream)| is_abandoned(stream));
+    let mut decisions: Vec<_> = abandoned
+        .map(|(&stream, it)| Decision::Abandon { stream, followed: it.followed })
+        .collect();
+
+    // Admission keeps the streams within `storage_bytes`. Each other kind of record may take a
+    // quarter as much again, and past that the account that has most loses its oldest early.
+    let quarter = settings.storage_bytes / 4;
+    for (records, life, most_bytes) in [
+        (Records::EndedStreams, settings.retention, u64::MAX),
+        (Records::Tombstones, TOMBSTONE_LIFE, quarter),
+        (Records::Refusals, REFUSAL_LIFE, quarter),
+        (Records::PrivateChats, PRIVACY_MEMORY, quarter),
+    ] {
+        let (oldest, charges) = state.records(records);
+        let old = now.checked_sub(life).filter(|&time| oldest.is_some_and(|it| it <= time));
+        let excess =
+            charges.total().checked_sub(most_bytes).filter(|&bytes| bytes > 0).and_then(|bytes| {
+                Some(Expired::OldestOf { account: charges.largest(|_| true)?, bytes })
+            });
+        let expired = old.map(Expired::WrittenBy).into_iter().chain(excess);
+        decisions.extend(expired.map(|expired| Decision::Expire { records, expired }));
+    }
+    decisions
 }

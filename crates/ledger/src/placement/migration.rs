@@ -8,10 +8,12 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use protocol::serving::End;
 use protocol::{AnchorId, StreamId};
 
 use super::Plan;
 use super::loads::resuming_tokens;
+use super::suspects::is_deadly;
 use crate::decision::Decision;
 use crate::state::{Running, State};
 
@@ -102,6 +104,7 @@ impl Plan<'_> {
         orphans.sort_by_key(|stream| (!stream.mirrored, Reverse(stream.text_tokens())));
         for stream in orphans {
             match self.new_owner(stream) {
+                _ if is_deadly(stream) => self.abort(stream, End::Deadly),
                 Some(owner) => self.migrate(stream, owner),
                 None => self.wait_for_room(stream),
             }
@@ -114,12 +117,22 @@ impl Plan<'_> {
         let large_enough = self.loads.available().filter(|(_, anchor)| anchor.cache_tokens >= room);
         match large_enough.max_by_key(|(_, anchor)| anchor.free_tokens()) {
             Some((emptiest, _)) => self.loads.anchor(emptiest).holding.reserved += room,
-            None if stream.waited(self.state.now()) >= LONGEST_WAIT_FOR_ROOM => {
-                let (stream, epoch) = (stream.request.stream, stream.epoch);
-                self.decisions.push(Decision::Abort { stream, epoch });
-            }
+            None if self.is_too_large(stream, room) => self.abort(stream, End::NoRoom),
             None => {}
         }
+    }
+
+    /// Whether no living anchor has been large enough for too long. A drained one may be resumed,
+    /// and time in which no anchor was available at all says nothing of the stream's size.
+    fn is_too_large(&self, stream: &Running, room: u64) -> bool {
+        let (state, now) = (self.state, self.state.now());
+        stream.waited(now).min(now - state.last_outage()) >= LONGEST_WAIT_FOR_ROOM
+            && !state.anchors().iter().any(|it| it.member.alive && it.cache_tokens >= room)
+    }
+
+    fn abort(&mut self, stream: &Running, end: End) {
+        let (stream, epoch) = (stream.request.stream, stream.epoch);
+        self.decisions.push(Decision::Abort { stream, epoch, end });
     }
 
     /// Moves the streams of anchors that are being drained or stopped.
@@ -194,6 +207,7 @@ impl Plan<'_> {
     fn new_owner(&self, stream: &Running) -> Option<AnchorId> {
         let room = self.loads.holding(stream).reserved;
         let able = self.loads.available().filter(|(_, anchor)| anchor.has_room(room));
+        let able = able.filter(|&(id, _)| self.may_try(stream, id));
         let best = able.min_by_key(|&(id, anchor)| {
             let is_standby = stream.placement.standby == Some(id);
             let head_start = if is_standby { stream.text_tokens() } else { 0 };

@@ -3,7 +3,7 @@
 use protocol::serving::End;
 use protocol::{AnchorId, Epoch, Privacy, StreamId};
 
-use super::{Event, Running, State};
+use super::{Entry, Event, Running, State};
 use crate::command::Outcome;
 use crate::decision::{Decision, Decisions, Destination, Records};
 
@@ -12,6 +12,9 @@ impl State {
         if self.leader.is_none_or(|(term, _)| term <= round.term) {
             self.leader = Some((round.term, round.leader));
             self.now += round.elapsed;
+            if !self.anchors.members().any(|member| member.is_available()) {
+                self.last_outage = self.now;
+            }
             for decision in round.decisions {
                 self.record(decision, events);
             }
@@ -24,8 +27,8 @@ impl State {
         match decision {
             Decision::Admit { stream, to } => self.admit(stream, to)?,
             Decision::Refuse { stream, refusal } => {
-                self.take_pending(stream)?;
-                self.refusals.insert(stream, refusal, self.now);
+                let account = self.take_pending(stream)?.account.group();
+                self.refusals.insert(stream, Entry::small(refusal, account, self.now));
             }
             Decision::Migrate { stream, epoch, to } => {
                 self.migrate(stream, epoch, to)?;
@@ -41,7 +44,7 @@ impl State {
                 self.anchors
                     .get(anchor)
                     .filter(|it| it.member.alive && it.heartbeats == heartbeats)?;
-                self.end_session(anchor);
+                self.crash(anchor);
                 events.push(Event::Evicted(anchor));
             }
             Decision::Abandon { stream, followed } => {
@@ -49,21 +52,20 @@ impl State {
                 self.end(stream, End::Cancelled);
                 events.push(Event::Abandoned(stream));
             }
-            Decision::Abort { stream, epoch } => {
+            Decision::Abort { stream, epoch, end } => {
                 self.in_epoch(stream, epoch)?;
-                self.end(stream, End::NoRoom);
-                events.push(Event::Aborted(stream));
+                self.end(stream, end);
+                events.push(Event::Aborted(stream, end));
             }
-            Decision::Expire { records, up_to } => match records {
+            Decision::Expire { records, expired } => match records {
                 Records::EndedStreams => {
-                    for (stream, ended) in self.ended.expire(up_to) {
-                        self.ended_bytes -= ended.extra_bytes();
-                        self.tombstones.insert(stream, (), self.now);
+                    for (stream, account) in self.ended.expire(expired) {
+                        self.add_tombstone(stream, account);
                     }
                 }
-                Records::Tombstones => drop(self.tombstones.expire(up_to)),
-                Records::Refusals => drop(self.refusals.expire(up_to)),
-                Records::PrivateChats => drop(self.private_chats.expire(up_to)),
+                Records::Tombstones => drop(self.tombstones.expire(expired)),
+                Records::Refusals => drop(self.refusals.expire(expired)),
+                Records::PrivateChats => drop(self.private_chats.expire(expired)),
             },
         }
         Some(())
@@ -71,15 +73,16 @@ impl State {
 
     fn admit(&mut self, id: StreamId, to: Destination) -> Option<()> {
         let to = self.check_destination(to)?;
-        let mut submission = self.take_pending(id)?;
-        let request = &mut submission.request;
+        let mut request = self.take_pending(id)?;
         let earlier = self.private_chats.get(request.chat).copied().unwrap_or_default();
         request.privacy = request.privacy.max(earlier);
         if request.privacy > Privacy::Open {
-            self.private_chats.insert(request.chat, request.privacy, self.now);
+            let entry = Entry::small(request.privacy, request.account.group(), self.now);
+            self.private_chats.insert(request.chat, entry);
         }
         let revision = self.anchors.assign(to.placement.owner, id);
-        self.running.insert(id, Running::new(submission, to, revision, self.now));
+        self.running_charges.add(request.account, request.most_bytes);
+        self.running.insert(id, Running::new(request, to, revision, self.now));
         Some(())
     }
 
@@ -88,7 +91,9 @@ impl State {
         let from = self.in_epoch(id, epoch)?.placement.owner;
         self.anchors.unassign(from, id);
         let revision = self.anchors.assign(to.placement.owner, id);
-        self.in_epoch(id, epoch)?.migrate(to, revision, now);
+        let stream = self.running.get_mut(&id)?;
+        stream.migrate(to, revision, now);
+        stream.crashes.calm_since = self.last_crash;
         Some(())
     }
 

@@ -1,9 +1,16 @@
-//! A map whose entries expire.
+//! A map whose entries expire, and are charged to accounts until they do.
 
 use std::time::Duration;
 
 use imbl::{OrdMap, OrdSet};
+use protocol::AccountId;
 use serde::{Deserialize, Serialize};
+
+use super::charges::Charges;
+use crate::decision::Expired;
+
+/// The memory that an entry takes in the map and its two indexes, without what its value points to.
+const ENTRY_BYTES: u64 = 256;
 
 /// A map whose entries are dropped in the order in which they were last written.
 ///
@@ -11,56 +18,93 @@ use serde::{Deserialize, Serialize};
 /// finished streams it holds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Expiring<K: Ord + Clone, V: Clone> {
-    entries: OrdMap<K, (Duration, V)>,
+    entries: OrdMap<K, Entry<V>>,
     by_age: OrdSet<(Duration, K)>,
+    by_account: OrdSet<(AccountId, Duration, K)>,
+    charges: Charges,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Entry<V> {
+    pub value: V,
+    pub account: AccountId,
+    pub bytes: u64,
+    pub written: Duration,
+}
+
+impl<V> Entry<V> {
+    /// An entry whose value holds nothing on the heap.
+    pub(crate) fn small(value: V, account: AccountId, written: Duration) -> Self {
+        Self { value, account, bytes: ENTRY_BYTES, written }
+    }
 }
 
 impl<K: Ord + Clone, V: Clone> Default for Expiring<K, V> {
     fn default() -> Self {
-        Self { entries: OrdMap::new(), by_age: OrdSet::new() }
+        let (entries, by_age, by_account, charges) = Default::default();
+        Self { entries, by_age, by_account, charges }
     }
 }
 
-impl<K: Ord + Copy, V: Clone> Expiring<K, V> {
+impl<K: Ord + Copy + Default, V: Clone> Expiring<K, V> {
     pub(crate) fn len(&self) -> usize {
         self.entries.len()
     }
 
+    pub(crate) fn charges(&self) -> &Charges {
+        &self.charges
+    }
+
     pub(crate) fn get(&self, key: K) -> Option<&V> {
-        self.entries.get(&key).map(|(_, value)| value)
+        self.entries.get(&key).map(|entry| &entry.value)
     }
 
-    pub(crate) fn contains(&self, key: K) -> bool {
-        self.entries.contains_key(&key)
+    pub(super) fn account(&self, key: K) -> Option<AccountId> {
+        self.entries.get(&key).map(|entry| entry.account)
     }
 
-    pub(crate) fn insert(&mut self, key: K, value: V, now: Duration) {
-        if let Some((written, _)) = self.entries.insert(key, (now, value)) {
-            self.by_age.remove(&(written, key));
-        }
-        self.by_age.insert((now, key));
+    /// When the oldest entry was written, and what all of them are charged.
+    pub(super) fn summary(&self) -> (Option<Duration>, &Charges) {
+        (self.by_age.get_min().map(|&(written, _)| written), &self.charges)
     }
 
-    pub(crate) fn remove(&mut self, key: K) -> Option<V> {
-        let (written, value) = self.entries.remove(&key)?;
-        self.by_age.remove(&(written, key));
-        Some(value)
+    /// An account's entries, oldest first.
+    pub(crate) fn of(&self, account: AccountId) -> impl Iterator<Item = (K, &Entry<V>)> {
+        let from_first = self.by_account.range((account, Duration::ZERO, K::default())..);
+        from_first.take_while(move |it| it.0 == account).map(|it| (it.2, &self.entries[&it.2]))
     }
 
-    /// How many entries there are, and when each was written, oldest first.
-    pub(crate) fn ages(&self) -> (usize, Box<dyn Iterator<Item = Duration> + '_>) {
-        (self.len(), Box::new(self.by_age.iter().map(|&(written, _)| written)))
+    pub(super) fn insert(&mut self, key: K, entry: Entry<V>) {
+        self.remove(key);
+        self.by_age.insert((entry.written, key));
+        self.by_account.insert((entry.account, entry.written, key));
+        self.charges.add(entry.account, entry.bytes);
+        self.entries.insert(key, entry);
     }
 
-    /// Drops the entries that were written up to a time, and returns them.
-    pub(crate) fn expire(&mut self, up_to: Duration) -> Vec<(K, V)> {
-        let mut expired = Vec::new();
-        while let Some(&(written, key)) = self.by_age.get_min()
-            && written <= up_to
-        {
-            self.by_age.remove_min();
-            expired.extend(self.entries.remove(&key).map(|(_, value)| (key, value)));
-        }
-        expired
+    pub(super) fn remove(&mut self, key: K) -> Option<Entry<V>> {
+        let entry = self.entries.remove(&key)?;
+        self.by_age.remove(&(entry.written, key));
+        self.by_account.remove(&(entry.account, entry.written, key));
+        self.charges.subtract(entry.account, entry.bytes);
+        Some(entry)
+    }
+
+    /// Drops the `expired` entries, and returns their keys and accounts.
+    pub(super) fn expire(&mut self, expired: Expired) -> Vec<(K, AccountId)> {
+        let keys: Vec<K> = match expired {
+            Expired::WrittenBy(time) => {
+                self.by_age.iter().take_while(|it| it.0 <= time).map(|it| it.1).collect()
+            }
+            Expired::OldestOf { account, bytes } => {
+                let until_freed = self.of(account).scan(0, |freed, (key, entry)| {
+                    let is_needed = *freed < bytes;
+                    *freed += entry.bytes;
+                    is_needed.then_some(key)
+                });
+                until_freed.collect()
+            }
+        };
+        keys.into_iter().filter_map(|key| Some((key, self.remove(key)?.account))).collect()
     }
 }

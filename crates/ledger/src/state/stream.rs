@@ -3,15 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use imbl::Vector;
 use model::{Finish, Logprobs, Token};
-use protocol::drafting::TicketKey;
 use protocol::serving::{End, Opened, Origin};
 use protocol::{AnchorId, Epoch, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::command::Submission;
 use crate::decision::Destination;
-use crate::request::BodyDigest;
+use crate::request::{BodyDigest, STREAM_BYTES, reply_bytes};
 use crate::{Append, StreamRequest};
 
 /// Where a stream runs, and where it would go on.
@@ -27,8 +26,6 @@ pub struct Placement {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Running {
     pub request: StreamRequest,
-    pub created: u64,
-    pub ticket_key: TicketKey,
     pub placement: Placement,
     /// As in its latest [`Destination`].
     pub cached_at: Option<AnchorId>,
@@ -41,14 +38,25 @@ pub(crate) struct Running {
     pub orphaned: bool,
     pub epoch: Epoch,
     pub reply: Vec<Token>,
-    /// As long as the reply, or empty.
-    pub logprobs: Vec<Logprobs>,
+    /// As long as the reply, or empty. A snapshot shares them, since they can be large.
+    pub logprobs: Vector<Logprobs>,
     /// As long as the reply, or empty.
     pub origins: Vec<Origin>,
     /// Set until the first token of its epoch.
     pub wait: Option<Wait>,
     /// When someone was last known to want it.
     pub followed: Duration,
+    pub crashes: Crashes,
+}
+
+/// The crashes of a stream's owners since its last token.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Crashes {
+    pub count: u32,
+    /// When an anchor had last crashed, at the time that the stream was last moved.
+    pub(super) calm_since: Duration,
+    /// The time from then until its new owner crashed.
+    pub interval: Duration,
 }
 
 /// A stream's wait for its first token, or for the first after a migration.
@@ -68,7 +76,7 @@ pub(crate) struct Ended {
     pub body: BodyDigest,
     pub opened: Opened,
     pub reply: Box<[Token]>,
-    pub logprobs: Box<[Logprobs]>,
+    pub logprobs: Vector<Logprobs>,
     pub origins: Box<[Origin]>,
     pub end: End,
 }
@@ -94,25 +102,24 @@ pub(crate) enum Alarm {
 }
 
 impl Ended {
-    /// The size of what a request may have kept beyond its tokens: a response's input, log
-    /// probabilities and origins.
-    pub(crate) fn extra_bytes(&self) -> u64 {
-        let logprobs: usize = self.logprobs.iter().map(|it| 24 + 8 * it.top.len()).sum();
-        (self.opened.label.len() + logprobs + size_of_val(&*self.origins)) as u64
+    /// The memory that it takes. That is never more than its request's `most_bytes`.
+    pub(super) fn bytes(&self) -> u64 {
+        let Opened { label, format, .. } = &self.opened;
+        STREAM_BYTES
+            + (label.len() + protocol::encoded_len(format) + size_of_val(&*self.origins)) as u64
+            + reply_bytes(self.reply.len(), self.logprobs.front().map(|it| it.top.len()))
     }
 }
 
 impl Running {
     pub(super) fn new(
-        submission: Submission,
+        request: StreamRequest,
         to: Destination,
         revision: u64,
         now: Duration,
     ) -> Self {
         Self {
-            request: submission.request,
-            created: submission.created,
-            ticket_key: submission.ticket_key,
+            request,
             placement: to.placement,
             cached_at: to.cached_at,
             mirrored: false,
@@ -120,10 +127,11 @@ impl Running {
             orphaned: false,
             epoch: Epoch::default(),
             reply: Vec::new(),
-            logprobs: Vec::new(),
+            logprobs: Vector::new(),
             origins: Vec::new(),
             wait: Some(Wait { since: now, prefill_tokens: to.prefill_tokens, revision }),
             followed: now,
+            crashes: Crashes::default(),
         }
     }
 
@@ -133,7 +141,7 @@ impl Running {
             owner: self.placement.owner,
             seed: generation.seed,
             prompt_tokens: Position::after(&generation.prompt).0,
-            created: self.created,
+            created: self.request.created,
             committed: Position::after(&self.reply),
             ended: false,
             format: generation.format.clone(),
@@ -165,6 +173,14 @@ impl Running {
         let standby = self.placement.standby.filter(|_| self.mirrored);
         for anchor in owner.into_iter().chain(standby) {
             self.earlier_copies.insert(anchor, self.text_tokens());
+        }
+    }
+
+    /// Notes that its owner has crashed, unless it had lost that owner already.
+    pub(super) fn count_crash(&mut self, now: Duration) {
+        if !self.orphaned {
+            self.crashes.count += 1;
+            self.crashes.interval = now - self.crashes.calm_since;
         }
     }
 
@@ -205,6 +221,9 @@ impl Running {
         self.logprobs.extend(append.logprobs.iter().skip(repeated).cloned());
         self.origins.extend(append.origins.iter().skip(repeated));
         self.wait.take_if(|_| !self.orphaned);
+        if !fresh.is_empty() {
+            self.crashes.count = 0;
+        }
         Ok(())
     }
 
@@ -231,7 +250,7 @@ impl Running {
         // Copied, since a vector that is shrunk in place leaves a hole behind it in the heap.
         let reply = self.reply.as_slice().into();
         let opened = Opened { ended: true, ..self.opened() };
-        let (logprobs, origins) = (self.logprobs.into(), self.origins.into());
+        let (logprobs, origins) = (self.logprobs, self.origins.into());
         Ended { body: self.request.body, opened, reply, logprobs, origins, end }
     }
 }

@@ -99,3 +99,17 @@ fn an_anchor_that_restarts_with_a_smaller_cache_is_given_back_only_what_fits() {
         assert_eq!(cluster.loads()[2], kept);
     }
 }
+
+#[test]
+fn streams_wait_for_as_long_as_only_drained_anchors_are_up() {
+    let mut cluster = Cluster::new();
+    (0..2).for_each(|anchor| drop(cluster.change(anchor, AnchorChange::Drain)));
+    cluster.open(&opening(1)).unwrap();
+    cluster.crash(2);
+    // No gateway can follow the stream meanwhile, since a drained anchor serves none.
+    cluster.run(4 * GRACE, &[0, 1]);
+    cluster.change(0, AnchorChange::Resume);
+    cluster.run(GRACE / 2, &[0, 1]);
+    assert_eq!(cluster.progress(1), Some((0, None)));
+    assert_eq!(cluster.owner(1), 0);
+}

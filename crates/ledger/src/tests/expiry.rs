@@ -1,6 +1,6 @@
 use super::*;
 use crate::decision::Records;
-use crate::placement::expiry::{MOST_ENDED_BYTES, TOMBSTONE_LIFE};
+use crate::placement::expiry::TOMBSTONE_LIFE;
 
 #[test]
 fn a_finished_stream_is_erased_after_the_retention_and_is_not_started_again() {
@@ -27,7 +27,7 @@ fn nothing_of_a_stream_remains_once_its_tombstone_has_gone() {
     cluster.finish(1);
     let mentions = |cluster: &Cluster| format!("{:?}", cluster.state).contains("StreamId(1)");
     cluster.run(RETENTION + TOMBSTONE_LIFE - TICK, &[0, 1, 2]);
-    assert!(mentions(&cluster) && cluster.state.ages(Records::Tombstones).0 == 1);
+    assert!(mentions(&cluster) && cluster.state.records(Records::Tombstones).0.is_some());
     cluster.run(TICK, &[0, 1, 2]);
     assert!(!mentions(&cluster));
 }
@@ -73,11 +73,11 @@ fn an_erased_stream_is_gone_at_once_whether_running_finished_or_still_on_its_way
 #[test]
 fn cancelling_keeps_what_was_committed_and_leaves_a_finished_stream_finished() {
     let mut cluster = Cluster::new();
-    cluster.open(&OpenStream { label: vec![7], ..opening(1) }).unwrap();
+    cluster.open(&OpenStream { label: vec![7].into(), ..opening(1) }).unwrap();
     cluster.append(append(1, 0, 0..5));
     assert!(!cluster.act(1, StreamAction::Find).unwrap().ended);
     let opened = cluster.act(1, StreamAction::Cancel).unwrap();
-    assert_eq!((opened.committed, opened.ended, opened.label), (Position(5), true, vec![7]));
+    assert_eq!((opened.committed, opened.ended, opened.label), (Position(5), true, vec![7].into()));
     assert_eq!(cluster.progress(1), Some((5, Some(End::Cancelled))));
 
     cluster.open(&opening(2)).unwrap();
@@ -87,14 +87,34 @@ fn cancelling_keeps_what_was_committed_and_leaves_a_finished_stream_finished() {
 }
 
 #[test]
-fn the_oldest_finished_streams_go_early_when_they_hold_too_many_bytes() {
+fn erasing_a_completion_ends_all_its_choices_and_stops_those_still_on_their_way() {
     let mut cluster = Cluster::new();
-    for stream in 1..=3 {
-        let label = vec![0; MOST_ENDED_BYTES as usize / 2];
-        cluster.open(&OpenStream { label, ..opening(stream) }).unwrap();
-        cluster.finish(stream);
+    let choice = |index| opening(StreamId(1).choice(index).0);
+    (0..2).for_each(|index| drop(cluster.open(&choice(index)).unwrap()));
+    cluster.apply(submit(request(&choice(2))));
+    cluster.act(1, StreamAction::Erase).unwrap_err();
+    cluster.decide(TICK);
+    assert_eq!(cluster.open(&choice(3)), Err(Refusal::Erased));
+    assert_eq!((cluster.loads(), cluster.state.ended().len()), (vec![0, 0, 0], 0));
+}
+
+#[test]
+fn a_flood_of_erasures_and_private_chats_displaces_no_other_accounts() {
+    let mut cluster = Cluster::with(|cluster| cluster.settings.storage_bytes = 40_000);
+    let mut ask_in_private = |caller, stream| {
+        let private =
+            OpenStream { privacy: Privacy::Private, ..opening_by(CallerId(caller), stream) };
+        cluster.open(&private).unwrap();
+        cluster.act(stream, StreamAction::Erase).unwrap_err();
+        cluster.act(1000 + stream, StreamAction::Erase).unwrap_err();
         cluster.run(2 * TICK, &[0, 1, 2]);
+    };
+    ask_in_private(1, 0);
+    (1..200).for_each(|stream| ask_in_private(2, stream));
+    for records in [Records::Tombstones, Records::PrivateChats] {
+        assert!(cluster.state.records(records).1.total() <= 10_000);
     }
-    assert_eq!([1, 2, 3].map(|stream| cluster.progress(stream).is_some()), [false, true, true]);
-    assert_eq!(cluster.state.ended_bytes(), MOST_ENDED_BYTES);
+    assert_eq!(cluster.open(&opening_by(CallerId(1), 0)), Err(Refusal::Erased));
+    cluster.open(&OpenStream { caller: CallerId(1), ..next_turn(0, 500) }).unwrap();
+    assert_eq!(cluster.running(500).request.privacy, Privacy::Private);
 }

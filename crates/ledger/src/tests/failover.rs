@@ -212,3 +212,24 @@ fn in_a_large_cluster_no_anchor_is_sent_far_more_copies_than_the_others() {
     let mean = copies.iter().sum::<usize>() / 30;
     assert!(copies.iter().all(|&tokens| tokens < mean * 5 / 4), "{copies:?}");
 }
+
+#[test]
+fn a_panic_in_placement_refuses_new_streams_and_still_moves_the_accepted_ones() {
+    let mut cluster = busy(30, true);
+    // No sum of reservations in blocks of this size can be worked out without an overflow.
+    cluster.planner = Planner::new(&Settings { block_tokens: 1 << 63, ..cluster.settings.clone() });
+    cluster.crash(2);
+    assert_eq!(cluster.loads(), [15, 15, 0]);
+    assert!(cluster.planner.check(&cluster.state, &request(&opening(99))).is_err());
+    assert!(matches!(cluster.open(&opening(99)), Err(Refusal::Full { .. })));
+    assert!(!cluster.usage().has_room);
+}
+
+#[test]
+fn there_is_room_for_a_newcomer_unless_no_anchor_could_take_its_request() {
+    let mut cluster = Cluster::new();
+    assert!(cluster.open_many(0, 0..2000) < 2000 && cluster.usage().has_room);
+    cluster.crash(1);
+    cluster.crash(2);
+    assert!(cluster.open(&opening_by(CallerId(1), 5000)).is_err() && !cluster.usage().has_room);
+}

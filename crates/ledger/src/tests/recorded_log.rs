@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::*;
-use crate::decision::Decision;
+use crate::decision::{Decision, Expired, Records};
 use crate::request::digest;
 use crate::{TerminalClaim, VERSION};
 
@@ -89,7 +89,12 @@ fn history() -> Vec<Command> {
         next_turn(1, 1),
         OpenStream { resuming: true, ..opening(20) },
         OpenStream { at_once: Some(1.try_into().unwrap()), ..opening(21) },
-        OpenStream { privacy: Privacy::Private, background: true, label: vec![1], ..opening(22) },
+        OpenStream {
+            privacy: Privacy::Private,
+            background: true,
+            label: vec![1].into(),
+            ..opening(22)
+        },
         next_turn(22, 23),
     ] {
         _ = cluster.submit(short(&odd));
@@ -106,6 +111,7 @@ fn history() -> Vec<Command> {
     {
         _ = cluster.act(stream, action);
     }
+    cluster.apply(Command::Resume(StreamId(10)));
     cluster.send(1, |it| (it.followed, it.cancelled) = (vec![StreamId(8)], vec![StreamId(9)]));
 
     let grant = Grant::new("branch", Kind::JoinToken, KeyLimits::default(), "secret");
@@ -138,7 +144,9 @@ fn history() -> Vec<Command> {
 
     let (stream, epoch) = (StreamId(22), cluster.running(22).epoch);
     let Command::Decide(mut round) = cluster.plan(TICK) else { unreachable!() };
-    round.decisions.push(Decision::Abort { stream, epoch });
+    round.decisions.push(Decision::Abort { stream, epoch, end: End::Deadly });
+    let expired = Expired::OldestOf { account: AccountId(0), bytes: 1 };
+    round.decisions.push(Decision::Expire { records: Records::EndedStreams, expired });
     cluster.apply(Command::Decide(round));
 
     // The same again, so that every entry also arrives late.

@@ -79,3 +79,22 @@ fn disks_level_off_while_a_voter_is_down() {
     }
     assert!(most[2] < 10 << 20 && most[2] <= 2 * most[0], "{most:?}");
 }
+
+#[test]
+fn a_log_that_grows_fast_is_compacted_without_waiting_for_its_time() {
+    let mut cluster = keeping_a_secret(0);
+    for anchor in cluster.anchors() {
+        cluster.configure(anchor, |it| {
+            (it.compact_every, it.compact_after_bytes) = (ms(6_000_000), 50_000)
+        });
+        cluster.cut_power(anchor);
+        cluster.restart_after(anchor, |_| {});
+        cluster.until(|cluster| cluster.status(anchor).serving);
+    }
+    erase(&mut cluster, 0);
+    for is_still_logged in [true, false] {
+        cluster.tell(0, Action::Propose(Command::Ignore(vec![0; 30_000])));
+        cluster.run(ms(1_000));
+        assert!(cluster.anchors().all(|anchor| holds_secret(&cluster, anchor) == is_still_logged));
+    }
+}

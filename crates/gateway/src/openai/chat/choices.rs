@@ -2,16 +2,17 @@
 
 use std::collections::VecDeque;
 
-use protocol::serving::{OpenStream, Refusal, StreamAction};
+use protocol::serving::OpenStream;
 use protocol::{Position, StreamId};
 
 use crate::ApiError;
 use crate::auth::Caller;
+use crate::openai::cost::pay_for;
 use crate::openai::headers::LAST_EVENT_ID;
 use crate::openai::open::{open, opening};
 use crate::openai::request::ChatRequest;
 use crate::state::Gateway;
-use crate::upstream::{Finished, Reading, Reply, Step, StreamError, Upstream, stream_id};
+use crate::upstream::{Finished, Reading, Reply, Step, StreamError};
 
 /// Reads the choices a token at a time and by turns, so that events come in the same order at every
 /// reading, whichever anchors were faster.
@@ -57,20 +58,23 @@ pub(super) async fn open_all(
     reading: Reading,
 ) -> Result<Vec<Reply>, ApiError> {
     let (choices, names, seen) = (request.choices, request.names, reading.seen);
+    let whole_copies = usize::from(!request.streamed);
     if choices > 1 && caller.permit.account().is_patrons() {
         return Err(ApiError::invalid("n", "several choices need an API key"));
     }
     let mut opening = opening(gateway, caller, request, stream)?;
     opening.resuming |= seen > Position(0);
+    pay_for(&caller.permit, &opening, choices, whole_copies)?;
     if choices == 1 {
         return Ok(vec![open(gateway, caller, opening, names, reading).await?]);
     }
-    opening.label = vec![choices];
+    // The label tells this request from one with another `n`.
+    opening.label = vec![choices].into();
     // `seen` counts the tokens of all choices together, so each is read from its start.
     let reading = Reading { seen: Position(0), ..reading };
     let first = open(gateway, caller, opening.clone(), names, reading).await?;
     let others = (1..choices).map(|index| {
-        let mut other = OpenStream { stream: choice_stream(stream, index), ..opening.clone() };
+        let mut other = OpenStream { stream: stream.choice(index), ..opening.clone() };
         other.chat.seed = Some(first.opened.seed.wrapping_add(index.into()));
         open(gateway, caller, other, names, reading)
     });
@@ -84,26 +88,6 @@ pub(super) async fn open_all(
         ));
     }
     Ok(replies)
-}
-
-/// Erases a completion's choices. The second goes last, since it says how many there are.
-pub(super) async fn erase(upstream: &Upstream, stream: StreamId) -> Result<(), Refusal> {
-    upstream.erase(stream).await?;
-    let choices = match upstream.act(choice_stream(stream, 1), StreamAction::Find).await {
-        Err(Refusal::Erased) => return Ok(()),
-        second => second?.label.first().copied().unwrap_or_default(),
-    };
-    for index in (1..choices).rev() {
-        upstream.erase(choice_stream(stream, index)).await?;
-    }
-    Ok(())
-}
-
-fn choice_stream(first: StreamId, index: u8) -> StreamId {
-    match index {
-        0 => first,
-        _ => stream_id("draftmesh choice", index.into(), &first.0.to_le_bytes()),
-    }
 }
 
 impl Choices {

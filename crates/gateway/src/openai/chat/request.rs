@@ -3,6 +3,7 @@
 use std::num::NonZeroU32;
 
 use model::{MAX_TOP_LOGPROBS, Message, Role};
+use protocol::StreamId;
 use serde::Deserialize;
 use serde_json::Value;
 use utoipa::ToSchema;
@@ -16,8 +17,6 @@ use crate::openai::tools::{ChatTool, ResponseFormat, ToolParams};
 
 /// As at OpenAI and in vLLM.
 const DEFAULT_COMPLETION_TOKENS: u32 = 16;
-/// Each is a stream of its own.
-const MAX_CHOICES: u8 = 16;
 
 all_of!(ChatCompletionRequest: CommonParams, OutputParams, ToolParams, ChatParams);
 all_of!(CompletionRequest: CommonParams, OutputParams, CompletionParams);
@@ -123,8 +122,9 @@ fn read(
         json::read(body)?;
     let length_field = if newer.is_some() { "max_completion_tokens" } else { "max_tokens" };
     let names = FieldNames { messages: field, max_tokens: length_field };
+    names.require_some(&messages)?;
     let mut request = ChatRequest::new(body, messages, newer.or(max_tokens), names)?;
-    request.choices = within("n", n, 1..=MAX_CHOICES)?.unwrap_or(1);
+    request.choices = within("n", n, 1..=StreamId::MAX_CHOICES)?.unwrap_or(1);
     request.chat.origins = return_token_origins;
     request.chat.json_schema = format.map_or(Ok(None), |it| it.json_schema("response_format"))?;
     Ok(request)

@@ -20,6 +20,11 @@ use crate::upstream::{Reply, Step};
 const OPENING_EVENTS: u64 = 4;
 const CLOSING_EVENTS: u64 = 4;
 
+/// How many times an answer holds the whole reply. Each closing event repeats it.
+pub(super) fn whole_copies(streamed: bool) -> usize {
+    if streamed { CLOSING_EVENTS as usize } else { 1 }
+}
+
 /// How many events anyone can have seen of a stream, if that is known without reading it.
 pub(super) fn events_so_far(opened: &Opened) -> Option<u64> {
     let closing = if opened.ended { CLOSING_EVENTS } else { 0 };
@@ -108,11 +113,7 @@ impl ResponseEvents {
             self.add_text(true, &step.parts.reasoning, None);
         }
         if !step.parts.content.is_empty() || self.open.as_ref().is_some_and(|it| !it.is_reasoning) {
-            self.add_text(
-                false,
-                &step.parts.content,
-                step.logprob.as_ref().and_then(TokenLogprob::of),
-            );
+            self.add_text(false, &step.parts.content, step.logprob.map(TokenLogprob));
         }
         step.parts.calls.into_iter().for_each(|call| self.add_call(call));
     }

@@ -8,22 +8,25 @@ use std::sync::Arc;
 use axum::http::StatusCode;
 use futures::{StreamExt, TryStreamExt, stream};
 use model::Message;
+use protocol::Privacy;
 use protocol::serving::StreamAction;
-use protocol::{CallerId, Privacy};
 
+use super::events::whole_copies;
 use super::id::ResponseId;
 use super::lookup::{StoredResponse, read_to_end};
 use super::request::{Input, append};
 use super::stored::StoredSettings;
 use crate::ApiError;
+use crate::auth::Caller;
 use crate::openai::json::must_be;
 use crate::state::Gateway;
 
 /// Each costs the ledger a read.
 const MAX_QUOTED_RESPONSES: usize = 256;
 const READS_AT_ONCE: usize = 8;
-/// A short request can quote a long item many times. No context holds more than this.
-const MAX_BYTES: usize = 2 << 20;
+/// The longest conversation. A short request can quote a long item many times, and each turn of a
+/// chain can add a whole body of ids and other text that is never tokenized.
+const MAX_BYTES: usize = 1 << 20;
 
 /// A response that has ended.
 struct Quoted {
@@ -35,7 +38,7 @@ struct Quoted {
 /// The conversation that `inputs` stand for, and the strictest privacy of the responses in it.
 pub(super) async fn resolve(
     gateway: &Arc<Gateway>,
-    caller: CallerId,
+    caller: &Caller,
     inputs: Vec<Input>,
 ) -> Result<(Vec<Message>, Privacy), ApiError> {
     let mut wanted = BTreeMap::new();
@@ -61,20 +64,22 @@ pub(super) async fn resolve(
         let added: Vec<Message> = match input {
             Input::Message(message) => vec![message],
             Input::PreviousResponse(_) => {
-                messages.extend(source.into_iter().flat_map(|it| it.settings.input.clone()));
-                output.filter_map(|(_, message)| message.clone()).collect()
+                let input = source.into_iter().flat_map(|it| it.settings.input.clone());
+                input.chain(output.filter_map(|(_, message)| message.clone())).collect()
             }
             Input::Reference { id, field } => {
                 let item = output.into_iter().find(|(item, _)| *item == id);
                 item.ok_or_else(|| not_found(&field))?.1.iter().cloned().collect()
             }
         };
-        bytes += source.map_or(0, |_| protocol::encode(&added).len());
+        bytes += protocol::encoded_len(&added);
         if bytes > MAX_BYTES {
-            let message = "the items that it refers to are longer than the model's context";
+            let message =
+                format!("with what it refers to, the input is over {MAX_BYTES} bytes long");
             return Err(ApiError::new(StatusCode::BAD_REQUEST, "context_length_exceeded", message)
                 .about("input"));
         }
+        caller.permit.reserve_memory(source.map_or(0, |_| 2 * protocol::encoded_len(&added)))?;
         added.into_iter().for_each(|message| append(&mut messages, message));
     }
     Ok((messages, quoted.values().map(|it| it.settings.privacy).max().unwrap_or_default()))
@@ -96,8 +101,9 @@ async fn read(stored: StoredResponse, field: String) -> Result<(ResponseId, Quot
     if !head.opened.ended {
         return Err(must_be(&field, "from a response that has ended"));
     }
-    let events =
-        read_to_end(stored.reread(&head), head).await.map_err(|error| if_gone(error.into()))?;
+    let events = read_to_end(stored.reread(&head, whole_copies(false))?, head)
+        .await
+        .map_err(|error| if_gone(error.into()))?;
     let (head, items) = events.into_output();
     let output = items.into_iter().map(|item| item.into_message()).collect();
     Ok((stored.name, Quoted { settings: head.label, output }))

@@ -7,15 +7,18 @@ use axum::extract::{FromRequestParts, Path};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
+use protocol::StreamId;
 use protocol::serving::{Refusal, StreamAction};
-use protocol::{CallerId, StreamId};
 
-use super::events::ResponseEvents;
+use super::events::{ResponseEvents, whole_copies};
 use super::id::ResponseId;
 use super::object::ResponseHead;
 use super::stored::StoredSettings;
 use crate::ApiError;
 use crate::auth::Caller;
+use crate::limits::memory;
+use crate::limits::quotas::Permit;
+use crate::openai::cost::{self, ReplySize};
 use crate::openai::headers::stream_headers;
 use crate::openai::sse::EventSource;
 use crate::state::Gateway;
@@ -26,6 +29,8 @@ pub(crate) struct StoredResponse {
     gateway: Arc<Gateway>,
     pub(super) name: ResponseId,
     stream: StreamId,
+    /// Pays for all that is read.
+    permit: Arc<Permit>,
 }
 
 impl FromRequestParts<Arc<Gateway>> for StoredResponse {
@@ -38,32 +43,67 @@ impl FromRequestParts<Arc<Gateway>> for StoredResponse {
         let caller = Caller::from_request_parts(request, gateway).await?;
         let id = Path::<String>::from_request_parts(request, gateway).await;
         let name = id.ok().and_then(|id| ResponseId::parse(&id)).ok_or_else(not_found)?;
-        Ok(Self::new(gateway, name, caller.id))
+        Ok(Self::new(gateway, name, &caller))
     }
 }
 
 impl StoredResponse {
-    pub(super) fn new(gateway: &Arc<Gateway>, name: ResponseId, caller: CallerId) -> Self {
-        Self { gateway: gateway.clone(), name, stream: name.stream(caller) }
+    pub(super) fn new(gateway: &Arc<Gateway>, name: ResponseId, caller: &Caller) -> Self {
+        Self {
+            gateway: gateway.clone(),
+            name,
+            stream: name.stream(caller.id),
+            permit: caller.permit.clone(),
+        }
     }
 
     pub(super) async fn act(&self, action: StreamAction) -> Result<ResponseHead, ApiError> {
+        self.head(action).await?.filter(|head| head.label.store).ok_or_else(not_found)
+    }
+
+    /// The response and a reader of it, if it exists, for a request that repeats its idempotency key.
+    pub(super) async fn repeat(
+        &self,
+        request: &StoredSettings,
+        streamed: bool,
+    ) -> Result<Option<(Reply, ResponseHead)>, ApiError> {
+        let Some(head) = self.head(StreamAction::Find).await? else { return Ok(None) };
+        if head.label.digest != request.digest {
+            return Err(Refusal::Conflict.into());
+        }
+        let mut reply = self.reread(&head, whole_copies(streamed))?;
+        reply.unstored = !head.label.store;
+        Ok(Some((reply, head)))
+    }
+
+    async fn head(&self, action: StreamAction) -> Result<Option<ResponseHead>, ApiError> {
         let opened = match self.gateway.upstream.act(self.stream, action).await {
-            Err(Refusal::Erased) => return Err(not_found()),
+            Err(Refusal::Erased) => return Ok(None),
             outcome => outcome?,
         };
-        let label =
-            protocol::decode::<StoredSettings>(&opened.label).ok().filter(|label| label.store);
-        let label = label.ok_or_else(not_found)?;
-        Ok(ResponseHead { name: self.name, model: self.gateway.model(None).await?, label, opened })
+        self.permit.charge_traffic(opened.label.len())?;
+        let Ok(label) = protocol::decode::<StoredSettings>(&opened.label) else { return Ok(None) };
+        self.permit
+            .reserve_memory(memory::for_json(&opened.label) + cost::overhead(&label.input))?;
+        let model = self.gateway.model(None).await?;
+        Ok(Some(ResponseHead { name: self.name, model, label, opened }))
     }
 
     pub(super) async fn erase(&self) -> Result<(), ApiError> {
         Ok(self.gateway.upstream.erase(self.stream).await?)
     }
 
-    pub(super) fn reread(&self, head: &ResponseHead) -> Reply {
-        self.gateway.upstream.reread(self.stream, head.opened.clone(), &head.label.stop)
+    /// A reader from the first token, for an answer that holds the reply `whole_copies` times.
+    pub(super) fn reread(
+        &self,
+        head: &ResponseHead,
+        whole_copies: usize,
+    ) -> Result<Reply, ApiError> {
+        let ResponseHead { label: StoredSettings { size, stop, .. }, opened, .. } = head;
+        let size =
+            if opened.ended { ReplySize { tokens: opened.committed.0, ..*size } } else { *size };
+        self.permit.reserve_memory(size.memory(whole_copies))?;
+        Ok(self.gateway.upstream.reread(self.stream, opened.clone(), stop))
     }
 
     /// The response as it stands. One that is running shows no text, so that polling is cheap.
@@ -72,7 +112,7 @@ impl StoredResponse {
         if !head.opened.ended {
             return Ok((headers, Json(head.in_progress())).into_response());
         }
-        match read_to_end(self.reread(&head), head).await {
+        match read_to_end(self.reread(&head, whole_copies(false))?, head).await {
             Ok(events) => Ok((headers, Json(events.object())).into_response()),
             Err(StreamError::Erased) => Err(not_found()),
             Err(error) => Err(error.into()),

@@ -5,12 +5,13 @@ use std::num::NonZeroU32;
 
 use model::{MAX_TOP_LOGPROBS, Message, Role, ToolCall};
 use protocol::Privacy;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use utoipa::ToSchema;
 
 use super::stored::StoredSettings;
 use crate::ApiError;
+use crate::openai::cost::ReplySize;
 use crate::openai::json::{self, TextOr, missing, must_be, within};
 use crate::openai::message::{InputRole, TextPart};
 use crate::openai::request::{ChatRequest, CommonParams, FieldNames, ReasoningEffort, refuse};
@@ -90,6 +91,7 @@ enum ItemKind {
 }
 
 /// A part of the conversation, as the request gives it.
+#[derive(Serialize)]
 pub(super) enum Input {
     Message(Message),
     /// A kept response's input and output, by its id.
@@ -103,7 +105,7 @@ pub(super) enum Input {
 
 /// Reads a body that refers to no kept response.
 pub(crate) fn read_alone(body: &Value) -> Result<ChatRequest, ApiError> {
-    let (params, inputs) = ResponseParams::read(body)?;
+    let (mut request, mut settings, inputs) = read(body)?;
     let mut messages = Vec::new();
     for input in inputs {
         match input {
@@ -114,7 +116,32 @@ pub(crate) fn read_alone(body: &Value) -> Result<ChatRequest, ApiError> {
             Input::Reference { field, .. } => return Err(ApiError::unsupported(&field)),
         }
     }
-    Ok(params.finish(body, messages, Privacy::Open)?.0)
+    add_conversation(&mut request, &mut settings, messages, Privacy::Open)?;
+    Ok(request)
+}
+
+/// A request and what is kept of it, both without the conversation, and the inputs that make that up.
+pub(super) fn read(body: &Value) -> Result<(ChatRequest, StoredSettings, Vec<Input>), ApiError> {
+    let (params, inputs) = ResponseParams::read(body)?;
+    let (request, settings) = params.finish(body, &inputs)?;
+    Ok((request, settings, inputs))
+}
+
+/// Completes what [`read`] began. `privacy` is the strictest of the responses that `messages` quote.
+pub(super) fn add_conversation(
+    request: &mut ChatRequest,
+    settings: &mut StoredSettings,
+    messages: Vec<Message>,
+    privacy: Privacy,
+) -> Result<(), ApiError> {
+    NAMES.require_some(&messages)?;
+    if settings.store {
+        settings.input = messages.clone();
+    }
+    request.chat.messages.extend(messages);
+    request.privacy = request.privacy.max(privacy);
+    settings.privacy = request.privacy;
+    Ok(())
 }
 
 /// Calls are items of their own here, but templates expect them inside the assistant's message.
@@ -133,7 +160,7 @@ pub(super) fn call_message(call: ToolCall) -> Message {
 
 impl ResponseParams {
     /// The settings, and the input that the caller must turn into messages.
-    pub(super) fn read(body: &Value) -> Result<(Self, Vec<Input>), ApiError> {
+    fn read(body: &Value) -> Result<(Self, Vec<Input>), ApiError> {
         refuse(body, "prompt", &[])?;
         refuse(body, "n", &["1"])?;
         refuse(body, "max_tool_calls", &[])?;
@@ -155,12 +182,10 @@ impl ResponseParams {
         Ok((params, inputs))
     }
 
-    /// `privacy` is the strictest of the responses that `messages` quote.
-    pub(super) fn finish(
+    fn finish(
         self,
         body: &Value,
-        messages: Vec<Message>,
-        privacy: Privacy,
+        inputs: &[Input],
     ) -> Result<(ChatRequest, StoredSettings), ApiError> {
         let (background, store) = (self.background, self.store.unwrap_or(true));
         if background && !store {
@@ -174,11 +199,10 @@ impl ResponseParams {
                 format!("at most {MAX_METADATA} pairs, of {MAX_METADATA_BYTES} bytes each"),
             ));
         }
-        let input = if store { messages.clone() } else { Vec::new() };
-        let mut request = ChatRequest::new(body, messages, self.max_output_tokens, NAMES)?;
-        request.privacy = request.privacy.max(privacy);
+        let system =
+            self.instructions.iter().map(|text| Message::new(Role::System, text)).collect();
+        let mut request = ChatRequest::new(body, system, self.max_output_tokens, NAMES)?;
         let (echo, chat) = (self.echo(body).to_string(), &mut request.chat);
-        chat.messages.splice(..0, self.instructions.map(|text| Message::new(Role::System, text)));
         chat.tools = json::read::<ToolParams>(body)?.apply(self.tools)?;
         let format = self.text.and_then(|text| text.format);
         chat.json_schema = format.map_or(Ok(None), |format| format.json_schema("text.format"))?;
@@ -187,7 +211,12 @@ impl ResponseParams {
         let included = self.include.iter().any(|it| it == "message.output_text.logprobs");
         chat.logprobs = (included || top > 0).then_some(top);
         let (stop, privacy) = (chat.stop.clone(), request.privacy);
-        Ok((request, StoredSettings { echo, background, store, stop, input, privacy }))
+        let digest = blake3::hash(&protocol::encode(&(&*chat, &echo, privacy, inputs))).into();
+        let (size, input) = (ReplySize::of(chat), Vec::new());
+        Ok((
+            request,
+            StoredSettings { echo, digest, size, background, store, stop, input, privacy },
+        ))
     }
 
     /// The settings that a response repeats, with OpenAI's defaults.

@@ -4,10 +4,15 @@ use model::Message;
 use protocol::Privacy;
 use serde::{Deserialize, Serialize};
 
+use crate::openai::cost::ReplySize;
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct StoredSettings {
     /// A JSON object of the settings that the response repeats.
     pub(super) echo: String,
+    /// A digest of the request as it was sent, with the ids of what it quotes in place of their text.
+    pub(super) digest: [u8; 32],
+    pub(super) size: ReplySize,
     pub(super) background: bool,
     pub(super) store: bool,
     /// A gateway that reads the tokens again must cut the text where the first did.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::pin::pin;
 
+use bytes::Bytes;
 use model::ReplyFormat;
 use protocol::serving::{End, FromGateway, OpenStream, Opened, Refusal, StreamAction, ToGateway};
 use protocol::{Position, StreamId};
@@ -21,7 +22,7 @@ pub(crate) struct Ledger {
     /// If set, the answer to everything.
     pub(crate) refusal: Option<Refusal>,
     /// Each stream's label and end.
-    pub(crate) streams: BTreeMap<StreamId, (Vec<u8>, Option<End>)>,
+    pub(crate) streams: BTreeMap<StreamId, (Bytes, Option<End>)>,
     pub(crate) format: ReplyFormat,
     /// The latest request that started a stream.
     pub(crate) latest: Option<OpenStream>,
@@ -105,7 +106,9 @@ impl Ledger {
     fn run(&mut self, rig: &Rig, stream: StreamId, action: StreamAction) {
         match (action, self.streams.get_mut(&stream)) {
             (StreamAction::Cancel, Some((_, end @ None))) => *end = Some(End::Cancelled),
-            (StreamAction::Erase, _) => _ = self.streams.remove(&stream),
+            (StreamAction::Erase, _) => {
+                self.streams.retain(|id, _| id.completion() != stream.completion())
+            }
             _ => return,
         }
         self.deliver(rig, stream);

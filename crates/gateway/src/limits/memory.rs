@@ -1,0 +1,119 @@
+//! How much of a gateway's memory, and of its links to the anchors, each account may use.
+//!
+//! A request pays before it spends: for its body as that arrives, for what it quotes from the ledger,
+//! and for the longest reply that it could get. It holds what it has paid until it is answered.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use link::RateLimiter;
+use protocol::AccountId;
+use tokio::time::Instant;
+
+/// What all requests together may hold. With the connections' buffers, a gateway stays under 1.5 GiB.
+const CAPACITY_BYTES: usize = 768 << 20;
+/// An account may hold this many times what is still free, so one alone can take four fifths.
+const SHARE_OF_FREE_ROOM: usize = 4;
+/// The most that one request could ever be given.
+pub(crate) const LARGEST_SHARE: usize =
+    CAPACITY_BYTES / (SHARE_OF_FREE_ROOM + 1) * SHARE_OF_FREE_ROOM;
+
+/// What one account may have parsed here and sent to or from the anchors. It is hundreds of times
+/// what three anchors can prefill, which leaves room for long prompts that are mostly cached.
+const TRAFFIC_BYTES_PER_S: f64 = (16 << 20) as f64;
+const TRAFFIC_BURST: Duration = Duration::from_secs(2);
+/// Smaller messages are bounded by the rate of requests alone, so no large one ever holds them up.
+const UNMETERED_TRAFFIC_BYTES: usize = 32 << 10;
+
+/// Text is held four times: as the body, as JSON values, as a chat, and on its way to an anchor.
+const COPIES_OF_TEXT: usize = 4;
+/// The most that one element or member takes once it is parsed, however short it was as text.
+const JSON_VALUE_BYTES: usize = 512;
+
+/// The most memory that this JSON text, or this part of one, takes while its request is served.
+pub(crate) fn for_json(text: &[u8]) -> usize {
+    let values = text.iter().filter(|byte| b"{[,".contains(byte)).count();
+    COPIES_OF_TEXT * text.len() + JSON_VALUE_BYTES * values
+}
+
+/// What each account holds. Anyone can use many addresses, so all patrons count as one key as well.
+#[derive(Default)]
+pub(super) struct Memory {
+    accounts: BTreeMap<AccountId, usize>,
+    patrons: usize,
+    total: usize,
+}
+
+impl Memory {
+    /// Says whether the account had room for `bytes` more, which it then holds.
+    pub(super) fn reserve(&mut self, account: AccountId, bytes: usize) -> bool {
+        let own = self.accounts.get(&account).copied().unwrap_or(0);
+        let held = if account.is_patrons() { self.patrons } else { own };
+        let share = (CAPACITY_BYTES - self.total) * SHARE_OF_FREE_ROOM;
+        // Every byte that it takes also lowers its share.
+        let room = share.saturating_sub(held) / (SHARE_OF_FREE_ROOM + 1);
+        // One address leaves the other patrons as much as it holds.
+        let room = if account.is_address() { room.saturating_sub(own) / 2 } else { room };
+        if bytes <= room {
+            self.accounts.insert(account, own + bytes);
+            self.patrons += if account.is_patrons() { bytes } else { 0 };
+            self.total += bytes;
+        }
+        bytes <= room
+    }
+
+    pub(super) fn release(&mut self, account: AccountId, bytes: usize) {
+        let own = self.accounts.remove(&account).unwrap_or(0);
+        self.accounts.extend((own > bytes).then(|| (account, own - bytes)));
+        self.patrons -= if account.is_patrons() { bytes } else { 0 };
+        self.total -= bytes;
+    }
+}
+
+/// The rate of large messages, for each key and for all patrons. Requests that can start a stream
+/// are counted apart from the others, so that a flood of them stops no resume.
+#[derive(Default)]
+pub(super) struct Traffic(BTreeMap<(AccountId, bool), RateLimiter>);
+
+impl Traffic {
+    /// Counts a message of `bytes`, or says how long the account must wait before it may send it.
+    pub(super) fn charge(
+        &mut self,
+        account: AccountId,
+        may_start: bool,
+        bytes: usize,
+    ) -> Result<(), Duration> {
+        if bytes <= UNMETERED_TRAFFIC_BYTES {
+            return Ok(());
+        }
+        let limiter = self.0.entry((account.group(), may_start));
+        let limiter = limiter.or_insert_with(|| RateLimiter::new(TRAFFIC_BURST));
+        // One message may use the whole burst, or a large one could never be sent.
+        let cost = Duration::from_secs_f64(bytes as f64 / TRAFFIC_BYTES_PER_S).min(TRAFFIC_BURST);
+        let now = Instant::now();
+        let Some(until) = limiter.charge(cost, now) else { return Ok(()) };
+        limiter.refund(cost);
+        Err(until - now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MEGABYTE: usize = 1 << 20;
+
+    fn fill(memory: &mut Memory, account: AccountId) -> usize {
+        (0..).take_while(|_| memory.reserve(account, MEGABYTE)).count()
+    }
+
+    #[test]
+    fn one_address_leaves_room_for_other_patrons_and_all_patrons_leave_room_for_a_key() {
+        let mut memory = Memory::default();
+        assert_eq!(fill(&mut memory, AccountId::of_address(0)), 307);
+        assert_eq!(fill(&mut memory, AccountId::of_address(2)), 153);
+        (2..100).for_each(|address| _ = fill(&mut memory, AccountId::of_address(2 * address)));
+        assert!(fill(&mut memory, AccountId(1)) > 100);
+        assert!(memory.total < CAPACITY_BYTES);
+    }
+}

@@ -1,0 +1,73 @@
+//! The memory that a request and its reply can take in a gateway, worked out before the stream opens.
+
+use model::{Chat, DEFAULT_MAX_TOKENS, Message};
+use protocol::serving::OpenStream;
+use serde::{Deserialize, Serialize};
+
+use crate::ApiError;
+use crate::limits::memory::LARGEST_SHARE;
+use crate::limits::quotas::Permit;
+use crate::upstream::{MAX_STEPS, MAX_UNANSWERED};
+
+/// More tokens are not charged for, so that an absurd `max_tokens` reaches an anchor, whose refusal
+/// names the model's limit.
+const MOST_CHARGED_TOKENS: u32 = 1 << 18;
+/// A token in the transcript, and each of its log probabilities there.
+const PACKED_TOKEN_BYTES: usize = 64;
+const PACKED_LOGPROB_BYTES: usize = 12;
+/// A token once it has been decoded, and again as an event or a part of a body.
+const DECODED_TOKEN_BYTES: usize = 300;
+/// One log probability as JSON, with its token's text and bytes.
+const JSON_LOGPROB_BYTES: usize = 80;
+
+/// How large a reply can be.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct ReplySize {
+    pub(super) tokens: u32,
+    /// For each token: its own, and those of the likeliest in its place.
+    pub(super) logprobs: u8,
+}
+
+impl ReplySize {
+    pub(super) fn of(chat: &Chat) -> Self {
+        let tokens = chat.max_tokens.unwrap_or(DEFAULT_MAX_TOKENS).min(MOST_CHARGED_TOKENS);
+        Self { tokens, logprobs: chat.logprobs.map_or(0, |top| top + 1) }
+    }
+
+    /// The most that reading it takes, if the answer holds the whole reply `whole_copies` times.
+    /// That is never for a streamed completion, and once for a body that is not streamed.
+    pub(super) fn memory(self, whole_copies: usize) -> usize {
+        let (tokens, logprobs) = (self.tokens as usize, usize::from(self.logprobs));
+        let json = logprobs * JSON_LOGPROB_BYTES;
+        let transcript = tokens * (PACKED_TOKEN_BYTES + logprobs * PACKED_LOGPROB_BYTES);
+        let next_events = tokens.min(MAX_STEPS) * (2 * DECODED_TOKEN_BYTES + json);
+        let whole = tokens * (whole_copies.min(1) * DECODED_TOKEN_BYTES + whole_copies * json);
+        transcript + next_events + whole
+    }
+}
+
+/// The memory that messages take beyond their text.
+pub(super) fn overhead(messages: &[Message]) -> usize {
+    let calls: usize = messages.iter().map(|message| size_of_val(&*message.tool_calls)).sum();
+    // Each short string takes a whole allocation.
+    2 * (size_of_val(messages) + calls)
+}
+
+/// Charges for opening a stream `choices` times, and for reading each reply.
+pub(super) fn pay_for(
+    permit: &Permit,
+    opening: &OpenStream,
+    choices: u8,
+    whole_copies: usize,
+) -> Result<(), ApiError> {
+    let (sent, choices) = (protocol::encoded_len(opening), usize::from(choices));
+    let attempts = (1 + MAX_UNANSWERED) * (sent + overhead(&opening.chat.messages));
+    let bytes = choices * (attempts + ReplySize::of(&opening.chat).memory(whole_copies));
+    if bytes > LARGEST_SHARE {
+        let message = "the reply could be too large for a gateway to hold; ask for fewer tokens, \
+                       choices or log probabilities, or stream it";
+        return Err(ApiError::invalid("max_tokens", message));
+    }
+    permit.charge_traffic(choices * sent)?;
+    permit.reserve_memory(bytes)
+}

@@ -1,0 +1,99 @@
+//! What a request can make a gateway hold or send is charged to its key beforehand.
+
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use tokio::io::AsyncWriteExt;
+use tokio::time::sleep;
+
+use crate::rig::{FINISHED, Ledger, Response, Rig, body, settle};
+
+const CHAT: &str = "POST /v1/chat/completions";
+const RESPONSES: &str = "POST /v1/responses";
+const OTHER_KEY: (&str, &str) = ("authorization", "Bearer other-key");
+
+fn chat(fields: Value) -> Value {
+    serde_json::from_slice(&body(fields)).unwrap()
+}
+
+/// Sends `request` until it is refused, and returns the answers that are still open and the refusal.
+async fn until_refused(
+    rig: &mut Rig,
+    ledger: &mut Ledger,
+    path: &str,
+    request: &Value,
+) -> (Vec<Response>, Response) {
+    let mut open = Vec::new();
+    loop {
+        let response = ledger.call(rig, path, &[], request).await;
+        if response.status != 200 {
+            return (open, response);
+        }
+        open.push(response);
+        assert!(open.len() < 100, "it is never refused");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_whose_replies_could_fill_the_gateway_is_refused_until_some_end_and_no_other_key_is()
+{
+    let (mut ledger, mut rig) = (Ledger::new(&["a"], None), Rig::start().await);
+    let large = chat(json!({"n": 16, "max_tokens": 8000, "logprobs": true, "top_logprobs": 20}));
+    let (mut open, refusal) = until_refused(&mut rig, &mut ledger, CHAT, &large).await;
+    assert_eq!((open.len(), refusal.status), (15, 429));
+    assert_eq!(ledger.call(&mut rig, CHAT, &[OTHER_KEY], &large).await.status, 200);
+    open.truncate(10);
+    ledger.settle(&mut rig).await;
+    assert_eq!(ledger.call(&mut rig, CHAT, &[], &large).await.status, 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reply_that_could_never_be_held_is_refused_for_good() {
+    let fields = json!({"n": 16, "max_tokens": 100_000, "logprobs": true, "top_logprobs": 20, "stream": false});
+    let refusal = Rig::start().await.ask(&[], fields).await.unwrap();
+    assert_eq!(refusal.status, 400);
+}
+
+#[tokio::test(start_paused = true)]
+async fn bodies_that_are_still_arriving_are_charged_for_what_they_will_take_once_parsed() {
+    let (mut ledger, mut rig) = (Ledger::new(&["a"], FINISHED), Rig::start().await);
+    let zeros = vec![0; 200_000];
+    let head = "POST /v1/chat/completions HTTP/1.1\r\nAuthorization: Bearer key\r\n";
+    let unfinished = format!("{head}Content-Length: 500000\r\n\r\n{}", json!(zeros));
+    let mut clients = Vec::new();
+    for _ in 0..6 {
+        clients.push(rig.connect().await.unwrap());
+        clients.last_mut().unwrap().write_all(unfinished.as_bytes()).await.unwrap();
+    }
+    settle().await;
+    let padded = chat(json!({"padding": zeros}));
+    assert_eq!(ledger.call(&mut rig, CHAT, &[], &padded).await.status, 429);
+    assert_eq!(ledger.call(&mut rig, CHAT, &[OTHER_KEY], &padded).await.status, 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_requests_are_limited_in_bytes_a_second_and_small_ones_are_not() {
+    let (mut ledger, mut rig) = (Ledger::new(&["a"], FINISHED), Rig::start().await);
+    let reasoning = json!({"summary": "x".repeat(500_000)});
+    let large = json!({"model": "default", "input": "Hi", "reasoning": reasoning});
+    let (served, refusal) = until_refused(&mut rig, &mut ledger, RESPONSES, &large).await;
+    assert!((30..40).contains(&served.len()) && refusal.status == 429);
+    assert_eq!(ledger.call(&mut rig, CHAT, &[], &chat(json!({}))).await.status, 200);
+    assert_eq!(ledger.call(&mut rig, RESPONSES, &[OTHER_KEY], &large).await.status, 200);
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(ledger.call(&mut rig, RESPONSES, &[], &large).await.status, 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_chain_of_responses_cannot_grow_without_limit_in_text_that_is_never_tokenized() {
+    let (mut ledger, mut rig) = (Ledger::new(&["a"], FINISHED), Rig::start().await);
+    let input =
+        json!([{"type": "function_call_output", "call_id": "x".repeat(500_000), "output": ""}]);
+    let mut request = json!({"model": "default", "input": input});
+    for _ in 0..2 {
+        let response = ledger.call(&mut rig, RESPONSES, &[], &request).await.json().await;
+        request["previous_response_id"] = response["id"].as_str().unwrap().into();
+    }
+    let refusal = ledger.call(&mut rig, RESPONSES, &[], &request).await.json().await;
+    assert_eq!(refusal["error"]["code"], "context_length_exceeded");
+}

@@ -1,0 +1,59 @@
+//! What the leader does when a policy panics.
+//!
+//! Any other panic stops its anchor. But every anchor plans from the same state, so a bug that this
+//! state sets off would stop each leader in turn. A policy changes nothing except the planner's
+//! hints, so its panic can be caught and the hints thrown away. That round is then planned by rules
+//! that are too simple to fail: accepted streams keep running, and new ones are refused.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind, set_hook, take_hook};
+use std::sync::Once;
+use std::time::Duration;
+
+use protocol::serving::Refusal;
+
+use crate::Placement;
+use crate::decision::{Decision, Destination};
+use crate::state::State;
+
+/// The answer to a new request that the policies cannot judge.
+pub(super) const REFUSAL: Refusal = Refusal::Full { retry_after: Duration::from_secs(1) };
+
+thread_local! {
+    static IN_POLICY: Cell<bool> = const { Cell::new(false) };
+}
+
+/// The result of `policy`, or `None` if it panicked.
+pub(super) fn catch_panic<T>(policy: impl FnOnce() -> T) -> Option<T> {
+    static WRAP_HOOK: Once = Once::new();
+    WRAP_HOOK.call_once(|| {
+        let stop_the_anchor = take_hook();
+        set_hook(Box::new(move |panic| match IN_POLICY.get() {
+            true => tracing::error!("placement has a bug; please report this: {panic}"),
+            false => stop_the_anchor(panic),
+        }));
+    });
+    IN_POLICY.set(true);
+    let result = catch_unwind(AssertUnwindSafe(policy));
+    IN_POLICY.set(false);
+    result.ok()
+}
+
+/// Gives each orphan to the available anchor with the fewest streams, and refuses new streams.
+pub(super) fn decisions(state: &State) -> Vec<Decision> {
+    let available = state.anchors().members().filter(|member| member.is_available());
+    let mut streams: BTreeMap<_, _> = available.map(|it| (it.id, it.streams)).collect();
+    let orphans = state.running().iter().filter(|(_, stream)| stream.orphaned);
+    let migrations = orphans.filter_map(|(&id, stream)| {
+        let (&owner, count) = streams.iter_mut().min_by_key(|(_, count)| **count)?;
+        *count += 1;
+        let (placement, prefill_tokens) =
+            (Placement { owner, standby: None }, stream.text_tokens());
+        let to = Destination { placement, prefill_tokens, cached_at: None };
+        Some(Decision::Migrate { stream: id, epoch: stream.epoch, to })
+    });
+    let refusals =
+        state.pending().map(|it| Decision::Refuse { stream: it.stream, refusal: REFUSAL });
+    migrations.chain(refusals).collect()
+}

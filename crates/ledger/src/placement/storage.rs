@@ -1,0 +1,110 @@
+//! Whether the ledger has room to store a new stream.
+//!
+//! A stream is charged to its account from its admission, for the most that it can come to store,
+//! and after its end for what it does store. An account may hold up to twice the room that is still
+//! free, so one alone can fill two thirds. Beyond that, each of its new streams takes the place of
+//! its own oldest finished ones, and is refused if it has none. Another key's are never touched.
+//!
+//! Anyone can use many addresses, so all patrons together have the share of one key. Among them, the
+//! address that holds most gives way.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use protocol::AccountId;
+use protocol::serving::Refusal;
+
+use crate::decision::{Decision, Expired, Records};
+use crate::state::{Charges, State};
+use crate::{Settings, StreamRequest};
+
+/// An account may hold this many times the room that is still free.
+const SHARE_OF_FREE_ROOM: u64 = 2;
+/// Room comes back as streams end and grow old, which takes seconds.
+const FULL: Refusal = Refusal::Full { retry_after: Duration::from_secs(5) };
+
+/// What accounts are charged, allowing for the decisions of the round so far.
+pub(super) struct Storage<'a> {
+    state: &'a State,
+    capacity: u64,
+    /// A stream that ended less than this long ago may still have a reader, and is never dropped.
+    grace: Duration,
+    running: Charges,
+    ended: Charges,
+    /// The bytes of finished streams that each account gives up in this round.
+    given_up: BTreeMap<AccountId, u64>,
+}
+
+/// Finished streams that must go to make room for a new one.
+#[derive(Clone, Copy)]
+pub(super) struct Shortfall {
+    payer: AccountId,
+    bytes: u64,
+}
+
+impl<'a> Storage<'a> {
+    pub(super) fn of(state: &'a State, settings: &Settings) -> Self {
+        Self {
+            state,
+            capacity: settings.storage_bytes,
+            grace: settings.grace,
+            running: state.running_charges().clone(),
+            ended: state.ended().charges().clone(),
+            given_up: BTreeMap::new(),
+        }
+    }
+
+    /// What would have to be dropped to store `request`, if anything.
+    pub(super) fn check(&self, request: &StreamRequest) -> Result<Option<Shortfall>, Refusal> {
+        let (account, wanted, parts) =
+            (request.account, request.most_bytes, SHARE_OF_FREE_ROOM + 1);
+        let largest_share = self.capacity / parts * SHARE_OF_FREE_ROOM;
+        if wanted > largest_share {
+            let message = format!(
+                "This request and its reply could take {wanted} bytes to store, and a caller may \
+                 store {largest_share}. Send less, or set a lower max_tokens."
+            );
+            return Err(Refusal::Invalid { field: "max_tokens".into(), message });
+        }
+        let held = self.running.of_group(account) + self.ended.of_group(account);
+        let free = self.capacity.saturating_sub(self.running.total() + self.ended.total());
+        // Every byte that the account takes also lowers its share, and every byte dropped raises it.
+        let excess = (held + wanted * parts).saturating_sub(free * SHARE_OF_FREE_ROOM);
+        if excess == 0 {
+            return Ok(None);
+        }
+        let payer = match account.is_patrons() {
+            true => self.ended.largest(AccountId::is_patrons).ok_or(FULL)?,
+            false => account,
+        };
+        // Others may have lowered its share. It then stops growing, but need not shrink.
+        let bytes = self.whole_streams(payer, excess.div_ceil(parts).min(wanted)).ok_or(FULL)?;
+        Ok(Some(Shortfall { payer, bytes }))
+    }
+
+    /// Charges a stream that is being admitted, and returns the decision that makes room for it.
+    pub(super) fn admit(
+        &mut self,
+        request: &StreamRequest,
+        shortfall: Option<Shortfall>,
+    ) -> Option<Decision> {
+        self.running.add(request.account, request.most_bytes);
+        let Shortfall { payer: account, bytes } = shortfall?;
+        self.ended.subtract(account, bytes);
+        *self.given_up.entry(account).or_default() += bytes;
+        let expired = Expired::OldestOf { account, bytes };
+        Some(Decision::Expire { records: Records::EndedStreams, expired })
+    }
+
+    /// The size of the fewest of an account's oldest finished streams that come to `bytes`.
+    fn whole_streams(&self, account: AccountId, bytes: u64) -> Option<u64> {
+        let given_up = self.given_up.get(&account).copied().unwrap_or(0);
+        let finished = self.state.ended().of(account).map(|(_, entry)| entry);
+        let old = finished.take_while(|entry| entry.written + self.grace <= self.state.now());
+        let mut sums = old.scan(0, |sum, entry| {
+            *sum += entry.bytes;
+            Some(*sum)
+        });
+        sums.find(|&sum| sum >= given_up + bytes).map(|sum| sum - given_up)
+    }
+}

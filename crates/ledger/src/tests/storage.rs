@@ -1,0 +1,103 @@
+//! Every stored byte is charged to an account, and no account can push out another's.
+
+use super::*;
+
+const STORAGE_BYTES: u64 = 1 << 20;
+const LABEL_BYTES: usize = 100_000;
+
+fn small_store() -> Cluster {
+    Cluster::with(|cluster| {
+        cluster.settings.storage_bytes = STORAGE_BYTES;
+        cluster.settings.retention = 100 * RETENTION;
+    })
+}
+
+fn labelled(account: AccountId, stream: u128, bytes: usize) -> OpenStream {
+    OpenStream { account, label: vec![0; bytes].into(), ..opening(stream) }
+}
+
+/// Opens and finishes a large stream every ten seconds, and counts those that were admitted.
+fn flood(cluster: &mut Cluster, account: AccountId, streams: Range<u128>) -> usize {
+    let admitted = streams.filter(|&stream| {
+        let admitted = cluster.open(&labelled(account, stream, LABEL_BYTES)).is_ok();
+        if admitted {
+            cluster.finish(stream);
+        }
+        cluster.run(10 * SECOND, &[0, 1, 2]);
+        admitted
+    });
+    admitted.count()
+}
+
+fn kept(cluster: &Cluster, streams: Range<u128>) -> Vec<u128> {
+    streams.filter(|&stream| cluster.progress(stream).is_some()).collect()
+}
+
+fn assert_state_fits(cluster: &Cluster) {
+    assert!(protocol::encode(&cluster.state).len() as u64 <= STORAGE_BYTES);
+}
+
+#[test]
+fn a_key_that_floods_the_store_loses_only_its_own_oldest_streams() {
+    let mut cluster = small_store();
+    // The other key holds more than the flood ever can.
+    assert_eq!(flood(&mut cluster, AccountId(1), 0..5), 5);
+    assert!(flood(&mut cluster, AccountId(2), 100..140) > 20);
+    assert_eq!(kept(&cluster, 0..5), [0, 1, 2, 3, 4]);
+    assert!(kept(&cluster, 100..130).is_empty() && !kept(&cluster, 130..140).is_empty());
+    assert_state_fits(&cluster);
+}
+
+#[test]
+fn the_labels_of_running_streams_are_counted() {
+    let mut cluster = small_store();
+    let large = |stream| request(&labelled(AccountId(1), stream, LABEL_BYTES));
+    assert_eq!(cluster.submit_all((0..50).map(large)), 6);
+    assert!(cluster.open(&labelled(AccountId(2), 99, LABEL_BYTES)).is_ok());
+    assert_state_fits(&cluster);
+}
+
+#[test]
+fn log_probabilities_are_counted_before_they_are_made() {
+    let with_logprobs = |stream| {
+        let plain = Request::clone(&request(&opening(stream)).generation);
+        StreamRequest::new(&opening(stream), Request { logprobs: Some(20), ..plain }, 0)
+    };
+    assert!(small_store().submit_all((0..50).map(with_logprobs)) < 10);
+    assert_eq!(small_store().open_many(0, 0..50), 50);
+}
+
+#[test]
+fn a_stream_that_has_just_ended_is_kept_for_its_client_and_the_next_request_waits() {
+    let mut cluster = small_store();
+    for stream in 0..6 {
+        cluster.open(&labelled(AccountId(1), stream, LABEL_BYTES)).unwrap();
+        cluster.finish(stream);
+    }
+    let next = labelled(AccountId(1), 6, LABEL_BYTES);
+    assert!(matches!(cluster.open(&next), Err(Refusal::Full { .. })));
+    cluster.run(GRACE, &[0, 1, 2]);
+    cluster.open(&next).unwrap();
+    assert_eq!((cluster.progress(0), kept(&cluster, 2..7).len()), (None, 5));
+}
+
+#[test]
+fn patrons_at_any_number_of_addresses_share_one_keys_room_and_the_largest_gives_way() {
+    let mut cluster = small_store();
+    let (reader, heavy) = (AccountId::of_address(2), AccountId::of_address(4));
+    cluster.open(&labelled(reader, 0, 0)).unwrap();
+    cluster.finish(0);
+    flood(&mut cluster, heavy, 100..120);
+    for stream in 200..220 {
+        flood(&mut cluster, AccountId::of_address(2 * stream as u64), stream..stream + 1);
+    }
+    assert_eq!((kept(&cluster, 0..1), kept(&cluster, 100..119)), (vec![0], vec![]));
+    assert!(cluster.open(&labelled(AccountId(1), 300, LABEL_BYTES)).is_ok());
+    assert_state_fits(&cluster);
+}
+
+#[test]
+fn a_request_that_could_never_be_stored_is_told_so() {
+    let refusal = small_store().open(&labelled(AccountId(1), 0, STORAGE_BYTES as usize));
+    assert!(matches!(refusal, Err(Refusal::Invalid { .. })));
+}
