@@ -5,15 +5,18 @@
 
 mod chart;
 mod counters;
+mod definitions;
 mod failover;
 mod formula;
 mod goodput;
 mod options;
 mod page;
+mod point;
 mod progress;
 mod report;
 mod results;
 mod rules;
+mod run;
 mod scenario;
 mod slo;
 mod sparse;

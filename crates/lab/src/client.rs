@@ -17,9 +17,8 @@ use tokio::time::{Instant, sleep, timeout};
 #[cfg(test)]
 pub(crate) use self::exchange::tests;
 pub use self::exchange::{Exchange, Outcome};
-use crate::history::{self, Attempt, Chat, Ending, Event, Head, Millis};
+use crate::history::{self, Attempt, Chat, Ending, Event, Extras, Head, Millis, Reply};
 pub use crate::http::Http;
-use crate::oracle::{Extras, Reply};
 
 /// A slow reader's socket holds only a few events, so that the gateway notices.
 const SLOW_BUFFER_BYTES: u32 = 2_048;

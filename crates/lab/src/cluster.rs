@@ -17,6 +17,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::{join_all, select_all};
 use link::{Tcp, ToAnchors};
 pub use nix::sys::signal::Signal;
+use tokio::process::Command;
 use tokio::time::{sleep, timeout};
 
 pub use self::manifest::{Manifest, Node, Role};
@@ -151,8 +152,7 @@ impl Cluster {
 
     /// Starts an anchor like the first, which joins the others. Does not wait for it to serve.
     pub fn add_anchor(&mut self, id: u32) -> Result<()> {
-        let others = self.nodes(Role::Anchor).filter_map(|node| node.flag("--listen"));
-        let others = others.collect::<Vec<_>>().join(",");
+        let others = self.anchor_addresses();
         let ports = self.ports.as_mut().context("this cluster was started elsewhere")?;
         let node = layout::joining_anchor(&self.manifest.nodes[0], id, others, ports)?;
         self.spawn(&node)?;
@@ -166,6 +166,20 @@ impl Cluster {
         self.kill(name).await?;
         self.manifest.nodes.retain(|node| node.name != name);
         self.write_manifest().map(|()| node)
+    }
+
+    /// Runs `draftmesh anchors VERB` on an anchor, such as `drain`, and waits for it to take effect.
+    pub(crate) async fn administer(&self, verb: &str, name: &str) -> Result<()> {
+        let node = self.node(name)?;
+        let flag = |flag| node.flag(flag).with_context(|| format!("{name} has no {flag}"));
+        let output = Command::new(&node.command[0])
+            .args(["anchors", verb, flag("--id")?, "--wait=1m"])
+            .args(["--anchors", &self.anchor_addresses(), "--secrets", flag("--secrets")?])
+            .output()
+            .await?;
+        let said = String::from_utf8_lossy(&output.stderr);
+        ensure!(output.status.success(), "`anchors {verb}` failed for {name}: {said}");
+        Ok(())
     }
 
     /// Reads a node's metrics.
@@ -259,6 +273,11 @@ impl Cluster {
         Ok(fs::rename(draft, &self.manifest_path)?)
     }
 
+    fn anchor_addresses(&self) -> String {
+        let addresses = self.nodes(Role::Anchor).filter_map(|node| node.flag("--listen"));
+        addresses.collect::<Vec<_>>().join(",")
+    }
+
     fn nodes(&self, role: Role) -> impl Iterator<Item = &Node> {
         self.manifest.nodes.iter().filter(move |node| node.role == role)
     }
@@ -281,5 +300,5 @@ async fn first_death(processes: BTreeMap<String, Process>) -> String {
     if processes.is_empty() {
         return std::future::pending().await;
     }
-    select_all(processes.values().map(|process| Box::pin(process.obituary()))).await.0
+    select_all(processes.values().map(|process| Box::pin(process.describe_exit()))).await.0
 }

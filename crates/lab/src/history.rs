@@ -2,6 +2,9 @@
 //!
 //! On disk it is JSON lines, with times in milliseconds since 1970.
 
+mod reply;
+mod violation;
+
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Write};
@@ -13,8 +16,8 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use crate::check::Violation;
-use crate::oracle::{Extras, Reply};
+pub use self::reply::{Extras, Reply};
+pub use self::violation::{Rule, Violation};
 
 /// A moment or a length of time.
 pub type Millis = u64;

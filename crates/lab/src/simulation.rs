@@ -28,8 +28,7 @@ use stand_in::{Target, Weights};
 
 use self::monitor::{Monitor, Seen};
 use crate::check::{Evidence, Rule, Violation, check};
-use crate::history::{Chat, History};
-use crate::oracle::Reply;
+use crate::history::{Chat, History, Reply};
 
 /// What came of one seed.
 #[derive(Clone, Debug)]

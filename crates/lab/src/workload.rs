@@ -201,11 +201,6 @@ impl Workload {
         Self { requests, system_prompts, ..self }
     }
 
-    /// The same requests, with this share of the chats marked private.
-    pub fn with_private_share(self, private_share: f64) -> Self {
-        Self { requests: Requests { private_share, ..self.requests }, ..self }
-    }
-
     /// The same requests, but with the lengths and arrival times of a recorded trace.
     pub fn replaying(self, replay: Replay) -> Self {
         Self { replay: Some(replay), ..self }
@@ -368,7 +363,10 @@ mod tests {
         assert_ne!(workload(1).request(7).chat, workload(2).request(7).chat);
         assert_eq!(
             workload(1).request(7).chat,
-            workload(1).with_private_share(1.0).request(7).chat
+            workload(1)
+                .with(Requests { private_share: 1.0, ..Requests::default() })
+                .request(7)
+                .chat
         );
     }
 

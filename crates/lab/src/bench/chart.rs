@@ -3,6 +3,7 @@
 use anyhow::Result;
 use plotters::coord::Shift;
 use plotters::prelude::*;
+use serde::Serialize;
 
 const SIZE: (u32, u32) = (560, 300);
 const GREY: RGBColor = RGBColor(0x7a, 0x82, 0x8c);
@@ -18,10 +19,17 @@ const COLOURS: [RGBColor; 8] = [
     RGBColor(0xaa, 0xb1, 0xb9),
 ];
 
+/// A chart that has been drawn.
+#[derive(Serialize)]
+pub(super) struct Figure {
+    title: String,
+    svg: String,
+}
+
 pub(super) struct Line {
     pub(super) name: String,
     pub(super) colour: usize,
-    /// It is drawn thinner, beside another of its colour.
+    /// Whether to draw it thinner, to tell it from another line of the same colour.
     pub(super) secondary: bool,
     pub(super) points: Vec<(f64, f64)>,
 }
@@ -39,7 +47,7 @@ pub(super) struct LineChart {
 }
 
 impl LineChart {
-    pub(super) fn draw(&self) -> String {
+    pub(super) fn draw(&self) -> Figure {
         let points = || self.lines.iter().flat_map(|line| &line.points);
         let (right, top) = points().fold((1e-3, 1e-3), |(x, y), it| (it.0.max(x), it.1.max(y)));
         figure(&self.title, |area| {
@@ -88,8 +96,8 @@ impl LineChart {
     }
 }
 
-/// A bar for each row, divided among `parts` by shares of one.
-pub(super) fn bars(title: &str, parts: &[&str], rows: &[(String, Vec<f64>)]) -> String {
+/// A bar for each row, divided among `parts`. A row's shares should add up to 1.
+pub(super) fn bars(title: &str, parts: &[&str], rows: &[(String, Vec<f64>)]) -> Figure {
     figure(title, |area| {
         let mut chart =
             ChartBuilder::on(area).build_cartesian_2d(-0.45..1.6, rows.len() as f64..0.0)?;
@@ -119,16 +127,12 @@ pub(super) fn bars(title: &str, parts: &[&str], rows: &[(String, Vec<f64>)]) -> 
     })
 }
 
-fn figure(title: &str, draw: impl FnOnce(&DrawingArea<SVGBackend, Shift>) -> Result<()>) -> String {
+fn figure(title: &str, draw: impl FnOnce(&DrawingArea<SVGBackend, Shift>) -> Result<()>) -> Figure {
     let mut svg = String::new();
     draw(&SVGBackend::with_string(&mut svg, SIZE).into_drawing_area()).expect("it draws in memory");
-    format!("<figure><figcaption>{}</figcaption>{svg}</figure>", escape(title))
+    Figure { title: title.into(), svg }
 }
 
 fn font() -> TextStyle<'static> {
     ("sans-serif", 14).into_font().color(&GREY)
-}
-
-pub(super) fn escape(text: &str) -> String {
-    text.replace('&', "&amp;").replace('<', "&lt;").replace('"', "&quot;")
 }

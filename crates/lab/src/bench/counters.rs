@@ -40,11 +40,15 @@ impl Snapshot {
         Ok(Self { at: Instant::now(), nodes: nodes.into_iter().collect() })
     }
 
-    /// Adds what a node had counted when it was killed, since it starts again from zero.
-    pub(super) fn carry(&mut self, name: &str, last_words: &Self) {
-        if let Some((_, metrics)) = self.nodes.get_mut(name) {
-            *metrics = last_words.nodes[name].1.clone().plus(metrics);
+    /// A restarted node counts from zero again. This adds what each such node had counted before
+    /// it stopped, given its name and a snapshot from then.
+    pub(super) fn plus(mut self, lost: &[(String, Self)]) -> Self {
+        for (name, before) in lost {
+            if let Some((_, metrics)) = self.nodes.get_mut(name) {
+                *metrics = before.nodes[name].1.clone().plus(metrics);
+            }
         }
+        self
     }
 
     pub(super) fn usage_since(&self, earlier: &Self, cost: &Cost) -> Vec<Usage> {
@@ -100,10 +104,8 @@ pub(super) struct Usage {
     pub(super) wall_s: f64,
     pub(super) cpu_s: f64,
     pub(super) model_thread_cpu_s: f64,
-    #[serde(default)]
     pub(super) resident_bytes: f64,
     pub(super) passes: Option<Passes>,
-    #[serde(default)]
     pub(super) copies: Copies,
 }
 
@@ -193,10 +195,8 @@ pub(super) struct Audit {
     /// Streams that got a token. The pass that ends a prompt yields the first.
     pub(super) streams: f64,
     pub(super) received_tokens: f64,
-    #[serde(default)]
     pub(super) sent_prompt_tokens: f64,
     /// Prompt tokens that not even a perfect prefix cache could have held.
-    #[serde(alias = "fresh_prompt_tokens")]
     pub(super) needed_prefill_tokens: f64,
     pub(super) mean_context: f64,
 }

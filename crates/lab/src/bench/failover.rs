@@ -3,11 +3,10 @@
 use std::fmt;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::ValueEnum;
 use nix::sys::signal::Signal;
 use serde::{Deserialize, Serialize};
-use tokio::process::Command;
 use tokio::time::{Instant, sleep};
 
 use super::counters::Snapshot;
@@ -47,13 +46,11 @@ impl fmt::Display for Fault {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Failover {
-    #[serde(default)]
     pub(super) fault: Fault,
     pub(super) victim: String,
     pub(super) led_the_ledger: bool,
     pub(super) killed_s: f64,
     /// When the victim had exited, or had been drained.
-    #[serde(default)]
     pub(super) gone_s: f64,
     pub(super) restarted_s: f64,
     /// Streams that a victim had been given and had not finished.
@@ -90,7 +87,7 @@ impl Outage {
 
         let killed = epoch.elapsed();
         match fault {
-            Fault::Drain => administer(cluster, "drain", &victim).await?,
+            Fault::Drain => cluster.administer("drain", &victim).await?,
             Fault::Sigterm => {
                 cluster.signal(&victim, Signal::SIGTERM)?;
                 cluster.until_exited(&victim).await?;
@@ -103,7 +100,7 @@ impl Outage {
             sleep(DOWN).await;
         }
         if fault == Fault::Drain {
-            administer(cluster, "resume", &victim).await?;
+            cluster.administer("resume", &victim).await?;
         } else {
             cluster.restart(&victim)?;
             lost_counters.push((victim, before));
@@ -146,16 +143,4 @@ impl Outage {
             unmoved_gap_ms: gaps(&unmoved),
         }
     }
-}
-
-/// Runs `draftmesh anchors VERB` on an anchor, which returns once that has taken full effect.
-async fn administer(cluster: &Cluster, verb: &str, anchor: &str) -> Result<()> {
-    let node = cluster.manifest().nodes.into_iter().find(|node| node.name == anchor);
-    let node = node.context("there is no such anchor")?;
-    let flag = |name| node.flag(name).with_context(|| format!("{anchor} has no {name}"));
-    let mut command = Command::new(&node.command[0]);
-    command.args(["anchors", verb, flag("--id")?, "--anchors", flag("--listen")?]);
-    let output = command.args(["--secrets", flag("--secrets")?]).output().await?;
-    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    Ok(())
 }

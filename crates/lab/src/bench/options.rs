@@ -4,6 +4,7 @@ use std::fmt;
 use std::num::NonZero;
 use std::path::PathBuf;
 
+use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 
@@ -21,7 +22,7 @@ pub enum Arm {
     Mesh,
     /// Each anchor, for itself.
     SelfDraft,
-    /// The fleet, and each anchor for the streams that no peer is ready for.
+    /// The fleet and the anchors, as in a cluster with default settings.
     Both,
 }
 
@@ -49,10 +50,10 @@ pub struct Options {
     /// Fixes the requests and the peers [default: a fresh one].
     #[arg(long, value_name = "N")]
     pub seed: Option<u64>,
-    /// The arms to run.
+    /// The arms to run, separated by commas.
     #[arg(long, value_delimiter = ',', default_value = "no-peers,mesh")]
     pub arm: Vec<Arm>,
-    /// Run just this point of a scenario that has several. A wrong name lists them.
+    /// Run just this point of a scenario that has several. An unknown name prints the known ones.
     #[arg(long, value_name = "NAME")]
     pub point: Option<String>,
     /// Another cost: reference, fast, compute-bound, free, or a file.
@@ -68,7 +69,7 @@ pub struct Options {
     #[arg(long, value_name = "N", default_value = "1")]
     pub gateways: NonZero<usize>,
     /// Start nothing, and measure the cluster that this cluster.json describes. The other flags
-    /// should say what it is.
+    /// must match that cluster, since the rules and the report rely on them.
     #[arg(long, value_name = "FILE")]
     pub cluster: Option<PathBuf>,
     /// Another number of clients.
@@ -102,7 +103,15 @@ pub struct Options {
 }
 
 impl Options {
-    /// What this cluster should have of something that three anchors have `usual` of.
+    pub(super) fn check(&self) -> Result<()> {
+        let Requests { private_share, constrained_share, .. } = self.requests;
+        ensure!((0.0..=1.0).contains(&private_share), "--private must be from 0 to 1");
+        ensure!((0.0..=1.0).contains(&constrained_share), "--constrained must be from 0 to 1");
+        ensure!(self.rate.is_none_or(|rate| rate > 0.0), "--rate must be above 0");
+        Ok(())
+    }
+
+    /// Scales a count that is stated for three anchors, such as 400 clients, to this cluster.
     pub(super) fn in_proportion(&self, usual: usize) -> usize {
         (usual * self.anchors.get()).div_ceil(ANCHORS)
     }

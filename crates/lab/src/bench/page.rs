@@ -1,6 +1,9 @@
-//! A report as one web page, which needs no other file and no network.
+//! A report as one web page, which needs no other file and no network. The layout is in
+//! `page.html`, and this file chooses what its charts show.
 
-use super::chart::{Line, LineChart, bars, escape};
+use minijinja::{Environment, UndefinedBehavior, context};
+
+use super::chart::{Figure, Line, LineChart, bars};
 use super::options::Arm;
 use super::report::{Comparison, Report};
 use super::results::Results;
@@ -22,50 +25,31 @@ const TIME_PARTS: [&str; 8] = [
 impl Report {
     /// The HTML of a page that draws this report.
     pub fn page(&self) -> String {
-        let style = include_str!("page.css");
-        let mut body = format!("<h1>draftmesh benchmark</h1>{}", summary(&self.points));
-        body += &format!(r#"<div class="charts">{}</div>"#, sweeps(&self.points));
-        body.extend(self.points.iter().map(section));
-        format!(
-            r#"<!doctype html><html lang="en"><meta charset="utf-8"><meta name="viewport" content="width=device-width"><title>draftmesh benchmark</title><style>{style}</style>{body}</html>"#
-        )
+        let section = |comparison: &Comparison| {
+            let charts = [spread, time_spent, throughput, windows].map(|draw| draw(comparison));
+            context! {
+                point => comparison,
+                about => comparison.point.to_string(),
+                verdict => comparison.verdict(),
+                text => comparison.to_string(),
+                charts,
+            }
+        };
+        let values = context! {
+            style => include_str!("page.css"),
+            sweeps => sweeps(&self.points),
+            sections => self.points.iter().map(section).collect::<Vec<_>>(),
+        };
+        let mut templates = Environment::new();
+        templates.set_undefined_behavior(UndefinedBehavior::Strict);
+        templates.add_filter("decimals", |value: f64, places: usize| format!("{value:.places$}"));
+        let page = templates.render_named_str("page.html", include_str!("page.html"), values);
+        page.expect("the template uses only what it is given")
     }
-}
-
-fn summary(points: &[Comparison]) -> String {
-    let mut table = String::from(
-        "<tr><th>point<th>arm<th>TPOT, ms<br>p50<th>p99<th>speed-up<br>p50<th>p99<th>from the send<br>p50<th>p99\
-         <th>TTFT, ms<br>p50<th>p99<th>longest<br>gap, ms<th>mismatches<th>counts",
-    );
-    for comparison in points {
-        for (place, (arm, results)) in comparison.arms.iter().enumerate() {
-            let Results { all, mismatches, .. } = results;
-            let (time, first) = (all.tpot_ms, all.ttft_ms);
-            let speedup = comparison.speedups.get(arm).map_or("<td>".repeat(4), |it| {
-                let from_send = format!("<td>{:.2}<td>{:.2}", it.from_send_p50, it.from_send_p99);
-                format!("<td><b>{:.2}</b><td><b>{:.2}</b>{from_send}", it.p50, it.p99)
-            });
-            let (name, counts) = match (place, comparison.counts) {
-                (0, true) => (escape(&comparison.point.name), "yes"),
-                (0, false) => (escape(&comparison.point.name), r#"<span class="broken">no</span>"#),
-                _ => Default::default(),
-            };
-            table +=
-                &format!("<tr><td>{name}<td>{arm}<td>{:.1}<td>{:.1}{speedup}", time.p50, time.p99);
-            table += &format!(
-                "<td>{:.0}<td>{:.0}<td>{:.0}",
-                first.p50,
-                first.p99,
-                results.longest_gap_ms()
-            );
-            table += &format!("<td>{}<td>{counts}", mismatches.len());
-        }
-    }
-    format!(r#"<div class="scroll"><table>{table}</table></div>"#)
 }
 
 /// A chart for each quantity that was varied, under each cost.
-fn sweeps(points: &[Comparison]) -> String {
+fn sweeps(points: &[Comparison]) -> Vec<Figure> {
     let series = |comparison: &Comparison| {
         let (axis, _) = comparison.point.swept.clone()?;
         Some((axis, comparison.point.cost_name.clone()))
@@ -78,7 +62,7 @@ fn sweeps(points: &[Comparison]) -> String {
     all.into_iter().map(chart).collect()
 }
 
-fn sweep(axis: &str, cost: &str, members: &[&Comparison]) -> String {
+fn sweep(axis: &str, cost: &str, members: &[&Comparison]) -> Figure {
     let (against, x_label) = match axis {
         "clients" => ("load", "running streams"),
         "peers" => ("pool size", "peers"),
@@ -115,30 +99,6 @@ fn sweep(axis: &str, cost: &str, members: &[&Comparison]) -> String {
     .draw()
 }
 
-fn section(comparison: &Comparison) -> String {
-    let (name, about) = (escape(&comparison.point.name), escape(&comparison.point.to_string()));
-    let mut html = format!(r#"<h2>{name}</h2><p class="about">{about}</p>"#);
-    if comparison.point.searches_rate {
-        let rates = comparison.arms.iter().filter_map(|(arm, it)| Some((arm, it.goodput()?)));
-        let rates: Vec<_> = rates.map(|(arm, rate)| format!("{arm} {rate:.1}")).collect();
-        html += &format!("<p>Requests a second, each arm's best: <b>{}</b>.</p>", rates.join(", "));
-    }
-    let class = if comparison.counts { "" } else { "broken" };
-    html += &format!(r#"<p class="{class}">{}</p>"#, escape(&comparison.verdict()));
-
-    let charts = [spread, time_spent, throughput, windows].map(|draw| draw(comparison)).concat();
-    let charts = format!(r#"<div class="charts">{charts}</div>"#);
-    // A sweep has too many points to show each one's charts unasked.
-    let (shown, folded) = match comparison.point.swept {
-        Some(_) => ("", charts.as_str()),
-        None => (charts.as_str(), ""),
-    };
-    let results = escape(&comparison.to_string());
-    format!(
-        "{html}{shown}<details><summary>Every figure and rule</summary>{folded}<pre>{results}</pre></details>"
-    )
-}
-
 fn lines(comparison: &Comparison, points: impl Fn(&Results) -> Vec<(f64, f64)>) -> Vec<Line> {
     let line = |(arm, results): (&Arm, _)| Line {
         name: arm.to_string(),
@@ -149,12 +109,12 @@ fn lines(comparison: &Comparison, points: impl Fn(&Results) -> Vec<(f64, f64)>) 
     comparison.arms.iter().map(line).collect()
 }
 
-/// Values that each stand for the next `step` along the x axis, the first at `from`.
+/// Gives each value an x coordinate: `from`, `from + step`, and so on.
 fn spaced(from: f64, step: f64, values: impl IntoIterator<Item = f64>) -> Vec<(f64, f64)> {
     (0..).map(|place| from + f64::from(place) * step).zip(values).collect()
 }
 
-fn spread(comparison: &Comparison) -> String {
+fn spread(comparison: &Comparison) -> Figure {
     let mut lines = lines(comparison, |it| spaced(0.0, 1.0, it.all.tpot_curve_ms.clone()));
     lines.extend(comparison.arms.iter().filter_map(|(arm, results)| {
         let points = spaced(0.0, 1.0, results.private.as_ref()?.tpot_curve_ms.clone());
@@ -176,7 +136,7 @@ fn spread(comparison: &Comparison) -> String {
     .draw()
 }
 
-fn time_spent(comparison: &Comparison) -> String {
+fn time_spent(comparison: &Comparison) -> Figure {
     let mut rows = Vec::new();
     for (arm, results) in &comparison.arms {
         for node in &results.nodes {
@@ -190,8 +150,8 @@ fn time_spent(comparison: &Comparison) -> String {
     bars("Where each anchor's time went", &TIME_PARTS, &rows)
 }
 
-/// The arms of a failover are killed at different times, so they are lined up by the kill.
-fn throughput(comparison: &Comparison) -> String {
+/// In `failover`, each arm loses its anchor at a different time, so the lines are aligned there.
+fn throughput(comparison: &Comparison) -> Figure {
     const LEAD_S: f64 = 10.0;
     let failover = comparison.arms.values().find_map(|results| results.failover.as_ref());
     let rates = |results: &Results| {
@@ -214,7 +174,7 @@ fn throughput(comparison: &Comparison) -> String {
     .draw()
 }
 
-fn windows(comparison: &Comparison) -> String {
+fn windows(comparison: &Comparison) -> Figure {
     let steps = |results: &Results| {
         let windows = spaced(0.0, 10.0, results.timeline.windows_ms());
         windows.into_iter().flat_map(|(start, ms)| [(start, ms), (start + 10.0, ms)]).collect()
@@ -245,6 +205,7 @@ mod tests {
             report.add(Comparison { arms, ..Comparison::new(point) });
         }
         let page = report.page();
+        assert!(page.contains("<td>22.5 <td>25.5") && page.contains("<b>2.00</b> <td><b>1.88</b>"));
         assert_eq!(page.matches("<figcaption>Speed-up against load").count(), 1);
         assert_eq!(page.split("</figure>").next().unwrap().matches(r#" r="3" "#).count(), 6);
         assert!(!page.contains("NaN") && !page.contains("<script"));

@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::options::Arm;
+use super::point::Point;
 use super::results::{Results, Speedup};
 use super::rules::{self, Rule};
-use super::scenario::Point;
 use super::statistics::Percentiles;
 
 /// Every point that was measured.
@@ -23,10 +23,9 @@ pub(super) struct Comparison {
     pub(super) point: Point,
     /// Whether every rule holds for the no-peer arm and the main arm.
     pub(super) counts: bool,
-    /// Over the no-peer arm.
+    /// Each other arm's speed-up over the no-peer arm.
     pub(super) speedups: BTreeMap<Arm, Speedup>,
     /// Each arm's main figures.
-    #[serde(default)]
     pub(super) summary: BTreeMap<Arm, Summary>,
     pub(super) rules: Vec<Rule>,
     pub(super) arms: BTreeMap<Arm, Results>,
@@ -37,6 +36,7 @@ pub(super) struct Comparison {
 pub(super) struct Summary {
     pub(super) tpot_ms: Percentiles,
     pub(super) ttft_ms: Percentiles,
+    pub(super) longest_gap_ms: f64,
     /// In `goodput`, the highest rate that met the SLO.
     pub(super) goodput: Option<f64>,
     /// In `pilot`, the share of replies that were a third faster than with no peers.
@@ -68,6 +68,7 @@ impl Comparison {
         Summary {
             tpot_ms: results.all.tpot_ms,
             ttft_ms: results.all.ttft_ms,
+            longest_gap_ms: results.longest_gap_ms(),
             goodput: results.goodput(),
             share_a_third_faster: base.and_then(|base| results.share_a_third_faster_than(base)),
             counts: (is_void || base.is_some()).then_some(!is_void),
@@ -87,7 +88,7 @@ impl Comparison {
 }
 
 impl Report {
-    /// Adds another report's points. Arms of one point that were run apart come together.
+    /// Adds another report's points. If both have different arms of one point, those are compared.
     pub fn merge(&mut self, other: Self) {
         other.points.into_iter().for_each(|comparison| self.add(comparison));
     }
@@ -134,7 +135,8 @@ impl Report {
         self.points.push(comparison);
     }
 
-    /// An arm without peers need not run again for a point that differs only in its fleet.
+    /// An earlier result that can be reused. An arm with no peers gives the same result at every
+    /// point that differs only in its fleet.
     pub(super) fn peerless_results(&self, point: &Point, arm: Arm) -> Option<&Results> {
         let same = |known: &&Comparison| {
             let load = |it: &Point| (it.traffic, it.requests, it.cost);

@@ -22,12 +22,10 @@ pub(super) struct Results {
     /// Of those that were private, if any were.
     pub(super) private: Option<Latencies>,
     /// Of those that had a schema or penalties, if any had.
-    #[serde(default)]
     pub(super) constrained: Option<Latencies>,
     /// Of the rest, if there were either.
     pub(super) others: Option<Latencies>,
     /// In `pilot`, the TPOT of each measured stream, by the number of its request.
-    #[serde(default)]
     pub(super) tpot_by_request_ms: BTreeMap<u64, f64>,
     /// What the cost formula says that time per token would be with no drafts.
     pub(super) predicted_ms: Option<f64>,
@@ -50,7 +48,6 @@ pub(super) struct Results {
     pub(super) generator_lag_ms: Percentiles,
 
     /// By class of peers. A chat counts once for each fleet process that saw it.
-    #[serde(default)]
     pub(super) chats_read: BTreeMap<String, f64>,
     pub(super) failover: Option<Failover>,
     /// The rates that a search tried. The other figures are those of the best.
@@ -58,6 +55,17 @@ pub(super) struct Results {
 }
 
 impl Results {
+    /// All the measured streams, and then each group of them that was measured apart.
+    pub(super) fn groups(&self) -> impl Iterator<Item = (&'static str, &Latencies)> {
+        let apart = [
+            ("private", &self.private),
+            ("constrained", &self.constrained),
+            ("other", &self.others),
+        ];
+        let apart = apart.into_iter().filter_map(|(name, group)| Some((name, group.as_ref()?)));
+        [("all", &self.all)].into_iter().chain(apart)
+    }
+
     /// A failover's worst may fall on a stream that was not among the measured ones.
     pub(super) fn longest_gap_ms(&self) -> f64 {
         let gaps = self.failover.iter().flat_map(|it| [it.moved_gap_ms.max, it.unmoved_gap_ms.max]);
@@ -140,9 +148,7 @@ pub(super) struct Speedup {
     pub(super) p50: f64,
     pub(super) p99: f64,
     /// The same for (last token - request sent) / tokens, which a late first token cannot improve.
-    #[serde(default)]
     pub(super) from_send_p50: f64,
-    #[serde(default)]
     pub(super) from_send_p99: f64,
 }
 

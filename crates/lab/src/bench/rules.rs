@@ -6,9 +6,11 @@ use cost::{Cost, TransferCost};
 use serde::{Deserialize, Serialize};
 
 use super::counters::{Audit, Copies};
+use super::definitions::{PEAK, QUIET};
 use super::options::Arm;
+use super::point::Point;
 use super::results::Results;
-use super::scenario::{PEAK, Point, QUIET, Scenario};
+use super::scenario::Scenario;
 use super::statistics::ratio;
 use crate::workload::Dataset;
 
@@ -209,7 +211,7 @@ fn at_most_ms(name: &'static str, found: f64, limit: f64) -> Finding {
 pub(super) mod tests {
     use super::*;
     use crate::bench::counters::{Passes, Usage};
-    use crate::bench::scenario::tests::points;
+    use crate::bench::definitions::tests::points;
     use crate::bench::statistics::Percentiles;
 
     /// A point and arms that break no rule, with the mesh at half the time per token.

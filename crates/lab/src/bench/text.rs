@@ -2,55 +2,17 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use protocol::Privacy;
-
+use super::failover::Failover;
 use super::options::Arm;
 use super::report::{Comparison, Report};
-use super::results::{Latencies, Results};
-use super::scenario::Point;
+use super::results::{Latencies, Results, Speedup};
 use super::statistics::{Percentiles, ratio};
-use crate::load::Traffic;
-use crate::workload::Requests;
+use super::timeline::{SLICE_S, Timeline};
 
 impl Display for Report {
     fn fmt(&self, out: &mut Formatter) -> fmt::Result {
         self.points.iter().try_for_each(|comparison| writeln!(out, "{comparison}"))?;
         write!(out, "{}", self.last_line())
-    }
-}
-
-impl Display for Point {
-    fn fmt(&self, out: &mut Formatter) -> fmt::Result {
-        match self.traffic {
-            Traffic::Closed { clients, turns: 1 } => write!(out, "{clients} clients")?,
-            Traffic::Closed { clients, turns } => write!(out, "{clients} chats of {turns} turns")?,
-            Traffic::Open { .. } if self.searches_rate => write!(out, "bursty arrivals")?,
-            Traffic::Open { per_second } => write!(out, "{per_second} bursty arrivals a second")?,
-        }
-        let Requests { dataset, max_reply_tokens, think_s, privacy, attack, .. } = self.requests;
-        write!(out, ", the {:?} dataset", dataset.unwrap_or_default())?;
-        if let Some(path) = &self.replay {
-            write!(out, ", replaying {}", path.display())?;
-        }
-        max_reply_tokens
-            .iter()
-            .try_for_each(|most| write!(out, ", replies cut to {most} tokens"))?;
-        attack.iter().try_for_each(|attack| write!(out, ", under the {attack:?} attack"))?;
-        if privacy > Privacy::Open {
-            write!(out, ", all {privacy}")?;
-        }
-        if think_s > 0 {
-            write!(out, ", {think_s} s of think time")?;
-        }
-        let Self { cost_name, seed, .. } = self;
-        write!(out, ", {} peers, {} anchors at the {cost_name} cost", self.peers(), self.anchors)?;
-        if self.pacing == "sleep" {
-            write!(out, ", sleeping through their passes")?;
-        }
-        if !self.policy.is_empty() {
-            write!(out, ", policy {}", serde_json::Value::Object(self.policy.clone()))?;
-        }
-        write!(out, ", seed {seed}")
     }
 }
 
@@ -101,39 +63,8 @@ impl Comparison {
 }
 
 fn streams(out: &mut Formatter, results: &Results) -> fmt::Result {
-    latencies(out, "streams", &results.all)?;
-    results.private.iter().try_for_each(|group| latencies(out, "private streams", group))?;
-    results
-        .constrained
-        .iter()
-        .try_for_each(|group| latencies(out, "constrained streams", group))?;
-    results.others.iter().try_for_each(|group| latencies(out, "other streams", group))?;
-    if let Some(it) = &results.failover {
-        let role = if it.led_the_ledger { ", the ledger's leader," } else { "" };
-        let (killed, restarted) = (it.killed_s, it.restarted_s);
-        writeln!(
-            out,
-            "{}: {}{role} stopped at {killed:.1} s, within {:.1} s, and was back at {restarted:.1} s",
-            it.fault,
-            it.victim,
-            it.gone_s - killed
-        )?;
-        writeln!(
-            out,
-            "  {:<34}{}",
-            format!("longest gap, {} that moved", it.moved),
-            it.moved_gap_ms
-        )?;
-        writeln!(out, "  {:<34}{}", "longest gap, all others", it.unmoved_gap_ms)?;
-        let from = (2.0 * killed) as usize - 2;
-        let rates = results.timeline.tokens.iter().skip(from).take(16).map(|&n| f64::from(2 * n));
-        writeln!(
-            out,
-            "tokens a second, by half seconds from {} s:{}",
-            from as f64 / 2.0,
-            row(rates, 0)
-        )?;
-    }
+    results.groups().try_for_each(|(name, group)| latencies(out, name, group))?;
+    results.failover.iter().try_for_each(|it| failover(out, it, &results.timeline))?;
     if let Some(goodput) = results.goodput() {
         let tried = results.search.iter().map(|attempt| {
             format!(
@@ -158,8 +89,25 @@ fn streams(out: &mut Formatter, results: &Results) -> fmt::Result {
     )
 }
 
+fn failover(out: &mut Formatter, it: &Failover, timeline: &Timeline) -> fmt::Result {
+    let Failover { fault, victim, killed_s, restarted_s, moved, .. } = it;
+    let role = if it.led_the_ledger { ", the ledger's leader," } else { "" };
+    writeln!(
+        out,
+        "{fault}: {victim}{role} stopped at {killed_s:.1} s, within {:.1} s, \
+         and was back at {restarted_s:.1} s",
+        it.gone_s - killed_s
+    )?;
+    writeln!(out, "  {:<34}{}", format!("longest gap, {moved} that moved"), it.moved_gap_ms)?;
+    writeln!(out, "  {:<34}{}", "longest gap, all others", it.unmoved_gap_ms)?;
+    let first = (killed_s / SLICE_S) as usize - 2;
+    let rates = timeline.tokens.iter().skip(first).take(16).map(|&n| f64::from(n) / SLICE_S);
+    let from_s = first as f64 * SLICE_S;
+    writeln!(out, "tokens a second, by half seconds from {from_s} s:{}", row(rates, 0))
+}
+
 fn latencies(out: &mut Formatter, group: &str, it: &Latencies) -> fmt::Result {
-    let title = format!("{} {group}, in ms", it.streams);
+    let title = format!("{group} streams ({}), in ms", it.streams);
     writeln!(out, "{title:<36}{:>9}{:>9}{:>9}{:>9}", "p50", "p90", "p99", "max")?;
     [
         ("TPOT", it.tpot_ms),
@@ -201,20 +149,13 @@ fn gains(out: &mut Formatter, arm: Arm, results: &Results, base: &Results) -> fm
             "{arm}: goodput {rate:.1} a second against {base:.1}, {gain:.2} times"
         );
     }
-    let groups = [
-        ("all", Some((&results.all, &base.all))),
-        ("private", results.private.as_ref().zip(base.private.as_ref())),
-        ("constrained", results.constrained.as_ref().zip(base.constrained.as_ref())),
-        ("other", results.others.as_ref().zip(base.others.as_ref())),
-    ];
-    for (group, pair) in groups {
-        if let Some(speedup) = pair.map(|(these, base)| these.speedup_over(base)) {
-            writeln!(
-                out,
-                "{arm}, {group} streams: speed-up {:.3} at p50, {:.3} at p99; from the send, {:.3} and {:.3}",
-                speedup.p50, speedup.p99, speedup.from_send_p50, speedup.from_send_p99
-            )?;
-        }
+    for ((name, group), (_, base)) in results.groups().zip(base.groups()) {
+        let Speedup { p50, p99, from_send_p50, from_send_p99 } = group.speedup_over(base);
+        writeln!(
+            out,
+            "{arm}, {name} streams: speed-up {p50:.3} at p50, {p99:.3} at p99; \
+             from the send, {from_send_p50:.3} and {from_send_p99:.3}"
+        )?;
     }
     if let Some(share) = results.share_a_third_faster_than(base) {
         writeln!(
@@ -225,7 +166,7 @@ fn gains(out: &mut Formatter, arm: Arm, results: &Results, base: &Results) -> fm
     }
     if let Some(failover) = &results.failover {
         let (all, unmoved) = (results.longest_gap_ms(), failover.unmoved_gap_ms.max);
-        // No windows are compared, since the arms' kills fall in different ones.
+        // The 10 s windows are not compared, since each arm loses its anchor in a different one.
         return writeln!(out, "{arm}: longest gap {all:.0} ms, or {unmoved:.0} ms without a move");
     }
     let worst = results.timeline.worst_window_over(&base.timeline);

@@ -4,7 +4,9 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
+use futures::FutureExt;
+use futures::future::OptionFuture;
 use stand_in::Weights;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -13,10 +15,11 @@ use super::counters::{Audit, Snapshot};
 use super::failover::Outage;
 use super::formula::TokenTotals;
 use super::options::Arm;
+use super::point::Point;
 use super::progress::Progress;
 use super::results::{Latencies, Results, measured_chats};
-use super::scenario::{Point, Scenario};
-use super::slo::{allowed_misses, meets_slo};
+use super::run::{POLL, Run, is_too_fast};
+use super::scenario::Scenario;
 use super::sparse;
 use super::statistics::{Percentiles, Sample, milliseconds, ratio};
 use super::timeline::Timeline;
@@ -27,9 +30,9 @@ use crate::oracle;
 use crate::workload::constraints::is_constrained;
 use crate::workload::{Replay, Requests, SampleRequest, Workload};
 
-/// Short enough that the load is at its height before the earliest turncoats turn, at 12 s.
+/// The longest wait for peers to pass their probes before the load starts. It is short, so that
+/// every client has started before the earliest turncoats turn, at 12 s.
 const PROBE_WAIT: Duration = Duration::from_secs(3);
-const POLL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
 pub(super) struct Trial<'a> {
@@ -72,7 +75,7 @@ impl Trial<'_> {
         progress.show("checking outputs", 0, exchanges.len() as u64);
         let mismatches = oracle::mismatches(self.program, &exchanges).await?;
         let Percentiles { p50, p99, .. } = results.all.tpot_ms;
-        progress.finish(&match self.has_failed(results.misses) {
+        progress.finish(&match is_too_fast(self.point, results.misses) {
             true => "too many misses".into(),
             false => format!("{p50:.1} ms a token at p50, {p99:.1} at p99"),
         });
@@ -84,44 +87,33 @@ impl Trial<'_> {
         cluster: &Cluster,
         progress: &mut Progress,
     ) -> Result<(Results, Vec<Exchange>)> {
-        let Point { cost, scenario, .. } = self.point;
-        let workload = self.workload()?;
+        let Point { cost, scenario, fault, .. } = self.point;
+        let (workload, manifest) = (self.workload()?, cluster.manifest());
         let at_rest = Snapshot::take(cluster).await?;
-        let manifest = cluster.manifest();
         let client = Client::new(&manifest.urls, &manifest.api_keys);
         let epoch = client.epoch();
         let load = Load::start(client, workload.clone(), self.traffic);
-        let measured = measured_chats(self.traffic, self.point.streams);
-        let mut run = Run { trial: self, cluster, progress, load, measured, exchanges: Vec::new() };
+        let mut run = Run::new(self.point, self.traffic, load, cluster, progress);
 
         run.warm_up().await?;
-        let mut lost_counters = Vec::new();
+        let mut lost = Vec::new();
         if *scenario == Scenario::Sparse {
-            lost_counters.push(run.during("causing faults", sparse::cause_faults(cluster)).await??);
+            lost.push(run.during("causing faults", sparse::cause_faults(cluster)).await??);
         }
-        let mut warm = Snapshot::take(cluster).await?;
-        lost_counters.iter().for_each(|(victim, counters)| warm.carry(victim, counters));
+        let warm = Snapshot::take(cluster).await?.plus(&lost);
+        let outage = OptionFuture::from(
+            (*scenario == Scenario::Failover).then(|| Outage::cause(cluster, *fault, epoch)),
+        );
         let over = CancellationToken::new();
         let lag = tokio::spawn(timer_lag(over.clone()));
         let stop_timing = over.drop_guard();
-        let outage = async {
-            match scenario {
-                Scenario::Failover => {
-                    Outage::cause(cluster, self.point.fault, epoch).await.map(Some)
-                }
-                _ => Ok(None),
-            }
-        };
-        let (misses, outage) = tokio::try_join!(run.finish_measured(), outage)?;
+        let (misses, mut outage) = tokio::try_join!(run.measure(), outage.map(Option::transpose))?;
         drop(stop_timing);
 
-        let end_s = epoch.elapsed().as_secs_f64();
-        let mut exchanges = run.exchanges;
-        exchanges.extend(run.load.stop().await);
-        exchanges.sort_by_key(|each| (each.request.number, each.request.turn));
-        let mut end = Snapshot::take(cluster).await?;
-        let lost = lost_counters.iter().chain(outage.iter().flat_map(|it| &it.lost_counters));
-        lost.for_each(|(victim, counters)| end.carry(victim, counters));
+        let (end_s, measured) = (epoch.elapsed().as_secs_f64(), run.measured.clone());
+        let exchanges = run.stop().await;
+        outage.iter_mut().for_each(|outage| lost.append(&mut outage.lost_counters));
+        let end = Snapshot::take(cluster).await?.plus(&lost);
         let audit = Audit::new(end.passes_since(&at_rest, cost), &workload, &exchanges);
         let classes = self.point.fleet["peers"].as_array().filter(|_| self.arm.has_peers());
         let classes = classes.into_iter().flatten().filter_map(|class| class["name"].as_str());
@@ -131,11 +123,12 @@ impl Trial<'_> {
             nodes: end.usage_since(&warm, cost),
             generator_lag_ms: lag.await?,
             failover: outage.map(|outage| outage.effect_on(&exchanges)),
-            ..self.clients_view(&exchanges, run.measured, audit, end_s)
+            ..self.clients_view(&exchanges, measured, audit, end_s)
         };
         Ok((results, exchanges))
     }
 
+    /// The figures that come from what the clients saw. Those of `chats` are the measured ones.
     fn clients_view(
         &self,
         exchanges: &[Exchange],
@@ -215,11 +208,6 @@ impl Trial<'_> {
         Ok(workload.replaying(Replay::read(path, *seed, used)?))
     }
 
-    /// A rate that has already failed needs no more time.
-    fn has_failed(&self, misses: usize) -> bool {
-        self.point.searches_rate && misses > allowed_misses(self.point.streams)
-    }
-
     fn title(&self) -> String {
         let Self { point, arm, .. } = self;
         match self.traffic {
@@ -229,85 +217,7 @@ impl Trial<'_> {
     }
 }
 
-/// A trial under load.
-struct Run<'a> {
-    trial: &'a Trial<'a>,
-    cluster: &'a Cluster,
-    progress: &'a mut Progress,
-    load: Load,
-    /// The numbers of the chats that are measured.
-    measured: Range<u64>,
-    exchanges: Vec<Exchange>,
-}
-
-impl Run<'_> {
-    /// Returns when the first measured chat begins.
-    async fn warm_up(&mut self) -> Result<()> {
-        let first = self.measured.start;
-        while self.load.chats_begun() <= first {
-            self.progress.show("warming up", self.load.chats_begun(), first);
-            if let Ok(exchange) = timeout(POLL, self.next()).await {
-                exchange?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Keeps the load on until the last measured chat ends. Returns how many requests missed.
-    async fn finish_measured(&mut self) -> Result<usize> {
-        if self.trial.point.scenario == Scenario::Sparse {
-            let first = self.load.chats_begun();
-            self.during("measuring", sleep(sparse::MEASURED)).await?;
-            self.measured = first..self.load.chats_begun();
-        }
-        let chats = self.measured.clone();
-        let turns = self.trial.traffic.turns();
-        let (mut seen, mut ended, mut misses) = (0, 0, 0);
-        while ended < chats.end - chats.start && !self.trial.has_failed(misses) {
-            // A measured request can end, by a refusal, before the warm-up is seen to be over.
-            if seen == self.exchanges.len() {
-                self.progress.show("measuring", ended, chats.end - chats.start);
-                self.next().await?;
-            }
-            let exchange = &self.exchanges[seen];
-            seen += 1;
-            if chats.contains(&exchange.request.number) {
-                misses += usize::from(!meets_slo(exchange));
-                ended += u64::from(exchange.request.turn + 1 == turns || !exchange.is_finished());
-            }
-        }
-        Ok(misses)
-    }
-
-    /// Records the exchanges that end while `event` takes place.
-    async fn during<T>(
-        &mut self,
-        phase: &'static str,
-        event: impl Future<Output = T>,
-    ) -> Result<T> {
-        self.progress.show(phase, 0, 1);
-        let mut event = std::pin::pin!(event);
-        loop {
-            tokio::select! {
-                outcome = &mut event => return Ok(outcome),
-                recorded = self.next() => recorded?,
-            }
-        }
-    }
-
-    /// Records the next exchange to end. Cancel-safe.
-    async fn next(&mut self) -> Result<()> {
-        let planned = self.trial.point.scenario.kills_an_anchor();
-        tokio::select! {
-            exchange = self.load.next() => self.exchanges.push(exchange),
-            // Where one death is planned, a second one shows when that node's counters cannot be read.
-            death = self.cluster.next_death(), if !planned => bail!("{death}"),
-        }
-        Ok(())
-    }
-}
-
-/// Some peers never pass, so most will do.
+/// Waits until three quarters of the peers are no longer being probed. Some never pass a probe.
 async fn until_probed(cluster: &Cluster) {
     loop {
         let anchors = cluster.scrape_all(Role::Anchor).await;
@@ -319,7 +229,8 @@ async fn until_probed(cluster: &Cluster) {
     }
 }
 
-/// How late this process wakes, until `over`. A token's timestamp can be as late.
+/// Measures how late this process's timers fire, until `over`. The times that it records for tokens
+/// may be late by as much.
 async fn timer_lag(over: CancellationToken) -> Percentiles {
     let mut lags = Vec::new();
     while !over.is_cancelled() {
@@ -330,7 +241,7 @@ async fn timer_lag(over: CancellationToken) -> Percentiles {
     Sample::of(lags).percentiles()
 }
 
-/// `/tmp` is often memory, where a sync costs nothing.
+/// Where to keep the ledgers. `/tmp` is avoided: it is often in memory, where a sync costs nothing.
 fn real_disk() -> PathBuf {
     let usual = Path::new("/var/tmp");
     if std::env::var_os("TMPDIR").is_none() && usual.is_dir() {

@@ -9,7 +9,6 @@ use anyhow::{Context, Result, bail};
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
-use tokio::process::Command;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
@@ -86,7 +85,7 @@ impl<'a> Injector<'a> {
             self.start(&name).await?;
         }
         for id in std::mem::take(&mut self.drained) {
-            self.operate("resume", id).await?;
+            self.operate("resume", id).await;
         }
         let awaited = format!("every node to serve after {}", plan.what);
         let came_back = self.expect(&awaited, self.cluster.until_serving()).await;
@@ -144,11 +143,11 @@ impl<'a> Injector<'a> {
             Step::Add(id) => self.cluster.add_anchor(id)?,
             Step::Drain(id) => {
                 self.drained.push(id);
-                self.operate("drain", id).await?;
+                self.operate("drain", id).await;
             }
             Step::Remove(id) | Step::Destroy(id) => {
                 if matches!(step, Step::Remove(_)) {
-                    self.operate("remove", id).await?;
+                    self.operate("remove", id).await;
                 }
                 self.retired.push(self.cluster.retire(&Host::Anchor(id).to_string()).await?);
             }
@@ -211,26 +210,11 @@ impl<'a> Injector<'a> {
         self.cluster.spawn(&node)
     }
 
-    /// Runs `draftmesh anchors VERB ID`.
-    async fn operate(&self, verb: &str, id: u32) -> Result<()> {
-        let nodes = self.cluster.manifest().nodes;
-        let anchors = nodes.iter().filter(|node| node.role == Role::Anchor);
-        let addresses: Vec<&str> = anchors.filter_map(|node| node.flag("--listen")).collect();
-        let mut command = Command::new(&self.programs[0]);
-        command.args([
-            "anchors",
-            verb,
-            &id.to_string(),
-            "--wait=1m",
-            "--anchors",
-            &addresses.join(","),
-        ]);
-        let output = command.arg("--secrets").args(nodes[0].flag("--secrets")).output().await?;
-        if !output.status.success() {
-            let said = String::from_utf8_lossy(&output.stderr);
-            self.violation(Rule::Recovers, format!("`anchors {verb} {id}` failed: {said}"));
+    /// Runs `draftmesh anchors VERB ID`, and records a violation if that fails.
+    async fn operate(&self, verb: &str, id: u32) {
+        if let Err(error) = self.cluster.administer(verb, &Host::Anchor(id).to_string()).await {
+            self.violation(Rule::Recovers, format!("{error:#}"));
         }
-        Ok(())
     }
 
     /// Returns whether `event` came in time.

@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::{Report, Rule};
-use crate::history::{Attempt, Chat, Ending, Event, Millis};
-use crate::oracle::Reply;
+use crate::history::{Attempt, Chat, Ending, Event, Millis, Reply};
 
 /// The first event that any attempt got at each position.
 type Merged<'a> = BTreeMap<u64, &'a Event>;

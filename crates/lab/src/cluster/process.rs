@@ -92,7 +92,7 @@ impl Process {
     }
 
     /// Waits for the end, and describes it with the last lines of the log.
-    pub(super) async fn obituary(&self) -> String {
+    pub(super) async fn describe_exit(&self) -> String {
         let how = self.exited().await;
         let log = fs::read(&self.log).unwrap_or_default();
         let log = String::from_utf8_lossy(&log);

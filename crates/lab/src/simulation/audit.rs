@@ -11,7 +11,6 @@ use replication::{DiskCopy, MemoryDisk};
 use tokio::time::timeout;
 
 use super::monitor::{Delivered, Monitor, now};
-use super::nodes::CACHE_TOKENS;
 use crate::check::Rule;
 use crate::faults::Host;
 
@@ -26,7 +25,12 @@ impl Delivered {
 }
 
 /// Has a replica catch up, at once when it begins to serve and often thereafter.
-pub(super) async fn keep_reading(node: Host, ledger: Ledger, monitor: Monitor) -> Infallible {
+pub(super) async fn keep_reading(
+    node: Host,
+    ledger: Ledger,
+    cache_tokens: usize,
+    monitor: Monitor,
+) -> Infallible {
     let mut serving = ledger.serving();
     loop {
         _ = timeout(BETWEEN_READS, serving.changed()).await;
@@ -38,7 +42,7 @@ pub(super) async fn keep_reading(node: Host, ledger: Ledger, monitor: Monitor) -
             monitor.fail(Rule::Durable, format!("{node} caught up with {held:?} of {part:?}"));
         }
         // Running streams may never reserve more than all the anchors but one can hold.
-        let capacity = (monitor.seen().most_anchors - 1) * CACHE_TOKENS;
+        let capacity = (monitor.seen().most_anchors - 1) * cache_tokens;
         if state.reserved() > capacity as u64 {
             monitor.fail(Rule::NoOverbooking, format!("{} tokens are reserved", state.reserved()));
         }

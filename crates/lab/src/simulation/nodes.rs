@@ -29,7 +29,7 @@ use crate::history::Setup;
 pub(super) const API_KEYS: [&str; 3] = ["ash", "elm", "oak"];
 const JOIN_TOKEN: &str = "join";
 /// Room for about five of the clients' streams, so that a few dozen clients are an overload.
-pub(super) const CACHE_TOKENS: usize = 600;
+const CACHE_TOKENS: usize = 600;
 
 /// Each but the babbler, whose thousands of frames a millisecond would be most of a seed's cost.
 const HOSTILE: [Behaviour; 11] = [
@@ -139,7 +139,7 @@ pub(super) async fn anchor(
     tokio::select! {
         biased;
         ended = anchor.run(launch.stop.cancelled()) => Ok(ended?),
-        never = audit::keep_reading(Host::Anchor(id), ledger, monitor) => match never {},
+        never = audit::keep_reading(Host::Anchor(id), ledger, CACHE_TOKENS, monitor) => match never {},
     }
 }
 

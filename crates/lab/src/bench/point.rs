@@ -1,0 +1,97 @@
+//! One point of a scenario: a load, a fleet and a cost, under which the arms are compared.
+
+use std::fmt;
+use std::path::PathBuf;
+
+use cost::Cost;
+use protocol::Privacy;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use super::failover::Fault;
+use super::formula::ANCHORS;
+use super::scenario::Scenario;
+use crate::load::Traffic;
+use crate::workload::Requests;
+
+/// Everything that the arms of one comparison share.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Point {
+    pub(super) scenario: Scenario,
+    pub(super) name: String,
+    /// In a sweep, the name of the quantity that varies, and its value at this point.
+    pub(super) swept: Option<(String, f64)>,
+    pub(super) seed: u64,
+    pub(super) anchors: usize,
+    pub(super) gateways: usize,
+    pub(super) traffic: Traffic,
+    /// Whether this is a search for goodput. The rate of `traffic` is then only the first to try.
+    pub(super) searches_rate: bool,
+    /// How many streams are measured.
+    pub(super) streams: usize,
+    #[serde(flatten)]
+    pub(super) requests: Requests,
+    /// The recorded trace that gives the lengths and arrival times, if any.
+    pub(super) replay: Option<PathBuf>,
+    pub(super) cost_name: String,
+    pub(super) cost: Cost,
+    pub(super) pacing: String,
+    pub(super) link_gbit: f64,
+    pub(super) fault: Fault,
+    pub(super) policy: serde_json::Map<String, Value>,
+    /// The contents of the fleet file.
+    pub(super) fleet: Value,
+}
+
+impl Point {
+    pub(super) fn peers(&self) -> u64 {
+        let classes = self.fleet["peers"].as_array().into_iter().flatten();
+        classes.filter_map(|class| class["count"].as_u64()).sum()
+    }
+
+    /// The number of clients for each three anchors, if the cost formula can predict this load.
+    /// It cannot predict open-loop arrivals, chats of several turns, or a failover.
+    pub(super) fn steady_clients(&self) -> Option<usize> {
+        match self.traffic {
+            Traffic::Closed { clients, turns: 1 } if self.scenario != Scenario::Failover => {
+                Some(clients * ANCHORS / self.anchors)
+            }
+            _ => None,
+        }
+    }
+}
+
+impl fmt::Display for Point {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        match self.traffic {
+            Traffic::Closed { clients, turns: 1 } => write!(out, "{clients} clients")?,
+            Traffic::Closed { clients, turns } => write!(out, "{clients} chats of {turns} turns")?,
+            Traffic::Open { .. } if self.searches_rate => write!(out, "bursty arrivals")?,
+            Traffic::Open { per_second } => write!(out, "{per_second} bursty arrivals a second")?,
+        }
+        let Requests { dataset, max_reply_tokens, think_s, privacy, attack, .. } = self.requests;
+        write!(out, ", the {:?} dataset", dataset.unwrap_or_default())?;
+        if let Some(path) = &self.replay {
+            write!(out, ", replaying {}", path.display())?;
+        }
+        max_reply_tokens
+            .iter()
+            .try_for_each(|most| write!(out, ", replies cut to {most} tokens"))?;
+        attack.iter().try_for_each(|attack| write!(out, ", under the {attack:?} attack"))?;
+        if privacy > Privacy::Open {
+            write!(out, ", all {privacy}")?;
+        }
+        if think_s > 0 {
+            write!(out, ", {think_s} s of think time")?;
+        }
+        let Self { cost_name, seed, .. } = self;
+        write!(out, ", {} peers, {} anchors at the {cost_name} cost", self.peers(), self.anchors)?;
+        if self.pacing == "sleep" {
+            write!(out, ", sleeping through their passes")?;
+        }
+        if !self.policy.is_empty() {
+            write!(out, ", policy {}", Value::Object(self.policy.clone()))?;
+        }
+        write!(out, ", seed {seed}")
+    }
+}
