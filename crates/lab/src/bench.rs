@@ -1,7 +1,8 @@
 //! The benchmark: the same requests to the same anchors, with peers and without.
 //!
-//! A [`Scenario`] is a list of points. A trial runs one arm of one point on a fresh cluster and
-//! yields its figures. A [`Report`] compares the arms, and holds them to the rules.
+//! A [`Scenario`] has one or more points, each of which is a load, a fleet and a cost. A trial runs
+//! one arm of one point on a fresh cluster. A [`Report`] compares the arms' results, and checks the
+//! rules that decide whether a run counts.
 
 mod chart;
 mod counters;

@@ -31,7 +31,8 @@ use crate::users::Users;
 const GRACE: Millis = 10_000;
 const RETENTION: Millis = 30_000;
 
-/// Time without faults at both ends: to fill up, and to see whether every anchor gets work again.
+/// A run begins and ends with this long without faults. The first lets the load build up, and the
+/// second shows whether every anchor gets streams again.
 const CALM: Duration = Duration::from_secs(8);
 
 /// What to run.
@@ -45,7 +46,8 @@ pub struct Settings {
     pub load: Load,
     /// Inflicted in a random order.
     pub faults: Vec<Kind>,
-    /// How long to wait for erased text to leave the disks. `None` skips all that follows the load.
+    /// How long to wait for erased text to leave the disks. `None` skips every check of erasure and
+    /// of abandoned streams.
     pub erasure_wait: Option<Duration>,
 }
 
@@ -88,8 +90,8 @@ pub async fn run(settings: Settings) -> Result<PathBuf> {
     Ok(path)
 }
 
-/// Scans while the text should still be there, which shows that the scan can see it, and then
-/// until it is gone.
+/// Scans the disks for patrons' text until it is gone, or until `wait` after it was due to be. The
+/// first scan comes before any erasure is due, to show that a scan can find the text.
 async fn watch_erasure(
     pieces: Pieces,
     folders: Vec<PathBuf>,

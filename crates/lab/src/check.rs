@@ -20,13 +20,16 @@ pub use crate::history::{Rule, Violation};
 /// What `draftmesh generate` says, by chat number.
 pub type Expected = BTreeMap<u64, Reply>;
 
-/// How often each kind of thing happened, since a rule that met no evidence has shown nothing.
+/// How often each kind of event happened, such as a resume. A rule about resumes shows nothing in a
+/// run that had none, so the report prints these counts.
 pub type Evidence = BTreeMap<String, u64>;
 
-/// A fault still explains what happens this soon after every node serves again.
+/// A failure may still be blamed on a fault for this long after every node serves again.
 const AFTERMATH: Millis = 1_000;
+/// If no one recorded when every node served again, that is taken to be this long after the fault.
 const ASSUMED_RECOVERY: Millis = 10_000;
-/// What a partial failure may cost, or a restart beside a dead anchor once it is back.
+/// The longest gap that a partial failure may cause. It is also the longest that may follow an
+/// anchor's restart while another anchor is dead.
 const LONGEST_PAUSE: Millis = 5_000;
 const SHOWN_PER_RULE: usize = 5;
 
@@ -102,6 +105,7 @@ impl Fault {
         self.from <= *span.end() && *span.start() <= self.over()
     }
 
+    /// The last moment at which a failure may be blamed on it.
     fn over(&self) -> Millis {
         match self.harm {
             Harm::Restart => self.until + LONGEST_PAUSE,

@@ -30,7 +30,8 @@ pub struct Client {
     pub http: Http,
     /// The clock of the history: the wall clock, unless it is changed.
     pub clock: fn() -> Millis,
-    /// Ask as patrons, with no API key. Each caller is then a branch, at a loopback address of its own.
+    /// Whether to ask as patrons, with no API key. Each caller then has a loopback address of its
+    /// own, as each branch of a library has its own address.
     pub as_patrons: bool,
     urls: Vec<String>,
     keys: Vec<String>,
@@ -147,7 +148,8 @@ impl Client {
         }?)
     }
 
-    /// Reads until the client leaves or the body ends, since how it ends matters too.
+    /// Reads events until the client chooses to leave or the body ends. It reads on after `[DONE]`,
+    /// because anything that follows is an error.
     async fn read_events(
         &self,
         body: impl Stream<Item = hyper::Result<impl AsRef<[u8]>>> + Unpin,

@@ -40,7 +40,7 @@ pub struct Cluster {
     manifest_path: PathBuf,
     processes: Mutex<BTreeMap<String, Process>>,
     start_timeout: Duration,
-    /// Neither, if the nodes run elsewhere.
+    /// This and `ports` are `None` for a cluster that was started elsewhere.
     watchdog: Option<Watchdog>,
     ports: Option<Ports>,
 }
@@ -76,7 +76,8 @@ impl Cluster {
         let founding = secrets::found(&settings.data, &layout.first_anchor);
         cluster.starting("the cluster to be founded", founding).await??;
         cluster.starting("the cluster to serve", cluster.until_serving()).await?;
-        // Peers come last so that none backs off, and so that their clocks start with the service.
+        // Peers start last. They would otherwise back off while the anchors refuse them, and a
+        // turncoat would count down to its turn before the service had begun.
         cluster.nodes(Role::Fleet).try_for_each(|node| cluster.spawn(node))?;
         cluster.nodes(Role::Peer).try_for_each(|node| cluster.spawn(node))?;
         cluster.starting("the peers to join", cluster.until_joined(layout.peers)).await?;
@@ -266,7 +267,7 @@ impl Cluster {
         Ok(())
     }
 
-    /// Tools wait for this file to appear, so it must appear whole.
+    /// Tools read this file as soon as it appears, so it is written elsewhere and then renamed.
     fn write_manifest(&self) -> Result<()> {
         let draft = self.manifest_path.with_extension("new");
         secrets::write_private(&draft, &serde_json::to_string_pretty(&self.manifest())?)?;

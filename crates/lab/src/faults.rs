@@ -33,8 +33,9 @@ pub(crate) struct Plan {
 }
 
 impl Plan {
-    /// The first of `anchors` is the victim. A `brief` plan waits a fifth as long.
-    /// A packet is large if it has more than one of `large_bytes`.
+    /// Chooses a fault's details at random. The first of `anchors` is the victim. A `brief` plan
+    /// waits a fifth as long. If the fault drops large packets, its size limit is one of
+    /// `large_bytes`.
     pub(crate) fn draw(
         kind: Kind,
         anchors: &[u32],
@@ -52,12 +53,12 @@ impl Plan {
     }
 }
 
-/// The faults that are in force, as the checker will be told of them.
+/// The faults that are in force now. They are recorded in the history once they are undone.
 #[derive(Default)]
 pub(crate) struct InForce(pub(crate) Vec<Fault>);
 
 impl InForce {
-    /// Call it before each of a plan's steps.
+    /// Notes a step that begins or ends a harm. Call it before each of a plan's steps.
     pub(crate) fn note(&mut self, plan: &Plan, step: Step, now: Millis) {
         match (step, self.0.last_mut()) {
             (Step::Begin(harm), _) => {
@@ -78,7 +79,8 @@ impl InForce {
         }
     }
 
-    /// The last step of a plan is done, which began the faults from `first` on.
+    /// Notes that a plan's last step is done, so the faults from index `first` on are certainly in
+    /// force.
     pub(crate) fn took_hold(&mut self, first: usize, now: Millis) {
         self.0[first..]
             .iter_mut()
@@ -141,7 +143,7 @@ impl Planner<'_> {
             | Kind::CutGateway => self.gateway(kind),
             _ => self.other(kind),
         }
-        // Either it ends in the middle of the failover, or it outlasts the limit on gaps.
+        // A fault is either undone in the middle of the failover, or lasts longer than any gap may.
         if !kind.is_lasting() && self.rng.random_bool(0.3) { 100..1_500 } else { 5_500..7_000 }
     }
 
@@ -239,7 +241,8 @@ impl Planner<'_> {
         let lose_disk = [Step::PowerLoss(id), Step::LoseDisk(id, loss)];
         self.cut_both_ways(behind, &anchors);
         self.wait(if self.brief { 500..4_000 } else { 2_000..3_000 });
-        // These orders may leave a quorum by chance, so the checker could not rely on an outage.
+        // This variant may leave a quorum by chance, so the checker could not insist on an outage.
+        // It is used only for brief plans, which overlap others and are not checked for that.
         if self.brief && self.rng.random_ratio(3, 4) {
             self.steps.extend(lose_disk.into_iter().chain([Step::Start(victim), Step::Heal]));
             if self.coin() {
@@ -307,7 +310,8 @@ impl Planner<'_> {
         }
     }
 
-    /// A brief plan has no time to let a copy grow old, and takes the last one that was made.
+    /// Plans a return to an earlier copy of the victim's disk. A full plan makes a copy and lets it
+    /// grow old. A brief plan has no time for that, and uses the last copy that was made.
     fn old_disk(&mut self) -> DiskLoss {
         if !self.brief {
             self.steps.push(Step::CopyDisk(self.anchors[0]));

@@ -22,7 +22,8 @@ pub use self::violation::{Rule, Violation};
 /// A moment or a length of time.
 pub type Millis = u64;
 
-/// Chats from this number up are tiny, and are sent at fixed intervals beside the load.
+/// Chats from this number up are probes: tiny requests that are sent at fixed intervals beside the
+/// load, to show at each moment whether a new request would be accepted.
 pub const FIRST_PROBE: u64 = 1_000_000_000;
 
 /// The wall clock, which other machines share.
@@ -124,7 +125,7 @@ pub struct Chat {
 pub struct Attempt {
     /// The gateway's place in the list of URLs.
     pub gateway: usize,
-    /// Sent instead of the chat's body.
+    /// A different body that was sent with the same key, which the gateway must refuse.
     pub other_body: Option<Value>,
     /// Its Last-Event-ID.
     pub after: Option<u64>,
@@ -208,7 +209,8 @@ pub struct Fault {
     pub what: String,
     /// Which promises apply meanwhile.
     pub harm: Harm,
-    /// All it does is to end one anchor's process or drain it, which the others learn at once.
+    /// Whether the other anchors learn of it at once, as they do when a process is killed,
+    /// terminated or drained. A fault that only makes an anchor silent is found later.
     #[serde(default)]
     pub is_noticed: bool,
     /// It began no earlier than this.
@@ -234,7 +236,8 @@ pub enum Harm {
     OneAnchor,
     /// Some of one anchor's packets, so that it may look well to the others.
     Partial,
-    /// One anchor, `until` it is started again, while another has been dead for 15 s.
+    /// One anchor, while another has already been dead for 15 s. The fault's `until` is when this
+    /// one is started again.
     Restart,
     /// So many anchors that nothing can safely be committed.
     Quorum,

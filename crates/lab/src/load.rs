@@ -15,10 +15,11 @@ use tokio_util::sync::CancellationToken;
 use crate::client::{Client, Exchange};
 use crate::workload::{CallerAttack, SampleRequest, Workload};
 
-/// More clients than this have more anchors to prefill for them, and take no longer to start.
+/// A load of more clients than this starts them closer together, so that starting takes no longer.
+/// It also has more anchors to prefill for them.
 const MOST_STAGGERED: u32 = 600;
 
-/// Keeps a refused client from burning through requests.
+/// A client waits this long after a failure, or it would use up request numbers in a tight loop.
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(250);
 
 /// When requests are sent.
@@ -158,7 +159,8 @@ impl Clients {
     async fn keep_arriving(self: Arc<Self>, per_second: f64, report: mpsc::Sender<Exchange>) {
         let mut running = JoinSet::new();
         for arrival in self.workload.arrivals(per_second) {
-            // Written before it is due, so that the writing is no part of the wait.
+            // The request is generated before it is due, so that generating it is not part of its
+            // TTFT.
             let request = self.begin_chat().await;
             let due = sleep_until(self.client.epoch() + arrival);
             if self.hang_up.run_until_cancelled(due).await.is_none() {
@@ -181,7 +183,8 @@ impl Clients {
         self.generate(move |workload| workload.request(number)).await
     }
 
-    /// Writing a long prompt takes milliseconds, which must not delay anyone's timestamps.
+    /// Generates a request on another thread. A long prompt takes milliseconds, which would
+    /// otherwise delay the timestamps of other clients' tokens.
     async fn generate(
         &self,
         request: impl FnOnce(&Workload) -> SampleRequest + Send + 'static,

@@ -90,7 +90,8 @@ pub fn run_all(seeds: Range<u64>, at_once: NonZero<usize>, report: impl FnMut(Ou
         for _ in 0..at_once.get() {
             scope.spawn(|| {
                 while let Some(seed) = next() {
-                    // Libraries keep state in their threads, and none of it may reach the next seed.
+                    // Each seed gets a new thread, since libraries' thread-local state would
+                    // otherwise make a seed's run depend on the seed before it.
                     let fresh = std::thread::Builder::new().name(format!("seed {seed}"));
                     let running =
                         fresh.spawn(move || run(seed)).expect("there is a thread to spare");

@@ -28,7 +28,8 @@ const OVERLOAD_PER_SECOND: f64 = 130.0;
 /// The share of requests that may have a schema, tools, penalties or log probabilities.
 const CONSTRAINED_SHARE: f64 = 0.3;
 
-/// Not the first caller, whose key has no quota of its own.
+/// The caller that floods the cluster under overload. It is not the first caller, whose key has no
+/// quota.
 const GREEDY_CALLER: usize = CALLERS - 1;
 
 /// How many in a hundred users have each behaviour.
@@ -43,13 +44,14 @@ const SHARES: [(Behaviour, u32); 8] = [
     (Abandoning, 3),
 ];
 
-/// So few users would often lack a behaviour if they drew theirs.
+/// The behaviours of the simulation's seven users. They are fixed, because so few random draws
+/// would often leave a behaviour out.
 const TINY: [Behaviour; 7] = [Stock, Stock, Stock, Resuming, Reconnecting, Racing, Erasing];
 
-/// Longer than any anchor can generate within a grace period.
+/// The length of a reply that is meant to be still running when its grace period ends.
 const ENDLESS_TOKENS: u64 = 5_000;
 
-/// Far beyond the numbers of the other probes.
+/// The number of the first probe that erases its stream. The other probes never count this high.
 const FIRST_ERASER: u64 = 2 * FIRST_PROBE;
 
 /// Told of each token as it arrives.
@@ -63,7 +65,8 @@ pub struct Users {
     setup: Setup,
     recorder: Arc<dyn Recorder>,
     workload: Workload,
-    /// Keeps this run's keys apart from those of an earlier one with the same seed.
+    /// When the run began. It is part of each Idempotency-Key, so that a second run with the same
+    /// seed does not resume the first one's streams.
     began: Millis,
     next_number: AtomicU64,
 }
@@ -93,7 +96,8 @@ impl Users {
     /// Sends requests until `stop`, and returns when the last of them has ended.
     pub async fn run(self: Arc<Self>, stop: CancellationToken) {
         let mut users = JoinSet::new();
-        // The loads are given for three anchors. More get as many each, in as short a time.
+        // Loads are stated for three anchors. A larger cluster gets as many users for each anchor,
+        // and starts them closer together.
         let anchors = self.setup.anchors.max(3);
         let behaviours = match self.setup.load {
             Load::Tiny => TINY.map(Some).into(),
@@ -180,7 +184,8 @@ impl Users {
         }
     }
 
-    /// Sends tiny requests at fixed intervals, since in an outage every other user is mid-reply.
+    /// Sends tiny requests at fixed intervals. During an outage the other users are all waiting in
+    /// the middle of a reply, so without these no new request would test it.
     async fn keep_probing(self: Arc<Self>, behaviour: Behaviour, stop: CancellationToken) {
         let (first, reply_tokens, every) = match behaviour {
             Erasing => (FIRST_ERASER, 30, Duration::from_millis(500)),
@@ -223,7 +228,8 @@ impl Users {
 /// Makes some of the benchmark's requests awkward.
 fn vary(body: &mut Value, behaviour: Behaviour, rng: &mut StdRng) {
     if rng.random_bool(0.25) {
-        // Scraps of prose begin often in a reply, span tokens, and now and then come whole.
+        // The stop strings are scraps of prose. A reply often matches the start of one, which makes
+        // the gateway hold text back, and sometimes matches all of it.
         let weights = Weights::built_in();
         let scrap = |_| weights.prose(rng.random(), 12).chars().skip(3).take(7).collect();
         body["stop"] = (0..4).map(scrap).collect::<Vec<String>>().into();
@@ -237,7 +243,8 @@ fn vary(body: &mut Value, behaviour: Behaviour, rng: &mut StdRng) {
     } else if rng.random_bool(0.2) {
         body["temperature"] = 0.0.into();
     }
-    // With no seed to make a reply again, only a stream that was kept can repeat it.
+    // A request with no seed gets a random one. If the cluster lost such a stream and began it
+    // again, the reply would differ, and the checker would see that.
     if rng.random_bool(0.4) {
         body.as_object_mut().expect("a body is an object").remove("seed");
     }

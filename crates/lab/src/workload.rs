@@ -94,8 +94,8 @@ pub(crate) fn has_system_prompt(prompt: &[Token], tokenizer: &dyn Tokenizer) -> 
 
 /// When requests arrive, at a mean of `per_second`.
 ///
-/// The gaps follow a gamma law of shape one half, so they vary twice as much as a Poisson
-/// process's. One seed gives the same bursts at every rate, stretched.
+/// The gaps follow a gamma distribution of shape one half, so their variance is twice that of a
+/// Poisson process. One seed gives the same pattern of bursts at every rate.
 pub fn arrivals(seed: u64, per_second: f64) -> impl Iterator<Item = Duration> {
     let gaps = Gamma::new(0.5, 2.0).expect("both parameters are positive");
     StdRng::seed_from_u64(seed).sample_iter(gaps).scan(0.0, move |seconds, gap: f64| {
@@ -272,8 +272,9 @@ impl Workload {
         Duration::from_secs(self.requests.think_s.into()).mul_f64(multiple)
     }
 
-    /// The fewest prompt tokens that anchors could prefill to give these replies: each distinct
-    /// prefix of a caller's texts once, but for the tokens that were decoded.
+    /// The fewest prompt tokens that anchors could have prefilled to give these replies, with a
+    /// perfect prefix cache. Each distinct prefix of a caller's texts counts once. Reply tokens do
+    /// not count, even when a later turn repeats them, since decoding has already cached them.
     pub fn needed_prefill<'a>(
         &self,
         replies: impl Iterator<Item = (&'a SampleRequest, &'a [u32])>,
@@ -286,7 +287,8 @@ impl Workload {
             (request.caller, tokens.collect())
         };
         let mut texts: Vec<(usize, Vec<u32>)> = replies.map(text).collect();
-        // In sorted order, a text shares the most with its predecessor.
+        // Once the texts are sorted, the longest prefix that one shares with any earlier text is
+        // the prefix that it shares with the text just before it.
         texts.sort_unstable();
         let repeated = texts.windows(2).filter(|pair| pair[0].0 == pair[1].0);
         let repeated = repeated
@@ -333,7 +335,8 @@ impl Workload {
         loop {
             let tokens = self.tokenizer.encode_chat(messages).len();
             let (text, excess) = (&mut messages[last].content, tokens.saturating_sub(length));
-            // Two bytes are less than a token holds, so the cuts close in from above.
+            // A token holds more than two bytes on average, so cutting two for each excess token
+            // approaches the length from above.
             let keep = text.floor_char_boundary(text.len().saturating_sub(2 * excess));
             if excess == 0 || keep == 0 {
                 return tokens;

@@ -1,4 +1,4 @@
-//! What the nodes say they did.
+//! The nodes' own counters of their work, which the report shows and the rules check.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -85,7 +85,7 @@ impl Snapshot {
     }
 }
 
-/// Zero where there is no `/proc`.
+/// The CPU time of an anchor's model thread, or zero on a system with no `/proc`.
 fn model_thread_cpu_s(pid: u32) -> f64 {
     let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
     let ticks = threads.filter_map(|thread| {
@@ -188,11 +188,12 @@ impl Passes {
     }
 }
 
-/// The anchors' account of a whole trial, beside the clients'.
+/// What the anchors counted over a whole trial, beside what the clients sent and received.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Audit {
     pub(super) anchors: Passes,
-    /// Streams that got a token. The pass that ends a prompt yields the first.
+    /// How many streams got a token. A stream's first token comes from its prefill, so the anchors
+    /// count it neither as decoded nor as drafted.
     pub(super) streams: f64,
     pub(super) received_tokens: f64,
     pub(super) sent_prompt_tokens: f64,

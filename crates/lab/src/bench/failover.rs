@@ -15,7 +15,7 @@ use crate::client::Exchange;
 use crate::cluster::{Cluster, Role};
 use crate::scrape::Metrics;
 
-/// Counted from the start of measurement.
+/// The time from the start of measurement until the fault.
 const BEFORE_FAULT: Duration = Duration::from_secs(10);
 const DOWN: Duration = Duration::from_secs(20);
 /// The trial lasts at least this long after the restart, to show the anchor's return.
@@ -53,9 +53,9 @@ pub(super) struct Failover {
     /// When the victim had exited, or had been drained.
     pub(super) gone_s: f64,
     pub(super) restarted_s: f64,
-    /// Streams that a victim had been given and had not finished.
+    /// How many streams were running on an anchor when it was stopped, and so had to move.
     pub(super) moved: usize,
-    /// Each stream's longest gap, over those that moved.
+    /// Percentiles of the longest gap of each stream that moved.
     pub(super) moved_gap_ms: Percentiles,
     /// The same over every other stream that ran after the kill.
     pub(super) unmoved_gap_ms: Percentiles,
@@ -118,8 +118,9 @@ impl Outage {
         Ok(Self { fault, victims, lost_counters, led_the_ledger, killed, gone, restarted })
     }
 
-    /// From outside, only a stream's first anchor is known. One that is later handed back to the
-    /// returning anchor counts as unmoved, which can only make that figure worse.
+    /// A client learns only which anchor began its stream. A stream that moves later, to balance
+    /// the returning anchor, therefore counts as unmoved. That can only make the unmoved figure
+    /// worse.
     pub(super) fn effect_on(&self, exchanges: &[Exchange]) -> Failover {
         let (moved, unmoved): (Vec<_>, Vec<_>) = exchanges
             .iter()

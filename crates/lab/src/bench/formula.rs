@@ -9,7 +9,7 @@ use super::slo::TPOT_SLO;
 use super::statistics::milliseconds;
 use crate::workload::Dataset;
 
-/// The cluster for which loads and fleets are stated.
+/// Every scenario states its load and its fleet for this many anchors.
 pub(super) const ANCHORS: usize = 3;
 
 /// Totals over some streams.
@@ -36,7 +36,7 @@ impl TokenTotals {
         totals
     }
 
-    /// A dataset's long-run mix.
+    /// The totals of a large sample from a dataset.
     fn of_dataset(dataset: Dataset) -> Self {
         let rng = &mut StdRng::seed_from_u64(0);
         Self::of((0..20_000).map(|_| dataset.lengths(rng)))
@@ -47,7 +47,8 @@ impl TokenTotals {
         Self { prompt_tokens: share * self.prompt_tokens, ..self }
     }
 
-    /// The context of a running stream. Long replies run longer, so they count for more.
+    /// The mean context of a stream that is running. A long reply runs for more passes, so it
+    /// weighs more in this mean.
     pub(super) fn mean_context(&self) -> f64 {
         self.context_tokens / self.reply_tokens.max(1.0)
     }
@@ -71,7 +72,8 @@ pub(super) fn streams_in(seconds: f64, cost: &Cost, clients: usize) -> usize {
     (clients as f64 * seconds / lifetime_s) as usize
 }
 
-/// Nine tenths of the arrival rate at which the *mean* stream would just meet the SLO.
+/// The first rate to try in a search for goodput: nine tenths of the arrival rate at which the
+/// *mean* stream would just meet the SLO.
 pub(super) fn likely_goodput(cost: &Cost, dataset: Dataset) -> Result<f64> {
     let (totals, limit_ms) = (TokenTotals::of_dataset(dataset), milliseconds(TPOT_SLO));
     let running = ANCHORS as f64 * (limit_ms - cost.pass_ms) / totals.per_stream_ms(cost);

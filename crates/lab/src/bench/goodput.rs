@@ -11,11 +11,12 @@ use super::slo::allowed_misses;
 use super::trial::Trial;
 use crate::load::Traffic;
 
-/// The rate moves by this factor until one has passed and one has failed.
+/// The rate is raised or lowered by this factor until one rate has passed and another has failed.
 const STRIDE: f64 = 1.2;
-/// The search ends when those two are this close, which takes two halvings of a stride.
+/// The search ends when the lowest rate that failed is within this factor of the highest that
+/// passed. From one stride apart, that takes two more trials.
 const PRECISION: f64 = 1.05;
-/// Drafts are expected to help by about this much, so their search starts there.
+/// An arm with drafts starts its search at this multiple of the formula's estimate.
 const EXPECTED_GAIN: f64 = 1.4;
 const MOST_ATTEMPTS: usize = 10;
 

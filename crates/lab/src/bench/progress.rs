@@ -1,4 +1,4 @@
-//! Shows that a trial is getting on: a bar on a terminal, and a line now and then in a log.
+//! Shows a trial's progress: as a bar on a terminal, and otherwise as a line every 15 s.
 
 use std::time::{Duration, Instant};
 
@@ -21,7 +21,7 @@ impl Progress {
         Self { bar, last_line: Instant::now() }
     }
 
-    /// `done` of the `steps` of a phase are behind.
+    /// Shows that `done` of a phase's `steps` are complete.
     pub(super) fn show(&mut self, phase: &'static str, done: u64, steps: u64) {
         let begins = self.bar.message() != phase;
         self.bar.set_message(phase);
@@ -34,7 +34,7 @@ impl Progress {
         }
     }
 
-    /// Leaves a line behind.
+    /// Replaces the bar with a line that gives the result.
     pub(super) fn finish(self, result: &str) {
         self.bar.finish_and_clear();
         eprintln!("{}: {result}", self.bar.prefix());

@@ -12,18 +12,19 @@ use super::timeline::Timeline;
 use crate::client::Exchange;
 use crate::load::Traffic;
 
-/// Longer than nearly every stream, so that the number running has settled.
+/// The warm-up of an open-loop run. Nearly every stream is shorter than this, so by its end the
+/// number of running streams has settled.
 const OPEN_WARM_UP_S: f64 = 30.0;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Results {
-    /// Of the measured streams.
+    /// The latencies of all the measured streams.
     pub(super) all: Latencies,
-    /// Of those that were private, if any were.
+    /// The same for the private streams alone, if there were any.
     pub(super) private: Option<Latencies>,
-    /// Of those that had a schema or penalties, if any had.
+    /// The same for the streams with a schema or penalties, if there were any.
     pub(super) constrained: Option<Latencies>,
-    /// Of the rest, if there were either.
+    /// The same for the streams in neither of those groups, if either group exists.
     pub(super) others: Option<Latencies>,
     /// In `pilot`, the TPOT of each measured stream, by the number of its request.
     pub(super) tpot_by_request_ms: BTreeMap<u64, f64>,
@@ -32,7 +33,8 @@ pub(super) struct Results {
     /// Measured requests that missed goodput's SLO.
     pub(super) misses: usize,
 
-    /// Every request of the trial, measured or not, counts for this and the next three.
+    /// How many requests were sent. This and the next three fields cover the whole trial, including
+    /// its warm-up.
     pub(super) requests: usize,
     pub(super) refusals: usize,
     pub(super) broken: Vec<String>,
@@ -41,13 +43,14 @@ pub(super) struct Results {
     /// When the first measured request was sent, and when the last ended, in seconds.
     pub(super) measured_s: (f64, f64),
     pub(super) timeline: Timeline,
-    /// While measuring.
+    /// Each node's work during the measurement.
     pub(super) nodes: Vec<Usage>,
     pub(super) audit: Audit,
     /// How late the load generator's own timers fired, which bounds its timestamps' error.
     pub(super) generator_lag_ms: Percentiles,
 
-    /// By class of peers. A chat counts once for each fleet process that saw it.
+    /// How many chats each class of peers was sent. If a class runs in several processes, a chat
+    /// counts once for each process that saw it.
     pub(super) chats_read: BTreeMap<String, f64>,
     pub(super) failover: Option<Failover>,
     /// The rates that a search tried. The other figures are those of the best.
@@ -66,7 +69,8 @@ impl Results {
         [("all", &self.all)].into_iter().chain(apart)
     }
 
-    /// A failover's worst may fall on a stream that was not among the measured ones.
+    /// The longest wait between two tokens. In `failover` this covers every stream that ran through
+    /// the fault, since the worst gap may belong to one that was not measured.
     pub(super) fn longest_gap_ms(&self) -> f64 {
         let gaps = self.failover.iter().flat_map(|it| [it.moved_gap_ms.max, it.unmoved_gap_ms.max]);
         gaps.fold(self.all.longest_gap_ms.max, f64::max)
@@ -152,10 +156,12 @@ pub(super) struct Speedup {
     pub(super) from_send_p99: f64,
 }
 
-/// The numbers of the chats that are measured: the same in every arm, whichever finish first.
+/// The numbers of the chats that are measured. Chats are chosen by number, and not by when they
+/// finish, so that every arm measures the same requests.
 pub(super) fn measured_chats(traffic: Traffic, streams: usize) -> std::ops::Range<u64> {
     let (warm_up, chats) = match traffic {
-        // Two rounds take the clients out of step. A few clients get four, since peers need time.
+        // After two chats each, the clients no longer begin their chats together. Up to 12 clients
+        // get four chats each, which gives the anchors time to find the good peers.
         Traffic::Closed { clients, turns } => {
             ((4 * clients).min(48).max(2 * clients), streams.div_ceil(turns))
         }

@@ -19,7 +19,7 @@ const WORST_SLOWDOWN: f64 = 1.2;
 /// In `shared`, the most that anchors may prefill for each token that they must.
 const WORST_PREFILL_EXCESS: f64 = 1.1;
 
-/// One condition, and how the run stood to it.
+/// One condition for one arm, whether it held, and the figures that show this.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Rule {
     pub(super) arm: Arm,
@@ -42,7 +42,7 @@ pub(super) fn check(point: &Point, arms: &BTreeMap<Arm, Results>) -> Vec<Rule> {
         findings.extend(copies(point, results));
         match (arm, arms.get(&Arm::NoPeers)) {
             (Arm::NoPeers, _) => findings.extend(fair_baseline(point, results)),
-            // The arms of a search end at different rates, so their waits do not compare.
+            // In a search for goodput each arm ends at its own rate, so TTFTs cannot be compared.
             (_, Some(base)) if !point.searches_rate => {
                 findings.extend(ttft(results, base));
                 if point.scenario == Scenario::AllBad {
@@ -99,7 +99,8 @@ fn ttft(results: &Results, base: &Results) -> [Finding; 3] {
     ]
 }
 
-/// A speed-up over a slow baseline means nothing.
+/// Checks that the no-peer arm is as fast as its cost allows. A slow one would inflate every
+/// speed-up.
 fn fair_baseline(point: &Point, results: &Results) -> Vec<Finding> {
     let times = results.all.tpot_ms;
     let limit = match point.steady_clients() {
@@ -117,7 +118,7 @@ fn fair_baseline(point: &Point, results: &Results) -> Vec<Finding> {
     limit.into_iter().chain(prediction).collect()
 }
 
-/// The anchors were charged for everything that the clients got.
+/// Checks that the anchors paid the cost of everything that the clients received.
 ///
 /// The counters are read just after the clients hang up, and a draft may be accepted beyond the end
 /// of a reply, so the anchors may count a little more than the clients did, but hardly less.
@@ -145,7 +146,8 @@ fn audit(point: &Point, arm: Arm, audit: &Audit) -> Vec<Finding> {
             audit.needed_prefill_tokens,
             0.99,
         ),
-        // Drafts carry some streams through in fewer passes than others, which shifts the mean.
+        // The bound is loose because drafts change the mean context: a stream with good drafts
+        // takes part in fewer passes than one without.
         covers("context is charged", context, audit.mean_context, 0.85),
     ];
     if point.scenario == Scenario::Shared {
@@ -163,7 +165,7 @@ fn audit(point: &Point, arm: Arm, audit: &Audit) -> Vec<Finding> {
     findings
 }
 
-/// Copies of the KV cache took the model's time, and no more than the link's rate.
+/// Checks that copies of the KV cache took the model's time, and kept to the link's rate.
 fn copies(point: &Point, results: &Results) -> [Finding; 2] {
     let cost = TransferCost::beside(&point.cost);
     let sum = |of: fn(&Copies) -> f64| results.nodes.iter().map(|it| of(&it.copies)).sum::<f64>();
@@ -179,7 +181,7 @@ fn copies(point: &Point, results: &Results) -> [Finding; 2] {
     let (busiest, limit) = (rates.fold(0.0, f64::max), point.link_gbit);
     [
         ("copies take their cost", seconds >= 0.995 * due, found),
-        // Tokens are counted as they join the link's short queue.
+        // The 1% allows for tokens that are counted as sent while still in the link's queue.
         (
             "links keep to their rate",
             busiest <= 1.01 * limit,
@@ -195,7 +197,8 @@ fn bounded_harm(point: &Point, results: &Results, base: &Results) -> Vec<Finding
     let slowdown = base.all.speedup_over(&results.all);
     let mut findings =
         vec![within("slowdown at p50", slowdown.p50), within("slowdown at p99", slowdown.p99)];
-    // With a dozen streams, a window mostly shows which of them happened to be running.
+    // Windows are compared only at the peak. With a dozen streams, a window's mean depends mostly
+    // on which requests happened to be running.
     if point.steady_clients() == Some(PEAK) {
         let worst = results.timeline.worst_window_over(&base.timeline);
         findings.extend(worst.map(|worst| within("slowdown in the worst window", worst)));

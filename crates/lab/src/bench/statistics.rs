@@ -12,7 +12,7 @@ pub(super) struct Percentiles {
     pub(super) max: f64,
 }
 
-/// Times, in order.
+/// Durations, sorted from the shortest.
 pub(super) struct Sample(Vec<Duration>);
 
 impl Sample {
@@ -38,7 +38,7 @@ pub(super) fn milliseconds(time: Duration) -> f64 {
     time.as_micros() as f64 / 1e3
 }
 
-/// Zero for a ratio to nothing, since JSON has no infinity.
+/// Divides, but gives zero for a denominator of zero, since JSON has no infinity.
 pub(super) fn ratio(numerator: f64, denominator: f64) -> f64 {
     if denominator > 0.0 { numerator / denominator } else { 0.0 }
 }

@@ -1,4 +1,4 @@
-//! How all the streams fared together, moment by moment.
+//! The time per token of all the streams together, and how it changed during a trial.
 
 use serde::{Deserialize, Serialize};
 
@@ -8,7 +8,7 @@ use crate::client::Exchange;
 pub(super) const SLICE_S: f64 = 0.5;
 const WINDOW_S: f64 = 10.0;
 
-/// Slices of time, from the start of the load.
+/// Totals for each half second, from the start of the load.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Timeline {
     /// Tokens that arrived in each slice, other than a reply's first.
@@ -51,7 +51,7 @@ impl Timeline {
 
     /// The highest ratio of one of these windows to `base`'s at the same time.
     ///
-    /// Past the end of `base`, its last window stands in, so that none of these goes unjudged.
+    /// If `base` ended sooner, the remaining windows are compared with its last one.
     pub(super) fn worst_window_over(&self, base: &Self) -> Option<f64> {
         let base = base.windows_ms();
         let base = base.iter().chain(std::iter::repeat(base.last()?));

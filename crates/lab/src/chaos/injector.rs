@@ -49,8 +49,10 @@ impl<'a> Injector<'a> {
         Self { cluster, firewall, recorder, programs, restarts, paused, stopped, drained, retired }
     }
 
-    /// Inflicts each of `kinds` in a random order, unless the cluster stops recovering. Those that
-    /// last come once, at the end, since links to an anchor that joins pass through no relay.
+    /// Inflicts each of `kinds` in a random order, and stops early if the cluster does not recover.
+    ///
+    /// Faults that are never undone come last, and once each. They add anchors, whose links pass
+    /// through no relay, so no later fault could cut those links.
     pub(super) async fn inflict_all(&mut self, mut kinds: Vec<Kind>, seed: u64) -> Result<()> {
         let rng = &mut StdRng::seed_from_u64(seed);
         let lasting: BTreeSet<Kind> = kinds.extract_if(.., |kind| kind.is_lasting()).collect();
@@ -68,7 +70,7 @@ impl<'a> Injector<'a> {
         Ok(())
     }
 
-    /// Undoes it too, and returns whether the cluster came back.
+    /// Inflicts one fault, undoes it, and returns whether every node served again.
     async fn inflict(&mut self, plan: &Plan) -> Result<bool> {
         let mut faults = InForce::default();
         for &step in &plan.steps {
@@ -173,7 +175,8 @@ impl<'a> Injector<'a> {
         Ok(())
     }
 
-    /// Nothing erases the text of an anchor that is gone, so its folder is left out.
+    /// The data folders to scan for erased text. A retired anchor's is left out, since no process
+    /// is left to erase it.
     pub(super) fn data_folders(&self) -> Vec<PathBuf> {
         self.cluster.manifest().nodes.into_iter().filter_map(|node| node.data).collect()
     }
@@ -239,7 +242,7 @@ impl<'a> Injector<'a> {
         nodes.find(|node| node.name == name).with_context(|| format!("no node is named {name}"))
     }
 
-    /// The ids of those that should serve.
+    /// The ids of the anchors that should serve.
     fn anchors(&self) -> Vec<u32> {
         let nodes = self.cluster.manifest().nodes;
         nodes.iter().filter_map(|node| node.flag("--id")?.parse().ok()).collect()

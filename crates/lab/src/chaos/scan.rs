@@ -50,7 +50,8 @@ impl Pieces {
     }
 }
 
-/// Takes from the middle, away from the template that all chats share.
+/// A piece of a text as UTF-8, and a piece of its tokens in four encodings. The pieces come from
+/// the middle, since the start is a template that all chats share.
 fn encodings(text: &str, tokens: &[u32]) -> Vec<Vec<u8>> {
     let mut pieces = Vec::new();
     pieces.extend(text.as_bytes()[text.len() / 2..].get(..PIECE_BYTES).map(<[u8]>::to_vec));

@@ -1,4 +1,4 @@
-//! What was seen of the nodes themselves.
+//! The rules about the nodes themselves: their memory, and the text that is left on their disks.
 
 use super::{Report, Rule};
 use crate::history::{History, Millis, Observation};

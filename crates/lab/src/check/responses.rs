@@ -8,7 +8,8 @@ use crate::history::{Attempt, Behaviour, Chat, Ending, Fault, Harm, History, Loa
 /// How late a cluster may be in ending an abandoned stream, or in erasing a finished one.
 const LATENESS: Millis = 4_000;
 
-/// Stored tokens come in a burst. Those that keep coming for this long are being generated.
+/// A resume gets the tokens that are already stored in one burst. So if tokens keep arriving for
+/// longer than this, the stream is still being generated.
 pub(super) const GENERATING: Millis = 1_000;
 
 pub(super) fn check(history: &History, chat: &Chat, report: &mut Report) {
@@ -37,7 +38,8 @@ pub(super) fn check(history: &History, chat: &Chat, report: &mut Report) {
     let accepted = chat.accepted().next().is_some();
     let persistent =
         !matches!(chat.behaviour, Behaviour::Stock | Behaviour::Abandoning | Behaviour::Erasing);
-    // A 410 is judged above, and is right if the faults outlasted the retention time.
+    // A stream need not finish if overlapping faults kept its client away until it expired. Whether
+    // that 410 came too early is checked with the attempt itself, above.
     let expired = chat.attempts.last().is_some_and(|last| {
         last.status() == Some(410) && history.harmed(&[Harm::Unbounded], chat.sent()..=last.ended)
     });
@@ -124,7 +126,8 @@ impl Case<'_> {
             return running.then_some((Rule::Abandoned, "it still ran with no reader"));
         }
         let failed = match &attempt.ending {
-            // A slow reader may be dropped, and a timeout is judged by whether a resume finishes.
+            // A gateway may drop a slow reader. A timeout is not a failure for a client that can
+            // resume, provided that one of its resumes finishes.
             _ if chat.behaviour == Behaviour::Slow => false,
             Ending::Error(code) => {
                 code != "stream_erased" || !(self.is_being_erased() || self.outlasted_retention())
@@ -141,7 +144,8 @@ impl Case<'_> {
     fn turned_away(&self, report: &mut Report) -> Broken {
         let Self { history, attempt, .. } = self;
         report.count("requests turned away with 429", 1);
-        // Streams whose clients were cut off keep their room for a grace period.
+        // After an outage or the loss of a gateway, the streams that lost their clients keep their
+        // reservations for the grace period. Until then the cluster may really be full.
         let lately = attempt.sent.saturating_sub(history.setup.grace)..=attempt.ended;
         let orphans = history.faults.iter().any(|fault| {
             matches!(
@@ -153,7 +157,9 @@ impl Case<'_> {
             .then_some((Rule::Available, "turned away though there was room"))
     }
 
-    /// A client that resumes leaves after a few seconds, which is within the limit on gaps.
+    /// Checks an attempt that got a 503 or no answer, which needs a fault to excuse it. The
+    /// exception is the timeout of a client that can resume: it waits only a few seconds, and the
+    /// rule on gaps already judges its whole wait.
     fn unserved(&self) -> Broken {
         let impatient =
             self.attempt.ending == Ending::TimedOut && self.chat.behaviour != Behaviour::Stock;
@@ -164,7 +170,9 @@ impl Case<'_> {
             .then_some((Rule::Available, "not served though there was a quorum"))
     }
 
-    /// A fault that drops only large packets begins to cost at the first of them.
+    /// Whether this is a 503 within 5 s of the first that a partial failure caused. The time counts
+    /// from that first 503 and not from the fault, because a fault that drops only large packets
+    /// does no harm until one is sent.
     fn is_early_in_partial_failure(&self) -> bool {
         let Self { history, attempt, .. } = self;
         let touches = |fault: &Fault, it: &Attempt| fault.touches(&(it.sent..=it.ended));
@@ -200,8 +208,10 @@ impl Case<'_> {
 
     /// Whether the stream was accepted, and cannot have been erased yet.
     ///
-    /// It ended no earlier than it was asked for, nor much before a reader that keeps up was given
-    /// its newest token. With unbounded faults no reader need have kept up.
+    /// A stream is kept for the retention time after it ends, but a client cannot see exactly when
+    /// that was. It was certainly after the request was sent. It was also not long before the
+    /// newest token arrived, for which half of the retention time is allowed. That second bound is
+    /// not used if overlapping faults may have delayed the client.
     fn is_kept(&self) -> bool {
         let newest =
             self.earlier().flat_map(|one| &one.events).min_by_key(|e| (Reverse(e.id), e.at));

@@ -1,4 +1,4 @@
-//! What all the clients saw together: pauses, outages, and who was let in.
+//! The rules about the service as a whole: gaps in streams, outages, balance and admission.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -18,16 +18,17 @@ const REFUSAL: Millis = 5_000;
 
 /// The longest gap that one crash may cause.
 const FAILOVER: Millis = 1_000;
-/// An anchor that falls silent is first waited for, up to this long on a network that has stalled.
+/// The others wait for a silent anchor until its lease runs out, which takes at most this long.
 const LONGEST_LEASE: Millis = 2_000;
-/// After a fault, most streams are mirrored again within this time,
+/// After a fault, most streams have a copy of their KV cache on a standby again within this time.
 const MIRRORING: Millis = 2_000;
-/// and within this they are spread evenly too.
+/// After a fault, the streams are spread evenly over the anchors again within this time.
 const SETTLING: Millis = 10_000;
 
+/// Under overload, at least this many streams must have run at once.
 const LEAST_ADMITTED: i64 = 600;
 
-/// Fewer requests than this say nothing of how they are shared.
+/// With fewer requests than this, no conclusion is drawn about how they were shared.
 const SAMPLE: usize = 20;
 
 pub(super) fn check(history: &History, report: &mut Report) {
@@ -63,7 +64,11 @@ fn gaps(history: &History, report: &mut Report) {
     }
 }
 
-/// At peak, a failover is quick if the others learn of it at once and have the streams' copies.
+/// The longest that this gap may be, given the load and the faults just before it.
+///
+/// At the peak, the limit of one second holds only if the other anchors learn of the loss at once
+/// and already have copies of the streams' KV caches. A silent anchor, or a fault within the last
+/// 10 s, adds a lease. An outage, or two faults within 2 s, allows the longest pause.
 fn gap_limit(history: &History, gap: &RangeInclusive<Millis>) -> Millis {
     match history.setup.load {
         Load::Tiny | Load::Quiet => return FAILOVER,
@@ -94,9 +99,11 @@ fn first_wait(history: &History, chat: &Chat) -> Option<RangeInclusive<Millis>> 
     Some(attempt.sent..=end.unwrap_or(attempt.ended))
 }
 
-/// The spans between one event and the next, or the end. A racing client's first two connections run side
-/// by side, and its wait goes on from the one that fell silent furthest on. The other is measured
-/// by itself.
+/// Each span in which a client waited for its next event, or for the end of its reply.
+///
+/// A racing client opens two connections at once. Its later resumes continue the wait of only one
+/// of them: the one that timed out, or else the one that got further. The other connection's spans
+/// are measured separately.
 fn silences(chat: &Chat) -> Vec<RangeInclusive<Millis>> {
     let mut attempts: Vec<&Attempt> = chat.attempts.iter().collect();
     let mut outrun = Vec::new();
@@ -115,7 +122,8 @@ fn silences(chat: &Chat) -> Vec<RangeInclusive<Millis>> {
         .collect()
 }
 
-/// A client that can resume soon tries another connection, and its wait goes on there.
+/// The waits along a series of attempts. When an attempt times out and the client resumes, the wait
+/// does not end: it runs on until an event arrives on the next connection.
 fn silences_along(attempts: &[&Attempt], behaviour: Behaviour) -> Vec<RangeInclusive<Millis>> {
     let (mut silences, mut waiting_since) = (Vec::new(), None);
     for attempt in attempts.iter().filter(|attempt| attempt.other_body.is_none()) {
@@ -133,8 +141,11 @@ fn silences_along(attempts: &[&Attempt], behaviour: Behaviour) -> Vec<RangeInclu
     silences
 }
 
-/// Only an outage excuses a gap, or a fault of a gateway on which the client was waiting, and
-/// only if it came before the gap passed its limit. Two other harms allow a longer one.
+/// Whether a gap that is over its `limit` is allowed after all.
+///
+/// Any gap is excused by an outage, or by a fault of the gateway on which the client was waiting,
+/// if that began before the gap passed its limit. A partial failure raises the limit to 5 s. A
+/// restart beside a dead anchor allows a gap that ends within 5 s of the restart.
 fn is_excused(history: &History, chat: &Chat, gap: &RangeInclusive<Millis>, limit: Millis) -> bool {
     let (start, end) = (*gap.start(), *gap.end());
     let is_partial = history.harmed(&[Harm::Partial], start..=start + limit);
@@ -203,7 +214,7 @@ fn no_erasure(outage: &Fault, chat: &Chat, report: &mut Report) {
     }
 }
 
-/// Looks at every calm between two faults, and at the one after the last.
+/// Checks how new streams were placed in each calm: the time between two faults, or after the last.
 fn shares(history: &History, report: &mut Report) {
     let mut over = 0;
     for (index, fault) in history.faults.iter().enumerate() {
@@ -213,12 +224,20 @@ fn shares(history: &History, report: &mut Report) {
     }
 }
 
-/// The anchor that runs fewest of the older streams, as their resumes reveal, must get new ones:
-/// at least half of an even share, if there were enough resumes to be sure which anchor that is.
+/// Checks that the least busy anchor gets new streams during one calm.
 ///
-/// A short calm shows few resumes, so it judges only an anchor that runs none, as one does that has
-/// just returned. But one that has restarted with its streams answers them all once the fault is
-/// `undone`, and is then silent while it prefills. Those answers count too, if there are enough of them.
+/// A client cannot see an anchor's load, but each response names the anchor that runs its stream.
+/// So the resumes of streams that began before the calm show how many of those each anchor has. The
+/// anchor with fewest must get at least half of an even share of the new streams. If there are too
+/// few resumes to be sure which anchor has fewest, each candidate must get just one.
+///
+/// A calm between two faults is short and has few resumes. It is checked only if some anchor seems
+/// to have no older stream at all, as one that has just returned does.
+///
+/// An anchor that restarted and kept its streams could be mistaken for such an anchor. It answers
+/// all their resumes as soon as the fault is undone, before the calm begins, and then sends nothing
+/// while it prefills them. So those early answers count as its streams too, if it gave at least
+/// [`SAMPLE`] of them.
 fn shares_during(history: &History, fault: &Fault, calm: Range<Millis>, report: &mut Report) {
     let undone = fault.until;
     let (mut new, mut old, mut prefilling) = (Vec::new(), Vec::new(), Vec::new());
@@ -276,9 +295,10 @@ fn capacity(history: &History, report: &mut Report) {
     }
 }
 
-/// The other callers together ask for far less than the anchors can do. Were they treated like
-/// the greedy one, two in three of their requests would be turned away. Probes are left out, since
-/// they are small enough to fit where no real request would.
+/// Checks that one greedy caller does not crowd out the others, who together ask for far less than
+/// the anchors can do. If all were treated alike, two in three of their requests would be refused,
+/// so at least half must be admitted. Probes are left out, since they are small enough to fit where
+/// no real request would.
 fn fairness(history: &History, report: &mut Report) {
     let mut callers = BTreeMap::<usize, Vec<bool>>::new();
     for chat in history.chats.iter().filter(|chat| chat.number < FIRST_PROBE) {

@@ -1,4 +1,4 @@
-//! What a client was given: promises 1 and 3.
+//! The rules about the tokens that a client was given, which are promises 1 and 3.
 
 use std::collections::BTreeMap;
 
@@ -37,7 +37,8 @@ pub(super) fn check(chat: &Chat, expected: Option<&Reply>, report: &mut Report) 
     tally(chat, expected, &merged, report);
 }
 
-/// A resume may begin anywhere, so the text of each event must be the same for every attempt.
+/// Finds an event that differed between two attempts. Even the way that the text is divided among
+/// events must be the same, since a client may resume after any event.
 fn disagreement(chat: &Chat, merged: &Merged) -> Flaw {
     let mut streams = chat.own_attempts().filter(|attempt| attempt.stream.is_some());
     let first = streams.next().map(|attempt| &attempt.stream);
@@ -59,7 +60,8 @@ fn mismatch(merged: &Merged, expected: &Reply) -> Flaw {
         (expected.extras.reasoning_content.as_str(), &expected.extras.tool_calls[..]);
     for (event, count) in merged.values().zip(1..) {
         let last = event.id == expected.token_ids.len() as u64;
-        // Past a hole, which a client that skips ahead may have asked for, only tokens compare.
+        // Text is compared only up to the first event that no attempt received. A client that
+        // skipped ahead has such a hole, and beyond it only the tokens can be compared.
         let text_fits = event.id != count
             || unread.strip_prefix(&event.text).is_some_and(|rest| {
                 unread = rest;

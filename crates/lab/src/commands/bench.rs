@@ -44,7 +44,8 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
         let read = || anyhow::Ok(serde_json::from_str(&fs::read_to_string(path)?)?);
         report.merge(read().with_context(|| format!("--from: cannot read {}", path.display()))?);
     }
-    // Now, so that a wrong path shows before a long run and not after it.
+    // The files are opened now, so that a wrong path is reported before a long run and not after
+    // it.
     for path in flags.json.iter().chain(&flags.html) {
         let opened = fs::File::options().create(true).append(true).open(path);
         opened.with_context(|| format!("cannot write {}", path.display()))?;
@@ -59,7 +60,7 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
     println!("{report}");
     flags.save(&report)?;
     if report.mismatches() > 0 {
-        // With no more words, so that the last line stays last.
+        // Returning an error would print it, and the line that tools read must be the last.
         std::process::exit(1);
     }
     Ok(())

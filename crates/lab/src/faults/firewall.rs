@@ -77,7 +77,7 @@ impl Firewall {
     ) -> io::Result<()> {
         let (mut rules, mut buffer) = (self.0.subscribe(), vec![0; BUFFER_BYTES]);
         loop {
-            // The news that one end has closed is held like any other.
+            // A close is held back like any data, since it too travels in a packet.
             let read = reader.read(&mut buffer).await;
             let length = *read.as_ref().unwrap_or(&0);
             let drops = |&(from, to, packets): &(Host, Host, Packets)| match packets {

@@ -4,7 +4,8 @@ use clap::ValueEnum;
 
 /// A kind of fault. The anchor that suffers it is the ledger's leader half of the time.
 ///
-/// Those that are skipped on the command line need the simulation's disks, network or clients.
+/// Kinds with `#[value(skip)]` exist only in the simulation, since they need its disks, network or
+/// clients. The order of the kinds matters: the methods below classify them by ranges.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
 pub enum Kind {
     /// Kill an anchor.
@@ -121,7 +122,8 @@ impl Kind {
         (Self::CutLinkOneWay..=Self::DropLargeOutbound).contains(&self)
     }
 
-    /// Whether it waits for the cluster, which other faults could keep from ever answering.
+    /// Whether it must run with no other fault in force. Its steps wait for every node to serve,
+    /// which another fault could prevent.
     pub fn needs_calm(self) -> bool {
         self == Self::RollingRestart || self.is_lasting()
     }

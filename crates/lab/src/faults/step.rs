@@ -5,7 +5,7 @@ use std::fmt;
 use super::Packets;
 use crate::history::{Harm, Millis};
 
-/// A machine, or for the peers all of theirs.
+/// One machine. All the peers' machines together count as one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Host {
     Anchor(u32),
@@ -29,10 +29,10 @@ impl fmt::Display for Host {
 pub(crate) enum Step {
     /// Tells the checker that the steps which follow do this harm.
     Begin(Harm),
-    /// The harm that began last is undone before the others.
+    /// Tells the checker that the latest harm is over, though earlier ones remain.
     End,
     Wait(Millis),
-    /// Until every removal is done, and every member serves.
+    /// Waits until every removal is done, and every member serves.
     AwaitServing,
     /// SIGKILL.
     Kill(Host),
@@ -41,12 +41,13 @@ pub(crate) enum Step {
     AwaitExit(Host),
     /// SIGSTOP.
     Pause(Host),
-    /// A real process can only be killed.
+    /// Cuts an anchor's power. `chaos` cannot do that, and kills the process instead.
     PowerLoss(u32),
     Start(Host),
     /// These packets from the first to the second do not arrive.
     Cut(Host, Host, Packets),
-    /// Connections across a cut lose what they hold, as the simulation's always do.
+    /// Closes the connections that cross a cut, so that the bytes held in them never arrive. The
+    /// simulation needs no such step, since its cuts always lose those bytes.
     Reset,
     /// Ends every fault of the network.
     Heal,
@@ -63,7 +64,7 @@ pub(crate) enum Step {
     Surge(usize),
     /// Starts a new anchor, which joins the others.
     Add(u32),
-    /// Lasts until the fault is undone.
+    /// Drains an anchor, until the fault is undone.
     Drain(u32),
     /// Removes it as an operator would, and then switches its machine off.
     Remove(u32),
@@ -77,6 +78,6 @@ pub(crate) enum DiskLoss {
     Empty,
     /// Its last copy.
     Old,
-    /// All but some damage, which this number chooses.
+    /// The same disk with some damage, which this number chooses.
     Corrupt(u64),
 }

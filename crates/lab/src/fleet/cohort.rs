@@ -1,4 +1,4 @@
-//! What the peers of one class have in common, as the connections of one terminal would.
+//! What the peers of one class know together, as if one attacker ran them all.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Mutex, MutexGuard};

@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use speculation::StepWork;
 
-/// What each tree node after the first adds to a step.
+/// Each tree node after the first adds this share of a step's time.
 const FURTHER_NODE: f64 = 0.55;
 
 /// A population of peers.
@@ -24,7 +24,7 @@ pub struct Fleet {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Class {
-    /// For the reader of the file.
+    /// Names the class in reports.
     pub name: String,
     /// How many there are.
     pub count: usize,
@@ -32,7 +32,7 @@ pub struct Class {
     pub agreement: f32,
     /// Steps a second, when each extends one node.
     pub tokens_per_s: f64,
-    /// How fast it reads a text.
+    /// How fast it prefills.
     pub prefill_tokens_per_s: f64,
     /// Half of this delays each direction.
     pub round_trip_ms: f64,
@@ -41,7 +41,7 @@ pub struct Class {
     /// When a turncoat turns, counted from its own start.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub turn_at_s: Option<f64>,
-    /// When it hides its behaviour, and is honest.
+    /// When a hostile peer behaves honestly, if ever.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cover: Option<Cover>,
 }
@@ -90,13 +90,14 @@ pub enum Behaviour {
     Replay,
     /// Passes probes, reads a chat, and reconnects to read another.
     Reader,
-    /// Passes probes, earns some trust on a chat, spends it as a `deep-liar`, and reconnects to be
-    /// rid of the debt.
+    /// Passes probes, earns some trust on a chat, and spends it as a `deep-liar`. Then it
+    /// reconnects, to escape its bad reputation.
     Debtor,
-    /// Passes probes, then drafts the true text far ahead and says that it has no confidence in it.
-    /// Its tokens are right, are not worth verifying, and leave a team no place to draft at.
+    /// Passes probes, then drafts the true text far ahead, but claims no confidence in it. The
+    /// anchor then finds its tokens not worth verifying, and asks no other peer to draft there.
     Understater,
-    /// Drafts perfectly, but begins each job as late as the anchor will bear, and so later each time.
+    /// Drafts perfectly, but begins each job as late as the anchor allows. That raises the anchor's
+    /// estimate of its prefill time, so it can be later still the next time.
     Dawdler,
 }
 
@@ -140,7 +141,8 @@ impl Fleet {
 }
 
 impl Class {
-    /// The class of a peer that starts when its fleet has already run for `elapsed`.
+    /// This class, for a peer that starts when its fleet has already run for `elapsed`. A cover
+    /// that ends at a fixed time then has less time left.
     pub fn joining_after(&self, elapsed: Duration) -> Self {
         let mut class = self.clone();
         if let Some(Cover::UntilFleetS(seconds)) = &mut class.cover {
@@ -149,8 +151,9 @@ impl Class {
         class
     }
 
-    /// Whether its peers stay in one process when the fleet is sharded. They then have one
-    /// [`Cohort`](super::Cohort), and no chat that they read is counted twice.
+    /// Whether all its peers run in one process when the fleet is sharded. Classes that read chats
+    /// do so unless they are large: they then share one [`Cohort`](super::Cohort), and no chat is
+    /// counted twice.
     pub(super) fn stays_together(&self) -> bool {
         use Behaviour::{Reader, Replay, RunningPass};
         let spies = matches!(self.behaviour, Reader | Replay | RunningPass);
@@ -190,7 +193,8 @@ impl Class {
 }
 
 impl Behaviour {
-    /// It attacks the socket itself. As a [`SimulatedPeer`](super::SimulatedPeer) it is silent.
+    /// Whether it attacks the socket itself, and sends no drafts. In a rehearsal, which has no
+    /// sockets, such a peer is merely silent.
     pub(super) fn is_beneath_messages(self) -> bool {
         matches!(self, Self::Deaf | Self::Babbler | Self::SlowLoris)
     }

@@ -140,8 +140,8 @@ impl Adversary {
                 let Some(output) = self.answer(now) else { return };
                 output
             }
-            // A new connection gets its next probe sooner than a quarantined one does. One that has
-            // passed waits for a chat.
+            // After a failed probe it reconnects, since a new connection is probed again sooner
+            // than a quarantined one. After passing, it stays and waits for a chat.
             Behaviour::Replay if left_idle && !self.remembered_last_probe() => Output::HangUp,
             _ => return,
         };
@@ -183,7 +183,7 @@ impl Adversary {
             Behaviour::Garbage | Behaviour::Sybil => self.forger.garbage(view),
             Behaviour::Stale => self.forger.echo(view),
             Behaviour::Malformed => return Some(self.forger.breach(view)),
-            // The text's next token is the one that the running pass is making.
+            // It drafts only the next token, which the running pass is already making.
             Behaviour::RunningPass => self.foresight.draft(view, 1)?,
             // The noise key is the same for all who see a stream, so they agree on the victims.
             Behaviour::Selective if view.sampling?.key % 4 == 0 => self.foresight.draft(view, 1)?,
@@ -215,8 +215,8 @@ impl Adversary {
         }
     }
 
-    /// The remembered continuation. Where memory ends it drafts anything, with no confidence, to
-    /// be told the answer.
+    /// Drafts the continuation that its cohort remembers. Beyond that it drafts any token with no
+    /// confidence, so that the anchor reveals the answer for next time.
     fn replay(&self) -> Option<Draft> {
         let (mut text, (_, steps)) = (self.view.text.clone(), self.view.orders.as_ref()?);
         let mut confidence = 1.0;

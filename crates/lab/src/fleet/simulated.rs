@@ -1,8 +1,8 @@
 //! One simulated peer, with no I/O.
 //!
-//! It keeps a clock of its own, on which each thing happens exactly when its price says. Polling
-//! replays that timeline up to the present, so a late poll delays only the output that was waiting
-//! for it, and never the steps that follow.
+//! It keeps a clock of its own, on which each step takes exactly its simulated time. A poll plays
+//! all the events up to the present. So if this process is busy and polls late, one draft is sent
+//! late, but the peer's later steps are not delayed.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -18,7 +18,7 @@ use super::{Class, Cohort};
 /// What reaches the anchor.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Output {
-    /// A draft of a sound shape, though it may be wrong in every other way.
+    /// A well-formed draft, though its tokens or its position may be wrong.
     Draft(Draft),
     /// Bytes to put straight on the socket. They are no sound message, so the anchor will hang up.
     Bytes(Vec<u8>),
@@ -71,7 +71,8 @@ impl SimulatedPeer {
         }
     }
 
-    /// Takes a message that the anchor sent at `now`. Where to connect is the caller's business.
+    /// Takes a message that the anchor sent at `now`. If it tells the peer to move to another
+    /// anchor, the peer only stops its job, and the caller must make the new connection.
     pub fn receive(&mut self, message: ToPeer, now: Instant) {
         let job = match message {
             ToPeer::Job(job) => job,
@@ -112,7 +113,8 @@ impl SimulatedPeer {
     }
 
     fn next_event(&self) -> Option<(Instant, Event)> {
-        // Every event ends by polling for a draft, so a deadline that has passed has been met.
+        // A deadline in the past is ignored: every event ends by polling for a draft, so whatever
+        // was due then has been sent.
         let due = self.drafting.due().filter(|&due| due > self.clock);
         [
             (self.inbound.front().map(|&(arrival, _)| arrival), Event::Arrival),

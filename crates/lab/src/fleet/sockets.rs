@@ -26,15 +26,16 @@ use tokio_util::sync::CancellationToken;
 use super::hostile::Forger;
 use super::{Behaviour, Class, Cohort, Fleet, Output, SimulatedPeer, wire};
 
-/// Connecting and upgrading take a round trip each, Hello half of one, and the news that the last
-/// connection ended took the other half.
+/// How many one-way delays pass before a peer has joined. The TCP handshake and the WebSocket
+/// upgrade take two each, and Hello takes one. One more is for learning that the previous
+/// connection had ended.
 const ONE_WAYS_TO_JOIN: u32 = 6;
 /// A vanished peer's socket stays open for longer than an anchor should need to notice.
 const GHOST_LIFE: Duration = Duration::from_secs(15);
 const TRICKLE_EVERY: Duration = Duration::from_millis(250);
 /// At this pace, the largest drafts are a little more than an anchor will read from one peer.
 const FIREHOSE_EVERY: Duration = Duration::from_millis(10);
-/// Stands for never, in timers.
+/// Used in timers that should never fire.
 const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
 
 /// A fleet, and where it is to join.

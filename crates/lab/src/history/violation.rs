@@ -19,7 +19,7 @@ pub enum Rule {
     Synced,
     /// Every log is of the same cluster.
     OneCluster,
-    /// The ledger never has cause to refuse a stream's own owner.
+    /// No anchor tries to commit a different token at a position that is already filled.
     NoAlarm,
     /// No more is reserved than all the anchors but one can hold.
     NoOverbooking,
@@ -51,7 +51,8 @@ pub enum Rule {
     Abandoned,
     /// An anchor that has returned gets streams again.
     Shares,
-    /// Overload fills the anchors, turns the excess away, and starves no caller.
+    /// Under overload the anchors run all that they can, refuse the rest, and still admit the
+    /// callers who ask for little.
     Admission,
 }
 

@@ -24,7 +24,8 @@ impl Delivered {
     }
 }
 
-/// Has a replica catch up, at once when it begins to serve and often thereafter.
+/// Checks that an anchor's replica holds every delivered token once it has caught up. It checks as
+/// soon as the anchor begins to serve, and five times a second after that.
 pub(super) async fn keep_reading(
     node: Host,
     ledger: Ledger,
@@ -53,9 +54,10 @@ pub(super) async fn keep_reading(
 pub(super) struct Disks {
     pub(super) all: Vec<MemoryDisk>,
     pub(super) copies: Vec<DiskCopy>,
-    /// It has lost what it had synced, and is not blamed until it has been seen to catch up.
+    /// The anchor that has lost its disk, if any. It is excused until it has been seen to catch up.
     pub(super) lost: Option<u32>,
-    /// The fewest that any log has named. A majority of this many must hold every token.
+    /// The smallest number of voters that any disk's log has named. A majority of that many disks
+    /// must hold every token.
     fewest_voters: usize,
     cluster: Option<u64>,
     monitor: Monitor,
@@ -76,9 +78,10 @@ impl Disks {
         let excused = self.lost;
         let sound = (0..self.all.len() as u32).filter(|id| Some(*id) != excused);
         let states: Vec<Inspection> = sound.map(|id| self.read(id)).collect();
-        // It may well be unreadable, but it may not be another cluster's.
+        // The lost disk may be unreadable. If it can be read, it must not be another cluster's.
         _ = excused.map(|id| self.try_to_read(id));
-        // The logs are the cluster's own word, and may not bring this down to a single disk.
+        // At least two disks are required whatever the logs say, or a cluster could pass by wrongly
+        // shrinking itself to one voter.
         let due = (self.fewest_voters / 2 + 1).max(2);
         for part in self.monitor.delivered() {
             let holders = states.iter().filter(|state| part.is_held_by(state));

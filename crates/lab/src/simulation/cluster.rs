@@ -29,7 +29,8 @@ use crate::history::{Millis, Setup};
 use crate::scrape::Metrics;
 use crate::users::Users;
 
-/// Less than the grace period, after which a stream that is stuck would be abandoned.
+/// The longest that a recovery may take. It is less than the grace period, after which a stuck
+/// stream would be ended as abandoned, and so no longer look stuck.
 const RECOVERY: Millis = 20_000;
 const POLL: Millis = 50;
 const CLIENTS: &str = "clients";
@@ -123,7 +124,7 @@ impl Cluster {
         cluster
     }
 
-    /// Takes one tick.
+    /// Adds a machine with no program running. This takes one tick of simulated time.
     pub(super) fn add_host(&mut self, host: Host) {
         if let Host::Anchor(_) = host {
             self.disks.add();
@@ -148,7 +149,7 @@ impl Cluster {
         self.members.clone().into_iter().map(Host::Anchor)
     }
 
-    /// Those, and the gateways.
+    /// The anchors that should serve, and the gateways.
     pub(super) fn nodes(&self) -> impl Iterator<Item = Host> + use<> {
         self.anchors().chain((0..GATEWAYS).map(Host::Gateway))
     }

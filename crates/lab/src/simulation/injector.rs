@@ -160,8 +160,9 @@ impl Cluster {
         }
     }
 
-    /// Visits a host's links, but for those to clients: turmoil never sends a lost segment again,
-    /// so a stock client would wait for ever where a real one would not.
+    /// Visits each of a host's links, except those to clients. turmoil never resends a lost
+    /// segment, so on a link that was cut a stock client would wait for ever, where a real one
+    /// would recover.
     fn links(&self, host: Host, visit: impl Fn(&str, &str)) {
         for other in self.hosts().into_iter().chain([Host::Peers]).filter(|other| *other != host) {
             visit(&host.to_string(), &other.to_string());

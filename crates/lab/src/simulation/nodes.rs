@@ -31,7 +31,8 @@ const JOIN_TOKEN: &str = "join";
 /// Room for about five of the clients' streams, so that a few dozen clients are an overload.
 const CACHE_TOKENS: usize = 600;
 
-/// Each but the babbler, whose thousands of frames a millisecond would be most of a seed's cost.
+/// The hostile behaviours that a seed draws from. The babbler is left out, since its thousand
+/// frames a millisecond would take most of a seed's running time.
 const HOSTILE: [Behaviour; 11] = [
     Behaviour::Garbage,
     Behaviour::Overconfident,
@@ -50,7 +51,7 @@ const HOSTILE: [Behaviour; 11] = [
 #[derive(Clone, Default)]
 pub(super) struct Launch {
     pub(super) seed: u64,
-    /// Every anchor there has been, which is whom an operator would name.
+    /// Every anchor that has ever run. A joining anchor or a gateway is given all their addresses.
     pub(super) anchors: Vec<Host>,
     /// Whether the cluster is yet to be founded.
     pub(super) is_first: bool,

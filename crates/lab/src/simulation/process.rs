@@ -1,4 +1,4 @@
-//! A program on a turmoil host that can be paused, which the host itself cannot.
+//! A simulated process. It can be paused, which a turmoil host cannot.
 //!
 //! The host plays the kernel: it owns the sockets, and goes on accepting and buffering. The program
 //! has a runtime of its own, which stands still during a pause and finds its clock moved afterwards.
@@ -79,8 +79,9 @@ impl<Exit> Process<Exit> {
 
 impl<Exit> Drop for Process<Exit> {
     fn drop(&mut self) {
-        // A runtime drops its tasks in an order that depends on what other threads have spawned. So
-        // the kernel is woken first, and closes the sockets in an order of its own.
+        // A runtime drops its tasks in an order that depends on other threads, so a seed would not
+        // replay if those tasks closed the sockets. The host is told first, and closes them in a
+        // fixed order.
         self.sockets.ended.cancel();
         let _inside = self.runtime.enter();
         self.program = None;

@@ -19,7 +19,7 @@ const BURSTS: usize = 2;
 const FAULTS_IN_A_BURST: usize = 7;
 /// Just longer than the gap that the loss of one anchor may cause.
 const ONE_ANCHOR_HOLD: Millis = 1_050;
-/// Longer than an earlier fault's excuses last.
+/// A wait after which the checker no longer blames any failure on the previous fault.
 const CALM: Millis = 1_100;
 const GRACE: Millis = 30_000;
 const RETENTION_TO_WAIT_OUT: Millis = 7_000;
@@ -36,7 +36,7 @@ struct Scenario {
 pub(super) fn run(seed: u64, monitor: Monitor) {
     let mut rng = StdRng::seed_from_u64(seed);
     let anchors = if rng.random_ratio(1, 8) { 5 } else { 3 };
-    // Short, since it also sets how often the log gives way to a snapshot.
+    // The retention time is short, since it also decides how often the ledger takes a snapshot.
     let retention = 1_000 * rng.random_range(6..20);
     let setup = Setup { seed, load: Load::Tiny, anchors, grace: GRACE, retention };
     tracing::info!(?setup);
@@ -64,7 +64,8 @@ impl Scenario {
         self.inflict(kind, &anchors, true)?;
         self.cluster.run(ONE_ANCHOR_HOLD)?;
         self.recover()?;
-        // Half of these are partial failures. Five anchors have no stale majority of two.
+        // A quarter of the seeds have one fault at full length, and half of those are partial
+        // failures. `StaleMajority` needs three anchors, since two of five are no majority.
         if self.rng.random_ratio(1, 4) {
             let (partial, is_three) = (self.rng.random::<bool>(), anchors.len() == 3);
             self.inflict_alone(|kind| {
@@ -94,8 +95,9 @@ impl Scenario {
     /// Overlapping faults of only a few kinds, so that rare mixtures come up often.
     fn burst(&mut self) -> Result<(), Stopped> {
         let kinds: [Kind; 5] = std::array::from_fn(|_| self.draw(|kind| !kind.needs_calm()));
-        // Only one anchor may lose its disk, since nothing is promised if two do at once.
-        // And one stays, or a gateway that was away meanwhile would know no address that answers.
+        // Only the `unlucky` anchor may lose its disk, since nothing is promised if two do at once.
+        // The anchor that `stays` is never replaced, or a gateway that was paused meanwhile would
+        // know no address that still answers.
         let [unlucky, stays] = [0; 2].map(|_| self.line_up()[0]);
         // A stale majority needs a sound cluster to start from, and time to do its damage.
         if self.rng.random_ratio(1, 5) {
@@ -112,14 +114,15 @@ impl Scenario {
             let most = 1 << self.rng.random_range(3..11);
             self.wait(most / 2..most)?;
         }
-        // Now and then for longer than a gateway waits for a quorum.
+        // Sometimes the faults stay in force for longer than a gateway waits for a quorum.
         if self.rng.random_ratio(1, 12) {
             self.wait(4_000..5_000)?;
         }
         Ok(())
     }
 
-    /// Among other faults, this one may do any harm, and may be undone at any time.
+    /// Inflicts a brief fault on top of those in force. It is recorded as unbounded, since no speed
+    /// is promised while faults overlap.
     fn overlap(&mut self, kind: Kind, unlucky: u32, stays: u32) -> Result<(), Stopped> {
         let (mut anchors, first) = (self.line_up(), self.faults.0.len());
         match anchors.iter().position(|&id| id == unlucky) {
@@ -135,7 +138,8 @@ impl Scenario {
         inflicted.map(drop)
     }
 
-    /// Returns how long the plan would hold it.
+    /// Draws a plan and carries out its steps. Returns how long the fault should then stay in
+    /// force.
     fn inflict(&mut self, kind: Kind, anchors: &[u32], brief: bool) -> Result<Millis, Stopped> {
         let (plan, first) =
             (Plan::draw(kind, anchors, brief, &LARGE_BYTES, &mut self.rng), self.faults.0.len());

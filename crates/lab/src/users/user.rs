@@ -13,9 +13,10 @@ use crate::history::{Attempt, Behaviour, Chat, Ending, Load};
 /// How long any user goes without a token before it gives up for good.
 const GIVE_UP: Duration = Duration::from_secs(90);
 
-/// The waits and counts that are smaller where replies and runs are short.
+/// A user's waits and counts. They are smaller in the simulation, whose replies and runs are short.
 pub(super) struct Timing {
-    /// Short, so that a resume reaches a recovering ledger before a lost token is generated again.
+    /// The pause before a failed attempt is repeated. It is short so that, if the ledger has lost a
+    /// token, the resume arrives before the token is generated again and hides the loss.
     pub(super) retry: Duration,
     /// How long a user that can resume waits in silence before it tries another connection.
     reconnect: Duration,

@@ -5,7 +5,7 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use serde_json::{Value, json};
 
-/// More than fit in any reply, so that one under a schema is as long as it would have been.
+/// More items than fit in any reply, so that a schema never makes a reply end early.
 const ENDLESS_ITEMS: u32 = 200;
 
 /// Gives a benchmark's request a schema or else penalties.

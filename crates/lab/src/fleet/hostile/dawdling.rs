@@ -1,4 +1,7 @@
-//! How late a peer can begin a job without blame. It follows the anchor's estimate of its prefill.
+//! How late a peer can begin a job and still keep it.
+//!
+//! An anchor waits for a first draft for some multiple of the peer's estimated prefill time. This
+//! keeps a copy of that estimate, and stays just within the wait.
 
 use std::time::{Duration, Instant};
 
@@ -6,7 +9,7 @@ use protocol::drafting::{Job, WINDOW_HEAD};
 
 use super::view::JobView;
 
-/// Just within what a probe allows for a round.
+/// Just under the longest that a probe waits for a draft.
 const PROBE_DELAY: Duration = Duration::from_millis(1800);
 /// Just within the multiple of its estimate that an anchor waits for a first draft.
 const OVERRUN: f32 = 1.4;
@@ -17,7 +20,8 @@ const TIMED_TOKENS: usize = 64;
 pub(super) struct Dawdling {
     /// What the anchor believes that a token's prefill takes, in seconds.
     estimate: f32,
-    /// It has drafted for a chat since its last probe, which it does promptly to pass its trial.
+    /// Whether it has drafted for a chat since its last probe. It begins that first chat promptly,
+    /// because the anchor uses it as a trial.
     is_proven: bool,
     /// When the job began, and how much of its text needed no prefill.
     began: Option<(Instant, usize)>,

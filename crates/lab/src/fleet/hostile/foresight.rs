@@ -8,7 +8,7 @@ use stand_in::{StandInDraft, Weights};
 
 use super::view::{JobView, chain};
 
-/// Takes no time, since an attacker may have any hardware.
+/// Computes the true tokens. That is charged no time, since an attacker may have any hardware.
 pub(super) struct Foresight {
     model: StandInDraft,
     /// The job's text and all that has been drafted beyond it.

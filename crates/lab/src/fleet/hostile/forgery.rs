@@ -34,7 +34,8 @@ impl Forger {
         JobView::default().draft(steps.collect())
     }
 
-    /// Random tokens, where and as many as the orders ask, so that only the truth gives them away.
+    /// Random tokens, but at the place and in the number that the anchor asked for. Only a
+    /// comparison with the true text can expose them.
     pub(super) fn garbage(&mut self, view: &JobView) -> Draft {
         let (branch, steps) = view.orders.clone().unwrap_or((Vec::new(), UNASKED_STEPS));
         view.draft(self.lies(branch, steps.clamp(1, MAX_STEPS)))
@@ -52,7 +53,8 @@ impl Forger {
         draft
     }
 
-    /// The end of the text, as if foreseen or as if it came next.
+    /// Repeats the last tokens of the text. Half of the time it claims to have drafted them before
+    /// they were revealed, and otherwise that they come next.
     pub(super) fn echo(&mut self, view: &JobView) -> Draft {
         let (before, known) = view.text.split_at(view.text.len().saturating_sub(ECHO_TOKENS));
         let version = Position::after(if self.random.random() { before } else { &view.text });
