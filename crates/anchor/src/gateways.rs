@@ -37,6 +37,8 @@ pub struct GatewayService {
     pub anchor: AnchorId,
     /// The name of the model that it serves.
     pub model_name: String,
+    /// The SIMD instructions that a real model runs with, for the operator.
+    pub instructions: Option<String>,
     /// Its replica of the ledger.
     pub ledger: Ledger,
     /// Turns chats into tokens.
@@ -258,8 +260,8 @@ async fn open(
 async fn report(service: Arc<GatewayService>, request_id: u64, named: String) -> Option<ToGateway> {
     let report = service.status_client.report(named).await?;
     let serving = *service.ledger.serving().borrow();
-    let report =
-        Report { anchor: service.anchor, serving, ledger: service.ledger.report(), ..report };
+    let (ledger, instructions) = (service.ledger.report(), service.instructions.clone());
+    let report = Report { anchor: service.anchor, serving, ledger, instructions, ..report };
     Some(ToGateway::Report { request_id, report: Box::new(report) })
 }
 

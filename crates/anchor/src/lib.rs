@@ -64,6 +64,8 @@ pub struct Settings {
     pub draft_model: Option<Arc<DraftModelFile>>,
     /// What clients call the model.
     pub model_name: String,
+    /// The SIMD instructions that a real model runs with, for the operator.
+    pub instructions: Option<String>,
     /// The sizes of its KV cache.
     pub kv_cache: KvCacheSettings,
     /// The file in shared memory in which copies of KV blocks outlive a crash, without its extension.
@@ -147,6 +149,7 @@ impl Anchor {
             max_peers,
             draft_model,
             model_name,
+            instructions,
             kv_cache,
             model_thread,
             policy,
@@ -196,6 +199,7 @@ impl Anchor {
         let service = GatewayService {
             anchor: id,
             model_name,
+            instructions,
             ledger: ledger.clone(),
             tokenizer,
             status_client,

@@ -64,9 +64,17 @@ impl Choice {
         if self.model.is_some() { "free" } else { "reference" }
     }
 
+    /// What a real model runs on. The stand-in needs nothing of the kind.
+    pub fn hardware(&self) -> Option<Hardware> {
+        self.model.is_some().then(|| Hardware {
+            threads: self.threads.unwrap_or_else(|| threads_each(1)),
+            instructions: self.instructions.unwrap_or_else(InstructionSet::best),
+        })
+    }
+
     /// Loads the model, to serve with a cache of some size or else to run one stream at a time.
     pub fn load(&self, serving: Option<CacheSize>) -> Result<Loaded> {
-        let Some(path) = &self.model else {
+        let Some((path, hardware)) = self.model.as_ref().zip(self.hardware()) else {
             let model = Box::new(Target::new(weights(self.corpus.as_deref())?));
             return Ok(Loaded {
                 model,
@@ -80,10 +88,6 @@ impl Choice {
         };
         let chat_template = self.chat_template.as_ref().map(read).transpose()?;
         let settings = cpu::Settings { context_tokens: self.context_tokens, chat_template };
-        let hardware = Hardware {
-            threads: self.threads.unwrap_or_else(|| threads_each(1)),
-            instructions: self.instructions.unwrap_or_else(InstructionSet::best),
-        };
         cpu_target(path, &settings, hardware, serving).with_context(|| unusable(path))
     }
 }

@@ -98,6 +98,11 @@ impl InstructionSet {
         Self::available()[0]
     }
 
+    /// Whether it is the set that every machine has, which is several times slower than the others.
+    pub fn is_portable(self) -> bool {
+        matches!(self.0, Level::Portable(_))
+    }
+
     /// `avx512`, `avx2` or `portable`.
     pub fn name(self) -> &'static str {
         dispatch!(self, simd => simd.name())

@@ -39,6 +39,12 @@ pub struct Hardware {
     pub instructions: InstructionSet,
 }
 
+impl std::fmt::Display for Hardware {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{} threads with {} instructions", self.threads, self.instructions.name())
+    }
+}
+
 impl Hardware {
     /// This many threads, with the best instructions that the machine has.
     pub fn new(threads: NonZero<u16>) -> Self {

@@ -28,6 +28,8 @@ pub struct Report {
     pub work: WorkReport,
     /// How long it has run.
     pub uptime: Duration,
+    /// The SIMD instructions that its model runs with, if that is a real one.
+    pub instructions: Option<String>,
     /// The least privacy that it gives a stream.
     pub privacy: Privacy,
     /// The latest report of each gateway, and how long ago that came.

@@ -145,6 +145,9 @@ async fn run(flags: Flags) -> Result<()> {
         );
     }
     let cost = Cost::load(flags.cost.as_deref().unwrap_or(flags.choice.usual_cost()))?;
+    if let Some(hardware) = flags.choice.hardware() {
+        tracing::info!("loading the model, which will run on {hardware}");
+    }
     let loaded = flags.choice.load(Some(flags.cache))?;
     let settings = flags.settings(flags.kv_cache(&loaded, &cost)?)?;
     let metrics_listener = scraping::listen(flags.metrics_listen).await?;
@@ -179,6 +182,7 @@ impl Flags {
             draft_model: (self.draft_model.clone())
                 .map(|path| Arc::new(DraftModelFile::new(path, self.download_rate))),
             model_name: model::name(self.choice.model.as_deref()),
+            instructions: self.choice.hardware().map(|it| it.instructions.name().into()),
             kv_cache,
             host_file: Some(self.host_file()?),
             model_thread: match self.pacing {

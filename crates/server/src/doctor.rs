@@ -148,6 +148,14 @@ fn check_models(
     let name = model::name(flags.choice.model.as_deref());
     let is_stand_in = flags.choice.model.is_none();
     findings.warn_if(is_stand_in, "model", name, "set `model` to a real one, for real answers");
+    if let Some(hardware) = flags.choice.hardware() {
+        findings.warn_if(
+            hardware.instructions.is_portable(),
+            "model",
+            format!("it runs on {hardware}"),
+            "unset `instructions`, or let this virtual machine use its host's AVX2 or AVX-512",
+        );
+    }
     for Session { address, found, .. } in sessions {
         if found.model != model {
             let fix = "give every server the same model file and the same settings for it";

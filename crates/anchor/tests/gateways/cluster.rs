@@ -171,6 +171,7 @@ fn settings(id: u32, seed: u64, clock: SimulatedClock) -> Settings {
         secrets: None,
         draft_model: None,
         model_name: "stand-in".into(),
+        instructions: None,
         kv_cache: KvCacheSettings::new(cost.cache_tokens, link_rate(25.0)),
         model_thread: ModelThread::Simulated(clock),
         policy: Default::default(),

@@ -33,6 +33,7 @@ async fn a_gateway_that_stops_reading_is_hung_up_on_rather_than_queued_for() {
     let service = GatewayService {
         anchor,
         model_name: String::new(),
+        instructions: None,
         ledger: ledger.clone(),
         tokenizer,
         status_client,

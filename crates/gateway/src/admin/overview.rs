@@ -153,6 +153,8 @@ pub struct Activity {
     pub speed: Option<Speed>,
     /// Where its time goes.
     pub time: Time,
+    /// The SIMD instructions that its model runs with, if that is a real one.
+    pub instructions: Option<String>,
 }
 
 /// Shares of an anchor's time, which add up to one.
@@ -292,6 +294,7 @@ fn anchor(&Listed { id, ref address, voter, draining }: &Listed, reports: &[Repo
         peer_counts: peer_counts([report]),
         speed: speed([report]),
         time: time(&work.time_use, work.period),
+        instructions: report.instructions.clone(),
     });
     Anchor { id, address: address.clone(), role, voter, activity }
 }

@@ -110,6 +110,7 @@ fn anchor_settings(
         secrets: None,
         draft_model: None,
         model_name: "stand-in".into(),
+        instructions: None,
         kv_cache,
         model_thread: ModelThread::Simulated(clock),
         policy: Default::default(),

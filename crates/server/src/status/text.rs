@@ -13,7 +13,8 @@ pub(super) fn page(overview: &Overview) -> String {
     let Overview { summary, speed, ledger, anchors, .. } = overview;
     let mut parts = vec![summary.clone()];
     if let Some(ledger) = ledger {
-        let anchor_columns = "anchor|address|role|>term|>streams|>peers|>cache|>TPOT ms|>speed-up";
+        let anchor_columns =
+            "anchor|address|role|>term|>streams|>peers|>cache|>TPOT ms|>speed-up|SIMD";
         let time_columns =
             "time spent|>decode|>prefill|>accepted drafts|>rejected drafts|>self-drafting|>idle";
         parts.extend([
@@ -81,6 +82,7 @@ fn anchor_row(Anchor { id, address, role, voter, activity }: &Anchor) -> Row {
             percent(activity.cache_usage),
             or_dash(activity.speed.map(|speed| format!("{:.1}", speed.tpot_ms))),
             or_dash(activity.speed.map(|speed| format!("{:.2}x", speed.speedup))),
+            or_dash(activity.instructions.clone()),
         ]
     });
     [id.to_string(), address.clone(), role.into()].into_iter().chain(figures).collect()
