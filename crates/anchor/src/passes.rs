@@ -65,7 +65,7 @@ pub fn start(
     let PassSettings { id, cache, kv_transfer, model_thread, policy } = settings;
     let Models { target, own, probe_text, timed_passes, .. } = models;
     let mut engine = Engine::new(policy, target.tokenizer(), cache, probe_text);
-    timed_passes.into_iter().for_each(|(tokens, time)| engine.calibrate(tokens, time));
+    engine.calibrate(&timed_passes);
     let runner = Runner::new(target, own, model_thread);
     let mut maintenance = interval(MAINTENANCE_PERIOD);
     maintenance.set_missed_tick_behavior(MissedTickBehavior::Delay);

@@ -2,31 +2,31 @@
 
 use std::time::Duration;
 
-use crate::{BlockId, Clock, DraftNode, Model, Segment, Token, block_table};
+use crate::{Clock, DraftNode, Model, Segment, Token, block_table, noise};
 
-/// A CPU's curve is flat while it waits for memory, and turns upwards somewhere among these.
-const SIZES: [usize; 8] = [1, 4, 8, 12, 16, 24, 32, 64];
-/// The first pass of a size also pays for its buffers.
-const REPEATS: usize = 2;
+/// Wide enough to show where a dense model's cost turns upwards, and where that of a mixture of
+/// experts flattens.
+const SIZES: [usize; 9] = [1, 2, 4, 8, 16, 32, 64, 128, 256];
 
-/// For some sizes from 1 to 64, the time of a pass that computes logits for that many tokens, with
-/// an empty cache. Uses the first blocks, and leaves them empty.
+/// For each of several sizes, the time of a pass that computes logits for that many tokens, with an
+/// empty cache. Uses the first blocks, and leaves them empty.
 pub fn time_passes(model: &mut dyn Model, clock: &Clock) -> Vec<(usize, Duration)> {
-    let blocks: Vec<BlockId> = block_table(model, 0, SIZES[SIZES.len() - 1]);
-    let mut time = |tokens: usize| {
-        let node = |index: usize| DraftNode { token: Token(0), parent: index.checked_sub(1) };
-        let drafts = (0..tokens - 1).map(node).collect();
-        let segment = Segment {
-            blocks: blocks.clone(),
-            cached: 0,
-            tokens: vec![Token(0)],
-            drafts,
-            samples: true,
-        };
-        clock.time(model, |model| model.forward(&[segment])).1
+    let blocks = block_table(model, 0, 2);
+    let vocabulary_size = model.tokenizer().vocabulary_size();
+    // The tokens differ, so that they choose different experts.
+    let token = |index: usize| Token(noise::hash(0, index as u64) as u32 % vocabulary_size);
+    let mut time = |size: usize| {
+        let drafts =
+            (1..size).map(|index| DraftNode { token: token(index), parent: None }).collect();
+        let (blocks, tokens) = (blocks.clone(), vec![token(0)]);
+        let began = clock.now();
+        model.forward(&[Segment { blocks, cached: 0, tokens, drafts, samples: true }]);
+        clock.now() - began
     };
-    let best = |tokens| (tokens, (0..REPEATS).map(|_| time(tokens)).min().unwrap_or_default());
-    let times = SIZES.map(best).to_vec();
+    // The first pass of a size also pays for its buffers, and any pass may be disturbed.
+    let first = SIZES.map(&mut time);
+    let best = SIZES.into_iter().zip(first).map(|(size, first)| (size, first.min(time(size))));
+    let times = best.collect();
     blocks.into_iter().for_each(|block| model.free(block));
     times
 }

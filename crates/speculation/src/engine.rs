@@ -61,9 +61,9 @@ impl Engine {
         }
     }
 
-    /// Takes in how long a pass of so many tokens took at start-up, as a first estimate of costs.
-    pub fn calibrate(&mut self, tokens: usize, elapsed: Duration) {
-        self.scheduler.calibrate(tokens, elapsed);
+    /// Takes in the tokens and the time of each pass that was run at start-up, smallest first.
+    pub fn calibrate(&mut self, passes: &[(usize, Duration)]) {
+        self.scheduler.calibrate(passes);
     }
 
     /// Starts a stream, or goes on with one that began elsewhere.

@@ -87,7 +87,8 @@ impl Scheduler {
     /// The streams whose prompts the next pass works on, and how many tokens of each.
     fn prefill_chunks<'a>(&self, streams: &'a Streams) -> Vec<(&'a Stream, usize)> {
         let waiting = prefill::in_turn(streams);
-        let rest_of_pass = self.usual.decoding.max(self.cost.time(PassShape::ONE_TOKEN));
+        let fixed = self.cost.time(PassShape::ONE_TOKEN).max(self.cost.overhead());
+        let rest_of_pass = self.usual.decoding.max(fixed);
         let tokens = prefill::chunk(&waiting, rest_of_pass / self.cost.prefill_token());
         let tokens = tokens.min(self.cost.largest_safe_pass()).min(self.policy.prefill_tokens);
         prefill::share(waiting, tokens)
@@ -138,9 +139,9 @@ impl Scheduler {
         time
     }
 
-    /// Takes in the time of a pass that was run before any stream's.
-    pub(crate) fn calibrate(&mut self, tokens: usize, elapsed: Duration) {
-        self.cost.observe(PassShape { tokens, prefill: 0, context: 0 }, elapsed.into());
+    /// Takes in the passes that were run before any stream's.
+    pub(crate) fn calibrate(&mut self, passes: &[(usize, Duration)]) {
+        self.cost.calibrate(passes);
     }
 
     /// What the ledger needs to know, to admit and place streams.

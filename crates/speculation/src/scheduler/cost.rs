@@ -1,8 +1,15 @@
 //! What a pass costs, learned by timing passes. Nobody tells the scheduler.
 //!
 //! The model is a line in the pass's tokens and its context, which may bend at each power of two: a
-//! CPU does eight tokens in the time of one, and pays for each only after that. It is fitted by ridge
-//! regression, so it stays straight wherever the passes seen do not show a bend.
+//! dense model on a CPU does eight tokens in the time of one, and pays for each only after that. A
+//! mixture of experts bends the other way: each of its first tokens brings new experts to be read, and
+//! later tokens find them read already.
+//!
+//! The bends are fitted by ridge regression. Wherever recent passes say nothing about one, it returns to
+//! what was measured at start-up, or to zero if nothing was. Otherwise an anchor that had run only small
+//! passes would price large ones by them, and so never run one and learn better.
+
+use std::time::Duration;
 
 use crate::seconds::Seconds;
 use crate::verify::{PassPlan, TokenCounts};
@@ -19,8 +26,10 @@ const TOKEN_UNIT: f64 = 100.0;
 const CONTEXT_UNIT: f64 = 50_000.0;
 /// Holds a term of the line where it was while the passes seen say nothing about it.
 const INERTIA: f64 = 1e-4;
-/// Any other term is drawn towards zero, as if by this many passes.
+/// Any other term is drawn towards its prior value, as if by this many passes.
 const RIDGE: f64 = 2.0;
+/// The same at start-up, when there is one pass of each size and the fit must follow it.
+const CALIBRATION_RIDGE: f64 = 0.01;
 /// Until this many passes have been timed, no draft is priced by the fit.
 const SETTLED_AFTER: u32 = 8;
 /// No token is taken to cost less.
@@ -65,6 +74,8 @@ pub(super) struct CostModel {
     moments: [[f64; TERMS]; TERMS],
     targets: [f64; TERMS],
     terms: [f64; TERMS],
+    /// The terms that fitted the passes at start-up.
+    prior: [f64; TERMS],
     passes: u32,
     largest_pass: usize,
 }
@@ -97,9 +108,25 @@ impl CostModel {
         Seconds(((self.terms[1] + self.terms[3]) / TOKEN_UNIT) as f32).max(CHEAPEST_TOKEN)
     }
 
+    /// What a large pass costs apart from its tokens, such as reading every weight once.
+    pub(super) fn overhead(&self) -> Seconds {
+        let tokens = 1 << BENDS;
+        self.time(PassShape { tokens, ..PassShape::ONE_TOKEN })
+            - self.further_token(tokens) * tokens as f32
+    }
+
     /// What a cached token adds to a pass.
     pub(super) fn context_token(&self) -> Seconds {
         Seconds((self.terms[2] / CONTEXT_UNIT).max(0.0) as f32)
+    }
+
+    /// Takes in the tokens and the time of each pass that was run at start-up, smallest first.
+    pub(super) fn calibrate(&mut self, passes: &[(usize, Duration)]) {
+        for &(tokens, time) in passes {
+            self.observe(PassShape { tokens, ..PassShape::ONE_TOKEN }, time.into());
+        }
+        self.solve(CALIBRATION_RIDGE);
+        self.prior = self.terms;
     }
 
     pub(super) fn observe(&mut self, shape: PassShape, mut time: Seconds) {
@@ -116,15 +143,20 @@ impl CostModel {
                 *moment = MEMORY * *moment + feature * other;
             }
         }
-        self.solve();
+        self.solve(RIDGE);
     }
 
     /// Gauss-Jordan elimination. The matrix is positive definite, so it needs no pivoting.
-    fn solve(&mut self) {
+    fn solve(&mut self, ridge: f64) {
         let (mut matrix, mut targets) = (self.moments, self.targets);
         for row in 0..TERMS {
-            matrix[row][row] += if row < LINE_TERMS { INERTIA } else { RIDGE };
-            targets[row] += if row < LINE_TERMS { INERTIA * self.terms[row] } else { 0.0 };
+            let (pull, towards) = if row < LINE_TERMS {
+                (INERTIA, self.terms[row])
+            } else {
+                (ridge, self.prior[row])
+            };
+            matrix[row][row] += pull;
+            targets[row] += pull * towards;
         }
         for pivot in 0..TERMS {
             for row in (0..TERMS).filter(|&row| row != pivot) {
@@ -171,5 +203,21 @@ mod tests {
         let cost =
             fitted(|pass| PassShape { tokens: 1 + pass * 7 % 64, ..PassShape::ONE_TOKEN }, truth);
         assert!(cost.further_token(10).0 < 0.0006 && cost.further_token(40).0 > 0.002);
+    }
+
+    #[test]
+    fn an_anchor_that_runs_only_small_passes_still_knows_that_large_ones_are_cheap() {
+        // Each token uses a sixteenth of the experts, and reading them all takes 0.3 s.
+        let truth = |tokens: usize| {
+            0.02 + 0.3 * (1.0 - (15.0f32 / 16.0).powi(tokens as i32)) + 0.001 * tokens as f32
+        };
+        let mut cost = CostModel::default();
+        let sizes = (0..=BENDS).map(|power| 1 << power);
+        cost.calibrate(&sizes.map(|it| (it, Seconds(truth(it)).duration())).collect::<Vec<_>>());
+        for tokens in (0..20_000).map(|pass| 1 + pass % 4) {
+            cost.observe(PassShape { tokens, ..PassShape::ONE_TOKEN }, Seconds(truth(tokens)));
+        }
+        assert!(cost.further_token(2).0 > 0.015 && cost.further_token(100).0 < 0.002);
+        assert!((cost.overhead().0 / 0.32 - 1.0).abs() < 0.2, "{:?}", cost.overhead());
     }
 }
