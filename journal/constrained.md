@@ -14,6 +14,8 @@ the same with the new sampler. The fingerprint has since gained a constrained ch
 - A call is sent only when it is whole. Streaming its arguments would let `max_tokens` leave some that do not fit.
 
 ## What hostile schemas did to llguidance
+This section and the last describe the first defences, which [the sandbox](grammar-sandbox.md) has replaced.
+
 | schema | at first | now |
 |---|---|---|
 | a chain of 1,500 `$ref`s | **stack overflow**, which would have killed each anchor in turn | compiled on a thread with a large stack |
@@ -52,4 +54,4 @@ It sent hostile schemas to a release build. llguidance's own limits apply too la
 values took 2 GB and never finished, and four requests with 1,500 `patternProperties` held every anchor's compiling threads for minutes. Those
 forms are now refused by size, which cures no form that has yet to be found; compiling in a process with limits would. Four kinds of schema gave
 replies that did not fit them: overlapping `oneOf`, `-0` below an exclusive zero, listed integers beyond 2^53, and tools whose parameters are no
-object. **Still open:** an owner that did not check a request compiles its grammar in the pass loop, which paused other streams for up to 1.5 s.
+object. An owner that had not checked a request also compiled its grammar in the pass loop, which paused other streams for up to 1.5 s.

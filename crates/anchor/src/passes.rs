@@ -113,7 +113,8 @@ impl Anchor {
             let Some(plan) = plan.flatten() else {
                 runner.free(self.engine.kv_cache().take_work());
                 if !has_imported {
-                    self.attend().await;
+                    let mask = self.engine.mask_arrival();
+                    tokio::select! { biased; () = self.attend() => {}, () = mask => {} }
                 }
                 continue;
             };

@@ -22,7 +22,7 @@ pub use crate::text::read_text;
 const MISUSE: u8 = 2;
 
 /// The work of unknown cost that the programs run in child processes.
-const SANDBOXED: &[sandbox::Entry] = &[];
+const SANDBOXED: &[sandbox::Entry] = &[sandbox::Entry::of::<model::GrammarService>()];
 
 /// Parses the flags, the environment and the config file, calls `run`, and reports its error.
 pub fn main<Flags: Parser>(run: impl FnOnce(Flags) -> Result<()>) -> ExitCode {
@@ -76,8 +76,7 @@ pub fn raise_file_limit() {
     }
 }
 
-/// A broken invariant stops the node, whichever task finds it. llguidance wraps this hook, and does
-/// not call it for the panics that it turns into errors.
+/// A broken invariant stops the node, whichever task finds it.
 fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {

@@ -7,7 +7,7 @@ use aho_corasick::{AhoCorasick, MatchKind};
 use chat_template::{ChatTemplate, ControlTokens};
 use gguf_rs_lib::format::MetadataValue;
 use kitoken::{Configuration, Fallback, Kitoken, Regex, Split, SplitBehavior};
-use model::{Fingerprint, GrammarCache, Message, PromptOptions, ReplyFormat, Token, Tokenizer};
+use model::{Fingerprint, GrammarWorkers, Message, PromptOptions, ReplyFormat, Token, Tokenizer};
 
 use crate::Error;
 use crate::gguf::{Gguf, count};
@@ -116,8 +116,8 @@ impl model::Vocabulary for ChatTokenizer {
         self.vocabulary.size() as u32
     }
 
-    fn grammar_cache(&self) -> &GrammarCache {
-        self.vocabulary.grammar_cache()
+    fn grammar_workers(&self) -> &GrammarWorkers {
+        self.vocabulary.grammar_workers()
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use gguf_rs_lib::format::MetadataValue;
-use model::{Fingerprint, GrammarCache, Logits, Token, Vocabulary as _};
+use model::{Fingerprint, GrammarWorkers, Logits, Token, Vocabulary as _};
 
 use crate::Error;
 use crate::gguf::{Gguf, count};
@@ -60,7 +60,7 @@ pub(crate) struct Vocabulary {
     pub(crate) end_of_reply: Token,
     /// The other tokens that end a reply, in descending order.
     other_endings: Vec<usize>,
-    grammars: GrammarCache,
+    grammars: GrammarWorkers,
 }
 
 impl Vocabulary {
@@ -97,7 +97,7 @@ impl Vocabulary {
             entries,
             end_of_reply: Token(eos as u32),
             other_endings,
-            grammars: GrammarCache::default(),
+            grammars: GrammarWorkers::default(),
         })
     }
 
@@ -144,7 +144,7 @@ impl model::Vocabulary for Vocabulary {
         self.size() as u32
     }
 
-    fn grammar_cache(&self) -> &GrammarCache {
+    fn grammar_workers(&self) -> &GrammarWorkers {
         &self.grammars
     }
 }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     LogitProcessors, Message, PromptOptions, ReplyFormat, Sampler, Sampling, Token, Tokenizer,
-    ToolChoice, Tools, grammar, noise,
+    ToolChoice, Tools, Trial, grammar, noise,
 };
 
 /// The longest reply to a chat that sets no limit of its own.
@@ -67,8 +67,20 @@ impl Chat {
         }
     }
 
-    /// Turns the chat into tokens, and settles everything that the caller left open.
+    /// Turns the chat into tokens, settles everything that the caller left open, and tries its grammar.
     pub fn prepare(
+        &self,
+        tokenizer: &dyn Tokenizer,
+        context_tokens: usize,
+        fallback_seed: i64,
+    ) -> Result<Request, Unservable> {
+        let request = self.prepare_untried(tokenizer, context_tokens, fallback_seed)?;
+        Trial::Full.run(self, &request, tokenizer)?;
+        Ok(request)
+    }
+
+    /// [`Self::prepare`], for a server that queues each grammar's [`Trial`] itself.
+    pub fn prepare_untried(
         &self,
         tokenizer: &dyn Tokenizer,
         context_tokens: usize,
@@ -85,12 +97,8 @@ impl Chat {
             top_p: self.top_p,
             banned: self.ignore_eos.then(|| tokenizer.end_of_reply()),
         };
-        let grammar = grammar::source::for_reply(
-            self.json_schema.as_deref(),
-            &self.tools,
-            &format,
-            tokenizer,
-        )?;
+        let grammar =
+            grammar::source::for_reply(self.json_schema.as_deref(), &self.tools, &format)?;
         let processors = LogitProcessors { grammar, ..self.processors.clone() };
         let (stop, logprobs, origins) = (self.stop.clone(), self.logprobs, self.origins);
         Ok(Request {
@@ -223,7 +231,8 @@ pub enum Finish {
     Stop,
     /// It reached `max_tokens`.
     Length,
-    /// Its grammar took more work than is allowed, so it was cut short.
+    /// Its grammar took more time or memory than is allowed. Callers get an error instead of a
+    /// finish reason, and no token comes with it.
     GrammarLimit,
     /// The model's logits were NaN or infinite. Callers get an error instead of a finish reason.
     InvalidLogits,

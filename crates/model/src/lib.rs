@@ -1,6 +1,6 @@
 //! The model interface, the seeded sampler, grammars and tool calls.
 //!
-//! Nothing here does I/O, and only a [`Clock`] reads the time.
+//! Nothing here does I/O, except that grammars run in the sandbox. Only a [`Clock`] reads the time.
 
 mod chat;
 mod clock;
@@ -23,7 +23,7 @@ mod tools;
 pub use chat::{Chat, DEFAULT_MAX_TOKENS, Finish, Request, Unservable};
 pub use clock::{Clock, SimulatedClock};
 pub use draft::{DraftModel, DraftToken};
-pub use grammar::GrammarCache;
+pub use grammar::{Grammar, GrammarService, GrammarWorkers, Trial, TrialError};
 pub use invariance::{INVARIANCE_TEST_TOKENS, Variance, test_invariance};
 pub use logprobs::{Logprobs, MAX_TOP_LOGPROBS};
 pub use message::{Message, Role, ToolCall};

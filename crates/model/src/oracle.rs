@@ -39,7 +39,7 @@ pub fn fingerprint(model: &mut dyn Model) -> Fingerprint {
     let prepare = |chat: &Chat| chat.prepare(&*tokenizer, context_tokens, 1);
     let chats = fixed_chats();
     let plain = chats.iter().map(|chat| prepare(chat).expect("any model has room for them"));
-    // This also builds the token trie for grammars, before any stream has to wait for it.
+    // This also starts the first grammar workers, before any stream has to wait for them.
     for request in plain.chain(prepare(&constrained(&chats[1]))) {
         let reply = generate_watching(model, &request, |logits| digest_logits(&mut digest, logits));
         for token in request.prompt.iter().chain(&reply.tokens) {
@@ -104,6 +104,9 @@ fn generate_watching(
     let table = block_table(model, 0, request.prompt.len() + request.max_tokens as usize);
     let mut input = request.prompt.clone();
     let finish = loop {
+        if !sampler.can_sample() {
+            break Finish::GrammarLimit;
+        }
         let index = request.prompt.len() + tokens.len();
         let (blocks, cached) = (table.clone(), index - input.len());
         model.forward(&[Segment { blocks, cached, tokens: input, drafts: vec![], samples: true }]);

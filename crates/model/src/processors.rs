@@ -67,7 +67,6 @@ enum Health {
 struct State {
     settings: LogitProcessors,
     vocabulary_size: usize,
-    end_of_reply: Token,
     grammar: Option<Grammar>,
     /// By token. Empty if there is no bias and no penalty.
     tokens: Vec<TokenState>,
@@ -100,11 +99,7 @@ impl Sampler {
         let state = is_used.then(|| Box::new(State::new(processors, vocabulary, prompt)));
         let end_of_reply = vocabulary.end_of_reply();
         let mut sampler = Self { sampling, state, end_of_reply, health: Health::Running };
-        for &token in reply {
-            // Each mask is made again, so that the grammar's work is counted as it was at first.
-            sampler.grammar().map(|grammar| grammar.allowed(&[]));
-            sampler.extend(&[token]);
-        }
+        sampler.extend(reply);
         sampler
     }
 
@@ -117,10 +112,18 @@ impl Sampler {
         }
     }
 
-    /// Draws the token that follows `index` earlier ones, and adds it to the reply.
+    /// False if the grammar's next mask is missing, because it has yet to arrive or the grammar has
+    /// failed.
+    pub fn can_sample(&self) -> bool {
+        self.grammar().is_none_or(|grammar| grammar.next(&[]).is_some())
+    }
+
+    /// Draws the token that follows `index` earlier ones, and adds it to the reply. Ask
+    /// [`Self::can_sample`] first.
     ///
     /// Logits that are NaN or infinite end the reply, and [`Self::finish`] then says so.
     pub fn sample(&mut self, logits: &Logits, index: usize) -> Token {
+        assert!(self.can_sample(), "a token was to be drawn without its mask");
         if !are_finite(logits) {
             if self.health == Health::Running {
                 self.health = Health::InvalidLogits;
@@ -137,6 +140,7 @@ impl Sampler {
     }
 
     /// The logits that follow the reply and then `path`, processed, and how to draw from them.
+    /// A mask that is missing is left out, which can only make a draft worse.
     pub fn process<'a>(
         &mut self,
         path: &[Token],
@@ -158,29 +162,27 @@ impl Sampler {
     }
 
     /// The tokens that must follow the reply and then `path`, because the grammar allows no others.
-    pub fn forced(&mut self, path: &[Token]) -> Vec<Token> {
+    pub fn forced(&self, path: &[Token]) -> Vec<Token> {
         self.grammar().map_or_else(Vec::new, |grammar| grammar.forced(path))
     }
 
-    /// If not, no token is ever forced.
-    pub fn has_grammar(&self) -> bool {
-        self.state.as_ref().is_some_and(|state| state.grammar.is_some())
+    /// The reply's grammar, if it has one.
+    pub fn grammar(&self) -> Option<&Grammar> {
+        self.state.as_ref()?.grammar.as_ref()
     }
 
-    fn grammar(&mut self) -> Option<&mut Grammar> {
-        self.state.as_mut()?.grammar.as_mut()
-    }
-
-    /// Why a reply ended with `last`: as `finish` says, unless the model failed or the grammar hit
-    /// a limit.
-    pub fn finish(&self, last: Token, finish: Finish) -> Finish {
-        if last == self.end_of_reply && self.health == Health::InvalidLogits {
-            return Finish::InvalidLogits;
+    /// Makes the grammar return at once where it would wait for a mask, and names the account whose
+    /// share of the grammar workers this reply uses. Call it before any other method.
+    pub fn never_wait(&mut self, account: u64) {
+        if let Some(grammar) = self.state.as_mut().and_then(|state| state.grammar.as_mut()) {
+            grammar.never_wait(account);
         }
-        let was_cut = |state: &State| {
-            last == state.end_of_reply && state.grammar.as_ref().is_some_and(Grammar::has_failed)
-        };
-        if self.state.as_deref().is_some_and(was_cut) { Finish::GrammarLimit } else { finish }
+    }
+
+    /// Why a reply ended with `last`: as `finish` says, unless the model failed.
+    pub fn finish(&self, last: Token, finish: Finish) -> Finish {
+        let has_failed = last == self.end_of_reply && self.health == Health::InvalidLogits;
+        if has_failed { Finish::InvalidLogits } else { finish }
     }
 }
 
@@ -198,7 +200,7 @@ impl State {
         for (token, bias) in settings.logit_bias.iter().filter(|it| (it.0.0 as usize) < length) {
             tokens[token.0 as usize].bias = *bias;
         }
-        Self { settings, vocabulary_size, end_of_reply: vocabulary.end_of_reply(), grammar, tokens }
+        Self { settings, vocabulary_size, grammar, tokens }
     }
 
     fn count(&mut self, tokens: &[Token], change: fn(u16, u16) -> u16) {
@@ -222,16 +224,15 @@ impl State {
 
     /// Leaves only what the grammar allows. If the model lists none of that, all of it is equally
     /// likely, even at temperature zero. The end of a grammar ends a reply despite `ignore_eos`.
-    fn mask(&mut self, path: &[Token], logits: &mut Logits, sampling: Sampling, index: usize) {
-        let Some(grammar) = &mut self.grammar else { return };
-        let Some(allowed) = grammar.allowed(path) else {
-            return *logits = vec![(self.end_of_reply, 0.0)];
+    fn mask(&self, path: &[Token], logits: &mut Logits, sampling: Sampling, index: usize) {
+        let Some(next) = self.grammar.as_ref().and_then(|grammar| grammar.next(path)) else {
+            return;
         };
-        logits.retain(|&(token, _)| allowed.contains(token));
+        logits.retain(|&(token, _)| next.allows(token));
         if logits.is_empty() {
             let position = noise::hash(!sampling.key, index as u64);
             let logit = |token: Token| (token, noise::bell(noise::hash(position, token.0.into())));
-            logits.extend(allowed.iter().map(logit));
+            logits.extend(next.allowed().map(logit));
         }
     }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{GrammarCache, Message, ReplyFormat, Tool};
+use crate::{GrammarWorkers, Message, ReplyFormat, Tool};
 
 /// An entry of the vocabulary.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -55,8 +55,8 @@ pub trait Vocabulary: Send + Sync {
     /// Every token is below this.
     fn vocabulary_size(&self) -> u32;
 
-    /// Where grammars that were compiled for this vocabulary are kept.
-    fn grammar_cache(&self) -> &GrammarCache;
+    /// The processes that compile and follow grammars for this vocabulary.
+    fn grammar_workers(&self) -> &GrammarWorkers;
 }
 
 /// A model's vocabulary and chat template.

@@ -22,6 +22,7 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub use crate::memory::heap_bytes;
 pub use crate::worker::{Pool, Worker};
 
 /// Tells a process that it is a worker, and for which service.

@@ -24,8 +24,8 @@ static ALLOCATOR: Counting = Counting;
 
 struct Counting;
 
-/// The growth of the heap since counting began.
-pub(crate) fn heap_bytes() -> isize {
+/// In a worker process, how far the heap has grown since the first call. Elsewhere it is zero.
+pub fn heap_bytes() -> isize {
     HEAP_BYTES.load(Relaxed)
 }
 

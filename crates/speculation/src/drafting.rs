@@ -225,9 +225,7 @@ fn sampler(
 ) -> Sampler {
     let Some(processing) = processing else { return sampling.into() };
     let (prompt, reply) = text.split_at(text.len().min(processing.prompt_tokens as usize));
-    let mut sampler = Sampler::new(sampling, &processing.processors, vocabulary, prompt, &[]);
-    sampler.extend(reply);
-    sampler
+    Sampler::new(sampling, &processing.processors, vocabulary, prompt, reply)
 }
 
 impl Task {
@@ -235,7 +233,9 @@ impl Task {
     fn choose_unforced_leaves(&mut self) -> Vec<NodeId> {
         loop {
             let leaves = self.choose_leaves();
-            if !self.sampler.has_grammar() || !leaves.iter().any(|&leaf| self.grow_forced(leaf)) {
+            if self.sampler.grammar().is_none()
+                || !leaves.iter().any(|&leaf| self.grow_forced(leaf))
+            {
                 return leaves;
             }
         }

@@ -3,6 +3,7 @@
 mod peer_events;
 
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use model::{Segment, Token, Tokenizer};
@@ -133,6 +134,17 @@ impl Engine {
         Some(plan)
     }
 
+    /// Resolves when a grammar's mask arrives for a stream that is sitting out. Wait for this, among
+    /// other things, whenever there is no plan.
+    pub fn mask_arrival(&self) -> impl Future<Output = ()> + use<> {
+        let samplers = self.streams.values().map(|stream| &stream.sampler);
+        let waiting: Vec<_> = samplers.filter(|it| it.has_missed()).cloned().collect();
+        std::future::poll_fn(move |context| {
+            let any = waiting.iter().any(|sampler| sampler.poll_ready(context).is_ready());
+            if any { Poll::Ready(()) } else { Poll::Pending }
+        })
+    }
+
     /// Looks after probes. Call it a few times a second.
     pub fn tidy(&mut self, now: Instant) {
         self.peers.run_probes(self.scheduler.shortest_pass(), now);
@@ -173,10 +185,11 @@ impl Engine {
             .streams
             .get_mut(&part.stream)
             .filter(|stream| stream.table() == Some(part.table))?;
-        if !segment.samples {
-            stream.cached += segment.tokens.len();
+        if tokens.is_empty() {
+            // A segment that was to sample had no mask, so its last token will be in another pass.
+            stream.cached += segment.tokens.len() - usize::from(segment.samples);
             self.cache.grew(part.table, &stream.text, stream.cached);
-            return None;
+            return stream.failure().inspect(|_| self.release(part.stream, now));
         }
         let verified = stream.extend(tokens, segment.drafts.len());
         self.cache.grew(part.table, &stream.text, stream.cached);

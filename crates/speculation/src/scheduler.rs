@@ -61,7 +61,7 @@ impl Scheduler {
     }
 
     pub(crate) fn plan(&self, streams: &Streams, peers: &Peers, now: Instant) -> PassPlan {
-        let decoding = streams.values().filter(|stream| stream.is_decoding());
+        let decoding = streams.values().filter(|it| it.is_decoding() && !it.sampler.awaits_mask());
         let mut chosen: Vec<_> = decoding.map(|stream| (stream, 1)).collect();
         chosen.extend(self.prefill_chunks(streams));
 

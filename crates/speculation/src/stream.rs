@@ -45,7 +45,7 @@ pub struct Verified {
     pub epoch: Epoch,
     /// Where the first belongs in the reply.
     pub from: Position,
-    /// Never empty.
+    /// Empty only if the stream ends because its grammar has failed.
     pub tokens: Vec<Token>,
     /// One for each token, if the request asked for them.
     pub logprobs: Vec<Logprobs>,
@@ -126,7 +126,7 @@ impl Stream {
         let Assignment {
             stream, epoch, account, cache_scope, privacy, request, reply, pause, ..
         } = assignment;
-        let sampler = StreamSampler::new(&request, &*tokenizer, &reply);
+        let sampler = StreamSampler::new(&request, &*tokenizer, &reply, account);
         let mut ending = Ending::new(&request, tokenizer);
         for &token in &reply {
             assert!(ending.push(token).is_none(), "stream {stream} was handed over after its end");
@@ -205,6 +205,19 @@ impl Stream {
     /// It began elsewhere, and its client has heard nothing since.
     pub(crate) fn is_recovering(&self) -> bool {
         !self.is_decoding() && self.text.len() > self.request.prompt.len()
+    }
+
+    /// Its end, if its grammar has proved too costly.
+    pub(crate) fn failure(&self) -> Option<Verified> {
+        self.sampler.has_failed().then(|| Verified {
+            stream: self.id,
+            epoch: self.epoch,
+            from: Position::after(&self.text[self.request.prompt.len()..]),
+            tokens: Vec::new(),
+            logprobs: Vec::new(),
+            drafted_by: Vec::new(),
+            finish: Some((Finish::GrammarLimit, self.counts)),
+        })
     }
 
     /// Adds a pass's tokens to the text, as far as the reply goes.

@@ -1,8 +1,15 @@
 //! A stream's sampler, which the engine keeps between passes and `verify` advances during them.
+//!
+//! A grammar's masks are computed in another process, and nothing here waits for one. The masks for a
+//! pass's draft tokens are requested as the pass starts, and are normally there when the model has
+//! finished. A stream's verification stops at the first mask that is not. If that is its very first,
+//! the stream gets no token, and sits out passes until the mask arrives.
 
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Context, Poll, Waker};
 
-use model::{Finish, Logits, Logprobs, Request, Sampler, Token, Tokenizer};
+use model::{DraftNode, Finish, Grammar, Logits, Logprobs, Request, Sampler, Token, Tokenizer};
+use protocol::AccountId;
 
 /// Only one of the two uses it at a time, so the lock is never waited for.
 #[derive(Clone)]
@@ -15,28 +22,78 @@ struct State {
     logprobs: Vec<Logprobs>,
     /// Which of those tokens were forced, if there is a grammar.
     were_forced: Vec<bool>,
+    has_missed: bool,
 }
 
 impl StreamSampler {
-    pub(crate) fn new(request: &Request, tokenizer: &dyn Tokenizer, reply: &[Token]) -> Self {
-        let (sampler, top_logprobs) = (request.sampler(tokenizer, reply), request.logprobs);
+    pub(crate) fn new(
+        request: &Request,
+        tokenizer: &dyn Tokenizer,
+        reply: &[Token],
+        account: AccountId,
+    ) -> Self {
+        let mut sampler = request.sampler(tokenizer, reply);
+        sampler.never_wait(account.0);
+        // Compiling, and replaying a moved stream's reply, can then overlap its prefill.
+        sampler.grammar().inspect(|grammar| grammar.prefetch([Vec::new()]));
         Self(Arc::new(Mutex::new(State {
             sampler,
-            top_logprobs,
+            top_logprobs: request.logprobs,
             logprobs: Vec::new(),
             were_forced: Vec::new(),
+            has_missed: false,
         })))
     }
 
-    /// Decides the stream's next token.
-    pub(crate) fn sample(&self, logits: &Logits, position: usize) -> Token {
-        let state = &mut *self.state();
-        if state.sampler.has_grammar() {
-            state.were_forced.push(!state.sampler.forced(&[]).is_empty());
+    /// Requests the masks that verifying these draft tokens may need.
+    pub(crate) fn prefetch(&self, drafts: &[DraftNode]) {
+        let state = self.state();
+        let Some(grammar) = state.sampler.grammar() else { return };
+        let mut paths: Vec<Vec<Token>> = Vec::new();
+        for draft in drafts {
+            let above = draft.parent.map_or(&[][..], |parent| &paths[parent]);
+            paths.push([above, &[draft.token]].concat());
         }
+        grammar.prefetch(paths);
+    }
+
+    /// Decides the stream's next token, unless its mask is missing. `is_first` is true for the first
+    /// token of a pass.
+    pub(crate) fn sample(&self, logits: &Logits, position: usize, is_first: bool) -> Option<Token> {
+        let state = &mut *self.state();
+        let can_sample = state.sampler.can_sample();
+        state.has_missed = is_first && !can_sample;
+        if !can_sample {
+            return None;
+        }
+        state.were_forced.extend(state.sampler.grammar().map(|it| !it.forced(&[]).is_empty()));
         let token = state.sampler.sample(logits, position);
         state.logprobs.extend(state.top_logprobs.map(|top| Logprobs::new(logits, token, top)));
-        token
+        state.sampler.grammar().inspect(|grammar| grammar.prefetch([Vec::new()]));
+        Some(token)
+    }
+
+    /// The stream's latest pass gave it no token, for want of a mask.
+    pub(crate) fn has_missed(&self) -> bool {
+        self.state().has_missed
+    }
+
+    /// Ready when the stream may be in a pass.
+    pub(crate) fn poll_ready(&self, context: &Context) -> Poll<()> {
+        let state = self.state();
+        let late = state.sampler.grammar().filter(|_| state.has_missed);
+        late.map_or(Poll::Ready(()), |grammar| grammar.poll_mask(context))
+    }
+
+    /// The stream must sit out the next pass.
+    pub(crate) fn awaits_mask(&self) -> bool {
+        self.poll_ready(&Context::from_waker(Waker::noop())).is_pending()
+    }
+
+    /// The stream's latest pass gave it no token, and no later one will.
+    pub(crate) fn has_failed(&self) -> bool {
+        let state = self.state();
+        state.has_missed && state.sampler.grammar().is_some_and(Grammar::has_failed)
     }
 
     /// Those of the latest pass's first `tokens`, if the request asked for them.
@@ -49,12 +106,12 @@ impl StreamSampler {
         std::mem::take(&mut self.state().were_forced)
     }
 
-    /// The tokens that the grammar forces next, which are drafts that cannot be wrong.
+    /// The tokens that the grammar is known to force next, which are drafts that cannot be wrong.
     pub(crate) fn forced(&self) -> Vec<Token> {
         self.state().sampler.forced(&[])
     }
 
-    /// A sampler in the same state, for a draft model.
+    /// A sampler in the same state, for a draft model. It does not wait for masks either.
     pub(crate) fn fork(&self) -> Sampler {
         self.state().sampler.clone()
     }

@@ -44,7 +44,7 @@ pub(crate) struct Part {
 #[derive(Debug)]
 pub struct PassOutput {
     pub(crate) plan: PassPlan,
-    /// The tokens that follow each segment: none for an unfinished prompt.
+    /// The tokens that follow each segment: none for an unfinished prompt, or for want of a mask.
     pub(crate) tokens: Vec<Vec<Token>>,
 }
 
@@ -142,6 +142,9 @@ impl PassPlan {
     /// Runs the pass, and verifies its drafts.
     pub fn run(self, model: &mut dyn Model) -> PassOutput {
         self.cache_work.run(model);
+        for (segment, part) in self.batch.iter().zip(&self.parts) {
+            part.sampler.prefetch(&segment.drafts);
+        }
         model.forward(&self.batch);
         let segments = self.batch.iter().zip(&self.parts).enumerate();
         let tokens =
@@ -165,7 +168,12 @@ fn verify(
     while segment.samples && tokens.len() == path.len() {
         let parent = path.last().copied();
         let position = segment.cached + segment.tokens.len() + path.len();
-        let token = sampler.sample(model.logits(index, parent), position);
+        let Some(token) = sampler.sample(model.logits(index, parent), position, path.is_empty())
+        else {
+            // The grammar's mask is missing. The newest token stays out of the cache, as it always does.
+            path.pop();
+            break;
+        };
         tokens.push(token);
         path.extend(
             segment.drafts.iter().position(|draft| draft.parent == parent && draft.token == token),

@@ -9,7 +9,7 @@ use std::collections::HashMap;
 use crate::merges::{Pair, Trainer, spell};
 use crate::skills::mentions_a_tool;
 use model::{
-    CallFormat, Fingerprint, GrammarCache, Message, PromptOptions, Reasoning, ReplyFormat, Role,
+    CallFormat, Fingerprint, GrammarWorkers, Message, PromptOptions, Reasoning, ReplyFormat, Role,
     Token, Tokenizer, Vocabulary, tools_as_text,
 };
 
@@ -43,7 +43,7 @@ pub(crate) struct Subwords {
     spellings: Vec<Vec<u8>>,
     merges: HashMap<Pair, Token>,
     fingerprint: Fingerprint,
-    grammars: GrammarCache,
+    grammars: GrammarWorkers,
 }
 
 impl Subwords {
@@ -74,7 +74,7 @@ impl Subwords {
             spellings,
             merges,
             fingerprint: digest.finalize().into(),
-            grammars: GrammarCache::default(),
+            grammars: GrammarWorkers::default(),
         }
     }
 
@@ -123,7 +123,7 @@ impl Vocabulary for Subwords {
         self.spellings.len() as u32
     }
 
-    fn grammar_cache(&self) -> &GrammarCache {
+    fn grammar_workers(&self) -> &GrammarWorkers {
         &self.grammars
     }
 }

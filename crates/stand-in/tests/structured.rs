@@ -3,11 +3,16 @@
 
 use draftmesh_stand_in::{Target, Weights};
 use model::{
-    CallFormat, Chat, Fingerprint, Finish, GrammarCache, Logits, Message, PromptOptions, Reasoning,
-    Reply, ReplyFormat, ReplyParser, ReplyParts, Request, Role, Token, Tokenizer, Tool, ToolChoice,
-    Tools, Unservable, Vocabulary, generate, noise,
+    CallFormat, Chat, Fingerprint, Finish, GrammarWorkers, Logits, Message, PromptOptions,
+    Reasoning, Reply, ReplyFormat, ReplyParser, ReplyParts, Request, Role, Token, Tokenizer, Tool,
+    ToolChoice, Tools, Unservable, Vocabulary, generate, noise,
 };
 use serde_json::{Map, Value, json};
+
+#[ctor::ctor(unsafe)]
+fn use_the_sandbox() {
+    sandbox::init(&[sandbox::Entry::of::<model::GrammarService>()]);
+}
 
 fn loan() -> Value {
     json!({
@@ -130,23 +135,11 @@ fn forced_tokens_are_the_ones_that_come() {
 }
 
 #[test]
-fn an_unsupported_or_costly_schema_is_refused_with_its_reason() {
-    let many: Map<_, _> = (0..2000).map(|name| (name.to_string(), json!(true))).collect();
+fn an_unsupported_schema_is_refused_with_its_reason() {
     for (schema, reason) in [
         (json!({"type": "array", "uniqueItems": true}), "uniqueItems"),
         (json!({"type": "integer", "minimum": 5, "maximum": 1}), "Unsatisfiable"),
         (json!({"$ref": "https://example.org/schema"}), "$ref"),
-        (json!({"type": "string", "pattern": "^[a-z ]*[aeiou ][a-z ]{40}$"}), "too many states"),
-        (json!({"type": "string", "pattern": "e.{60}Q"}), "too many states"),
-        (json!({"const": "ab ".repeat(2000)}), "dictates"),
-        (json!({"type": "object", "properties": many.clone()}), "200 properties"),
-        (json!({"pattern": "a?".repeat(20_000)}), "1024 bytes"),
-        (json!({"pattern": r"(?i)[\x00-\x{10FFFF}]"}), "ignore case"),
-        (
-            json!({"patternProperties": many.iter().take(17).map(|(it, _)| (it.clone(), json!(true))).collect::<Map<_, _>>()}),
-            "16 patternProperties",
-        ),
-        (json!({"allOf": [{"multipleOf": 65_521}, {"multipleOf": 65_519}]}), "multipleOf"),
         (json!({"const": 9_007_199_254_740_993_u64}), "2^53"),
         (
             json!({"oneOf": [
@@ -185,26 +178,6 @@ fn a_long_chain_of_references_does_not_overflow_the_stack() {
     assert_eq!(answer(&with_schema(&json!({"$defs": links, "$ref": "#/$defs/0"})), 1).text, "1");
 }
 
-#[test]
-fn a_grammar_that_proves_costly_late_is_cut_at_the_same_token_after_a_failover() {
-    let schema = json!({"type": "array", "minItems": 2, "maxItems": 2, "prefixItems": [
-        {"type": "string", "minLength": 900},
-        {"type": "string", "pattern": "e.{60}Q{9}"},
-    ]});
-    let (request, tokenizer) =
-        (prepare(&with_schema(&schema), 1).unwrap(), Weights::built_in().tokenizer());
-    let Reply { tokens, finish: Finish::GrammarLimit, .. } = answer(&with_schema(&schema), 1)
-    else {
-        panic!("it was not cut")
-    };
-    for (at, is_cut) in [(tokens.len() - 2, false), (tokens.len() - 1, true)] {
-        let mut sampler = request.sampler(&*tokenizer, &tokens[..at]);
-        let token = sampler.sample(&vec![(tokens[at], 0.0)], 0);
-        assert_eq!(token, tokens[at]);
-        assert_eq!(sampler.finish(token, Finish::Stop) == Finish::GrammarLimit, is_cut);
-    }
-}
-
 /// The stand-in's vocabulary, under a template that asks for any format.
 struct Template(std::sync::Arc<dyn Tokenizer>, ReplyFormat);
 
@@ -221,8 +194,8 @@ impl Vocabulary for Template {
         self.0.vocabulary_size()
     }
 
-    fn grammar_cache(&self) -> &GrammarCache {
-        self.0.grammar_cache()
+    fn grammar_workers(&self) -> &GrammarWorkers {
+        self.0.grammar_workers()
     }
 }
 
@@ -246,7 +219,6 @@ fn babble(request: &Request, template: &Template) -> Vec<Token> {
     while tokens.last() != Some(&template.end_of_reply()) {
         tokens.push(sampler.sample(&logits, tokens.len()));
     }
-    assert_eq!(sampler.finish(template.end_of_reply(), Finish::Stop), Finish::Stop);
     tokens
 }
 

@@ -8,7 +8,7 @@ use tokio::sync::Semaphore;
 
 pub(super) struct FairQueue {
     places: usize,
-    width: usize,
+    width_per_account: usize,
     threads: Semaphore,
     occupancy: Mutex<Occupancy>,
 }
@@ -36,7 +36,14 @@ struct Place<'a> {
 impl FairQueue {
     /// Holds this many `places`, of which `width` are worked on at once.
     pub(super) fn new(places: usize, width: usize) -> Self {
-        Self { places, width, threads: Semaphore::new(width), occupancy: Mutex::default() }
+        let (threads, occupancy) = (Semaphore::new(width), Mutex::default());
+        Self { places, width_per_account: width, threads, occupancy }
+    }
+
+    /// Lets one account use only half of the threads. That is for work which can take so long that
+    /// another account should not have to wait for any of it.
+    pub(super) fn half_per_account(self) -> Self {
+        Self { width_per_account: self.width_per_account / 2, ..self }
     }
 
     /// Does `work` when its turn comes. `None` if there is no place for this account.
@@ -60,7 +67,8 @@ impl FairQueue {
             return None;
         }
         occupancy.taken += 1;
-        let newcomer = || Share { taken: 0, in_flight: Arc::new(Semaphore::new(self.width)) };
+        let newcomer =
+            || Share { taken: 0, in_flight: Arc::new(Semaphore::new(self.width_per_account)) };
         let share = occupancy.accounts.entry(account).or_insert_with(newcomer);
         share.taken += 1;
         Some(Place { queue: self, account, in_flight: share.in_flight.clone() })

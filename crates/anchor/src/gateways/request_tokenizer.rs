@@ -1,18 +1,23 @@
 //! Tokenizing what callers send, so that no caller's prompt delays another's tokens.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use ledger::StreamRequest;
-use model::{Message, Role, Token, Tokenizer, Unservable};
+use model::{Message, Request, Role, Token, Tokenizer, Trial, TrialError, Unservable};
 use protocol::AccountId;
 use protocol::serving::{OpenStream, Refusal, Tokenized, TokenizerTask};
 use tokio::task::spawn_blocking;
+use tokio::time::Instant;
 
 use super::BUSY;
 use super::fair_queue::FairQueue;
 
 /// A request longer than this waits in a queue of its own. Nearly every real one is shorter.
 const LONG_BYTES: usize = 32 << 10;
+/// A grammar whose full trial has not begun after this long is turned away, so that each request in
+/// a flood of costly schemas has its answer within 2 s.
+const FULL_TRIAL_WAIT: Duration = Duration::from_secs(1);
 /// Keeps an answer well within what a link carries.
 const MAX_DECODED_BYTES: usize = 2 << 20;
 
@@ -32,8 +37,10 @@ pub struct RequestTokenizer {
     tokenizing: Tokenizing,
     ordinary: FairQueue,
     long: FairQueue,
-    /// For chats with a grammar, which may take a while to find too costly.
-    constrained: FairQueue,
+    /// Every new grammar has a quick trial, and one that runs out of time there has a full trial. Each
+    /// trial that is running takes a process.
+    quick_trials: FairQueue,
+    full_trials: FairQueue,
 }
 
 impl RequestTokenizer {
@@ -50,7 +57,8 @@ impl RequestTokenizer {
             tokenizing,
             ordinary,
             long,
-            constrained: FairQueue::new(512, 4),
+            quick_trials: FairQueue::new(2048, 4).half_per_account(),
+            full_trials: FairQueue::new(512, 2).half_per_account(),
         }
     }
 
@@ -61,25 +69,56 @@ impl RequestTokenizer {
     pub(super) async fn prepare(&self, opening: OpenStream) -> Result<StreamRequest, Refusal> {
         let chat = &opening.chat;
         let bytes = chat.messages.len() * size_of::<Message>() + protocol::encoded_len(&opening);
-        let has_grammar = chat.json_schema.is_some() || !chat.tools.offered.is_empty();
-        let queue = match bytes > LONG_BYTES {
-            true => &self.long,
-            false if has_grammar => &self.constrained,
-            false => &self.ordinary,
-        };
-        queue.run(opening.account, self.tokenize(opening)).await.unwrap_or(Err(BUSY))
+        let queue = if bytes > LONG_BYTES { &self.long } else { &self.ordinary };
+        let opening = Arc::new(opening);
+        let tokenized = queue.run(opening.account, self.tokenize(opening.clone())).await;
+        let (request, common_tokens) = tokenized.unwrap_or(Err(BUSY))?;
+        // A stream that can only be resumed had its trial when it began.
+        if request.processors.grammar.is_some() && !opening.resuming {
+            self.try_grammar(&opening, &Arc::new(request.clone())).await?;
+        }
+        Ok(StreamRequest::new(&opening, request, common_tokens))
     }
 
-    async fn tokenize(&self, opening: OpenStream) -> Result<StreamRequest, Refusal> {
+    async fn tokenize(&self, opening: Arc<OpenStream>) -> Result<(Request, u32), Refusal> {
         let (tokenizer, context_tokens) = (self.tokenizer.clone(), self.context_tokens);
         let work = move || {
             let seed = ledger::fallback_seed(opening.stream);
             let request =
-                opening.chat.prepare(&*tokenizer, context_tokens, seed).map_err(invalid)?;
+                opening.chat.prepare_untried(&*tokenizer, context_tokens, seed).map_err(invalid)?;
             let common_tokens = common_tokens(&opening, &request.prompt, &*tokenizer);
-            Ok(StreamRequest::new(&opening, request, common_tokens))
+            Ok((request, common_tokens))
         };
         self.perform(work).await
+    }
+
+    async fn try_grammar(
+        &self,
+        opening: &Arc<OpenStream>,
+        request: &Arc<Request>,
+    ) -> Result<(), Refusal> {
+        let run = |trial: Trial| {
+            let (opening, request, tokenizer) =
+                (opening.clone(), request.clone(), self.tokenizer.clone());
+            self.perform(move || Ok(trial.run(&opening.chat, &request, &*tokenizer)))
+        };
+        // Unlike `BUSY`, this is not retried on another anchor.
+        let full = || Err(Refusal::Full { retry_after: FULL_TRIAL_WAIT });
+        let quick = self.quick_trials.run(opening.account, run(Trial::Quick)).await;
+        let mut verdict = quick.unwrap_or_else(full)?;
+        if let Err(TrialError::OutOfTime(_)) = verdict {
+            let deadline = Instant::now() + FULL_TRIAL_WAIT;
+            let is_late = || Instant::now() > deadline;
+            let in_time = async { if is_late() { full() } else { run(Trial::Full).await } };
+            verdict = self.full_trials.run(opening.account, in_time).await.unwrap_or_else(full)?;
+        }
+        verdict.map_err(|error| match error {
+            TrialError::Unavailable(error) => {
+                tracing::warn!(%error, "a grammar could not be tried");
+                Refusal::Unavailable
+            }
+            error => invalid(error.into()),
+        })
     }
 
     /// Serves `/tokenize` and `/detokenize`, whose texts no context bounds.

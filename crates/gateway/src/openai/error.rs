@@ -122,6 +122,7 @@ impl From<StreamError> for ApiError {
             StreamError::InvalidLogits => (StatusCode::INTERNAL_SERVER_ERROR, "invalid_logits"),
             // Not a 5xx, which OpenAI's SDKs would send again as a new stream.
             StreamError::Deadly => (StatusCode::UNPROCESSABLE_ENTITY, "stream_crashed_servers"),
+            StreamError::GrammarLimit => (StatusCode::BAD_REQUEST, "schema_too_costly"),
             StreamError::Erased => (StatusCode::GONE, "stream_erased"),
             StreamError::Contradicted => (StatusCode::BAD_GATEWAY, "stream_contradicted"),
         };

@@ -1,7 +1,7 @@
 //! What `draftmesh generate` needs: to read a request as a gateway does, and to print a reply under
 //! a chat completion's names.
 
-use model::{Chat, Finish, Reply, Tokenizer, ToolCall};
+use model::{Chat, Reply, Tokenizer, ToolCall};
 use protocol::serving::Piece;
 use serde_json::{Value, json};
 
@@ -22,11 +22,11 @@ pub fn parse_chat(body: &[u8]) -> Result<(Chat, FieldNames), ApiError> {
     Ok((request.chat, request.names))
 }
 
-/// Reasoning, calls and log probabilities appear only if there are any. A reply that the model
-/// failed to finish is the same error as a gateway would send.
+/// Reasoning, calls and log probabilities appear only if there are any. A reply that
+/// failed is the same error as a gateway would send.
 pub fn describe_reply(reply: &Reply, tokenizer: &dyn Tokenizer) -> Value {
-    if reply.finish == Finish::InvalidLogits {
-        return json!(ApiError::from(StreamError::InvalidLogits).body());
+    if let Some(error) = StreamError::of(reply.finish) {
+        return json!(ApiError::from(error).body());
     }
     let finish = finish_reason(reply.finish, !reply.tool_calls.is_empty());
     let mut line = json!({"token_ids": reply.tokens, "text": reply.text, "finish_reason": finish});

@@ -77,8 +77,8 @@ pub(crate) fn finish_reason(finish: Finish, has_calls: bool) -> &'static str {
     match finish {
         Finish::Stop if has_calls => "tool_calls",
         Finish::Stop => "stop",
-        Finish::Length | Finish::GrammarLimit => "length",
-        Finish::InvalidLogits => "error",
+        Finish::Length => "length",
+        Finish::GrammarLimit | Finish::InvalidLogits => "error",
     }
 }
 
@@ -204,6 +204,7 @@ impl Reply {
                     Some(Err(StreamError::Cancelled
                         | StreamError::Deadly
                         | StreamError::Contradicted
+                        | StreamError::GrammarLimit
                         | StreamError::InvalidLogits))
                 )
                 .into(),

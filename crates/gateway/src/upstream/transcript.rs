@@ -21,6 +21,19 @@ pub(crate) enum StreamError {
     Contradicted,
     #[error("the model's logits were NaN or infinite; its file is probably damaged")]
     InvalidLogits,
+    #[error("the reply reached a part of its schema that takes too much time or memory to follow")]
+    GrammarLimit,
+}
+
+impl StreamError {
+    /// The error that callers get for a reply that ended this way, if it is one.
+    pub(crate) fn of(finish: Finish) -> Option<Self> {
+        match finish {
+            Finish::Stop | Finish::Length => None,
+            Finish::GrammarLimit => Some(Self::GrammarLimit),
+            Finish::InvalidLogits => Some(Self::InvalidLogits),
+        }
+    }
 }
 
 /// A [`Piece`] as it is encoded. With log probabilities, that is a seventh of its size as a value.
@@ -79,9 +92,11 @@ impl Transcript {
         let agrees = known.iter().zip(&pieces).all(|(known, piece)| known.unpack() == *piece);
         let ends_in_time = match end {
             None => true,
+            Some(
+                End::Cancelled | End::NoRoom | End::Deadly | End::Finished(Finish::GrammarLimit, _),
+            ) => pieces.len() >= known.len(),
             // The last token's event carries the finish, so that token must not have left yet.
             Some(End::Finished(..)) => grows,
-            Some(End::Cancelled | End::NoRoom | End::Deadly) => pieces.len() >= known.len(),
         };
         if !(agrees && ends_in_time) {
             return Merge::Contradiction;
@@ -89,8 +104,9 @@ impl Transcript {
         let repeated = known.len();
         self.pieces.extend(pieces[repeated.min(pieces.len())..].iter().map(PackedPiece::new));
         self.end = end.map(|end| match end {
-            End::Finished(Finish::InvalidLogits, _) => Err(StreamError::InvalidLogits),
-            End::Finished(finish, drafts) => Ok((finish, drafts)),
+            End::Finished(finish, drafts) => {
+                StreamError::of(finish).map_or(Ok((finish, drafts)), Err)
+            }
             End::Cancelled => Err(StreamError::Cancelled),
             End::Deadly => Err(StreamError::Deadly),
             End::NoRoom => Err(StreamError::NoRoom),

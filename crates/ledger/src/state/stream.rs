@@ -239,9 +239,10 @@ impl Running {
             None => length < longest,
             Some((Finish::Length, _)) => length == longest,
             // A client is promised the end together with the last token.
-            Some((Finish::Stop | Finish::GrammarLimit | Finish::InvalidLogits, _)) => {
+            Some((Finish::Stop | Finish::InvalidLogits, _)) => {
                 length <= longest && !fresh.is_empty()
             }
+            Some((Finish::GrammarLimit, _)) => length < longest,
         };
         if ends_rightly { Ok(fresh) } else { Err(Alarm::WrongEnd) }
     }

@@ -2,58 +2,103 @@
 //!
 //! Wherever [`ReplyParser`](crate::ReplyParser) finds a call, this grammar must have constrained it.
 
+use std::fmt::Display;
+
 use serde_json::{Map, Value, json};
 
-use super::bounds::{Bounds, EXACT_IN_JSON};
-use super::try_out;
 use crate::{
-    CallFormat, Reasoning, ReplyFormat, THINK_CLOSE, THINK_OPEN, Tokenizer, Tool, ToolChoice,
-    Tools, Unservable,
+    CallFormat, Reasoning, ReplyFormat, THINK_CLOSE, THINK_OPEN, Tool, ToolChoice, Tools,
+    Unservable,
 };
 
-/// Bounds the time that compiling takes, on whichever anchor comes to own the stream.
+/// A grammar is stored in the ledger and sent to every peer that drafts for its stream.
 const MAX_SOURCE_BYTES: usize = 64 << 10;
+/// llguidance holds numbers as doubles, which round any integer beyond this.
+const EXACT_IN_JSON: i64 = (1 << 53) - 1;
 
-/// The reply's grammar, if it needs one, provided that it is supported and not too costly.
+/// One of a request's schemas.
+pub(super) enum Schema<'a> {
+    Answer(&'a str),
+    Arguments(&'a Tool),
+}
+
+impl<'a> Schema<'a> {
+    pub(super) fn all(json_schema: Option<&'a str>, tools: &'a Tools) -> Vec<Self> {
+        let of_tools = tools.offered.iter().map(Self::Arguments);
+        json_schema.map(Self::Answer).into_iter().chain(of_tools).collect()
+    }
+
+    /// The grammar of this schema alone.
+    pub(super) fn grammar(&self) -> String {
+        match self {
+            Self::Answer(schema) => format!("start: {}", json_rule(schema)),
+            Self::Arguments(tool) => format!("start: {}", arguments_rule(tool)),
+        }
+    }
+
+    pub(super) fn refuse(&self, reason: impl Display) -> Unservable {
+        match self {
+            Self::Answer(_) => refusal("response_format", "The schema", reason),
+            Self::Arguments(tool) => {
+                refusal("tools", &format!("The schema of `{}`", tool.name), reason)
+            }
+        }
+    }
+
+    /// Refuses what llguidance would accept and then get wrong.
+    fn check(&self) -> Result<(), Unservable> {
+        let (text, is_arguments) = match self {
+            Self::Answer(schema) => (*schema, false),
+            Self::Arguments(tool) => (&*tool.parameters, true),
+        };
+        let schema: Value = serde_json::from_str(text).unwrap_or_default();
+        if is_arguments && schema["type"].as_str().is_some_and(|it| it != "object") {
+            Err(self.refuse("a tool's parameters must be an object"))
+        } else if lists_inexact_number(&schema) {
+            Err(self.refuse("a listed number must be under 2^53; write a larger one as a string"))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// The error for a fault that cannot be put down to one of these schemas.
+pub(super) fn refuse_all(schemas: &[Schema], reason: impl Display) -> Unservable {
+    match schemas {
+        [only] => only.refuse(reason),
+        _ => refusal("tools", "The request's grammar", reason),
+    }
+}
+
+fn refusal(field: &'static str, subject: &str, reason: impl Display) -> Unservable {
+    Unservable::new(field, format!("{subject} is unsupported or too costly: {reason}"))
+}
+
+/// Looks at every object, since a `$ref` can make a schema of any of them.
+fn lists_inexact_number(schema: &Value) -> bool {
+    let listed = schema["enum"].as_array().into_iter().flatten().chain([&schema["const"]]);
+    let members = schema.as_object().into_iter().flat_map(Map::values);
+    listed.filter_map(Value::as_f64).any(|number| number.abs() > EXACT_IN_JSON as f64)
+        || members.chain(schema.as_array().into_iter().flatten()).any(lists_inexact_number)
+}
+
+/// The reply's grammar, if it needs one. Writing it takes time in proportion to the schemas' size.
 pub(crate) fn for_reply(
     json_schema: Option<&str>,
     tools: &Tools,
     format: &ReplyFormat,
-    tokenizer: &dyn Tokenizer,
 ) -> Result<Option<String>, Unservable> {
     if json_schema.is_none() && format.calls.is_none() {
         return Ok(None);
     }
-    let error = |field, subject: &str, reason: String| {
-        Unservable::new(field, format!("{subject} is unsupported or too costly: {reason}"))
-    };
-    let of_tools = tools.offered.iter().map(|tool| ("tools", &*tool.parameters));
-    let mut bounds = Bounds::default();
-    for (field, schema) in json_schema.map(|it| ("response_format", it)).into_iter().chain(of_tools)
-    {
-        let schema: Value = serde_json::from_str(schema).unwrap_or_default();
-        if field == "tools" && schema["type"].as_str().is_some_and(|it| it != "object") {
-            return Err(error(field, "A schema", "a tool's parameters must be an object".into()));
-        }
-        bounds.admit(&schema).map_err(|reason| error(field, "A schema", reason))?;
-    }
-    let check = |source: &str| match source.len() {
-        ..=MAX_SOURCE_BYTES => try_out(source, tokenizer),
-        _ => Err(format!("a request's schemas may take {MAX_SOURCE_BYTES} bytes in all")),
-    };
+    let schemas = Schema::all(json_schema, tools);
+    schemas.iter().try_for_each(Schema::check)?;
     let source = write(json_schema, tools, format);
-    let Err(reason) = check(&source) else { return Ok(Some(source)) };
-    let alone = |rule: String| check(&format!("start: {rule}")).err();
-    if let Some(reason) = json_schema.and_then(|schema| alone(json_rule(schema))) {
-        return Err(error("response_format", "The schema", reason));
+    if source.len() > MAX_SOURCE_BYTES {
+        let reason = format!("a request's schemas may take {MAX_SOURCE_BYTES} bytes in all");
+        return Err(refuse_all(&schemas, reason));
     }
-    for tool in &tools.offered {
-        if let Some(reason) = alone(arguments_rule(tool)) {
-            return Err(error("tools", &format!("The schema of `{}`", tool.name), reason));
-        }
-    }
-    let field = if tools.offered.is_empty() { "response_format" } else { "tools" };
-    Err(error(field, "The request's grammar", reason))
+    Ok(Some(source))
 }
 
 fn write(json_schema: Option<&str>, tools: &Tools, format: &ReplyFormat) -> String {

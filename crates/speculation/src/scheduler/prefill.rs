@@ -69,7 +69,7 @@ impl PrefillQueue {
 /// The streams whose prefill can go on, in the order in which they are to be served.
 pub(super) fn in_turn(streams: &Streams) -> Vec<&Stream> {
     let turn = |stream: &Stream| match stream.phase {
-        Phase::Prefilling(_, turn) => Some(turn),
+        Phase::Prefilling(_, turn) if !stream.sampler.awaits_mask() => Some(turn),
         _ => None,
     };
     let mut waiting: Vec<_> = streams.values().filter(|stream| turn(stream).is_some()).collect();

@@ -1,0 +1,65 @@
+//! What grammars may cost. All times are CPU time, so a busy machine makes no grammar fail.
+//!
+//! The limits are far above what ordinary schemas take, which journal/grammar-sandbox.md lists. A
+//! larger vocabulary makes each mask take longer and visit more lexer states, so they grow with it.
+
+use std::time::Duration;
+
+use sandbox::Limits;
+
+use super::trial::TRIAL_MASKS;
+
+/// The worker processes that serve running replies.
+pub(super) const WORKERS: usize = 8;
+
+/// Building a worker's token trie. The vocabulary comes from the model file, whose size bounds it.
+pub(super) const SETUP: Limits = Limits { cpu_time: Duration::from_secs(60), heap_bytes: 1 << 30 };
+
+#[derive(Clone, Copy)]
+pub(super) struct GrammarLimits {
+    /// Several times what an ordinary mask takes.
+    mask_time: Duration,
+    /// The most that one reply may hold in its worker.
+    pub(super) reply_bytes: usize,
+}
+
+impl GrammarLimits {
+    pub(super) fn new(vocabulary_size: u32) -> Self {
+        Self {
+            mask_time: Duration::from_micros(100) + Duration::from_nanos(10) * vocabulary_size,
+            reply_bytes: (16 << 20) + 128 * vocabulary_size as usize,
+        }
+    }
+
+    /// Enough for nearly every real schema.
+    pub(super) fn quick_trial(self) -> Limits {
+        let cpu_time = Duration::from_millis(10) + self.mask_time * TRIAL_MASKS;
+        Limits { cpu_time, heap_bytes: self.reply_bytes }
+    }
+
+    /// A schema that needs more than this is refused.
+    pub(super) fn full_trial(self) -> Limits {
+        let cpu_time = Duration::from_millis(500) + 3 * self.mask_time * TRIAL_MASKS;
+        Limits { cpu_time, heap_bytes: self.reply_bytes }
+    }
+
+    /// For compiling a grammar that has passed its trial, perhaps on a faster machine.
+    pub(super) fn compile_time(self) -> Duration {
+        2 * self.full_trial().cpu_time
+    }
+
+    /// A running reply's time is a token bucket. Each mask or token adds this much to it.
+    pub(super) fn step_time(self) -> Duration {
+        10 * self.mask_time
+    }
+
+    /// What that bucket holds, which is also the longest that one reply can occupy its worker.
+    pub(super) fn burst_time(self) -> Duration {
+        Duration::from_millis(100) + 64 * self.mask_time
+    }
+
+    /// The most that one worker's replies may hold together between calls.
+    pub(super) fn worker_bytes(self) -> usize {
+        2 * self.reply_bytes
+    }
+}

@@ -1,0 +1,213 @@
+//! Which call each worker makes next, and what follows when a call is stopped or a worker is full.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use sandbox::{Stopped, Usage};
+
+use super::limits::{GrammarLimits, WORKERS};
+use super::placement::{self, Suspects};
+use super::service::{CursorId, Request, Response};
+use super::session::{Call, Session, SessionId};
+
+/// A worker's replies fail once it could not be started this many times in a row.
+const START_ATTEMPTS: u32 = 50;
+/// A full worker drops its largest reply. That counts against the reply only if it has quickly come
+/// to hold more than this share of the worker's memory. Otherwise the worker was just crowded.
+const LARGE_SHARE: usize = 8;
+
+pub(super) struct Queues {
+    limits: GrammarLimits,
+    sessions: BTreeMap<SessionId, Session>,
+    pub(super) of_workers: [Queue; WORKERS],
+    suspects: Suspects,
+    /// The last id given to a session or a cursor.
+    last_id: u64,
+}
+
+/// Self-clocked fair queueing: a session's turn comes at the worker's clock plus the cost of its
+/// last call, so cheap replies go before costly ones and none starves.
+#[derive(Default)]
+pub(super) struct Queue {
+    /// The CPU time that the worker has used.
+    clock: Duration,
+    turns: BTreeMap<SessionId, Duration>,
+    /// Cursors that are no longer needed, which hold text and memory until they are closed.
+    to_close: Vec<CursorId>,
+    /// What all its cursors hold.
+    heap_bytes: usize,
+    /// Calls in a row for which there was no process.
+    failed_starts: u32,
+    pub(super) has_thread: bool,
+}
+
+impl Queue {
+    pub(super) fn has_work(&self) -> bool {
+        !(self.turns.is_empty() && self.to_close.is_empty())
+    }
+}
+
+impl Queues {
+    pub(super) fn new(limits: GrammarLimits) -> Self {
+        let (sessions, of_workers, suspects) = Default::default();
+        Self { limits, sessions, of_workers, suspects, last_id: 0 }
+    }
+
+    pub(super) fn open(&mut self, source: &str) -> SessionId {
+        let id = self.fresh_id();
+        self.sessions.insert(id, Session::new(source));
+        id
+    }
+
+    pub(super) fn close(&mut self, id: SessionId) {
+        self.unplace(id);
+        self.sessions.remove(&id);
+    }
+
+    fn fresh_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+
+    pub(super) fn session(&mut self, id: SessionId) -> &mut Session {
+        self.sessions.get_mut(&id).expect("a session lasts as long as its holders")
+    }
+
+    pub(super) fn sessions_of(
+        &self,
+        worker: usize,
+    ) -> impl Iterator<Item = (&SessionId, &Session)> {
+        self.sessions.iter().filter(move |(_, session)| session.worker == Some(worker))
+    }
+
+    /// Gives a session that has questions a worker and a turn, unless it has them.
+    pub(super) fn enqueue(&mut self, id: SessionId) {
+        let session = &self.sessions[&id];
+        if session.has_questions() {
+            let choose = || placement::choose(session, self.sessions.values(), &self.suspects);
+            let worker = session.worker.unwrap_or_else(choose);
+            let queue = &mut self.of_workers[worker];
+            queue.turns.entry(id).or_insert(queue.clock + session.last_cost);
+            self.session(id).worker = Some(worker);
+        }
+    }
+
+    /// Takes a session off its worker. Its next question will place it again.
+    fn unplace(&mut self, id: SessionId) {
+        let session = self.session(id);
+        let cursor = session.cursor.take().map(|cursor| cursor.id);
+        if let Some(worker) = session.worker.take() {
+            self.of_workers[worker].turns.remove(&id);
+            self.of_workers[worker].to_close.extend(cursor);
+        }
+    }
+
+    /// A worker's next request, with the session that it is for, if any.
+    pub(super) fn next_call(
+        &mut self,
+        worker: usize,
+    ) -> Option<(Request, Option<(SessionId, Call)>)> {
+        let queue = &mut self.of_workers[worker];
+        if let Some(cursor) = queue.to_close.pop() {
+            return Some((Request::Close { cursor }, None));
+        }
+        let (&id, _) = queue.turns.iter().min_by_key(|&(_, turn)| turn)?;
+        queue.turns.remove(&id);
+        let (fresh, limits) = (self.fresh_id(), self.limits);
+        let (request, call) = self.session(id).next_call(fresh, limits);
+        Some((request, Some((id, call))))
+    }
+
+    pub(super) fn settle(
+        &mut self,
+        worker: usize,
+        call: Option<(SessionId, Call)>,
+        outcome: Result<(Response, Usage), Stopped>,
+    ) {
+        // The session may have ended or moved during the call.
+        let call = call.filter(|(id, call)| {
+            let cursor = self.sessions.get(id).and_then(|session| session.cursor.as_ref());
+            cursor.is_some_and(|cursor| cursor.id == call.cursor)
+        });
+        match &outcome {
+            Ok((_, usage)) => {
+                let queue = &mut self.of_workers[worker];
+                queue.heap_bytes = queue.heap_bytes.saturating_add_signed(usage.heap_growth);
+                (queue.clock, queue.failed_starts) = (queue.clock + usage.cpu_time, 0);
+            }
+            Err(_) => self.lose_process(worker),
+        }
+        let Some((id, call)) = call else { return };
+        let is_within_limits = match outcome {
+            Ok((response, usage)) => self.session(id).settle(call, response, usage),
+            Err(Stopped::Unavailable(_)) => {
+                self.of_workers[worker].failed_starts += 1;
+                if self.of_workers[worker].failed_starts > START_ATTEMPTS {
+                    self.session(id).fail();
+                }
+                true
+            }
+            Err(Stopped::OutOfTime | Stopped::OutOfMemory | Stopped::Crashed) => false,
+        };
+        let session = &self.sessions[&id];
+        if !is_within_limits {
+            self.demote(id);
+        } else if session.heap_bytes() > self.limits.reply_bytes / 2 && session.may_rebuild() {
+            self.rebuild(id);
+        } else {
+            self.enqueue(id);
+        }
+    }
+
+    /// A worker's process has ended, and every cursor with it.
+    fn lose_process(&mut self, worker: usize) {
+        let queue = &mut self.of_workers[worker];
+        (queue.heap_bytes, queue.to_close) = Default::default();
+        let sessions = self.sessions.values_mut().filter(|it| it.worker == Some(worker));
+        sessions.for_each(|session| session.cursor = None);
+    }
+
+    /// Drops a worker's largest cursor if they hold too much together.
+    pub(super) fn make_room(&mut self, worker: usize) {
+        let queue = &self.of_workers[worker];
+        if queue.heap_bytes <= self.limits.worker_bytes() || !queue.to_close.is_empty() {
+            return;
+        }
+        let size = |(&id, it): (&SessionId, &Session)| (it.heap_bytes(), it.has_questions(), id);
+        let sizes: Vec<_> = self.sessions_of(worker).map(size).filter(|it| it.0 > 0).collect();
+        let large = sizes.iter().max().filter(|it| it.0 > self.limits.worker_bytes() / LARGE_SHARE);
+        // Among ordinary replies, one that waits for an answer is spared, or it might never get it.
+        let ordinary = || sizes.iter().max_by_key(|&&(bytes, is_busy, _)| (!is_busy, bytes));
+        let Some(&(_, _, id)) = large.or_else(ordinary) else { return };
+        if large.is_some() && !self.session(id).may_rebuild() {
+            self.demote(id);
+        } else {
+            self.rebuild(id);
+        }
+    }
+
+    fn rebuild(&mut self, id: SessionId) {
+        self.unplace(id);
+        self.enqueue(id);
+    }
+
+    /// Demotes a session that has passed a limit, and moves all its account's replies off the
+    /// workers that they share with other accounts.
+    fn demote(&mut self, id: SessionId) {
+        let account = self.session(id).account;
+        self.suspects.add(account);
+        self.session(id).demote();
+        let is_shared: [bool; WORKERS] = std::array::from_fn(|worker| {
+            worker != placement::QUARANTINE
+                && self.sessions_of(worker).any(|(_, other)| other.account != account)
+        });
+        let must_move = |(&other, session): (&SessionId, &Session)| {
+            let shares =
+                session.account == account && session.worker.is_some_and(|it| is_shared[it]);
+            (shares || other == id).then_some(other)
+        };
+        let moving: Vec<_> = self.sessions.iter().filter_map(must_move).collect();
+        moving.iter().for_each(|&id| self.unplace(id));
+        moving.iter().for_each(|&id| self.enqueue(id));
+    }
+}

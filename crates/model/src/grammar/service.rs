@@ -1,0 +1,261 @@
+//! What runs inside a worker process. This is the only file that calls llguidance.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use llguidance::api::{ParserLimits, TopLevelGrammar};
+use llguidance::toktrie::{TokEnv, TokRxInfo, TokTrie, TokenId, TokenizerEnv};
+use llguidance::{Matcher, ParserFactory};
+use serde::{Deserialize, Serialize};
+
+use super::trial::TRIAL_MASKS;
+use crate::{Token, Vocabulary, noise};
+
+/// No pass or draft takes more forced tokens than this at once.
+const MAX_FORCED_TOKENS: usize = 64;
+/// Applications send the same few schemas again and again, so a worker keeps this many compiled
+/// grammars, each of up to this size.
+const CACHED_GRAMMARS: usize = 4;
+const CACHED_GRAMMAR_BYTES: isize = 1 << 20;
+
+/// Compiles grammars and computes their masks, for one vocabulary.
+pub struct GrammarService {
+    factory: ParserFactory,
+    end_of_reply: Token,
+    vocabulary_size: usize,
+    cursors: BTreeMap<CursorId, Cursor>,
+    /// The most recently used is first. None has been advanced.
+    compiled: VecDeque<(Arc<str>, Matcher)>,
+}
+
+/// Names one reply's state in a worker. A reply that is compiled again gets a new one.
+pub(super) type CursorId = u64;
+
+/// A vocabulary, as it is sent to a worker.
+#[derive(Serialize, Deserialize)]
+pub struct Spellings {
+    tokens: Vec<Vec<u8>>,
+    end_of_reply: Token,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    /// Tries a grammar. If it is unsupported, tries each of its `parts` to find the one at fault.
+    Try { source: String, parts: Vec<String> },
+    /// Compiles a grammar, for a reply that is empty so far.
+    Open { cursor: CursorId, source: Arc<str> },
+    /// Adds `tokens` to a reply, and then says what may follow each of the `paths`.
+    Advance { cursor: CursorId, tokens: Vec<Token>, paths: Vec<Vec<Token>> },
+    /// Forgets a reply.
+    Close { cursor: CursorId },
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Response {
+    Done,
+    /// To `Try`.
+    Unsupported(Unsupported),
+    /// To `Advance`. `None` for a path that breaks the grammar, or one of llguidance's own limits.
+    Answers(Vec<Option<Next>>),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Unsupported {
+    /// The index of the part at fault, if one is.
+    pub(super) part: Option<usize>,
+    pub(super) reason: String,
+}
+
+/// What may follow a text.
+#[derive(Serialize, Deserialize)]
+pub struct Next {
+    /// A bit for each token, of which at least one is set.
+    mask: Vec<u32>,
+    /// The tokens that must follow, because the grammar allows no others.
+    pub(super) forced: Vec<Token>,
+}
+
+/// A place in a grammar.
+#[derive(Clone)]
+struct Cursor {
+    matcher: Matcher,
+    /// The text holds the token that ends a reply.
+    has_ended: bool,
+}
+
+/// Forced text is tokenized by longest match, which depends on the vocabulary alone. So every
+/// anchor and peer forces the same tokens, whichever tokenizer it runs.
+struct GreedyTokenizer(TokTrie);
+
+impl TokenizerEnv for GreedyTokenizer {
+    fn tok_trie(&self) -> &TokTrie {
+        &self.0
+    }
+
+    fn tokenize_bytes(&self, bytes: &[u8]) -> Vec<TokenId> {
+        self.0.greedy_tokenize(bytes)
+    }
+}
+
+impl Spellings {
+    pub(super) fn of(vocabulary: &dyn Vocabulary) -> Self {
+        let end_of_reply = vocabulary.end_of_reply();
+        let spell = |token| match vocabulary.bytes(token) {
+            _ if token == end_of_reply => b"\xff<end>".to_vec(),
+            // This byte marks llguidance's special tokens, and is in no UTF-8 text.
+            bytes if bytes.contains(&TokTrie::SPECIAL_TOKEN_MARKER) => Vec::new(),
+            bytes => bytes.to_vec(),
+        };
+        let tokens = (0..vocabulary.vocabulary_size()).map(Token).map(spell).collect();
+        Self { tokens, end_of_reply }
+    }
+}
+
+impl sandbox::Service for GrammarService {
+    const NAME: &str = "grammar";
+    /// Compiling recurses at every `$ref`.
+    const STACK_BYTES: usize = 8 << 20;
+    type Setup = Spellings;
+    type Request = Request;
+    type Response = Response;
+
+    fn new(Spellings { tokens, end_of_reply }: &Spellings) -> Self {
+        let trie = TokTrie::from(&TokRxInfo::new(tokens.len() as u32, end_of_reply.0), tokens);
+        let environment: TokEnv = Arc::new(GreedyTokenizer(trie));
+        let mut factory =
+            ParserFactory::new_simple(&environment).expect("the default slices are valid");
+        *factory.quiet().limits_mut() = ParserLimits {
+            // These two count work that depends on which masks were computed earlier, and so on
+            // peers' drafts. The sandbox's limits take their place.
+            step_lexer_fuel: u64::from(u32::MAX),
+            max_lexer_states: u32::MAX as usize,
+            // They would quote the reply.
+            verbose_errors: false,
+            ..ParserLimits::default()
+        };
+        let (end_of_reply, vocabulary_size) = (*end_of_reply, tokens.len());
+        Self {
+            factory,
+            end_of_reply,
+            vocabulary_size,
+            cursors: BTreeMap::new(),
+            compiled: VecDeque::new(),
+        }
+    }
+
+    fn handle(&mut self, request: Request) -> Response {
+        match request {
+            Request::Try { source, parts } => {
+                if let Some(reason) = self.try_out(&source) {
+                    let mut parts = parts.iter().enumerate();
+                    let blamed = parts.find_map(|(at, part)| Some((Some(at), self.try_out(part)?)));
+                    let (part, reason) = blamed.unwrap_or((None, reason));
+                    return Response::Unsupported(Unsupported { part, reason });
+                }
+            }
+            Request::Open { cursor, source } => {
+                let matcher = self.compile_or_copy(source);
+                self.cursors.insert(cursor, Cursor { matcher, has_ended: false });
+            }
+            Request::Advance { cursor: id, tokens, paths } => {
+                let mut cursor = self.cursors.remove(&id).expect("it has been opened");
+                self.consume(&mut cursor, &tokens);
+                let answers = paths.iter().map(|path| self.after(&mut cursor, path)).collect();
+                self.cursors.insert(id, cursor);
+                return Response::Answers(answers);
+            }
+            Request::Close { cursor } => _ = self.cursors.remove(&cursor),
+        }
+        Response::Done
+    }
+}
+
+impl GrammarService {
+    /// The matcher keeps any error, from this step or a later one.
+    fn compile(&self, source: &str) -> Matcher {
+        Matcher::new(self.factory.create_parser(TopLevelGrammar::from_lark(source.into())))
+    }
+
+    fn compile_or_copy(&mut self, source: Arc<str>) -> Matcher {
+        let cached = self.compiled.iter().position(|(known, _)| *known == source);
+        let cached = cached.and_then(|at| self.compiled.remove(at));
+        let heap_before = sandbox::heap_bytes();
+        let matcher = cached.map_or_else(|| self.compile(&source), |(_, matcher)| matcher);
+        if sandbox::heap_bytes() - heap_before <= CACHED_GRAMMAR_BYTES {
+            self.compiled.push_front((source, matcher.deep_clone()));
+            self.compiled.truncate(CACHED_GRAMMARS);
+        }
+        matcher
+    }
+
+    fn consume(&self, cursor: &mut Cursor, tokens: &[Token]) {
+        for &token in tokens {
+            cursor.has_ended |= token == self.end_of_reply;
+            if !cursor.has_ended {
+                _ = cursor.matcher.consume_token(token.0);
+            }
+        }
+    }
+
+    /// A path is followed on a copy, so that a draft that breaks the grammar spoils only the copy.
+    fn after(&self, cursor: &mut Cursor, path: &[Token]) -> Option<Next> {
+        if path.is_empty() {
+            return self.next(cursor);
+        }
+        let mut copy = cursor.clone();
+        self.consume(&mut copy, path);
+        self.next(&mut copy)
+    }
+
+    fn next(&self, Cursor { matcher, has_ended }: &mut Cursor) -> Option<Next> {
+        if matcher.is_error() {
+            return None;
+        } else if *has_ended || matcher.is_stopped() {
+            let forced = if *has_ended { Vec::new() } else { vec![self.end_of_reply] };
+            return Some(Next { mask: self.only_the_end(), forced });
+        }
+        let forced = matcher.compute_ff_tokens().into_iter().take(MAX_FORCED_TOKENS).map(Token);
+        let mask = matcher.compute_mask_or_eos().ok()?;
+        let mask = if mask.is_zero() { self.only_the_end() } else { mask.as_slice().to_vec() };
+        Some(Next { mask, forced: forced.collect() })
+    }
+
+    fn only_the_end(&self) -> Vec<u32> {
+        let mut mask = vec![0; self.vocabulary_size.div_ceil(32)];
+        mask[self.end_of_reply.0 as usize / 32] = 1 << (self.end_of_reply.0 % 32);
+        mask
+    }
+
+    /// Compiles a grammar and follows it at random, twice. Returns llguidance's error, if it has one.
+    fn try_out(&self, source: &str) -> Option<String> {
+        let (start, trie) = (self.compile(source), self.factory.tok_env().tok_trie());
+        // Single bytes soon close a string and reach what follows it. Long tokens exercise patterns.
+        [true, false].into_iter().find_map(|by_bytes| {
+            let mut cursor = Cursor { matcher: start.clone(), has_ended: false };
+            for step in 0..u64::from(TRIAL_MASKS / 2) {
+                let Some(next) = self.next(&mut cursor).filter(|_| !cursor.has_ended) else {
+                    break;
+                };
+                let rank = |token: &Token| {
+                    (by_bytes && trie.token(token.0).len() != 1, noise::hash(step, token.0.into()))
+                };
+                self.consume(&mut cursor, next.allowed().min_by_key(rank).as_slice());
+            }
+            let error = cursor.matcher.get_error()?;
+            let reason = error.lines().next().unwrap_or_default();
+            Some(reason.rsplit("JSON schema: ").next().unwrap_or(reason).to_owned())
+        })
+    }
+}
+
+impl Next {
+    pub(crate) fn allows(&self, token: Token) -> bool {
+        self.mask.get(token.0 as usize / 32).is_some_and(|word| word >> (token.0 % 32) & 1 == 1)
+    }
+
+    pub(crate) fn allowed(&self) -> impl Iterator<Item = Token> {
+        let words = (0..).zip(&self.mask).filter(|&(_, &word)| word != 0);
+        let candidates = words.flat_map(|(word, _)| word * 32..(word + 1) * 32).map(Token);
+        candidates.filter(|&token| self.allows(token))
+    }
+}
