@@ -1,18 +1,18 @@
 # Fuzzing
 
-Three libFuzzer targets in `fuzz/` cover what strangers can send. They are outside the workspace's build.
+Four libFuzzer targets in `fuzz/` cover what strangers can send. They are outside the workspace's build, and `scripts/test`
+checks only that they compile.
 
-    cargo install cargo-fuzz --locked
-    cd fuzz && mkdir -p corpus/http
-    cargo fuzz run -s none -a http corpus/http seeds/http
-    cargo fuzz run -s none -a from_peer
-    cargo fuzz run -s none -a to_peer
+    scripts/fuzz              # each target for a minute
+    scripts/fuzz 600 schema   # one target for ten minutes
 
-`-s none` lets it run on stable Rust, and `-a` turns on overflow checks.
+An input fails if it causes a panic, takes over 10 s, or takes the process past 1 GiB. Grammars run in the sandbox, as they do in a
+node, so a costly schema must be refused or ended within those limits.
 
 | target | input | goes through | must hold |
 |---|---|---|---|
 | `http` | a connection's bytes, or a body for all three APIs | hyper, the router, the quotas, the parser, the tokenizer and sampler, the reply's writer | no panic; `/health` is 200 afterwards |
+| `schema` | a tree of JSON Schema keywords, which can repeat and nest its parts | the trial, the sandbox and a whole reply | a finished reply is JSON; a new owner gets the same mask |
 | `from_peer` | peers' raw, damaged and honest drafts, among passes, hand-overs and reconnections | the decoder, the engine, the stand-in | no panic; every token is `generate`'s |
 | `to_peer` | an anchor's raw and sound jobs, among a peer's steps | the decoder, `Drafting`, the draft model | no panic; every draft is within the protocol's bounds |
 

@@ -46,7 +46,7 @@ enum Event {
     },
 }
 
-libfuzzer_sys::fuzz_target!(|events: Vec<Event>| {
+libfuzzer_sys::fuzz_target!(init: sandbox::init(&[sandbox::Entry::of::<model::GrammarService>()]), |events: Vec<Event>| {
     let mut drafting = Drafter::new(Box::new(StandInDraft::new(Weights::built_in(), 0.8)));
     let (mut now, mut version, mut path) = (Instant::now(), Position(0), Vec::new());
     for event in events.into_iter().take(40) {
