@@ -172,6 +172,7 @@ impl Anchor {
             request: TRUTHS[stream].0.clone(),
             reply: self.replies[stream].clone(),
             pause: Duration::ZERO,
+            ticket_key: Default::default(),
         };
         self.engine.take(assignment, self.now);
     }

@@ -104,10 +104,10 @@ impl RequestTokenizer {
         };
         // Unlike `BUSY`, this is not retried on another anchor.
         let full = || Err(Refusal::Full { retry_after: FULL_TRIAL_WAIT });
+        let deadline = Instant::now() + FULL_TRIAL_WAIT;
         let quick = self.quick_trials.run(opening.account, run(Trial::Quick)).await;
         let mut verdict = quick.unwrap_or_else(full)?;
         if let Err(TrialError::OutOfTime(_)) = verdict {
-            let deadline = Instant::now() + FULL_TRIAL_WAIT;
             let is_late = || Instant::now() > deadline;
             let in_time = async { if is_late() { full() } else { run(Trial::Full).await } };
             verdict = self.full_trials.run(opening.account, in_time).await.unwrap_or_else(full)?;
