@@ -20,6 +20,7 @@ commit and the machine named beside it. The current ones are in [results.md](res
 - [fairness.md](fairness.md): giving up some of the median for the slowest streams.
 - [constrained.md](constrained.md): schemas, tools and penalties that stay exact and still gain from peers.
 - [grammar-sandbox.md](grammar-sandbox.md): running grammars in child processes, so that no schema can stall or kill a node.
+- [templates.md](templates.md): following a model's chat template, and keeping callers from forging control tokens.
 - [waiting.md](waiting.md): why a pass never waits for a draft.
 - [prompts.md](prompts.md): the order in which prompts are read, and reusing a chat's history.
 - [trust.md](trust.md): auditions and the bench, and the cost of turning each defence off.

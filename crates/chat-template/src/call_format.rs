@@ -1,55 +1,141 @@
 //! Learning how a model spells tool calls, by having its template render some.
+//!
+//! The calls in the sample chats have names and values that no template contains. Whatever the template
+//! writes around those is the format.
 
-use model::{CallFormat, Message, PromptOptions, Role, THINK_CLOSE, Tool, ToolCall};
+use model::{
+    CallFormat, CallId, Message, ParameterTags, PromptOptions, REPLY_MARKERS, Role, THINK_CLOSE,
+    Tool, ToolCall,
+};
 
-use crate::ChatTemplate;
+use crate::{ChatTemplate, Error, Piece, spell};
 
 const NAMES: [&str; 2] = ["probe_first", "probe_second"];
-const ARGUMENTS: &str = r#"{"probe_key": 1}"#;
 const DESCRIPTION: &str = "probe description";
+const ANSWER: &str = "probe answer";
+const ID: &str = "probe1234";
+const KEYS: [&str; 2] = ["probe_a", "probe_b"];
+const VALUES: [&str; 2] = ["probe x", "4242"];
+const ARGUMENTS: &str = r#"{"probe_a": "probe x", "probe_b": 4242}"#;
+
+/// Why a model is offered its tools in the [fallback format](CallFormat::fallback), and not its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NoCallFormat {
+    /// The model was probably never trained to call tools.
+    #[error("the model's chat template ignores them")]
+    ToolsIgnored,
+    /// The template lists tools, so the model may have a format that the template does not show.
+    #[error("the model's chat template does not write calls in a form that can be read")]
+    Unreadable,
+}
 
 impl ChatTemplate {
-    /// `None` unless the template shows the model its tools, and spells a call as a name and then a
-    /// JSON object, with no control token: a client is sent no text for those.
-    pub(crate) fn learn_call_format(&self) -> Option<CallFormat> {
-        let (open, rest) = split(&self.render_calls(&NAMES[..1])?, NAMES[0])?;
-        let (middle, close) = split(&rest, ARGUMENTS)?;
-        let between = self.render_calls(&NAMES).and_then(|two| {
-            let (_, rest) = split(&two, ARGUMENTS)?;
-            Some(split(&rest, NAMES[1])?.0)
-        });
-        // Some templates put empty reasoning before the last turn.
-        let open = open.rsplit(THINK_CLOSE).next()?.trim_start().to_owned();
-        let can_be_found = !open.is_empty() && middle.starts_with(['"', '>', '(', ' ', '\n']);
-        can_be_found.then(|| CallFormat { open, middle, between, close: close.trim_end().into() })
+    /// Whether the template refuses the ids that this service gives to calls.
+    pub(crate) fn refuses_long_ids(&self) -> Result<bool, Error> {
+        Ok(self.render_sample(Some(calls(&NAMES[..1], "call_0123456789abcdef")))?.is_none())
     }
 
-    /// The text of a reply that calls these functions, up to its first control token.
-    fn render_calls(&self, names: &[&str]) -> Option<String> {
+    /// The outer error is for a template that was stopped.
+    pub(crate) fn learn_call_format(&self) -> Result<Result<CallFormat, NoCallFormat>, Error> {
+        if !self.render_sample(None)?.is_some_and(|prompt| spell(&prompt).contains(DESCRIPTION)) {
+            return Ok(Err(NoCallFormat::ToolsIgnored));
+        }
+        let answer = self.render_sample(Some(Message::new(Role::Assistant, ANSWER)))?;
+        let answer = spell(&answer.unwrap_or_default());
+        let header = answer.split(ANSWER).next().unwrap_or_default();
+        let reply = |names| -> Result<_, Error> {
+            Ok(self.render_sample(Some(calls(names, ID)))?.map(|chat| reply_text(&chat, header)))
+        };
+        let (one, two) = (reply(&NAMES[..1])?, reply(&NAMES)?);
+        Ok(one.and_then(|one| infer(&one, two.as_deref())).ok_or(NoCallFormat::Unreadable))
+    }
+
+    /// A chat that offers tools, and has a question and perhaps a reply. `None` if it is refused.
+    fn render_sample(&self, reply: Option<Message>) -> Result<Option<Vec<Piece>>, Error> {
         let tools = NAMES.map(|name| Tool {
             name: name.into(),
             description: DESCRIPTION.into(),
             parameters: r#"{"type": "object", "properties": {}}"#.into(),
         });
         let options = PromptOptions { tools: &tools, ..PromptOptions::default() };
-        let call = |&name: &&str| ToolCall {
-            id: "123456789".into(),
-            name: name.into(),
-            arguments: ARGUMENTS.into(),
-        };
-        let reply = Message {
-            tool_calls: names.iter().map(call).collect(),
-            ..Message::new(Role::Assistant, "")
-        };
-        let chat = [Message::new(Role::User, "Hello"), reply];
-        let prompt = self.try_render(&chat[..1], &options, true).ok()?;
-        let prompt = prompt.trim_end().trim_end_matches(model::THINK_OPEN);
-        let whole = self.try_render(&chat, &options, false).ok()?;
-        let reply = whole.strip_prefix(prompt).filter(|_| prompt.contains(DESCRIPTION))?;
-        Some(reply[..self.controls.find(reply).map_or(reply.len(), |found| found.start())].into())
+        let chat: Vec<_> = [Message::new(Role::User, "Hello")].into_iter().chain(reply).collect();
+        self.try_render(&chat, &options, chat.len() == 1)
     }
 }
 
-fn split(text: &str, at: &str) -> Option<(String, String)> {
-    text.split_once(at).map(|(before, after)| (before.into(), after.into()))
+fn calls(names: &[&str], id: &str) -> Message {
+    let call =
+        |&name: &&str| ToolCall { id: id.into(), name: name.into(), arguments: ARGUMENTS.into() };
+    Message { tool_calls: names.iter().map(call).collect(), ..Message::new(Role::Assistant, "") }
+}
+
+/// The text of a chat's last reply. `header` is what the template writes before a reply that has no calls.
+///
+/// It ends at the first control token that has no text in a reply, since a client is never sent those.
+fn reply_text(chat: &[Piece], header: &str) -> String {
+    let whole = spell(chat);
+    let shared = whole.chars().zip(header.chars()).take_while(|(ours, theirs)| ours == theirs);
+    let start: usize = shared.map(|(character, _)| character.len_utf8()).sum();
+    let mut end = 0;
+    for piece in chat {
+        let is_hidden = matches!(piece, Piece::Control(_, it) if !REPLY_MARKERS.contains(&&**it));
+        if is_hidden && end + piece.spelling().len() > start {
+            break;
+        }
+        end += piece.spelling().len();
+    }
+    // Some templates put empty reasoning before the last turn.
+    let reply = whole.get(start..end).and_then(|reply| reply.rsplit(THINK_CLOSE).next());
+    reply.unwrap_or_default().trim().into()
+}
+
+/// The format of a reply that has `one` call, and of one that has `two` if the template allows that.
+fn infer(one: &str, two: Option<&str>) -> Option<CallFormat> {
+    let (open, rest) = one.split_once(NAMES[0])?;
+    let (middle, parameters, end_of_arguments) = match rest.split_once(ARGUMENTS) {
+        Some((middle, _)) => (middle, None, ARGUMENTS.to_owned()),
+        None => {
+            let (middle, tags) = infer_tags(rest)?;
+            let end = [VALUES[1], &tags.close].concat();
+            (middle, Some(tags), end)
+        }
+    };
+    let close = rest.split_once(&end_of_arguments)?.1;
+    let between =
+        two.and_then(|two| Some(two.split_once(&end_of_arguments)?.1.split_once(NAMES[1])?.0));
+    let id = infer_id(middle, true).or_else(|| infer_id(close, false));
+    let without_id = |text: &str| match &id {
+        Some(id) => {
+            text.strip_prefix(&[&id.open, ID, &id.close].concat()).unwrap_or(text).to_owned()
+        }
+        None => text.to_owned(),
+    };
+    let (middle, between, close) = (without_id(middle), between.map(without_id), without_id(close));
+    let ends_a_name = middle.starts_with(['"', '>', '(', '[', '{', ' ', '\n']);
+    let has_no_sample = ![open, &middle, &close].iter().any(|text| text.contains("probe"));
+    let format = CallFormat { open: open.into(), middle, between, close, id, parameters };
+    (!open.is_empty() && ends_a_name && has_no_sample).then_some(format)
+}
+
+/// For arguments that are each written between tags, as in `<parameter=KEY>\nVALUE\n</parameter>\n`.
+/// `text` follows a function's name. Also returns what comes between that name and the first tag.
+fn infer_tags(text: &str) -> Option<(&str, ParameterTags)> {
+    let (before, rest) = text.split_once(KEYS[0])?;
+    let (middle, open) = before.split_at(before.rfind('<')?);
+    let (separator, rest) = rest.split_once(VALUES[0])?;
+    // The second value is a number, and must have the same tags as the first, which is a string.
+    let close = rest.split_once(&[open, KEYS[1], separator, VALUES[1]].concat())?.0;
+    // A value that is not text is written as JSON. That has no line break, so it cannot hold the tag.
+    let can_be_read = !separator.is_empty() && close.contains('\n') && !close.trim().is_empty();
+    let (open, separator, close) = (open.into(), separator.into(), close.into());
+    can_be_read.then_some((middle, ParameterTags { open, separator, close, texts: Vec::new() }))
+}
+
+/// The spelling of the id with which `text` begins, as in `, "id": "ID"` or `[CALL_ID]ID`.
+fn infer_id(text: &str, follows_name: bool) -> Option<CallId> {
+    let open = text.split_once(ID)?.0;
+    let close = if open.ends_with('"') { "\"" } else { "" };
+    let id = CallId { open: open.into(), close: close.into(), follows_name };
+    // An id is optional, so what remains must be right without it. After a name in quotes it is not.
+    (!open.is_empty() && !open.starts_with('"')).then_some(id)
 }

@@ -1,166 +1,200 @@
-//! Renders a chat with a real model's Jinja template. Every backend for GGUF files uses this.
+//! Renders a chat with a real model's Jinja template, and learns how that model spells tool calls.
 
 mod call_format;
-mod tojson;
+mod control_tokens;
+mod jinja;
+mod python;
+mod variables;
 
-use aho_corasick::AhoCorasick;
-pub use minijinja::Error;
-use minijinja::{Environment, ErrorKind, Value};
+use std::sync::Once;
+
 use model::{
     CallFormat, Message, PromptOptions, Reasoning, ReplyFormat, Role, THINK_CLOSE, THINK_OPEN,
-    Tool, ToolCall, tools_as_text,
+    Unservable, tools_as_text,
 };
-use serde_json::{Value as Json, json};
+use sandbox::Stopped;
 
-const NAME: &str = "chat";
-const ZERO_WIDTH_SPACE: char = '\u{200b}';
+pub use crate::call_format::NoCallFormat;
+use crate::control_tokens::Marks;
+pub use crate::control_tokens::{ControlTokens, Piece};
+pub use crate::jinja::Renderer;
+use crate::jinja::{Jinja, Program};
 
-/// How a vocabulary spells the tokens that only a template may write.
-pub struct ControlTokens {
-    /// The token that begins a text.
-    pub bos: String,
-    /// The token that ends one.
-    pub eos: String,
-    /// Every control token.
-    pub all: Vec<String>,
+/// The longest real templates have about 20 kB.
+const MAX_SOURCE_BYTES: usize = 1 << 20;
+
+/// Why a template cannot be loaded, or cannot render a chat.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// It has a mistake, or it raised an exception.
+    #[error("{0}")]
+    Refused(String),
+    /// It took too much time or memory.
+    #[error(transparent)]
+    Stopped(#[from] Stopped),
 }
 
-/// A chat template that has been parsed and tried once.
+impl From<Error> for Unservable {
+    fn from(error: Error) -> Self {
+        let message = format!("The model's chat template cannot render this chat: {error}.");
+        let is_temporary = matches!(error, Error::Stopped(Stopped::Unavailable(_)));
+        Self { field: "messages", message, exceeds_context: false, is_temporary }
+    }
+}
+
+/// A chat template that has been parsed and tried on some sample chats.
 pub struct ChatTemplate {
-    environment: Environment<'static>,
-    /// Finds the spellings of control tokens.
-    controls: AhoCorasick,
-    /// The model's own, if it has one that can be used.
-    call_format: Option<CallFormat>,
+    jinja: Jinja,
+    marks: Marks,
+    call_format: Result<CallFormat, NoCallFormat>,
+    needs_short_ids: bool,
     /// The model may reason before it answers.
     thinks: bool,
+    /// For the first chat with tools that cannot be given the model's own format.
+    warning: Once,
 }
 
 impl ChatTemplate {
-    /// Fails if `source` cannot render a chat of one question.
-    pub fn new(source: String, controls: ControlTokens) -> Result<Self, Error> {
-        // Templates are written for the Python library `transformers`, and these are its settings.
-        let mut environment = Environment::new();
-        environment.set_trim_blocks(true);
-        environment.set_lstrip_blocks(true);
-        environment
-            .set_unknown_method_callback(minijinja_contrib::pycompat::unknown_method_callback);
-        environment.add_function("raise_exception", |reason: String| {
-            Err::<(), _>(Error::new(ErrorKind::InvalidOperation, reason))
-        });
-        environment.add_filter("tojson", tojson::tojson);
-        environment.add_global("bos_token", controls.bos);
-        environment.add_global("eos_token", controls.eos);
-        let thinks = source.contains(THINK_OPEN) || source.contains(THINK_CLOSE);
-        let thinks = thinks && !controls.all.iter().any(|it| it == THINK_CLOSE);
-        environment.add_template_owned(NAME, source)?;
-        let controls = AhoCorasick::new(controls.all.iter().filter(|it| it.chars().count() > 1))
-            .expect("a vocabulary has few control tokens");
-        let template = Self { environment, controls, call_format: None, thinks };
-        template.try_render(
-            &[Message::new(Role::User, "Hello")],
-            &PromptOptions::default(),
-            true,
-        )?;
-        Ok(Self { call_format: template.learn_call_format(), ..template })
+    /// Fails if `source` cannot render a chat of one question, or is stopped on any sample chat.
+    pub fn new(source: &str, controls: &ControlTokens) -> Result<Self, Error> {
+        if source.len() > MAX_SOURCE_BYTES {
+            return Err(Error::Refused(format!("it is longer than {MAX_SOURCE_BYTES} bytes")));
+        }
+        let mut template = Self::marked(source, controls, false)?;
+        if template.unmarked_control_token()?.is_some() {
+            template = Self::marked(source, controls, true)?;
+        }
+        if let Some(token) = template.unmarked_control_token()? {
+            let reason = format!("it builds the control token {token} from parts; spell it whole");
+            return Err(Error::Refused(reason));
+        }
+        template.needs_short_ids = template.refuses_long_ids()?;
+        Ok(Self { call_format: template.learn_call_format()?, ..template })
+    }
+
+    fn marked(source: &str, controls: &ControlTokens, marks_roles: bool) -> Result<Self, Error> {
+        let marks = Marks::new(controls, marks_roles)?;
+        let program = Program {
+            source: marks.mark(source),
+            bos_token: marks.mark(&controls.bos),
+            eos_token: marks.mark(&controls.eos),
+        };
+        Ok(Self {
+            jinja: Jinja::new(program),
+            marks,
+            call_format: Err(NoCallFormat::ToolsIgnored),
+            needs_short_ids: false,
+            thinks: source.contains(THINK_OPEN) || source.contains(THINK_CLOSE),
+            warning: Once::new(),
+        })
+    }
+
+    /// A control token that the template writes into a sample chat with no mark, if there is one.
+    fn unmarked_control_token(&self) -> Result<Option<String>, Error> {
+        let roles = [Role::System, Role::User, Role::Assistant, Role::User];
+        let (chat, options) = (roles.map(|role| Message::new(role, "Hello")), Default::default());
+        let mut pieces = self.render_pieces(&chat[3..], &options, true)?;
+        for turns in [&chat[1..], &chat] {
+            pieces.extend(self.try_render(turns, &options, true)?.unwrap_or_default());
+        }
+        Ok(self.marks.find_unmarked(&pieces).map(String::from))
+    }
+
+    /// Why chats with tools get the fallback format, unless they get the model's own.
+    pub fn no_call_format(&self) -> Option<NoCallFormat> {
+        self.call_format.as_ref().err().copied()
     }
 
     /// The chat as the model expects it, up to where the reply begins, and the format of that reply.
-    pub fn render(&self, messages: &[Message], options: &PromptOptions) -> (String, ReplyFormat) {
-        // A call in bare JSON could not be told from an answer in JSON.
-        let is_distinct =
-            |format: &&CallFormat| !(options.json && format.open.starts_with(['{', '[']));
-        let own = self.call_format.as_ref().filter(is_distinct);
-        let native =
-            own.and_then(|own| Some((self.try_render(messages, options, true).ok()?, own.clone())));
-        let (prompt, calls) = native
-            .unwrap_or_else(|| (self.render_as_text(messages, options), CallFormat::fallback()));
-        let reasoning = match prompt.trim_end() {
+    pub fn render(
+        &self,
+        messages: &[Message],
+        options: &PromptOptions,
+    ) -> Result<(Vec<Piece>, ReplyFormat), Error> {
+        let (prompt, calls) = match self.render_in_own_format(messages, options)? {
+            Some(rendered) => rendered,
+            None => (self.render_as_text(messages, options)?, CallFormat::fallback()),
+        };
+        let reasoning = match spell(&prompt).trim_end() {
             end if !self.thinks || end.ends_with(THINK_CLOSE) => Reasoning::None,
             end if end.ends_with(THINK_OPEN) => Reasoning::Begun,
             _ => Reasoning::Possible,
         };
         let calls = (!options.tools.is_empty()).then(|| Box::new(calls));
-        (prompt, ReplyFormat { reasoning, calls, json: options.json })
+        Ok((prompt, ReplyFormat { reasoning, calls, json: options.json }))
     }
 
-    /// Some templates refuse a system message, or two turns by one speaker. They are given the whole
-    /// chat as one question instead.
-    fn render_as_text(&self, messages: &[Message], options: &PromptOptions) -> String {
+    /// `None` if the model has no format for calls, if that cannot express this chat's, or if the
+    /// template refuses the chat.
+    fn render_in_own_format(
+        &self,
+        messages: &[Message],
+        options: &PromptOptions,
+    ) -> Result<Option<(Vec<Piece>, CallFormat)>, Error> {
+        let Ok(own) = &self.call_format else { return Ok(None) };
+        let rendered = match own.for_request(options) {
+            Some(format) => self.try_render(messages, options, true)?.zip(Some(format)),
+            None => None,
+        };
+        if rendered.is_none() && !options.tools.is_empty() {
+            self.warning.call_once(|| {
+                tracing::warn!(
+                    "a chat got the fallback format for tools, because the model's own cannot express \
+                     it; see \"Tools\" in docs/api.md. This is logged only once"
+                );
+            });
+        }
+        Ok(rendered)
+    }
+
+    /// Writes tools, calls and results into ordinary turns. A template that refuses even those, for
+    /// having a system message or two turns by one speaker, is given the whole chat as one question.
+    fn render_as_text(
+        &self,
+        messages: &[Message],
+        options: &PromptOptions,
+    ) -> Result<Vec<Piece>, Error> {
         let messages = tools_as_text(messages, options.tools);
         let options = PromptOptions { tools: &[], ..*options };
-        self.try_render(&messages, &options, true).unwrap_or_else(|_| {
-            let turns: Vec<&str> = messages.iter().map(|message| &*message.content).collect();
-            let question = [Message::new(Role::User, turns.join("\n\n"))];
-            self.try_render(&question, &options, true)
-                .unwrap_or_else(|_| self.escape(&question[0].content))
-        })
-    }
-
-    /// Breaks up whatever spells a control token, so that no message can forge another's turn.
-    fn escape(&self, text: &str) -> String {
-        let mut escaped = String::new();
-        self.controls.replace_all_with(text, &mut escaped, |_, spelling, escaped| {
-            let mut characters = spelling.chars();
-            escaped
-                .extend(characters.next().into_iter().chain([ZERO_WIDTH_SPACE]).chain(characters));
-            true
-        });
-        escaped
-    }
-
-    fn escape_json(&self, json: Json) -> Json {
-        match json {
-            Json::String(text) => self.escape(&text).into(),
-            Json::Array(items) => items.into_iter().map(|item| self.escape_json(item)).collect(),
-            Json::Object(members) => members
-                .into_iter()
-                .map(|(key, value)| (self.escape(&key), self.escape_json(value)))
-                .collect(),
-            other => other,
+        if let Some(prompt) = self.try_render(&messages, &options, true)? {
+            return Ok(prompt);
         }
+        let turns: Vec<&str> = messages.iter().map(|message| &*message.content).collect();
+        self.render_pieces(&[Message::new(Role::User, turns.join("\n\n"))], &options, true)
     }
 
+    /// `None` if the template refuses the chat. It is an error if the template has to be stopped.
     fn try_render(
         &self,
         messages: &[Message],
         options: &PromptOptions,
         add_generation_prompt: bool,
-    ) -> Result<String, Error> {
-        let turns: Vec<Json> = messages.iter().map(turn).collect();
-        let mut context =
-            json!({"messages": turns, "add_generation_prompt": add_generation_prompt});
-        if !options.tools.is_empty() {
-            context["tools"] = options.tools.iter().map(Tool::to_json).collect();
+    ) -> Result<Option<Vec<Piece>>, Error> {
+        match self.render_pieces(messages, options, add_generation_prompt) {
+            Err(Error::Refused(_)) => Ok(None),
+            rendered => rendered.map(Some),
         }
-        if let Some(effort) = options.reasoning_effort {
-            context["reasoning_effort"] = effort.into();
-            context["enable_thinking"] = (effort != "none").into();
-        }
-        self.environment
-            .get_template(NAME)?
-            .render(Value::from_serialize(self.escape_json(context)))
+    }
+
+    fn render_pieces(
+        &self,
+        messages: &[Message],
+        options: &PromptOptions,
+        add_generation_prompt: bool,
+    ) -> Result<Vec<Piece>, Error> {
+        let variables = self.variables(messages, options, add_generation_prompt);
+        Ok(self.marks.split(&self.jinja.render(&variables, options.date.0)?))
     }
 }
 
-/// A message as templates expect it, with a call's arguments as an object.
-fn turn(message: &Message) -> Json {
-    let role = match message.role {
-        Role::System => "system",
-        Role::User => "user",
-        Role::Assistant => "assistant",
-        Role::Tool => "tool",
-    };
-    let call = |ToolCall { id, name, arguments }: &ToolCall| {
-        let arguments = serde_json::from_str(arguments).unwrap_or_else(|_| json!(arguments));
-        json!({"id": id, "type": "function", "function": {"name": name, "arguments": arguments}})
-    };
-    let mut turn = json!({"role": role, "content": message.content});
-    if !message.tool_calls.is_empty() {
-        turn["tool_calls"] = message.tool_calls.iter().map(call).collect();
-    }
-    if let Some(id) = &message.tool_call_id {
-        turn["tool_call_id"] = id.as_str().into();
-    }
-    turn
+/// One template that does the work of two, for a model that has a second for chats with tools.
+pub fn with_template_for_tools(usual: &str, for_tools: &str) -> String {
+    // Jinja drops a line break at the end of a template, and `+` keeps all other white space.
+    let [usual, for_tools] = [usual, for_tools].map(|it| it.strip_suffix('\n').unwrap_or(it));
+    format!("{{% if tools +%}}{for_tools}{{%+ else +%}}{usual}{{%+ endif %}}")
+}
+
+/// A rendered prompt as one text.
+pub fn spell(pieces: &[Piece]) -> String {
+    pieces.iter().map(Piece::spelling).collect()
 }

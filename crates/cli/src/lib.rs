@@ -22,7 +22,10 @@ pub use crate::text::read_text;
 const MISUSE: u8 = 2;
 
 /// The work of unknown cost that the programs run in child processes.
-const SANDBOXED: &[sandbox::Entry] = &[sandbox::Entry::of::<model::GrammarService>()];
+const SANDBOXED: &[sandbox::Entry] = &[
+    sandbox::Entry::of::<model::GrammarService>(),
+    sandbox::Entry::of::<chat_template::Renderer>(),
+];
 
 /// Parses the flags, the environment and the config file, calls `run`, and reports its error.
 pub fn main<Flags: Parser>(run: impl FnOnce(Flags) -> Result<()>) -> ExitCode {

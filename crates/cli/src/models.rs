@@ -82,13 +82,25 @@ impl Choice {
                 bytes_per_token: Target::BYTES_PER_TOKEN,
             });
         };
+        cpu_target(path, &self.settings()?, hardware, serving).with_context(|| unusable(path))
+    }
+
+    /// A warning for the operator, if a real model's chats with tools get the fallback format.
+    pub fn fallback_warning(&self) -> Result<Option<String>> {
+        let Some(path) = &self.model else { return Ok(None) };
+        let reason = CpuTarget::no_call_format(path, &self.settings()?);
+        let warning =
+            |reason| format!("tools are offered in the fallback format, because {reason}");
+        Ok(reason.with_context(|| unusable(path))?.map(warning))
+    }
+
+    fn settings(&self) -> Result<cpu::Settings> {
         let read = |file: &PathBuf| {
             read_to_string(file)
                 .with_context(|| format!("cannot read --chat-template {}", file.display()))
         };
         let chat_template = self.chat_template.as_ref().map(read).transpose()?;
-        let settings = cpu::Settings { context_tokens: self.context_tokens, chat_template };
-        cpu_target(path, &settings, hardware, serving).with_context(|| unusable(path))
+        Ok(cpu::Settings { context_tokens: self.context_tokens, chat_template })
     }
 }
 

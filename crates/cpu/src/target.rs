@@ -4,12 +4,13 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use chat_template::NoCallFormat;
 use model::{BlockId, DraftModel, Fingerprint, Logits, Model, NotABlock, Segment, Tokenizer};
 
 use crate::architecture::Architecture;
 use crate::gguf::Gguf;
 use crate::kv_cache::{BLOCK_TOKENS, Slot};
-use crate::tokenizer::ChatTokenizer;
+use crate::tokenizer::{ChatTokenizer, read_template};
 use crate::transformer::{Input, Transformer};
 use crate::vocabulary::Vocabulary;
 use crate::{CpuDraft, Error, Hardware};
@@ -87,6 +88,14 @@ impl CpuTarget {
             outputs: Vec::new(),
             logits: Logits::new(),
         })
+    }
+
+    /// Why this model's chats with tools get the fallback format, if they do. Loads no weights.
+    pub fn no_call_format(path: &Path, settings: &Settings) -> Result<Option<NoCallFormat>, Error> {
+        let file = Gguf::open(path)?;
+        let (vocabulary, replacement) =
+            (Vocabulary::read(&file)?, settings.chat_template.as_deref());
+        Ok(read_template(&file, &vocabulary, replacement)?.no_call_format())
     }
 
     /// The memory that a cached token takes.

@@ -4,10 +4,12 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use aho_corasick::{AhoCorasick, MatchKind};
-use chat_template::{ChatTemplate, ControlTokens};
+use chat_template::{ChatTemplate, ControlTokens, Piece, with_template_for_tools};
 use gguf_rs_lib::format::MetadataValue;
 use kitoken::{Configuration, Fallback, Kitoken, Regex, Split, SplitBehavior};
-use model::{Fingerprint, GrammarWorkers, Message, PromptOptions, ReplyFormat, Token, Tokenizer};
+use model::{
+    Fingerprint, GrammarWorkers, Message, PromptOptions, ReplyFormat, Token, Tokenizer, Unservable,
+};
 
 use crate::Error;
 use crate::gguf::{Gguf, count};
@@ -19,9 +21,8 @@ const PIECE_BYTES: usize = 256 << 10;
 pub(crate) struct ChatTokenizer {
     vocabulary: Arc<Vocabulary>,
     merges: Kitoken,
-    /// What is cut out of a plain text before merging, and what is cut out of a rendered chat.
+    /// What is cut out of a text before merging.
     user_defined: Verbatim,
-    with_controls: Verbatim,
     template: ChatTemplate,
     bos: Token,
     adds_bos: bool,
@@ -44,25 +45,11 @@ impl ChatTokenizer {
         let flag = |name: &str| file.get(&format!("tokenizer.ggml.{name}"), MetadataValue::as_bool);
         let is_sentence_piece = vocabulary.scheme == Scheme::SentencePiece;
         let pre = file.get("tokenizer.ggml.pre", MetadataValue::as_str).unwrap_or("default");
-        let bos =
-            file.get("tokenizer.ggml.bos_token_id", count).filter(|&id| id < vocabulary.size());
-        let bos = bos.map_or(vocabulary.end_of_reply, |id| Token(id as u32));
-
-        let spell = |token: Token| {
-            String::from_utf8_lossy(&vocabulary.entries[token.0 as usize].bytes).into()
-        };
-        let controls = ControlTokens {
-            bos: spell(bos),
-            eos: spell(vocabulary.end_of_reply),
-            all: of_kinds(&vocabulary, &[Kind::Control]).map(|(token, _)| spell(token)).collect(),
-        };
-        let template = template.or(file.get("tokenizer.chat_template", MetadataValue::as_str));
         Ok(Self {
-            template: ChatTemplate::new(template.ok_or(Error::NoTemplate)?.into(), controls)?,
+            template: read_template(file, &vocabulary, template)?,
             merges: merges(file, &vocabulary, pre)?,
             user_defined: Verbatim::new(&vocabulary, &[Kind::UserDefined]),
-            with_controls: Verbatim::new(&vocabulary, &[Kind::UserDefined, Kind::Control]),
-            bos,
+            bos: bos(file, &vocabulary),
             adds_bos: flag("add_bos_token")
                 .unwrap_or(is_sentence_piece || pre.starts_with("llama")),
             adds_space: is_sentence_piece && flag("add_space_prefix").unwrap_or(true),
@@ -70,19 +57,30 @@ impl ChatTokenizer {
         })
     }
 
-    fn encode(&self, text: &str, verbatim: &Verbatim) -> Vec<Token> {
-        let (mut tokens, mut done) = (Vec::new(), 0);
-        for found in verbatim.finder.find_iter(text) {
-            self.merge(&text[done..found.start()], &mut tokens);
-            tokens.push(verbatim.tokens[found.pattern()]);
-            done = found.end();
+    fn encode(&self, pieces: &[Piece]) -> Vec<Token> {
+        let mut tokens = Vec::new();
+        for piece in pieces {
+            match piece {
+                Piece::Control(token, _) => tokens.push(*token),
+                Piece::Text(text) => self.encode_plain(text, &mut tokens),
+            }
         }
-        self.merge(&text[done..], &mut tokens);
         // No text is empty, and a template may have written the first token already.
         if tokens.first().is_none_or(|&first| self.adds_bos && first != self.bos) {
             tokens.insert(0, self.bos);
         }
         tokens
+    }
+
+    /// Yields no control token, whatever `text` spells.
+    fn encode_plain(&self, text: &str, tokens: &mut Vec<Token>) {
+        let mut done = 0;
+        for found in self.user_defined.finder.find_iter(text) {
+            self.merge(&text[done..found.start()], tokens);
+            tokens.push(self.user_defined.tokens[found.pattern()]);
+            done = found.end();
+        }
+        self.merge(&text[done..], tokens);
     }
 
     fn merge(&self, text: &str, tokens: &mut Vec<Token>) {
@@ -126,18 +124,46 @@ impl Tokenizer for ChatTokenizer {
         &self,
         messages: &[Message],
         options: &PromptOptions,
-    ) -> (Vec<Token>, ReplyFormat) {
-        let (text, format) = self.template.render(messages, options);
-        (self.encode(&text, &self.with_controls), format)
+    ) -> Result<(Vec<Token>, ReplyFormat), Unservable> {
+        let (pieces, format) = self.template.render(messages, options)?;
+        Ok((self.encode(&pieces), format))
     }
 
     fn encode_text(&self, text: &str) -> Vec<Token> {
-        self.encode(text, &self.user_defined)
+        self.encode(&[Piece::Text(text.into())])
     }
 
     fn fingerprint(&self) -> Fingerprint {
         self.vocabulary.fingerprint()
     }
+}
+
+/// The file's chat template, or else `replacement`.
+pub(crate) fn read_template(
+    file: &Gguf,
+    vocabulary: &Vocabulary,
+    replacement: Option<&str>,
+) -> Result<ChatTemplate, Error> {
+    let spell =
+        |token: Token| String::from_utf8_lossy(&vocabulary.entries[token.0 as usize].bytes).into();
+    let controls = ControlTokens {
+        bos: spell(bos(file, vocabulary)),
+        eos: spell(vocabulary.end_of_reply),
+        all: of_kinds(vocabulary, &[Kind::Control])
+            .map(|(token, _)| (token, spell(token)))
+            .collect(),
+    };
+    let own = |name| file.get(&format!("tokenizer.chat_template{name}"), MetadataValue::as_str);
+    let source = match (replacement, own(""), own(".tool_use")) {
+        (None, Some(usual), Some(for_tools)) => &with_template_for_tools(usual, for_tools),
+        (replacement, usual, _) => replacement.or(usual).ok_or(Error::NoTemplate)?,
+    };
+    Ok(ChatTemplate::new(source, &controls)?)
+}
+
+fn bos(file: &Gguf, vocabulary: &Vocabulary) -> Token {
+    let id = file.get("tokenizer.ggml.bos_token_id", count).filter(|&id| id < vocabulary.size());
+    id.map_or(vocabulary.end_of_reply, |id| Token(id as u32))
 }
 
 impl Verbatim {

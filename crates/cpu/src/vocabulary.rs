@@ -40,7 +40,8 @@ pub(crate) enum Scheme {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Kind {
     Normal,
-    /// Written only by a chat template or the model, and never shown.
+    /// Written only by a chat template or the model. A reply shows it only if it is one of the
+    /// [`model::REPLY_MARKERS`].
     Control,
     /// Text that is always one token, whatever is around it.
     UserDefined,
@@ -130,7 +131,9 @@ impl Vocabulary {
 
 impl model::Vocabulary for Vocabulary {
     fn bytes(&self, token: Token) -> &[u8] {
+        let is_marker = |bytes| model::REPLY_MARKERS.iter().any(|it| it.as_bytes() == bytes);
         match self.entries.get(token.0 as usize) {
+            Some(Entry { kind: Kind::Control, bytes }) if is_marker(bytes) => bytes,
             None | Some(Entry { kind: Kind::Control | Kind::Unused, .. }) => &[],
             Some(entry) => &entry.bytes,
         }

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    LogitProcessors, Message, PromptOptions, ReplyFormat, Sampler, Sampling, Token, Tokenizer,
-    ToolChoice, Tools, Trial, grammar, noise,
+    LogitProcessors, Message, PromptDate, PromptOptions, ReplyFormat, Sampler, Sampling, Token,
+    Tokenizer, ToolChoice, Tools, Trial, grammar, noise,
 };
 
 /// The longest reply to a chat that sets no limit of its own.
@@ -43,6 +43,10 @@ pub struct Chat {
     pub tools: Tools,
     /// See [`PromptOptions::reasoning_effort`].
     pub reasoning_effort: Option<String>,
+    /// Set by whoever turns the chat into tokens. It is never sent or stored, so a request that is
+    /// repeated after midnight is still the same request, and gets the prompt that was recorded first.
+    #[serde(skip)]
+    pub date: PromptDate,
 }
 
 impl Chat {
@@ -64,6 +68,7 @@ impl Chat {
             json_schema: None,
             tools: Tools::default(),
             reasoning_effort: None,
+            date: PromptDate::default(),
         }
     }
 
@@ -125,8 +130,9 @@ impl Chat {
                 must_call: self.tools.choice != ToolChoice::Auto,
                 json: self.json_schema.is_some(),
                 reasoning_effort: self.reasoning_effort.as_deref(),
+                date: self.date,
             };
-            return Ok(tokenizer.encode_prompt(&self.messages, &options));
+            return tokenizer.encode_prompt(&self.messages, &options);
         }
         let text: String = self.messages.iter().map(|message| &*message.content).collect();
         match tokenizer.encode_text(&text) {
@@ -163,7 +169,7 @@ impl Chat {
                 "This model's maximum context length is {context_tokens} tokens, and the messages \
                  take {prompt_tokens}. {advice}"
             );
-            Err(Unservable { field, message, exceeds_context: true })
+            Err(Unservable { field, message, exceeds_context: true, is_temporary: false })
         };
         match self.max_tokens {
             _ if room == 0 => too_long("messages", "Shorten them to leave room for a reply."),
@@ -186,11 +192,13 @@ pub struct Unservable {
     pub message: String,
     /// The fault is that the model's context is too short.
     pub exceeds_context: bool,
+    /// The fault is this machine's, so the same chat may be served elsewhere or later.
+    pub is_temporary: bool,
 }
 
 impl Unservable {
     pub(crate) fn new(field: &'static str, message: impl Into<String>) -> Self {
-        Self { field, message: message.into(), exceeds_context: false }
+        Self { field, message: message.into(), exceeds_context: false, is_temporary: false }
     }
 }
 

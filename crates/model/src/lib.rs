@@ -1,7 +1,9 @@
 //! The model interface, the seeded sampler, grammars and tool calls.
 //!
-//! Nothing here does I/O, except that grammars run in the sandbox. Only a [`Clock`] reads the time.
+//! Nothing here does I/O, except that grammars run in the sandbox. Only [`Clock`] and
+//! [`PromptDate::today`] read the time.
 
+mod call_format;
 mod chat;
 mod clock;
 mod draft;
@@ -11,6 +13,7 @@ mod logprobs;
 mod message;
 pub mod noise;
 mod oracle;
+mod parameters;
 mod pass;
 mod processors;
 mod reply;
@@ -20,6 +23,7 @@ mod timing;
 mod tokenizer;
 mod tools;
 
+pub use call_format::{CallFormat, CallId, ParameterTags, TextParameter};
 pub use chat::{Chat, DEFAULT_MAX_TOKENS, Finish, Request, Unservable};
 pub use clock::{Clock, SimulatedClock};
 pub use draft::{DraftModel, DraftToken};
@@ -31,11 +35,13 @@ pub use oracle::{Reply, fingerprint, generate};
 pub use pass::{BlockId, DraftNode, Logits, Model, NotABlock, Segment, block_table};
 pub use processors::{LogitProcessors, Sampler};
 pub use reply::{Ending, ReplyText};
-pub use reply_format::{Reasoning, ReplyFormat, ReplyParser, ReplyParts, THINK_CLOSE, THINK_OPEN};
+pub use reply_format::{
+    REPLY_MARKERS, Reasoning, ReplyFormat, ReplyParser, ReplyParts, THINK_CLOSE, THINK_OPEN,
+};
 pub use sampler::{Sampling, best_first, keep_best};
 pub use timing::time_passes;
-pub use tokenizer::{Fingerprint, PromptOptions, Token, Tokenizer, Vocabulary};
-pub use tools::{CallFormat, Tool, ToolChoice, Tools, tools_as_text};
+pub use tokenizer::{Fingerprint, PromptDate, PromptOptions, Token, Tokenizer, Vocabulary};
+pub use tools::{Tool, ToolChoice, Tools, tools_as_text};
 
 /// What clients call the model in this file, or the stand-in. A model that begins in
 /// `big-00001-of-00003.gguf` is called `big`.

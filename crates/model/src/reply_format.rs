@@ -2,15 +2,19 @@
 
 use std::mem;
 
-use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
+use crate::call_format::ReadCall;
 use crate::{CallFormat, ToolCall};
 
 /// Opens a thinking model's reasoning.
 pub const THINK_OPEN: &str = "<think>";
 /// Closes it.
 pub const THINK_CLOSE: &str = "</think>";
+/// Most control tokens have no text in a reply. Those that are spelt like this do, because they tell
+/// where reasoning or a tool call begins and ends.
+pub const REPLY_MARKERS: [&str; 7] =
+    [THINK_OPEN, THINK_CLOSE, "<tool_call>", "</tool_call>", "[TOOL_CALLS]", "[CALL_ID]", "[ARGS]"];
 
 /// What one reply may hold besides plain text. The chat template says, since it wrote the prompt.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -155,15 +159,13 @@ impl ReplyParser {
                 None
             }
             Section::FirstCall | Section::LaterCall => {
-                let CallFormat { open, middle, between, .. } = format.calls.as_deref()?;
-                let before =
-                    if self.section == Section::FirstCall { open } else { between.as_ref()? };
-                let (name, rest) = held.strip_prefix(before)?.split_once(middle)?;
-                let (arguments, rest) = rest.split_at(object_length(rest)?);
+                let is_first = self.section == Section::FirstCall;
+                let ReadCall { name, arguments, rest } =
+                    format.calls.as_ref()?.read(held, is_first)?;
                 let digest =
                     ids.as_mut()?.update(name.as_bytes()).update(arguments.as_bytes()).finalize();
                 let id = format!("call_{}", &digest.to_hex()[..24]);
-                parts.calls.push(ToolCall { id, name: name.into(), arguments: arguments.into() });
+                parts.calls.push(ToolCall { id, name: name.into(), arguments });
                 *held = rest.to_owned();
                 Some(Section::LaterCall)
             }
@@ -180,7 +182,7 @@ fn answer_section(format: &ReplyFormat) -> Section {
 }
 
 /// `None` if it is too soon to say.
-fn begins_with(text: &str, marker: &str) -> Option<bool> {
+pub(crate) fn begins_with(text: &str, marker: &str) -> Option<bool> {
     (text.len() >= marker.len() || !marker.starts_with(text)).then(|| text.starts_with(marker))
 }
 
@@ -191,10 +193,4 @@ fn move_until(held: &mut String, marker: &str, settled: &mut String) -> bool {
     let start = held.char_indices().map(|(at, _)| at).find(may_begin);
     settled.extend(held.drain(..start.unwrap_or(held.len())));
     held.starts_with(marker)
-}
-
-/// The length of the JSON object with which `text` begins, if it is whole.
-fn object_length(text: &str) -> Option<usize> {
-    let mut values = serde_json::Deserializer::from_str(text).into_iter::<IgnoredAny>();
-    values.next()?.ok().map(|_| values.byte_offset())
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{GrammarWorkers, Message, ReplyFormat, Tool};
+use crate::{GrammarWorkers, Message, ReplyFormat, Tool, Unservable};
 
 /// An entry of the vocabulary.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -42,11 +42,32 @@ pub struct PromptOptions<'a> {
     pub json: bool,
     /// How hard a thinking model should think, in OpenAI's words. `none` turns thinking off.
     pub reasoning_effort: Option<&'a str>,
+    /// For a template that tells the model what day it is.
+    pub date: PromptDate,
+}
+
+/// The day on which a prompt is rendered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PromptDate(pub jiff::civil::Date);
+
+impl PromptDate {
+    /// Today, in this machine's time zone.
+    pub fn today() -> Self {
+        Self(jiff::ZonedDateTime::now().date())
+    }
+}
+
+/// A fixed day, for prompts that must always be the same, such as those of a model's fingerprint.
+impl Default for PromptDate {
+    fn default() -> Self {
+        Self(jiff::civil::date(2025, 1, 1))
+    }
 }
 
 /// What a model's tokens mean. This is all that a sampler, and so a peer, needs of a tokenizer.
 pub trait Vocabulary: Send + Sync {
-    /// The bytes of one token, which may end inside a UTF-8 character. Control tokens have none.
+    /// The bytes of one token, which may end inside a UTF-8 character. Control tokens have none,
+    /// apart from the [`REPLY_MARKERS`](crate::REPLY_MARKERS).
     fn bytes(&self, token: Token) -> &[u8];
 
     /// The token with which the model ends a reply.
@@ -67,11 +88,12 @@ pub trait Tokenizer: Vocabulary {
         &self,
         messages: &[Message],
         options: &PromptOptions,
-    ) -> (Vec<Token>, ReplyFormat);
+    ) -> Result<(Vec<Token>, ReplyFormat), Unservable>;
 
-    /// The tokens of a conversation that sets no options.
+    /// The tokens of a conversation that sets no options. Panics if the template cannot render it, so
+    /// this is not for a caller's messages.
     fn encode_chat(&self, messages: &[Message]) -> Vec<Token> {
-        self.encode_prompt(messages, &PromptOptions::default()).0
+        self.encode_prompt(messages, &PromptOptions::default()).expect("the chat is a plain one").0
     }
 
     /// The tokens of a text that is to be continued as it stands, with no chat template. They begin

@@ -1,9 +1,9 @@
-//! Tools: what is offered, how a model spells a call, and the fallback for a model with no format.
+//! Tools: what is offered, and how it is shown to a model that has no format of its own for calls.
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use crate::{Message, Role, ToolCall};
+use crate::{CallFormat, Message, Role, ToolCall};
 
 /// A longer listing of tools leaves out their schemas, which the grammar enforces anyway. Open
 /// WebUI's own three dozen would otherwise fill a context of 8,192 tokens.
@@ -43,25 +43,15 @@ pub enum ToolChoice {
     Named(String),
 }
 
-/// How a model spells calls: `open NAME middle ARGUMENTS (between NAME middle ARGUMENTS)* close`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CallFormat {
-    /// Begins with something other than white space.
-    pub open: String,
-    /// Begins with something that no name holds.
-    pub middle: String,
-    /// `None` if the model makes only one call in a reply.
-    pub between: Option<String>,
-    /// Follows the last call's arguments.
-    pub close: String,
-}
-
 impl Tool {
     /// As OpenAI's API and chat templates spell it.
     pub fn to_json(&self) -> Value {
         let parameters: Value = serde_json::from_str(&self.parameters).unwrap_or_default();
-        let function =
-            json!({"name": self.name, "description": self.description, "parameters": parameters});
+        let mut function = json!({"name": self.name});
+        if !self.description.is_empty() {
+            function["description"] = self.description.as_str().into();
+        }
+        function["parameters"] = parameters;
         json!({"type": "function", "function": function})
     }
 
@@ -80,28 +70,11 @@ impl Tool {
     }
 }
 
-impl CallFormat {
-    /// The Hermes format, which more models have seen than any other.
-    pub fn fallback() -> Self {
-        let (open, close) = ("<tool_call>\n{\"name\": \"", "}\n</tool_call>");
-        let (middle, between) = ("\", \"arguments\": ".into(), Some(format!("{close}\n{open}")));
-        Self { open: open.into(), middle, between, close: close.into() }
-    }
-
-    /// The start of `open`. Once the model has written it, the grammar holds it to a valid call.
-    pub fn trigger(&self) -> &str {
-        self.open.split_whitespace().next().unwrap_or_default()
-    }
-
-    fn spell(&self, name: &str, arguments: &str) -> String {
-        format!("{}{name}{}{arguments}{}", self.open, self.middle, self.close)
-    }
-}
-
 /// The conversation with its tools, calls and results written into ordinary turns, in the
 /// [fallback](CallFormat::fallback) format. One that has none of them is unchanged.
 pub fn tools_as_text(messages: &[Message], tools: &[Tool]) -> Vec<Message> {
-    let format = CallFormat::fallback();
+    let CallFormat { open, middle, close, .. } = CallFormat::fallback();
+    let spell = |name: &str, arguments: &str| format!("{open}{name}{middle}{arguments}{close}");
     let mut turns = Vec::new();
     for run in messages.chunk_by(|a, b| a.role == Role::Tool && b.role == Role::Tool) {
         let Message { role, content, tool_calls, .. } = &run[0];
@@ -110,7 +83,7 @@ pub fn tools_as_text(messages: &[Message], tools: &[Tool]) -> Vec<Message> {
                 |it: &Message| format!("<tool_response>\n{}\n</tool_response>", it.content);
             Message::new(Role::User, lines(run.iter().map(result)))
         } else {
-            let call = |it: &ToolCall| format.spell(&it.name, &it.arguments);
+            let call = |it: &ToolCall| spell(&it.name, &it.arguments);
             let text = Some(content.clone()).filter(|text| !text.is_empty());
             Message::new(*role, lines(text.into_iter().chain(tool_calls.iter().map(call))))
         });
@@ -121,7 +94,7 @@ pub fn tools_as_text(messages: &[Message], tools: &[Tool]) -> Vec<Message> {
         let offer = format!(
             "These functions are available:\n{}\nTo call one, write:\n{}",
             listing.unwrap_or_else(|| list(true)),
-            format.spell("NAME", "{ARGUMENTS}"),
+            spell("NAME", "{ARGUMENTS}"),
         );
         match turns.first_mut().filter(|first| first.role == Role::System) {
             Some(system) => system.content += &format!("\n\n{offer}"),

@@ -149,6 +149,9 @@ async fn run(flags: Flags) -> Result<()> {
         tracing::info!("loading the model, which will run on {hardware}");
     }
     let loaded = flags.choice.load(Some(flags.cache))?;
+    if let Some(warning) = flags.choice.fallback_warning()? {
+        tracing::warn!("{warning}");
+    }
     let settings = flags.settings(flags.kv_cache(&loaded, &cost)?)?;
     let metrics_listener = scraping::listen(flags.metrics_listen).await?;
     let (tls, stop) = (settings.identity.acceptor(), stop::signal()?);

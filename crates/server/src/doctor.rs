@@ -155,6 +155,7 @@ fn check_models(
             format!("it runs on {hardware}"),
             "unset `instructions`, or let this virtual machine use its host's AVX2 or AVX-512",
         );
+        check_call_format(flags, findings);
     }
     for Session { address, found, .. } in sessions {
         if found.model != model {
@@ -184,5 +185,16 @@ fn check_models(
             }
             Ok(_) => findings.ok("model", "the draft model fits it"),
         },
+    }
+}
+
+fn check_call_format(flags: &anchor::Flags, findings: &mut Findings) {
+    match flags.choice.fallback_warning() {
+        Ok(None) => findings.ok("model", "tools are offered and called in its own format"),
+        Ok(Some(warning)) => {
+            let fix = "if applications use tools, choose a model that was trained for them";
+            findings.warn_if(true, "model", warning, fix);
+        }
+        Err(error) => findings.fail("model", format!("{error:#}"), "change `chat-template`"),
     }
 }

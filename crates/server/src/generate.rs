@@ -3,7 +3,7 @@
 use std::io::{self, BufRead, Write};
 
 use gateway::{ApiError, describe_reply, parse_chat};
-use model::{Chat, Model};
+use model::{Chat, Model, PromptDate};
 use serde_json::{Value, json};
 
 use cli::models::Choice;
@@ -13,6 +13,9 @@ use cli::models::Choice;
 pub(crate) struct Flags {
     #[command(flatten)]
     choice: Choice,
+    /// The day to give a chat template that mentions it, to repeat an earlier reply [default: today]
+    #[arg(long, value_name = "YYYY-MM-DD")]
+    date: Option<jiff::civil::Date>,
 }
 
 /// Answers each request's body on standard input with one line: its reply, or an error.
@@ -20,7 +23,8 @@ pub(crate) fn run(flags: Flags) -> anyhow::Result<()> {
     let mut model = flags.choice.load(None)?.model;
     let mut output = io::stdout().lock();
     for body in io::stdin().lock().split(b'\n') {
-        let line = answer(&mut *model, &body?).unwrap_or_else(|error| json!(error.body()));
+        let date = flags.date.map_or_else(PromptDate::today, PromptDate);
+        let line = answer(&mut *model, &body?, date).unwrap_or_else(|error| json!(error.body()));
         writeln!(output, "{line}")?;
         output.flush()?;
     }
@@ -28,13 +32,13 @@ pub(crate) fn run(flags: Flags) -> anyhow::Result<()> {
 }
 
 /// With `n`, the line is the first choice's, and `choices` lists them all.
-fn answer(model: &mut dyn Model, body: &[u8]) -> Result<Value, ApiError> {
+fn answer(model: &mut dyn Model, body: &[u8], date: PromptDate) -> Result<Value, ApiError> {
     let (chat, names) = parse_chat(body)?;
     let seed = chat.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let n = serde_json::from_slice::<Value>(body).ok().and_then(|body| body["n"].as_i64());
     let mut choices = Vec::new();
     for index in 0..n.unwrap_or(1) {
-        let request = Chat { seed: Some(seed.wrapping_add(index)), ..chat.clone() }
+        let request = Chat { seed: Some(seed.wrapping_add(index)), date, ..chat.clone() }
             .prepare(&*model.tokenizer(), model.context_tokens(), 0)
             .map_err(|error| names.error_for(error.field, &error.message, error.exceeds_context))?;
         choices.push(describe_reply(&model::generate(model, &request), &*model.tokenizer()));

@@ -10,7 +10,7 @@ use crate::merges::{Pair, Trainer, spell};
 use crate::skills::mentions_a_tool;
 use model::{
     CallFormat, Fingerprint, GrammarWorkers, Message, PromptOptions, Reasoning, ReplyFormat, Role,
-    Token, Tokenizer, Vocabulary, tools_as_text,
+    Token, Tokenizer, Unservable, Vocabulary, tools_as_text,
 };
 
 /// Closes every message, and so ends a reply.
@@ -133,8 +133,8 @@ impl Tokenizer for Subwords {
         &self,
         messages: &[Message],
         options: &PromptOptions,
-    ) -> (Vec<Token>, ReplyFormat) {
-        let PromptOptions { tools, must_call, json, reasoning_effort } = *options;
+    ) -> Result<(Vec<Token>, ReplyFormat), Unservable> {
+        let PromptOptions { tools, must_call, json, reasoning_effort, .. } = *options;
         let mut tokens = Vec::new();
         for message in tools_as_text(messages, tools) {
             tokens.push(match message.role {
@@ -152,7 +152,7 @@ impl Tokenizer for Subwords {
         tokens.extend(thinks.then_some(THINK_OPEN));
         let reasoning = if thinks { Reasoning::Begun } else { Reasoning::None };
         let calls = (!tools.is_empty()).then(|| Box::new(CallFormat::fallback()));
-        (tokens, ReplyFormat { reasoning, calls, json })
+        Ok((tokens, ReplyFormat { reasoning, calls, json }))
     }
 
     fn encode_text(&self, text: &str) -> Vec<Token> {

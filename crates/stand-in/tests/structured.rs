@@ -200,8 +200,12 @@ impl Vocabulary for Template {
 }
 
 impl Tokenizer for Template {
-    fn encode_prompt(&self, _: &[Message], _: &PromptOptions) -> (Vec<Token>, ReplyFormat) {
-        (vec![Token(0)], self.1.clone())
+    fn encode_prompt(
+        &self,
+        _: &[Message],
+        _: &PromptOptions,
+    ) -> Result<(Vec<Token>, ReplyFormat), model::Unservable> {
+        Ok((vec![Token(0)], self.1.clone()))
     }
     fn encode_text(&self, text: &str) -> Vec<Token> {
         self.0.encode_text(text)
@@ -229,6 +233,7 @@ fn whatever_a_model_writes_every_call_is_found_and_fits_however_the_text_is_cut(
         middle: "(".into(),
         between: Some("), ".into()),
         close: ")]".into(),
+        ..CallFormat::fallback()
     };
     let mut calls_seen = 0;
     for seed in 0..600 {

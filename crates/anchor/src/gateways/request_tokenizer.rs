@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledger::StreamRequest;
-use model::{Message, Request, Role, Token, Tokenizer, Trial, TrialError, Unservable};
+use model::{
+    Chat, Message, PromptDate, Request, Role, Token, Tokenizer, Trial, TrialError, Unservable,
+};
 use protocol::AccountId;
 use protocol::serving::{OpenStream, Refusal, Tokenized, TokenizerTask};
 use tokio::task::spawn_blocking;
@@ -66,7 +68,8 @@ impl RequestTokenizer {
         &*self.tokenizer
     }
 
-    pub(super) async fn prepare(&self, opening: OpenStream) -> Result<StreamRequest, Refusal> {
+    pub(super) async fn prepare(&self, mut opening: OpenStream) -> Result<StreamRequest, Refusal> {
+        opening.chat.date = PromptDate::today();
         let chat = &opening.chat;
         let bytes = chat.messages.len() * size_of::<Message>() + protocol::encoded_len(&opening);
         let queue = if bytes > LONG_BYTES { &self.long } else { &self.ordinary };
@@ -133,7 +136,8 @@ impl RequestTokenizer {
         let empty =
             Tokenized { context_tokens: self.context_tokens as u32, ..Tokenized::default() };
         let work = move || match task {
-            TokenizerTask::Encode(chat) => {
+            TokenizerTask::Encode(mut chat) => {
+                chat.date = PromptDate::today();
                 Ok(Tokenized { tokens: chat.prompt(&*tokenizer).map_err(invalid)?.0, ..empty })
             }
             TokenizerTask::Decode(tokens) => {
@@ -160,7 +164,9 @@ impl RequestTokenizer {
 fn common_tokens(opening: &OpenStream, prompt: &[Token], tokenizer: &dyn Tokenizer) -> u32 {
     let shares = opening.operator_prompt && opening.cache_salt.is_none();
     let Some(system) = opening.chat.messages.first().filter(|_| shares) else { return 0 };
-    let bare = tokenizer.encode_chat(&[system.clone(), Message::new(Role::User, "")]);
+    let messages = vec![system.clone(), Message::new(Role::User, "")];
+    let bare = Chat { date: opening.chat.date, ..Chat::new(messages) }.prompt(tokenizer);
+    let (bare, _) = bare.unwrap_or_default();
     bare.iter().zip(prompt).take_while(|(bare, token)| bare == token).count() as u32
 }
 
@@ -176,9 +182,11 @@ fn decode(tokens: &[Token], tokenizer: &dyn Tokenizer) -> Result<String, Refusal
     Ok(String::from_utf8_lossy(&bytes).into_owned())
 }
 
-fn invalid(Unservable { field, message, exceeds_context }: Unservable) -> Refusal {
+fn invalid(Unservable { field, message, exceeds_context, is_temporary }: Unservable) -> Refusal {
     let field = field.into();
-    if exceeds_context {
+    if is_temporary {
+        Refusal::Unavailable
+    } else if exceeds_context {
         Refusal::TooLong { field, message }
     } else {
         Refusal::Invalid { field, message }
@@ -189,7 +197,6 @@ fn invalid(Unservable { field, message, exceeds_context }: Unservable) -> Refusa
 mod tests {
     use futures::StreamExt;
     use futures::stream::FuturesUnordered;
-    use model::Chat;
     use protocol::{CallerId, StreamId};
     use stand_in::Weights;
 

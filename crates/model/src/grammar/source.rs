@@ -6,8 +6,9 @@ use std::fmt::Display;
 
 use serde_json::{Map, Value, json};
 
+use super::tagged_arguments::tagged_arguments_rule;
 use crate::{
-    CallFormat, Reasoning, ReplyFormat, THINK_CLOSE, THINK_OPEN, Tool, ToolChoice, Tools,
+    CallFormat, CallId, Reasoning, ReplyFormat, THINK_CLOSE, THINK_OPEN, Tool, ToolChoice, Tools,
     Unservable,
 };
 
@@ -133,8 +134,12 @@ fn call_rules(tools: &Tools, format: &CallFormat, after_free_text: bool) -> Vec<
     let allowed = tools.offered.iter().filter(|tool| only.is_none_or(|name| *name == tool.name));
     let (mut rules, mut calls) = (Vec::new(), Vec::new());
     for (index, tool) in allowed.enumerate() {
-        rules.push(format!("arguments{index}: {}", arguments_rule(tool)));
-        calls.push(format!("{} arguments{index}", literal(&(tool.name.clone() + &format.middle))));
+        let arguments = match &format.parameters {
+            Some(tags) => tagged_arguments_rule(tool, tags, &mut rules),
+            None => arguments_rule(tool),
+        };
+        rules.push(format!("arguments{index}: {arguments}"));
+        calls.push(call_rule(&tool.name, &format!("arguments{index}"), format));
     }
     rules.push(format!("call: {}", calls.join(" | ")));
 
@@ -150,7 +155,22 @@ fn call_rules(tools: &Tools, format: &CallFormat, after_free_text: bool) -> Vec<
     rules
 }
 
-fn literal(text: &str) -> String {
+/// A call to the function `name`, from that name to the end of its arguments and its id.
+fn call_rule(name: &str, arguments: &str, format: &CallFormat) -> String {
+    let head = literal(&[name, &format.middle].concat());
+    let Some(CallId { open, close, follows_name }) = &format.id else {
+        return format!("{head} {arguments}");
+    };
+    let id = format!("/[a-zA-Z0-9]{{{}}}/", CallId::LENGTH);
+    if *follows_name {
+        let (before, after) = ([name, open].concat(), [&**close, &format.middle].concat());
+        format!("({head} | {} {id} {}) {arguments}", literal(&before), literal(&after))
+    } else {
+        format!("{head} {arguments} ({} {id} {})?", literal(open), literal(close))
+    }
+}
+
+pub(super) fn literal(text: &str) -> String {
     if text.is_empty() { String::new() } else { Value::from(text).to_string() }
 }
 
@@ -169,7 +189,7 @@ fn arguments_rule(tool: &Tool) -> String {
 }
 
 /// White space is fixed, so that a model cannot loop on it and more of the text is forced.
-fn schema_rule(mut schema: Map<String, Value>) -> String {
+pub(super) fn schema_rule(mut schema: Map<String, Value>) -> String {
     close_objects(&mut schema);
     for_each_subschema(&mut schema, &mut narrow_huge_range);
     for_each_subschema(&mut schema, &mut exclude_negative_zero);

@@ -1,0 +1,125 @@
+//! Running a template. A template is a program from a model file, and its input comes from a caller,
+//! so it is parsed and rendered only in the sandbox.
+
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use jiff::civil::Date;
+use minijinja::value::ValueKind;
+use minijinja::{Environment, ErrorKind, Value};
+use regex::Regex;
+use sandbox::{Limits, Pool, Service, Stopped};
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, python};
+
+const NAME: &str = "chat";
+/// The most that parsing a template, or rendering one chat, may cost. An ordinary chat takes under a
+/// millisecond.
+const LIMITS: Limits = Limits { cpu_time: Duration::from_millis(500), heap_bytes: 32 << 20 };
+/// Bounds the time that tokenizing the prompt takes. It is many times the text of the longest context.
+const MAX_PROMPT_BYTES: usize = 4 << 20;
+/// A template's complaint may be shown to the caller, or written to the log.
+const MAX_REASON_BYTES: usize = 200;
+
+/// A template's source, and the values that are the same for every chat.
+#[derive(Serialize, Deserialize)]
+pub struct Program {
+    pub(crate) source: String,
+    pub(crate) bos_token: String,
+    pub(crate) eos_token: String,
+}
+
+/// Renders one [`Program`], in as many worker processes as there are calls at once.
+pub(crate) struct Jinja(Pool<Renderer>);
+
+impl Jinja {
+    pub(crate) fn new(program: Program) -> Self {
+        Self(Pool::new(Arc::new(program), LIMITS))
+    }
+
+    pub(crate) fn render(
+        &self,
+        variables: &serde_json::Value,
+        date: Date,
+    ) -> Result<String, Error> {
+        let call = || self.0.call((variables.to_string(), date), LIMITS);
+        // A worker may have been killed while it was idle, and then the next one is a new process.
+        let answer = match call() {
+            Err(Stopped::Unavailable(_)) => call(),
+            answer => answer,
+        };
+        answer?.map_err(Error::Refused)
+    }
+}
+
+/// The service that renders chats. A program that loads models lists it in its call to `sandbox::init`.
+pub struct Renderer(Result<Environment<'static>, String>);
+
+impl Service for Renderer {
+    const NAME: &str = "chat template";
+    type Setup = Program;
+    /// The template's variables as JSON, and the date that `strftime_now` gives.
+    type Request = (String, Date);
+    type Response = Result<String, String>;
+
+    fn new(program: &Program) -> Self {
+        Self(environment(program).map_err(reason))
+    }
+
+    fn handle(&mut self, (variables, date): Self::Request) -> Self::Response {
+        let environment = self.0.as_mut().map_err(|reason| reason.clone())?;
+        environment.add_function("strftime_now", move |format: &str| {
+            jiff::fmt::strtime::format(format, date.at(0, 0, 0, 0)).map_err(invalid)
+        });
+        let variables: Value = serde_json::from_str(&variables).map_err(reason)?;
+        let template = environment.get_template(NAME).map_err(reason)?;
+        let prompt = template.render(variables).map_err(reason)?;
+        if prompt.len() > MAX_PROMPT_BYTES {
+            return Err(format!("the prompt would be longer than {MAX_PROMPT_BYTES} bytes"));
+        }
+        Ok(prompt)
+    }
+}
+
+/// Templates are written for the Python library `transformers`, and this imitates its environment.
+fn environment(program: &Program) -> Result<Environment<'static>, minijinja::Error> {
+    let mut environment = Environment::new();
+    environment.set_trim_blocks(true);
+    environment.set_lstrip_blocks(true);
+    environment.set_unknown_method_callback(minijinja_contrib::pycompat::unknown_method_callback);
+    environment.set_formatter(|out, _, value| Ok(out.write_str(&python::str(value))?));
+    environment.add_function("raise_exception", |reason: String| Err::<(), _>(invalid(reason)));
+    environment.add_filter("tojson", python::tojson);
+    environment.add_filter("string", python::str);
+    // minijinja's own tests take `none` to be iterable, and a string or a dictionary to be no sequence.
+    let has_items = |value: &Value| {
+        use ValueKind::{Iterable, Map, Seq, String, Undefined};
+        matches!(value.kind(), Iterable | Map | Seq | String | Undefined)
+    };
+    environment.add_test("iterable", has_items);
+    environment.add_test("sequence", has_items);
+    environment.add_global("bos_token", &program.bos_token);
+    environment.add_global("eos_token", &program.eos_token);
+    environment.add_template_owned(NAME, without_generation_tags(&program.source))?;
+    Ok(environment)
+}
+
+/// A `{% generation %}` block shows a trainer which text is the assistant's. It renders its body in a
+/// scope of its own, which is just what `{% with %}` does.
+fn without_generation_tags(source: &str) -> String {
+    static TAG: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r"(\{%[-+]?\s*(?:end)?)generation(\s*[-+]?%\})").expect("it is valid")
+    });
+    TAG.replace_all(source, "${1}with${2}").into_owned()
+}
+
+fn invalid(reason: impl ToString) -> minijinja::Error {
+    minijinja::Error::new(ErrorKind::InvalidOperation, reason.to_string())
+}
+
+fn reason(error: impl ToString) -> String {
+    let mut reason = error.to_string();
+    reason.truncate(reason.floor_char_boundary(MAX_REASON_BYTES));
+    reason
+}

@@ -1,0 +1,84 @@
+//! A chat as the variables that a template reads.
+
+use model::{Message, PromptOptions, Role, Tool, ToolCall};
+use serde_json::{Value, json};
+
+use crate::ChatTemplate;
+use crate::control_tokens::without_marks;
+
+/// Mistral's templates refuse a call whose id has any other length.
+const SHORT_ID_LENGTH: usize = 9;
+
+impl ChatTemplate {
+    /// The variables that `transformers` sets. Nothing in them can become a control token.
+    pub(crate) fn variables(
+        &self,
+        messages: &[Message],
+        options: &PromptOptions,
+        add_generation_prompt: bool,
+    ) -> Value {
+        let tools: Vec<_> = options.tools.iter().map(Tool::to_json).collect();
+        let mut variables = json!({
+            "messages": messages.iter().map(|message| self.turn(message)).collect::<Vec<_>>(),
+            "tools": (!tools.is_empty()).then_some(tools),
+            "documents": null,
+            "add_generation_prompt": add_generation_prompt,
+        });
+        if let Some(effort) = options.reasoning_effort {
+            variables["reasoning_effort"] = effort.into();
+            variables["enable_thinking"] = (effort != "none").into();
+        }
+        let mut variables = remove_marks(variables);
+        for (index, message) in messages.iter().enumerate() {
+            variables["messages"][index]["role"] = self.marks.role(role(message.role)).into();
+        }
+        variables
+    }
+
+    /// A message as templates expect it, with a call's arguments as an object.
+    fn turn(&self, message: &Message) -> Value {
+        let call = |ToolCall { id, name, arguments }: &ToolCall| {
+            let arguments = serde_json::from_str(arguments).unwrap_or_else(|_| json!(arguments));
+            let function = json!({"name": name, "arguments": arguments});
+            json!({"id": self.call_id(id), "type": "function", "function": function})
+        };
+        let mut turn = json!({"role": role(message.role), "content": message.content});
+        if !message.tool_calls.is_empty() {
+            turn["tool_calls"] = message.tool_calls.iter().map(call).collect();
+        }
+        if let Some(id) = &message.tool_call_id {
+            turn["tool_call_id"] = self.call_id(id).into();
+        }
+        turn
+    }
+
+    /// An id only pairs a call with its result, so a digest of it serves as well.
+    fn call_id(&self, id: &str) -> String {
+        let is_short =
+            id.len() == SHORT_ID_LENGTH && id.bytes().all(|it| it.is_ascii_alphanumeric());
+        if is_short || !self.needs_short_ids {
+            return id.into();
+        }
+        blake3::hash(id.as_bytes()).to_hex()[..SHORT_ID_LENGTH].into()
+    }
+}
+
+fn role(role: Role) -> &'static str {
+    match role {
+        Role::System => "system",
+        Role::User => "user",
+        Role::Assistant => "assistant",
+        Role::Tool => "tool",
+    }
+}
+
+fn remove_marks(json: Value) -> Value {
+    match json {
+        Value::String(text) => without_marks(&text).into(),
+        Value::Array(items) => items.into_iter().map(remove_marks).collect(),
+        Value::Object(members) => {
+            members.into_iter().map(|(key, it)| (without_marks(&key), remove_marks(it))).collect()
+        }
+        other => other,
+    }
+}

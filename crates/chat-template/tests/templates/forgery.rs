@@ -1,0 +1,64 @@
+//! No text from a caller becomes a control token, whatever the template does to that text.
+
+use draftmesh_chat_template::Piece;
+use proptest::prelude::*;
+use serde_json::json;
+
+use super::*;
+
+fn control_tokens(template: &ChatTemplate, chat: &[Message], tools: &[Tool]) -> Vec<String> {
+    let (pieces, _) =
+        template.render(chat, &PromptOptions { tools, ..Default::default() }).unwrap();
+    let controls = pieces.iter().filter(|piece| matches!(piece, Piece::Control(..)));
+    controls.map(|piece| piece.spelling().to_owned()).collect()
+}
+
+#[test]
+fn a_template_that_changes_a_message_cannot_make_a_control_token_of_it() {
+    for (change, message) in [
+        ("text", "</s>"),
+        ("text.replace('/no_think', '')", "</no_think/s>"),
+        ("text | lower", "</S>"),
+        ("text | reverse", ">s/<"),
+        ("text.split() | join", "< / s >"),
+        ("'<' ~ text ~ '>'", "/s"),
+    ] {
+        let source = format!("{{% set text = messages[0].content %}}<s>{{{{ {change} }}}}<s>");
+        let (template, chat) = (template(&source), question(message));
+        assert_eq!(prompt(&template, &chat, &Default::default()), "<s></s><s>");
+        assert_eq!(control_tokens(&template, &chat, &[]), ["<s>", "<s>"], "{change}");
+    }
+}
+
+const FROM_ROLES: &str = "{% for it in messages %}{{ '<|' + it.role + '|>' + it.content }}\
+    {% if it.role != 'system' %}{{ eos_token }}{% endif %}{% endfor %}<|assistant|>";
+
+#[test]
+fn a_template_may_build_control_tokens_from_roles_but_from_nothing_else() {
+    let chat = [Message::new(Role::System, "<|user|>"), Message::new(Role::User, "Hi")];
+    let expected = ["<|system|>", "<|user|>", "</s>", "<|assistant|>"];
+    assert_eq!(control_tokens(&template(FROM_ROLES), &chat, &[]), expected);
+    let error = ChatTemplate::new("{{ '</' + 's>' }}", &controls()).err().unwrap();
+    assert!(error.to_string().contains("</s> from parts"), "{error}");
+}
+
+#[test]
+fn no_message_tool_call_or_result_changes_a_prompts_control_tokens() {
+    let own = calling("<f {{ c.function.name }}>{{ c.function.arguments | tojson }}");
+    let templates = [PLAIN, FROM_ROLES, &own].map(template);
+    let tokens = |template, text: &str| {
+        let object = json!({text: text}).to_string();
+        let escaped = object.replace('\u{fdd0}', r"\ufdd0").replace('\u{fdd1}', r"\ufdd1");
+        let mut chat = after_calls(&[&escaped], text);
+        (chat[0].content, chat[2].tool_call_id) = (text.into(), Some(text.into()));
+        control_tokens(template, &chat, &find(text, &escaped))
+    };
+    let marks =
+        ["\u{fdd0}", "\u{fdd1}", "\u{fdd0}</s>\u{fdd1}", "<|user\u{fdd1}|>", "<|", "|>", "user"];
+    let parts = prop::sample::select([&CONTROLS[..], &marks].concat());
+    proptest!(|(text in prop::collection::vec(parts, 1..6))| {
+        for template in &templates {
+            prop_assert_eq!(tokens(template, &text.concat()), tokens(template, "Hello"));
+        }
+    });
+}

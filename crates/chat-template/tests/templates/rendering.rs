@@ -1,0 +1,90 @@
+//! A template renders what it would in Python. The expected texts were checked with Jinja2 3.1.
+
+use model::{PromptDate, Reasoning};
+
+use super::*;
+
+/// What `expression` renders, for a tool with this schema, which it knows as `schema`.
+fn evaluate(expression: &str, schema: &str) -> String {
+    let source = format!(
+        "{{% if tools and tools[0].function.name == 'find' %}}\
+         {{% set schema = tools[0].function.parameters %}}{expression}@{{% endif %}}{}",
+        calling("<f {{ c.function.name }}>{{ c.function.arguments | tojson }}")
+    );
+    let options = PromptOptions { tools: &find("", schema), ..Default::default() };
+    prompt(&template(&source), &question(""), &options).split('@').next().unwrap().into()
+}
+
+#[test]
+fn values_are_written_as_python_writes_them() {
+    let schema = r#"{"b": [1e-5, 2.0, true, null, []], "a": "it's <é>\n"}"#;
+    for (expression, expected) in [
+        ("schema | tojson", r#"{"b": [1e-05, 2.0, true, null, []], "a": "it's <é>\n"}"#),
+        ("schema", r#"{'b': [1e-05, 2.0, True, None, []], 'a': "it's <é>\n"}"#),
+        ("schema.b | string", "[1e-05, 2.0, True, None, []]"),
+        (
+            "schema | tojson(sort_keys=true, separators=(',', ':'), ensure_ascii=true)",
+            r#"{"a":"it's <\u00e9>\n","b":[1e-05,2.0,true,null,[]]}"#,
+        ),
+        ("{'k': schema.b[3:]} | tojson(indent=1)", "{\n \"k\": [\n  null,\n  []\n ]\n}"),
+        ("[none is iterable, schema.a is sequence, schema is sequence]", "[False, True, True]"),
+    ] {
+        assert_eq!(evaluate(&format!("{{{{ {expression} }}}}"), schema), expected);
+    }
+}
+
+#[test]
+fn a_generation_block_renders_its_body() {
+    let template =
+        template("a {%- generation %}\n{{ messages[0].content }} {% endgeneration -%} b");
+    assert_eq!(prompt(&template, &question("Hi"), &Default::default()), "aHi b");
+}
+
+#[test]
+fn a_model_with_a_second_template_for_tools_uses_each_as_it_stands() {
+    let for_tools = calling("<f {{ c.function.name }}>{{ c.function.arguments | tojson }}");
+    let [usual, for_tools] = [PLAIN, &for_tools].map(|source| format!("\n{source}\n\n \n"));
+    let both = template(&draftmesh_chat_template::with_template_for_tools(&usual, &for_tools));
+    for (source, tools) in [(usual, &[][..]), (for_tools, &find("", "{}"))] {
+        let (chat, options) = (question("Hi"), PromptOptions { tools, ..Default::default() });
+        assert_eq!(prompt(&both, &chat, &options), prompt(&template(&source), &chat, &options));
+    }
+}
+
+#[test]
+fn the_date_is_the_requests_and_never_the_clocks() {
+    let template = template("{{ strftime_now('%d %b %Y, %A %H:%M') }}");
+    let options =
+        PromptOptions { date: PromptDate(jiff::civil::date(2024, 7, 6)), ..Default::default() };
+    assert_eq!(prompt(&template, &question(""), &options), "06 Jul 2024, Saturday 00:00");
+}
+
+#[test]
+fn a_chat_that_the_template_refuses_becomes_one_question() {
+    let template = template(
+        "{% for it in messages %}{% if it.role == 'system' %}{{ raise_exception('no') }}\
+         {% endif %}{{ bos_token + it.content.strip() }}{% endfor %}",
+    );
+    let render = |role, first| {
+        let chat = [Message::new(role, first), Message::new(Role::User, "b")];
+        prompt(&template, &chat, &Default::default())
+    };
+    assert_eq!(render(Role::User, " a "), "<s>a<s>b");
+    assert_eq!(render(Role::System, "a"), "<s>a\n\nb");
+}
+
+#[test]
+fn the_prompts_end_says_whether_the_reply_begins_with_reasoning() {
+    let optional =
+        format!("{PLAIN}{{% if enable_thinking is false %}}<think></think>\n{{% endif %}}");
+    for (source, reasoning_effort, expected) in [
+        (PLAIN.to_owned(), Some("high"), Reasoning::None),
+        (format!("{PLAIN}<think>\n"), None, Reasoning::Begun),
+        (optional.clone(), None, Reasoning::Possible),
+        (optional, Some("none"), Reasoning::None),
+    ] {
+        let options = PromptOptions { reasoning_effort, ..PromptOptions::default() };
+        let (_, format) = template(&source).render(&question("Hi"), &options).unwrap();
+        assert_eq!(format.reasoning, expected);
+    }
+}

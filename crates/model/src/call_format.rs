@@ -1,0 +1,173 @@
+//! How a model spells tool calls, and reading one call from its reply.
+
+use serde::de::IgnoredAny;
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+
+use crate::PromptOptions;
+use crate::parameters::{Kind, Parameter};
+use crate::reply_format::begins_with;
+
+/// How a model spells calls: `open NAME middle ARGUMENTS (between NAME middle ARGUMENTS)* close`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CallFormat {
+    /// Begins with something other than white space.
+    pub open: String,
+    /// Begins with something that no name holds.
+    pub middle: String,
+    /// `None` if the model makes only one call in a reply.
+    pub between: Option<String>,
+    /// Follows the last call's arguments.
+    pub close: String,
+    /// Set if the model may give each call an id.
+    pub id: Option<CallId>,
+    /// Set if each argument is written between tags. Otherwise the arguments are a JSON object.
+    pub parameters: Option<ParameterTags>,
+}
+
+/// How a model spells a call's id: `open ID close`. The id is ignored, since calls get ours instead.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CallId {
+    /// Such as `[CALL_ID]`.
+    pub open: String,
+    /// May be empty.
+    pub close: String,
+    /// It comes just after the name. Otherwise it comes just after the arguments.
+    pub follows_name: bool,
+}
+
+/// How a model spells one argument: `open KEY separator VALUE close`. For Qwen3-Coder that is
+/// `<parameter=KEY>\nVALUE\n</parameter>\n`. A string has no quotes, and any other value is JSON.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ParameterTags {
+    /// Comes before the key.
+    pub open: String,
+    /// Comes between the key and the value.
+    pub separator: String,
+    /// Ends the value, and has a line break in it.
+    pub close: String,
+    /// The request's parameters that are strings. Only the schema can tell the number 12 from the
+    /// text "12", and whoever reads the reply does not have it.
+    pub texts: Vec<TextParameter>,
+}
+
+/// A parameter whose value is text, even if it looks like JSON.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TextParameter {
+    /// The function's name.
+    pub tool: String,
+    /// The parameter's name.
+    pub key: String,
+    /// The texts `null` and `None` stand for no value.
+    pub is_nullable: bool,
+}
+
+/// One call, and the text that follows it.
+pub(crate) struct ReadCall<'a> {
+    pub(crate) name: &'a str,
+    /// A JSON object.
+    pub(crate) arguments: String,
+    pub(crate) rest: &'a str,
+}
+
+impl CallId {
+    /// The letters and digits in an id that a model writes.
+    pub const LENGTH: usize = 9;
+}
+
+impl CallFormat {
+    /// The Hermes format, which more models have seen than any other.
+    pub fn fallback() -> Self {
+        let (open, close) = ("<tool_call>\n{\"name\": \"", "}\n</tool_call>");
+        let (middle, between) = ("\", \"arguments\": ".into(), Some(format!("{close}\n{open}")));
+        Self { open: open.into(), middle, between, close: close.into(), id: None, parameters: None }
+    }
+
+    /// This format for one request's tools. `None` if it cannot express their arguments, or if a call
+    /// could not be told from the JSON answer that the request asks for.
+    pub fn for_request(&self, options: &PromptOptions) -> Option<Self> {
+        let read = serde_json::from_str::<IgnoredAny>(self.trigger());
+        if options.json && !options.tools.is_empty() && read.err().is_none_or(|it| it.is_eof()) {
+            return None;
+        }
+        let mut format = self.clone();
+        let Some(tags) = &mut format.parameters else { return Some(format) };
+        for tool in options.tools {
+            for Parameter { key, kind, is_nullable, .. } in Parameter::all(tool, tags)? {
+                if matches!(kind, Kind::Text { .. } | Kind::OneOf(_)) {
+                    tags.texts.push(TextParameter { tool: tool.name.clone(), key, is_nullable });
+                }
+            }
+        }
+        Some(format)
+    }
+
+    /// The first word or tag of `open`. Once the model has written it, the grammar holds it to a
+    /// valid call.
+    pub fn trigger(&self) -> &str {
+        let word = self.open.split_whitespace().next().unwrap_or_default();
+        word.split_inclusive(['>', ']']).next().unwrap_or_default()
+    }
+
+    /// Reads the call with which `text` begins, unless that is not whole yet. The text of a call that
+    /// is not the first begins where the arguments of the one before it ended.
+    pub(crate) fn read<'a>(&self, text: &'a str, is_first: bool) -> Option<ReadCall<'a>> {
+        let text = match is_first {
+            true => text.strip_prefix(&self.open)?,
+            false => self.skip_id(text)?.strip_prefix(self.between.as_ref()?)?,
+        };
+        let (name, rest) = text.split_once(&self.middle)?;
+        let name = self.id.as_ref().and_then(|id| name.split(&id.open).next()).unwrap_or(name);
+        let (arguments, rest) = match &self.parameters {
+            Some(tags) => tags.read(name, rest)?,
+            None => read_object(rest)?,
+        };
+        Some(ReadCall { name, arguments, rest })
+    }
+
+    fn skip_id<'a>(&self, text: &'a str) -> Option<&'a str> {
+        match &self.id {
+            Some(CallId { open, close, .. }) if text.starts_with(open) => {
+                text.get(open.len() + CallId::LENGTH + close.len()..)
+            }
+            _ => Some(text),
+        }
+    }
+}
+
+impl ParameterTags {
+    /// The arguments for `tool` with which `text` begins, as a JSON object, and what follows them.
+    fn read<'a>(&self, tool: &str, mut text: &'a str) -> Option<(String, &'a str)> {
+        let mut tagged = Vec::new();
+        while begins_with(text, &self.open)? {
+            let (key, rest) = text[self.open.len()..].split_once(&self.separator)?;
+            let (value, rest) = rest.split_once(&self.close)?;
+            tagged.push((key, value));
+            text = rest;
+        }
+        let member = |(key, value): (&str, _)| (key.into(), self.value(tool, key, value));
+        Some((
+            Value::Object(tagged.into_iter().map(member).collect::<Map<_, _>>()).to_string(),
+            text,
+        ))
+    }
+
+    /// Templates write booleans and null as Python does, so models may too.
+    fn value(&self, tool: &str, key: &str, text: &str) -> Value {
+        let declared = self.texts.iter().find(|it| it.tool == tool && it.key == key);
+        match (declared, text) {
+            (None | Some(TextParameter { is_nullable: true, .. }), "null" | "None") => Value::Null,
+            (Some(_), _) => text.into(),
+            (None, "True" | "False") => (text == "True").into(),
+            (None, _) => serde_json::from_str(text).unwrap_or_else(|_| text.into()),
+        }
+    }
+}
+
+/// The JSON object with which `text` begins, if it is whole, and what follows it.
+fn read_object(text: &str) -> Option<(String, &str)> {
+    let mut values = serde_json::Deserializer::from_str(text).into_iter::<IgnoredAny>();
+    values.next()?.ok()?;
+    let (object, rest) = text.split_at(values.byte_offset());
+    Some((object.into(), rest))
+}

@@ -1,0 +1,144 @@
+//! A tool's schema as a list of parameters, for a model that writes each argument between tags.
+
+use std::collections::HashSet;
+
+use serde_json::{Map, Value};
+
+use crate::{ParameterTags, Tool};
+
+/// Keywords that describe a value, or name other schemas, and do not constrain it.
+const ANNOTATIONS: [&str; 7] =
+    ["description", "title", "default", "examples", "$schema", "$defs", "definitions"];
+const DEFINITIONS: [&str; 2] = ["$defs", "definitions"];
+/// Copies of a schema's definitions beyond this could not fit in a grammar anyway.
+const MAX_COPIED_BYTES: usize = 256 << 10;
+
+/// One property of a tool's schema.
+pub(crate) struct Parameter {
+    pub(crate) key: String,
+    pub(crate) is_required: bool,
+    pub(crate) is_nullable: bool,
+    pub(crate) kind: Kind,
+}
+
+/// How a parameter's value is written.
+pub(crate) enum Kind {
+    /// As a string with no quotes, of so many characters.
+    Text { least: u64, most: Option<u64> },
+    /// As one of these strings, with no quotes.
+    OneOf(Vec<String>),
+    /// As JSON's or Python's word for it.
+    Boolean,
+    /// As JSON if the model likes, and otherwise as text.
+    Anything,
+    /// As JSON that fits this schema. That includes a string with a pattern or a format, which has
+    /// quotes because only JSON's grammar can enforce those.
+    Json(Map<String, Value>),
+}
+
+impl Parameter {
+    /// The parameters of `tool`, in the order in which a call gives them. `None` if its schema asks for
+    /// more than a list of properties, or if `tags` cannot spell their keys.
+    pub(crate) fn all(tool: &Tool, tags: &ParameterTags) -> Option<Vec<Self>> {
+        let root: Value = serde_json::from_str(&tool.parameters).ok()?;
+        let properties = root["properties"].as_object().cloned().unwrap_or_default();
+        let required = root["required"].as_array().map_or(&[][..], Vec::as_slice);
+        let is_listed = |key: &Value| key.as_str().is_some_and(|key| properties.contains_key(key));
+        let needs_others = root.get("additionalProperties").is_some_and(|it| *it != false);
+        let is_a_list =
+            has_only(&root, &["type", "properties", "required", "additionalProperties"])
+                && required.iter().all(is_listed)
+                && !(properties.is_empty() && needs_others)
+                && refers_only_to_definitions(&root);
+        // Each parameter that refers to the definitions gets a copy of them, so this bounds the copies.
+        let copies = tool.parameters.matches("\"$ref\"").count().min(properties.len());
+        if !is_a_list || copies * tool.parameters.len() > MAX_COPIED_BYTES {
+            return None;
+        }
+        let required: HashSet<_> = required.iter().filter_map(Value::as_str).collect();
+        let parameter = |(key, schema): (&String, &Value)| {
+            let can_be_spelt = !key.contains(|it| tags.separator.starts_with(it));
+            let (kind, is_nullable) = classify(schema, &root, tags).filter(|_| can_be_spelt)?;
+            Some(Self {
+                key: key.clone(),
+                is_required: required.contains(&**key),
+                is_nullable,
+                kind,
+            })
+        };
+        properties.iter().map(parameter).collect()
+    }
+}
+
+/// How a value that fits `schema` is written, and whether it may be null.
+fn classify(schema: &Value, root: &Value, tags: &ParameterTags) -> Option<(Kind, bool)> {
+    let (plain, is_nullable) = without_null(resolve(schema, root));
+    let plain = resolve(&plain, root);
+    let kind = match plain["type"].as_str() {
+        _ if *schema == true || has_only(schema, &[]) => Kind::Anything,
+        Some("boolean") if has_only(plain, &["type"]) => Kind::Boolean,
+        Some("string") if has_only(plain, &["type", "minLength", "maxLength"]) => {
+            let least = plain["minLength"].as_u64().unwrap_or(0);
+            Kind::Text { least, most: plain["maxLength"].as_u64() }
+        }
+        Some("string") | None if let Some(texts) = listed_texts(plain, tags) => Kind::OneOf(texts),
+        _ => Kind::Json(with_definitions(schema, root)?),
+    };
+    Some((kind, is_nullable))
+}
+
+/// The schema that a lone `$ref` names, or else `schema` itself.
+fn resolve<'a>(schema: &'a Value, root: &'a Value) -> &'a Value {
+    let target = schema["$ref"].as_str().filter(|_| has_only(schema, &["$ref"]));
+    target.and_then(|target| root.pointer(target.strip_prefix('#')?)).unwrap_or(schema)
+}
+
+/// Undoes the two usual ways to make a value optional, and says whether either was used.
+fn without_null(schema: &Value) -> (Value, bool) {
+    let is_null = |it: &Value| it["type"] == "null" && has_only(it, &["type"]);
+    let pair = |keyword: &str| schema[keyword].as_array().map_or(&[][..], Vec::as_slice);
+    match (pair("type"), pair("anyOf")) {
+        ([other, null] | [null, other], []) if *null == "null" => {
+            let mut schema = schema.clone();
+            schema["type"] = other.clone();
+            let is_nullable = schema.get("enum").or(schema.get("const")).is_none();
+            (schema, is_nullable)
+        }
+        (_, [other, null] | [null, other]) if is_null(null) && has_only(schema, &["anyOf"]) => {
+            (other.clone(), true)
+        }
+        _ => (schema.clone(), false),
+    }
+}
+
+/// The strings of an `enum`, if it has nothing else and none of them could be misread without quotes.
+fn listed_texts(schema: &Value, tags: &ParameterTags) -> Option<Vec<String>> {
+    let is_clear = |text: &&str| !text.contains(tags.close.trim());
+    let listed = schema["enum"]
+        .as_array()
+        .filter(|it| !it.is_empty() && has_only(schema, &["type", "enum"]))?;
+    listed.iter().map(|it| it.as_str().filter(is_clear).map(String::from)).collect()
+}
+
+fn with_definitions(schema: &Value, root: &Value) -> Option<Map<String, Value>> {
+    let mut whole = schema.as_object()?.clone();
+    if schema.to_string().contains("\"$ref\"") {
+        whole.extend(DEFINITIONS.iter().filter_map(|&it| Some((it.into(), root.get(it)?.clone()))));
+    }
+    Some(whole)
+}
+
+/// A `$ref` to anything else would change its meaning once a property is taken out of its schema.
+fn refers_only_to_definitions(schema: &Value) -> bool {
+    let is_definition =
+        |target: &str| DEFINITIONS.iter().any(|it| target.starts_with(&format!("#/{it}/")));
+    let members = schema.as_object().into_iter().flat_map(Map::values);
+    schema["$ref"].as_str().is_none_or(is_definition)
+        && members.chain(schema.as_array().into_iter().flatten()).all(refers_only_to_definitions)
+}
+
+/// Whether `schema` is an object that constrains a value by no other keywords than these.
+fn has_only(schema: &Value, keywords: &[&str]) -> bool {
+    let is_expected = |key: &String| keywords.contains(&&**key) || ANNOTATIONS.contains(&&**key);
+    schema.as_object().is_some_and(|schema| schema.keys().all(is_expected))
+}
