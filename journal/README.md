@@ -80,7 +80,7 @@ Entries written for 0.1 keep its vocabulary. The code and the other documents us
 | lane, witness (llama) | branch, tested logits |
 | a segment's trunk and branches | its `tokens` and `drafts` (`DraftNode`) |
 | `Switchboard`, `Line`, `Streams` (gateway) | `AnchorRouter`, `AnchorConnection`, `Upstream` |
-| `Wish`, `Terms` (gateway), `Broken` | `OpenRequest`, `StreamOptions`, `StreamError` |
+| `Wish`, `Terms` (gateway), `Broken` | `OpenStream`, `Reading`, `StreamError` |
 | `House`, `Visit`, `Door` (gateway) | `ConnectionLimits`, `ClientConnection`, `Server` |
 | `Tab`, `Books`, `Purpose` (gateway) | `RateLimiter`, `QuotaTable`, `RequestKind` |
 | `Narrator`, `Story`, `Dialect` | `EventEncoder`, `ResponseEvents`, `Endpoint` |

@@ -13,10 +13,8 @@ use arbitrary::Arbitrary;
 use cost::Cost;
 use model::{Chat, Message, Model, Request, Role, Token};
 use protocol::drafting::{Draft, FromPeer, Job};
-use protocol::{AccountId, CacheScope, Epoch, JobId, Position, Privacy, StreamId};
-use speculation::{
-    Assignment, Credentials, Drafter, Engine, KvCache, PeerId, PassPlan, Policy, ProbeText,
-};
+use protocol::{OwnedStream, AccountId, CacheScope, Epoch, JobId, Position, Privacy, StreamId};
+use speculation::{Credentials, Drafter, Engine, KvCache, PeerId, PassPlan, Policy, ProbeText};
 use stand_in::{StandInDraft, Target, Weights};
 
 const STREAMS: usize = 3;
@@ -163,7 +161,7 @@ impl Anchor {
     }
 
     fn take(&mut self, stream: usize) {
-        let assignment = Assignment {
+        let owned = OwnedStream {
             stream: StreamId(stream as u128),
             epoch: Epoch(0),
             account: AccountId(0),
@@ -174,7 +172,7 @@ impl Anchor {
             pause: Duration::ZERO,
             ticket_key: Default::default(),
         };
-        self.engine.take(assignment, self.now);
+        self.engine.take(owned, self.now);
     }
 
     fn reconnect(&mut self, place: usize) {

@@ -10,12 +10,11 @@ use std::collections::BTreeMap;
 use std::pin::pin;
 use std::time::Duration;
 
-use ledger::{Append, Ledger, OwnershipChange, OwnershipChanges};
+use ledger::{Ledger, OwnershipChange, OwnershipChanges};
 use prometheus_client::registry::Registry;
 use protocol::drafting::ToPeer;
-use protocol::serving::Origin;
 use protocol::{AnchorId, LoadReport, StreamId};
-use speculation::{Assignment, Credentials, Engine, KvCache, PeerId, Policy, Verified};
+use speculation::{Credentials, Engine, KvCache, PeerId, Policy};
 use tokio::sync::mpsc;
 use tokio::time::{Interval, MissedTickBehavior, interval};
 
@@ -129,17 +128,8 @@ impl Anchor {
             self.status.count_pass(progress.time_use);
             self.report_load();
             // Clients see these tokens only once a standby has them. The next pass does not wait.
-            self.commit(progress.verified);
+            self.ledger.append(progress.verified);
         }
-    }
-
-    fn commit(&self, verified: Vec<Verified>) {
-        let anchor = self.redirects.anchor;
-        let append = |Verified { stream, epoch, from, tokens, logprobs, drafted_by, finish }| {
-            let origins = drafted_by.into_iter().map(|drafted_by| Origin { anchor, drafted_by });
-            Append { stream, epoch, from, tokens, logprobs, origins: origins.collect(), finish }
-        };
-        self.ledger.append(verified.into_iter().map(append).collect());
     }
 
     /// Imports the KV blocks of streams that have come here, and starts to export those that have
@@ -196,32 +186,9 @@ impl Anchor {
 
     fn on_ownership_change(&mut self, change: OwnershipChange) {
         match change {
-            OwnershipChange::Take {
-                stream,
-                epoch,
-                account,
-                cache_scope,
-                privacy,
-                ticket_key,
-                request,
-                reply,
-                pause,
-                standby,
-                cached_at,
-                ..
-            } => {
-                let assignment = Assignment {
-                    stream,
-                    epoch,
-                    account,
-                    cache_scope,
-                    privacy,
-                    ticket_key,
-                    request,
-                    reply,
-                    pause,
-                };
-                self.engine.take(assignment, now());
+            OwnershipChange::Take { owned, standby, cached_at } => {
+                let stream = owned.stream;
+                self.engine.take(owned, now());
                 self.set_standby(stream, standby);
                 self.kv_transfer.fetch(stream, cached_at, self.engine.kv_cache());
             }

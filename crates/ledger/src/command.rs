@@ -3,11 +3,10 @@
 //! A command whose proposer heard no answer may yet be applied, late or beside its retry. Each is
 //! harmless then.
 
-use model::{Finish, Logprobs, Token};
 use protocol::keys::{Grant, KeyChange, KeyRefusal};
 use protocol::operating::AdminError;
-use protocol::serving::{DraftCounts, Opened, Origin, Refusal, StreamAction};
-use protocol::{Address, AnchorId, Epoch, LoadReport, Position, StreamId};
+use protocol::serving::{Opened, Refusal, StreamAction};
+use protocol::{Address, AnchorId, Append, LoadReport, StreamId};
 use serde::{Deserialize, Serialize};
 
 use crate::StreamRequest;
@@ -107,23 +106,4 @@ pub(crate) enum Intent {
     HandOver,
     /// This is its last heartbeat.
     Leave,
-}
-
-/// Verified tokens, on their way to being committed.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Append {
-    /// The stream.
-    pub stream: StreamId,
-    /// The epoch under which this anchor was told to take it.
-    pub epoch: Epoch,
-    /// Where the first token belongs, counted from the start of the reply.
-    pub from: Position,
-    /// The tokens, in order.
-    pub tokens: Vec<Token>,
-    /// One for each token, if the request asked for them.
-    pub logprobs: Vec<Logprobs>,
-    /// One for each token, if the request asked for them.
-    pub origins: Vec<Origin>,
-    /// Comes with the reply's last token, never after it.
-    pub finish: Option<(Finish, DraftCounts)>,
 }

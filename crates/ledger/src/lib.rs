@@ -29,7 +29,6 @@ mod state;
 #[cfg(test)]
 mod tests;
 
-pub use command::Append;
 pub use follower::{Committed, Follower, Updates};
 pub use handle::Ledger;
 #[cfg(feature = "simulation")]
@@ -42,4 +41,4 @@ pub use state::{Member, Placement, TerminalClaim, TerminalCounts};
 
 /// The version of the commands, of the state, and of what each command does to the state. Replicas
 /// of different versions cannot share a ledger. `scripts/record-ledger` raises it.
-pub const VERSION: u32 = 8;
+pub const VERSION: u32 = 9;

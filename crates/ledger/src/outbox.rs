@@ -5,10 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::sync::{Mutex, MutexGuard};
 
-use protocol::{AnchorId, LoadReport, StreamId};
+use protocol::{AnchorId, Append, LoadReport, StreamId};
 use tokio::sync::Notify;
 
-use crate::Append;
 use crate::command::{Heartbeat, Load};
 use crate::request::reply_bytes;
 
@@ -169,7 +168,7 @@ impl Contents {
                     assert_eq!(append.from, next, "an epoch's appends follow one another");
                     earlier.tokens.extend(append.tokens);
                     earlier.logprobs.extend(append.logprobs);
-                    earlier.origins.extend(append.origins);
+                    earlier.drafted_by.extend(append.drafted_by);
                     earlier.finish = append.finish;
                 }
                 _ => drop(self.appends.insert(append.stream, append)),
@@ -180,7 +179,7 @@ impl Contents {
 
 fn bytes_per_token(append: &Append) -> u64 {
     reply_bytes(1, append.logprobs.first().map(|logprobs| logprobs.top.len()))
-        + append.origins.first().map_or(0, size_of_val) as u64
+        + append.drafted_by.first().map_or(0, size_of_val) as u64
 }
 
 /// Removes the first `count` tokens of `append`, and returns them as an append of their own.
@@ -189,8 +188,8 @@ fn split_front(append: &mut Append, count: usize) -> Append {
     append.from = from + count;
     let tokens = append.tokens.drain(..count).collect();
     let logprobs = append.logprobs.drain(..count.min(append.logprobs.len())).collect();
-    let origins = append.origins.drain(..count.min(append.origins.len())).collect();
-    Append { stream, epoch, from, tokens, logprobs, origins, finish: None }
+    let drafted_by = append.drafted_by.drain(..count.min(append.drafted_by.len())).collect();
+    Append { stream, epoch, from, tokens, logprobs, drafted_by, finish: None }
 }
 
 fn note(notes: &mut BTreeSet<StreamId>, stream: StreamId) {
@@ -214,7 +213,7 @@ mod tests {
             from,
             tokens: tokens.map(Token).collect(),
             logprobs: Vec::new(),
-            origins: Vec::new(),
+            drafted_by: Vec::new(),
             finish: None,
         }]
     }

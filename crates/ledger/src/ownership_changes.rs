@@ -2,11 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
-use model::{Request, Token};
-use protocol::drafting::TicketKey;
-use protocol::{AccountId, AnchorId, CacheScope, ChatId, Epoch, Privacy, StreamId};
+use protocol::{AnchorId, Epoch, OwnedStream, StreamId};
 use tokio::sync::watch;
 
 use crate::command::Session;
@@ -18,26 +15,8 @@ use crate::state::Running;
 pub enum OwnershipChange {
     /// Run this stream, in place of any earlier run of it.
     Take {
-        /// The stream.
-        stream: StreamId,
-        /// Goes on every append for it.
-        epoch: Epoch,
-        /// The conversation that it is a turn of.
-        chat: ChatId,
-        /// Whose fair share it uses.
-        account: AccountId,
-        /// Which streams it may share KV blocks with.
-        cache_scope: CacheScope,
-        /// Which peers may see it.
-        privacy: Privacy,
-        /// Signs the tickets with which its drafters follow it.
-        ticket_key: TicketKey,
-        /// What fixes its text.
-        request: Arc<Request>,
-        /// What is committed so far. The next token is this anchor's to find.
-        reply: Vec<Token>,
-        /// How long its client has waited since.
-        pause: Duration,
+        /// The stream, and its reply so far.
+        owned: OwnedStream,
         /// Where to mirror its KV cache.
         standby: Option<AnchorId>,
         /// Another anchor that has KV blocks for it: its last owner, or one that ran its prefix.
@@ -127,16 +106,17 @@ impl OwnershipChanges {
                     OwnershipChange::Standby { stream: id, standby }
                 }
                 _ => OwnershipChange::Take {
-                    stream: id,
-                    epoch,
-                    chat: request.chat,
-                    account: request.account,
-                    cache_scope: request.cache_scope,
-                    privacy: request.privacy,
-                    ticket_key: request.ticket_key,
-                    request: request.generation.clone(),
-                    reply: stream.reply.clone(),
-                    pause: stream.waited(state.now()),
+                    owned: OwnedStream {
+                        stream: id,
+                        epoch,
+                        account: request.account,
+                        cache_scope: request.cache_scope,
+                        privacy: request.privacy,
+                        ticket_key: request.ticket_key,
+                        request: request.generation.clone(),
+                        reply: stream.reply.clone(),
+                        pause: stream.waited(state.now()),
+                    },
                     standby,
                     cached_at: stream.cached_at,
                 },

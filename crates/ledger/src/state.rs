@@ -19,7 +19,7 @@ use imbl::Vector;
 use model::{Logprobs, Token};
 use protocol::keys::{Grant, Grants};
 use protocol::serving::{End, Opened, Origin, Refusal, StreamAction};
-use protocol::{AccountId, AnchorId, ChatId, Privacy, StreamId};
+use protocol::{AccountId, AnchorId, Append, ChatId, Privacy, StreamId};
 use serde::{Deserialize, Serialize};
 
 pub use self::anchors::Member;
@@ -31,9 +31,9 @@ pub(crate) use self::stream::{Alarm, Running};
 use self::stream::{Ended, Rejection};
 use self::terminals::TerminalTable;
 pub use self::terminals::{TerminalClaim, TerminalCounts};
+use crate::StreamRequest;
 use crate::command::{Command, Heartbeat, Intent, Join, Outcome};
 use crate::decision::Records;
-use crate::{Append, StreamRequest};
 
 /// All that the anchors agree on. Cheap to clone.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -288,7 +288,7 @@ impl State {
     fn heartbeat(&mut self, heartbeat: Heartbeat, events: &mut Vec<Event>) -> Outcome {
         let Heartbeat { anchor, session, intent, .. } = heartbeat;
         for append in &heartbeat.appends {
-            if let Err(Rejection::Alarm(alarm)) = self.append(append) {
+            if let Err(Rejection::Alarm(alarm)) = self.append(anchor, append) {
                 events.push(Event::Alarm(anchor, append.stream, alarm));
             }
         }
@@ -312,9 +312,9 @@ impl State {
         Outcome::Alive(session)
     }
 
-    fn append(&mut self, append: &Append) -> Result<(), Rejection> {
+    fn append(&mut self, anchor: AnchorId, append: &Append) -> Result<(), Rejection> {
         let stream = self.running.get_mut(&append.stream).ok_or(Rejection::Stale)?;
-        let appended = stream.append(append);
+        let appended = stream.append(anchor, append);
         match (appended, append.finish) {
             (Ok(()), Some((finish, counts))) => {
                 self.end(append.stream, End::Finished(finish, counts));

@@ -19,13 +19,15 @@ use std::time::Duration;
 
 use model::{Chat, Finish, Message, Request, Role, Token};
 use protocol::serving::{DraftCounts, End, OpenStream, Opened, Refusal, StreamAction};
-use protocol::{AccountId, AnchorId, CallerId, Epoch, LoadReport, Position, Privacy, StreamId};
+use protocol::{
+    AccountId, AnchorId, Append, CallerId, Epoch, LoadReport, Position, Privacy, StreamId,
+};
 
 use crate::command::{AnchorChange, Command, Heartbeat, Intent, Join, Load, Outcome};
 use crate::placement::failure_detector::LEASE;
 use crate::placement::{Planner, Round, Usage};
 use crate::state::{Alarm, Event, Running, State};
-use crate::{Append, Policy, Settings, StreamRequest};
+use crate::{Policy, Settings, StreamRequest};
 
 const CACHE_TOKENS: u64 = 400_000;
 const RETENTION: Duration = Duration::from_secs(60);
@@ -288,7 +290,7 @@ fn append(stream: u128, epoch: u32, positions: Range<u32>) -> Append {
         from,
         tokens: positions.map(Token).collect(),
         logprobs: Vec::new(),
-        origins: Vec::new(),
+        drafted_by: Vec::new(),
         finish: None,
     }
 }

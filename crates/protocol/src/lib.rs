@@ -10,6 +10,7 @@ pub mod kv_transfer;
 mod load;
 pub mod maintenance;
 pub mod operating;
+mod ownership;
 mod privacy;
 pub mod report;
 pub mod serving;
@@ -20,6 +21,7 @@ pub use ids::{
     StreamId,
 };
 pub use load::LoadReport;
+pub use ownership::{Append, OwnedStream};
 pub use privacy::Privacy;
 
 use serde::Serialize;

@@ -8,20 +8,20 @@ use std::time::{Duration, Instant};
 
 use model::{Segment, Token, Tokenizer};
 use protocol::report::TimeUse;
-use protocol::{LoadReport, Privacy, StreamId};
+use protocol::{Append, LoadReport, OwnedStream, Privacy, StreamId};
 
 use crate::kv_cache::KvCache;
 use crate::peers::{Peers, ProbeText};
 use crate::policy::Policy;
 use crate::scheduler::Scheduler;
-use crate::stream::{Assignment, Phase, Stream, Streams, Verified};
+use crate::stream::{Phase, Stream, Streams};
 use crate::verify::{Part, PassOutput, PassPlan, TokenCounts};
 
 /// What one pass achieved.
 #[derive(Debug, Default)]
 pub struct Progress {
     /// For the ledger.
-    pub verified: Vec<Verified>,
+    pub verified: Vec<Append>,
     /// For the metrics.
     pub counts: TokenCounts,
     /// For the operator.
@@ -68,10 +68,10 @@ impl Engine {
     }
 
     /// Starts a stream, or goes on with one that began elsewhere.
-    pub fn take(&mut self, mut assignment: Assignment, now: Instant) {
-        assignment.privacy = assignment.privacy.max(self.privacy);
-        self.release(assignment.stream, now);
-        let stream = Stream::new(assignment, Arc::clone(&self.tokenizer), now);
+    pub fn take(&mut self, mut owned: OwnedStream, now: Instant) {
+        owned.privacy = owned.privacy.max(self.privacy);
+        self.release(owned.stream, now);
+        let stream = Stream::new(owned, Arc::clone(&self.tokenizer), now);
         let is_moved = stream.is_recovering();
         self.peers.stream_began(&stream, now);
         self.streams.insert(stream.id, stream);
@@ -165,7 +165,7 @@ impl Engine {
             verified.extend(gained);
         }
         let time = self.scheduler.learn(&counts, elapsed, plan.own_drafts);
-        for Verified { stream, tokens, .. } in &verified {
+        for Append { stream, tokens, .. } in &verified {
             if let Some(stream) = self.streams.get_mut(stream) {
                 stream.timing.record(tokens.len(), time.charged(), time.baseline, now);
             }
@@ -179,7 +179,7 @@ impl Engine {
         segment: &Segment,
         tokens: Vec<Token>,
         now: Instant,
-    ) -> Option<Verified> {
+    ) -> Option<Append> {
         // The stream may have left during the pass, and may even have come back.
         let stream = self
             .streams

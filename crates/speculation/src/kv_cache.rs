@@ -256,10 +256,9 @@ impl Table {
     /// Extends the digests over `text`. Its last token is left out: a pass must compute that one, for
     /// its logits, and so the block that it goes in cannot be a shared one.
     fn digest(&mut self, text: &[Token], root: BlockDigest, block_tokens: usize) {
-        for tokens in text[..text.len() - 1].chunks_exact(block_tokens).skip(self.digests.len()) {
-            let scope = self.scope.of_block((self.digests.len() + 1) * block_tokens);
-            self.digests.push(self.digests.last().unwrap_or(&root).then(scope, tokens));
-        }
+        let (last, start) =
+            (*self.digests.last().unwrap_or(&root), self.digests.len() * block_tokens);
+        self.digests.extend(last.chain(&text[..text.len() - 1], start, block_tokens, self.scope));
     }
 
     /// The model now holds its first `cached` tokens.

@@ -25,5 +25,4 @@ pub use peers::{
 };
 pub use policy::Policy;
 pub use scheduler::SelfDrafter;
-pub use stream::{Assignment, Verified};
 pub use verify::{PassOutput, PassPlan, TokenCounts};

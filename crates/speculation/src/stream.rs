@@ -2,58 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use model::{Ending, Finish, Logprobs, Request, Token, Tokenizer};
+use model::{Ending, Finish, Request, Token, Tokenizer};
 use protocol::drafting::TicketKey;
 use protocol::serving::{DraftCounts, DraftSource};
-use protocol::{AccountId, AnchorId, CacheScope, Epoch, Position, Privacy, StreamId};
+use protocol::{
+    AccountId, AnchorId, Append, CacheScope, Epoch, OwnedStream, Position, Privacy, StreamId,
+};
 
 use crate::kv_cache::{Admission, KvCache, TableId};
 use crate::seconds::Seconds;
 use crate::stream_sampler::StreamSampler;
-
-/// A stream for this anchor to run.
-#[derive(Clone, Debug)]
-pub struct Assignment {
-    /// Which.
-    pub stream: StreamId,
-    /// Goes on everything verified for it.
-    pub epoch: Epoch,
-    /// Whose share of the anchor it uses.
-    pub account: AccountId,
-    /// Whose KV blocks it may share.
-    pub cache_scope: CacheScope,
-    /// Which peers may see it.
-    pub privacy: Privacy,
-    /// Signs the tickets with which its drafters follow it.
-    pub ticket_key: TicketKey,
-    /// What fixes its text.
-    pub request: Arc<Request>,
-    /// The tokens that earlier owners committed.
-    pub reply: Vec<Token>,
-    /// How long its client has waited since.
-    pub pause: Duration,
-}
-
-/// Tokens that a pass has decided. No client may see them until the ledger has.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Verified {
-    /// Whose they are.
-    pub stream: StreamId,
-    /// As in the [`Assignment`].
-    pub epoch: Epoch,
-    /// Where the first belongs in the reply.
-    pub from: Position,
-    /// Empty only if the stream ends because its grammar has failed.
-    pub tokens: Vec<Token>,
-    /// One for each token, if the request asked for them.
-    pub logprobs: Vec<Logprobs>,
-    /// Who drafted each token, if the request asked for origins.
-    pub drafted_by: Vec<Option<DraftSource>>,
-    /// Set if they complete the reply.
-    pub finish: Option<(Finish, DraftCounts)>,
-}
 
 /// Where a stream is on its way from arrival to its first token. It only moves down this list,
 /// except between `Queued` and `Deferred`, and between `Prefilling` and `Blocked`.
@@ -122,10 +82,10 @@ pub(crate) struct Stream {
 }
 
 impl Stream {
-    pub(crate) fn new(assignment: Assignment, tokenizer: Arc<dyn Tokenizer>, now: Instant) -> Self {
-        let Assignment {
+    pub(crate) fn new(owned: OwnedStream, tokenizer: Arc<dyn Tokenizer>, now: Instant) -> Self {
+        let OwnedStream {
             stream, epoch, account, cache_scope, privacy, request, reply, pause, ..
-        } = assignment;
+        } = owned;
         let sampler = StreamSampler::new(&request, &*tokenizer, &reply, account);
         let mut ending = Ending::new(&request, tokenizer);
         for &token in &reply {
@@ -138,7 +98,7 @@ impl Stream {
             account,
             cache_scope,
             privacy,
-            ticket_key: assignment.ticket_key,
+            ticket_key: owned.ticket_key,
             text: [request.prompt.as_slice(), &reply].concat(),
             request,
             ending,
@@ -208,8 +168,8 @@ impl Stream {
     }
 
     /// Its end, if its grammar has proved too costly.
-    pub(crate) fn failure(&self) -> Option<Verified> {
-        self.sampler.has_failed().then(|| Verified {
+    pub(crate) fn failure(&self) -> Option<Append> {
+        self.sampler.has_failed().then(|| Append {
             stream: self.id,
             epoch: self.epoch,
             from: Position::after(&self.text[self.request.prompt.len()..]),
@@ -221,7 +181,7 @@ impl Stream {
     }
 
     /// Adds a pass's tokens to the text, as far as the reply goes.
-    pub(crate) fn extend(&mut self, mut tokens: Vec<Token>, drafted: usize) -> Verified {
+    pub(crate) fn extend(&mut self, mut tokens: Vec<Token>, drafted: usize) -> Append {
         let from = Position::after(&self.text[self.request.prompt.len()..]);
         let end =
             tokens.iter().enumerate().find_map(|(at, &token)| Some((at, self.ending.push(token)?)));
@@ -241,7 +201,7 @@ impl Stream {
             drafted_by.resize(tokens.len() - 1, Some(DraftSource::Peer));
             drafted_by.push(None);
         }
-        Verified { stream: self.id, epoch: self.epoch, from, tokens, logprobs, drafted_by, finish }
+        Append { stream: self.id, epoch: self.epoch, from, tokens, logprobs, drafted_by, finish }
     }
 }
 

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use draftmesh_speculation::{Assignment, Engine, KvCache, Policy, ProbeText};
+use draftmesh_speculation::{Engine, KvCache, Policy, ProbeText};
 use model::{Chat, Finish, Message, Model, Request, Role, Token};
-use protocol::{AccountId, CacheScope, Epoch, Privacy, StreamId};
+use protocol::{AccountId, CacheScope, Epoch, OwnedStream, Privacy, StreamId};
 use stand_in::{Target, Weights};
 
 #[ctor::ctor(unsafe)]
@@ -46,7 +46,7 @@ fn serve(requests: &[Request], move_every: usize) -> (Vec<Outcome>, usize) {
     let probe_text = ProbeText::new(&mut model, 0);
     let cache = KvCache::new(model.weights_fingerprint(), model.block_tokens(), 200_000);
     let mut engine = Engine::new(Policy::default(), model.tokenizer(), cache, probe_text);
-    let assignment = |index: usize, reply: &[Token]| Assignment {
+    let owned = |index: usize, reply: &[Token]| OwnedStream {
         stream: StreamId(index as u128),
         epoch: Epoch(0),
         account: AccountId(1),
@@ -58,7 +58,7 @@ fn serve(requests: &[Request], move_every: usize) -> (Vec<Outcome>, usize) {
         ticket_key: Default::default(),
     };
     let mut now = Instant::now();
-    (0..requests.len()).for_each(|index| engine.take(assignment(index, &[]), now));
+    (0..requests.len()).for_each(|index| engine.take(owned(index, &[]), now));
     let (mut outcomes, mut accepted) = (vec![Outcome::default(); requests.len()], 0);
     for pass in 0.. {
         now += Duration::from_millis(30);
@@ -79,7 +79,7 @@ fn serve(requests: &[Request], move_every: usize) -> (Vec<Outcome>, usize) {
             outcome.tokens.extend(verified.tokens);
             (outcome.finish, outcome.last_pass) = (verified.finish.map(|it| it.0), pass);
             if outcome.finish.is_none() && outcome.tokens.len() / move_every > moves_before {
-                engine.take(assignment(index, &outcome.tokens), now);
+                engine.take(owned(index, &outcome.tokens), now);
             }
         }
     }

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use cost::Cost;
-use draftmesh_speculation::{Assignment, Engine, KvCache, Policy, ProbeText};
+use draftmesh_speculation::{Engine, KvCache, Policy, ProbeText};
 use model::{Chat, Message, Model, Request, Role, Token};
-use protocol::{AccountId, CacheScope, Epoch, Privacy, StreamId};
+use protocol::{AccountId, CacheScope, Epoch, OwnedStream, Privacy, StreamId};
 use stand_in::{Target, Weights};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -41,12 +41,12 @@ impl Anchor {
         anchor
     }
 
-    fn assignment(&mut self, account: u64, prompt_tokens: usize, max_tokens: u32) -> Assignment {
+    fn owned(&mut self, account: u64, prompt_tokens: usize, max_tokens: u32) -> OwnedStream {
         self.streams += 1;
         let chat = Chat { ignore_eos: true, ..Chat::new(vec![Message::new(Role::User, "Hello")]) };
         let request = chat.prepare(&*self.model.tokenizer(), 8192, 0).unwrap();
         let prompt = vec![Token(300); prompt_tokens];
-        Assignment {
+        OwnedStream {
             stream: StreamId(self.streams),
             epoch: Epoch(0),
             account: AccountId(account),
@@ -60,16 +60,16 @@ impl Anchor {
     }
 
     fn start(&mut self, account: u64, prompt_tokens: usize, max_tokens: u32) -> StreamId {
-        let assignment = self.assignment(account, prompt_tokens, max_tokens);
-        self.engine.take(assignment, self.now);
+        let owned = self.owned(account, prompt_tokens, max_tokens);
+        self.engine.take(owned, self.now);
         StreamId(self.streams)
     }
 
     /// A stream that has been `silent` for so long comes from another anchor.
     fn move_here(&mut self, prompt_tokens: usize, silent: Duration) -> StreamId {
-        let mut assignment = self.assignment(1, prompt_tokens, 8);
-        (assignment.reply, assignment.pause) = (vec![Token(300)], silent);
-        self.engine.take(assignment, self.now);
+        let mut owned = self.owned(1, prompt_tokens, 8);
+        (owned.reply, owned.pause) = (vec![Token(300)], silent);
+        self.engine.take(owned, self.now);
         StreamId(self.streams)
     }
 

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use draftmesh_anchor::gateways::{self, GatewayService, RequestTokenizer, Tokenizing};
 use draftmesh_anchor::passes::StatusClient;
-use ledger::{Append, Ledger, Settings};
+use ledger::{Ledger, Settings};
 use link::{Identity, Links, Purpose, Tcp};
 use model::{Fingerprint, Token};
 use prometheus_client::registry::Registry;
 use protocol::serving::{FromGateway, ToGateway};
-use protocol::{AnchorId, Epoch, Position, StreamId};
+use protocol::{AnchorId, Append, Epoch, Position, StreamId};
 use replication::MemoryDisk;
 use stand_in::Weights;
 
@@ -54,7 +54,7 @@ async fn a_gateway_that_stops_reading_is_hung_up_on_rather_than_queued_for() {
         from,
         tokens,
         logprobs: Vec::new(),
-        origins: Vec::new(),
+        drafted_by: Vec::new(),
         finish: None,
     }]);
     let follow = FromGateway::Follow { stream, from };

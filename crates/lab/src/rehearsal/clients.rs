@@ -4,8 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use model::{Model, Token};
-use protocol::{AccountId, CacheScope, Epoch, Privacy, StreamId};
-use speculation::{Assignment, Verified};
+use protocol::{AccountId, Append, CacheScope, Epoch, OwnedStream, Privacy, StreamId};
 use stand_in::{Target, Weights};
 
 use super::events::{Event, EventQueue};
@@ -120,7 +119,7 @@ impl Clients {
         slot: usize,
         events: &mut EventQueue,
         now: Instant,
-    ) -> (usize, Assignment) {
+    ) -> (usize, OwnedStream) {
         let hostile = slot < self.hostile_clients;
         if !hostile && let Some(next) = self.arrivals.as_mut().and_then(Iterator::next) {
             events.add(next, Event::Ask(self.slots.len()));
@@ -144,7 +143,7 @@ impl Clients {
             }
         };
         let prepared = request.chat.prepare(&*tokenizer, self.model.context_tokens(), 0);
-        let assignment = Assignment {
+        let owned = OwnedStream {
             stream: StreamId(slot as u128),
             epoch: Epoch::default(),
             account: AccountId(request.caller as u64),
@@ -163,7 +162,7 @@ impl Clients {
             reply: Vec::new(),
             running: true,
         });
-        (anchor, assignment)
+        (anchor, owned)
     }
 
     fn least_loaded(&self) -> usize {
@@ -173,7 +172,7 @@ impl Clients {
         (0..ANCHORS).min_by_key(load).expect("there are anchors")
     }
 
-    pub(super) fn receive(&mut self, verified: Verified, events: &mut EventQueue, now: Instant) {
+    pub(super) fn receive(&mut self, verified: Append, events: &mut EventQueue, now: Instant) {
         let slot = verified.stream.0 as usize;
         let client = self.slots[slot].as_mut().expect("tokens come only to those who asked");
         let (first, latest) = client.heard.unwrap_or((now, now));

@@ -6,13 +6,13 @@ use std::time::UNIX_EPOCH;
 use model::{Request, Token};
 use protocol::drafting::TicketKey;
 use protocol::serving::{Opened, Refusal, StreamAction};
-use protocol::{AnchorId, CacheScope, Position, StreamId};
+use protocol::{AnchorId, Append, CacheScope, Position, StreamId};
 use tokio::time::timeout;
 
 use super::{Ledger, OPEN_TIMEOUT};
 use crate::command::{Command, Outcome};
 use crate::request::digest;
-use crate::{Append, Follower, Placement, StreamRequest};
+use crate::{Follower, Placement, StreamRequest};
 
 impl Ledger {
     /// Starts a stream, or finds it if it has been started.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use model::{Request, Token};
-use protocol::{AccountId, AnchorId, CacheScope, Epoch, StreamId};
+use protocol::{AccountId, AnchorId, BlockDigest, CacheScope, Epoch, StreamId};
 
 use crate::StreamRequest;
 use crate::command::Session;
@@ -21,7 +21,7 @@ const IDLE_LIFE: Duration = Duration::from_secs(300);
 /// How far back [`PrefixIndex::arrivals`] goes.
 pub(super) const ARRIVAL_WINDOW: Duration = Duration::from_secs(5);
 
-/// Names a prefix that ends with a whole chunk, within its cache scope.
+/// One of [`BlockDigest::hints`]. It names a prefix that ends with a whole chunk.
 pub(super) type Digest = u64;
 
 pub(super) struct PrefixIndex {
@@ -72,7 +72,7 @@ impl PrefixIndex {
     }
 
     pub(super) fn digests(&self, request: &StreamRequest) -> Vec<Digest> {
-        digests(&request.generation.prompt, request.cache_scope, self.chunk_tokens)
+        BlockDigest::hints(&request.generation.prompt, self.chunk_tokens, request.cache_scope)
     }
 
     /// How much of a prompt an anchor has cached.
@@ -126,7 +126,7 @@ impl PrefixIndex {
             return false;
         }
         let (generation, scope) = (request.generation.clone(), request.cache_scope);
-        let prompt = digests(&generation.prompt, scope, self.chunk_tokens);
+        let prompt = BlockDigest::hints(&generation.prompt, self.chunk_tokens, scope);
         prompt.iter().for_each(|&digest| cache.hold(digest));
         cache.streams.insert(request.stream, Text { generation, scope, prompt });
         cache.revision = None;
@@ -176,7 +176,11 @@ impl Cache {
 
     /// The reply stays cached too, and a chat's next turn begins with it.
     fn release(&mut self, text: &Text, reply: &[Token], chunk_tokens: usize, now: Duration) {
-        let whole = digests(&[&text.generation.prompt, reply].concat(), text.scope, chunk_tokens);
+        let whole = BlockDigest::hints(
+            &[&text.generation.prompt, reply].concat(),
+            chunk_tokens,
+            text.scope,
+        );
         whole[text.prompt.len()..].iter().for_each(|&digest| self.hold(digest));
         for digest in whole {
             let chunk = self.chunks.get_mut(&digest).expect("it is held");
@@ -196,15 +200,4 @@ impl Cache {
             self.chunks.remove(&digest);
         }
     }
-}
-
-fn digests(text: &[Token], scope: CacheScope, chunk_tokens: usize) -> Vec<Digest> {
-    let chunks = text.chunks_exact(chunk_tokens).zip(1..);
-    let chain = chunks.scan(0, |digest: &mut Digest, (chunk, count)| {
-        let link = (*digest, scope.of_block(count * chunk_tokens), chunk);
-        let hash = blake3::hash(&protocol::encode(&link));
-        *digest = Digest::from_le_bytes(*hash.as_bytes().first_chunk()?);
-        Some(*digest)
-    });
-    chain.collect()
 }

@@ -6,12 +6,12 @@ use std::time::Duration;
 use imbl::Vector;
 use model::{Finish, Logprobs, Token};
 use protocol::serving::{End, Opened, Origin};
-use protocol::{AnchorId, Epoch, Position};
+use protocol::{AnchorId, Append, Epoch, Position};
 use serde::{Deserialize, Serialize};
 
+use crate::StreamRequest;
 use crate::decision::Destination;
 use crate::request::{BodyDigest, STREAM_BYTES, reply_bytes};
-use crate::{Append, StreamRequest};
 
 /// Where a stream runs, and where it would go on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -210,8 +210,8 @@ impl Running {
         self.wait = Some(Wait { since, prefill_tokens, revision });
     }
 
-    /// Takes all of an append or none of it.
-    pub(super) fn append(&mut self, append: &Append) -> Result<(), Rejection> {
+    /// Takes all of an append from `anchor`, or none of it.
+    pub(super) fn append(&mut self, anchor: AnchorId, append: &Append) -> Result<(), Rejection> {
         if append.epoch != self.epoch {
             return Err(Rejection::Stale);
         }
@@ -219,7 +219,8 @@ impl Running {
         self.reply.extend_from_slice(fresh);
         let repeated = append.tokens.len() - fresh.len();
         self.logprobs.extend(append.logprobs.iter().skip(repeated).cloned());
-        self.origins.extend(append.origins.iter().skip(repeated));
+        let drafted_by = append.drafted_by.iter().skip(repeated);
+        self.origins.extend(drafted_by.map(|&drafted_by| Origin { anchor, drafted_by }));
         self.wait.take_if(|_| !self.orphaned);
         if !fresh.is_empty() {
             self.crashes.count = 0;

@@ -21,7 +21,7 @@ fn any_heartbeat() -> impl Strategy<Value = Heartbeat> {
     let append = (0..STREAMS, 0..3u32, 0..4u32, prop::collection::vec(0..2u32, 0..4), finish)
         .prop_map(|(stream, epoch, from, tokens, finish)| Append {
             logprobs: Vec::new(),
-            origins: Vec::new(),
+            drafted_by: Vec::new(),
             tokens: tokens.into_iter().map(Token).collect(),
             finish,
             ..append(stream, epoch, from..from)

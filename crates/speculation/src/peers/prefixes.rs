@@ -1,10 +1,9 @@
 //! Which idle peers still hold the start of a text in their own KV caches.
 
 use std::collections::BTreeSet;
-use std::hash::{DefaultHasher, Hash, Hasher};
 
 use model::Token;
-use protocol::CacheScope;
+use protocol::{BlockDigest, CacheScope};
 
 use super::id::PeerId;
 
@@ -17,12 +16,7 @@ pub(crate) struct Prefixes(Vec<u64>);
 
 impl Prefixes {
     pub(crate) fn of(text: &[Token], scope: CacheScope) -> Self {
-        let mut hasher = DefaultHasher::new();
-        let digests = text.chunks_exact(STRIDE).enumerate().map(|(index, tokens)| {
-            (scope.of_block((index + 1) * STRIDE), tokens).hash(&mut hasher);
-            hasher.finish()
-        });
-        Self(digests.collect())
+        Self(BlockDigest::hints(text, STRIDE, scope))
     }
 
     /// How many tokens both texts begin with.
@@ -53,5 +47,19 @@ impl PrefixIndex {
     pub(super) fn find(&self, text: &Prefixes) -> Option<PeerId> {
         let holders = |key| self.0.range((key, 0, PeerId(0))..=(key, u32::MAX, PeerId(u64::MAX)));
         text.keys().find_map(|key| holders(key).next_back()).map(|&(_, _, peer)| peer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_that_holds_a_text_is_not_found_for_the_same_text_in_another_scope() {
+        let in_scope = |scope| Prefixes::of(&[Token(7); 4 * STRIDE], CacheScope::new(scope));
+        let mut index = PrefixIndex::default();
+        index.insert(&in_scope(1), 0, PeerId(5));
+        assert_eq!([1, 2].map(|scope| index.find(&in_scope(scope))), [Some(PeerId(5)), None]);
+        assert_eq!([1, 2].map(|it| in_scope(1).shared_with(&in_scope(it))), [4 * STRIDE, 0]);
     }
 }

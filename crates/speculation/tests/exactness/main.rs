@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use cost::Cost;
 use draftmesh_speculation::{
-    Assignment, Credentials, Engine, KvCache, PassPlan, PeerId, Policy, ProbeText, TokenCounts,
+    Credentials, Engine, KvCache, PassPlan, PeerId, Policy, ProbeText, TokenCounts,
 };
 use model::{
     Chat, DraftModel, DraftToken, LogitProcessors, Message, Model, Request, Role, Sampler,
@@ -21,7 +21,7 @@ use proptest::prelude::*;
 use proptest::strategy::ValueTree;
 use proptest::test_runner::{RngAlgorithm, TestRng};
 use protocol::drafting::{Draft, Job, Processing, Step};
-use protocol::{AccountId, CacheScope, Epoch, JobId, Position, Privacy, StreamId};
+use protocol::{AccountId, CacheScope, Epoch, JobId, OwnedStream, Position, Privacy, StreamId};
 use stand_in::{StandInDraft, Target, Weights};
 
 /// A peer that knows every answer, so that it is trusted and its lies reach the passes.
@@ -154,7 +154,7 @@ fn serve(
         for (&index, taken) in &mut unfinished {
             if rng.random_bool(if *taken { 0.02 } else { 0.3 }) {
                 *taken = true;
-                let assignment = Assignment {
+                let owned = OwnedStream {
                     stream: StreamId(index as u128),
                     epoch: Epoch(0),
                     account: AccountId(index as u64 % 2),
@@ -165,7 +165,7 @@ fn serve(
                     pause: Duration::ZERO,
                     ticket_key: Default::default(),
                 };
-                anchor.engine.take(assignment, anchor.now);
+                anchor.engine.take(owned, anchor.now);
             }
         }
         anchor.let_peers_answer(rng, lies);

@@ -58,7 +58,7 @@ impl Rehearsal {
 
     fn begin_stream(&mut self) {
         self.streams_begun += 1;
-        let assignment = Assignment {
+        let owned = OwnedStream {
             stream: StreamId(self.streams_begun.into()),
             epoch: Epoch(0),
             account: AccountId(self.streams_begun.into()),
@@ -69,7 +69,7 @@ impl Rehearsal {
             pause: Duration::ZERO,
             ticket_key: Default::default(),
         };
-        self.anchor.engine.take(assignment, self.anchor.now);
+        self.anchor.engine.take(owned, self.anchor.now);
     }
 }
 

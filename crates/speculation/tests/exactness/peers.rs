@@ -8,8 +8,8 @@ use super::*;
 
 const STREAM: StreamId = StreamId(0x5eed);
 
-fn assignment(epoch: u32) -> Assignment {
-    Assignment {
+fn owned(epoch: u32) -> OwnedStream {
+    OwnedStream {
         stream: STREAM,
         epoch: Epoch(epoch),
         account: AccountId(0),
@@ -37,7 +37,7 @@ fn run(anchor: &mut Anchor, passes: usize) {
 /// The ticket of the one peer that drafted for the stream in its first epoch.
 fn ticket() -> Ticket {
     let mut owner = Anchor::new(Policy::default(), 10_000, 1);
-    owner.engine.take(assignment(0), owner.now);
+    owner.engine.take(owned(0), owner.now);
     owner.engine.set_standby(STREAM, Some(AnchorId(1)));
     run(&mut owner, 30);
     let [(_, AnchorId(1), ticket)] = &owner.engine.take_referrals()[..] else { panic!() };
@@ -49,10 +49,10 @@ fn ticket() -> Ticket {
 
 /// How many of the peers that show `tickets` are given the stream, with leave to reuse their caches.
 fn followers(tickets: Vec<Ticket>, epoch: u32) -> usize {
-    followers_of(assignment(epoch), tickets, Credentials::default())
+    followers_of(owned(epoch), tickets, Credentials::default())
 }
 
-fn followers_of(moved: Assignment, tickets: Vec<Ticket>, credentials: Credentials) -> usize {
+fn followers_of(moved: OwnedStream, tickets: Vec<Ticket>, credentials: Credentials) -> usize {
     let Anchor { mut engine, now, .. } = Anchor::new(Policy::default(), 10_000, 0);
     for (peer, ticket) in (0..).zip(tickets) {
         engine.peer_followed(PeerId(peer), credentials, ticket, now);
@@ -81,16 +81,16 @@ fn a_ticket_is_good_once_unaltered_and_only_after_a_move() {
 #[test]
 fn a_client_that_knows_its_streams_id_cannot_make_a_ticket() {
     // The forger runs an anchor of its own, on the same stream.
-    let real = Assignment { ticket_key: TicketKey([8; 32]), ..assignment(1) };
+    let real = OwnedStream { ticket_key: TicketKey([8; 32]), ..owned(1) };
     assert_eq!(followers_of(real, vec![ticket()], Credentials::default()), 0);
 }
 
 #[test]
 fn a_ticket_is_void_under_another_join_token_after_a_second_move_or_when_old() {
     let other = Credentials { join_token: JoinTokenId(9), ..Credentials::default() };
-    assert_eq!(followers_of(assignment(1), vec![ticket()], other), 0);
+    assert_eq!(followers_of(owned(1), vec![ticket()], other), 0);
     assert_eq!(followers(vec![ticket()], 2), 0);
-    let after = |tokens| Assignment { reply: vec![Token(300); tokens], ..assignment(1) };
+    let after = |tokens| OwnedStream { reply: vec![Token(300); tokens], ..owned(1) };
     assert_eq!(followers_of(after(100), vec![ticket()], Credentials::default()), 1);
     assert_eq!(followers_of(after(600), vec![ticket()], Credentials::default()), 0);
 }
