@@ -27,5 +27,8 @@ peer selection, beside the new KV cache and ledger. *Sockets* is a real cluster 
   an honest draft waits for one message from each attacker.
 - `deep-liar` at 400 tokens a second did nothing; at 2,000 it did the harm above.
 - `patron-hangs-up` got no one refused with replies of 640 tokens, which ended too soon to fill the patrons' share. It asks for 4,000.
+- `forced-tokens` made the others' p99 only 1.29 times longer at 10 requests a second, and 1.31 times over sockets. It does more harm
+  under other loads: 1.73 times with 12 clients, and 2.00 times with the lengths of `trace`. These are rehearsals of the scheduler at
+  9f69e83, with one seed. The script now runs all three loads.
 - Over sockets, the count of chats read came to 240%: three processes each counted the same chats. A small spying class now
   stays in one process.

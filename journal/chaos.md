@@ -241,7 +241,9 @@ One SIGTERM took 5.03 s to finish. Earlier it had found that gateways believed [
 It did not cover promise 4, overload, mixed versions, hung disks or the Responses API.
 
 The scripts were later rewritten to be read, and their first form is at 9f69e83. With the operating system replaced by a recorder, both
-forms gave the same 2,813 actions and marks at the same times, over all 43 machines and three choices of leader.
+forms gave the same 2,813 actions and marks at the same times, over all 43 machines and three choices of leader. They drew the same 20,000 requests
+from one seed. Their checkers printed the same report on a real run of four scenarios, and the same 72 failures once that record had been
+damaged on purpose.
 
 ### Repeated at 46d4e22
 The same [scripts](../scripts/independent-check/README.md) ran once more on 43 VMs, after the last change of behaviour. In 57,357 streams,
