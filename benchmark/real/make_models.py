@@ -89,7 +89,9 @@ def random_matrix(kind, *shape, deviation=None):
     deviation = deviation or 0.3 / columns**0.5
     signs = RANDOM.choice([-1, 1], (*blocks.shape[:2], 1))
     if kind == Type.Q4_K:
-        blocks[..., :4] = np.float16(signs * [deviation / 260, 7.5 * deviation / 260]).view(np.uint8)
+        blocks[..., :4] = np.float16(signs * [deviation / 260, 7.5 * deviation / 260]).view(
+            np.uint8
+        )
     else:
         blocks[..., -2:] = np.float16(signs * deviation / 1370).view(np.uint8)
     data = blocks.reshape(rows, -1)
