@@ -17,7 +17,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
 
 pub use self::request_tokenizer::{RequestTokenizer, Tokenizing};
-use crate::passes::StatusClient;
+use crate::main_loop::StatusClient;
 
 /// A gateway that reads nothing for this long is disconnected, and can follow its streams afresh.
 const SEND_TIMEOUT: Duration = Duration::from_secs(2);

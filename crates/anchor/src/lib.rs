@@ -1,16 +1,16 @@
 //! The trusted server that decides every token.
 //!
-//! [`gateways`] opens streams in the ledger, which gives each to an anchor. There [`passes`] runs it,
+//! [`gateways`] opens streams in the ledger, which gives each to an anchor. There [`main_loop`] runs it,
 //! with the drafts that come in through [`peers`], and appends what it verifies. Once that is
 //! committed, [`gateways`] delivers it. This file only wires those parts together.
 
 pub mod gateways;
 mod keys;
 mod kv_transfer;
+pub mod main_loop;
 mod maintenance;
 mod models;
 mod operators;
-pub mod passes;
 pub mod peers;
 
 use std::path::{Path, PathBuf};
@@ -32,10 +32,10 @@ use tokio::time::sleep;
 
 use self::gateways::{GatewayService, RequestTokenizer, Tokenizing};
 use self::kv_transfer::{HostFile, KvTransfer, Receiving};
+pub use self::main_loop::ModelThread;
+use self::main_loop::{PassSettings, StatusClient};
 use self::maintenance::Maintenance;
 pub use self::models::Models;
-pub use self::passes::ModelThread;
-use self::passes::{PassSettings, StatusClient};
 use self::peers::{DraftModelFile, JoinRules, TerminalLimits};
 
 /// Room for every peer's drafts during a long pass.
@@ -223,7 +223,7 @@ impl Anchor {
         parts.spawn(
             peers::serve(peer_listener, join_rules, events, registry).map(|()| Error::Broken),
         );
-        parts.spawn(passes::start(
+        parts.spawn(main_loop::start(
             pass_settings,
             models,
             ledger.clone(),

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use model::{Clock, Fingerprint, Model};
-use speculation::{ProbeText, SelfDrafter};
+use model::{BatchDraftModel, Clock, Fingerprint, Model};
+use speculation::ProbeText;
+use tokio::sync::mpsc;
 
 /// An anchor's models, ready to serve.
 ///
@@ -12,7 +13,8 @@ use speculation::{ProbeText, SelfDrafter};
 pub struct Models {
     /// The model that decides every token.
     pub(crate) target: Box<dyn Model>,
-    pub(crate) own: Option<SelfDrafter>,
+    /// The draft model that the anchor runs itself, and any that replace it later.
+    pub(crate) draft_models: mpsc::Receiver<Box<dyn BatchDraftModel>>,
     /// Anchors serve together only if theirs are equal.
     pub(crate) fingerprint: Fingerprint,
     pub(crate) probe_text: ProbeText,
@@ -26,7 +28,8 @@ impl Models {
     pub fn new(mut target: Box<dyn Model>, seed: u64) -> Self {
         let fingerprint = model::fingerprint(&mut *target);
         let probe_text = ProbeText::new(&mut *target, seed);
-        Self { target, own: None, fingerprint, probe_text, timed_passes: Vec::new() }
+        let (_, draft_models) = mpsc::channel(1);
+        Self { target, draft_models, fingerprint, probe_text, timed_passes: Vec::new() }
     }
 
     /// Times some passes, so that the scheduler starts with an estimate of their cost. Without
@@ -40,8 +43,11 @@ impl Models {
         Self { target: Box::new(wrap(self.target)), ..self }
     }
 
-    /// Gives the anchor a drafter of its own, or none.
-    pub fn drafting_with(self, own: Option<SelfDrafter>) -> Self {
-        Self { own, ..self }
+    /// Has the anchor draft for itself. Each model that is sent replaces the one before, between two
+    /// passes. It must have the target's vocabulary.
+    pub fn draft_model_sender(&mut self) -> mpsc::Sender<Box<dyn BatchDraftModel>> {
+        let (sender, receiver) = mpsc::channel(1);
+        self.draft_models = receiver;
+        sender
     }
 }

@@ -7,14 +7,14 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
 use cpu::{CpuDraft, CpuTarget, Hardware, InstructionSet};
-use model::{DraftModel, Fingerprint, Model};
-use stand_in::{StandInDraft, Target, Weights};
+use model::{BatchDraftModel, DraftModel, Fingerprint, Model};
+use stand_in::{StandInBatchDraft, StandInDraft, Target, Weights};
 
 /// A draft model is small, and more threads would mostly wait for each other.
 const MOST_DRAFT_THREADS: NonZero<u16> = NonZero::new(8).unwrap();
 
 /// The flags that choose a target. Anchors and `generate` agree only if these do.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Choice {
     /// Build the stand-in model from this text. Every anchor and peer needs the same
     #[arg(long, value_name = "FILE")]
@@ -83,6 +83,26 @@ impl Choice {
             });
         };
         cpu_target(path, &self.settings()?, hardware, serving).with_context(|| unusable(path))
+    }
+
+    /// Loads the draft model that an anchor runs beside this target, from `file` or else the stand-in's.
+    /// Also returns the fingerprint of its vocabulary.
+    pub fn load_draft_model(
+        &self,
+        file: Option<&Path>,
+    ) -> Result<(Box<dyn BatchDraftModel>, Fingerprint)> {
+        let Some((path, hardware)) = file.zip(self.hardware()) else {
+            let weights = weights(self.corpus.as_deref())?;
+            let vocabulary = weights.tokenizer().fingerprint();
+            return Ok((
+                Box::new(StandInBatchDraft::new(weights, StandInBatchDraft::AGREEMENT)),
+                vocabulary,
+            ));
+        };
+        // The two models take turns, so each may use all the threads.
+        let model = CpuDraft::load(path, hardware)?;
+        let vocabulary = model.vocabulary_fingerprint();
+        Ok((Box::new(model), vocabulary))
     }
 
     /// A warning for the operator, if a real model's chats with tools get the fallback format.

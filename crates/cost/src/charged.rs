@@ -3,9 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use model::{
-    BlockId, DraftModel, Fingerprint, Logits, Model, NotABlock, Segment, SimulatedClock, Tokenizer,
-};
+use model::{BlockId, Fingerprint, Logits, Model, NotABlock, Segment, SimulatedClock, Tokenizer};
 
 use crate::{Cost, TransferCost};
 
@@ -128,10 +126,6 @@ impl Model for Charged {
 
     fn weights_fingerprint(&self) -> Fingerprint {
         self.model.weights_fingerprint()
-    }
-
-    fn draft_model(&self) -> Box<dyn DraftModel> {
-        self.model.draft_model()
     }
 
     fn logits(&mut self, segment: usize, after: Option<usize>) -> &Logits {

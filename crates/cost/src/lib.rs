@@ -4,7 +4,9 @@
 //! makes it take that long. Whoever runs the wrapped model sees only a slower model.
 
 mod charged;
+mod charged_draft;
 mod profile;
 
 pub use charged::{Charged, Pacing};
+pub use charged_draft::ChargedDraft;
 pub use profile::{Cost, TransferCost};

@@ -1,46 +1,92 @@
-//! The draft model that peers run.
+//! The draft model, which a peer runs for one text and an anchor for many.
 //!
-//! Its context is cached in one block table, and the tree that it is growing in the scratch space.
-//! When the context grows along the tree, those nodes are copied instead of computed again.
+//! Each text is cached in a block table, and the trees that grow from them in the scratch space. When
+//! a text grows along its tree, those nodes are copied instead of being computed again.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
-use model::{BlockId, DraftModel, DraftToken, Fingerprint, Logits, Sampler, Token};
+use model::{
+    BatchDraftModel, BlockId, DraftModel, DraftSegment, DraftToken, DraftWork, Fingerprint, Logits,
+    Sampler, SequenceId, Token,
+};
 
 use crate::architecture::Architecture;
 use crate::gguf::Gguf;
 use crate::kv_cache::{BLOCK_TOKENS, Slot};
-use crate::transformer::{Input, Runtime, Transformer};
+use crate::transformer::{Input, Transformer};
 use crate::vocabulary::Vocabulary;
 use crate::{Error, Hardware};
 
 /// It drafts nothing for a longer text, which bounds the memory that an anchor can make a peer use.
 const MAX_CONTEXT_TOKENS: usize = 16_384;
-/// Nor for a step whose paths have more tokens than this. A tree that grows beyond it starts afresh.
+/// It drafts nothing for a text whose paths have more tokens than this. When the scratch space holds
+/// more nodes than this for each text in a pass, all trees start afresh.
 const MAX_NODES: usize = 256;
-/// This few new tokens are left for the next step to prefill, which saves a pass.
+/// A peer leaves this few new tokens for its next step to prefill, which saves a pass.
 const DEFERRED_TOKENS: usize = 8;
+/// A peer's one text.
+const ONLY: SequenceId = SequenceId(0);
 
 /// A GGUF model that drafts, with the anchor's own noise.
 pub struct CpuDraft {
     transformer: Transformer,
     vocabulary: Arc<Vocabulary>,
-    table: Vec<BlockId>,
-    context: Vec<Token>,
-    skipped: usize,
-    /// How much of the context is in the table.
-    cached: usize,
-    /// By scratch slot. Those below `root` follow the cached tokens, and the others are dead.
-    nodes: Vec<Node>,
-    root: Option<usize>,
+    sequences: BTreeMap<SequenceId, Sequence>,
+    /// How many blocks have ever been used, and those of them that are free.
+    blocks: u32,
+    free_blocks: Vec<BlockId>,
+    /// How many slots of the scratch space are taken.
+    slots: usize,
+    /// For each segment of the last pass, its paths and where their logits are, if it could be run.
+    last_pass: Vec<(SequenceId, Vec<DraftedPath>)>,
     logits: Logits,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-struct Node {
-    parent: Option<usize>,
-    token: Token,
+type DraftedPath = (Vec<Token>, Option<usize>);
+
+#[derive(Default)]
+struct Sequence {
+    text: Vec<Token>,
+    /// How many tokens its window leaves out.
+    skipped: usize,
+    table: Vec<BlockId>,
+    /// How much of the text is in the table.
+    cached: usize,
+    /// The scratch slot of each draft token, by its parent's slot and its token.
+    nodes: BTreeMap<(Option<usize>, Token), usize>,
+    /// The slot of the last cached token, if that was a draft token. Only its descendants are alive.
+    root: Option<usize>,
+}
+
+impl Sequence {
+    fn drop_tree(&mut self) {
+        self.nodes.clear();
+        self.root = None;
+    }
+
+    /// The tokens that must be run to draft after `paths`, each as an [`Input`] lacking its table. Those
+    /// that give the paths' logits come in the order of the paths, but for an empty path's, which is first.
+    fn grow(&mut self, paths: &[Vec<Token>], slots: &mut usize) -> Vec<(Token, Vec<usize>, bool)> {
+        let mut new = Vec::new();
+        for path in paths {
+            let mut ancestry = Vec::new();
+            for (depth, &token) in (1..).zip(path) {
+                // Logits are not kept, so a token whose logits are wanted is run even if it is known.
+                let (edge, is_last) =
+                    ((ancestry.last().copied().or(self.root), token), depth == path.len());
+                let known = self.nodes.get(&edge).copied().filter(|_| !is_last);
+                ancestry.push(known.unwrap_or(*slots));
+                if known.is_none() {
+                    self.nodes.insert(edge, *slots);
+                    *slots += 1;
+                    new.push((token, ancestry.clone(), is_last));
+                }
+            }
+        }
+        new
+    }
 }
 
 impl CpuDraft {
@@ -49,22 +95,18 @@ impl CpuDraft {
         let mut file = Gguf::open(path)?;
         let architecture = Architecture::read(&mut file)?;
         let vocabulary = Arc::new(Vocabulary::read(&file)?);
-        Ok(Self::new(hardware.load(file, architecture, &vocabulary)?, vocabulary))
-    }
-
-    pub(crate) fn new(runtime: Runtime, vocabulary: Arc<Vocabulary>) -> Self {
-        let tokens = runtime.weights.architecture.context_tokens.min(MAX_CONTEXT_TOKENS);
-        Self {
-            transformer: Transformer::new(runtime),
+        let transformer = Transformer::new(hardware.load(file, architecture, &vocabulary)?);
+        let (sequences, blocks, free_blocks, slots, last_pass, logits) = Default::default();
+        Ok(Self {
+            transformer,
             vocabulary,
-            table: (0..tokens.div_ceil(BLOCK_TOKENS) as u32).map(BlockId).collect(),
-            context: Vec::new(),
-            skipped: 0,
-            cached: 0,
-            nodes: Vec::new(),
-            root: None,
-            logits: Logits::new(),
-        }
+            sequences,
+            blocks,
+            free_blocks,
+            slots,
+            last_pass,
+            logits,
+        })
     }
 
     /// Equal to that of any target that it can draft for.
@@ -72,56 +114,122 @@ impl CpuDraft {
         self.vocabulary.fingerprint()
     }
 
-    /// Whether the model can run `tokens`, which came over the network.
-    fn knows(&self, tokens: &[Token]) -> bool {
-        tokens.iter().all(|token| (token.0 as usize) < self.vocabulary.size())
+    /// Whether the model can run a sequence and `paths`, which may have come over the network.
+    fn can_run(&self, id: SequenceId, paths: &[Vec<Token>]) -> bool {
+        let Sequence { text, cached, .. } = &self.sequences[&id];
+        let longest = self.transformer.runtime.weights.architecture.context_tokens;
+        let mut tokens = text[*cached..].iter().chain(paths.iter().flatten());
+        (1..=longest.min(MAX_CONTEXT_TOKENS)).contains(&text.len())
+            && paths.iter().map(Vec::len).sum::<usize>() <= MAX_NODES
+            && tokens.all(|token| (token.0 as usize) < self.vocabulary.size())
     }
 
-    fn can_run_context(&self) -> bool {
-        (1..=self.table.len() * BLOCK_TOKENS).contains(&self.context.len())
-            && self.knows(&self.context[self.cached..])
-    }
-
-    fn child(&self, parent: Option<usize>, token: Token) -> Option<usize> {
-        self.nodes.iter().rposition(|&node| node == Node { parent, token })
-    }
-
-    fn drop_tree(&mut self) {
-        self.nodes.clear();
-        self.root = None;
-    }
-
-    /// Runs what is not cached of the context and of `paths`, in one pass. Returns where each
-    /// path's logits are.
-    fn run(&mut self, paths: &[Vec<Token>]) -> Vec<usize> {
-        let wants_root = paths.iter().any(Vec::is_empty);
-        if self.cached < self.context.len() || self.nodes.len() > MAX_NODES {
-            self.drop_tree();
+    /// Cuts a sequence to its first `keep` tokens, and frees the blocks beyond them.
+    fn truncate(&mut self, id: SequenceId, keep: usize) {
+        let sequence = self.sequences.entry(id).or_default();
+        sequence.text.truncate(keep);
+        if keep < sequence.cached {
+            sequence.cached = keep;
+            sequence.drop_tree();
         }
-        // Logits are not kept, so a token whose logits are wanted again is run again.
-        let cached = self.cached.min(self.context.len() - usize::from(wants_root));
-        let mut inputs: Vec<Input> =
-            Input::text(&self.table, cached, &self.context[cached..], wants_root).collect();
-        let (mut wanted, mut places) = (usize::from(wants_root), Vec::new());
-        for path in paths {
-            let mut slots = Vec::new();
-            for (depth, &token) in (1..).zip(path) {
-                let (parent, wants_logits) =
-                    (slots.last().copied().or(self.root), depth == path.len());
-                let known = self.child(parent, token).filter(|_| !wants_logits);
-                slots.push(known.unwrap_or(self.nodes.len()));
-                if known.is_none() {
-                    self.nodes.push(Node { parent, token });
-                    let (table, prefix) = (&self.table[..], self.context.len());
-                    inputs.push(Input { token, table, prefix, path: slots.clone(), wants_logits });
+        for block in sequence.table.drain(keep.div_ceil(BLOCK_TOKENS).min(sequence.table.len())..) {
+            self.transformer.cache.free(block);
+            self.free_blocks.push(block);
+        }
+    }
+
+    /// Adds `tokens` to a sequence, and caches at once those that it had run as draft tokens.
+    fn extend(&mut self, id: SequenceId, tokens: &[Token]) {
+        let sequence = self.sequences.entry(id).or_default();
+        sequence.text.extend(tokens);
+        while sequence.table.len() * BLOCK_TOKENS < sequence.text.len().min(MAX_CONTEXT_TOKENS) {
+            sequence.table.push(self.free_blocks.pop().unwrap_or_else(|| {
+                self.blocks += 1;
+                BlockId(self.blocks - 1)
+            }));
+        }
+        while let Some(&next) = sequence.text.get(sequence.cached)
+            && sequence.cached < MAX_CONTEXT_TOKENS
+            && let Some(&slot) = sequence.nodes.get(&(sequence.root, next))
+        {
+            let place = Slot::in_table(&sequence.table, sequence.cached);
+            self.transformer.cache.keep(Slot::in_scratch(slot), place);
+            (sequence.cached, sequence.root) = (sequence.cached + 1, Some(slot));
+        }
+    }
+
+    /// Runs what is not cached of these sequences and of their paths, in one pass.
+    fn run(&mut self, batch: &[(SequenceId, &[Vec<Token>])]) -> DraftWork {
+        if self.slots > MAX_NODES * batch.len() {
+            self.sequences.values_mut().for_each(Sequence::drop_tree);
+            self.slots = 0;
+        }
+        let (mut work, mut parts) = (DraftWork::default(), Vec::new());
+        self.last_pass.clear();
+        for &(id, paths) in batch {
+            let mut places = vec![None; paths.len()];
+            if self.can_run(id, paths) {
+                let sequence = self.sequences.get_mut(&id).expect("it has been extended");
+                if sequence.cached < sequence.text.len() {
+                    sequence.drop_tree();
                 }
+                let wants_root = paths.iter().any(Vec::is_empty);
+                let from = sequence.cached.min(sequence.text.len() - usize::from(wants_root));
+                parts.push((id, from, wants_root, sequence.grow(paths, &mut self.slots)));
+                sequence.cached = sequence.text.len();
+                let root = work.paths;
+                work.paths += usize::from(wants_root);
+                for (place, path) in places.iter_mut().zip(paths) {
+                    *place = Some(if path.is_empty() { root } else { work.paths });
+                    work.paths += usize::from(!path.is_empty());
+                }
+                work.context += from;
             }
-            places.push(if path.is_empty() { 0 } else { wanted });
-            wanted += usize::from(!path.is_empty());
+            self.last_pass.push((id, paths.iter().cloned().zip(places).collect()));
+        }
+        let mut inputs = Vec::new();
+        for (id, from, wants_root, nodes) in parts {
+            let Sequence { text, table, .. } = &self.sequences[&id];
+            inputs.extend(Input::text(table, from, &text[from..], wants_root));
+            let prefix = text.len();
+            let node =
+                |(token, path, wants_logits)| Input { token, table, prefix, path, wants_logits };
+            inputs.extend(nodes.into_iter().map(node));
         }
         self.transformer.forward(&inputs);
-        self.cached = self.context.len();
-        places
+        DraftWork { tokens: inputs.len(), ..work }
+    }
+}
+
+impl BatchDraftModel for CpuDraft {
+    fn forward(&mut self, batch: &[DraftSegment]) -> DraftWork {
+        for DraftSegment { sequence, tokens, gap, .. } in batch {
+            let skipped = gap.as_ref().map_or(0..0, |gap| gap.skipped.clone());
+            self.extend(*sequence, &[&tokens[..skipped.start], &tokens[skipped.end..]].concat());
+            self.sequences.entry(*sequence).or_default().skipped += skipped.len();
+        }
+        self.run(&batch.iter().map(|it| (it.sequence, &it.paths[..])).collect::<Vec<_>>())
+    }
+
+    fn candidates(&mut self, segment: usize, sampler: &mut Sampler) -> Vec<Vec<DraftToken>> {
+        let (id, paths) = &self.last_pass[segment];
+        let length = self.sequences[id].skipped + self.sequences[id].text.len();
+        let candidates = paths.iter().map(|(path, place)| {
+            let Some(place) = place else { return Vec::new() };
+            self.vocabulary.list(self.transformer.logits(*place), &mut self.logits);
+            DraftToken::candidates(&self.logits, sampler, path, length + path.len())
+        });
+        candidates.collect()
+    }
+
+    fn free(&mut self, sequence: SequenceId) {
+        self.truncate(sequence, 0);
+        self.sequences.remove(&sequence);
+        self.last_pass.clear();
+        if self.sequences.is_empty() {
+            self.slots = 0;
+            self.transformer.forget();
+        }
     }
 }
 
@@ -131,53 +239,24 @@ impl DraftModel for CpuDraft {
     }
 
     fn prefill(&mut self, keep: usize, tokens: &[Token]) {
-        self.skipped = if keep == 0 { 0 } else { self.skipped };
-        self.context.truncate(keep);
-        self.context.extend(tokens);
-        if keep < self.cached {
-            let unused = &self.table[keep.div_ceil(BLOCK_TOKENS)..];
-            unused.iter().for_each(|&block| self.transformer.cache.free(block));
-            self.cached = keep;
-            self.drop_tree();
+        if keep == 0 {
+            self.free(ONLY);
         }
-        if self.context.is_empty() {
-            self.transformer.forget();
-        }
-        if !self.can_run_context() {
-            return;
-        }
-        while let Some(slot) =
-            self.context.get(self.cached).and_then(|&next| self.child(self.root, next))
-        {
-            self.transformer
-                .cache
-                .keep(Slot::in_scratch(slot), Slot::in_table(&self.table, self.cached));
-            (self.cached, self.root) = (self.cached + 1, Some(slot));
-        }
-        if self.cached + DEFERRED_TOKENS < self.context.len() {
-            self.run(&[]);
+        self.truncate(ONLY, keep);
+        self.extend(ONLY, tokens);
+        let Sequence { text, cached, .. } = &self.sequences[&ONLY];
+        if cached + DEFERRED_TOKENS < text.len() {
+            self.run(&[(ONLY, &[])]);
         }
     }
 
     fn skip(&mut self, tokens: &[Token], _: usize) {
-        self.skipped = tokens.len();
+        self.sequences.entry(ONLY).or_default().skipped = tokens.len();
     }
 
     fn draft(&mut self, paths: &[Vec<Token>], sampler: &mut Sampler) -> Vec<Vec<DraftToken>> {
-        let is_small = paths.iter().map(Vec::len).sum::<usize>() <= MAX_NODES;
-        if !is_small || !paths.iter().all(|path| self.knows(path)) || !self.can_run_context() {
-            return vec![Vec::new(); paths.len()];
-        }
-        let places = self.run(paths);
-        let candidates = paths.iter().zip(places).map(|(path, place)| {
-            self.vocabulary.list(self.transformer.logits(place), &mut self.logits);
-            DraftToken::candidates(
-                &self.logits,
-                sampler,
-                path,
-                self.skipped + self.context.len() + path.len(),
-            )
-        });
-        candidates.collect()
+        self.extend(ONLY, &[]);
+        self.run(&[(ONLY, paths)]);
+        self.candidates(0, sampler)
     }
 }

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use chat_template::NoCallFormat;
-use model::{BlockId, DraftModel, Fingerprint, Logits, Model, NotABlock, Segment, Tokenizer};
+use model::{BlockId, Fingerprint, Logits, Model, NotABlock, Segment, Tokenizer};
 
 use crate::architecture::Architecture;
 use crate::gguf::Gguf;
@@ -13,7 +13,7 @@ use crate::kv_cache::{BLOCK_TOKENS, Slot};
 use crate::tokenizer::{ChatTokenizer, read_template};
 use crate::transformer::{Input, Transformer};
 use crate::vocabulary::Vocabulary;
-use crate::{CpuDraft, Error, Hardware};
+use crate::{Error, Hardware};
 
 /// The longest chat unless one is asked for, if the model was trained on as much.
 const USUAL_CONTEXT_TOKENS: usize = 8192;
@@ -128,10 +128,6 @@ impl Model for CpuTarget {
 
     fn weights_fingerprint(&self) -> Fingerprint {
         self.fingerprint
-    }
-
-    fn draft_model(&self) -> Box<dyn DraftModel> {
-        Box::new(CpuDraft::new(self.transformer.runtime.clone(), self.vocabulary.clone()))
     }
 
     fn forward(&mut self, batch: &[Segment]) {

@@ -4,19 +4,18 @@
 //! A rehearsal takes seconds and gives the same answer every time, so it is where policies are
 //! compared, and where tests can speak of speed. Published figures come from the benchmark.
 
+mod anchor;
 mod clients;
 mod events;
 mod peers;
 
 use std::time::{Duration, Instant};
 
-use cost::{Charged, Cost, Pacing};
-use model::{Clock, Model, SimulatedClock};
-use speculation::{
-    Engine, KvCache, PassOutput, PeerBalancer, Policy, ProbeText, SelfDrafter, TokenCounts,
-};
-use stand_in::{Target, Weights};
+use cost::Cost;
+use speculation::{Policy, TokenCounts};
+use stand_in::Weights;
 
+use self::anchor::Anchor;
 use self::clients::Clients;
 pub use self::clients::Timing;
 use self::events::{Event, EventQueue};
@@ -26,8 +25,6 @@ use crate::load::Traffic;
 use crate::workload::{Requests, Workload};
 
 const ANCHORS: usize = 3;
-/// Planning and waking threads, between one pass and the next.
-const BETWEEN_PASSES: Duration = Duration::from_micros(400);
 const MAINTENANCE_PERIOD: Duration = Duration::from_millis(100);
 
 /// What to rehearse.
@@ -68,15 +65,6 @@ pub struct Outcome {
     pub chats_read: Vec<u64>,
 }
 
-struct Anchor {
-    engine: Engine,
-    balancer: PeerBalancer,
-    model: Charged,
-    clock: Clock,
-    own: Option<SelfDrafter>,
-    pass: Option<(PassOutput, Duration)>,
-}
-
 struct Run {
     anchors: Vec<Anchor>,
     clients: Clients,
@@ -115,22 +103,8 @@ impl Rehearsal {
     }
 
     fn anchor(&self) -> Anchor {
-        let mut model = Target::new(Weights::built_in());
-        let scripts = ProbeText::new(&mut model, self.seed);
-        let cache =
-            KvCache::new(model.weights_fingerprint(), model.block_tokens(), self.cost.cache_tokens);
         let policy = Policy { privacy: self.requests.privacy, ..self.policy.clone() };
-        let engine = Engine::new(policy, model.tokenizer(), cache, scripts);
-        let clock = SimulatedClock::default();
-        let pacing = Pacing::Simulated(clock.clone());
-        Anchor {
-            engine,
-            balancer: PeerBalancer::default(),
-            model: Charged::new(Box::new(model), self.cost, pacing.clone()),
-            clock: Clock::Simulated(clock),
-            own: self.policy.self_draft.then(|| SelfDrafter::new(self.cost, pacing)),
-            pass: None,
-        }
+        Anchor::new(policy, self.cost, self.seed)
     }
 }
 
@@ -163,26 +137,14 @@ impl Run {
     }
 
     fn begin_pass(&mut self, index: usize, now: Instant) {
-        let anchor = &mut self.anchors[index];
-        if anchor.pass.is_none()
-            && let Some(mut plan) = anchor.engine.plan(now)
-        {
-            let drafting = anchor
-                .own
-                .as_mut()
-                .map_or(Duration::ZERO, |own| own.draft(&mut plan, &anchor.model));
-            let (output, time) = anchor.clock.time(&mut anchor.model, |model| plan.run(model));
-            anchor.own.iter_mut().for_each(|own| own.follow(&output));
-            anchor.pass = Some((output, time));
-            anchor.engine.dispatch(now);
-            self.events.add(now + drafting + time + BETWEEN_PASSES, Event::PassEnds(index));
+        if let Some(end) = self.anchors[index].begin(now) {
+            self.events.add(end, Event::PassEnds(index));
         }
     }
 
     fn end_pass(&mut self, index: usize, now: Instant) {
         let anchor = &mut self.anchors[index];
-        let (output, elapsed) = anchor.pass.take().expect("a pass ends once");
-        let progress = anchor.engine.advance(output, elapsed, now);
+        let Some(progress) = anchor.end(now) else { return };
         self.outcome.passes += 1;
         self.outcome.counts += progress.counts;
         for verified in progress.verified {

@@ -3,6 +3,7 @@
 //! Nothing here does I/O, except that grammars run in the sandbox. Only [`Clock`] and
 //! [`PromptDate::today`] read the time.
 
+mod batch_draft;
 mod call_format;
 mod chat;
 mod clock;
@@ -23,6 +24,9 @@ mod timing;
 mod tokenizer;
 mod tools;
 
+pub use batch_draft::{
+    BatchDraftModel, DraftSegment, DraftWork, Gap, SequenceId, time_draft_passes,
+};
 pub use call_format::{CallFormat, CallId, ParameterTags, TextParameter};
 pub use chat::{Chat, DEFAULT_MAX_TOKENS, Finish, Request, Unservable};
 pub use clock::{Clock, SimulatedClock};

@@ -71,9 +71,6 @@ pub trait Model: Send {
     /// A digest of its weights.
     fn weights_fingerprint(&self) -> crate::Fingerprint;
 
-    /// A draft model with an empty cache, for an anchor that drafts for itself.
-    fn draft_model(&self) -> Box<dyn crate::DraftModel>;
-
     /// Runs one pass. Each segment has at least one token.
     fn forward(&mut self, batch: &[Segment]);
 

@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use draftmesh_model::{
-    BlockId, DraftModel, Fingerprint, Logits, Model, NotABlock, Segment, Tokenizer, Variance,
-    test_invariance,
+    BlockId, Fingerprint, Logits, Model, NotABlock, Segment, Tokenizer, Variance, test_invariance,
 };
 use stand_in::{Target, Weights};
 
@@ -42,10 +41,6 @@ impl Model for Touchy {
 
     fn weights_fingerprint(&self) -> Fingerprint {
         self.inner.weights_fingerprint()
-    }
-
-    fn draft_model(&self) -> Box<dyn DraftModel> {
-        self.inner.draft_model()
     }
 
     fn keep(&mut self, segment: usize, path: &[usize]) {

@@ -132,6 +132,10 @@ pub struct TimeUse {
     pub own_drafts: f64,
     /// The tokens that streams got.
     pub tokens: f64,
+    /// How many of those were accepted drafts from peers.
+    pub tokens_drafted_by_peers: f64,
+    /// How many were accepted drafts that the anchor made itself.
+    pub tokens_drafted_by_anchor: f64,
     /// How long those streams waited for them, added up.
     pub waited: f64,
     /// How long they would have waited with no peers, by the scheduler's estimate.
@@ -146,6 +150,8 @@ impl AddAssign for TimeUse {
         self.rejected_drafts += other.rejected_drafts;
         self.own_drafts += other.own_drafts;
         self.tokens += other.tokens;
+        self.tokens_drafted_by_peers += other.tokens_drafted_by_peers;
+        self.tokens_drafted_by_anchor += other.tokens_drafted_by_anchor;
         self.waited += other.waited;
         self.waited_without_peers += other.waited_without_peers;
     }

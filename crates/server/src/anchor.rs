@@ -20,11 +20,12 @@ use prometheus_client::registry::Registry;
 use protocol::{Address, AnchorId, Privacy};
 use replication::Folder;
 use secrets::Role;
-use speculation::SelfDrafter;
 use tokio::runtime::Runtime;
 
 use cli::models::{CacheSize, Choice, Loaded};
 use cli::{scraping, stop};
+
+use crate::self_draft;
 
 /// The flags of `draftmesh anchor`.
 #[derive(clap::Args)]
@@ -99,7 +100,7 @@ pub(crate) struct Flags {
     /// The most peers that may be joined to this anchor
     #[arg(long, default_value_t = 4096, value_name = "N")]
     max_peers: usize,
-    /// The draft model for peers to fetch. They follow when the file is replaced
+    /// The draft model, which peers fetch and this anchor runs too. Both follow when the file is replaced
     #[arg(long, value_name = "FILE.gguf")]
     pub draft_model: Option<PathBuf>,
     /// The most that all their downloads together may take of this anchor's network
@@ -169,10 +170,6 @@ impl Flags {
         let policy = self.policy.as_deref().map(serde_json::from_str).transpose();
         let policy: speculation::Policy =
             policy.context("cannot use --policy")?.unwrap_or_default();
-        ensure!(
-            !policy.self_draft || self.choice.model.is_none(),
-            "--policy: only the stand-in can self_draft; run a peer beside this anchor instead"
-        );
         let secrets = secrets::Folder::at(&self.secrets);
         Ok(Settings {
             ledger: self.ledger(kv_cache.tokens as u64)?,
@@ -223,8 +220,14 @@ impl Flags {
 
     /// A model is charged only for what it serves, and not for the passes that it runs at start-up.
     fn models(&self, target: Box<dyn Model>, cost: Cost, settings: &Settings) -> Models {
-        let own = settings.policy.self_draft.then(|| SelfDrafter::new(cost, self.pacing.clone()));
-        let models = Models::new(target, settings.ledger.seed).drafting_with(own);
+        let vocabulary = target.tokenizer().fingerprint();
+        let mut models = Models::new(target, settings.ledger.seed);
+        if settings.policy.self_draft {
+            let (choice, file) = (self.choice.clone(), settings.draft_model.clone());
+            let source =
+                self_draft::Source { choice, file, vocabulary, cost, pacing: self.pacing.clone() };
+            tokio::spawn(source.follow(models.draft_model_sender()));
+        }
         if cost.is_free() {
             models.calibrated()
         } else {

@@ -9,6 +9,7 @@ mod gateway;
 mod generate;
 mod maintenance;
 mod secrets;
+mod self_draft;
 mod setup;
 mod status;
 

@@ -6,11 +6,13 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use model::{Segment, Token, Tokenizer};
+use model::{DraftWork, Segment, Token, Tokenizer};
 use protocol::report::TimeUse;
+use protocol::serving::DraftSource;
 use protocol::{Append, LoadReport, OwnedStream, Privacy, StreamId};
 
 use crate::kv_cache::KvCache;
+use crate::own_drafts::{DraftOutput, DraftPlan, OwnDrafts};
 use crate::peers::{Peers, ProbeText};
 use crate::policy::Policy;
 use crate::scheduler::Scheduler;
@@ -39,6 +41,8 @@ pub struct Engine {
     cache: KvCache,
     scheduler: Scheduler,
     peers: Peers,
+    /// `None` until the anchor has a draft model.
+    own: Option<OwnDrafts>,
     /// When the latest pass should end.
     pass_ends: Option<Instant>,
 }
@@ -58,6 +62,7 @@ impl Engine {
             cache,
             scheduler: Scheduler::new(policy),
             peers: Peers::new(probe_text),
+            own: None,
             pass_ends: None,
         }
     }
@@ -65,6 +70,12 @@ impl Engine {
     /// Takes in the tokens and the time of each pass that was run at start-up, smallest first.
     pub fn calibrate(&mut self, passes: &[(usize, Duration)]) {
         self.scheduler.calibrate(passes);
+    }
+
+    /// The anchor has a new draft model with an empty cache, whose first `passes` took these times.
+    pub fn use_draft_model(&mut self, passes: &[(DraftWork, Duration)]) {
+        self.scheduler.calibrate_drafts(passes);
+        self.own = Some(OwnDrafts::new(self.cache.capacity()));
     }
 
     /// Starts a stream, or goes on with one that began elsewhere.
@@ -88,6 +99,7 @@ impl Engine {
     pub fn release(&mut self, stream: StreamId, now: Instant) {
         let Some(stream) = self.streams.remove(&stream) else { return };
         self.peers.stream_ended(&stream);
+        self.own.iter_mut().for_each(|own| own.stream_ended(&stream));
         if let Some(table) = stream.table() {
             self.cache.release(table, now);
         }
@@ -109,6 +121,18 @@ impl Engine {
         }
     }
 
+    /// The next pass of the anchor's own draft model, for as long as one pays. Give its output to
+    /// [`Self::add_drafts`] and ask again, before planning the pass of the target model.
+    pub fn plan_drafts(&mut self, now: Instant) -> Option<DraftPlan> {
+        self.scheduler.plan_drafts(&self.streams, &self.peers, self.own.as_mut()?, now)
+    }
+
+    /// Takes in what a pass of the anchor's own draft model has drafted.
+    pub fn add_drafts(&mut self, output: DraftOutput) {
+        self.scheduler.learn_from_drafts(output.work, output.time);
+        self.own.as_mut().expect("it planned the pass").merge(output);
+    }
+
     /// The next pass, with whatever drafts have arrived. `None` if there is nothing to do.
     pub fn plan(&mut self, now: Instant) -> Option<PassPlan> {
         self.admit();
@@ -122,7 +146,7 @@ impl Engine {
             }
         }
         self.peers.mark_planned();
-        let mut plan = self.scheduler.plan(&self.streams, &self.peers, now);
+        let mut plan = self.scheduler.plan(&self.streams, &self.peers, self.own.as_ref(), now);
         if plan.batch.is_empty() {
             return None;
         }
@@ -157,14 +181,18 @@ impl Engine {
 
     /// Moves every stream on by what a pass, which took `elapsed`, has verified.
     pub fn advance(&mut self, output: PassOutput, elapsed: Duration, now: Instant) -> Progress {
-        let PassOutput { plan, tokens } = output;
+        let PassOutput { plan, outcomes } = output;
         let (mut verified, mut counts) = (Vec::new(), TokenCounts::default());
-        for ((segment, part), tokens) in plan.batch.iter().zip(&plan.parts).zip(tokens) {
-            let gained = self.advance_stream(part, segment, tokens, now);
-            counts.add(segment, gained.as_ref().map_or(0, |gained| gained.tokens.len()));
+        for ((segment, part), (tokens, path)) in plan.batch.iter().zip(&plan.parts).zip(outcomes) {
+            let sources: Vec<_> = path.into_iter().map(|draft| part.sources[draft]).collect();
+            let gained = self.advance_stream(part, segment, tokens, &sources, now);
+            counts.add(
+                segment,
+                &sources[..gained.as_ref().map_or(0, |it| it.tokens.len().saturating_sub(1))],
+            );
             verified.extend(gained);
         }
-        let time = self.scheduler.learn(&counts, elapsed, plan.own_drafts);
+        let time = self.scheduler.learn(&counts, elapsed);
         for Append { stream, tokens, .. } in &verified {
             if let Some(stream) = self.streams.get_mut(stream) {
                 stream.timing.record(tokens.len(), time.charged(), time.baseline, now);
@@ -178,6 +206,7 @@ impl Engine {
         part: &Part,
         segment: &Segment,
         tokens: Vec<Token>,
+        sources: &[DraftSource],
         now: Instant,
     ) -> Option<Append> {
         // The stream may have left during the pass, and may even have come back.
@@ -191,9 +220,10 @@ impl Engine {
             self.cache.grew(part.table, &stream.text, stream.cached);
             return stream.failure().inspect(|_| self.release(part.stream, now));
         }
-        let verified = stream.extend(tokens, segment.drafts.len());
+        let verified = stream.extend(tokens, segment.drafts.len(), sources);
         self.cache.grew(part.table, &stream.text, stream.cached);
         self.peers.score(stream, &verified.tokens, self.scheduler.conditions(), now);
+        self.own.iter_mut().for_each(|own| own.score(stream, &verified.tokens));
         if verified.finish.is_some() {
             self.release(part.stream, now);
         }

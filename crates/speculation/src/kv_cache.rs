@@ -114,6 +114,11 @@ impl KvCache {
         self.host.restore(store, prefixes, now);
     }
 
+    /// The most tokens that it can hold.
+    pub(crate) fn capacity(&self) -> usize {
+        self.pool.capacity() * self.block_tokens
+    }
+
     /// Whether a stream with this reservation would not fit even alone.
     pub(crate) fn is_too_small(&self, reservation: usize) -> bool {
         reservation.div_ceil(self.block_tokens) > self.pool.capacity()

@@ -8,21 +8,24 @@ mod constants;
 mod drafting;
 mod engine;
 mod kv_cache;
+mod own_drafts;
 mod peers;
 mod policy;
+mod reputation;
 mod scheduler;
 mod seconds;
 mod stream;
 mod stream_sampler;
 mod tree;
 mod verify;
+mod window;
 
 pub use drafting::{Drafter, StepWork};
 pub use engine::{Engine, Progress};
 pub use kv_cache::{BlockStore, CacheWork, CopiedTokens, KvCache, Mirror, Offload, Offloaded};
+pub use own_drafts::{DraftOutput, DraftPlan};
 pub use peers::{
     AnchorSupply, Credentials, PeerBalancer, PeerCounts, PeerId, ProbeText, StepCounts,
 };
 pub use policy::Policy;
-pub use scheduler::SelfDrafter;
 pub use verify::{PassOutput, PassPlan, TokenCounts};

@@ -1,7 +1,7 @@
 //! An anchor's peers: who they are, what each is worth, and which stream each drafts for.
 //!
 //! A new peer takes a [probe], then drafts on [trial](trials), and is then given jobs by the
-//! [assignment]. Its [reputation] decides how far its drafts are believed, and the [pool] quarantines
+//! [assignment]. Its [reputation](crate::reputation) decides how far its drafts are believed, and the [pool] quarantines
 //! it if it fails. This module reads streams, and never changes one.
 
 mod assignment;
@@ -19,7 +19,6 @@ mod prefixes;
 mod probe;
 mod prober;
 mod referral;
-mod reputation;
 mod team;
 mod trials;
 mod yields;
@@ -34,7 +33,6 @@ use protocol::{AnchorId, Epoch, JoinTokenId, StreamId};
 
 pub(crate) use self::assignment::Demand;
 pub use self::balancing::{AnchorSupply, PeerBalancer};
-pub(crate) use self::draft_tree::Node;
 pub use self::draft_tree::StepCounts;
 use self::drafters::Drafters;
 pub use self::id::PeerId;

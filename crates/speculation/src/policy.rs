@@ -14,7 +14,7 @@ pub struct Policy {
     pub fairness: f32,
     /// How much slower than with no peers the mesh may make a stream that it is not helping.
     pub tolerance: f32,
-    /// The anchor drafts too, in its own time.
+    /// The anchor runs the draft model too, for the streams that peers do not serve well enough.
     pub self_draft: bool,
     /// The most prompt tokens in one pass, however large the backlog.
     pub prefill_tokens: usize,
@@ -26,7 +26,7 @@ impl Default for Policy {
             privacy: Privacy::Open,
             fairness: 6.0,
             tolerance: 0.14,
-            self_draft: false,
+            self_draft: true,
             prefill_tokens: 16_384,
         }
     }

@@ -162,6 +162,11 @@ impl Stream {
         matches!(self.phase, Phase::Decoding(_))
     }
 
+    /// Whether the next pass can give it a token, which it cannot while its grammar's mask is late.
+    pub(crate) fn is_ready(&self) -> bool {
+        self.is_decoding() && !self.sampler.awaits_mask()
+    }
+
     /// It began elsewhere, and its client has heard nothing since.
     pub(crate) fn is_recovering(&self) -> bool {
         !self.is_decoding() && self.text.len() > self.request.prompt.len()
@@ -180,8 +185,14 @@ impl Stream {
         })
     }
 
-    /// Adds a pass's tokens to the text, as far as the reply goes.
-    pub(crate) fn extend(&mut self, mut tokens: Vec<Token>, drafted: usize) -> Append {
+    /// Adds a pass's tokens to the text, as far as the reply goes. The pass had `drafted` draft tokens
+    /// for it, and all of `tokens` but the last were drafted by `sources`.
+    pub(crate) fn extend(
+        &mut self,
+        mut tokens: Vec<Token>,
+        drafted: usize,
+        sources: &[DraftSource],
+    ) -> Append {
         let from = Position::after(&self.text[self.request.prompt.len()..]);
         let end =
             tokens.iter().enumerate().find_map(|(at, &token)| Some((at, self.ending.push(token)?)));
@@ -198,7 +209,7 @@ impl Stream {
         let mut drafted_by = Vec::new();
         if self.request.origins {
             // A pass yields the draft tokens that were right, and then one token of its own.
-            drafted_by.resize(tokens.len() - 1, Some(DraftSource::Peer));
+            drafted_by.extend(sources[..tokens.len() - 1].iter().copied().map(Some));
             drafted_by.push(None);
         }
         Append { stream: self.id, epoch: self.epoch, from, tokens, logprobs, drafted_by, finish }

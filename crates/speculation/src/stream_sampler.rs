@@ -57,6 +57,11 @@ impl StreamSampler {
         grammar.prefetch(paths);
     }
 
+    /// Requests the masks that follow these paths, for the anchor's draft model.
+    pub(crate) fn prefetch_paths(&self, paths: &[Vec<Token>]) {
+        self.state().sampler.grammar().inspect(|grammar| grammar.prefetch(paths.to_vec()));
+    }
+
     /// Decides the stream's next token, unless its mask is missing. `is_first` is true for the first
     /// token of a pass.
     pub(crate) fn sample(&self, logits: &Logits, position: usize, is_first: bool) -> Option<Token> {
@@ -111,9 +116,9 @@ impl StreamSampler {
         self.state().sampler.forced(&[])
     }
 
-    /// A sampler in the same state, for a draft model. It does not wait for masks either.
-    pub(crate) fn fork(&self) -> Sampler {
-        self.state().sampler.clone()
+    /// Lends the sampler to the anchor's draft model, which must leave its text as it is.
+    pub(crate) fn lend<T>(&self, draft: impl FnOnce(&mut Sampler) -> T) -> T {
+        draft(&mut self.state().sampler)
     }
 
     /// See [`Sampler::finish`].

@@ -74,6 +74,17 @@ impl<T: Default> Tree<T> {
         path
     }
 
+    /// The same tree, with other values.
+    pub(crate) fn map<U>(&self, value: impl Fn(&T) -> U) -> Tree<U> {
+        let node = |&Node { edge, newest_child, older_sibling, value: ref old }| Node {
+            edge,
+            newest_child,
+            older_sibling,
+            value: value(old),
+        };
+        Tree { nodes: self.nodes.iter().map(node).collect() }
+    }
+
     /// The child of `parent` for `token`, which is added if it is new.
     pub(crate) fn grow(&mut self, parent: NodeId, token: Token) -> NodeId {
         self.child(parent, token).unwrap_or_else(|| self.push(parent, token, T::default()))

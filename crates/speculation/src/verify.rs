@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use model::{DraftNode, Model, Segment, Token};
 use protocol::StreamId;
+use protocol::serving::DraftSource;
 
 use crate::kv_cache::{CacheWork, TableId};
 use crate::stream::Stream;
@@ -20,8 +21,6 @@ pub struct PassPlan {
     pub(crate) parts: Vec<Part>,
     /// How long the scheduler thinks that it will take.
     pub(crate) expected: Duration,
-    /// What the anchor's own draft model took beforehand.
-    pub(crate) own_drafts: Duration,
 }
 
 /// Whose a segment is.
@@ -29,23 +28,22 @@ pub struct PassPlan {
 pub(crate) struct Part {
     pub(crate) stream: StreamId,
     pub(crate) table: TableId,
-    /// During prefill, the text before the segment, which may have been cached for another stream.
-    pub(crate) prefix: Vec<Token>,
     pub(crate) sampler: StreamSampler,
     /// How deep its drafts may go and stay within the cache that it reserved.
     pub(crate) room: usize,
     /// What a token is worth to its stream.
     pub(crate) weight: f32,
-    /// For each draft token, the chance that it is accepted.
-    pub(crate) chances: Vec<f32>,
+    /// Who made each of its draft tokens.
+    pub(crate) sources: Vec<DraftSource>,
 }
 
 /// A pass that has run.
 #[derive(Debug)]
 pub struct PassOutput {
     pub(crate) plan: PassPlan,
-    /// The tokens that follow each segment: none for an unfinished prompt, or for want of a mask.
-    pub(crate) tokens: Vec<Vec<Token>>,
+    /// For each segment, the tokens that follow it, and the indexes of the draft tokens that were right.
+    /// An unfinished prompt has neither, and nor has a stream whose grammar's mask was late.
+    pub(crate) outcomes: Vec<(Vec<Token>, Vec<usize>)>,
 }
 
 /// What a pass was spent on, in tokens.
@@ -57,6 +55,8 @@ pub struct TokenCounts {
     pub decode: usize,
     /// Draft tokens that were right, each of which gave its stream one more token.
     pub draft_accepted: usize,
+    /// How many of those the anchor made itself.
+    pub own_accepted: usize,
     /// Draft tokens that gave nothing.
     pub draft_rejected: usize,
     /// Tokens already cached for the streams in the pass.
@@ -74,9 +74,10 @@ impl TokenCounts {
         1.0 + self.draft_accepted as f32 / self.decode.max(1) as f32
     }
 
-    /// Counts a segment that gave its stream `gained` tokens.
-    pub(crate) fn add(&mut self, segment: &Segment, gained: usize) {
-        let (decode, accepted) = (usize::from(segment.samples), gained.saturating_sub(1));
+    /// Counts a segment that gave its stream one token, and one more for each of the drafts from `accepted`.
+    pub(crate) fn add(&mut self, segment: &Segment, accepted: &[DraftSource]) {
+        self.own_accepted += accepted.iter().filter(|&&it| it == DraftSource::Anchor).count();
+        let (decode, accepted) = (usize::from(segment.samples), accepted.len());
         self.prompt += segment.tokens.len() - decode;
         self.decode += decode;
         self.draft_accepted += accepted;
@@ -90,6 +91,7 @@ impl AddAssign for TokenCounts {
         self.prompt += other.prompt;
         self.decode += other.decode;
         self.draft_accepted += other.draft_accepted;
+        self.own_accepted += other.own_accepted;
         self.draft_rejected += other.draft_rejected;
         self.context += other.context;
     }
@@ -98,15 +100,13 @@ impl AddAssign for TokenCounts {
 impl PassPlan {
     /// Adds a segment that takes a stream's next `tokens`. The engine fills in its blocks.
     pub(crate) fn add(&mut self, stream: &Stream, tokens: usize, weight: f32) {
-        let reused = if stream.is_decoding() { 0 } else { stream.cached };
         self.parts.push(Part {
             stream: stream.id,
             table: stream.table().expect("only admitted streams are planned"),
-            prefix: stream.text[..reused].to_vec(),
             sampler: stream.sampler.clone(),
             room: stream.room_for_drafts(),
             weight,
-            chances: Vec::new(),
+            sources: Vec::new(),
         });
         self.batch.push(Segment {
             blocks: Vec::new(),
@@ -118,8 +118,13 @@ impl PassPlan {
     }
 
     /// Adds a draft token to a segment's tree, and returns its index there.
-    pub(crate) fn add_draft(&mut self, segment: usize, draft: DraftNode, chance: f32) -> usize {
-        self.parts[segment].chances.push(chance);
+    pub(crate) fn add_draft(
+        &mut self,
+        segment: usize,
+        draft: DraftNode,
+        source: DraftSource,
+    ) -> usize {
+        self.parts[segment].sources.push(source);
         self.batch[segment].drafts.push(draft);
         self.batch[segment].drafts.len() - 1
     }
@@ -127,6 +132,11 @@ impl PassPlan {
     /// One segment for each stream in the pass.
     pub fn batch(&self) -> &[Segment] {
         &self.batch
+    }
+
+    /// What must be erased before it runs.
+    pub fn cache_work(&self) -> &CacheWork {
+        &self.cache_work
     }
 
     /// The tokens that the model must process.
@@ -147,9 +157,9 @@ impl PassPlan {
         }
         model.forward(&self.batch);
         let segments = self.batch.iter().zip(&self.parts).enumerate();
-        let tokens =
+        let outcomes =
             segments.map(|(index, (segment, part))| verify(model, index, segment, &part.sampler));
-        PassOutput { tokens: tokens.collect(), plan: self }
+        PassOutput { outcomes: outcomes.collect(), plan: self }
     }
 }
 
@@ -162,7 +172,7 @@ fn verify(
     index: usize,
     segment: &Segment,
     sampler: &StreamSampler,
-) -> Vec<Token> {
+) -> (Vec<Token>, Vec<usize>) {
     let mut tokens = Vec::new();
     let mut path = Vec::new();
     while segment.samples && tokens.len() == path.len() {
@@ -182,5 +192,5 @@ fn verify(
     if !segment.drafts.is_empty() {
         model.keep(index, &path);
     }
-    tokens
+    (tokens, path)
 }

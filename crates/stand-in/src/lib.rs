@@ -4,6 +4,7 @@
 //! [`StandInDraft`] runs a blurred copy of them for a peer. Both run as fast as they can. The `cost`
 //! crate makes a model take as long as a large one.
 
+mod batch_draft;
 mod blocks;
 mod calibration;
 mod draft;
@@ -14,6 +15,7 @@ mod subwords;
 mod target;
 mod weights;
 
+pub use batch_draft::StandInBatchDraft;
 pub use draft::StandInDraft;
 pub use target::Target;
 pub use weights::{UnusableCorpus, Weights};

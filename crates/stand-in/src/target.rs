@@ -3,16 +3,12 @@
 use std::iter;
 use std::sync::Arc;
 
-use model::{BlockId, DraftModel, Fingerprint, Logits, Model, NotABlock, Segment, Tokenizer};
+use model::{BlockId, Fingerprint, Logits, Model, NotABlock, Segment, Tokenizer};
 
-use crate::StandInDraft;
 use crate::blocks::{BLOCK_TOKENS, Blocks, EXPORTED_BYTES};
 use crate::weights::{Entry, Weights};
 
 const CONTEXT_TOKENS: usize = 8192;
-
-/// The agreement of an anchor's own draft model, as the benchmark fixes it.
-const OWN_AGREEMENT: f32 = 0.8;
 
 /// The stand-in model. It asserts the whole of [`Model`]'s contract, so that a caller's mistake
 /// shows here rather than as wrong text from a real model.
@@ -107,10 +103,6 @@ impl Model for Target {
 
     fn block_tokens(&self) -> usize {
         BLOCK_TOKENS
-    }
-
-    fn draft_model(&self) -> Box<dyn DraftModel> {
-        Box::new(StandInDraft::new(self.weights.clone(), OWN_AGREEMENT))
     }
 
     fn weights_fingerprint(&self) -> Fingerprint {

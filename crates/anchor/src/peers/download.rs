@@ -51,6 +51,11 @@ impl DraftModelFile {
         &self.path
     }
 
+    /// The digest of the file, unless it is missing, unreadable or still being written.
+    pub async fn digest(&self) -> Option<[u8; 32]> {
+        Some(self.current().await.ok()??.0.digest)
+    }
+
     /// The file as it is now, which is hashed again only if it has changed.
     pub(crate) async fn current(&self) -> io::Result<Option<(Offer, Arc<File>)>> {
         let mut hashed = self.hashed.lock().await;

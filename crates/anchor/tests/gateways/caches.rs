@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use model::{BlockId, DraftModel, Fingerprint, Logits, Model, NotABlock, Segment, Tokenizer};
+use model::{BlockId, Fingerprint, Logits, Model, NotABlock, Segment, Tokenizer};
 use protocol::StreamId;
 use protocol::serving::{FromGateway, StreamAction};
 use stand_in::{Target, Weights};
@@ -70,10 +70,6 @@ impl Model for Watched {
 
     fn weights_fingerprint(&self) -> Fingerprint {
         self.model.weights_fingerprint()
-    }
-
-    fn draft_model(&self) -> Box<dyn DraftModel> {
-        self.model.draft_model()
     }
 
     fn logits(&mut self, segment: usize, after: Option<usize>) -> &Logits {

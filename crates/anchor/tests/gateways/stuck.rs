@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use draftmesh_anchor::gateways::{self, GatewayService, RequestTokenizer, Tokenizing};
-use draftmesh_anchor::passes::StatusClient;
+use draftmesh_anchor::main_loop::StatusClient;
 use ledger::{Ledger, Settings};
 use link::{Identity, Links, Purpose, Tcp};
 use model::{Fingerprint, Token};

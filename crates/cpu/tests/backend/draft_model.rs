@@ -1,6 +1,12 @@
 //! The draft model, whose cache must follow any sequence of calls.
 
-use model::{DraftToken, Model, Sampling, Token, noise};
+use std::num::NonZero;
+use std::path::Path;
+
+use draftmesh_cpu::{CpuDraft, Hardware};
+use model::{
+    BatchDraftModel, DraftModel, DraftSegment, DraftToken, Gap, Sampling, SequenceId, Token, noise,
+};
 
 use crate::files::{FORMATS, Recipe};
 use crate::{load, logits_after, random_text};
@@ -8,10 +14,14 @@ use crate::{load, logits_after, random_text};
 const SAMPLING: Sampling =
     Sampling { key: 7, temperature: 0.7, top_k: 0, top_p: 1.0, banned: None };
 
+fn load_draft(path: &Path) -> CpuDraft {
+    CpuDraft::load(path, Hardware::new(NonZero::<u16>::MIN)).unwrap()
+}
+
 #[test]
 fn with_the_targets_weights_it_foresees_the_target_along_every_branch() {
-    let mut target = load(Recipe::new("gemma3", &FORMATS).write().path());
-    let mut draft_model = target.draft_model();
+    let file = Recipe::new("gemma3", &FORMATS).write();
+    let (mut target, mut draft_model) = (load(file.path()), load_draft(file.path()));
     let mut counter = 0;
     let mut below = |limit: usize| {
         counter += 1;
@@ -45,7 +55,7 @@ fn with_the_targets_weights_it_foresees_the_target_along_every_branch() {
 
 #[test]
 fn it_drafts_nothing_for_a_text_that_it_cannot_run() {
-    let mut draft_model = load(Recipe::new("llama", &FORMATS).write().path()).draft_model();
+    let mut draft_model = load_draft(Recipe::new("llama", &FORMATS).write().path());
     for text in [vec![], vec![Token(u32::MAX); 20], vec![Token(50); 20_000]] {
         draft_model.prefill(0, &text);
         assert_eq!(draft_model.draft(&[Vec::new()], &mut SAMPLING.into()), [[]]);
@@ -53,4 +63,49 @@ fn it_drafts_nothing_for_a_text_that_it_cannot_run() {
     draft_model.prefill(3, &[]);
     assert_eq!(draft_model.draft(&[vec![Token(u32::MAX)]], &mut SAMPLING.into()), [[]]);
     assert_eq!(draft_model.draft(&[Vec::new()], &mut SAMPLING.into())[0].len(), 4);
+}
+
+#[test]
+fn texts_that_share_its_passes_are_each_drafted_for_as_if_alone() {
+    let file = Recipe::new("llama", &FORMATS).write();
+    let (mut target, mut draft_model) = (load(file.path()), load_draft(file.path()));
+    // For each sequence, what the model has read and how many tokens it skipped.
+    let mut texts = vec![(Vec::new(), 0); 3];
+    for step in 0..120 {
+        let tokens = |seed: u64, longest: u64| -> Vec<Token> {
+            let bits = noise::hash(step, seed);
+            (0..bits % (longest + 1)).map(|at| Token(50 + (bits >> (8 + at)) as u32 % 2)).collect()
+        };
+        if step % 25 == 24 {
+            draft_model.free(SequenceId(1));
+            texts[1] = Default::default();
+        }
+        let present = (0..3).filter(|&id| noise::hash(id, step) % 4 > 0);
+        let batch = present.map(|id| {
+            let (text, skipped) = &mut texts[id as usize];
+            let gap = text.is_empty().then(|| Gap { skipped: 8..8 + 5 * id as usize, window: 20 });
+            let new = if gap.is_some() { random_text(step + id, 40) } else { tokens(id, 2) };
+            text.extend(&new);
+            *skipped += gap.as_ref().map_or(0, |gap| text.drain(gap.skipped.clone()).count());
+            let paths = vec![tokens(10 + id, 1), tokens(20 + id, 4)];
+            DraftSegment { sequence: SequenceId(id), tokens: new, gap, paths }
+        });
+        let batch: Vec<_> = batch.collect();
+        draft_model.forward(&batch);
+        for (index, DraftSegment { sequence, paths, .. }) in batch.iter().enumerate() {
+            let (text, skipped) = &texts[sequence.0 as usize];
+            for (path, found) in
+                paths.iter().zip(draft_model.candidates(index, &mut SAMPLING.into()))
+            {
+                let read = [&text[..], path].concat();
+                let (logits, position) =
+                    (logits_after(&mut target, &read, 0), skipped + read.len());
+                assert_eq!(
+                    found,
+                    DraftToken::candidates(&logits, &mut SAMPLING.into(), path, position),
+                    "step {step}"
+                );
+            }
+        }
+    }
 }

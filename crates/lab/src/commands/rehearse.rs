@@ -103,9 +103,19 @@ fn figures(outcome: &Outcome, fleet: &Fleet) -> Value {
         },
         "requests": outcome.chats,
         "refusals": 0,
+        "draft_tokens_a_pass": {
+            "accepted": each_pass(outcome, outcome.counts.draft_accepted),
+            "accepted_from_anchor": each_pass(outcome, outcome.counts.own_accepted),
+            "rejected": each_pass(outcome, outcome.counts.draft_rejected),
+        },
         "messages_per_second": outcome.messages_per_second,
         "chats_read": Value::from_iter(classes.zip(outcome.chats_read.iter().copied())),
     })
+}
+
+/// The mean of `tokens` over every stream in every pass.
+fn each_pass(outcome: &Outcome, tokens: usize) -> f64 {
+    tokens as f64 / outcome.counts.decode as f64
 }
 
 fn ttft_ms(outcome: &Outcome) -> [f64; 3] {
@@ -142,7 +152,6 @@ fn compare_constrained(outcome: &Outcome, plain: &Outcome) {
 
 fn describe(arm: Arm, outcome: &Outcome) {
     let [p50, p90, p99] = ttft_ms(outcome);
-    let each_pass = |tokens: usize| tokens as f64 / outcome.counts.decode as f64;
     println!("{arm}:");
     println!(
         "  each token:  {:.1} ms at p50, {:.1} at p99",
@@ -152,8 +161,8 @@ fn describe(arm: Arm, outcome: &Outcome) {
     println!("  first token: {p50:.0} ms at p50, {p90:.0} at p90, {p99:.0} at p99");
     println!(
         "  a stream's draft tokens in a pass: {:.2} right, {:.2} wrong",
-        each_pass(outcome.counts.draft_accepted),
-        each_pass(outcome.counts.draft_rejected)
+        each_pass(outcome, outcome.counts.draft_accepted),
+        each_pass(outcome, outcome.counts.draft_rejected)
     );
     println!("  an anchor's messages with peers: {:.0} a second", outcome.messages_per_second);
 }

@@ -10,8 +10,9 @@ use rand::{RngExt, SeedableRng};
 use speculation::{Credentials, PeerId};
 use stand_in::Weights;
 
+use super::ANCHORS;
+use super::anchor::Anchor;
 use super::events::{Event, EventQueue, PeerEvent};
-use super::{ANCHORS, Anchor};
 use crate::fleet::{Class, Cohort, Fleet, Output, SimulatedPeer};
 
 /// What a runtime's timers and sockets add to a message.

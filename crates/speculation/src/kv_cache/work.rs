@@ -1,6 +1,6 @@
 //! What the cache asks of the model's thread, between passes.
 
-use model::{BlockId, Model};
+use model::{BatchDraftModel, BlockId, Model, SequenceId};
 
 use super::TableId;
 
@@ -8,8 +8,8 @@ use super::TableId;
 #[derive(Debug, Default)]
 pub struct CacheWork {
     pub(super) free: Vec<BlockId>,
-    /// Tables whose streams have left, for whatever else keeps a cache for them.
-    pub(crate) ended: Vec<TableId>,
+    /// Tables whose streams have left. The anchor's draft model may have a text for each.
+    pub(super) ended: Vec<TableId>,
 }
 
 impl CacheWork {
@@ -21,5 +21,16 @@ impl CacheWork {
     /// Does the work.
     pub fn run(&self, model: &mut dyn Model) {
         self.free.iter().for_each(|&block| model.free(block));
+    }
+
+    /// Erases the same streams from the anchor's draft model.
+    pub fn run_on_draft_model(&self, model: &mut dyn BatchDraftModel) {
+        self.ended.iter().for_each(|&table| model.free(table.into()));
+    }
+}
+
+impl From<TableId> for SequenceId {
+    fn from(table: TableId) -> Self {
+        Self(table.0)
     }
 }

@@ -11,13 +11,14 @@ use std::time::Instant;
 use super::drafters::Drafters;
 use super::id::PeerId;
 use super::pool::Pool;
-use super::yields::{self, Conditions, Window, Yield};
+use super::yields::{self, Conditions, Yield};
 use crate::constants::assignment::{
     HYSTERESIS, MAX_BIDS, MAX_DONORS, MESSAGE_PRICE, MIN_YIELD, TEAM_PREMIUM,
 };
 use crate::constants::trials;
 use crate::seconds::Seconds;
 use crate::stream::Stream;
+use crate::window::Window;
 
 /// What the scheduler says of a stream's need for drafts.
 #[derive(Clone, Copy, Debug)]

@@ -8,8 +8,8 @@ use model::Token;
 use protocol::drafting::{Draft, MAX_CHOICES, MAX_DEPTH, Step};
 
 use super::id::PeerId;
-use super::reputation::{Claim, Reputation};
 use crate::constants::jobs::MAX_TREE_NODES;
+use crate::reputation::{Claim, Reputation};
 use crate::tree::{NodeId, Tree};
 
 /// What became of the steps that peers sent.

@@ -10,14 +10,15 @@ use super::id::PeerId;
 use super::job::{DraftJob, Prefill};
 use super::pool::Pool;
 use super::prefixes::Prefixes;
-use super::reputation::Failure;
 use super::team;
-use super::yields::{self, Conditions, Window};
+use super::yields::{self, Conditions};
 use crate::constants::assignment::TEAM_PREMIUM;
 use crate::constants::jobs::TIMED_PREFILL_TOKENS;
+use crate::reputation::Failure;
 use crate::seconds::Seconds;
 use crate::stream::Stream;
 use crate::tree::NodeId;
+use crate::window::Window;
 
 /// Each peer either drafts a tree of its own, or is a member of the stream's one [team](team).
 pub(crate) struct Drafters {
@@ -56,6 +57,12 @@ impl Drafters {
     /// Whether some peer is expected to draft for the stream, now or soon.
     pub(crate) fn has_prospects(&self) -> bool {
         self.jobs.iter().any(|job| job.worth.best() > 0.0)
+    }
+
+    /// The time until the first of its proven peers can draft, if it has any.
+    pub(crate) fn ready_in(&self, now: Instant) -> Option<Seconds> {
+        let useful = self.jobs.iter().filter(|job| job.worth.best() > 0.0);
+        useful.map(|job| job.ready_in(now)).reduce(Seconds::min)
     }
 
     /// A pass is being planned. Draft tokens that arrive from now on are too late for it.

@@ -8,9 +8,10 @@ use protocol::{AnchorId, JobId, Position};
 
 use super::draft_tree::DraftTree;
 use super::id::PeerId;
-use super::yields::{Conditions, Speed, Window, Yield};
+use super::yields::{Conditions, Speed, Yield};
 use crate::constants::jobs::{DRAFTS_FROM_AFAR, MIN_TIMEOUT, SEND_AHEAD, STEPS, TIMEOUT_PASSES};
 use crate::seconds::Seconds;
+use crate::window::Window;
 
 pub(super) struct DraftJob {
     pub(super) peer: PeerId,

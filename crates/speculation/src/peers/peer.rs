@@ -6,9 +6,10 @@ use protocol::report::{PeerState, PeerStats};
 use protocol::{JoinTokenId, Privacy, StreamId};
 
 use super::prefixes::Prefixes;
-use super::reputation::Reputation;
-use super::yields::{Ability, Conditions, Speed, Window, Yield};
+use super::yields::{Ability, Conditions, Speed, Yield};
 use crate::constants::assignment::MIN_YIELD;
+use crate::reputation::Reputation;
+use crate::window::Window;
 
 /// What a peer's join token says of it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -14,11 +14,12 @@ use super::newcomers::Newcomers;
 use super::outbox::Outbox;
 use super::peer::{Peer, Stage};
 use super::prefixes::Prefixes;
-use super::reputation::Failure;
-use super::yields::{Conditions, Window, Yield};
+use super::yields::{Conditions, Yield};
 use crate::constants::assignment::RANKING_REPLY;
 use crate::constants::trust::{FIRST_QUARANTINE, MAX_STRIKES, TOKENS_TO_FORGIVE};
+use crate::reputation::Failure;
 use crate::seconds::Seconds;
+use crate::window::Window;
 
 /// Ranks must not change with the load, so they are worked out as if under these conditions.
 const RANKING_CONDITIONS: Conditions = Conditions { pass: Seconds(0.04), break_even: 0.05 };

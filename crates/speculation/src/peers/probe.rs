@@ -13,12 +13,12 @@ use model::{Chat, Logits, Message, Model, Role, Sampling, Segment, Token};
 use protocol::drafting::{Draft, Job, Orders, Shape};
 use protocol::{JobId, Position};
 
-use super::reputation::{Claim, Reputation};
 use super::yields::Speed;
 use crate::constants::probes::{
     BUSY_ROUND, PASS_MARK, QUICK_PASS, ROUND_TIMEOUT, ROUNDS, SHORTEST_STEP, TIMED_ROUNDS,
     TIMED_STEPS, TOP_K, TOTAL_TIMEOUT,
 };
+use crate::reputation::{Claim, Reputation};
 use crate::seconds::Seconds;
 
 const QUESTION: &str = "Good evening. I have just moved to the town and would like to join the library. \

@@ -10,8 +10,8 @@ use super::peer::Stage;
 use super::pool::Pool;
 use super::prefixes::Prefixes;
 use super::probe::{Probe, ProbeState, ProbeText};
-use super::reputation::Failure;
 use crate::constants::probes::{MAX_AT_ONCE, MAX_BUSY};
+use crate::reputation::Failure;
 
 pub(super) struct Prober {
     text: ProbeText,

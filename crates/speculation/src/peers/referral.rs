@@ -18,10 +18,11 @@ use super::id::PeerId;
 use super::job::DraftJob;
 use super::peer::Stage;
 use super::pool::Pool;
-use super::reputation::Reputation;
-use super::yields::{Speed, Window};
+use super::yields::Speed;
 use crate::constants::trials::HALF_PROVEN_TOKENS;
+use crate::reputation::Reputation;
 use crate::stream::{Stream, Streams};
+use crate::window::Window;
 
 /// How long a peer that shows a ticket waits for its stream, before a probe replaces its KV cache.
 pub(super) const WAIT: Duration = Duration::from_secs(1);

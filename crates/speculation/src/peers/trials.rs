@@ -6,10 +6,11 @@ use std::time::Instant;
 
 use super::drafters::Drafters;
 use super::pool::Pool;
-use super::yields::{Conditions, Window};
+use super::yields::Conditions;
 use crate::constants::assignment::MIN_YIELD;
 use crate::constants::trials::{MAX_AT_ONCE, MAX_ON_A_STREAM};
 use crate::stream::Stream;
+use crate::window::Window;
 
 /// Gives waiting newcomers their trials, each on the open stream that has the fewest jobs.
 pub(super) fn begin<'a>(

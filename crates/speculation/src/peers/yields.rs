@@ -1,14 +1,12 @@
 //! How many accepted tokens a pass a peer should add to a stream, given its speed and accuracy.
 //!
-//! These formulas are only a prior. [`Reputation`](super::reputation::Reputation) multiplies them by what the
+//! These formulas are only a prior. [`Reputation`](crate::reputation::Reputation) multiplies them by what the
 //! peer has really delivered.
 
 use std::time::Duration;
 
-use protocol::drafting::WINDOW_HEAD;
 use serde::{Deserialize, Serialize};
 
-use crate::constants::assignment::WINDOWS;
 use crate::seconds::Seconds;
 
 /// How fast a peer is. The anchor times all of it, and never asks the peer.
@@ -35,30 +33,6 @@ pub(crate) struct Conditions {
     pub(crate) pass: Seconds,
     /// The least chance at which a draft token pays for its place in a pass.
     pub(crate) break_even: f32,
-}
-
-/// How much of a text a peer prefills: its head, and this many tokens at its end. `None` is all.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Window(pub(crate) Option<u32>);
-
-impl Window {
-    pub(crate) const WHOLE: Self = Self(None);
-    pub(crate) const NARROWEST: Self = Self(Some(WINDOWS[0].0));
-
-    /// The windows that would spare a peer some of `unread` tokens, narrowest first, and the whole.
-    pub(crate) fn choices(unread: usize) -> impl Iterator<Item = Self> {
-        let windows = WINDOWS.iter().map(|&(tokens, _)| Self(Some(tokens)));
-        windows.filter(move |window| window.tokens(unread) < unread).chain([Self::WHOLE])
-    }
-
-    /// What a peer must prefill, if it would otherwise have `unread` tokens to go.
-    pub(crate) fn tokens(self, unread: usize) -> usize {
-        self.0.map_or(unread, |tokens| WINDOW_HEAD + tokens as usize)
-    }
-
-    pub(crate) fn accuracy_kept(self) -> f32 {
-        WINDOWS.iter().find(|&&(tokens, _)| Some(tokens) == self.0).map_or(1.0, |&(_, kept)| kept)
-    }
 }
 
 /// Accepted tokens a pass.

@@ -11,6 +11,8 @@
 
 use std::time::Duration;
 
+use model::DraftWork;
+
 use crate::seconds::Seconds;
 use crate::verify::{PassPlan, TokenCounts};
 
@@ -55,6 +57,10 @@ impl PassShape {
     pub(super) fn counted(counts: &TokenCounts) -> Self {
         let tokens = counts.prompt + counts.decode + counts.drafts();
         Self { tokens, prefill: counts.prompt, context: counts.context }
+    }
+
+    pub(super) fn drafted(work: DraftWork) -> Self {
+        Self { tokens: work.tokens, prefill: work.tokens - work.paths, context: work.context }
     }
 
     fn features(self) -> [f64; TERMS] {

@@ -5,10 +5,9 @@ use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 
 use model::{DraftNode, Token};
-use protocol::drafting::MAX_DEPTH;
 
 use super::cost::{CostModel, PassShape};
-use crate::peers::Node;
+use super::offers::Offer;
 use crate::seconds::Seconds;
 use crate::tree::{NodeId, Tree};
 use crate::verify::PassPlan;
@@ -18,6 +17,8 @@ pub(super) struct DraftBudget<'a> {
     pub(super) cost: &'a CostModel,
     /// The weights of all the streams that a longer pass delays.
     pub(super) weight: f32,
+    /// What the anchor's draft model has already taken for this pass.
+    pub(super) spent: Seconds,
     /// The most that all drafts together may add.
     pub(super) limit: Seconds,
 }
@@ -52,37 +53,26 @@ impl<'a> DraftBudget<'a> {
     fn begin(&self, plan: &PassPlan) -> Purchase<'a> {
         let shape = PassShape::of(plan);
         let plain = PassShape { tokens: shape.tokens - shape.prefill, prefill: 0, ..shape };
-        let time = self.cost.time(plain);
+        let time = self.cost.time(plain) + self.spent;
         let (cost, tokens, limit) = (self.cost, shape.tokens, time + self.limit);
         Purchase { cost, tokens, value: self.weight, time, limit }
     }
 
-    /// The plan has one segment for each of `trees`. Tokens that a grammar forces go first.
-    pub(super) fn spend(&self, plan: &mut PassPlan, trees: &[&Tree<Node>]) {
+    /// The plan has one segment for each of `trees`.
+    pub(super) fn spend(&self, plan: &mut PassPlan, trees: &[Tree<Offer>]) {
         let mut purchase = self.begin(plan);
         let mut candidates = BinaryHeap::new();
-        for (segment, tree) in trees.iter().enumerate() {
-            if !plan.batch[segment].samples {
-                continue;
-            }
-            let (weight, room) = (plan.parts[segment].weight, plan.parts[segment].room);
-            let (mut forced, mut parent) = (plan.parts[segment].sampler.forced(), None);
-            let affordable =
-                forced.iter().take(room.min(MAX_DEPTH)).take_while(|_| purchase.buy(weight));
-            forced.truncate(affordable.count());
-            for &token in &forced {
-                parent = Some(plan.add_draft(segment, DraftNode { token, parent }, 1.0));
-            }
-            if let Some(node) = tree.find(&forced) {
-                let root =
-                    Candidate { node, depth: forced.len(), ..Candidate::root(segment, weight) };
-                candidates.extend(root.children(tree, parent, room));
-            }
+        for (segment, tree) in trees.iter().enumerate().filter(|&(at, _)| plan.batch[at].samples) {
+            let part = &plan.parts[segment];
+            candidates
+                .extend(Candidate::root(segment, part.weight).children(tree, None, part.room));
         }
         while let Some(best) = candidates.pop().filter(|best| purchase.buy(best.value())) {
-            let index = plan.add_draft(best.segment, best.draft, best.chance);
+            let tree = &trees[best.segment];
+            let source = tree[best.node].source.expect("only the root has none");
+            let index = plan.add_draft(best.segment, best.draft, source);
             let room = plan.parts[best.segment].room;
-            candidates.extend(best.children(trees[best.segment], Some(index), room));
+            candidates.extend(best.children(tree, Some(index), room));
         }
     }
 }
@@ -108,7 +98,7 @@ impl Candidate {
     /// What may follow it, once it is in the pass at index `parent`.
     fn children(
         self,
-        tree: &Tree<Node>,
+        tree: &Tree<Offer>,
         parent: Option<usize>,
         room: usize,
     ) -> impl Iterator<Item = Self> {

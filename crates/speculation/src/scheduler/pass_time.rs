@@ -63,6 +63,8 @@ impl PassTime {
             rejected_drafts: draft_token * counts.draft_rejected as f64,
             own_drafts: self.own_drafts.into(),
             tokens,
+            tokens_drafted_by_peers: (counts.draft_accepted - counts.own_accepted) as f64,
+            tokens_drafted_by_anchor: counts.own_accepted as f64,
             waited: f64::from(self.elapsed + self.own_drafts) * counts.decode as f64,
             waited_without_peers: f64::from(self.baseline * scale) * tokens,
         }

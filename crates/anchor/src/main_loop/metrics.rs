@@ -1,19 +1,22 @@
 //! Where the anchor's time goes, for Prometheus.
 
 use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 
 use metrics::{Labelled, add};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use speculation::{Engine, TokenCounts};
-
-use super::runner::Time;
+use speculation::{DraftOutput, Engine, TokenCounts};
 
 pub(super) struct PassMetrics {
     passes: Counter,
     seconds: Counter<f64, AtomicU64>,
     self_draft_seconds: Counter<f64, AtomicU64>,
+    self_draft_passes: Counter,
+    self_draft_tokens: Counter,
+    self_draft_context_tokens: Counter,
+    own_accepted: Counter,
     context_tokens: Counter,
     tokens: Labelled<Counter>,
     drafted: Counter,
@@ -34,6 +37,26 @@ impl PassMetrics {
                 registry,
                 "draftmesh_self_draft_seconds",
                 "Time spent in passes of its own draft model",
+            ),
+            self_draft_passes: add(
+                registry,
+                "draftmesh_self_draft_passes",
+                "Passes of its own draft model",
+            ),
+            self_draft_tokens: add(
+                registry,
+                "draftmesh_self_draft_tokens",
+                "Tokens that those passes processed",
+            ),
+            self_draft_context_tokens: add(
+                registry,
+                "draftmesh_self_draft_context_tokens",
+                "Cached tokens that those passes attended to",
+            ),
+            own_accepted: add(
+                registry,
+                "draftmesh_self_draft_accepted_tokens",
+                "Draft tokens that the anchor made itself and that were right",
             ),
             context_tokens: add(
                 registry,
@@ -71,11 +94,19 @@ impl PassMetrics {
         }
     }
 
-    pub(super) fn count_pass(&self, counts: &TokenCounts, time: Time) {
-        let TokenCounts { prompt, decode, draft_accepted, draft_rejected, context } = *counts;
+    pub(super) fn count_draft_pass(&self, DraftOutput { work, time, .. }: &DraftOutput) {
+        self.self_draft_passes.inc();
+        self.self_draft_seconds.inc_by(time.as_secs_f64());
+        self.self_draft_tokens.inc_by(work.tokens as u64);
+        self.self_draft_context_tokens.inc_by(work.context as u64);
+    }
+
+    pub(super) fn count_pass(&self, counts: &TokenCounts, time: Duration) {
+        let TokenCounts { prompt, decode, draft_accepted, own_accepted, draft_rejected, context } =
+            *counts;
         self.passes.inc();
-        self.seconds.inc_by(time.pass.as_secs_f64());
-        self.self_draft_seconds.inc_by(time.self_draft.as_secs_f64());
+        self.seconds.inc_by(time.as_secs_f64());
+        self.own_accepted.inc_by(own_accepted as u64);
         self.context_tokens.inc_by(context as u64);
         self.drafted.inc_by((draft_accepted + draft_rejected) as u64);
         self.accepted.inc_by(draft_accepted as u64);

@@ -80,12 +80,12 @@ pub(crate) struct Reputation {
     errors: [Cusum; 2],
     shortfall: Cusum,
     /// Right tokens of patrons' texts that did more than anticipate the running pass.
-    pub(super) served: u32,
+    pub(crate) served: u32,
 }
 
 impl Reputation {
     /// For a peer that another anchor has found to have this accuracy, over `served` right tokens.
-    pub(super) fn referred(accuracy: f32, served: u32) -> Self {
+    pub(crate) fn referred(accuracy: f32, served: u32) -> Self {
         let accuracy = Ratio { actual: accuracy * PRIOR_WEIGHT, expected: PRIOR_WEIGHT };
         Self { accuracy, honesty: Ratio { actual: 2.0, expected: 2.0 }, served, ..Self::default() }
     }
@@ -114,7 +114,7 @@ impl Reputation {
     /// It delivered `tokens` where its speed and accuracy predicted `predicted`. Runs of right
     /// tokens are about geometric in length, which gives the evidence.
     /// A run that the pass did not verify to its end might have gone on, and is no evidence of failure.
-    pub(super) fn deliver(&mut self, tokens: usize, has_ended: bool, predicted: f32) {
+    pub(crate) fn deliver(&mut self, tokens: usize, has_ended: bool, predicted: f32) {
         let (tokens, mean) = (tokens as f32, predicted * self.delivery());
         let spread = ((1.0 + mean) / (1.0 + AFTER_FAILURE * mean)).ln();
         // But those of a peer that is hardly ever wrong are hardly ever empty.
@@ -125,28 +125,33 @@ impl Reputation {
         self.delivery.add(tokens, predicted);
     }
 
+    /// Forgets a little of its accuracy, as if time had passed.
+    pub(crate) fn fade(&mut self) {
+        self.accuracy.add(0.0, 0.0);
+    }
+
     /// How often its first choice is right, when it has the whole text.
-    pub(super) fn accuracy(&self) -> f32 {
+    pub(crate) fn accuracy(&self) -> f32 {
         self.accuracy.estimate(USUAL_ACCURACY, PRIOR_WEIGHT).min(0.95)
     }
 
     /// The same with no prior, if it has drafted at all.
-    pub(super) fn measured_accuracy(&self) -> Option<f32> {
+    pub(crate) fn measured_accuracy(&self) -> Option<f32> {
         (self.accuracy.expected > 0.0).then(|| self.accuracy.estimate(0.0, 0.0).min(1.0))
     }
 
     /// What it delivers, as a multiple of what is predicted.
-    pub(super) fn delivery(&self) -> f32 {
+    pub(crate) fn delivery(&self) -> f32 {
         self.delivery.estimate(1.0, 2.0 * PRIOR_WEIGHT)
     }
 
     /// The chance that it has not just failed.
-    pub(super) fn soundness(&self) -> f32 {
+    pub(crate) fn soundness(&self) -> f32 {
         let evidence = self.errors[0].0.max(self.errors[1].0).max(self.shortfall.0);
         1.0 / (1.0 + (evidence - DOUBTFUL_EVIDENCE).exp())
     }
 
-    pub(super) fn failure(&self) -> Option<Failure> {
+    pub(crate) fn failure(&self) -> Option<Failure> {
         if self.errors.iter().any(|errors| errors.0 > CONCLUSIVE_EVIDENCE) {
             Some(Failure::Inaccurate)
         } else {

@@ -33,13 +33,23 @@ impl Watchdog {
         tokens: usize,
         pass: impl Future<Output = T>,
     ) -> Result<T, Error> {
+        let began = Instant::now();
+        let outcome = self.limit(tokens, pass).await?;
+        *self = Self { last_tokens: tokens, last_time: began.elapsed() };
+        Ok(outcome)
+    }
+
+    /// The same, but it learns nothing from the time. This is for passes of the anchor's draft model,
+    /// which are quicker than the target's.
+    pub(super) fn limit<F: Future>(
+        &self,
+        tokens: usize,
+        pass: F,
+    ) -> impl Future<Output = Result<F::Output, Error>> + use<F> {
         // Twice the tokens take at most twice the time, and half of them may take as long.
         let growth = tokens.div_ceil(self.last_tokens) as u32;
         let seconds = (GRACE + self.last_time * growth * SLACK).as_secs();
-        let began = Instant::now();
-        let outcome = within_uptime(seconds, pass).await.ok_or(Error::Hung { tokens, seconds })?;
-        *self = Self { last_tokens: tokens, last_time: began.elapsed() };
-        Ok(outcome)
+        async move { within_uptime(seconds, pass).await.ok_or(Error::Hung { tokens, seconds }) }
     }
 }
 

@@ -1,4 +1,5 @@
-//! The anchor's loop: plan a pass, run it, and give what it verified to the ledger.
+//! The anchor's main loop: plan a pass, run it, and give what it verified to the ledger. To read it,
+//! start at `MainLoop::run`.
 
 mod metrics;
 mod redirects;
@@ -7,14 +8,17 @@ mod status;
 mod watchdog;
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::pin::pin;
 use std::time::Duration;
 
+use futures::FutureExt;
 use ledger::{Ledger, OwnershipChange, OwnershipChanges};
+use model::BatchDraftModel;
 use prometheus_client::registry::Registry;
 use protocol::drafting::ToPeer;
 use protocol::{AnchorId, LoadReport, StreamId};
-use speculation::{Credentials, Engine, KvCache, PeerId, Policy};
+use speculation::{Credentials, Engine, KvCache, PassPlan, PeerId, Policy};
 use tokio::sync::mpsc;
 use tokio::time::{Interval, MissedTickBehavior, interval};
 
@@ -62,17 +66,19 @@ pub fn start(
     registry: &mut Registry,
 ) -> impl Future<Output = Error> + use<> {
     let PassSettings { id, cache, kv_transfer, model_thread, policy } = settings;
-    let Models { target, own, probe_text, timed_passes, .. } = models;
+    let Models { target, draft_models, probe_text, timed_passes, .. } = models;
     let mut engine = Engine::new(policy, target.tokenizer(), cache, probe_text);
     engine.calibrate(&timed_passes);
-    let runner = Runner::new(target, own, model_thread);
+    let runner = Runner::new(target, model_thread);
     let mut maintenance = interval(MAINTENANCE_PERIOD);
     maintenance.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (outboxes, metrics) = (BTreeMap::new(), PassMetrics::register(registry));
     let redirects = Redirects::new(id, now());
-    Anchor {
+    MainLoop {
         redirects,
         engine,
+        runner,
+        draft_models,
         kv_transfer,
         ledger,
         ownership,
@@ -82,12 +88,15 @@ pub fn start(
         metrics,
         status,
     }
-    .run(runner)
+    .run()
+    .map(|Err(error)| error)
 }
 
-struct Anchor {
+struct MainLoop {
     redirects: Redirects,
     engine: Engine,
+    runner: Runner,
+    draft_models: mpsc::Receiver<Box<dyn BatchDraftModel>>,
     kv_transfer: KvTransfer,
     ledger: Ledger,
     ownership: OwnershipChanges,
@@ -98,32 +107,28 @@ struct Anchor {
     status: StatusRecorder,
 }
 
-impl Anchor {
-    async fn run(mut self, mut runner: Runner) -> Error {
+impl MainLoop {
+    async fn run(mut self) -> Result<Infallible, Error> {
         let mut watchdog = Watchdog::new();
         loop {
             self.catch_up();
-            let has_imported = match self.copy_blocks(&mut runner).await {
-                Ok(has_imported) => has_imported,
-                Err(hung) => return hung,
-            };
-            // While the ledger cannot commit, more tokens would only pile up in memory.
-            let plan = (!self.ledger.is_backlogged()).then(|| self.engine.plan(now()));
-            let Some(plan) = plan.flatten() else {
-                runner.free(self.engine.kv_cache().take_work());
+            let has_imported = self.import_blocks().await?;
+            let Some(plan) = self.draft_and_plan(&watchdog).await? else {
+                self.export_blocks();
+                self.runner.free(self.engine.kv_cache().take_work());
                 if !has_imported {
                     let mask = self.engine.mask_arrival();
                     tokio::select! { biased; () = self.attend() => {}, () = mask => {} }
                 }
                 continue;
             };
-            let pass = watchdog.watch(plan.tokens(), runner.start(plan));
+            let pass = watchdog.watch(plan.tokens(), self.runner.start(plan));
             self.engine.dispatch(now());
-            let (output, time) = match self.attend_until(pass).await {
-                Ok(outcome) => outcome,
-                Err(hung) => return hung,
-            };
-            let progress = self.engine.advance(output, time.pass, now());
+            self.send_jobs();
+            // These exports wait behind the pass, so the model does them while the next is planned.
+            self.export_blocks();
+            let (output, time) = self.attend_until(pass).await?;
+            let progress = self.engine.advance(output, time, now());
             self.metrics.count_pass(&progress.counts, time);
             self.status.count_pass(progress.time_use);
             self.report_load();
@@ -132,19 +137,43 @@ impl Anchor {
         }
     }
 
-    /// Imports the KV blocks of streams that have come here, and starts to export those that have
-    /// filled. Says whether there were any imports.
-    async fn copy_blocks(&mut self, runner: &mut Runner) -> Result<bool, Error> {
+    /// Runs the anchor's own draft model, for as long as that pays, and then plans the next pass.
+    async fn draft_and_plan(&mut self, watchdog: &Watchdog) -> Result<Option<PassPlan>, Error> {
+        // While the ledger cannot commit, more tokens would only pile up in memory.
+        if self.ledger.is_backlogged() {
+            return Ok(None);
+        }
+        if let Ok(model) = self.draft_models.try_recv() {
+            let trial = Watchdog::new().limit(1, self.runner.set_draft_model(model));
+            let passes = self.attend_until(trial).await?;
+            self.engine.use_draft_model(&passes);
+        }
+        while let Some(plan) = self.engine.plan_drafts(now()) {
+            let pass = watchdog.limit(plan.tokens(), self.runner.draft(plan));
+            let output = self.attend_until(pass).await?;
+            self.metrics.count_draft_pass(&output);
+            self.engine.add_drafts(output);
+        }
+        Ok(self.engine.plan(now()))
+    }
+
+    /// Imports the KV blocks of streams that have come here. Says whether there were any.
+    async fn import_blocks(&mut self) -> Result<bool, Error> {
         let (mut has_imported, mut spent) = (false, Duration::ZERO);
         while spent < IMPORTS_BETWEEN_PASSES
             && let Some(imports) = self.engine.kv_cache().take_imports()
         {
-            let (done, time) = self.attend_until(watch_copy(runner.offload(imports))).await?;
+            let copy = watch_copy(self.runner.offload(imports));
+            let (done, time) = self.attend_until(copy).await?;
             self.kv_transfer.handle(Event::Offloaded(done, time), self.engine.kv_cache());
             (has_imported, spent) = (true, spent + time);
         }
-        self.kv_transfer.export(self.engine.kv_cache(), |exports| runner.offload(exports));
         Ok(has_imported)
+    }
+
+    /// Has the model export the KV blocks that have filled, as soon as it is free.
+    fn export_blocks(&mut self) {
+        self.kv_transfer.export(self.engine.kv_cache(), |exports| self.runner.offload(exports));
     }
 
     /// Takes in what has already arrived, and waits for nothing.
@@ -172,15 +201,19 @@ impl Anchor {
 
     /// Sends what is ready, then sees to the next thing that happens.
     async fn attend(&mut self) {
-        while let Some((peer, job)) = self.engine.poll_job() {
-            self.send(peer, ToPeer::Job(job));
-        }
+        self.send_jobs();
         tokio::select! {
             biased;
             change = self.ownership.recv() => self.on_ownership_change(change),
             _ = self.maintenance.tick() => self.maintain(),
             event = self.kv_transfer.next() => self.kv_transfer.handle(event, self.engine.kv_cache()),
             Some(event) = self.peer_events.recv() => self.on_peer(event),
+        }
+    }
+
+    fn send_jobs(&mut self) {
+        while let Some((peer, job)) = self.engine.poll_job() {
+            self.send(peer, ToPeer::Job(job));
         }
     }
 

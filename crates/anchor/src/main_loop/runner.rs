@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::Either;
-use model::{Clock, Model, SimulatedClock};
-use speculation::{CacheWork, Offload, Offloaded, PassOutput, PassPlan, SelfDrafter};
+use model::{BatchDraftModel, Clock, DraftWork, Model, SimulatedClock};
+use speculation::{CacheWork, DraftOutput, DraftPlan, Offload, Offloaded, PassOutput, PassPlan};
 use tokio::sync::oneshot;
 
 /// How long a dedicated thread polls for more work before it sleeps.
@@ -25,37 +25,31 @@ pub enum ModelThread {
     Simulated(SimulatedClock),
 }
 
-/// Where a pass's time went.
-#[derive(Clone, Copy)]
-pub(super) struct Time {
-    pub(super) pass: Duration,
-    pub(super) self_draft: Duration,
-}
-
 /// What the model's thread owns.
 pub(super) struct Worker {
     target: Box<dyn Model>,
-    own: Option<SelfDrafter>,
+    draft_model: Option<Box<dyn BatchDraftModel>>,
     clock: Clock,
 }
 
 impl Worker {
-    fn pass(&mut self, mut plan: PassPlan) -> (PassOutput, Time) {
-        let self_draft =
-            self.own.as_mut().map_or(Duration::ZERO, |own| own.draft(&mut plan, &*self.target));
-        let (output, pass) = self.clock.time(&mut *self.target, |target| plan.run(target));
-        self.own.iter_mut().for_each(|own| own.follow(&output));
-        (output, Time { pass, self_draft })
+    fn pass(&mut self, plan: PassPlan) -> (PassOutput, Duration) {
+        self.free_drafts(plan.cache_work());
+        self.clock.time(&mut *self.target, |target| plan.run(target))
     }
 
     fn offload(&mut self, offload: Offload) -> (Offloaded, Duration) {
-        self.own.iter_mut().for_each(|own| own.release(&offload.work));
+        self.free_drafts(&offload.work);
         self.clock.time(&mut *self.target, |target| offload.run(target))
     }
 
     fn free(&mut self, work: CacheWork) {
+        self.free_drafts(&work);
         work.run(&mut *self.target);
-        self.own.iter_mut().for_each(|own| own.release(&work));
+    }
+
+    fn free_drafts(&mut self, work: &CacheWork) {
+        self.draft_model.iter_mut().for_each(|model| work.run_on_draft_model(&mut **model));
     }
 }
 
@@ -72,20 +66,17 @@ pub(super) enum Runner {
 }
 
 impl Runner {
-    pub(super) fn new(
-        target: Box<dyn Model>,
-        own: Option<SelfDrafter>,
-        model_thread: ModelThread,
-    ) -> Self {
+    pub(super) fn new(target: Box<dyn Model>, model_thread: ModelThread) -> Self {
         let stay_awake = match model_thread {
             ModelThread::Dedicated => STAY_AWAKE,
             ModelThread::Shared => Duration::ZERO,
             ModelThread::Simulated(clock) => {
-                let worker = Box::new(Worker { target, own, clock: Clock::Simulated(clock) });
+                let worker =
+                    Box::new(Worker { target, draft_model: None, clock: Clock::Simulated(clock) });
                 return Self::Simulated { worker, busy_until: tokio::time::Instant::now() };
             }
         };
-        let mut worker = Worker { target, own, clock: Clock::Real };
+        let mut worker = Worker { target, draft_model: None, clock: Clock::Real };
         let (tasks, queue) = mpsc::channel();
         let work = move || {
             while let Some(task) = next_task(&queue, stay_awake) {
@@ -100,8 +91,28 @@ impl Runner {
     pub(super) fn start(
         &mut self,
         plan: PassPlan,
-    ) -> impl Future<Output = (PassOutput, Time)> + use<> {
+    ) -> impl Future<Output = (PassOutput, Duration)> + use<> {
         self.submit(|worker| worker.pass(plan))
+    }
+
+    /// Begins a pass of the draft model.
+    pub(super) fn draft(&mut self, plan: DraftPlan) -> impl Future<Output = DraftOutput> + use<> {
+        self.submit(|Worker { draft_model, clock, .. }| {
+            plan.run(
+                draft_model.as_deref_mut().expect("drafts are planned only for a model"),
+                clock,
+            )
+        })
+    }
+
+    /// Replaces the draft model. The future yields the times of some trial passes of the new one.
+    pub(super) fn set_draft_model(
+        &mut self,
+        model: Box<dyn BatchDraftModel>,
+    ) -> impl Future<Output = Vec<(DraftWork, Duration)>> + use<> {
+        self.submit(|Worker { draft_model, clock, .. }| {
+            model::time_draft_passes(&mut **draft_model.insert(model), clock)
+        })
     }
 
     /// Begins to export or import KV blocks. The future yields the outcome, and how long it took.

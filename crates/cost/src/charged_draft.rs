@@ -1,0 +1,53 @@
+//! The wrapper that charges an anchor's own draft model for its passes.
+
+use std::time::Instant;
+
+use model::{BatchDraftModel, DraftSegment, DraftToken, DraftWork, Sampler, SequenceId};
+
+use crate::charged::Pacing;
+use crate::profile::Cost;
+
+/// What the benchmark charges for a pass of the draft model, as a share of the same pass of the target.
+const SHARE_OF_COST: f64 = 0.15;
+
+/// A draft model whose passes take at least a fixed share of what a [`Cost`] says of the target's. It
+/// pays for every token that it runs, its own prefill included, and for the context of those texts.
+pub struct ChargedDraft {
+    model: Box<dyn BatchDraftModel>,
+    cost: Cost,
+    pacing: Pacing,
+    /// When the last pass will have been paid for.
+    paid_at: Option<Instant>,
+}
+
+impl ChargedDraft {
+    /// For a draft model beside a target that is charged `cost`.
+    pub fn new(model: Box<dyn BatchDraftModel>, cost: Cost, pacing: Pacing) -> Self {
+        Self { model, cost, pacing, paid_at: None }
+    }
+}
+
+impl BatchDraftModel for ChargedDraft {
+    fn forward(&mut self, batch: &[DraftSegment]) -> DraftWork {
+        let began = self.paid_at.unwrap_or_else(|| self.pacing.now());
+        let work = self.model.forward(batch);
+        self.paid_at =
+            Some(began + self.cost.pass(work.tokens, work.context).mul_f64(SHARE_OF_COST));
+        work
+    }
+
+    fn candidates(&mut self, segment: usize, sampler: &mut Sampler) -> Vec<Vec<DraftToken>> {
+        self.model.candidates(segment, sampler)
+    }
+
+    fn synchronize(&mut self) {
+        self.model.synchronize();
+        if let Some(due) = self.paid_at.take() {
+            self.pacing.wait_until(due);
+        }
+    }
+
+    fn free(&mut self, sequence: SequenceId) {
+        self.model.free(sequence);
+    }
+}

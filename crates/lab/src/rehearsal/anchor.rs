@@ -1,0 +1,102 @@
+//! One anchor of a rehearsal: the real engine and the charged stand-in, with no thread between them.
+
+use std::time::{Duration, Instant};
+
+use cost::{Charged, ChargedDraft, Cost, Pacing, TransferCost};
+use model::{Clock, Model, SimulatedClock};
+use speculation::{DraftOutput, Engine, KvCache, PassOutput, Policy, ProbeText, Progress};
+use stand_in::{StandInBatchDraft, Target, Weights};
+
+/// How long a real anchor's model waits for its next pass to be planned: this much, and this much
+/// more for each stream. Together they come to the 1.8 ms that was measured at the peak.
+const PLANNING: Duration = Duration::from_micros(200);
+const PLANNING_A_STREAM: Duration = Duration::from_micros(12);
+
+pub(super) struct Anchor {
+    pub(super) engine: Engine,
+    pub(super) balancer: speculation::PeerBalancer,
+    pub(super) model: Charged,
+    draft_model: ChargedDraft,
+    clock: Clock,
+    transfer_cost: TransferCost,
+    running: Option<Running>,
+    /// The time that exporting the last pass's KV blocks for their standbys takes.
+    exports: Duration,
+}
+
+enum Running {
+    Drafts(DraftOutput),
+    Pass(PassOutput, Duration),
+}
+
+impl Anchor {
+    pub(super) fn new(policy: Policy, cost: Cost, seed: u64) -> Self {
+        let mut model = Target::new(Weights::built_in());
+        let probe_text = ProbeText::new(&mut model, seed);
+        let cache =
+            KvCache::new(model.weights_fingerprint(), model.block_tokens(), cost.cache_tokens);
+        let simulated = SimulatedClock::default();
+        let (pacing, clock) = (Pacing::Simulated(simulated.clone()), Clock::Simulated(simulated));
+        let draft_model = StandInBatchDraft::new(Weights::built_in(), StandInBatchDraft::AGREEMENT);
+        let mut draft_model = ChargedDraft::new(Box::new(draft_model), cost, pacing.clone());
+        let self_draft = policy.self_draft;
+        let mut engine = Engine::new(policy, model.tokenizer(), cache, probe_text);
+        if self_draft {
+            engine.use_draft_model(&model::time_draft_passes(&mut draft_model, &clock));
+        }
+        Self {
+            engine,
+            balancer: Default::default(),
+            model: Charged::new(Box::new(model), cost, pacing),
+            draft_model,
+            clock,
+            transfer_cost: TransferCost::beside(&cost),
+            running: None,
+            exports: Duration::ZERO,
+        }
+    }
+
+    /// Begins a pass of either model, if the anchor is idle and has work. Says when that will end.
+    pub(super) fn begin(&mut self, now: Instant) -> Option<Instant> {
+        if self.running.is_some() {
+            return None;
+        }
+        let (running, time) = if let Some(plan) = self.engine.plan_drafts(now) {
+            let output = plan.run(&mut self.draft_model, &self.clock);
+            let time = output.time;
+            (Running::Drafts(output), time)
+        } else {
+            let plan = self.engine.plan(now)?;
+            plan.cache_work().run_on_draft_model(&mut self.draft_model);
+            let (output, time) = self.clock.time(&mut self.model, |model| plan.run(model));
+            self.engine.dispatch(now);
+            (Running::Pass(output, time), time)
+        };
+        // Planning a draft pass is about a quarter of the work. The model exports while it waits.
+        let planning = PLANNING + PLANNING_A_STREAM * self.engine.stream_counts().0 as u32;
+        let wait = match running {
+            Running::Drafts(_) => planning / 4,
+            Running::Pass(..) => planning.max(self.exports),
+        };
+        self.running = Some(running);
+        Some(now + time + wait)
+    }
+
+    /// Ends the running pass, and returns what it achieved if it was the target model's.
+    pub(super) fn end(&mut self, now: Instant) -> Option<Progress> {
+        match self.running.take().expect("a pass ends once") {
+            Running::Drafts(output) => {
+                self.engine.add_drafts(output);
+                None
+            }
+            Running::Pass(output, time) => {
+                let progress = self.engine.advance(output, time, now);
+                let counts = progress.counts;
+                self.exports = self
+                    .transfer_cost
+                    .copy(counts.prompt + counts.decode + counts.draft_accepted, 0);
+                Some(progress)
+            }
+        }
+    }
+}

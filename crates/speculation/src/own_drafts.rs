@@ -1,0 +1,181 @@
+//! The drafts that an anchor makes for itself, with the same kind of draft model that peers run.
+//!
+//! They are never late and need no trust, so they can serve any stream, a private one included. But the
+//! target model waits while they are made. This module keeps track of what the draft model has read
+//! and drafted. `scheduler/draft_passes.rs` decides when running it is worth the time.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use model::{BatchDraftModel, Clock, DraftSegment, DraftToken, DraftWork, Gap, SequenceId, Token};
+use protocol::StreamId;
+use protocol::drafting::WINDOW_HEAD;
+
+use crate::constants::trust::GOOD_ACCURACY;
+use crate::reputation::{Claim, Reputation};
+use crate::stream::Stream;
+use crate::stream_sampler::StreamSampler;
+use crate::window::Window;
+
+/// The work of one pass of the anchor's draft model. It adds one level to some streams' trees.
+#[derive(Debug, Default)]
+pub struct DraftPlan {
+    batch: Vec<DraftSegment>,
+    /// Whose each segment is.
+    streams: Vec<(StreamId, StreamSampler)>,
+}
+
+/// A draft pass that has run.
+#[derive(Debug)]
+pub struct DraftOutput {
+    plan: DraftPlan,
+    /// For each path of each segment.
+    candidates: Vec<Vec<Vec<DraftToken>>>,
+    /// How much work it was.
+    pub work: DraftWork,
+    /// How long it took.
+    pub time: Duration,
+}
+
+impl DraftPlan {
+    /// At least as many tokens as the draft model must process.
+    pub fn tokens(&self) -> usize {
+        let paths = self.batch.iter().flat_map(|segment| &segment.paths).map(Vec::len);
+        self.batch.iter().map(|segment| segment.tokens.len()).chain(paths).sum()
+    }
+
+    /// Runs the pass, and times it.
+    pub fn run(self, model: &mut dyn BatchDraftModel, clock: &Clock) -> DraftOutput {
+        let began = clock.now();
+        for (segment, (_, sampler)) in self.batch.iter().zip(&self.streams) {
+            sampler.prefetch_paths(&segment.paths);
+        }
+        let work = model.forward(&self.batch);
+        let candidates = self.streams.iter().enumerate().map(|(segment, (_, sampler))| {
+            sampler.lend(|sampler| model.candidates(segment, sampler))
+        });
+        let candidates = candidates.collect();
+        model.synchronize();
+        DraftOutput { plan: self, candidates, work, time: clock.now() - began }
+    }
+}
+
+/// The draft model's choices for the token that follows a stream's text and then `path`.
+#[derive(Debug)]
+pub(crate) struct OwnStep {
+    pub(crate) path: Vec<Token>,
+    pub(crate) choices: Vec<(Token, Claim)>,
+}
+
+/// One stream's text in the draft model's cache.
+#[derive(Debug)]
+pub(crate) struct Sequence {
+    id: SequenceId,
+    pub(crate) window: Window,
+    /// How much of the text the model has been given, including what its window leaves out.
+    pub(crate) given: usize,
+    /// How many tokens its window leaves out.
+    pub(crate) skipped: usize,
+    /// The most tokens that it can come to hold.
+    reservation: usize,
+    /// What has been drafted since the last pass of the target model.
+    steps: Vec<OwnStep>,
+}
+
+#[derive(Debug)]
+pub(crate) struct OwnDrafts {
+    sequences: BTreeMap<StreamId, Sequence>,
+    /// The tokens of the draft model's cache that no sequence has reserved.
+    pub(crate) room: usize,
+    /// The draft model is judged as a peer is, to learn its accuracy and what its confidence means.
+    pub(crate) reputation: Reputation,
+}
+
+impl OwnDrafts {
+    /// For a draft model that may cache up to `room` tokens.
+    pub(crate) fn new(room: usize) -> Self {
+        Self {
+            sequences: BTreeMap::new(),
+            room,
+            reputation: Reputation::referred(GOOD_ACCURACY, 0),
+        }
+    }
+
+    pub(crate) fn sequence(&self, stream: &Stream) -> Option<&Sequence> {
+        self.sequences.get(&stream.id)
+    }
+
+    /// What has been drafted for a stream's next pass.
+    pub(crate) fn steps(&self, stream: &Stream) -> &[OwnStep] {
+        self.sequence(stream).map_or(&[], |sequence| &sequence.steps)
+    }
+
+    /// Adds a stream to a draft pass, which reads up to `read` more tokens of its text and then drafts
+    /// after `paths`. If the draft model has read none of the text yet, it reads only `window` of it.
+    pub(crate) fn add(
+        &mut self,
+        plan: &mut DraftPlan,
+        stream: &Stream,
+        window: Window,
+        read: usize,
+        paths: Vec<Vec<Token>>,
+    ) {
+        let mut gap = None;
+        let sequence = self.sequences.entry(stream.id).or_insert_with(|| {
+            let skipped = stream.text.len() - window.tokens(stream.text.len());
+            gap = window.0.map(|tokens| Gap {
+                skipped: WINDOW_HEAD..WINDOW_HEAD + skipped,
+                window: tokens as usize,
+            });
+            let reservation = stream.reservation() - skipped;
+            self.room -= reservation;
+            let id = stream.table().expect("a decoding stream has a table").into();
+            Sequence { id, window, given: 0, skipped, reservation, steps: Vec::new() }
+        });
+        let end = gap.as_ref().map_or(sequence.given + read, |gap| {
+            gap.skipped.end + read.saturating_sub(WINDOW_HEAD)
+        });
+        let tokens = stream.text[std::mem::replace(&mut sequence.given, end)..end].to_vec();
+        plan.batch.push(DraftSegment { sequence: sequence.id, tokens, gap, paths });
+        plan.streams.push((stream.id, stream.sampler.clone()));
+    }
+
+    /// Takes in what a draft pass has drafted.
+    pub(crate) fn merge(&mut self, output: DraftOutput) {
+        let DraftPlan { batch, streams } = output.plan;
+        for ((segment, (stream, _)), candidates) in
+            batch.into_iter().zip(streams).zip(output.candidates)
+        {
+            // The stream may have left during the pass, and may even have come back.
+            let sequence = self.sequences.get_mut(&stream).filter(|it| it.id == segment.sequence);
+            let Some(sequence) = sequence else { continue };
+            for (path, candidates) in segment.paths.into_iter().zip(candidates) {
+                let ranked = candidates.iter().enumerate();
+                let choices = ranked.map(|(rank, it)| (it.token, Claim::new(rank, it.confidence)));
+                sequence.steps.push(OwnStep { path, choices: choices.collect() });
+            }
+        }
+    }
+
+    /// A pass has added `tokens` to a stream. Scores the steps that they decide, and drops all its steps.
+    pub(crate) fn score(&mut self, stream: &Stream, tokens: &[Token]) {
+        let Some(sequence) = self.sequences.get_mut(&stream.id) else { return };
+        for OwnStep { path, choices } in sequence.steps.drain(..) {
+            let Some([truth, ..]) = tokens.strip_prefix(path.as_slice()) else { continue };
+            for (token, claim) in choices {
+                self.reputation.score(
+                    claim,
+                    token == *truth,
+                    true,
+                    sequence.window.accuracy_kept(),
+                );
+            }
+        }
+    }
+
+    pub(crate) fn stream_ended(&mut self, stream: &Stream) {
+        if let Some(sequence) = self.sequences.remove(&stream.id) {
+            self.room += sequence.reservation;
+        }
+    }
+}

@@ -1,0 +1,31 @@
+//! Windows. A draft model that reads only the start and the end of a long text is ready much sooner, and
+//! is a little less accurate.
+
+use protocol::drafting::WINDOW_HEAD;
+use serde::{Deserialize, Serialize};
+
+use crate::constants::assignment::WINDOWS;
+
+/// How much of a text a draft model prefills: its head, and this many tokens at its end. `None` is all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Window(pub(crate) Option<u32>);
+
+impl Window {
+    pub(crate) const WHOLE: Self = Self(None);
+    pub(crate) const NARROWEST: Self = Self(Some(WINDOWS[0].0));
+
+    /// The windows that would spare a draft model some of `unread` tokens, narrowest first, and the whole.
+    pub(crate) fn choices(unread: usize) -> impl Iterator<Item = Self> {
+        let windows = WINDOWS.iter().map(|&(tokens, _)| Self(Some(tokens)));
+        windows.filter(move |window| window.tokens(unread) < unread).chain([Self::WHOLE])
+    }
+
+    /// What a draft model must prefill, if it would otherwise have `unread` tokens to go.
+    pub(crate) fn tokens(self, unread: usize) -> usize {
+        self.0.map_or(unread, |tokens| WINDOW_HEAD + tokens as usize)
+    }
+
+    pub(crate) fn accuracy_kept(self) -> f32 {
+        WINDOWS.iter().find(|&&(tokens, _)| Some(tokens) == self.0).map_or(1.0, |&(_, kept)| kept)
+    }
+}
