@@ -68,7 +68,7 @@ pub struct Settings {
     pub instructions: Option<String>,
     /// The sizes of its KV cache.
     pub kv_cache: KvCacheSettings,
-    /// The file in shared memory in which copies of KV blocks outlive a crash, without its extension.
+    /// The file in shared memory in which copies of KV blocks outlive a crash.
     pub host_file: Option<PathBuf>,
     /// Where the model runs.
     pub model_thread: ModelThread,
@@ -166,7 +166,7 @@ impl Anchor {
         let cache_tokens = cache_tokens - cache_tokens % block_tokens;
         let mut cache = KvCache::new(fingerprint, model.block_tokens(), kv_cache.tokens)
             .with_host_memory(kv_cache.host_tokens);
-        settings.host_file.inspect(|name| restore_copies(&mut cache, name, fingerprint));
+        settings.host_file.inspect(|path| restore_copies(&mut cache, path, fingerprint));
         let kept_copies = cache.host_tokens() > 0;
         let ledger_settings =
             ledger::Settings { block_tokens, cache_tokens, kept_copies, ..settings.ledger };
@@ -263,13 +263,13 @@ impl Anchor {
 }
 
 /// An anchor that cannot use the file still works, and keeps its copies in its own memory.
-fn restore_copies(cache: &mut KvCache, name: &Path, model: Fingerprint) {
-    match HostFile::open(name, model) {
+fn restore_copies(cache: &mut KvCache, path: &Path, model: Fingerprint) {
+    match HostFile::open(path, model) {
         Ok((file, prefixes)) => cache.restore_host_memory(Box::new(file), prefixes, now()),
         Err(error) => tracing::warn!(
             "copies of the KV cache will not outlive a crash, since {} cannot be used: {error}; \
              set --shared-memory",
-            name.display()
+            path.display()
         ),
     }
 }

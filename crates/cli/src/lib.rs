@@ -3,6 +3,7 @@
 mod config;
 pub mod models;
 pub mod scraping;
+pub mod shared_memory;
 pub mod stop;
 mod text;
 

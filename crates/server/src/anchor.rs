@@ -23,7 +23,7 @@ use secrets::Role;
 use tokio::runtime::Runtime;
 
 use cli::models::{CacheSize, Choice, Loaded};
-use cli::{scraping, stop};
+use cli::{scraping, shared_memory, stop};
 
 use crate::self_draft;
 
@@ -86,7 +86,7 @@ pub(crate) struct Flags {
     #[arg(long, value_name = "N")]
     host_cache_tokens: Option<usize>,
     /// A folder that is held in memory, in which those copies outlive a crash of this anchor
-    #[arg(long, default_value = "/dev/shm", value_name = "DIR")]
+    #[arg(long, default_value = shared_memory::USUAL_FOLDER, value_name = "DIR")]
     shared_memory: PathBuf,
     /// How long a finished stream can be resumed before it is erased
     #[arg(long, default_value = "15m", value_parser = humantime::parse_duration, value_name = "TIME")]
@@ -184,20 +184,16 @@ impl Flags {
             model_name: model::name(self.choice.model.as_deref()),
             instructions: self.choice.hardware().map(|it| it.instructions.name().into()),
             kv_cache,
-            host_file: Some(self.host_file()?),
+            host_file: Some(
+                shared_memory::host_file(&self.shared_memory, &self.data)
+                    .context("cannot use --data")?,
+            ),
             model_thread: match self.pacing {
                 Pacing::Sleep => ModelThread::Shared,
                 _ => ModelThread::Dedicated,
             },
             policy: speculation::Policy { privacy: self.privacy, ..policy },
         })
-    }
-
-    /// It is named after the data folder, which is the same at every start and is no other anchor's.
-    fn host_file(&self) -> Result<PathBuf> {
-        let data = std::path::absolute(&self.data).context("cannot use --data")?;
-        let name = blake3::hash(data.as_os_str().as_encoded_bytes()).to_hex();
-        Ok(self.shared_memory.join(&name[..16]))
     }
 
     fn kv_cache(&self, loaded: &Loaded, cost: &Cost) -> Result<KvCacheSettings> {

@@ -21,7 +21,6 @@ use protocol::{BlockDigest, StreamId};
 use rustix::fs::OFlags;
 use speculation::BlockStore;
 
-const EXTENSION: &str = "draftmesh-kv";
 /// A file that no process has written for this long holds only streams that have gone on elsewhere.
 const STALE_AFTER: Duration = Duration::from_secs(300);
 /// The size of the preamble and of each header. Each is a hash, and then what was hashed.
@@ -51,11 +50,10 @@ pub(crate) struct HostFile {
 }
 
 impl HostFile {
-    /// Opens or makes the file of this name, and says what an earlier run with this model left in it.
-    pub(crate) fn open(name: &Path, model: Fingerprint) -> io::Result<(Self, Prefixes)> {
-        let path = name.with_extension(EXTENSION);
-        remove_stale_files(name.parent().unwrap_or(name))?;
-        let file = lock(&path)?;
+    /// Opens or makes the file, and says what an earlier run with this model left in it.
+    pub(crate) fn open(path: &Path, model: Fingerprint) -> io::Result<(Self, Prefixes)> {
+        remove_stale_files(path)?;
+        let (file, path) = (lock(path)?, path.to_owned());
         let (slots, free, overflow) = Default::default();
         let mut host = Self { path, file, model, block_bytes: 0, slots, free, end: 0, overflow };
         let headers = host.read_headers()?;
@@ -185,12 +183,13 @@ fn lock(path: &Path) -> io::Result<File> {
     Ok(file)
 }
 
-/// Deletes what was left by anchors that crashed and were not started again.
-fn remove_stale_files(folder: &Path) -> io::Result<()> {
-    for entry in fs::read_dir(folder)?.flatten() {
+/// Deletes what was left by anchors that crashed and were not started again: the stale files that have
+/// the same folder and extension as `own`.
+fn remove_stale_files(own: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(own.parent().unwrap_or(own))?.flatten() {
         let age =
             entry.metadata().and_then(|it| it.modified()).ok().and_then(|at| at.elapsed().ok());
-        if entry.path().extension().is_some_and(|it| it == EXTENSION)
+        if entry.path().extension().is_some_and(|it| Some(it) == own.extension())
             && age > Some(STALE_AFTER)
             && let Ok(_unused) = lock(&entry.path())
         {
@@ -204,6 +203,7 @@ fn remove_stale_files(folder: &Path) -> io::Result<()> {
 mod tests {
     use std::fs::Permissions;
     use std::os::unix::fs::PermissionsExt;
+    use std::time::SystemTime;
 
     use super::*;
 
@@ -226,7 +226,7 @@ mod tests {
         }
         then(&mut host);
         let name = folder.join("crashed");
-        fs::copy(&host.path, name.with_extension(EXTENSION)).unwrap();
+        fs::copy(&host.path, &name).unwrap();
         name
     }
 
@@ -255,12 +255,28 @@ mod tests {
     }
 
     #[test]
+    fn the_stale_file_of_an_anchor_that_never_came_back_is_deleted_and_no_other() {
+        let folder = tempfile::tempdir().unwrap();
+        let leave = |name, age| {
+            let file = lock(&folder.path().join(name)).unwrap();
+            file.set_modified(SystemTime::now() - age).unwrap();
+            file
+        };
+        drop((leave("stale.kv", 2 * STALE_AFTER), leave("fresh.kv", Duration::ZERO)));
+        drop(leave("other.txt", 2 * STALE_AFTER));
+        let _running = leave("idle.kv", 2 * STALE_AFTER);
+        drop(HostFile::open(&folder.path().join("new.kv"), MODEL).unwrap());
+        assert!(!folder.path().join("stale.kv").exists());
+        assert_eq!(fs::read_dir(&folder).unwrap().count(), 3);
+    }
+
+    #[test]
     fn a_file_that_others_can_write_or_that_is_in_use_is_refused() {
         let folder = tempfile::tempdir().unwrap();
         let name = crashed(folder.path(), |_| {
             assert!(HostFile::open(&folder.path().join("running"), MODEL).is_err());
         });
-        fs::set_permissions(name.with_extension(EXTENSION), Permissions::from_mode(0o666)).unwrap();
+        fs::set_permissions(&name, Permissions::from_mode(0o666)).unwrap();
         assert!(HostFile::open(&name, MODEL).is_err());
     }
 }
