@@ -13,6 +13,7 @@ use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
 use clap::Parser;
+use sandbox::Entry;
 use tracing_subscriber::filter::{EnvFilter, LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
@@ -22,15 +23,17 @@ pub use crate::text::read_text;
 /// The exit code for settings that cannot be read, as clap has it. Restarting will not help.
 const MISUSE: u8 = 2;
 
-/// The work of unknown cost that the programs run in child processes.
-const SANDBOXED: &[sandbox::Entry] = &[
-    sandbox::Entry::of::<model::GrammarService>(),
-    sandbox::Entry::of::<chat_template::Renderer>(),
-];
+/// The work of unknown cost that a peer runs in child processes. It renders no chats, and leaving
+/// that service out keeps Jinja out of its program.
+pub const PEER_SERVICES: &[Entry] = &[Entry::of::<model::GrammarService>()];
+/// The same for a program that can load a target model.
+pub const SERVER_SERVICES: &[Entry] =
+    &[Entry::of::<model::GrammarService>(), Entry::of::<chat_template::Renderer>()];
 
 /// Parses the flags, the environment and the config file, calls `run`, and reports its error.
-pub fn main<Flags: Parser>(run: impl FnOnce(Flags) -> Result<()>) -> ExitCode {
-    sandbox::init(SANDBOXED);
+/// `services` are those that the program runs in the sandbox.
+pub fn main<Flags: Parser>(services: &[Entry], run: impl FnOnce(Flags) -> Result<()>) -> ExitCode {
+    sandbox::init(services);
     let program = Flags::command().arg(config::flag());
     let config = match Config::gather(&program) {
         Ok(config) => config,

@@ -33,7 +33,7 @@ enum Command {
 
 /// Runs the command that this process was given.
 pub fn main() -> ExitCode {
-    cli::main(|command| match command {
+    cli::main(cli::SERVER_SERVICES, |command| match command {
         Command::Up(flags) => Runtime::new()?.block_on(up::run(flags)),
         Command::Bench(flags) => Runtime::new()?.block_on(bench::run(flags)),
         Command::Chaos(flags) => Runtime::new()?.block_on(chaos::run(flags)),

@@ -87,7 +87,7 @@ enum Command {
 
 /// Drafts until the process is stopped, or every anchor has refused it.
 pub fn main() -> ExitCode {
-    cli::main(|flags: Flags| match &flags.command {
+    cli::main(cli::PEER_SERVICES, |flags: Flags| match &flags.command {
         #[cfg(unix)]
         Some(Command::WatchInput { activity, devices }) => watch(activity, input::devices(devices)),
         #[cfg(windows)]

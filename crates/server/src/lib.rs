@@ -71,7 +71,7 @@ struct External {
 
 /// Runs the command that this process was given.
 pub fn main() -> ExitCode {
-    cli::main(|command| match command {
+    cli::main(cli::SERVER_SERVICES, |command| match command {
         Command::Anchor(flags) => anchor::main(*flags),
         Command::Gateway(flags) => Runtime::new()?.block_on(gateway::run(flags)),
         Command::Status(flags) => Runtime::new()?.block_on(status::run(flags)),
