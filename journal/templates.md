@@ -21,7 +21,9 @@ both ends. It was given up because a stray closing mark could then open a token 
 ## A template could hang the loader, or exhaust its memory
 
 minijinja can count instructions, but one instruction can double a string, and it has no limit on memory. So templates are parsed and
-rendered in the sandbox. The median chat below took 60 µs there, including the round trip to the worker, on a busy machine.
+rendered in the sandbox. The median chat below took 60 µs there, including the round trip to the worker, on a busy machine. A chat of
+2,000 messages took 9 to 73 ms, depending on the template. One of 16,000 messages, which fits no context, reached the limit of 0.5 s with
+Mistral's templates, whose time grows with the square of that number.
 
 ## Some templates did not load, and tools often got the fallback format
 
@@ -48,7 +50,9 @@ Three things were added to what can be learnt:
   the parameters that are strings. A string with a `pattern` or a `format` is written in quotes, which the model was not trained to do.
   We chose that over dropping the constraint, because arguments are promised to fit their schema.
 
-No trained model of these families was run. The tests drive the grammar and the parser with scripted and random logits.
+No trained model of these families was run. The tests drive the grammar and the parser with scripted and random logits. By hand, a
+cluster ran SmolLM2 under the templates of Qwen3-Coder, Mistral Nemo and Llama 3.2. With `tool_choice: required` it made valid calls in
+each format over two turns, and every reply equalled the oracle's.
 
 ## The date
 

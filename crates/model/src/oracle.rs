@@ -50,7 +50,7 @@ pub fn fingerprint(model: &mut dyn Model) -> Fingerprint {
 }
 
 /// Adds every bit of `logits` to a digest, in whatever order they were listed.
-pub(crate) fn digest_logits(digest: &mut blake3::Hasher, logits: &Logits) {
+fn digest_logits(digest: &mut blake3::Hasher, logits: &Logits) {
     let mut by_token = logits.clone();
     by_token.sort_unstable_by_key(|&(token, _)| token);
     for (token, logit) in by_token {

@@ -12,14 +12,18 @@ use crate::{load, logits_after, random_text};
 /// The most tokens that a stream reaches here.
 const ROOM: usize = 512;
 
-fn bits(logits: &Logits) -> Vec<(Token, u32)> {
+pub(crate) fn bits(logits: &Logits) -> Vec<(Token, u32)> {
     assert!(logits.iter().all(|(_, logit)| logit.is_finite()));
     logits.iter().map(|&(token, logit)| (token, logit.to_bits())).collect()
 }
 
 /// Runs passes of random chunks and random trees for several streams. After each, it calls `check`
 /// with a few of the texts whose logits the pass computed.
-fn run_random_passes(model: &mut CpuTarget, seed: u64, mut check: impl FnMut(&[Token], &Logits)) {
+pub(crate) fn run_random_passes(
+    model: &mut CpuTarget,
+    seed: u64,
+    mut check: impl FnMut(&[Token], &Logits),
+) {
     let mut counter = 0;
     let mut below = |limit: usize| {
         counter += 1;

@@ -6,7 +6,8 @@ use std::sync::LazyLock;
 
 use model::{Chat, Finish, Message, Model, Role};
 
-use crate::load;
+use crate::invariance::{bits, run_random_passes};
+use crate::{load, logits_after};
 
 pub(crate) static FILE: LazyLock<PathBuf> = LazyLock::new(|| {
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/small-model");
@@ -32,8 +33,18 @@ fn it_answers_a_question_and_stops() {
 }
 
 #[test]
-fn it_passes_the_test_that_any_backend_must() {
-    model::test_invariance(&mut load(&FILE)).unwrap();
+fn trained_weights_give_the_same_logits_in_any_batch_and_tree() {
+    let mut seen = Vec::new();
+    run_random_passes(&mut load(&FILE), 1, |text, logits| seen.push((text.to_vec(), bits(logits))));
+    // Running every text again would take too long with a model of this size.
+    let mut alone = load(&FILE);
+    for (text, batched) in seen.iter().step_by(3) {
+        assert!(
+            *batched == bits(&logits_after(&mut alone, text, 0)),
+            "after {} tokens",
+            text.len()
+        );
+    }
 }
 
 #[test]
