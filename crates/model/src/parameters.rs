@@ -78,8 +78,9 @@ fn classify(schema: &Value, root: &Value, tags: &ParameterTags) -> Option<(Kind,
         _ if *schema == true || has_only(schema, &[]) => Kind::Anything,
         Some("boolean") if has_only(plain, &["type"]) => Kind::Boolean,
         Some("string") if has_only(plain, &["type", "minLength", "maxLength"]) => {
-            let least = plain["minLength"].as_u64().unwrap_or(0);
-            Kind::Text { least, most: plain["maxLength"].as_u64() }
+            // JSON may write a whole number as `2.0`.
+            let length = |keyword: &str| plain[keyword].as_f64().map(|it| it as u64);
+            Kind::Text { least: length("minLength").unwrap_or(0), most: length("maxLength") }
         }
         Some("string") | None if let Some(texts) = listed_texts(plain, tags) => Kind::OneOf(texts),
         _ => Kind::Json(with_definitions(schema, root)?),
@@ -101,7 +102,9 @@ fn without_null(schema: &Value) -> (Value, bool) {
         ([other, null] | [null, other], []) if *null == "null" => {
             let mut schema = schema.clone();
             schema["type"] = other.clone();
-            let is_nullable = schema.get("enum").or(schema.get("const")).is_none();
+            // These keywords constrain values of every type, so they may rule null out again.
+            let general = ["enum", "const", "allOf", "anyOf", "oneOf", "not", "if", "$ref"];
+            let is_nullable = general.iter().all(|keyword| schema.get(keyword).is_none());
             (schema, is_nullable)
         }
         (_, [other, null] | [null, other]) if is_null(null) && has_only(schema, &["anyOf"]) => {

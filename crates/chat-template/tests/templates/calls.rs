@@ -32,6 +32,7 @@ fn schema() -> Value {
             "shelf": {"$ref": "#/$defs/shelf"},
             "code": {"type": "string", "pattern": "^[0-9]{3}$"},
             "copies": {"type": ["integer", "null"], "minimum": 0, "maximum": 9},
+            "year": {"type": ["integer", "null"], "allOf": [{"type": "integer", "enum": [1815]}]},
             "urgent": {"type": "boolean"},
             "also": {"type": "array", "items": {"$ref": "#/$defs/shelf"}, "maxItems": 2},
         },
