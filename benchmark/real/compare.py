@@ -15,6 +15,7 @@ import itertools
 import json
 import os
 import random
+import shutil
 import statistics
 import subprocess
 import tempfile
@@ -93,9 +94,10 @@ def metric(prefix):
 def start_draftmesh(flags, stack, arm):
     has_peers, self_drafts = arm in ("mesh", "both"), arm in ("self-draft", "both")
     data = stack.enter_context(tempfile.TemporaryDirectory())
-    secrets = ["--secrets", flags.secrets]
+    # A copy, since a secrets folder can found only one cluster.
+    secrets = ["--secrets", shutil.copytree(flags.secrets, f"{data}/secrets")]
     command = [flags.draftmesh, "anchor", "--id", 0, "--anchors", f"0={LINK}", "--no-standby"]
-    command += ["--listen", LINK, "--metrics-listen", METRICS, "--data", data, *secrets]
+    command += ["--listen", LINK, "--metrics-listen", METRICS, "--data", f"{data}/ledger", *secrets]
     command += ["--peer-listen", "0.0.0.0:7200" if has_peers else "127.0.0.1:0"]
     command += ["--model", flags.target, "--threads", flags.threads]
     # A caller may not fill the whole cache, so there is room for more chats than it will hold.
