@@ -10,7 +10,6 @@ use model::{BlockId, Model, Segment, Token};
 
 const STREAMS: [usize; 11] = [1, 2, 4, 8, 16, 32, 64, 96, 128, 192, 256];
 const PROMPT_TOKENS: usize = 512;
-const REPEATS: usize = 5;
 
 fn main() -> Result<(), Box<dyn Error>> {
     let [_, file, threads, set @ ..] = &std::env::args().collect::<Vec<_>>()[..] else {
@@ -25,27 +24,31 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     // All the streams continue the one prompt, each in a last block of its own.
     let shared = (PROMPT_TOKENS / model.block_tokens()) as u32;
-    let segment = |stream: usize, cached: usize, tokens: usize| Segment {
+    let segment = |stream: usize, cached: usize, tokens: usize, repeat: usize| Segment {
         blocks: (0..shared).chain([shared + stream as u32]).map(BlockId).collect(),
         cached,
-        tokens: (0..tokens).map(|index| Token(256 + (stream + index) as u32)).collect(),
+        tokens: (0..tokens)
+            .map(|index| Token(256 * (1 + repeat as u32) + (stream + index) as u32))
+            .collect(),
         drafts: Vec::new(),
         samples: true,
     };
-    let prefill = median_ms(&mut model, &[segment(0, 0, PROMPT_TOKENS)], 3);
+    let prefill = median_ms(&mut model, 3, |repeat| vec![segment(0, 0, PROMPT_TOKENS, repeat)]);
     print!("{} prefill {:.2} a token;", instructions.name(), prefill / PROMPT_TOKENS as f64);
     for streams in STREAMS {
-        let batch: Vec<_> = (0..streams).map(|stream| segment(stream, PROMPT_TOKENS, 1)).collect();
-        print!(" {streams}: {:.1}", median_ms(&mut model, &batch, REPEATS));
+        let batch =
+            |repeat| (0..streams).map(|stream| segment(stream, PROMPT_TOKENS, 1, repeat)).collect();
+        print!(" {streams}: {:.1}", median_ms(&mut model, (64 / streams).max(3), batch));
     }
     println!();
     Ok(())
 }
 
-fn median_ms(model: &mut CpuTarget, batch: &[Segment], repeats: usize) -> f64 {
-    let time = |_| {
-        let began = Instant::now();
-        model.forward(batch);
+/// Each repeat has other tokens, which choose other experts.
+fn median_ms(model: &mut CpuTarget, repeats: usize, batch: impl Fn(usize) -> Vec<Segment>) -> f64 {
+    let time = |repeat| {
+        let (batch, began) = (batch(repeat), Instant::now());
+        model.forward(&batch);
         began.elapsed()
     };
     let mut times: Vec<_> = (0..repeats).map(time).collect();
