@@ -7,7 +7,6 @@ use std::sync::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
-use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder, Yield};
 
 /// A step is cut into about this many jobs for each thread, so that the others can help a slow one.
@@ -41,11 +40,7 @@ impl Threads {
             // The last to arrive leads. A thread that began to poll in the middle of a job would
             // never finish that job.
             if polling.fetch_add(1, Relaxed) + 1 < self.count {
-                while !is_done.load(Relaxed) {
-                    if rayon::yield_now() == Some(Yield::Idle) {
-                        std::thread::yield_now();
-                    }
-                }
+                poll_while(|| !is_done.load(Relaxed));
                 return None;
             }
             let work = work.lock().expect("one thread leads").take().expect("one thread leads");
@@ -75,13 +70,54 @@ impl Threads {
         size: usize,
         work: impl Fn(usize, &mut [T]) + Sync,
     ) {
-        let work = |(index, chunk): (usize, &mut [T])| work(index, chunk);
-        if is_large && self.count > 1 {
-            let each = items.len().div_ceil(size * self.count * JOBS_PER_THREAD).max(1);
-            let chunks = items.par_chunks_mut(size).enumerate();
-            chunks.with_min_len(each).with_max_len(each).for_each(work);
-        } else {
-            items.chunks_mut(size).enumerate().for_each(work);
+        let chunks = items.len().div_ceil(size);
+        let jobs = if is_large && self.count > 1 { self.count * JOBS_PER_THREAD } else { 1 };
+        share(items, size, 0, chunks.div_ceil(jobs), &work);
+    }
+}
+
+/// Halves `items` until a job has at most `most` chunks. The first chunk has the index `first`.
+fn share<T: Send>(
+    items: &mut [T],
+    size: usize,
+    first: usize,
+    most: usize,
+    work: &(impl Fn(usize, &mut [T]) + Sync),
+) {
+    let chunks = items.len().div_ceil(size);
+    if chunks <= most {
+        return (first..).zip(items.chunks_mut(size)).for_each(|(index, chunk)| work(index, chunk));
+    }
+    let (left, right) = items.split_at_mut(chunks / 2 * size);
+    join(
+        || share(left, size, first, most, work),
+        || share(right, size, first + chunks / 2, most, work),
+    );
+}
+
+/// Like [`rayon::join`], but this thread stays awake while it waits for another to finish `right`.
+/// Waking a thread takes longer than most jobs do, above all in a virtual machine.
+fn join(left: impl FnOnce() + Send, right: impl FnOnce() + Send) {
+    let is_running = AtomicBool::new(false);
+    rayon::join(
+        || {
+            left();
+            poll_while(|| is_running.load(Relaxed));
+        },
+        || {
+            is_running.store(true, Relaxed);
+            let result = catch_unwind(AssertUnwindSafe(right));
+            is_running.store(false, Relaxed);
+            result.unwrap_or_else(|panic| resume_unwind(panic));
+        },
+    );
+}
+
+/// Runs any jobs that are waiting, for as long as `condition` holds.
+fn poll_while(condition: impl Fn() -> bool) {
+    while condition() {
+        if rayon::yield_now() == Some(Yield::Idle) {
+            std::thread::yield_now();
         }
     }
 }
