@@ -11,6 +11,8 @@
 
 /// How the scheduler compares streams, and how much drafts may cost them.
 pub(crate) mod passes {
+    use crate::seconds::Seconds;
+
     /// Chosen. The share of the difference by which one pass moves a running average.
     pub(crate) const SMOOTHING: f32 = 0.03;
     /// Chosen. No one knows when a reply will end, so each is treated as if it had this many tokens
@@ -31,6 +33,10 @@ pub(crate) mod passes {
     /// Derived. An account may prefill this many tokens beyond its share: one prompt of the usual
     /// greatest length.
     pub(crate) const PREFILL_BURST_TOKENS: f32 = 8192.0;
+    /// Derived. The most time that a pass usually spends on prefill. A failover should take under 2 s
+    /// on a CPU: half a second to notice it, and three passes with their decoding. Those are the pass
+    /// that was lost, the one that the new owner is running, and the stream's own.
+    pub(crate) const LONGEST_PREFILL: Seconds = Seconds(0.3);
     /// Chosen. A pause in the middle of a reply counts this many times as much as the same wait for
     /// a first token.
     pub(crate) const MOVED_STREAM_WEIGHT: f32 = 4.0;

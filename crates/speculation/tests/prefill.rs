@@ -12,10 +12,11 @@ use stand_in::{Target, Weights};
 
 const SECOND: Duration = Duration::from_secs(1);
 
-/// An anchor at the reference cost, with no peers, in virtual time.
+/// An anchor with no peers, in virtual time. It pays the reference cost unless that is changed.
 struct Anchor {
     engine: Engine,
     model: Target,
+    cost: Cost,
     now: Instant,
     streams: u128,
     /// When each stream had its first token here, and how many it has had.
@@ -30,7 +31,8 @@ impl Anchor {
         let cache = KvCache::new(model.weights_fingerprint(), model.block_tokens(), cache_tokens);
         let engine = Engine::new(Policy::default(), model.tokenizer(), cache, probe_text);
         let (now, (heard, longest_pass)) = (Instant::now() + 60 * SECOND, Default::default());
-        Self { engine, model, now, streams: 0, heard, longest_pass }
+        let cost = Cost::named("reference").unwrap();
+        Self { engine, model, cost, now, streams: 0, heard, longest_pass }
     }
 
     /// One that has learned its costs, and is decoding a long reply for account 0.
@@ -75,7 +77,7 @@ impl Anchor {
 
     fn pass(&mut self) {
         let plan = self.engine.plan(self.now).expect("there is work");
-        let time = Cost::named("reference").unwrap().pass(plan.tokens(), plan.context_tokens());
+        let time = self.cost.pass(plan.tokens(), plan.context_tokens());
         (self.now, self.longest_pass) = (self.now + time, self.longest_pass.max(time));
         for verified in self.engine.advance(plan.run(&mut self.model), time, self.now).verified {
             self.heard.entry(verified.stream).or_insert((self.now, 0)).1 += verified.tokens.len();
@@ -130,6 +132,18 @@ fn a_backlog_is_worked_off_at_nearly_the_models_full_speed() {
     let time: Duration = streams.into_iter().map(|it| anchor.time_to_first_token(it)).sum();
     // The tokens alone cost 5.04 s.
     assert!(time < 6 * SECOND && anchor.longest_pass < SECOND / 2, "{time:?}");
+}
+
+#[test]
+fn on_a_cpu_a_long_prompt_pauses_no_reply_for_half_a_second() {
+    let mut anchor = Anchor::cold(400_000);
+    anchor.cost = Cost { pass_ms: 60.0, token_ms: 5.0, ..anchor.cost };
+    anchor.start(0, 200, 6_000);
+    anchor.run_for(5 * SECOND);
+    let long = anchor.start(1, 4_000, 8);
+    // The tokens alone cost 20 s.
+    assert!(anchor.time_to_first_token(long) < 26 * SECOND);
+    assert!(anchor.longest_pass < SECOND / 2, "{:?}", anchor.longest_pass);
 }
 
 #[test]
