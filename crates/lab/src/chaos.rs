@@ -54,7 +54,14 @@ pub struct Settings {
 /// Returns the path of the history, which is in the cluster's folder.
 pub async fn run(settings: Settings) -> Result<PathBuf> {
     let Settings { cluster: mut layout, other_program, load, faults, erasure_wait } = settings;
-    let setup = Setup { seed: layout.seed, load, anchors: 3, grace: GRACE, retention: RETENTION };
+    let setup = Setup {
+        seed: layout.seed,
+        load,
+        anchors: 3,
+        grace: GRACE,
+        retention: RETENTION,
+        prefill_tokens_per_s: None,
+    };
     (layout.anchors, layout.gateways) = (3, GATEWAYS);
     layout.anchor_flags.push(format!("--grace={}s", GRACE / 1_000));
     layout.anchor_flags.push(format!("--retention={}s", RETENTION / 1_000));

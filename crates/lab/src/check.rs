@@ -4,6 +4,7 @@
 //! no clock, file or socket.
 
 mod nodes;
+mod real_model;
 mod responses;
 mod service;
 #[cfg(test)]

@@ -8,6 +8,7 @@ mod violation;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Write};
+use std::num::NonZero;
 use std::path::Path;
 use std::sync::Mutex;
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -58,6 +59,9 @@ pub struct Setup {
     pub grace: Millis,
     /// The anchors' `--retention`.
     pub retention: Millis,
+    /// For a real model, how fast one anchor prefills. It changes three of the limits on time.
+    #[serde(default)]
+    pub prefill_tokens_per_s: Option<NonZero<u32>>,
 }
 
 /// How much traffic there is.

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use super::{LONGEST_PAUSE, Report, Rule, outages_of};
+use super::{LONGEST_PAUSE, Report, Rule, outages_of, real_model};
 use crate::history::{Attempt, Behaviour, Chat, Ending, Fault, Harm, History, Load, Millis};
 
 /// How late a cluster may be in ending an abandoned stream, or in erasing a finished one.
@@ -153,7 +153,9 @@ impl Case<'_> {
                 Harm::Quorum | Harm::Restart | Harm::Gateway(_) | Harm::GatewayStall(_)
             ) && fault.touches(&lately)
         });
-        (matches!(history.setup.load, Load::Quiet | Load::Peak) && !orphans)
+        let is_excused =
+            || orphans || real_model::had_a_backlog(history, self.chat.caller, attempt);
+        (matches!(history.setup.load, Load::Quiet | Load::Peak) && !is_excused())
             .then_some((Rule::Available, "turned away though there was room"))
     }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
 use super::responses::GENERATING;
-use super::{AFTERMATH, LONGEST_PAUSE, Report, Rule, outages_of};
+use super::{AFTERMATH, LONGEST_PAUSE, Report, Rule, outages_of, real_model};
 use crate::history::{
     Attempt, Behaviour, Chat, Ending, FIRST_PROBE, Fault, Harm, History, Load, Millis,
 };
@@ -55,7 +55,8 @@ fn gaps(history: &History, report: &mut Report) {
             for (_, longest) in report.faults.iter_mut().filter(|(f, _)| f.touches(&gap)) {
                 *longest = length.max(*longest);
             }
-            let limit = gap_limit(history, &gap);
+            let limit =
+                gap_limit(history, &gap).max(real_model::gap_limit(history, &gap).unwrap_or(0));
             if length > limit && !is_excused(history, chat, &gap, limit) {
                 let seen = format!("chat {}: a gap of {length} ms", chat.number);
                 report.broken(Rule::ShortGaps, *gap.end(), seen);
@@ -92,11 +93,15 @@ fn gap_limit(history: &History, gap: &RangeInclusive<Millis>) -> Millis {
 fn first_wait(history: &History, chat: &Chat) -> Option<RangeInclusive<Millis>> {
     let streams = chat.behaviour == Behaviour::Stock && chat.body["stream"] == true;
     let attempt = chat.attempts.first().filter(|_| streams)?;
-    let end = match history.setup.load {
-        Load::Tiny | Load::Quiet => attempt.events.first().map(|event| event.at),
-        Load::Peak | Load::Overload => attempt.head.map(|head| head.at),
+    let (prefill, end) = match history.setup.load {
+        Load::Tiny | Load::Quiet => {
+            let first = attempt.events.first().map(|event| event.at);
+            (first.map_or(0, |_| real_model::prefill_time(history, chat)), first)
+        }
+        Load::Peak | Load::Overload => (0, attempt.head.map(|head| head.at)),
     };
-    Some(attempt.sent..=end.unwrap_or(attempt.ended))
+    let end = end.unwrap_or(attempt.ended);
+    Some((attempt.sent + prefill).min(end)..=end)
 }
 
 /// Each span in which a client waited for its next event, or for the end of its reply.

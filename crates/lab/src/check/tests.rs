@@ -8,8 +8,14 @@ use crate::history::{
 };
 
 const WORDS: [&str; 4] = ["a", "", "é", "z"];
-const SETUP: Setup =
-    Setup { seed: 0, load: Load::Quiet, anchors: 3, grace: 10_000, retention: 30_000 };
+const SETUP: Setup = Setup {
+    seed: 0,
+    load: Load::Quiet,
+    anchors: 3,
+    grace: 10_000,
+    retention: 30_000,
+    prefill_tokens_per_s: None,
+};
 
 /// Gets these events of the one true reply, 10 ms apart.
 fn read(sent: Millis, ids: RangeInclusive<u64>, ending: Ending) -> Attempt {
@@ -266,6 +272,48 @@ fn the_wait_for_a_first_token_is_a_gap_and_a_later_outage_does_not_excuse_it() {
     let judged = |from| broken_in(&history([late.clone()], &[fault(Harm::Unbounded, from, 1_100)]));
     assert_eq!(judged(1_000), []);
     assert_eq!(judged(1_001), [Rule::ShortGaps]);
+}
+
+/// What is broken by a real model that prefills 400 tokens a second, and so 100 for each caller.
+fn broken_by_real_model(chats: impl Into<Vec<Chat>>, faults: &[Fault]) -> Vec<Rule> {
+    let mut history = history(chats, faults);
+    history.setup.prefill_tokens_per_s = 400.try_into().ok();
+    broken_in(&history)
+}
+
+/// A stock client whose prompt is taken for `tokens`, and who has its whole reply at this time.
+fn served_at(tokens: usize, at: Millis) -> Chat {
+    let mut chat = chat(Behaviour::Stock, [Attempt { sent: 0, ..paced([at; 4]) }]);
+    chat.body = serde_json::json!({"stream": true, "messages": "a".repeat(3 * tokens - 2)});
+    chat
+}
+
+#[test]
+fn a_real_model_may_pause_for_two_seconds_at_a_fault_and_for_one_otherwise() {
+    for (faults, limit) in [(vec![], 1_000), (vec![fault(Harm::OneAnchor, 0, 9_000)], 2_000)] {
+        for (gap, expected) in [(limit, &[][..]), (limit + 1, &[Rule::ShortGaps])] {
+            let stock = chat(Behaviour::Stock, [Attempt { sent: 0, ..paced([0, 0, gap, gap]) }]);
+            assert_eq!(broken_by_real_model([stock], &faults), expected);
+        }
+    }
+}
+
+#[test]
+fn a_real_models_first_token_may_be_late_only_by_its_own_prefill() {
+    assert_eq!(broken_by_real_model([served_at(500, 6_000)], &[]), []);
+    assert_eq!(broken_by_real_model([served_at(500, 6_001)], &[]), [Rule::ShortGaps]);
+}
+
+#[test]
+fn a_real_model_may_refuse_only_a_caller_whose_own_prompts_fill_the_queues() {
+    let refusal = |tokens, caller, at| {
+        let refused = Chat { caller, ..chat(Behaviour::Stock, [answered(at, None, 429)]) };
+        broken_by_real_model([served_at(tokens, 6_000), refused], &[])
+    };
+    assert_eq!(refusal(1_001, 0, 100), []);
+    for broken in [refusal(1_000, 0, 100), refusal(1_001, 1, 100), refusal(1_001, 0, 6_001)] {
+        assert_eq!(broken, [Rule::Available]);
+    }
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! `draftmesh chaos`: faults under load, and a check of what the clients saw.
 
 use std::fs::{self, File};
+use std::num::NonZero;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -92,6 +93,9 @@ struct Remote {
     /// The model to ask for.
     #[arg(long, value_name = "NAME", default_value = "stand-in")]
     model_name: String,
+    /// For a real model: how fast one anchor prefills, which the check then allows for.
+    #[arg(long, value_name = "RATE")]
+    prefill_tokens_per_s: Option<NonZero<u32>>,
     /// Where to write the history.
     #[arg(long, value_name = "FILE")]
     history: PathBuf,
@@ -180,7 +184,9 @@ async fn send_load(remote: Remote) -> Result<()> {
     let mut client = Client::new(&urls, &api_keys).asking_for(&remote.model_name);
     client.http.tls = tls;
     let recorder = Arc::new(Mutex::new(File::create(history).context("--history")?));
-    let users = Users::new(client, Setup { seed, load, anchors, grace, retention }, recorder);
+    let prefill_tokens_per_s = remote.prefill_tokens_per_s;
+    let setup = Setup { seed, load, anchors, grace, retention, prefill_tokens_per_s };
+    let users = Users::new(client, setup, recorder);
     let stop = CancellationToken::new();
     let traffic = tokio::spawn(Arc::new(users).run(stop.clone()));
     tokio::time::sleep(duration).await;

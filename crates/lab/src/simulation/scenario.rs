@@ -38,7 +38,14 @@ pub(super) fn run(seed: u64, monitor: Monitor) {
     let anchors = if rng.random_ratio(1, 8) { 5 } else { 3 };
     // The retention time is short, since it also decides how often the ledger takes a snapshot.
     let retention = 1_000 * rng.random_range(6..20);
-    let setup = Setup { seed, load: Load::Tiny, anchors, grace: GRACE, retention };
+    let setup = Setup {
+        seed,
+        load: Load::Tiny,
+        anchors,
+        grace: GRACE,
+        retention,
+        prefill_tokens_per_s: None,
+    };
     tracing::info!(?setup);
     let cluster = Cluster::new(setup, StdRng::from_rng(&mut rng), monitor);
     // It is not dropped after a panic, since a poisoned lock would turn that into an abort.
