@@ -37,6 +37,15 @@ pub use self::workers::GrammarWorkers;
 use self::workers::Workers;
 use crate::{Token, Vocabulary};
 
+/// Whose share of the workers a reply uses.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Tenant {
+    /// An account's grammars can delay one another, but seldom another account's.
+    pub account: u64,
+    /// Accounts that anyone can have many of form one group, with one account's share between them.
+    pub group: u64,
+}
+
 /// A reply's place in its grammar. A *path* is a list of draft tokens that might follow the reply.
 ///
 /// A clone always stands where the original does, and cannot move it.
@@ -55,9 +64,9 @@ impl Grammar {
         Self { session: workers.open(source), workers, waits: true, is_clone: false }
     }
 
-    pub(crate) fn never_wait(&mut self, account: u64) {
+    pub(crate) fn never_wait(&mut self, tenant: Tenant) {
         self.waits = false;
-        self.workers.with(self.session, |session| session.account = account);
+        self.workers.with(self.session, |session| session.tenant = tenant);
     }
 
     /// Has the masks after these paths computed in the background.

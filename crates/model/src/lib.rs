@@ -30,7 +30,7 @@ pub use call_format::{CallFormat, CallId, ParameterTags, TextParameter};
 pub use chat::{Chat, DEFAULT_MAX_TOKENS, Finish, Request, Unservable};
 pub use clock::{Clock, SimulatedClock};
 pub use draft::{DraftModel, DraftToken};
-pub use grammar::{Grammar, GrammarService, GrammarWorkers, Trial, TrialError};
+pub use grammar::{Grammar, GrammarService, GrammarWorkers, Tenant, Trial, TrialError};
 pub use logprobs::{Logprobs, MAX_TOP_LOGPROBS};
 pub use message::{Message, Role, ToolCall};
 pub use oracle::{Reply, fingerprint, generate};

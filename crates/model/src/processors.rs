@@ -7,7 +7,7 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 
-use crate::grammar::Grammar;
+use crate::grammar::{Grammar, Tenant};
 use crate::pass::are_finite;
 use crate::{Finish, Logits, Sampling, Token, Vocabulary, noise};
 
@@ -171,11 +171,11 @@ impl Sampler {
         self.state.as_ref()?.grammar.as_ref()
     }
 
-    /// Makes the grammar return at once where it would wait for a mask, and names the account whose
+    /// Makes the grammar return at once where it would wait for a mask, and says whose
     /// share of the grammar workers this reply uses. Call it before any other method.
-    pub fn never_wait(&mut self, account: u64) {
+    pub fn never_wait(&mut self, tenant: Tenant) {
         if let Some(grammar) = self.state.as_mut().and_then(|state| state.grammar.as_mut()) {
-            grammar.never_wait(account);
+            grammar.never_wait(tenant);
         }
     }
 

@@ -8,7 +8,9 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
 
-use model::{DraftNode, Finish, Grammar, Logits, Logprobs, Request, Sampler, Token, Tokenizer};
+use model::{
+    DraftNode, Finish, Grammar, Logits, Logprobs, Request, Sampler, Tenant, Token, Tokenizer,
+};
 use protocol::AccountId;
 
 /// Only one of the two uses it at a time, so the lock is never waited for.
@@ -33,7 +35,7 @@ impl StreamSampler {
         account: AccountId,
     ) -> Self {
         let mut sampler = request.sampler(tokenizer, reply);
-        sampler.never_wait(account.0);
+        sampler.never_wait(Tenant { account: account.0, group: account.group().0 });
         // Compiling, and replaying a moved stream's reply, can then overlap its prefill.
         sampler.grammar().inspect(|grammar| grammar.prefetch([Vec::new()]));
         Self(Arc::new(Mutex::new(State {

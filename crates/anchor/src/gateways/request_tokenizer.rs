@@ -43,6 +43,8 @@ pub struct RequestTokenizer {
     /// trial that is running takes a process.
     quick_trials: FairQueue,
     full_trials: FairQueue,
+    /// Patrons' addresses take turns here, for the one key's share of quick trials that all have.
+    patrons_trials: FairQueue,
 }
 
 impl RequestTokenizer {
@@ -61,6 +63,7 @@ impl RequestTokenizer {
             long,
             quick_trials: FairQueue::new(2048, 4).half_per_account(),
             full_trials: FairQueue::new(512, 2).half_per_account(),
+            patrons_trials: FairQueue::new(1024, 2).half_per_account(),
         }
     }
 
@@ -77,7 +80,7 @@ impl RequestTokenizer {
         let tokenized = queue.run(opening.account, self.tokenize(opening.clone())).await;
         let (request, common_tokens) = tokenized.unwrap_or(Err(BUSY))?;
         // A stream that can only be resumed had its trial when it began.
-        if request.processors.grammar.is_some() && !opening.resuming {
+        if !opening.resuming && Trial::is_needed(&request, &*self.tokenizer) {
             self.try_grammar(&opening, &Arc::new(request.clone())).await?;
         }
         Ok(StreamRequest::new(&opening, request, common_tokens))
@@ -108,12 +111,17 @@ impl RequestTokenizer {
         // Unlike `BUSY`, this is not retried on another anchor.
         let full = || Err(Refusal::Full { retry_after: FULL_TRIAL_WAIT });
         let deadline = Instant::now() + FULL_TRIAL_WAIT;
-        let quick = self.quick_trials.run(opening.account, run(Trial::Quick)).await;
+        let account = opening.account;
+        let quick = self.quick_trials.run(account.group(), run(Trial::Quick));
+        let quick = match account.is_patrons() {
+            true => self.patrons_trials.run(account, quick).await.flatten(),
+            false => quick.await,
+        };
         let mut verdict = quick.unwrap_or_else(full)?;
         if let Err(TrialError::OutOfTime(_)) = verdict {
             let is_late = || Instant::now() > deadline;
             let in_time = async { if is_late() { full() } else { run(Trial::Full).await } };
-            verdict = self.full_trials.run(opening.account, in_time).await.unwrap_or_else(full)?;
+            verdict = self.full_trials.run(account.group(), in_time).await.unwrap_or_else(full)?;
         }
         verdict.map_err(|error| match error {
             TrialError::Unavailable(error) => {

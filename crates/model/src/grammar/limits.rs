@@ -31,10 +31,14 @@ impl GrammarLimits {
         }
     }
 
-    /// Enough for nearly every real schema.
+    /// Enough to compile and try nearly every real schema. An account whose running reply takes
+    /// longer over one call is kept apart from other accounts.
+    pub(super) fn ordinary_time(self) -> Duration {
+        Duration::from_millis(10) + self.mask_time * TRIAL_MASKS
+    }
+
     pub(super) fn quick_trial(self) -> Limits {
-        let cpu_time = Duration::from_millis(10) + self.mask_time * TRIAL_MASKS;
-        Limits { cpu_time, heap_bytes: self.reply_bytes }
+        Limits { cpu_time: self.ordinary_time(), heap_bytes: self.reply_bytes }
     }
 
     /// A schema that needs more than this is refused.

@@ -1,28 +1,30 @@
 //! Which worker a reply uses.
 //!
 //! Stopping a costly grammar kills its worker, and that worker's other replies pause while they are
-//! compiled again. So accounts share a worker only when there are too few to go round, and an
-//! account whose grammar has passed a limit is then kept apart from those whose grammars have not.
+//! compiled again. So accounts share a worker only when there are too few to go round, and then
+//! within their own group if they can. An account whose grammar has been costly becomes a *suspect*,
+//! and is moved away from the others.
 
 use std::collections::VecDeque;
 
-use super::limits::WORKERS;
+use super::Tenant;
+use super::limits::{GrammarLimits, WORKERS};
 use super::session::Session;
 
-/// Where suspects go when no other worker is free for them. No one else is placed here.
+/// For replies that may share none of the other workers.
 pub(super) const QUARANTINE: usize = WORKERS - 1;
 const REMEMBERED_SUSPECTS: usize = 1024;
 /// Replies with the same grammar are spread over more workers once this many share one.
 const CROWD: usize = 16;
 
-/// The accounts whose running grammars have most recently passed a limit.
+/// The most recent first.
 #[derive(Default)]
-pub(super) struct Suspects(VecDeque<u64>);
+pub(super) struct Suspects(VecDeque<Tenant>);
 
 impl Suspects {
-    pub(super) fn add(&mut self, account: u64) {
-        self.0.retain(|&known| known != account);
-        self.0.push_front(account);
+    pub(super) fn add(&mut self, tenant: Tenant) {
+        self.0.retain(|&known| known != tenant);
+        self.0.push_front(tenant);
         self.0.truncate(REMEMBERED_SUSPECTS);
     }
 }
@@ -31,9 +33,11 @@ impl Suspects {
 #[derive(Clone, Copy, Default)]
 struct Occupants {
     replies: usize,
-    /// Those of the reply's own account, and those of them that have its grammar.
+    /// Those of the reply's group, those of its own account, and those that also have its grammar.
+    of_group: usize,
     own: usize,
     same_grammar: usize,
+    heap_bytes: usize,
     has_suspect: bool,
 }
 
@@ -42,28 +46,36 @@ pub(super) fn choose<'a>(
     reply: &Session,
     sessions: impl Iterator<Item = &'a Session>,
     suspects: &Suspects,
+    limits: GrammarLimits,
 ) -> usize {
     let mut workers = [Occupants::default(); QUARANTINE];
     for other in sessions {
         let Some(worker) = other.worker.and_then(|at| workers.get_mut(at)) else { continue };
-        let is_own = other.account == reply.account;
+        let is_own = other.tenant == reply.tenant;
         // A suspect never shares these workers, so the first occupant speaks for all.
-        worker.has_suspect |= worker.replies == 0 && suspects.0.contains(&other.account);
+        worker.has_suspect |= worker.replies == 0 && suspects.0.contains(&other.tenant);
         worker.replies += 1;
+        worker.of_group += usize::from(other.tenant.group == reply.tenant.group);
         worker.own += usize::from(is_own);
         worker.same_grammar += usize::from(is_own && other.source == reply.source);
+        worker.heap_bytes += other.heap_bytes();
     }
+    let has_room = |it: &Occupants| it.heap_bytes < limits.worker_bytes() / 2;
     let count = |is: fn(&Occupants) -> bool| workers.iter().filter(|it| is(it)).count();
     let emptiest = |is: &dyn Fn(&Occupants) -> bool| {
-        (0..QUARANTINE).filter(|&at| is(&workers[at])).min_by_key(|&at| workers[at].replies)
+        let load = |&at: &usize| (!has_room(&workers[at]), workers[at].replies);
+        (0..QUARANTINE).filter(|&at| is(&workers[at])).min_by_key(load)
     };
-    // An account may hold as many workers as it leaves idle: about half of them, if it is alone.
-    let may_take_more = count(|it| it.own > 0) < count(|it| it.replies == 0);
-    let is_suspect = suspects.0.contains(&reply.account);
-    emptiest(&|it| it.same_grammar == it.replies && (1..CROWD).contains(&it.replies))
+    // A group may hold as many workers as it leaves idle: about half of them, if it is alone.
+    let may_take_more = count(|it| it.of_group > 0) < count(|it| it.replies == 0);
+    let may_share = |it: &Occupants| !it.has_suspect && !suspects.0.contains(&reply.tenant);
+    // Otherwise a group could reach every worker in turn, by sending one new account after another.
+    let is_confined = reply.tenant.group != reply.tenant.account && count(|it| it.of_group > 0) > 0;
+    let can_gather = |it: &Occupants| (1..CROWD).contains(&it.replies) && has_room(it);
+    emptiest(&|it| it.same_grammar == it.replies && can_gather(it))
         .or_else(|| emptiest(&|it| it.replies == 0 && may_take_more))
         .or_else(|| emptiest(&|it| it.own == it.replies && it.own > 0))
-        .or_else(|| emptiest(&|it| !is_suspect && !it.has_suspect))
+        .or_else(|| emptiest(&|it| may_share(it) && (it.of_group > 0 || !is_confined)))
         .unwrap_or(QUARANTINE)
 }
 
@@ -81,11 +93,12 @@ mod tests {
 
     impl Rig {
         /// Places replies whose grammars all differ, and returns the workers that they use.
-        fn place(&mut self, account: u64, replies: usize) -> BTreeSet<usize> {
+        fn place(&mut self, tenant: Tenant, replies: usize) -> BTreeSet<usize> {
             let place = |_| {
                 let mut session = Session::new(&self.sessions.len().to_string());
-                session.account = account;
-                let worker = choose(&session, self.sessions.iter(), &self.suspects);
+                session.tenant = tenant;
+                let limits = GrammarLimits::new(1000);
+                let worker = choose(&session, self.sessions.iter(), &self.suspects, limits);
                 session.worker = Some(worker);
                 self.sessions.push(session);
                 worker
@@ -94,24 +107,39 @@ mod tests {
         }
     }
 
+    fn key(account: u64) -> Tenant {
+        Tenant { account, group: account }
+    }
+
     #[test]
-    fn an_account_with_hundreds_of_replies_leaves_workers_for_others() {
+    fn neither_a_key_with_hundreds_of_replies_nor_hundreds_of_patrons_take_every_worker() {
         let mut rig = Rig::default();
-        let [first, second, third] = [1, 2, 3].map(|account| rig.place(account, 300));
-        assert!(first.len() > 1);
-        assert!(first.is_disjoint(&second) && first.is_disjoint(&third));
-        assert!(second.is_disjoint(&third));
+        let patrons = (100..400).flat_map(|account| rig.place(Tenant { account, group: 0 }, 1));
+        let patrons: BTreeSet<_> = patrons.collect();
+        let [first, second] = [1, 2].map(|account| rig.place(key(account), 300));
+        assert!(patrons.len() > 1 && first.len() > 1);
+        assert!(patrons.is_disjoint(&first) && patrons.is_disjoint(&second));
+        assert!(first.is_disjoint(&second));
+    }
+
+    #[test]
+    fn patrons_who_become_suspects_one_after_another_never_reach_a_keys_worker() {
+        let mut rig = Rig::default();
+        let of_key = rig.place(key(1), 10);
+        for patron in (100..200).map(|account| Tenant { account, group: 0 }) {
+            assert!(rig.place(patron, 1).is_disjoint(&of_key));
+            rig.suspects.add(patron);
+        }
     }
 
     #[test]
     fn a_crowd_of_accounts_never_shares_a_worker_with_a_suspect() {
         let mut rig = Rig::default();
-        [0, 1].into_iter().for_each(|account| rig.suspects.add(account));
-        let early = rig.place(0, 1);
-        let crowd: BTreeSet<_> = (2..100).flat_map(|account| rig.place(account, 2)).collect();
-        let late = rig.place(1, 50);
-        assert!(
-            crowd.len() == WORKERS - 2 && crowd.is_disjoint(&early) && crowd.is_disjoint(&late)
-        );
+        [0, 1].into_iter().for_each(|account| rig.suspects.add(key(account)));
+        let early = rig.place(key(0), 1);
+        let crowd: BTreeSet<_> = (2..100).flat_map(|account| rig.place(key(account), 2)).collect();
+        let late = rig.place(key(1), 50);
+        assert_eq!(crowd.len(), WORKERS - 2);
+        assert!(crowd.is_disjoint(&early) && crowd.is_disjoint(&late));
     }
 }

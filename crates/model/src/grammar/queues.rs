@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use sandbox::{Stopped, Usage};
 
+use super::Tenant;
 use super::limits::{GrammarLimits, WORKERS};
 use super::placement::{self, Suspects};
 use super::service::{CursorId, Request, Response};
@@ -84,10 +85,14 @@ impl Queues {
     pub(super) fn enqueue(&mut self, id: SessionId) {
         let session = &self.sessions[&id];
         if session.has_questions() {
-            let choose = || placement::choose(session, self.sessions.values(), &self.suspects);
+            let choose =
+                || placement::choose(session, self.sessions.values(), &self.suspects, self.limits);
             let worker = session.worker.unwrap_or_else(choose);
+            // Compiling may take a while, so replies that are already running go first.
+            let cost =
+                session.cursor.as_ref().map_or(self.limits.ordinary_time(), |_| session.last_cost);
             let queue = &mut self.of_workers[worker];
-            queue.turns.entry(id).or_insert(queue.clock + session.last_cost);
+            queue.turns.entry(id).or_insert(queue.clock + cost);
             self.session(id).worker = Some(worker);
         }
     }
@@ -138,6 +143,7 @@ impl Queues {
             Err(_) => self.lose_process(worker),
         }
         let Some((id, call)) = call else { return };
+        let is_slow = outcome.as_ref().is_ok_and(|it| it.1.cpu_time > self.limits.ordinary_time());
         let is_within_limits = match outcome {
             Ok((response, usage)) => self.session(id).settle(call, response, usage),
             Err(Stopped::Unavailable(_)) => {
@@ -149,6 +155,9 @@ impl Queues {
             }
             Err(Stopped::OutOfTime | Stopped::OutOfMemory | Stopped::Crashed) => false,
         };
+        if is_slow {
+            self.isolate(self.sessions[&id].tenant);
+        }
         let session = &self.sessions[&id];
         if !is_within_limits {
             self.demote(id);
@@ -191,22 +200,25 @@ impl Queues {
         self.enqueue(id);
     }
 
-    /// Demotes a session that has passed a limit, and moves all its account's replies off the
-    /// workers that they share with other accounts.
+    /// For a session that has passed a limit.
     fn demote(&mut self, id: SessionId) {
-        let account = self.session(id).account;
-        self.suspects.add(account);
         self.session(id).demote();
+        self.unplace(id);
+        self.isolate(self.sessions[&id].tenant);
+        self.enqueue(id);
+    }
+
+    /// Makes an account a suspect, and moves its replies off the workers that they share with others.
+    fn isolate(&mut self, tenant: Tenant) {
+        self.suspects.add(tenant);
         let is_shared: [bool; WORKERS] = std::array::from_fn(|worker| {
             worker != placement::QUARANTINE
-                && self.sessions_of(worker).any(|(_, other)| other.account != account)
+                && self.sessions_of(worker).any(|(_, other)| other.tenant != tenant)
         });
-        let must_move = |(&other, session): (&SessionId, &Session)| {
-            let shares =
-                session.account == account && session.worker.is_some_and(|it| is_shared[it]);
-            (shares || other == id).then_some(other)
-        };
-        let moving: Vec<_> = self.sessions.iter().filter_map(must_move).collect();
+        let must_move =
+            |it: &Session| it.tenant == tenant && it.worker.is_some_and(|at| is_shared[at]);
+        let moving: Vec<_> =
+            self.sessions.iter().filter(|it| must_move(it.1)).map(|it| *it.0).collect();
         moving.iter().for_each(|&id| self.unplace(id));
         moving.iter().for_each(|&id| self.enqueue(id));
     }

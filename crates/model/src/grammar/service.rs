@@ -13,10 +13,10 @@ use crate::{Token, Vocabulary, noise};
 
 /// No pass or draft takes more forced tokens than this at once.
 const MAX_FORCED_TOKENS: usize = 64;
-/// Applications send the same few schemas again and again, so a worker keeps this many compiled
-/// grammars, each of up to this size.
-const CACHED_GRAMMARS: usize = 4;
-const CACHED_GRAMMAR_BYTES: isize = 1 << 20;
+/// Applications send the same few schemas again and again, so a worker keeps its latest compiled
+/// grammars: at most this many, and this much in all. Replies that copy one share most of its memory.
+const CACHED_GRAMMARS: usize = 8;
+const CACHE_BYTES: isize = 4 << 20;
 
 /// Compiles grammars and computes their masks, for one vocabulary.
 pub struct GrammarService {
@@ -24,8 +24,8 @@ pub struct GrammarService {
     end_of_reply: Token,
     vocabulary_size: usize,
     cursors: BTreeMap<CursorId, Cursor>,
-    /// The most recently used is first. None has been advanced.
-    compiled: VecDeque<(Arc<str>, Matcher)>,
+    /// The most recently used is first.
+    compiled: VecDeque<Compiled>,
 }
 
 /// Names one reply's state in a worker. A reply that is compiled again gets a new one.
@@ -73,6 +73,13 @@ pub struct Next {
     mask: Vec<u32>,
     /// The tokens that must follow, because the grammar allows no others.
     pub(super) forced: Vec<Token>,
+}
+
+/// A grammar that has not been advanced.
+struct Compiled {
+    source: Arc<str>,
+    matcher: Matcher,
+    heap_bytes: isize,
 }
 
 /// A place in a grammar.
@@ -177,15 +184,22 @@ impl GrammarService {
     }
 
     fn compile_or_copy(&mut self, source: Arc<str>) -> Matcher {
-        let cached = self.compiled.iter().position(|(known, _)| *known == source);
-        let cached = cached.and_then(|at| self.compiled.remove(at));
-        let heap_before = sandbox::heap_bytes();
-        let matcher = cached.map_or_else(|| self.compile(&source), |(_, matcher)| matcher);
-        if sandbox::heap_bytes() - heap_before <= CACHED_GRAMMAR_BYTES {
-            self.compiled.push_front((source, matcher.deep_clone()));
-            self.compiled.truncate(CACHED_GRAMMARS);
+        let cached = self.compiled.iter().position(|it| it.source == source);
+        let compiled = cached.and_then(|at| self.compiled.remove(at)).unwrap_or_else(|| {
+            let heap_before = sandbox::heap_bytes();
+            let matcher = self.compile(&source);
+            Compiled { source, matcher, heap_bytes: sandbox::heap_bytes() - heap_before }
+        });
+        if compiled.heap_bytes > CACHE_BYTES {
+            return compiled.matcher;
         }
-        matcher
+        let copy = compiled.matcher.deep_clone();
+        self.compiled.push_front(compiled);
+        self.compiled.truncate(CACHED_GRAMMARS);
+        while self.compiled.iter().map(|it| it.heap_bytes).sum::<isize>() > CACHE_BYTES {
+            self.compiled.pop_back();
+        }
+        copy
     }
 
     fn consume(&self, cursor: &mut Cursor, tokens: &[Token]) {

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use sandbox::{Limits, Usage};
 
+use super::Tenant;
 use super::limits::GrammarLimits;
 use super::service::{CursorId, Next, Request, Response};
 use crate::Token;
@@ -25,7 +26,7 @@ const TOKENS_PER_REBUILD: usize = 128;
 pub(super) type SessionId = u64;
 
 pub(super) struct Session {
-    pub(super) account: u64,
+    pub(super) tenant: Tenant,
     pub(super) source: Arc<str>,
     /// How many [`Grammar`](super::Grammar)s refer to it.
     pub(super) holders: usize,
@@ -83,7 +84,7 @@ pub(super) struct Call {
 impl Session {
     pub(super) fn new(source: &str) -> Self {
         Self {
-            account: 0,
+            tenant: Tenant::default(),
             source: source.into(),
             holders: 1,
             worker: None,

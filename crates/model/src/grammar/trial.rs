@@ -68,6 +68,15 @@ impl Trials {
 }
 
 impl Trial {
+    /// False if a request has no grammar, or one that has passed a trial already.
+    pub fn is_needed(request: &Request, vocabulary: &dyn Vocabulary) -> bool {
+        request.processors.grammar.as_ref().is_some_and(|source| {
+            let digest = blake3::hash(source.as_bytes());
+            let verdicts = GrammarWorkers::of(vocabulary).trials.verdicts();
+            !matches!(verdicts.get(digest.as_bytes()), Some(Ok(None)))
+        })
+    }
+
     /// Tries the grammar, if there is one, of a `request` that was made from `chat`. This blocks, and
     /// each trial that runs at the same time takes a process.
     pub fn run(
