@@ -52,8 +52,6 @@ pub struct Tenant {
 pub struct Grammar {
     workers: Arc<Workers>,
     session: SessionId,
-    /// Whether a question blocks until it is answered.
-    waits: bool,
     is_clone: bool,
 }
 
@@ -61,15 +59,18 @@ impl Grammar {
     /// Nothing is compiled until the first question.
     pub(crate) fn new(source: &str, vocabulary: &dyn Vocabulary) -> Self {
         let workers = GrammarWorkers::of(vocabulary).clone();
-        Self { session: workers.open(source), workers, waits: true, is_clone: false }
+        Self { session: workers.open(source), workers, is_clone: false }
     }
 
     pub(crate) fn never_wait(&mut self, tenant: Tenant) {
-        self.waits = false;
-        self.workers.with(self.session, |session| session.tenant = tenant);
+        // With no sandbox, as in a simulation, answers are computed on demand and so are never late.
+        let waits = !sandbox::is_enabled();
+        self.workers
+            .with(self.session, |session| (session.tenant, session.waits) = (tenant, waits));
     }
 
-    /// Has the masks after these paths computed in the background.
+    /// Says that the masks after these paths will be needed, so that they are computed together, and
+    /// in the background if this grammar never waits.
     pub fn prefetch(&self, paths: impl IntoIterator<Item = Vec<Token>>) {
         self.workers.ask(self.session, paths);
     }
@@ -96,10 +97,7 @@ impl Grammar {
     /// What may follow the reply and then `path`. `None` if that is not known yet, or never will be.
     pub(crate) fn next(&self, path: &[Token]) -> Option<Arc<Next>> {
         self.prefetch([path.to_vec()]);
-        if self.waits {
-            self.workers.wait(self.session, path);
-        }
-        self.workers.with(self.session, |session| session.answer(path))
+        self.workers.answer(self.session, path)
     }
 
     pub(crate) fn consume(&mut self, tokens: &[Token]) {

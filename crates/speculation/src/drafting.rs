@@ -233,9 +233,9 @@ impl Task {
     fn choose_unforced_leaves(&mut self) -> Vec<NodeId> {
         loop {
             let leaves = self.choose_leaves();
-            if self.sampler.grammar().is_none()
-                || !leaves.iter().any(|&leaf| self.grow_forced(leaf))
-            {
+            let Some(grammar) = self.sampler.grammar() else { return leaves };
+            grammar.prefetch(leaves.iter().map(|&leaf| self.tree.path(leaf)));
+            if !leaves.iter().any(|&leaf| self.grow_forced(leaf)) {
                 return leaves;
             }
         }

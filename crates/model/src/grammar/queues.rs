@@ -21,6 +21,8 @@ pub(super) struct Queues {
     limits: GrammarLimits,
     sessions: BTreeMap<SessionId, Session>,
     pub(super) of_workers: [Queue; WORKERS],
+    /// A call has led to replies being placed again, perhaps on workers that are idle.
+    pub(super) has_moved_replies: bool,
     suspects: Suspects,
     /// The last id given to a session or a cursor.
     last_id: u64,
@@ -51,7 +53,7 @@ impl Queue {
 impl Queues {
     pub(super) fn new(limits: GrammarLimits) -> Self {
         let (sessions, of_workers, suspects) = Default::default();
-        Self { limits, sessions, of_workers, suspects, last_id: 0 }
+        Self { limits, sessions, of_workers, has_moved_replies: false, suspects, last_id: 0 }
     }
 
     pub(super) fn open(&mut self, source: &str) -> SessionId {
@@ -198,6 +200,7 @@ impl Queues {
     fn rebuild(&mut self, id: SessionId) {
         self.unplace(id);
         self.enqueue(id);
+        self.has_moved_replies = true;
     }
 
     /// For a session that has passed a limit.
@@ -221,5 +224,6 @@ impl Queues {
             self.sessions.iter().filter(|it| must_move(it.1)).map(|it| *it.0).collect();
         moving.iter().for_each(|&id| self.unplace(id));
         moving.iter().for_each(|&id| self.enqueue(id));
+        self.has_moved_replies = true;
     }
 }

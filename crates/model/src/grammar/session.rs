@@ -27,6 +27,8 @@ pub(super) type SessionId = u64;
 
 pub(super) struct Session {
     pub(super) tenant: Tenant,
+    /// Whether its holders block until a question is answered.
+    pub(super) waits: bool,
     pub(super) source: Arc<str>,
     /// How many [`Grammar`](super::Grammar)s refer to it.
     pub(super) holders: usize,
@@ -85,6 +87,7 @@ impl Session {
     pub(super) fn new(source: &str) -> Self {
         Self {
             tenant: Tenant::default(),
+            waits: true,
             source: source.into(),
             holders: 1,
             worker: None,

@@ -1,7 +1,7 @@
 //! The worker processes that compute running replies' masks, and the threads that call them.
 //!
-//! A thread makes each busy worker's calls, so that asking a question never blocks. Where there is
-//! no sandbox, as in a simulation, whoever asks a question also makes the calls, at once.
+//! Whoever waits for an answer makes the calls that it takes. For an anchor, which never waits, a
+//! thread makes each busy worker's calls in the background.
 
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
@@ -10,7 +10,7 @@ use sandbox::{Stopped, Worker};
 
 use super::limits::{GrammarLimits, SETUP, WORKERS};
 use super::queues::Queues;
-use super::service::{GrammarService, Spellings};
+use super::service::{GrammarService, Next, Spellings};
 use super::session::{Session, SessionId};
 use super::trial::Trials;
 use crate::{Token, Vocabulary};
@@ -29,7 +29,6 @@ pub(super) struct Workers {
     queues: Mutex<Queues>,
     /// One for each queue's thread.
     has_work: [Condvar; WORKERS],
-    has_answers: Condvar,
 }
 
 impl GrammarWorkers {
@@ -42,7 +41,6 @@ impl GrammarWorkers {
                 trials: Trials::new(spellings, limits),
                 queues: Queues::new(limits).into(),
                 has_work: Default::default(),
-                has_answers: Condvar::new(),
             })
         })
     }
@@ -57,6 +55,7 @@ impl Workers {
         act(self.queues().session(id))
     }
 
+    /// Queues the questions that are new. A session that waits has them answered when it next does so.
     pub(super) fn ask(
         self: &Arc<Self>,
         id: SessionId,
@@ -64,39 +63,48 @@ impl Workers {
     ) {
         let mut queues = self.queues();
         let session = queues.session(id);
+        let waits = session.waits;
         if paths.into_iter().fold(false, |any_new, path| session.ask(path) | any_new) {
             queues.enqueue(id);
-            self.start_work(queues);
+            if !waits {
+                self.wake_threads(&mut queues);
+            }
         }
     }
 
-    /// Blocks until a question has its answer, or never will.
-    pub(super) fn wait(&self, id: SessionId, path: &[Token]) {
-        let queues = self.has_answers.wait_while(self.queues(), |it| it.session(id).awaits(path));
-        drop(queues.expect("no holder panics"));
+    /// The answer to a question that has been asked. If the session waits, this blocks until there is
+    /// one, or never will be.
+    pub(super) fn answer(self: &Arc<Self>, id: SessionId, path: &[Token]) -> Option<Arc<Next>> {
+        let awaited = |session: &mut Session| {
+            session.worker.filter(|_| session.waits && session.awaits(path))
+        };
+        while let Some(worker) = self.with(id, awaited) {
+            // While this waits for the process, another caller may make the call.
+            let mut process = self.process(worker);
+            while self.with(id, awaited) == Some(worker) && self.make_call(worker, &mut process) {}
+        }
+        self.with(id, |session| session.answer(path))
     }
 
-    /// Ends a session once no one holds it.
+    /// Ends a session once no one holds it, and has its worker forget the text.
     pub(super) fn release(self: &Arc<Self>, id: SessionId) {
         let mut queues = self.queues();
-        queues.session(id).holders -= 1;
-        if queues.session(id).holders == 0 {
-            queues.close(id);
-            self.start_work(queues);
-        }
-    }
-
-    /// Sees that every queue that has work is being served.
-    fn start_work(self: &Arc<Self>, mut queues: MutexGuard<Queues>) {
-        if !sandbox::is_enabled() {
-            // Another thread may be making this thread's call. Taking its process waits for that.
-            drop(queues);
-            for (worker, process) in self.processes.iter().enumerate() {
-                let mut process = process.lock().expect("no holder panics");
-                while self.make_call(worker, &mut process) {}
-            }
+        let session = queues.session(id);
+        session.holders -= 1;
+        if session.holders > 0 {
             return;
         }
+        let worker = session.worker;
+        queues.close(id);
+        if sandbox::is_enabled() {
+            return self.wake_threads(&mut queues);
+        }
+        drop(queues);
+        worker.inspect(|&worker| self.drain(worker));
+    }
+
+    /// Sees that every queue that has work has a thread that knows of it.
+    fn wake_threads(self: &Arc<Self>, queues: &mut Queues) {
         for (worker, queue) in queues.of_workers.iter_mut().enumerate().filter(|it| it.1.has_work())
         {
             if !std::mem::replace(&mut queue.has_thread, true) {
@@ -110,9 +118,8 @@ impl Workers {
 
     /// Makes a worker's calls for as long as it has any replies.
     fn serve(self: Arc<Self>, worker: usize) {
-        let mut process = self.processes[worker].lock().expect("no holder panics");
         loop {
-            while self.make_call(worker, &mut process) {}
+            self.drain(worker);
             let is_between_calls = |queues: &mut Queues| {
                 !queues.of_workers[worker].has_work() && queues.sessions_of(worker).next().is_some()
             };
@@ -124,28 +131,30 @@ impl Workers {
         }
     }
 
+    fn drain(self: &Arc<Self>, worker: usize) {
+        let mut process = self.process(worker);
+        while self.make_call(worker, &mut process) {}
+    }
+
     /// Makes a worker's next call, and says whether there was one.
     fn make_call(self: &Arc<Self>, worker: usize, process: &mut Worker<GrammarService>) -> bool {
-        let Some((request, call)) = self.queues().next_call(worker) else {
-            return false;
-        };
+        let Some((request, call)) = self.queues().next_call(worker) else { return false };
         let limits = call.as_ref().map_or(SETUP, |(_, call)| call.limits);
         let outcome = process.call(request, limits);
-        let is_unavailable = matches!(outcome, Err(Stopped::Unavailable(_)));
-
+        if let Err(Stopped::Unavailable(_)) = outcome {
+            std::thread::sleep(START_PAUSE);
+        }
         let mut queues = self.queues();
         queues.settle(worker, call, outcome);
         queues.make_room(worker);
-        self.has_answers.notify_all();
-        match sandbox::is_enabled() {
-            // Replies may have moved to other workers.
-            true => self.start_work(queues),
-            false => drop(queues),
-        }
-        if is_unavailable {
-            std::thread::sleep(START_PAUSE);
+        if std::mem::take(&mut queues.has_moved_replies) {
+            self.wake_threads(&mut queues);
         }
         true
+    }
+
+    fn process(&self, worker: usize) -> MutexGuard<'_, Worker<GrammarService>> {
+        self.processes[worker].lock().expect("no holder panics")
     }
 
     fn queues(&self) -> MutexGuard<'_, Queues> {
