@@ -39,6 +39,7 @@ commit and the machine named beside it. The current ones are in [results.md](res
 - [health.md](health.md): half-broken anchors, fast elections, and comparing digests.
 - [failover.md](failover.md): reading moved streams again, against keeping a standby warm.
 - [mirroring.md](mirroring.md): sharing KV blocks, and copying them to a standby as they fill.
+- [crashes-in-turn.md](crashes-in-turn.md): keeping those copies in shared memory, so that they outlive a crash.
 - [resuming.md](resuming.md): one event for each token, so that any gateway can carry on.
 - [responses.md](responses.md): the Responses API, with nothing kept in a gateway.
 

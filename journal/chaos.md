@@ -266,4 +266,11 @@ Two scenarios had also failed at e75cc28, and their timing was changed before th
   [anchors.md](../docs/anchors.md).
 - `split` asked for three serving anchors 1 s after a partition healed, and saw two. For this run it asked after 6 s. The promise is 60 s, but the
   change was judged **looser**: the question came after new load had stopped. So the change is undone, and the check stands as failed at e75cc28.
-  It has not been run in that form since.
+
+### Both failures, mended
+[Three crashes in turn](crashes-in-turn.md) now pause streams for 2.1 s at most.
+
+An anchor was slow to return from a partition because TCP waits a second before it repeats a lost request to connect, and each link that it needs
+waited out its own second. A link now asks afresh every 100 ms. In seven cuts made with nftables under the same load, three anchors served 0.69 to 0.95 s after the
+heal before that change, and 0.09 to 0.36 s after it. (The first series ran on one VM, and the second on four.) `split` was then run once at `067fc37` in its first
+form, with real partitions between four VMs. It passed: the question came 1.0 s after the last heal, and three anchors had been serving for 0.8 s.

@@ -114,4 +114,4 @@ That spends half a second of the second pause, which has it to spare, on the thi
 
 **What is left.** With no time at all between one anchor's return and the next crash, gaps reached 6.1 s ([chaos.md](chaos.md)). The last anchor then
 holds some 160,000 tokens, and two heirs need 5 s for those at the reference cost even with nothing else to do. Only a warm standby would avoid it.
-The limit of 5 s is for the usual third of the streams, and holds up to a little over half.
+The limit of 5 s is for the usual third of the streams, and holds up to a little over half. [That was cured later](crashes-in-turn.md).

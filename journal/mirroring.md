@@ -21,7 +21,7 @@ At `815066c`: `bench failover --arm mesh --streams 300`, seeds 1 to 5, each row 
 | a link of 1 Gbit/s | 2,898, 2,567, 2,350, 2,600, 2,391 | 687, 651, 643, 647, 639 | 3,000 to 3,500 |
 | no mirroring (seed 1) | 2,854 | 692 | |
 
-**Three kills are a miss.** An anchor serves again a quarter of a second after it is killed, so all three lose their memory before anything
+**Three kills were a miss,** until [the copies outlived the process](crashes-in-turn.md). An anchor serves again a quarter of a second after it is killed, so all three lose their memory before anything
 can be copied twice. Prefilling all 216,000 tokens takes 4.5 s by the formula, before any pass's fixed cost. The others' longest gaps belong
 to a few streams a run (at p99 the kills gave 201 to 303 ms); what they were waiting for was not traced.
 

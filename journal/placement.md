@@ -46,7 +46,7 @@ What remains of the gap is importing.
 | SIGTERM to the leader; to a follower. It exits after 0.9 s | 236 ms; 266 ms |
 | three kills in turn, each restarted after 0.3 s | **5.6 s; 6.0 s** |
 
-**Three kills in turn still miss 5 s.** All three caches and all copies are gone within a second, and the link carries
+**Three kills in turn missed 5 s,** until [the copies outlived the process](crashes-in-turn.md). All three caches and all copies are gone within a second, and the link carries
 24,000 tokens in that time. Some 220,000 must then be prefilled by three anchors at 14,000 a second each. Evening their
 backlogs to within 0.25 s instead of 1 s gave 6.0 and 5.6, so it was left alone.
 

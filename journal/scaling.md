@@ -49,7 +49,19 @@ fullest then ended with 1,200.
 **The one address is also a queue.** 24,000 peers that dialled it at once were nearly all placed in 27 s, but their handshakes took all of
 that anchor's cores, and it lost the leadership and was evicted seven times. *A wrong fix:* accepting 500 a second rather than
 2,000. No one was evicted, and only 2,000 peers ever got in: a backlog of 4,096 then takes 8 s, and a peer gives up after 4.
-It was taken back. A later run with one address had all in within 40 s and no eviction, for no reason that we know. With five addresses, all were in within 10 s and no one was evicted. This is open; give a large pool several.
+It was taken back. A later run with one address had all in within 40 s and no eviction, for no reason that we know. With five addresses, all were in within 10 s and no one was evicted.
+
+Each handshake was a task of its own, so up to 2,048 of them could be queued ahead of a heartbeat. They now share one task. The fault was reproduced by
+confining each of three anchors to fewer cores, under `peak`'s clients, while 24,000 peers dialled the leader for 50 s. Each row is one run.
+
+| cores for an anchor, model included | build | elections | evictions | peers joined at the end, of room for 12,288 |
+|---|---|---|---|---|
+| 1 | before | 1 | 2 | 10,800 |
+| 1 | after | 0 | 0 | 2,300 |
+| 2 | before | 0 | 0 | 10,800 |
+| 2 | after | 0 | 0 | 10,800 |
+
+So an anchor that is short of CPU now turns peers away instead of losing its place. A large pool still joins sooner if it is given several addresses.
 
 **The leader's outward traffic** grows with the square of the cluster, since every entry goes to every anchor. Of the 26 bytes
 of a usual append, 19 are the stream's id. Neither a shorter name nor relaying through voters was built: see
