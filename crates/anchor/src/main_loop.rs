@@ -16,7 +16,7 @@ use futures::FutureExt;
 use ledger::{Ledger, OwnershipChange, OwnershipChanges};
 use model::BatchDraftModel;
 use prometheus_client::registry::Registry;
-use protocol::drafting::ToPeer;
+use protocol::drafting::{Ticket, ToPeer};
 use protocol::{AnchorId, LoadReport, StreamId};
 use speculation::{Credentials, Engine, KvCache, PassPlan, PeerId, Policy};
 use tokio::sync::mpsc;
@@ -38,8 +38,6 @@ const MAINTENANCE_PERIOD: Duration = Duration::from_millis(100);
 const EVENTS_BETWEEN_PASSES: usize = 128;
 /// The longest that the running streams wait while those of a failover are imported.
 const IMPORTS_BETWEEN_PASSES: Duration = Duration::from_millis(100);
-/// The most peers sent elsewhere in one round of maintenance. News of their arrival takes a round or two.
-const MOVES_AT_ONCE: usize = 4;
 
 /// How an anchor runs its passes.
 pub struct PassSettings {
@@ -241,15 +239,14 @@ impl MainLoop {
 
     /// Has a stream's drafters follow it to its new owner.
     fn send_drafters(&mut self, stream: StreamId, owner: AnchorId) {
-        let Some(anchor) = self.redirects.address(owner) else { return };
         for (peer, ticket) in self.engine.send_drafters(stream, owner) {
-            self.send(peer, ToPeer::Standby { anchor: anchor.clone(), ticket });
-            self.move_peer(peer, owner);
+            self.move_peer(peer, owner, ticket);
         }
     }
 
-    fn move_peer(&mut self, peer: PeerId, to: AnchorId) {
+    fn move_peer(&mut self, peer: PeerId, to: AnchorId, ticket: Ticket) {
         if let Some(anchor) = self.redirects.address(to) {
+            self.send(peer, ToPeer::Standby { anchor: anchor.clone(), ticket });
             self.send(peer, ToPeer::Move { anchor });
         }
         self.hang_up(peer);
@@ -292,20 +289,17 @@ impl MainLoop {
         self.ledger.report_load(LoadReport { import_tokens_per_s, ..self.engine.load() });
     }
 
-    /// Says what this anchor's peers are worth, and sends a few to any anchor that is much poorer.
+    /// Says what this anchor's peers are worth, and sends a few to an anchor that is short of them.
     fn share_peers(&mut self) {
-        let own = self.engine.supply(self.redirects.anchor);
-        self.ledger.advertise(own.drafting_power, own.peers);
-        let serving = *self.ledger.serving().borrow();
-        if self.redirects.review(self.ledger.members(), own, serving, now()) {
+        self.engine.set_ticket_key(self.ledger.ticket_key());
+        self.ledger.report_peers(self.engine.peer_supply());
+        let (shares, serving) = (self.ledger.peer_shares(), *self.ledger.serving().borrow());
+        if self.redirects.review(&self.ledger.members(), &shares, serving, now()) {
             let peers: Vec<PeerId> = self.outboxes.keys().copied().collect();
             peers.into_iter().for_each(|peer| self.hang_up(peer));
         }
-        for _ in 0..MOVES_AT_ONCE {
-            let Some((peer, to)) = self.engine.give_peer(&mut self.redirects.balancer) else {
-                break;
-            };
-            self.move_peer(peer, to);
+        for (peer, to, ticket) in self.engine.give_peers(self.redirects.anchor, &shares) {
+            self.move_peer(peer, to, ticket);
         }
         for (peer, standby, ticket) in self.engine.take_referrals() {
             if let Some(anchor) = self.redirects.address(standby) {

@@ -1,5 +1,5 @@
-//! An evening in virtual time: the real engine, model and simulated peers, with no sockets, no
-//! ledger and no waiting.
+//! An evening in virtual time: the real engine, model, placement and simulated peers, with no
+//! sockets, no replication and no waiting.
 //!
 //! A rehearsal takes seconds and gives the same answer every time, so it is where policies are
 //! compared, and where tests can speak of speed. Published figures come from the benchmark.
@@ -12,8 +12,12 @@ mod peers;
 use std::time::{Duration, Instant};
 
 use cost::Cost;
+use ledger::Unreplicated;
+use model::Model;
+use protocol::AnchorId;
+use protocol::drafting::TicketKey;
 use speculation::{Policy, TokenCounts};
-use stand_in::Weights;
+use stand_in::{Target, Weights};
 
 use self::anchor::Anchor;
 use self::clients::Clients;
@@ -67,6 +71,9 @@ pub struct Outcome {
 
 struct Run {
     anchors: Vec<Anchor>,
+    ledger: Unreplicated,
+    /// When the ledger's leader last planned a round.
+    last_round: Instant,
     clients: Clients,
     peers: Peers,
     events: EventQueue,
@@ -81,8 +88,11 @@ impl Rehearsal {
         let mut events = EventQueue::default();
         events.add(start, Event::Maintenance);
         let workload = Workload::new(Weights::built_in(), self.seed).with(self.requests);
+        let block_tokens = Target::new(Weights::built_in()).block_tokens() as u64;
         let mut run = Run {
-            anchors: (0..ANCHORS).map(|_| self.anchor()).collect(),
+            ledger: Unreplicated::new(ANCHORS as u32, block_tokens),
+            last_round: start,
+            anchors: (0..ANCHORS).map(|index| self.anchor(index)).collect(),
             clients: Clients::new(self, workload, start, &mut events),
             peers: Peers::new(self.fleet.as_ref(), self.seed, start, &mut events),
             events,
@@ -102,9 +112,11 @@ impl Rehearsal {
         Outcome { timings, windows, messages_per_second, chats, chats_read, ..run.outcome }
     }
 
-    fn anchor(&self) -> Anchor {
+    fn anchor(&self, index: usize) -> Anchor {
         let policy = Policy { privacy: self.requests.privacy, ..self.policy.clone() };
-        Anchor::new(policy, self.cost, self.seed)
+        let mut anchor = Anchor::new(policy, self.cost, self.seed);
+        anchor.engine.set_ticket_key(TicketKey([index as u8; 32]));
+        anchor
     }
 }
 
@@ -112,7 +124,10 @@ impl Run {
     fn happen(&mut self, event: Event, now: Instant) {
         match event {
             Event::Ask(client) => {
-                let (anchor, assignment) = self.clients.ask(client, &mut self.events, now);
+                let (request, assignment) = self.clients.ask(client, &mut self.events, now);
+                let elapsed = now - std::mem::replace(&mut self.last_round, now);
+                let owner = self.ledger.place(request, elapsed).expect("there is room for all");
+                let anchor = owner.0 as usize;
                 self.anchors[anchor].engine.take(assignment, now);
                 self.begin_pass(anchor, now);
             }
@@ -123,17 +138,23 @@ impl Run {
             Event::Peer(event) => {
                 self.peers.happen(event, &mut self.anchors, &mut self.events, now)
             }
-            Event::Maintenance => {
-                self.anchors.iter_mut().for_each(|anchor| anchor.engine.tidy(now));
-                self.peers.balance(&mut self.anchors, &mut self.events, now);
-                self.events.add(now + MAINTENANCE_PERIOD, Event::Maintenance);
-            }
+            Event::Maintenance => self.maintain(now),
         }
         for anchor in &mut self.anchors {
             while let Some((peer, job)) = anchor.engine.poll_job() {
                 self.peers.deliver(peer, job, &mut self.events, now);
             }
         }
+    }
+
+    fn maintain(&mut self, now: Instant) {
+        for (id, Anchor { engine, .. }) in (0..).map(AnchorId).zip(&mut self.anchors) {
+            engine.tidy(now);
+            self.ledger.hear_of_peers(id, engine.load(), engine.peer_supply());
+        }
+        self.ledger.decide(now - std::mem::replace(&mut self.last_round, now));
+        self.peers.balance(&self.ledger.peer_shares(), &mut self.anchors, &mut self.events, now);
+        self.events.add(now + MAINTENANCE_PERIOD, Event::Maintenance);
     }
 
     fn begin_pass(&mut self, index: usize, now: Instant) {
@@ -147,6 +168,7 @@ impl Run {
         let Some(progress) = anchor.end(now) else { return };
         self.outcome.passes += 1;
         self.outcome.counts += progress.counts;
+        self.ledger.hear(AnchorId(index as u32), anchor.engine.load(), progress.verified.clone());
         for verified in progress.verified {
             self.clients.receive(verified, &mut self.events, now);
         }

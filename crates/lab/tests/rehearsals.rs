@@ -138,7 +138,7 @@ fn peers_that_adapt_take_little_from_an_honest_pool_and_read_little_for_nothing(
 }
 
 #[test]
-fn private_streams_pay_little_for_the_speed_of_the_others() {
+fn private_streams_gain_too_since_their_anchor_runs_fewer_streams() {
     let requests = Requests { private_share: 0.1, ..Requests::default() };
     let peak = Rehearsal { requests, ..alone(400, 400) };
     let (plain, mesh) = (peak.run(), with_fleet("600", &peak).run());
@@ -148,8 +148,16 @@ fn private_streams_pay_little_for_the_speed_of_the_others() {
         };
         median(&plain) / median(&mesh)
     };
-    assert!((1.0 / 1.2..1.0).contains(&speed_up(true)), "{}", speed_up(true));
+    assert!(speed_up(true) > 1.1, "{}", speed_up(true));
     assert!(speed_up(false) > 1.2, "{}", speed_up(false));
+}
+
+#[test]
+fn a_first_peer_helps_every_chat() {
+    let requests = Requests { max_reply_tokens: Some(150), ..Requests::default() };
+    let pilot = Rehearsal { requests, ..alone(1, 20) };
+    let [_, slowest] = speed_ups(&pilot.run(), &with_fleet("pilot", &pilot).run());
+    assert!(slowest > 1.33, "{slowest}");
 }
 
 #[test]

@@ -6,7 +6,7 @@
 use protocol::keys::{Grant, KeyChange, KeyRefusal};
 use protocol::operating::AdminError;
 use protocol::serving::{Opened, Refusal, StreamAction};
-use protocol::{Address, AnchorId, Append, LoadReport, StreamId};
+use protocol::{Address, AnchorId, Append, LoadReport, PeerSupply, StreamId};
 use serde::{Deserialize, Serialize};
 
 use crate::StreamRequest;
@@ -80,8 +80,7 @@ pub(crate) struct Heartbeat {
     pub session: Session,
     pub intent: Intent,
     pub load: Load,
-    pub drafting_power: u32,
-    pub peers: u32,
+    pub peers: PeerSupply,
     pub appends: Vec<Append>,
     /// Streams whose KV cache has been copied to this standby.
     pub mirrored: Vec<(StreamId, AnchorId)>,

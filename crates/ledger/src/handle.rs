@@ -12,8 +12,9 @@ use link::{Link, Links};
 use model::Fingerprint;
 use prometheus_client::registry::Registry;
 use protocol::cluster::{Awaited, LedgerId};
+use protocol::drafting::TicketKey;
 use protocol::report::{LedgerReport, Listed};
-use protocol::{AnchorId, LoadReport};
+use protocol::{AnchorId, LoadReport, PeerShare, PeerSupply};
 use replication::{Disk, Listing, Status};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -23,6 +24,7 @@ use crate::heartbeat::{Departure, Heartbeater};
 use crate::local::{Applier, Local, Replica};
 use crate::metrics::Metrics;
 use crate::placement::{self, Usage};
+use crate::request::digest;
 use crate::{Member, OwnershipChanges, Settings, controller};
 
 /// A lost quorum is noticed far sooner. This bounds the wait on one that has merely stalled.
@@ -105,9 +107,22 @@ impl Ledger {
         self.local.outbox.report_load(report);
     }
 
-    /// Tells the other anchors what this one's peers are worth and how many they are, with the next heartbeat.
-    pub fn advertise(&self, drafting_power: u32, peers: u32) {
-        self.local.outbox.advertise(drafting_power, peers);
+    /// Tells the other anchors what peers this one has, with the next heartbeat.
+    pub fn report_peers(&self, peers: PeerSupply) {
+        self.local.outbox.report_peers(peers);
+    }
+
+    /// The key for the tickets of peers that other anchors send here. It changes every minute, so
+    /// that an unused ticket expires.
+    pub fn ticket_key(&self) -> TicketKey {
+        let minute = self.started.elapsed().as_secs() / 60;
+        TicketKey(digest("draftmesh anchor's ticket key", &(self.settings.secret, minute)))
+    }
+
+    /// What peers each available anchor has, and how the good ones should be spread among them.
+    pub fn peer_shares(&self) -> Vec<PeerShare> {
+        let mut planner = self.local.planner();
+        planner.peer_shares(&self.local.state())
     }
 
     /// Follows what keeps this anchor's replica from serving.

@@ -28,6 +28,7 @@ mod settings;
 mod state;
 #[cfg(test)]
 mod tests;
+mod unreplicated;
 
 pub use follower::{Committed, Follower, Updates};
 pub use handle::Ledger;
@@ -38,7 +39,8 @@ pub use placement::Policy;
 pub use request::{StreamRequest, fallback_seed};
 pub use settings::Settings;
 pub use state::{Member, Placement, TerminalClaim, TerminalCounts};
+pub use unreplicated::Unreplicated;
 
 /// The version of the commands, of the state, and of what each command does to the state. Replicas
 /// of different versions cannot share a ledger. `scripts/record-ledger` raises it.
-pub const VERSION: u32 = 9;
+pub const VERSION: u32 = 10;

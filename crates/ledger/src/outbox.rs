@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::sync::{Mutex, MutexGuard};
 
-use protocol::{AnchorId, Append, LoadReport, StreamId};
+use protocol::{AnchorId, Append, LoadReport, PeerSupply, StreamId};
 use tokio::sync::Notify;
 
 use crate::command::{Heartbeat, Load};
@@ -33,8 +33,7 @@ struct Contents {
     followers: BTreeMap<StreamId, usize>,
     /// Followed at some time since the last report, though perhaps no longer.
     lately_followed: BTreeSet<StreamId>,
-    drafting_power: u32,
-    peers: u32,
+    peers: PeerSupply,
     load: Load,
     /// The revision up to which the scheduler has been handed its streams.
     handed_out: u64,
@@ -58,9 +57,8 @@ impl Outbox {
         note(&mut self.contents().cancelled, stream);
     }
 
-    pub(crate) fn advertise(&self, drafting_power: u32, peers: u32) {
-        let mut contents = self.contents();
-        (contents.drafting_power, contents.peers) = (drafting_power, peers);
+    pub(crate) fn report_peers(&self, peers: PeerSupply) {
+        self.contents().peers = peers;
     }
 
     pub(crate) fn handed_out(&self, revision: u64) {
@@ -112,7 +110,6 @@ impl Outbox {
             self.urgent.notify_one();
         }
         Heartbeat {
-            drafting_power: contents.drafting_power,
             peers: contents.peers,
             load: contents.load,
             mirrored: take(&mut contents.mirrored).into_iter().collect(),

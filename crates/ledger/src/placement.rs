@@ -4,9 +4,11 @@
 //! any of it can change between releases without a new [`VERSION`](crate::VERSION).
 
 mod admission;
+mod estimate;
 pub(crate) mod expiry;
 pub(crate) mod failure_detector;
 mod fallback;
+mod hosts;
 mod loads;
 mod migration;
 mod prefix_index;
@@ -17,8 +19,8 @@ mod suspects;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use protocol::AnchorId;
 use protocol::serving::Refusal;
+use protocol::{AnchorId, PeerShare};
 
 use self::failure_detector::FailureDetector;
 use self::loads::Loads;
@@ -48,7 +50,7 @@ pub struct Policy {
     /// Prefill counts as if it were spread over this many passes: those of a short reply, which
     /// suffers most from it. Fewer favour cached prefixes, and more favour even batches.
     pub prefill_passes: f64,
-    /// Streams migrate when two anchors' loads differ by more than this fraction of their mean.
+    /// A stream migrates if that shortens its TPOT by more than this fraction.
     pub imbalance: f64,
 }
 
@@ -58,7 +60,7 @@ impl Default for Policy {
             longest_queue: Duration::from_secs(5),
             address_share: 0.125,
             prefill_passes: 32.0,
-            imbalance: 0.25,
+            imbalance: 0.13,
         }
     }
 }
@@ -190,6 +192,10 @@ impl Planner {
             plan.assign_standbys();
         }
         plan.decisions
+    }
+
+    pub(crate) fn peer_shares(&mut self, state: &State) -> Vec<PeerShare> {
+        self.run_policy(state, |planner| planner.begin(state).peer_shares()).unwrap_or_default()
     }
 
     fn begin<'a>(&'a mut self, state: &'a State) -> Plan<'a> {

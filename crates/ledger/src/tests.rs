@@ -3,6 +3,7 @@
 mod admission;
 mod appends;
 mod decisions;
+mod drafts;
 mod draining;
 mod expiry;
 mod failover;
@@ -13,14 +14,15 @@ mod routing;
 mod storage;
 mod suspects;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
 use model::{Chat, Finish, Message, Request, Role, Token};
 use protocol::serving::{DraftCounts, End, OpenStream, Opened, Refusal, StreamAction};
 use protocol::{
-    AccountId, AnchorId, Append, CallerId, Epoch, LoadReport, Position, Privacy, StreamId,
+    AccountId, AnchorId, Append, CallerId, Epoch, LoadReport, PeerSupply, Position, Privacy,
+    SpeedUp, StreamId,
 };
 
 use crate::command::{AnchorChange, Command, Heartbeat, Intent, Join, Load, Outcome};
@@ -41,8 +43,10 @@ const MAX_TOKENS: u32 = 380;
 const MEASURED: LoadReport = LoadReport {
     prefill_backlog_tokens: 0,
     prefill_tokens_per_s: 10_000.0,
+    pass_cost: 350.0,
     context_token_cost: 0.002,
     import_tokens_per_s: 200_000.0,
+    speed_up: SpeedUp { without_drafts: 0.0, taken: 0.0 },
 };
 
 struct Cluster {
@@ -57,6 +61,8 @@ struct Cluster {
     crashed: BTreeSet<AnchorId>,
     /// What every anchor reports. It covers none of their streams.
     report: LoadReport,
+    /// What some anchors report instead, and their peers.
+    drafting: BTreeMap<AnchorId, (LoadReport, PeerSupply)>,
 }
 
 impl Cluster {
@@ -67,9 +73,10 @@ impl Cluster {
     fn with(adjust: impl FnOnce(&mut Self)) -> Self {
         let usual = Settings::new(AnchorId(0), Default::default(), CACHE_TOKENS);
         let settings = Settings { retention: RETENTION, grace: GRACE, ..usual };
-        let (state, events, log, crashed, report) = Default::default();
+        let (state, events, log, crashed, report, drafting) = Default::default();
         let planner = Planner::new(&settings);
-        let mut cluster = Self { state, events, log, settings, planner, term: 1, crashed, report };
+        let mut cluster =
+            Self { state, events, log, settings, planner, term: 1, crashed, report, drafting };
         adjust(&mut cluster);
         cluster.planner = Planner::new(&cluster.settings);
         (0..3).for_each(|anchor| cluster.join(anchor));
@@ -96,8 +103,15 @@ impl Cluster {
     fn heartbeat(&self, anchor: u32) -> Heartbeat {
         let anchor = AnchorId(anchor);
         let session = self.state.anchors().session(anchor).unwrap_or_default();
-        let load = Load { report: self.report, revision: 0 };
-        Heartbeat { anchor, session, load, ..Heartbeat::default() }
+        let usual = (self.report, PeerSupply::default());
+        let (report, peers) = self.drafting.get(&anchor).copied().unwrap_or(usual);
+        Heartbeat {
+            anchor,
+            session,
+            load: Load { report, revision: 0 },
+            peers,
+            ..Heartbeat::default()
+        }
     }
 
     fn send(&mut self, anchor: u32, fill: impl FnOnce(&mut Heartbeat)) -> Outcome {

@@ -48,7 +48,7 @@ pub struct Hello {
     pub ticket: Option<Ticket>,
 }
 
-/// The key that signs one stream's tickets. The ledger holds it, and only anchors ever see it.
+/// The key that signs the tickets for one stream, or for one anchor. The ledger holds it, and only anchors ever see it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TicketKey(pub [u8; 32]);
 

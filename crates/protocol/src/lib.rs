@@ -20,7 +20,7 @@ pub use ids::{
     AccountId, Address, AnchorId, CallerId, ChatId, ClusterId, Epoch, JobId, JoinTokenId, Position,
     StreamId,
 };
-pub use load::LoadReport;
+pub use load::{LoadReport, PeerShare, PeerSupply, SpeedUp};
 pub use ownership::{Append, OwnedStream};
 pub use privacy::Privacy;
 

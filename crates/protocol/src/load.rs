@@ -1,6 +1,11 @@
-//! What an anchor's scheduler tells the ledger's leader, for admission and placement.
+//! What each anchor tells the ledger, so that streams and peers can be placed.
+
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+
+use crate::AnchorId;
+use crate::drafting::TicketKey;
 
 /// An anchor's backlog and its measured speeds. A measure is zero until it is known.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -9,14 +14,68 @@ pub struct LoadReport {
     pub prefill_backlog_tokens: u32,
     /// How fast it works off a backlog, beside its decoding.
     pub prefill_tokens_per_s: f32,
+    /// What an empty pass costs, as a multiple of what a new token adds to it.
+    pub pass_cost: f32,
     /// What a cached token adds to a pass, as a fraction of what a new token adds.
     pub context_token_cost: f32,
     /// How fast it imports mirrored KV blocks.
     pub import_tokens_per_s: f32,
+    /// What drafts have lately done for its streams.
+    pub speed_up: SpeedUp,
 }
 
 impl LoadReport {
     /// The share of an anchor's time that one account's prompts may take from other accounts'
     /// streams. The scheduler enforces it, and admission allows for it.
     pub const PREFILL_SHARE: f32 = 0.25;
+    /// How long placement remembers load. A pass or a prompt of this age counts 1/e as much as a new one.
+    pub const MEMORY: Duration = Duration::from_secs(1);
+}
+
+/// A speed-up, kept as a fraction so that it also says how much evidence there is for it.
+///
+/// Both figures are sums over streams, of about the last second. Ten streams that each got their
+/// tokens twice as fast as with no drafts make 20 and 10.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SpeedUp {
+    /// How long the streams' tokens would have taken with no drafts, in seconds.
+    pub without_drafts: f32,
+    /// How long they took.
+    pub taken: f32,
+}
+
+impl SpeedUp {
+    /// Lets what has been measured so far grow older by `elapsed`.
+    pub fn fade(&mut self, elapsed: Duration) {
+        let kept = (-elapsed.div_duration_f32(LoadReport::MEMORY)).exp();
+        *self = Self { without_drafts: kept * self.without_drafts, taken: kept * self.taken };
+    }
+}
+
+/// What an anchor says of its peers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PeerSupply {
+    /// How many are connected, whatever they are worth.
+    pub connected: u32,
+    /// The tokens that they could add to a pass, if each had a stream to itself.
+    pub drafting_power: f32,
+    /// The key with which other anchors sign the tickets of the peers that they send here.
+    pub ticket_key: Option<TicketKey>,
+}
+
+impl PeerSupply {
+    /// No number of real peers was measured to add much more than this many tokens to each of a
+    /// stream's passes. No one peer counts for more, however good it makes itself look.
+    pub const GREATEST_GAIN: f32 = 2.0;
+}
+
+/// An available anchor's peers, and its claim on the cluster's good peers.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct PeerShare {
+    /// Which anchor.
+    pub anchor: AnchorId,
+    /// What it has.
+    pub supply: PeerSupply,
+    /// Drafting power should be spread evenly over the anchors for which this is true.
+    pub wants_peers: bool,
 }

@@ -68,6 +68,16 @@ pub(crate) mod assignment {
     pub(crate) const RANKING_REPLY: Duration = Duration::from_millis(500);
 }
 
+/// How good peers are spread over the anchors.
+pub(crate) mod balancing {
+    /// Chosen. An anchor gives another no peers unless it owes it this share of its drafting power.
+    /// A peer's worth is measured again with every job, so the totals are never quite still.
+    pub(crate) const DEAD_BAND: f32 = 0.03;
+    /// Chosen. The share of what it owes that it sends in one round. It hears that the peers have
+    /// arrived only a few rounds later, and other anchors may be giving too.
+    pub(crate) const PACE: f32 = 0.1;
+}
+
 /// What a peer is told to do, and how long it is waited for.
 pub(crate) mod jobs {
     use std::time::Duration;

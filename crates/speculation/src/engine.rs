@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use model::{DraftWork, Segment, Token, Tokenizer};
 use protocol::report::TimeUse;
 use protocol::serving::DraftSource;
-use protocol::{Append, LoadReport, OwnedStream, Privacy, StreamId};
+use protocol::{Append, LoadReport, OwnedStream, Privacy, SpeedUp, StreamId};
 
 use crate::kv_cache::KvCache;
 use crate::own_drafts::{DraftOutput, DraftPlan, OwnDrafts};
@@ -43,6 +43,9 @@ pub struct Engine {
     peers: Peers,
     /// `None` until the anchor has a draft model.
     own: Option<OwnDrafts>,
+    /// What drafts have lately gained, and when that was last faded.
+    speed_up: SpeedUp,
+    last_tidied: Option<Instant>,
     /// When the latest pass should end.
     pass_ends: Option<Instant>,
 }
@@ -63,6 +66,8 @@ impl Engine {
             scheduler: Scheduler::new(policy),
             peers: Peers::new(probe_text),
             own: None,
+            speed_up: SpeedUp::default(),
+            last_tidied: None,
             pass_ends: None,
         }
     }
@@ -169,9 +174,10 @@ impl Engine {
         })
     }
 
-    /// Looks after probes. Call it a few times a second.
+    /// Looks after probes and running sums. Call it a few times a second.
     pub fn tidy(&mut self, now: Instant) {
         self.peers.run_probes(self.scheduler.shortest_pass(), now);
+        self.speed_up.fade(now - self.last_tidied.replace(now).unwrap_or(now));
     }
 
     /// The KV cache, for erasure and for its work when there is no next plan.
@@ -198,7 +204,10 @@ impl Engine {
                 stream.timing.record(tokens.len(), time.charged(), time.baseline, now);
             }
         }
-        Progress { verified, counts, time_use: time.report(&counts) }
+        let time_use = time.report(&counts);
+        self.speed_up.without_drafts += time_use.waited_without_peers as f32;
+        self.speed_up.taken += time_use.waited as f32;
+        Progress { verified, counts, time_use }
     }
 
     fn advance_stream(
@@ -238,7 +247,7 @@ impl Engine {
 
     /// Its backlog and its measured speeds, but for that of imports, which it does not time.
     pub fn load(&self) -> LoadReport {
-        self.scheduler.load(&self.streams)
+        LoadReport { speed_up: self.speed_up, ..self.scheduler.load(&self.streams) }
     }
 
     /// The share of the cache that is reserved.

@@ -27,12 +27,12 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use model::Token;
-use protocol::drafting::{Draft, Job, Ticket};
+use protocol::drafting::{Draft, Job, Ticket, TicketKey};
 use protocol::report::{JoinTokenUse, PeerStats};
-use protocol::{AnchorId, Epoch, JoinTokenId, StreamId};
+use protocol::{AnchorId, Epoch, JoinTokenId, PeerShare, PeerSupply, Privacy, StreamId};
 
 pub(crate) use self::assignment::Demand;
-pub use self::balancing::{AnchorSupply, PeerBalancer};
+use self::balancing::Balancer;
 pub use self::draft_tree::StepCounts;
 use self::drafters::Drafters;
 pub use self::id::PeerId;
@@ -52,14 +52,15 @@ pub(crate) struct Peers {
     /// One for each of the anchor's streams.
     drafters: BTreeMap<StreamId, Drafters>,
     followers: Followers,
+    balancer: Balancer,
     steps: StepCounts,
 }
 
 /// What happens to streams.
 impl Peers {
     pub(crate) fn new(probe_text: ProbeText) -> Self {
-        let (pool, drafters, followers, steps) = Default::default();
-        Self { pool, prober: Prober::new(probe_text), drafters, followers, steps }
+        let (pool, drafters, followers, balancer, steps) = Default::default();
+        Self { pool, prober: Prober::new(probe_text), drafters, followers, balancer, steps }
     }
 
     pub(crate) fn stream_began(&mut self, stream: &Stream, now: Instant) {
@@ -130,7 +131,8 @@ impl Peers {
 
 /// What peers do.
 impl Peers {
-    /// A peer has connected. One that shows a ticket waits a moment for its stream before it is probed.
+    /// A peer has connected. One that another anchor has sent with a good ticket is not probed. With
+    /// any other ticket it may be following a stream, and waits a moment for that before its probe.
     pub(crate) fn join(
         &mut self,
         id: PeerId,
@@ -138,8 +140,13 @@ impl Peers {
         ticket: Option<Ticket>,
         now: Instant,
     ) {
+        let standing = ticket.as_ref().and_then(|ticket| self.balancer.redeem(ticket));
+        let ticket = ticket.filter(|_| standing.is_none());
         let probe_from = ticket.map_or(now, |ticket| self.followers.peer_came(id, ticket, now));
         self.pool.join(id, Peer::new(credentials, probe_from));
+        if let Some(standing) = standing {
+            standing.vouch_for(id, Privacy::Open, &mut self.pool);
+        }
         self.prober.begin(&mut self.pool, now);
     }
 
@@ -208,13 +215,52 @@ impl Peers {
         tickets
     }
 
-    pub(crate) fn drafting_power(&self) -> u32 {
-        balancing::drafting_power(&self.pool)
+    pub(crate) fn set_ticket_key(&mut self, key: TicketKey) {
+        self.balancer.set_ticket_key(key);
     }
 
-    /// Removes a peer that has no job, if another anchor should have it, and says which anchor.
-    pub(crate) fn give_away(&mut self, balancer: &mut PeerBalancer) -> Option<(PeerId, AnchorId)> {
-        balancer.next_move(&self.pool).inspect(|&(peer, _)| self.leave(peer))
+    pub(crate) fn supply(&self) -> PeerSupply {
+        let PeerCounts { probing, quarantined, idle, drafting } = self.counts();
+        PeerSupply {
+            connected: (probing + quarantined + idle + drafting) as u32,
+            drafting_power: balancing::drafting_power(&self.pool),
+            ticket_key: self.balancer.ticket_key,
+        }
+    }
+
+    /// Removes the good peers that another anchor should have, and returns their tickets.
+    pub(crate) fn give_away(
+        &mut self,
+        own: AnchorId,
+        shares: &[PeerShare],
+    ) -> Vec<(PeerId, AnchorId, Ticket)> {
+        let mut given = Vec::new();
+        let power = balancing::drafting_power(&self.pool);
+        let Some(mut gift) = self.balancer.next_gift(own, power, shares) else { return given };
+        while let Some(id) = self.least_missed()
+            && let Some(ticket) = gift.add(id, self.pool.peer(id))
+        {
+            if let Some(stream) = self.pool.peer(id).stream() {
+                self.drafters.get_mut(&stream).expect("a job ends with its stream").remove(id);
+            }
+            self.pool.remove(id);
+            given.push((id, gift.to, ticket));
+        }
+        given
+    }
+
+    /// The good peer that this anchor would miss least: the best idle one, or else the latest to join
+    /// the largest team.
+    fn least_missed(&self) -> Option<PeerId> {
+        let is_good = |&id: &PeerId| balancing::power_to_give(self.pool.peer(id)).is_some();
+        let idle = self.pool.index().best_idle(Privacy::Open).max().map(|(_, id)| id);
+        idle.filter(is_good).or_else(|| {
+            let teams = self.drafters.values().map(|it| it.jobs.iter().map(|job| job.peer));
+            teams
+                .map(|team| team.filter(is_good))
+                .max_by_key(|team| team.clone().count())?
+                .next_back()
+        })
     }
 }
 

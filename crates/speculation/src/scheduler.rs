@@ -250,7 +250,8 @@ impl Scheduler {
             prefill_backlog_tokens: backlog as u32,
             prefill_tokens_per_s: known * share / token.0,
             context_token_cost: known * (self.cost.context_token() / token),
-            import_tokens_per_s: 0.0,
+            pass_cost: known * (self.cost.time(PassShape::ONE_TOKEN) / token),
+            ..LoadReport::default()
         }
     }
 

@@ -1,19 +1,21 @@
-//! The addresses that peers are given. [`PeerBalancer`] says which anchors need peers; among those, a
-//! peer that has the choice picks a near one.
+//! The anchors' addresses that peers are given, and when this anchor wants no peers.
+//!
+//! Every connection is some work for its anchor, whatever the peer is worth. So an anchor that has
+//! far more than the others sends newcomers on to them, and a peer picks a near one among those.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use ledger::Member;
-use protocol::{Address, AnchorId};
-use speculation::{AnchorSupply, PeerBalancer};
+use protocol::{Address, AnchorId, PeerShare};
 
 /// An anchor with no quorum for this long may be the only one that is cut off.
 const STRANDED_AFTER: Duration = Duration::from_secs(5);
+/// An anchor is crowded if it has this many more peers than the others have on average.
+const CROWDED_BY: f32 = 100.0;
 
 pub(super) struct Redirects {
     pub(super) anchor: AnchorId,
-    pub(super) balancer: PeerBalancer,
     /// Of the anchors that are at work.
     addresses: BTreeMap<AnchorId, Address>,
     /// What a peer is told as it joins.
@@ -25,35 +27,44 @@ pub(super) struct Redirects {
 
 impl Redirects {
     pub(super) fn new(anchor: AnchorId, now: Instant) -> Self {
-        let (balancer, addresses, welcome, crowded) = Default::default();
-        Self { anchor, balancer, addresses, welcome, crowded, useful: now }
+        let (addresses, welcome, crowded) = Default::default();
+        Self { anchor, addresses, welcome, crowded, useful: now }
     }
 
     /// Takes in the latest members. Says whether this anchor should let all its peers go.
     pub(super) fn review(
         &mut self,
-        members: Vec<Member>,
-        own: AnchorSupply,
+        members: &[Member],
+        shares: &[PeerShare],
         serving: bool,
         now: Instant,
     ) -> bool {
-        let draining = members.iter().any(|member| member.id == self.anchor && member.draining);
+        let own = members.iter().find(|member| member.id == self.anchor);
+        let (draining, streams) = own.map_or((false, 0), |it| (it.draining, it.streams));
         let at_work = members.iter().filter(|member| member.is_available());
-        self.addresses = at_work.clone().map(|it| (it.id, it.peer_address.clone())).collect();
-        let others: Vec<_> = at_work.filter(|it| it.id != self.anchor).map(supply).collect();
-        let has_others = !others.is_empty();
-        self.balancer.review(own, others);
-        let emptier = self.balancer.emptier();
+        self.addresses = at_work.map(|it| (it.id, it.peer_address.clone())).collect();
+        let has_others = self.addresses.keys().any(|&id| id != self.anchor);
+        let emptier = self.emptier(shares);
         self.crowded = !emptier.is_empty() || (draining && has_others);
         self.welcome = match emptier.is_empty() {
             true => self.addresses.values().cloned().collect(),
             false => emptier.into_iter().filter_map(|anchor| self.address(anchor)).collect(),
         };
         let stranded = now - self.useful > STRANDED_AFTER;
-        if serving || stranded || (draining && own.streams > 0) {
+        if serving || stranded || (draining && streams > 0) {
             self.useful = now;
         }
-        has_others && (stranded || (draining && own.streams == 0))
+        has_others && (stranded || (draining && streams == 0))
+    }
+
+    /// If this anchor is crowded, those that a newcomer should join instead.
+    fn emptier(&self, shares: &[PeerShare]) -> Vec<AnchorId> {
+        let peers = |share: &PeerShare| share.supply.connected as f32;
+        let own = shares.iter().find(|share| share.anchor == self.anchor).map_or(0.0, peers);
+        let others = || shares.iter().filter(|share| share.anchor != self.anchor);
+        let mean = others().map(peers).sum::<f32>() / others().count().max(1) as f32;
+        let is_crowded = own > mean + CROWDED_BY;
+        others().filter(|it| is_crowded && peers(it) <= mean).map(|it| it.anchor).collect()
     }
 
     pub(super) fn address(&self, anchor: AnchorId) -> Option<Address> {
@@ -69,56 +80,58 @@ impl Redirects {
     }
 }
 
-fn supply(member: &Member) -> AnchorSupply {
-    let Member { id: anchor, streams, peers, drafting_power, .. } = *member;
-    AnchorSupply { anchor, streams, peers, drafting_power }
-}
-
 #[cfg(test)]
 mod tests {
+    use protocol::PeerSupply;
+
     use super::*;
 
-    fn members(peers: &[u32]) -> Vec<Member> {
-        let member = |(id, &peers): (u32, &u32)| Member {
+    fn members(count: u32) -> Vec<Member> {
+        let member = |id: u32| Member {
             id: AnchorId(id),
             peer_address: id.to_string(),
             alive: true,
-            peers,
             ..Member::default()
         };
-        (0..).zip(peers).map(member).collect()
+        (0..count).map(member).collect()
     }
 
-    fn reviewed(members: Vec<Member>) -> (Redirects, bool) {
-        let (now, own) = (Instant::now(), supply(&members[0]));
+    /// As anchor 0 sees it, when the available anchors have so many `peers`.
+    fn reviewed(members: &[Member], peers: &[u32]) -> (Redirects, bool) {
+        let share = |(member, &connected): (&Member, &u32)| {
+            let supply = PeerSupply { connected, ..PeerSupply::default() };
+            PeerShare { anchor: member.id, supply, wants_peers: true }
+        };
+        let available = members.iter().filter(|member| member.is_available());
+        let shares: Vec<_> = available.zip(peers).map(share).collect();
+        let now = Instant::now();
         let mut redirects = Redirects::new(AnchorId(0), now);
-        let lets_go = redirects.review(members, own, true, now);
+        let lets_go = redirects.review(members, &shares, true, now);
         (redirects, lets_go)
     }
 
     #[test]
     fn a_crowded_anchor_sends_newcomers_to_emptier_ones_and_any_other_names_all_that_work() {
-        let (crowded, _) = reviewed(members(&[900, 100, 800, 200]));
+        let (crowded, _) = reviewed(&members(4), &[900, 100, 800, 200]);
         assert!(crowded.is_crowded());
         assert_eq!(crowded.welcome(), ["1", "3"]);
-        let mut even = members(&[500, 480, 520, 0]);
+        let mut even = members(4);
         even[3].alive = false;
-        let (ordinary, lets_go) = reviewed(even);
+        let (ordinary, lets_go) = reviewed(&even, &[500, 480, 520]);
         assert!(!ordinary.is_crowded() && !lets_go);
         assert_eq!(ordinary.welcome(), ["0", "1", "2"]);
     }
 
     #[test]
     fn an_anchor_lets_its_peers_go_when_drained_or_long_without_a_quorum() {
-        let mut drained = members(&[100, 100]);
+        let mut drained = members(2);
         drained[0].draining = true;
-        let (redirects, lets_go) = reviewed(drained);
+        let (redirects, lets_go) = reviewed(&drained, &[100]);
         assert!(redirects.is_crowded() && lets_go);
 
-        let (mut redirects, _) = reviewed(members(&[100, 100]));
-        let (own, cut_off) = (supply(&members(&[100])[0]), redirects.useful);
-        let mut lets_go =
-            |after| redirects.review(members(&[100, 100]), own, false, cut_off + after);
+        let (mut redirects, _) = reviewed(&members(2), &[100, 100]);
+        let cut_off = redirects.useful;
+        let mut lets_go = |after| redirects.review(&members(2), &[], false, cut_off + after);
         assert!(!lets_go(STRANDED_AFTER / 2));
         assert!(lets_go(STRANDED_AFTER * 2));
     }

@@ -14,7 +14,6 @@ const PLANNING_A_STREAM: Duration = Duration::from_micros(12);
 
 pub(super) struct Anchor {
     pub(super) engine: Engine,
-    pub(super) balancer: speculation::PeerBalancer,
     pub(super) model: Charged,
     draft_model: ChargedDraft,
     clock: Clock,
@@ -46,7 +45,6 @@ impl Anchor {
         }
         Self {
             engine,
-            balancer: Default::default(),
             model: Charged::new(Box::new(model), cost, pacing),
             draft_model,
             clock,

@@ -1,14 +1,16 @@
-//! The rehearsal's clients, and the placing of their streams that the ledger would do.
+//! The rehearsal's clients.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use ledger::StreamRequest;
 use model::{Model, Token};
-use protocol::{AccountId, Append, CacheScope, Epoch, OwnedStream, Privacy, StreamId};
+use protocol::serving::OpenStream;
+use protocol::{AccountId, Append, CacheScope, CallerId, Epoch, OwnedStream, Privacy, StreamId};
 use stand_in::{Target, Weights};
 
+use super::Rehearsal;
 use super::events::{Event, EventQueue};
-use super::{ANCHORS, Rehearsal};
 use crate::load::Traffic;
 use crate::workload::{CallerAttack, SampleRequest, Workload, arrivals};
 
@@ -48,12 +50,10 @@ impl Timing {
 
 struct Client {
     request: SampleRequest,
-    anchor: usize,
     asked: Instant,
     /// When its first and its latest tokens came.
     heard: Option<(Instant, Instant)>,
     reply: Vec<Token>,
-    running: bool,
 }
 
 pub(super) struct Clients {
@@ -67,6 +67,7 @@ pub(super) struct Clients {
     /// The hostile caller has the first slots.
     hostile_clients: usize,
     hostile_requests: u64,
+    requests: u64,
     measured_chats: std::ops::Range<u64>,
     timings: Vec<Timing>,
     all_started: Instant,
@@ -105,6 +106,7 @@ impl Clients {
             slots: (0..hostile_clients + clients).map(|_| None).collect(),
             hostile_clients,
             hostile_requests: 0,
+            requests: 0,
             chats_begun: 0,
             measured_chats: warm_up..warm_up + streams.div_ceil(turns) as u64,
             timings: Vec::new(),
@@ -113,67 +115,61 @@ impl Clients {
         }
     }
 
-    /// A client's next request, and the anchor that it goes to.
+    /// A client's next request, as the ledger takes it and as its owner does.
     pub(super) fn ask(
         &mut self,
         slot: usize,
         events: &mut EventQueue,
         now: Instant,
-    ) -> (usize, OwnedStream) {
+    ) -> (StreamRequest, OwnedStream) {
         let hostile = slot < self.hostile_clients;
         if !hostile && let Some(next) = self.arrivals.as_mut().and_then(Iterator::next) {
             events.add(next, Event::Ask(self.slots.len()));
             self.slots.push(None);
         }
         let tokenizer = self.model.tokenizer();
-        let (request, anchor) = match self.slots[slot].take() {
+        let request = match self.slots[slot].take() {
             _ if hostile => {
                 self.hostile_requests += 1;
                 let request = self.workload.hostile_request(self.hostile_requests);
-                (request.expect("only an attack has such slots"), self.least_loaded())
+                request.expect("only an attack has such slots")
             }
-            Some(Client { request, anchor, reply, .. }) if request.turn + 1 < self.turns => {
+            Some(Client { request, reply, .. }) if request.turn + 1 < self.turns => {
                 let bytes: Vec<u8> =
                     reply.iter().flat_map(|&token| tokenizer.bytes(token)).copied().collect();
-                (self.workload.follow_up(&request, &String::from_utf8_lossy(&bytes)), anchor)
+                self.workload.follow_up(&request, &String::from_utf8_lossy(&bytes))
             }
             _ => {
                 self.chats_begun += 1;
-                (self.workload.request(self.chats_begun - 1), self.least_loaded())
+                self.workload.request(self.chats_begun - 1)
             }
         };
         let prepared = request.chat.prepare(&*tokenizer, self.model.context_tokens(), 0);
+        let prepared = prepared.expect("the workload fits the context");
+        self.requests += 1;
+        // The low half of a stream's id is its client's slot.
+        let stream = StreamId(u128::from(self.requests) << 64 | slot as u128);
+        let privacy = if request.private { Privacy::Private } else { Privacy::Open };
+        let opening =
+            OpenStream::new(stream, CallerId(request.caller as u64), request.chat.clone());
+        let submitted = StreamRequest::new(&OpenStream { privacy, ..opening }, prepared.clone(), 0);
         let owned = OwnedStream {
-            stream: StreamId(slot as u128),
+            stream,
             epoch: Epoch::default(),
             account: AccountId(request.caller as u64),
             cache_scope: CacheScope::new(request.caller as u128),
-            privacy: if request.private { Privacy::Private } else { Privacy::Open },
-            request: Arc::new(prepared.expect("the workload fits the context")),
+            privacy,
+            request: Arc::new(prepared),
             reply: Vec::new(),
             pause: Duration::ZERO,
             ticket_key: Default::default(),
         };
-        self.slots[slot] = Some(Client {
-            request,
-            anchor,
-            asked: now,
-            heard: None,
-            reply: Vec::new(),
-            running: true,
-        });
-        (anchor, owned)
-    }
-
-    fn least_loaded(&self) -> usize {
-        let load = |&anchor: &usize| {
-            self.slots.iter().flatten().filter(|it| it.running && it.anchor == anchor).count()
-        };
-        (0..ANCHORS).min_by_key(load).expect("there are anchors")
+        self.slots[slot] = Some(Client { request, asked: now, heard: None, reply: Vec::new() });
+        (submitted, owned)
     }
 
     pub(super) fn receive(&mut self, verified: Append, events: &mut EventQueue, now: Instant) {
-        let slot = verified.stream.0 as usize;
+        let slot = verified.stream.0 as u64 as usize;
         let client = self.slots[slot].as_mut().expect("tokens come only to those who asked");
         let (first, latest) = client.heard.unwrap_or((now, now));
         client.heard = Some((first, now));
@@ -187,7 +183,6 @@ impl Clients {
         if verified.finish.is_none() {
             return;
         }
-        client.running = false;
         if client.request.turn + 1 < self.turns {
             events.add(
                 now + TURNAROUND + self.workload.think_time(&client.request),

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use protocol::AnchorId;
-use protocol::drafting::{Job, ToPeer};
+use protocol::drafting::{Job, Ticket, ToPeer};
+use protocol::{AnchorId, PeerShare};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use speculation::{Credentials, PeerId};
@@ -79,7 +79,13 @@ impl Peers {
                     now,
                 );
                 let anchor = self.rng.random_range(0..ANCHORS);
-                self.connect(Member { peer, class, anchor, wakes: None }, anchors, events, now);
+                self.connect(
+                    Member { peer, class, anchor, wakes: None },
+                    None,
+                    anchors,
+                    events,
+                    now,
+                );
             }
             PeerEvent::Wakes(id) => self.wake(id, anchors, events, now),
             PeerEvent::Leaves(id) => {
@@ -93,13 +99,18 @@ impl Peers {
     fn connect(
         &mut self,
         member: Member,
+        ticket: Option<Ticket>,
         anchors: &mut [Anchor],
         events: &mut EventQueue,
         now: Instant,
     ) {
         self.connections += 1;
         let id = PeerId(self.connections);
-        anchors[member.anchor].engine.peer_joined(id, Credentials::default(), now);
+        let engine = &mut anchors[member.anchor].engine;
+        match ticket {
+            Some(ticket) => engine.peer_followed(id, Credentials::default(), ticket, now),
+            None => engine.peer_joined(id, Credentials::default(), now),
+        }
         self.members.insert(id, member);
         self.set_alarm(id, events, now);
         let minutes = -self.rng.random::<f64>().ln() / self.churn_per_minute;
@@ -109,29 +120,21 @@ impl Peers {
         );
     }
 
-    /// Each anchor may give one peer to another.
+    /// Each anchor may give peers to another.
     pub(super) fn balance(
         &mut self,
+        shares: &[PeerShare],
         anchors: &mut [Anchor],
         events: &mut EventQueue,
         now: Instant,
     ) {
-        let supply = |(id, anchor): (u32, &Anchor)| anchor.engine.supply(AnchorId(id));
-        let supplies: Vec<_> = (0..).zip(&*anchors).map(supply).collect();
-        for giver in 0..ANCHORS {
-            let Anchor { engine, balancer, .. } = &mut anchors[giver];
-            let mut others = supplies.clone();
-            balancer.review(others.remove(giver), others);
-            if let Some((id, AnchorId(anchor))) = engine.give_peer(balancer)
-                && let Some(mut member) = self.members.remove(&id)
-            {
+        for giver in 0..anchors.len() {
+            let given = anchors[giver].engine.give_peers(AnchorId(giver as u32), shares);
+            for (id, AnchorId(anchor), ticket) in given {
+                let Some(mut member) = self.members.remove(&id) else { continue };
                 member.peer.reconnect(now);
-                self.connect(
-                    Member { anchor: anchor as usize, wakes: None, ..member },
-                    anchors,
-                    events,
-                    now,
-                );
+                let member = Member { anchor: anchor as usize, wakes: None, ..member };
+                self.connect(member, Some(ticket), anchors, events, now);
             }
         }
     }

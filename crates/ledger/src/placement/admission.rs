@@ -10,7 +10,7 @@ use protocol::serving::Refusal;
 use protocol::{AccountId, AnchorId, LoadReport};
 
 use super::Plan;
-use super::loads::{AnchorLoad, discount};
+use super::loads::{AnchorLoad, Holding, discount};
 use super::prefix_index::ARRIVAL_WINDOW;
 use crate::StreamRequest;
 
@@ -40,15 +40,20 @@ impl Plan<'_> {
         let spoken_for = self.loads.reserved() + self.loads.fragmentation(reservation);
         let free = self.loads.capacity.saturating_sub(spoken_for);
         let needed_free = self.room_to_leave(request.account);
+        let stream = Holding::of(request, request.prompt_tokens(), self.loads.block_tokens);
+        let hosts = (stream.private_streams > 0).then(|| self.private_hosts());
         let offers = self.loads.available().filter_map(|(id, anchor)| {
             let room = reservation - discount(self.prefixes.held_tokens(id, &prompt));
             let fits = anchor.has_room(room) && free >= room + needed_free;
             let prefill = request.prompt_tokens() - self.prefixes.cached_tokens(id, &prompt);
+            let all_prefill = anchor.recent_prefill() + prefill as f64;
+            let cost = self.tpot(anchor, anchor.holding.with(stream), all_prefill);
+            let is_avoided = hosts.as_ref().is_some_and(|hosts| !hosts.contains(&id));
             (fits && self.starts_in_time(anchor, request.account))
-                .then(|| (self.pass_cost(anchor, prefill), id, prefill))
+                .then_some((is_avoided, cost, id, prefill))
         });
-        let cheapest = offers.min_by(|one, other| one.0.total_cmp(&other.0));
-        cheapest.map(|(_, owner, prefill)| (owner, prefill)).ok_or(FULL)
+        let best = offers.min_by(|one, other| one.0.cmp(&other.0).then(one.1.total_cmp(&other.1)));
+        best.map(|(_, _, owner, prefill)| (owner, prefill)).ok_or(FULL)
     }
 
     /// Whether a short request would be admitted for an account that has nothing running.
@@ -59,12 +64,6 @@ impl Plan<'_> {
         };
         self.loads.reserved() + self.loads.fragmentation(room) + room <= self.loads.capacity
             && self.loads.available().any(can_start)
-    }
-
-    /// What an anchor's next passes would cost beyond their fixed part, in units of one new token.
-    fn pass_cost(&self, anchor: &AnchorLoad, more_prefill: u64) -> f64 {
-        let prefill = anchor.fresh.max(anchor.backlog() as f64) + more_prefill as f64;
-        self.loads.decode_cost(anchor.holding) + prefill / self.policy.prefill_passes
     }
 
     /// An anchor that has more of the prompt cached than its owner, who can fetch it from there.

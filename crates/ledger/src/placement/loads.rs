@@ -2,18 +2,21 @@
 
 use std::collections::BTreeMap;
 
-use protocol::{AccountId, AnchorId, LoadReport};
+use protocol::{AccountId, AnchorId, LoadReport, PeerSupply, Privacy};
 
+use super::estimate::Gains;
 use super::prefix_index::PrefixIndex;
 use crate::StreamRequest;
 use crate::decision::Destination;
 use crate::state::{Anchor, Running, State};
 
 /// Stands in for measures that no anchor has reported yet: an 8B model on a modest GPU.
-const UNMEASURED: Speeds =
-    Speeds { prefill_per_s: 10_000.0, import_per_s: 200_000.0, context_cost: 0.002 };
-/// Prefill that an anchor was given this many seconds ago counts 1/e as much towards its load.
-const PREFILL_MEMORY_S: f64 = 1.0;
+const UNMEASURED: Speeds = Speeds {
+    prefill_per_s: 10_000.0,
+    import_per_s: 200_000.0,
+    pass_cost: 350.0,
+    context_cost: 0.002,
+};
 
 pub(super) struct Loads {
     pub anchors: BTreeMap<AnchorId, AnchorLoad>,
@@ -22,6 +25,7 @@ pub(super) struct Loads {
     pub capacity: u64,
     /// The anchors' median.
     pub speeds: Speeds,
+    pub gains: Gains,
     pub block_tokens: u64,
     /// The largest reservation of any running stream.
     largest: u64,
@@ -31,6 +35,8 @@ pub(super) struct Loads {
 pub(super) struct Speeds {
     pub prefill_per_s: f64,
     pub import_per_s: f64,
+    /// As in [`LoadReport::pass_cost`].
+    pub pass_cost: f64,
     /// As in [`LoadReport::context_token_cost`].
     pub context_cost: f64,
 }
@@ -41,6 +47,7 @@ pub(super) struct AnchorLoad {
     pub available: bool,
     pub cache_tokens: u64,
     pub report: LoadReport,
+    pub peers: PeerSupply,
     pub holding: Holding,
     /// What its streams save by sharing prefixes.
     pub shared: u64,
@@ -65,6 +72,9 @@ pub(super) struct Holding {
     pub context: u64,
     /// As if no prefix were shared.
     pub reserved: u64,
+    /// How many of the streams no peer may see, and their part of the context.
+    pub private_streams: u32,
+    pub private_context: u64,
 }
 
 /// One account's prefill on one anchor.
@@ -82,12 +92,15 @@ impl Loads {
             available: anchor.member.is_available(),
             cache_tokens: anchor.cache_tokens,
             report: anchor.load.report,
+            peers: anchor.peers,
             shared: prefixes.shared_tokens(anchor.member.id),
             ..AnchorLoad::default()
         };
         let anchors = state.anchors().iter().map(|it| (it.member.id, empty(it))).collect();
         let (accounts, capacity, speeds) = (BTreeMap::new(), capacity(state), Speeds::of(state));
-        let mut loads = Self { anchors, accounts, capacity, speeds, block_tokens, largest: 0 };
+        let gains = Gains::default();
+        let mut loads =
+            Self { anchors, accounts, capacity, speeds, gains, block_tokens, largest: 0 };
         for stream in state.running().values() {
             let holding = loads.holding(stream);
             loads.largest = loads.largest.max(holding.reserved);
@@ -99,12 +112,13 @@ impl Loads {
             }
         }
         for arrival in prefixes.arrivals() {
-            let age = state.now().saturating_sub(arrival.at).as_secs_f64();
+            let age = state.now().saturating_sub(arrival.at).div_duration_f64(LoadReport::MEMORY);
             if let Some(anchor) = loads.anchors.get_mut(&arrival.anchor) {
-                anchor.fresh += arrival.tokens as f64 * (-age / PREFILL_MEMORY_S).exp();
+                anchor.fresh += arrival.tokens as f64 * (-age).exp();
                 anchor.demands.entry(arrival.account).or_default().arrived += arrival.tokens;
             }
         }
+        loads.gains = Gains::fit(loads.available().map(|(_, anchor)| anchor));
         loads
     }
 
@@ -117,8 +131,7 @@ impl Loads {
     }
 
     pub(super) fn holding(&self, stream: &Running) -> Holding {
-        let reserved = stream.request.reservation(self.block_tokens);
-        Holding { streams: 1, context: stream.text_tokens(), reserved }
+        Holding::of(&stream.request, stream.text_tokens(), self.block_tokens)
     }
 
     /// What all running streams reserve.
@@ -136,16 +149,10 @@ impl Loads {
         survivors.saturating_sub(1) * (self.largest.max(reservation) - self.block_tokens.max(1))
     }
 
-    /// What decoding adds to each of an anchor's passes, in units of one new token.
-    pub(super) fn decode_cost(&self, holding: Holding) -> f64 {
-        f64::from(holding.streams) + holding.context as f64 * self.speeds.context_cost
-    }
-
     /// Allows for a new stream, after which its owner's streams save `shared` tokens.
     pub(super) fn admit(&mut self, request: &StreamRequest, to: &Destination, shared: u64) {
-        let reserved = request.reservation(self.block_tokens);
-        let holding = Holding { streams: 1, context: request.prompt_tokens(), reserved };
-        self.largest = self.largest.max(reserved);
+        let holding = Holding::of(request, request.prompt_tokens(), self.block_tokens);
+        self.largest = self.largest.max(holding.reserved);
         self.accounts.entry(request.account).or_default().add(holding);
         let owner = self.anchor(to.placement.owner);
         owner.receive(request.account, holding, to);
@@ -197,6 +204,11 @@ impl AnchorLoad {
         u64::from(self.report.prefill_backlog_tokens) + self.unreported
     }
 
+    /// The prefill that is lengthening its passes.
+    pub(super) fn recent_prefill(&self) -> f64 {
+        self.fresh.max(self.backlog() as f64)
+    }
+
     /// Negative if it has more streams than room.
     pub(super) fn free_tokens(&self) -> i128 {
         i128::from(self.cache_tokens) + i128::from(discount(self.shared))
@@ -209,16 +221,42 @@ impl AnchorLoad {
 }
 
 impl Holding {
+    /// One stream, whose text is `context` tokens long.
+    pub(super) fn of(request: &StreamRequest, context: u64, block_tokens: u64) -> Self {
+        let is_private = request.privacy == Privacy::Private;
+        Self {
+            streams: 1,
+            context,
+            reserved: request.reservation(block_tokens),
+            private_streams: is_private.into(),
+            private_context: if is_private { context } else { 0 },
+        }
+    }
+
+    /// Its private streams alone, but for their reservations.
+    pub(super) fn private(self) -> Self {
+        Self { streams: self.private_streams, context: self.private_context, reserved: 0, ..self }
+    }
+
+    pub(super) fn with(mut self, other: Self) -> Self {
+        self.add(other);
+        self
+    }
+
     pub(super) fn add(&mut self, other: Self) {
         self.streams += other.streams;
         self.context += other.context;
         self.reserved += other.reserved;
+        self.private_streams += other.private_streams;
+        self.private_context += other.private_context;
     }
 
     fn remove(&mut self, other: Self) {
         self.streams -= other.streams;
         self.context -= other.context;
         self.reserved -= other.reserved;
+        self.private_streams -= other.private_streams;
+        self.private_context -= other.private_context;
     }
 }
 
@@ -233,6 +271,7 @@ impl Speeds {
         Self {
             prefill_per_s: median(|it| it.prefill_tokens_per_s, UNMEASURED.prefill_per_s),
             import_per_s: median(|it| it.import_tokens_per_s, UNMEASURED.import_per_s),
+            pass_cost: median(|it| it.pass_cost, UNMEASURED.pass_cost),
             context_cost: median(|it| it.context_token_cost, UNMEASURED.context_cost),
         }
     }

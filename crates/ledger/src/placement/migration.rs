@@ -14,6 +14,7 @@ use protocol::{AnchorId, StreamId};
 use super::Plan;
 use super::loads::resuming_tokens;
 use super::suspects::is_deadly;
+use crate::Placement;
 use crate::decision::Decision;
 use crate::state::{Running, State};
 
@@ -21,8 +22,6 @@ use crate::state::{Running, State};
 const LONGEST_PAUSE_S: f64 = 0.025;
 /// Two anchors' backlogs may differ by this much, since the ledger hears of a prefill only as it ends.
 const UNEVEN_BACKLOG_S: f64 = 1.0;
-/// A difference between two anchors' passes that is not worth a migration, in units of a new token.
-const NEGLIGIBLE_COST: f64 = 16.0;
 /// How long a draining anchor's streams wait to be mirrored, before they move without a copy.
 const MIRRORING_TIME: Duration = Duration::from_millis(2500);
 /// How long orphans wait for a second anchor. Anchors that were down together return moments apart.
@@ -179,20 +178,25 @@ impl Plan<'_> {
                 }
             }
         }
-        let cost = |plan: &Self, id| plan.loads.decode_cost(plan.loads.anchors[&id].holding);
-        let anchors = self.loads.available().map(|(id, _)| id);
-        let Some(fullest) = anchors.max_by(|&a, &b| cost(self, a).total_cmp(&cost(self, b))) else {
-            return;
-        };
-        for stream in streams_of(fullest).filter(|it| it.mirrored && it.wait.is_none()) {
-            // It may have stopped, or left the cluster, since it was chosen.
-            let is_available = |id: &AnchorId| self.loads.available().any(|(it, _)| it == *id);
-            let Some(standby) = stream.placement.standby.filter(is_available) else { continue };
-            let (most, less, holding) =
-                (cost(self, fullest), cost(self, standby), self.loads.holding(stream));
-            let tolerated = self.policy.imbalance * (most + less) / 2.0 + NEGLIGIBLE_COST;
-            if most - less > tolerated + self.loads.decode_cost(holding)
-                && self.loads.anchors[&standby].has_room(holding.reserved)
+        self.move_to_faster_standbys();
+    }
+
+    /// Moves mirrored streams to their standbys, where that is clearly faster. Prefill is left out of
+    /// the comparison, since it is over too soon to be worth a migration.
+    fn move_to_faster_standbys(&mut self) {
+        let (state, hosts) = (self.state, self.private_hosts());
+        let movable = state.running().values().filter(|it| it.mirrored && it.wait.is_none());
+        for stream in movable {
+            // Either may have stopped, or left the cluster, since it was chosen.
+            let available = |id| self.loads.anchors.get(&id).filter(|it| it.available);
+            let Placement { owner, standby: Some(standby) } = stream.placement else { continue };
+            let (Some(from), Some(to)) = (available(owner), available(standby)) else { continue };
+            let holding = self.loads.holding(stream);
+            let here = self.tpot(from, from.holding, 0.0);
+            let there = self.tpot(to, to.holding.with(holding), 0.0);
+            if there < (1.0 - self.policy.imbalance) * here
+                && (holding.private_streams == 0 || hosts.contains(&standby))
+                && to.has_room(holding.reserved)
                 && self.departures.is_due(stream)
                 && self.has_time(standby, stream)
             {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use protocol::operating::AdminError;
-use protocol::{Address, AnchorId, StreamId};
+use protocol::{Address, AnchorId, PeerSupply, StreamId};
 use serde::{Deserialize, Serialize};
 
 use crate::command::{AnchorChange, Heartbeat, Intent, Join, Load, Session};
@@ -24,10 +24,6 @@ pub struct Member {
     pub leaving: bool,
     /// How many running streams it owns.
     pub streams: u32,
-    /// What it last said that its peers are worth.
-    pub drafting_power: u32,
-    /// How many it said that it has, whatever they are worth.
-    pub peers: u32,
 }
 
 impl Member {
@@ -49,6 +45,7 @@ pub(crate) struct Anchor {
     /// When the latest of them was applied.
     pub heard: Duration,
     pub load: Load,
+    pub peers: PeerSupply,
     pub streams: BTreeSet<StreamId>,
     /// Counts the changes to its streams, their epochs and their standbys, so that a reader need
     /// look only after one.
@@ -95,10 +92,9 @@ impl AnchorTable {
         let Join { anchor: id, peer_address, cache_tokens, after_eviction, .. } = join;
         let anchor = self.0.entry(id).or_default();
         let Member { draining, streams, .. } = anchor.member;
-        anchor.member =
-            Member { id, peer_address, alive: true, draining, streams, ..Member::default() };
+        anchor.member = Member { id, peer_address, alive: true, draining, leaving: false, streams };
         (anchor.cache_tokens, anchor.after_eviction) = (cache_tokens, after_eviction);
-        (anchor.heard, anchor.load) = (now, Load::default());
+        (anchor.heard, anchor.load, anchor.peers) = (now, Load::default(), PeerSupply::default());
         anchor.heartbeats += 1;
         anchor.session.0 += 1;
         anchor.session
@@ -107,9 +103,7 @@ impl AnchorTable {
     pub(super) fn hear(&mut self, heartbeat: &Heartbeat, now: Duration) {
         let anchor = self.get_mut(heartbeat.anchor);
         anchor.heartbeats += 1;
-        (anchor.heard, anchor.load) = (now, heartbeat.load);
-        anchor.member.drafting_power = heartbeat.drafting_power;
-        anchor.member.peers = heartbeat.peers;
+        (anchor.heard, anchor.load, anchor.peers) = (now, heartbeat.load, heartbeat.peers);
         anchor.member.leaving |= heartbeat.intent != Intent::Stay;
     }
 

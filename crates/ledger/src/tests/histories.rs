@@ -7,7 +7,7 @@ const STREAMS: u128 = 8;
 
 #[derive(Clone, Debug)]
 enum Step {
-    Apply(Command),
+    Apply(Box<Command>),
     /// The leader plans a round, under the usual policy or its rival.
     Plan {
         rival: bool,
@@ -54,7 +54,7 @@ fn any_step() -> impl Strategy<Value = Step> {
         16 => any_heartbeat().prop_map(Command::Heartbeat),
     ];
     prop_oneof![
-        4 => command.prop_map(Step::Apply),
+        4 => command.prop_map(|command| Step::Apply(Box::new(command))),
         1 => any::<bool>().prop_map(|rival| Step::Plan { rival }),
         1 => Just(Step::Decide),
     ]
@@ -97,7 +97,7 @@ proptest! {
         let mut round = cluster.plan(TICK);
         for step in steps {
             let command = match step {
-                Step::Apply(command) => command,
+                Step::Apply(command) => *command,
                 Step::Decide => round.clone(),
                 Step::Plan { rival: swap } => {
                     if swap {

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use protocol::drafting::{Draft, Job, Ticket};
+use protocol::drafting::{Draft, Job, Ticket, TicketKey};
 use protocol::report::{JoinTokenUse, PeerStats};
-use protocol::{AnchorId, JoinTokenId, StreamId};
+use protocol::{AnchorId, JoinTokenId, PeerShare, PeerSupply, StreamId};
 
 use super::Engine;
-use crate::peers::{AnchorSupply, Credentials, PeerBalancer, PeerCounts, PeerId, StepCounts};
+use crate::peers::{Credentials, PeerCounts, PeerId, StepCounts};
 
 impl Engine {
     /// A peer has connected.
@@ -81,20 +81,24 @@ impl Engine {
         self.peers.poll_job()
     }
 
-    /// What this anchor has, for the others to compare themselves with.
-    pub fn supply(&self, anchor: AnchorId) -> AnchorSupply {
-        let PeerCounts { probing, quarantined, idle, drafting } = self.peers.counts();
-        AnchorSupply {
-            anchor,
-            streams: self.streams.len() as u32,
-            peers: (probing + quarantined + idle + drafting) as u32,
-            drafting_power: self.peers.drafting_power(),
-        }
+    /// From now on, peers that other anchors send here must show tickets signed with this key.
+    pub fn set_ticket_key(&mut self, key: TicketKey) {
+        self.peers.set_ticket_key(key);
     }
 
-    /// Gives up a peer that has no job, if another anchor should have it, and says which.
-    pub fn give_peer(&mut self, balancer: &mut PeerBalancer) -> Option<(PeerId, AnchorId)> {
-        self.peers.give_away(balancer)
+    /// What peers this anchor has, for the ledger.
+    pub fn peer_supply(&self) -> PeerSupply {
+        self.peers.supply()
+    }
+
+    /// Gives up the good peers that another anchor should have, and says where each is to go and what
+    /// ticket it is to show there. `own` is this anchor. Call it about ten times a second.
+    pub fn give_peers(
+        &mut self,
+        own: AnchorId,
+        shares: &[PeerShare],
+    ) -> Vec<(PeerId, AnchorId, Ticket)> {
+        self.peers.give_away(own, shares)
     }
 
     /// How many peers are doing what.

@@ -1,113 +1,108 @@
-//! Keeps the pool spread over the anchors as their load is.
+//! Sends good peers to the anchors that have less than their share of drafting power.
 //!
-//! Proven peers move to where there are fewest for each stream. All others are spread by number,
-//! since all that is known of them is the work that they make.
+//! The ledger says which anchors should share it. Only proven peers count and only they move, so a
+//! crowd of strangers can neither draw good peers to an anchor nor drive them away from it. A peer
+//! that moves carries a ticket, so that its new anchor can use it at once, with no probe or trial.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
-use protocol::{AnchorId, Privacy};
+use protocol::drafting::{Ticket, TicketKey};
+use protocol::{AnchorId, PeerShare, PeerSupply};
 
 use super::id::PeerId;
+use super::peer::{Peer, Stage};
 use super::pool::Pool;
+use super::referral::{self, Standing};
 use crate::constants::assignment::MIN_YIELD;
+use crate::constants::balancing::{DEAD_BAND, PACE};
 
-/// How far one review moves what is believed of an anchor's load. Streams come and go much faster
-/// than peers can move.
-const SMOOTHING: f32 = 0.01;
-/// Every anchor is treated as if it had this many more streams than it has, for the same reason.
-const STEADYING_STREAMS: f32 = 30.0;
-/// No peer moves for a smaller difference than this.
-const DEAD_BAND: f32 = 0.06;
-/// A peer that has yet to be judged is taken to be middling, so that none is sent for twice. At most
-/// this many count, so that a flood of them drives no good peer away.
-const MIDDLING_POWER: u64 = 100;
-const MOST_UNJUDGED: usize = 24;
-/// An anchor is crowded with this many times the others' peers, and this many more.
-const CROWDED: f32 = 1.25;
-const FEW_PEERS: f32 = 30.0;
+/// A peer's rank is its drafting power in hundredths.
+const RANKS_A_TOKEN: f32 = 100.0;
+pub(super) const HIGHEST_COUNTED_RANK: u32 = (PeerSupply::GREATEST_GAIN * RANKS_A_TOKEN) as u32;
 
-/// An anchor's peers, and the demand for them.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct AnchorSupply {
-    /// Which anchor.
-    pub anchor: AnchorId,
-    /// The streams that it runs.
-    pub streams: u32,
-    /// Its connections to peers.
-    pub peers: u32,
-    /// The tokens that its peers together could add to a hundred passes.
-    pub drafting_power: u32,
+/// The tokens that a pool's proven peers could add to a pass.
+///
+/// A promising newcomer can prove itself only if a stream is placed here. So a pool that has nothing
+/// else reports the least useful power, which any proven peer on another anchor outweighs.
+pub(super) fn drafting_power(pool: &Pool) -> f32 {
+    let proven = pool.index().total_rank as f32 / RANKS_A_TOKEN;
+    let is_promising = |(id, peer): (PeerId, &Peer)| {
+        peer.has_passed_probe() && pool.rank(id) as f32 / RANKS_A_TOKEN >= MIN_YIELD
+    };
+    if proven < MIN_YIELD && pool.peers().any(is_promising) { MIN_YIELD } else { proven }
 }
 
-/// See [`AnchorSupply::drafting_power`].
-pub(super) fn drafting_power(pool: &Pool) -> u32 {
-    let index = pool.index();
-    let unjudged = index.counts.probing + index.newcomers();
-    (index.total_rank + MIDDLING_POWER * unjudged.min(MOST_UNJUDGED) as u64) as u32
+/// A peer's drafting power, if it is proven, under no suspicion, and good enough to be of use.
+pub(super) fn power_to_give(peer: &Peer) -> Option<f32> {
+    let (Stage::Idle(rank) | Stage::Drafting(_, rank)) = peer.stage else { return None };
+    let power = rank.min(HIGHEST_COUNTED_RANK) as f32 / RANKS_A_TOKEN;
+    (power >= MIN_YIELD && peer.reputation.soundness() > 0.5).then_some(power)
 }
 
-/// The best idle peer, and its rank, if another anchor could use it.
-fn spare(pool: &Pool) -> Option<(PeerId, u32)> {
-    let best = pool.index().best_idle(Privacy::Open).max();
-    best.filter(|&(rank, _)| rank >= (100.0 * MIN_YIELD) as u32).map(|(rank, id)| (id, rank))
+#[derive(Default)]
+pub(super) struct Balancer {
+    rounds: usize,
+    /// Signs the tickets of the peers that are sent here.
+    pub(super) ticket_key: Option<TicketKey>,
+    /// The signatures of the tickets that have been used under that key.
+    used: BTreeSet<[u8; 16]>,
 }
 
-/// The peer that has the longest wait ahead of it, for a probe or else for a trial.
-fn least_wanted(pool: &Pool) -> Option<PeerId> {
-    let index = pool.index();
-    index.awaiting_probe.last().map(|&(_, id)| id).or(index.last_newcomer())
-}
-
-/// Decides which peers one anchor should send to which others.
-#[derive(Debug, Default)]
-pub struct PeerBalancer {
-    own: AnchorSupply,
-    others: Vec<AnchorSupply>,
-    streams: BTreeMap<AnchorId, f32>,
-    reviews: usize,
-}
-
-impl PeerBalancer {
-    /// Takes in this anchor's supply, and that of the others that are at work. Call it about ten
-    /// times a second.
-    pub fn review(&mut self, own: AnchorSupply, others: Vec<AnchorSupply>) {
-        let smoothed = others.iter().chain([&own]).map(|supply| {
-            let before = self.streams.get(&supply.anchor).copied().unwrap_or_default();
-            (supply.anchor, before + SMOOTHING * (supply.streams as f32 - before))
-        });
-        self.streams = smoothed.collect();
-        (self.own, self.others, self.reviews) = (own, others, self.reviews + 1);
+impl Balancer {
+    /// What this anchor, which has `power`, may give away in this round. It considers one other
+    /// anchor in each round: if all gave to the poorest, it would be swamped before they heard of it.
+    pub(super) fn next_gift(
+        &mut self,
+        own: AnchorId,
+        power: f32,
+        shares: &[PeerShare],
+    ) -> Option<Gift> {
+        let at = shares.iter().position(|share| share.anchor == own)?;
+        self.rounds += 1;
+        let ahead = 1 + self.rounds.checked_rem(shares.len() - 1)?;
+        let taker = Some(shares[(at + ahead) % shares.len()]).filter(|it| it.wants_peers)?;
+        let surplus = (power - taker.supply.drafting_power) / 2.0;
+        let owed = if shares[at].wants_peers { surplus } else { power };
+        let (to, ticket_key) = (taker.anchor, taker.supply.ticket_key?);
+        (owed > DEAD_BAND * power).then_some(Gift { to, ticket_key, owed, given: 0.0 })
     }
 
-    /// If this anchor is crowded, those that a newcomer should join instead.
-    pub fn emptier(&self) -> Vec<AnchorId> {
-        let peers = self.others.iter().map(|other| other.peers as f32);
-        let mean = peers.sum::<f32>() / self.others.len().max(1) as f32;
-        let is_crowded = self.own.peers as f32 > CROWDED * mean + FEW_PEERS;
-        let emptier = self.others.iter().filter(|other| is_crowded && other.peers as f32 <= mean);
-        emptier.map(|other| other.anchor).collect()
+    /// A new key makes all earlier tickets void.
+    pub(super) fn set_ticket_key(&mut self, key: TicketKey) {
+        if self.ticket_key.replace(key) != Some(key) {
+            self.used.clear();
+        }
     }
 
-    /// A peer that should move, and where to. Anchors compare themselves with one other at a time:
-    /// if all gave to the poorest, it would be swamped before they heard of it.
-    pub(super) fn next_move(&mut self, pool: &Pool) -> Option<(PeerId, AnchorId)> {
-        let turn = (self.reviews + self.own.anchor.0 as usize).checked_rem(self.others.len())?;
-        let other = self.others[turn];
-        let per_stream = |supply: AnchorSupply, change: f32| {
-            let streams = self.streams[&supply.anchor] + STEADYING_STREAMS;
-            (supply.drafting_power as f32 + change) / streams
-        };
-        // A move never leaves the giver poorer than the taker, so no peer is sent back and forth.
-        let proven = spare(pool).filter(|&(_, power)| {
-            per_stream(self.own, -(power as f32))
-                > (1.0 + DEAD_BAND) * per_stream(other, power as f32)
-        });
-        let unproven = || least_wanted(pool).filter(|_| self.emptier().contains(&other.anchor));
-        let (peer, power) = proven.or_else(|| Some((unproven()?, 0)))?;
-        self.own.peers = self.own.peers.saturating_sub(1);
-        self.own.drafting_power = self.own.drafting_power.saturating_sub(power);
-        self.others[turn].peers += 1;
-        self.others[turn].drafting_power += power;
-        Some((peer, other.anchor))
+    /// What a ticket says of its bearer, if another anchor wrote it for this one and it is unused.
+    pub(super) fn redeem(&mut self, ticket: &Ticket) -> Option<Standing> {
+        let (_, standing): (u64, Standing) = referral::unseal(ticket, self.ticket_key?)?;
+        self.used.insert(ticket.signature).then_some(standing)
     }
 }
+
+/// What one anchor gives to another in one round.
+pub(super) struct Gift {
+    pub(super) to: AnchorId,
+    ticket_key: TicketKey,
+    /// The drafting power that would have to move for both anchors to have their shares.
+    owed: f32,
+    given: f32,
+}
+
+impl Gift {
+    /// Adds a peer, if there is room for it, and returns its ticket. The taker never ends up with more
+    /// than its share, so no peer is sent back and forth.
+    pub(super) fn add(&mut self, id: PeerId, peer: &Peer) -> Option<Ticket> {
+        let with_it = self.given + power_to_give(peer)?;
+        if self.given >= PACE * self.owed || with_it > self.owed {
+            return None;
+        }
+        self.given = with_it;
+        // The id tells apart the tickets of two peers that are alike.
+        Some(referral::seal(&(id.0, Standing::of(peer)), self.ticket_key))
+    }
+}
+
+#[cfg(test)]
+mod tests;

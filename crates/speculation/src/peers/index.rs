@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use protocol::Privacy;
 
+use super::balancing::HIGHEST_COUNTED_RANK;
 use super::id::PeerId;
 use super::peer::{Peer, Stage};
 use super::prefixes::{PrefixIndex, Prefixes};
@@ -39,7 +40,7 @@ pub(super) struct PeerIndex {
     holders: PrefixIndex,
     pub(super) counts: PeerCounts,
     pub(super) on_trial: usize,
-    /// The ranks of all proven peers, added up.
+    /// The ranks of all proven peers, each limited to [`HIGHEST_COUNTED_RANK`], added up.
     pub(super) total_rank: u64,
 }
 
@@ -73,7 +74,9 @@ impl PeerIndex {
             Stage::Probing | Stage::Drafting(..) => {}
         }
         if let Stage::Idle(rank) | Stage::Drafting(_, rank) = peer.stage {
-            self.total_rank = self.total_rank.strict_add_signed(change as i64 * i64::from(rank));
+            self.total_rank = self
+                .total_rank
+                .strict_add_signed(change as i64 * i64::from(rank.min(HIGHEST_COUNTED_RANK)));
         }
         let count = match peer.stage {
             Stage::AwaitingTrial(_) | Stage::Idle(_) => &mut self.counts.idle,
@@ -93,11 +96,6 @@ impl PeerIndex {
     pub(super) fn next_newcomer(&self, privacy: Privacy) -> Option<PeerId> {
         let firsts = cleared_for(privacy).filter_map(|index| self.awaiting_trial[index].first());
         firsts.min().map(|&(_, id)| id)
-    }
-
-    /// The newcomer that has the longest wait for a trial ahead of it.
-    pub(super) fn last_newcomer(&self) -> Option<PeerId> {
-        self.awaiting_trial.iter().filter_map(BTreeSet::last).max().map(|&(_, id)| id)
     }
 
     /// For each clearance that may see such a stream, its best idle peer and that peer's rank.

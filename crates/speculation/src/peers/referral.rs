@@ -10,13 +10,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use protocol::drafting::{Ticket, TicketKey};
-use protocol::{AnchorId, Epoch, JobId, JoinTokenId, StreamId};
+use protocol::{AnchorId, Epoch, JobId, JoinTokenId, Privacy, StreamId};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::drafters::{Context, Drafters};
 use super::id::PeerId;
 use super::job::DraftJob;
-use super::peer::Stage;
+use super::peer::{Peer, Stage};
 use super::pool::Pool;
 use super::yields::Speed;
 use crate::constants::trials::HALF_PROVEN_TOKENS;
@@ -39,12 +40,18 @@ const MAX_FOLLOWERS: usize = 64;
 struct Referral {
     epoch: Epoch,
     job: JobId,
-    join_token: JoinTokenId,
     /// The length of the text when it was written.
     text_tokens: usize,
     window: Window,
     /// Where in the text the window begins.
     window_start: usize,
+    standing: Standing,
+}
+
+/// What an anchor knows of a proven peer, and passes on to another in a ticket.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Standing {
+    join_token: JoinTokenId,
     speed: Speed,
     accuracy: f32,
     served: u32,
@@ -54,24 +61,35 @@ fn sign(key: TicketKey, bytes: &[u8]) -> [u8; 16] {
     *blake3::keyed_hash(&key.0, bytes).as_bytes().first_chunk().expect("a hash is longer")
 }
 
-impl Referral {
-    /// `None` unless the stream's previous owner wrote it, and not long before the move.
-    fn read(ticket: &Ticket, stream: &Stream) -> Option<Self> {
-        // Hashes are compared in constant time.
-        let is_signed =
-            blake3::hash(&ticket.signature) == blake3::hash(&sign(stream.ticket_key, &ticket.body));
-        let referral: Self = protocol::decode(is_signed.then_some(&ticket.body)?).ok()?;
-        let is_recent = stream.text.len() < referral.text_tokens + 3 * RENEW_AFTER_TOKENS;
-        (referral.epoch.0 + 1 == stream.epoch.0 && is_recent).then_some(referral)
+pub(super) fn seal(body: &impl Serialize, key: TicketKey) -> Ticket {
+    let body = protocol::encode(body);
+    Ticket { stream: sign(key, &[]), signature: sign(key, &body), body }
+}
+
+/// `None` unless the ticket was signed with `key`.
+pub(super) fn unseal<T: DeserializeOwned>(ticket: &Ticket, key: TicketKey) -> Option<T> {
+    // Hashes are compared in constant time.
+    let is_signed = blake3::hash(&ticket.signature) == blake3::hash(&sign(key, &ticket.body));
+    protocol::decode(is_signed.then_some(&ticket.body)?).ok()
+}
+
+impl Standing {
+    pub(super) fn of(peer: &Peer) -> Self {
+        Self {
+            join_token: peer.credentials.join_token,
+            speed: peer.speed,
+            accuracy: peer.reputation.accuracy(),
+            served: peer.reputation.served,
+        }
     }
 
     /// Spares a peer that is waiting for its first probe both that and its trial. Returns false if the
-    /// peer is not such a one, or may not see the stream.
-    fn vouch_for(&self, id: PeerId, stream: &Stream, pool: &mut Pool) -> bool {
+    /// peer is not such a one, or may not see a stream of this `privacy`.
+    pub(super) fn vouch_for(&self, id: PeerId, privacy: Privacy, pool: &mut Pool) -> bool {
         let is_new = pool.get(id).is_some_and(|peer| {
             matches!(peer.stage, Stage::AwaitingProbe(_))
                 && peer.strikes == 0
-                && peer.may_see(stream.privacy)
+                && peer.may_see(privacy)
                 && peer.credentials.join_token == self.join_token
         });
         if is_new {
@@ -82,6 +100,15 @@ impl Referral {
         }
         is_new
     }
+}
+
+impl Referral {
+    /// `None` unless the stream's previous owner wrote it, and not long before the move.
+    fn read(ticket: &Ticket, stream: &Stream) -> Option<Self> {
+        let referral: Self = unseal(ticket, stream.ticket_key)?;
+        let is_recent = stream.text.len() < referral.text_tokens + 3 * RENEW_AFTER_TOKENS;
+        (referral.epoch.0 + 1 == stream.epoch.0 && is_recent).then_some(referral)
+    }
 
     /// The peer still holds the text that it knew, and lacks only what this anchor has added.
     fn context(&self, stream: &Stream) -> Context {
@@ -91,19 +118,15 @@ impl Referral {
 }
 
 fn ticket(stream: &Stream, job: &DraftJob, pool: &Pool) -> Ticket {
-    let reputation = &pool.peer(job.peer).reputation;
-    let body = protocol::encode(&Referral {
+    let referral = Referral {
         epoch: stream.epoch,
         job: job.id,
-        join_token: pool.peer(job.peer).credentials.join_token,
         text_tokens: stream.text.len(),
         window: job.window,
         window_start: job.window_start,
-        speed: job.speed,
-        accuracy: reputation.accuracy(),
-        served: reputation.served,
-    });
-    Ticket { stream: sign(stream.ticket_key, &[]), signature: sign(stream.ticket_key, &body), body }
+        standing: Standing { speed: job.speed, ..Standing::of(pool.peer(job.peer)) },
+    };
+    seal(&referral, stream.ticket_key)
 }
 
 /// Tickets for a stream's proven drafters that have no fresh one for `anchor`.
@@ -170,7 +193,7 @@ impl Followers {
                 && referral.window_start < stream.text.len()
                 && arrival.honoured.len() < MAX_FOLLOWERS
                 && !arrival.honoured.contains(&referral.job)
-                && referral.vouch_for(*peer, stream, pool)
+                && referral.standing.vouch_for(*peer, stream.privacy, pool)
             {
                 arrival.honoured.push(referral.job);
                 drafters.begin_job(stream, *peer, referral.context(stream), pool, now);

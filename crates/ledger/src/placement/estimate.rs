@@ -1,0 +1,86 @@
+//! The time per output token (TPOT) that streams can expect on each anchor, drafts included.
+//!
+//! This one estimate decides where a new stream goes, when a running one moves, and where good peers
+//! should be. It is the cost of the anchor's passes with no drafts, which follows from the streams
+//! that the ledger has given it, divided by the speed-up that drafts give there. The aim is to lower
+//! the p99, so it is the TPOT of the anchor's slowest streams that counts.
+//!
+//! Times are in units of what one new token adds to a pass.
+
+use protocol::PeerSupply;
+
+use super::Plan;
+use super::loads::{AnchorLoad, Holding};
+
+/// Streams differ in their luck with drafts. The slowest in a hundred was measured to get about this
+/// share of the average stream's gain, both at the peak and when quiet.
+const UNLUCKY_SHARE: f64 = 0.7;
+/// An anchor with no peers is assumed to gain nothing from drafts. That assumption counts as much as
+/// a measurement of this many streams, so it is soon outweighed if such an anchor drafts for itself.
+const ASSUMED_STREAMS: f64 = 8.0;
+
+/// What drafts add to a stream's speed-up, as a straight line in [`peer_supply`].
+///
+/// The line is fitted to what all the anchors have measured. One anchor's own measurement would not
+/// do: it is noisy, and an anchor that is given no streams measures nothing.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Gains {
+    /// With no peers at all, which is what the anchors' own drafts give.
+    own: f64,
+    /// For each unit of supply. It is 0 where passes are too short or tokens too dear for peers to help.
+    from_peers: f64,
+}
+
+impl Gains {
+    /// Fits the line by least squares, with each anchor weighted by the streams that it has measured.
+    pub(super) fn fit<'a>(anchors: impl Iterator<Item = &'a AnchorLoad>) -> Self {
+        // Keeps every quotient defined. With no evidence, the slope is 1: peers are believed.
+        const TINY: f64 = 1e-3;
+        let (mut streams, mut supply, mut gain, mut squares, mut products) =
+            (0.0, 0.0, 0.0, 0.0, 0.0);
+        for anchor in anchors {
+            let (measured, supplied) =
+                (anchor.report.speed_up, peer_supply(anchor, anchor.holding));
+            let (weight, gained) =
+                (f64::from(measured.taken), f64::from(measured.without_drafts - measured.taken));
+            streams += weight;
+            supply += weight * supplied;
+            gain += gained;
+            squares += weight * supplied * supplied;
+            products += gained * supplied;
+        }
+        let mean_supply = supply / (streams + ASSUMED_STREAMS);
+        let slope =
+            (products - mean_supply * gain + TINY) / (squares - mean_supply * supply + TINY);
+        let from_peers = slope.clamp(0.0, 1.0);
+        Self { own: ((gain - from_peers * supply) / (streams + TINY)).max(0.0), from_peers }
+    }
+
+    /// The speed-up of the least lucky streams, if each has this `supply` of peers.
+    pub(super) fn speed_up(self, supply: f64) -> f64 {
+        1.0 + UNLUCKY_SHARE * (self.own + self.from_peers * supply)
+    }
+}
+
+/// The most that an anchor's peers could add to the speed-up of a stream that they may see, if the
+/// anchor ran `holding`. Each further peer adds less than the last.
+pub(super) fn peer_supply(anchor: &AnchorLoad, holding: Holding) -> f64 {
+    let power = f64::from(anchor.peers.drafting_power);
+    let streams = f64::from((holding.streams - holding.private_streams).max(1));
+    f64::from(PeerSupply::GREATEST_GAIN) * power / (power + streams)
+}
+
+impl Plan<'_> {
+    /// The TPOT of an anchor's slowest streams, if it ran `holding` and had `prefill` tokens to prefill.
+    pub(super) fn tpot(&self, anchor: &AnchorLoad, holding: Holding, prefill: f64) -> f64 {
+        let supply = if holding.private_streams > 0 { 0.0 } else { peer_supply(anchor, holding) };
+        (self.loads.speeds.pass_cost + self.work(holding, prefill))
+            / self.loads.gains.speed_up(supply)
+    }
+
+    /// What streams add to each pass, with no drafts.
+    pub(super) fn work(&self, holding: Holding, prefill: f64) -> f64 {
+        let context = holding.context as f64 * self.loads.speeds.context_cost;
+        f64::from(holding.streams) + context + prefill / self.policy.prefill_passes
+    }
+}

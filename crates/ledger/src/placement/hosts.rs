@@ -1,0 +1,89 @@
+//! Which anchors should run the private streams, and which should therefore have the good peers.
+//!
+//! An anchor with a private stream must keep its passes short, so it can run fewer streams. That
+//! price is about the same for one private stream as for fifty, so it pays to gather them on a few
+//! anchors, the *hosts*. Placing streams one at a time would never find this out, since no single
+//! stream frees an anchor. So the [estimate](super::estimate) is also applied to the whole cluster,
+//! once for each possible number of hosts.
+
+use protocol::{AnchorId, PeerShare};
+
+use super::Plan;
+use super::estimate::peer_supply;
+use super::loads::Holding;
+
+/// The whole cluster's load, as if it could be divided freely.
+#[derive(Clone, Copy)]
+struct Totals {
+    anchors: f64,
+    pass_cost: f64,
+    /// What all streams add to passes, and the private streams' part of that.
+    work: f64,
+    private_work: f64,
+    /// The speed-up of the slowest streams on a host, and on any other anchor.
+    on_hosts: f64,
+    on_others: f64,
+}
+
+impl Totals {
+    /// The highest TPOT plus the mean, with this many hosts. Without the mean, a quiet cluster would
+    /// give every private stream an anchor of its own, to save it next to nothing.
+    fn cost(self, hosts: usize) -> f64 {
+        let Self { anchors, pass_cost, work, private_work, on_hosts, on_others } = self;
+        let (hosts, others) = (hosts as f64, anchors - hosts as f64);
+        // Other streams go to the hosts too, until those are as slow as the other anchors.
+        let even_tpot = (anchors * pass_cost + work) / (hosts * on_hosts + others * on_others);
+        let hosted = (hosts * (even_tpot * on_hosts - pass_cost)).max(private_work).min(work);
+        let host_tpot = (pass_cost + hosted / hosts) / on_hosts;
+        let other_tpot = (pass_cost + (work - hosted) / others.max(1.0)) / on_others;
+        host_tpot + (hosted * host_tpot + (work - hosted) * other_tpot) / work
+    }
+}
+
+impl Plan<'_> {
+    /// The anchors that private streams should run on: those that have most of them already, and then
+    /// those with the least drafting power.
+    pub(super) fn private_hosts(&self) -> Vec<AnchorId> {
+        let mut anchors: Vec<_> = self.loads.available().collect();
+        anchors.sort_by(|(_, one), (_, other)| {
+            let by_streams = other.holding.private_streams.cmp(&one.holding.private_streams);
+            by_streams.then(one.peers.drafting_power.total_cmp(&other.peers.drafting_power))
+        });
+        let totals = self.totals();
+        let best = (1..=anchors.len()).min_by(|&a, &b| totals.cost(a).total_cmp(&totals.cost(b)));
+        anchors.iter().take(best.unwrap_or(0)).map(|&(id, _)| id).collect()
+    }
+
+    /// Peers can do nothing for a host's slowest streams except lengthen their passes, so they belong
+    /// on the other anchors. Each of those has the same claim, whatever it runs now: one that has just
+    /// come back has no streams only because it has no peers.
+    pub(super) fn peer_shares(&self) -> Vec<PeerShare> {
+        let mut hosts = self.private_hosts();
+        hosts.retain(|host| self.loads.anchors[host].holding.private_streams > 0);
+        let are_all_hosts = hosts.len() == self.loads.available().count();
+        let shares = self.loads.available().map(|(anchor, load)| {
+            let wants_peers = are_all_hosts || !hosts.contains(&anchor);
+            PeerShare { anchor, supply: load.peers, wants_peers }
+        });
+        shares.collect()
+    }
+
+    fn totals(&self) -> Totals {
+        let (mut anchors, mut all, mut prefill, mut supply) = (0.0, Holding::default(), 0.0, 0.0);
+        for (_, anchor) in self.loads.available() {
+            anchors += 1.0;
+            all.add(anchor.holding);
+            prefill += anchor.recent_prefill();
+            supply = peer_supply(anchor, anchor.holding).max(supply);
+        }
+        let work = self.work(all, prefill).max(1.0);
+        Totals {
+            anchors,
+            pass_cost: self.loads.speeds.pass_cost,
+            work,
+            private_work: work * self.work(all.private(), 0.0) / self.work(all, 0.0).max(1.0),
+            on_hosts: self.loads.gains.speed_up(0.0),
+            on_others: self.loads.gains.speed_up(supply),
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! How the drafts that each anchor can offer decide where streams and good peers go.
+
+use super::*;
+
+/// The drafting power of one good peer, and of an anchor's share of 600 mixed ones.
+const ONE_PEER: f32 = 2.0;
+const MANY_PEERS: f32 = 320.0;
+
+impl Cluster {
+    /// Has an anchor report its drafting power, and that so many streams had this speed-up.
+    fn report(&mut self, anchor: u32, drafting_power: f32, (streams, speed_up): (f32, f32)) {
+        let speed_up = SpeedUp { without_drafts: streams * speed_up, taken: streams };
+        let peers = PeerSupply { drafting_power, ..PeerSupply::default() };
+        self.drafting.insert(AnchorId(anchor), (LoadReport { speed_up, ..MEASURED }, peers));
+        self.send(anchor, |_| {});
+    }
+
+    /// Opens these streams, of which one in every `one_in` is private.
+    fn open_mixed(&mut self, streams: Range<u128>, one_in: u128) {
+        let mixed = streams.map(|stream| {
+            let privacy = if stream % one_in == 0 { Privacy::Private } else { Privacy::Open };
+            request(&OpenStream { privacy, ..opening_by(CallerId(stream as u64), stream) })
+        });
+        self.submit_all(mixed);
+    }
+
+    /// How many private streams each anchor has, most first.
+    fn private_loads(&self) -> Vec<usize> {
+        let count = |anchor| {
+            let streams = self.state.streams_of(AnchorId(anchor));
+            streams.filter(|(_, it)| it.request.privacy == Privacy::Private).count()
+        };
+        let mut counts: Vec<_> = self.alive().into_iter().map(count).collect();
+        counts.sort_by(|one, other| other.cmp(one));
+        counts
+    }
+
+    fn wants_peers(&mut self) -> Vec<bool> {
+        self.planner.peer_shares(&self.state).iter().map(|share| share.wants_peers).collect()
+    }
+}
+
+/// Anchors that all have plenty of peers, and have measured what those do at the peak.
+fn well_supplied(anchors: u32) -> Cluster {
+    let mut cluster = Cluster::measured();
+    (3..anchors).for_each(|anchor| cluster.join(anchor));
+    (0..anchors).for_each(|anchor| cluster.report(anchor, MANY_PEERS, (133.0, 1.45)));
+    cluster
+}
+
+/// The peak, after every stream that it began with has been replaced.
+fn peak_with_private(anchors: u32, one_in: u128) -> Cluster {
+    let (mut cluster, streams) = (well_supplied(anchors), 133 * u128::from(anchors));
+    cluster.open_mixed(0..streams, one_in);
+    for first in (0..streams).step_by(streams as usize / 7) {
+        cluster.advance(false);
+        cluster.run(SECOND, &cluster.alive());
+        (first..first + streams / 7).for_each(|stream| cluster.finish(stream));
+        cluster.open_mixed(streams + first..streams + first + streams / 7, one_in);
+    }
+    cluster
+}
+
+fn spread(loads: &[u32]) -> u32 {
+    loads.iter().max().unwrap() - loads.iter().min().unwrap()
+}
+
+#[test]
+fn every_chat_of_a_pilot_goes_to_the_anchor_with_the_only_peer_even_before_it_is_proven() {
+    for power in [0.1, ONE_PEER] {
+        let mut cluster = Cluster::measured();
+        cluster.report(1, power, (0.0, 0.0));
+        for stream in 0..10 {
+            assert_eq!(cluster.open(&opening(stream)).unwrap().owner, AnchorId(1));
+            cluster.run(SECOND, &[0, 1, 2]);
+            cluster.finish(stream);
+        }
+    }
+}
+
+#[test]
+fn one_peer_does_not_draw_a_crowd() {
+    let mut cluster = Cluster::measured();
+    cluster.report(1, ONE_PEER, (1.0, 2.0));
+    cluster.open_many(0, 0..300);
+    assert!(spread(&cluster.loads()) < 10, "{:?}", cluster.loads());
+}
+
+#[test]
+fn an_anchor_with_no_peers_runs_fewer_streams_at_the_peak_and_none_when_it_is_quiet() {
+    let mut cluster = well_supplied(3);
+    cluster.report(2, 0.0, (0.0, 0.0));
+    cluster.open_many(0, 0..12);
+    assert_eq!(cluster.loads(), [6, 6, 0]);
+    cluster.report(2, 0.0, (80.0, 1.0));
+    cluster.open_many(0, 12..400);
+    assert!((70..120).contains(&cluster.loads()[2]), "{:?}", cluster.loads());
+}
+
+#[test]
+fn an_anchor_with_no_peers_runs_nearly_its_share_once_it_is_seen_to_draft_for_itself() {
+    let mut cluster = well_supplied(3);
+    cluster.report(2, 0.0, (120.0, 1.35));
+    cluster.open_many(0, 0..400);
+    assert!((115..133).contains(&cluster.loads()[2]), "{:?}", cluster.loads());
+}
+
+#[test]
+fn where_drafts_gain_nothing_it_does_not_matter_where_the_peers_are() {
+    let mut cluster = Cluster::measured();
+    (0..2).for_each(|anchor| cluster.report(anchor, MANY_PEERS, (200.0, 1.0)));
+    cluster.open_many(0, 0..300);
+    assert!(spread(&cluster.loads()) < 15, "{:?}", cluster.loads());
+}
+
+#[test]
+fn an_idle_anchor_is_expected_to_draft_for_itself_as_well_as_a_busy_one_does() {
+    let mut cluster = Cluster::measured();
+    cluster.report(0, 0.0, (4.0, 2.3));
+    cluster.open_many(0, 0..12);
+    assert_eq!(cluster.loads(), [4, 4, 4]);
+}
+
+#[test]
+fn one_lucky_stream_does_not_draw_all_the_others_to_its_anchor() {
+    let mut cluster = Cluster::measured();
+    for (anchor, speed_up) in [(0, 2.8), (1, 2.5), (2, 2.5)] {
+        cluster.report(anchor, MANY_PEERS, (1.0, speed_up));
+    }
+    cluster.open_many(0, 0..12);
+    assert!(spread(&cluster.loads()) <= 2, "{:?}", cluster.loads());
+}
+
+#[test]
+fn private_streams_gather_on_as_few_anchors_as_can_run_them_as_fast_as_the_rest() {
+    for (anchors, one_in, hosts) in
+        [(3, 300, 1), (3, 50, 1), (3, 10, 1), (3, 2, 2), (3, 1, 3), (12, 50, 1), (12, 8, 2)]
+    {
+        let loads = peak_with_private(anchors, one_in).private_loads();
+        let used = loads.iter().filter(|&&streams| streams > loads[0] / 2).count();
+        assert_eq!((used, loads.get(used).unwrap_or(&0)), (hosts, &0), "1 in {one_in}: {loads:?}");
+    }
+}
+
+#[test]
+fn the_anchor_with_the_private_streams_runs_fewer_streams_and_gives_up_its_peers() {
+    let mut cluster = peak_with_private(3, 10);
+    let loads = cluster.loads();
+    assert!((70..115).contains(&loads[0]) && loads[1].abs_diff(loads[2]) < 5, "{loads:?}");
+    assert_eq!(cluster.wants_peers(), [false, true, true]);
+    assert_eq!(peak_with_private(3, 1).wants_peers(), [true; 3], "no anchor is a better place");
+}
+
+#[test]
+fn a_few_private_streams_at_a_quiet_hour_share_the_anchor_that_has_fewest_peers() {
+    let mut cluster = Cluster::measured();
+    for (anchor, peers) in [(0, 12.0), (1, 11.0), (2, 12.0)] {
+        cluster.report(anchor, peers * ONE_PEER, (4.0, 2.3));
+    }
+    cluster.open_mixed(0..12, 4);
+    assert_eq!((cluster.loads()[1], cluster.private_loads()), (3, vec![3, 0, 0]));
+}
+
+#[test]
+fn a_private_stream_goes_elsewhere_when_the_anchor_for_such_streams_is_full() {
+    let mut cluster = well_supplied(3);
+    for stream in 0..2 {
+        let mut huge = opening_by(CallerId(stream as u64), stream);
+        (huge.privacy, huge.chat.max_tokens) = (Privacy::Private, Some(210_000));
+        cluster.open(&huge).unwrap();
+    }
+    assert_eq!(cluster.private_loads(), [1, 1, 0]);
+}
+
+#[test]
+fn an_anchor_that_has_come_back_claims_a_full_share_of_the_peers_before_it_has_any_streams() {
+    let mut cluster = well_supplied(3);
+    cluster.report(2, 0.0, (0.0, 0.0));
+    cluster.open_many(0, 0..12);
+    assert_eq!((cluster.loads()[2], cluster.wants_peers()), (0, vec![true; 3]));
+}
+
+#[test]
+fn running_streams_leave_an_anchor_that_has_lost_its_peers_but_a_private_one_stays() {
+    let mut cluster = well_supplied(3);
+    cluster.open_many(0, 1..13);
+    cluster.report(0, 0.0, (0.0, 0.0));
+    cluster.open_mixed(0..1, 1);
+    for _ in 0..10 {
+        cluster.advance(true);
+        cluster.run(TICK, &[0, 1, 2]);
+    }
+    assert_eq!((cluster.loads()[0], cluster.running(0).epoch), (1, Epoch(0)));
+}

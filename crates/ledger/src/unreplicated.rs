@@ -1,0 +1,94 @@
+//! The ledger's state and its leader's planner, with no replicas, no disk and no clock.
+//!
+//! Rehearsals use it to place streams and peers as a real cluster would.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use protocol::serving::Refusal;
+use protocol::{AnchorId, Append, LoadReport, PeerShare, PeerSupply};
+
+use crate::command::{Command, Heartbeat, Join, Load};
+use crate::placement::{Planner, Round};
+use crate::state::State;
+use crate::{Policy, Settings, StreamRequest};
+
+/// More tokens of KV cache, and more bytes of storage, than any load will need.
+const AMPLE: u64 = 1 << 40;
+
+/// A ledger that applies every command at once. Its anchors have room and time for every stream. No
+/// stream is mirrored, so none migrates.
+pub struct Unreplicated {
+    state: State,
+    planner: Planner,
+}
+
+impl Unreplicated {
+    /// A cluster that the anchors numbered from 0 to `anchors - 1` have joined.
+    pub fn new(anchors: u32, block_tokens: u64) -> Self {
+        let settings = Settings {
+            block_tokens,
+            retention: Duration::from_secs(1),
+            storage_bytes: AMPLE,
+            grace: Duration::from_secs(1_000_000),
+            placement: Policy { longest_queue: Duration::MAX, ..Policy::default() },
+            ..Settings::new(AnchorId(0), Default::default(), AMPLE)
+        };
+        let mut ledger = Self { state: State::default(), planner: Planner::new(&settings) };
+        for anchor in (0..anchors).map(AnchorId) {
+            let join = Join { anchor, cache_tokens: AMPLE, ..Join::default() };
+            ledger.apply(Command::Join(join));
+        }
+        ledger
+    }
+
+    /// Takes an anchor's heartbeat. Each must send a few a second, or it is evicted.
+    pub fn hear(&mut self, anchor: AnchorId, report: LoadReport, appends: Vec<Append>) {
+        let peers = self.state.anchors().get(anchor).map(|it| it.peers).unwrap_or_default();
+        let heartbeat = Heartbeat { peers, appends, ..self.heartbeat(anchor, report) };
+        self.apply(Command::Heartbeat(heartbeat));
+    }
+
+    /// Takes a heartbeat in which an anchor also says what peers it has.
+    pub fn hear_of_peers(&mut self, anchor: AnchorId, report: LoadReport, peers: PeerSupply) {
+        self.apply(Command::Heartbeat(Heartbeat { peers, ..self.heartbeat(anchor, report) }));
+    }
+
+    fn heartbeat(&self, anchor: AnchorId, report: LoadReport) -> Heartbeat {
+        let anchors = self.state.anchors();
+        let session = anchors.session(anchor).expect("an anchor that is heard is not evicted");
+        let load = Load { report, revision: anchors.revision(anchor) };
+        Heartbeat { anchor, session, load, ..Heartbeat::default() }
+    }
+
+    /// Has the leader plan a round, `elapsed` after the last. That may be at most 100 ms.
+    pub fn decide(&mut self, elapsed: Duration) {
+        let round = Round { term: 1, elapsed, crashed: &BTreeSet::new() };
+        let decisions = self.planner.plan(&self.state, round);
+        self.apply(Command::Decide(decisions));
+    }
+
+    /// Submits a new stream, `elapsed` after the last round, and returns its owner.
+    pub fn place(
+        &mut self,
+        request: StreamRequest,
+        elapsed: Duration,
+    ) -> Result<AnchorId, Refusal> {
+        let stream = request.stream;
+        self.apply(Command::Submit(request));
+        self.decide(elapsed);
+        match self.state.refusal(stream) {
+            Some(refusal) => Err(refusal.clone()),
+            None => self.state.describe(stream).map(|opened| opened.owner),
+        }
+    }
+
+    /// As in [`Ledger::peer_shares`](crate::Ledger::peer_shares).
+    pub fn peer_shares(&mut self) -> Vec<PeerShare> {
+        self.planner.peer_shares(&self.state)
+    }
+
+    fn apply(&mut self, command: Command) {
+        self.state.apply(command, &mut Vec::new());
+    }
+}
