@@ -58,8 +58,8 @@ confining each of three anchors to fewer cores, under `peak`'s clients, while 24
 |---|---|---|---|---|
 | 1 | before | 1 | 2 | 10,800 |
 | 1 | after | 0 | 0 | 2,300 |
-| 2 | before | 0 | 0 | 10,800 |
-| 2 | after | 0 | 0 | 10,800 |
+| 2 | before | 0 | 0 | 10,500 |
+| 2 | after | 0 | 0 | 10,600 |
 
 So an anchor that is short of CPU now turns peers away instead of losing its place. A large pool still joins sooner if it is given several addresses.
 
