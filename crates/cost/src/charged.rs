@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use model::{BlockId, Fingerprint, Logits, Model, NotABlock, Segment, SimulatedClock, Tokenizer};
 
+use crate::curve::Curve;
 use crate::{Cost, TransferCost};
 
 /// How the model's thread spends the time that it is charged.
@@ -51,6 +52,7 @@ impl Pacing {
 pub struct Charged {
     model: Box<dyn Model>,
     cost: Cost,
+    curve: Option<Curve>,
     transfer_cost: TransferCost,
     pacing: Pacing,
     /// When the work since the last `synchronize` will have been paid for, if there has been any.
@@ -67,11 +69,27 @@ impl Charged {
         Self {
             model,
             cost,
+            curve: None,
             transfer_cost: TransferCost::beside(&cost),
             pacing,
             paid_at: None,
             sampling_since: None,
             last_sampling: Duration::ZERO,
+        }
+    }
+
+    /// The same, but with its passes priced by a real model's measured times, if those are given.
+    pub fn following(self, curve: Option<Curve>) -> Self {
+        Self { curve, ..self }
+    }
+
+    fn price(&self, batch: &[Segment]) -> Duration {
+        let sum = |count: fn(&Segment) -> usize| batch.iter().map(count).sum::<usize>();
+        let (known, drafts) = (sum(|it| it.tokens.len()), sum(|it| it.drafts.len()));
+        let decoded = sum(|it| it.samples.into());
+        match &self.curve {
+            Some(curve) => curve.pass(decoded, drafts, known - decoded),
+            None => self.cost.pass(known + drafts, sum(|it| it.cached)),
         }
     }
 
@@ -83,8 +101,7 @@ impl Charged {
 
 impl Model for Charged {
     fn forward(&mut self, batch: &[Segment]) {
-        let tokens = batch.iter().map(|segment| segment.tokens.len() + segment.drafts.len()).sum();
-        let price = self.cost.pass(tokens, batch.iter().map(|segment| segment.cached).sum());
+        let price = self.price(batch);
         let paid_at = self.charge(price);
         self.model.forward(batch);
         // This pass may have more to sample than the last one, so it is left twice as long.

@@ -5,6 +5,7 @@ use std::time::Instant;
 use model::{BatchDraftModel, DraftSegment, DraftToken, DraftWork, Sampler, SequenceId};
 
 use crate::charged::Pacing;
+use crate::curve::Curve;
 use crate::profile::Cost;
 
 /// What the benchmark charges for a pass of the draft model, as a share of the same pass of the target.
@@ -15,6 +16,7 @@ const SHARE_OF_COST: f64 = 0.15;
 pub struct ChargedDraft {
     model: Box<dyn BatchDraftModel>,
     cost: Cost,
+    curve: Option<Curve>,
     pacing: Pacing,
     /// When the last pass will have been paid for.
     paid_at: Option<Instant>,
@@ -23,7 +25,12 @@ pub struct ChargedDraft {
 impl ChargedDraft {
     /// For a draft model beside a target that is charged `cost`.
     pub fn new(model: Box<dyn BatchDraftModel>, cost: Cost, pacing: Pacing) -> Self {
-        Self { model, cost, pacing, paid_at: None }
+        Self { model, cost, curve: None, pacing, paid_at: None }
+    }
+
+    /// The same, but with its passes priced by a real model's measured times, if those are given.
+    pub fn following(self, curve: Option<Curve>) -> Self {
+        Self { curve, ..self }
     }
 }
 
@@ -31,8 +38,11 @@ impl BatchDraftModel for ChargedDraft {
     fn forward(&mut self, batch: &[DraftSegment]) -> DraftWork {
         let began = self.paid_at.unwrap_or_else(|| self.pacing.now());
         let work = self.model.forward(batch);
-        self.paid_at =
-            Some(began + self.cost.pass(work.tokens, work.context).mul_f64(SHARE_OF_COST));
+        let price = match &self.curve {
+            Some(curve) => curve.pass(work.paths, 0, work.tokens.saturating_sub(work.paths)),
+            None => self.cost.pass(work.tokens, work.context).mul_f64(SHARE_OF_COST),
+        };
+        self.paid_at = Some(began + price);
         work
     }
 

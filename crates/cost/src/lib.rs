@@ -5,8 +5,10 @@
 
 mod charged;
 mod charged_draft;
+mod curve;
 mod profile;
 
 pub use charged::{Charged, Pacing};
 pub use charged_draft::ChargedDraft;
+pub use curve::Curve;
 pub use profile::{Cost, TransferCost};

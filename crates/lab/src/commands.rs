@@ -4,6 +4,7 @@ mod bench;
 mod chaos;
 mod fleet;
 mod liar;
+mod predict;
 mod rehearse;
 mod up;
 
@@ -24,6 +25,8 @@ enum Command {
     Chaos(chaos::Flags),
     /// Estimate in seconds, in virtual time, what a fleet of peers would gain
     Rehearse(rehearse::Flags),
+    /// Measure a pair of real models on this machine, and predict what drafts and peers would gain
+    Predict(predict::Flags),
     /// Run many simulated peers, each on its own socket
     Fleet(fleet::Flags),
     /// Run one peer that drafts random tokens for a real model. The demo page starts this
@@ -38,6 +41,7 @@ pub fn main() -> ExitCode {
         Command::Bench(flags) => Runtime::new()?.block_on(bench::run(flags)),
         Command::Chaos(flags) => Runtime::new()?.block_on(chaos::run(flags)),
         Command::Rehearse(flags) => rehearse::run(flags),
+        Command::Predict(flags) => predict::run(flags),
         Command::Fleet(flags) => Runtime::new()?.block_on(fleet::run(flags)),
         Command::Liar(flags) => Runtime::new()?.block_on(liar::run(flags)),
     })

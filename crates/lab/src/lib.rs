@@ -13,6 +13,7 @@ pub mod history;
 mod http;
 pub mod load;
 pub mod oracle;
+mod prediction;
 pub mod rehearsal;
 pub mod scrape;
 #[cfg(feature = "simulation")]

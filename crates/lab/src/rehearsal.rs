@@ -9,6 +9,7 @@ mod clients;
 mod events;
 mod peers;
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use cost::Cost;
@@ -20,6 +21,7 @@ use speculation::{Policy, TokenCounts};
 use stand_in::{Target, Weights};
 
 use self::anchor::Anchor;
+pub use self::anchor::Measured;
 use self::clients::Clients;
 pub use self::clients::Timing;
 use self::events::{Event, EventQueue};
@@ -28,7 +30,7 @@ use crate::fleet::Fleet;
 use crate::load::Traffic;
 use crate::workload::{Requests, Workload};
 
-const ANCHORS: usize = 3;
+pub(crate) const ANCHORS: usize = 3;
 const MAINTENANCE_PERIOD: Duration = Duration::from_millis(100);
 
 /// What to rehearse.
@@ -44,6 +46,8 @@ pub struct Rehearsal {
     pub fleet: Option<Fleet>,
     /// What passes cost.
     pub cost: Cost,
+    /// If this is given, passes cost what it says instead.
+    pub measured: Option<Arc<Measured>>,
     /// How the anchors speculate.
     pub policy: Policy,
     /// Fixes the requests and the peers' luck.
@@ -114,7 +118,7 @@ impl Rehearsal {
 
     fn anchor(&self, index: usize) -> Anchor {
         let policy = Policy { privacy: self.requests.privacy, ..self.policy.clone() };
-        let mut anchor = Anchor::new(policy, self.cost, self.seed);
+        let mut anchor = Anchor::new(policy, self.cost, self.measured.as_deref(), self.seed);
         anchor.engine.set_ticket_key(TicketKey([index as u8; 32]));
         anchor
     }

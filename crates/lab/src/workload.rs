@@ -230,7 +230,7 @@ impl Workload {
         let (messages, caller) = match self.dataset() {
             Dataset::Library => (vec![opening], caller),
             Dataset::Shared => (vec![opening], system),
-            Dataset::Trace | Dataset::Tiny => (Vec::new(), caller),
+            Dataset::Trace | Dataset::Tiny | Dataset::Around { .. } => (Vec::new(), caller),
         };
         let mut request = SampleRequest {
             number,

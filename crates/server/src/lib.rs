@@ -57,6 +57,8 @@ enum Command {
     Chaos(External),
     /// Estimate in virtual time what a fleet of peers would gain [needs draftmesh-lab]
     Rehearse(External),
+    /// Predict what drafts and peers would gain for a pair of real models [needs draftmesh-lab]
+    Predict(External),
     /// Run many simulated peers, each on its own socket [needs draftmesh-lab]
     Fleet(External),
 }
@@ -93,6 +95,7 @@ pub fn main() -> ExitCode {
         | Command::Bench(_)
         | Command::Chaos(_)
         | Command::Rehearse(_)
+        | Command::Predict(_)
         | Command::Fleet(_) => exec("draftmesh-lab", std::env::args_os().skip(1)),
     })
 }

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use cost::{Charged, ChargedDraft, Cost, Pacing, TransferCost};
+use cost::{Charged, ChargedDraft, Cost, Curve, Pacing, TransferCost};
 use model::{Clock, Model, SimulatedClock};
 use speculation::{DraftOutput, Engine, KvCache, PassOutput, Policy, ProbeText, Progress};
 use stand_in::{StandInBatchDraft, Target, Weights};
@@ -11,6 +11,17 @@ use stand_in::{StandInBatchDraft, Target, Weights};
 /// more for each stream. Together they come to the 1.8 ms that was measured at the peak.
 const PLANNING: Duration = Duration::from_micros(200);
 const PLANNING_A_STREAM: Duration = Duration::from_micros(12);
+
+/// What was measured of a pair of real models, for the stand-in to imitate.
+#[derive(Debug)]
+pub struct Measured {
+    /// How often the draft model's first choice is right.
+    pub agreement: f32,
+    /// The times of the target's passes.
+    pub target: Curve,
+    /// The times of the draft model's passes, on an anchor.
+    pub draft_model: Curve,
+}
 
 pub(super) struct Anchor {
     pub(super) engine: Engine,
@@ -29,15 +40,17 @@ enum Running {
 }
 
 impl Anchor {
-    pub(super) fn new(policy: Policy, cost: Cost, seed: u64) -> Self {
+    pub(super) fn new(policy: Policy, cost: Cost, measured: Option<&Measured>, seed: u64) -> Self {
         let mut model = Target::new(Weights::built_in());
         let probe_text = ProbeText::new(&mut model, seed);
         let cache =
             KvCache::new(model.weights_fingerprint(), model.block_tokens(), cost.cache_tokens);
         let simulated = SimulatedClock::default();
         let (pacing, clock) = (Pacing::Simulated(simulated.clone()), Clock::Simulated(simulated));
-        let draft_model = StandInBatchDraft::new(Weights::built_in(), StandInBatchDraft::AGREEMENT);
-        let mut draft_model = ChargedDraft::new(Box::new(draft_model), cost, pacing.clone());
+        let agreement = measured.map_or(StandInBatchDraft::AGREEMENT, |it| it.agreement);
+        let draft_model = StandInBatchDraft::new(Weights::built_in(), agreement);
+        let mut draft_model = ChargedDraft::new(Box::new(draft_model), cost, pacing.clone())
+            .following(measured.map(|it| it.draft_model.clone()));
         let self_draft = policy.self_draft;
         let mut engine = Engine::new(policy, model.tokenizer(), cache, probe_text);
         if self_draft {
@@ -45,7 +58,8 @@ impl Anchor {
         }
         Self {
             engine,
-            model: Charged::new(Box::new(model), cost, pacing),
+            model: Charged::new(Box::new(model), cost, pacing)
+                .following(measured.map(|it| it.target.clone())),
             draft_model,
             clock,
             transfer_cost: TransferCost::beside(&cost),

@@ -24,6 +24,14 @@ pub enum Dataset {
     /// Prompts of 16 to 60 tokens and replies of 1 to 100, uniformly, for simulations.
     #[value(skip)]
     Tiny,
+    /// Lengths from half to one and a half times these, uniformly, for predictions.
+    #[value(skip)]
+    Around {
+        /// The mean length of a prompt.
+        prompt: usize,
+        /// The mean length of a reply.
+        reply: usize,
+    },
 }
 
 impl Dataset {
@@ -43,6 +51,9 @@ impl Dataset {
         match self {
             Self::Trace => TRACE.lengths(rng),
             Self::Tiny => (rng.random_range(SHORTEST_PROMPT..=60), rng.random_range(1..=100)),
+            Self::Around { prompt, reply } => {
+                [prompt, reply].map(|mean| rng.random_range(mean / 2..=mean * 3 / 2)).into()
+            }
             Self::Library | Self::Shared => (
                 log_normal(rng, 200.0, 0.9).clamp(SHORTEST_PROMPT, 3_000),
                 log_normal(rng, 320.0, 0.7).clamp(32, 800),

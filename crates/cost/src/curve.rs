@@ -1,0 +1,82 @@
+//! What a real model's passes were measured to cost. Unlike a cost profile, this is not a straight
+//! line: a CPU's pass is nearly free up to a few tokens, and a mixture of experts flattens later on.
+
+use std::time::Duration;
+
+/// The time of a pass by its size, at one typical length of context.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Curve {
+    /// How many streams each decoded one token, and the seconds that took. Both increase.
+    points: Vec<(f64, f64)>,
+    /// What a draft token costs, in decoded tokens.
+    draft_weight: f64,
+    /// What a token of a prompt costs, likewise. It needs no logits, so it is cheaper.
+    prompt_weight: f64,
+}
+
+impl Curve {
+    /// From two or more passes in which each of so many streams decoded a token, smallest first.
+    /// Until it is told otherwise, it charges every kind of token alike.
+    pub fn new(passes: impl IntoIterator<Item = (usize, Duration)>) -> Self {
+        // Noise can make a larger pass seem quicker, and the curve must be invertible.
+        let rising = |longest: &mut f64, (streams, time): (usize, Duration)| {
+            *longest = time.as_secs_f64().max(1.001 * *longest);
+            Some((streams as f64, *longest))
+        };
+        let points: Vec<_> = passes.into_iter().scan(f64::EPSILON, rising).collect();
+        assert!(points.len() >= 2, "a curve needs two points");
+        Self { points, draft_weight: 1.0, prompt_weight: 1.0 }
+    }
+
+    /// Learns what draft tokens cost from a large pass that had some.
+    pub fn fit_drafts(&mut self, streams: usize, drafts: usize, time: Duration) {
+        self.draft_weight = (self.size_of(time) - streams as f64).max(0.0) / drafts as f64;
+    }
+
+    /// Learns what prompts cost from a large pass that held nothing else.
+    pub fn fit_prompts(&mut self, tokens: usize, time: Duration) {
+        self.prompt_weight = self.size_of(time).max(0.0) / tokens as f64;
+    }
+
+    /// The time of a pass with so many tokens of each kind.
+    pub fn pass(&self, decoded: usize, drafts: usize, prompt: usize) -> Duration {
+        let size =
+            decoded as f64 + self.draft_weight * drafts as f64 + self.prompt_weight * prompt as f64;
+        Duration::from_secs_f64(interpolate(&self.points, size.max(self.points[0].0)))
+    }
+
+    /// How many decoded tokens would take this long.
+    fn size_of(&self, time: Duration) -> f64 {
+        let inverse: Vec<_> = self.points.iter().map(|&(size, time)| (time, size)).collect();
+        interpolate(&inverse, time.as_secs_f64())
+    }
+}
+
+/// Joins the points with straight lines. Beyond the last it follows the slope of their upper half,
+/// which noise disturbs less than that of the last two.
+fn interpolate(points: &[(f64, f64)], x: f64) -> f64 {
+    let last = points.len() - 1;
+    let ((x0, y0), (x1, y1)) = match points[1..].iter().position(|point| x <= point.0) {
+        Some(below) => (points[below], points[below + 1]),
+        None => (points[last / 2], points[last]),
+    };
+    y0 + (y1 - y0) * (x - x0) / (x1 - x0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_curve_follows_its_measurements_and_prices_each_kind_of_token() {
+        let ms = Duration::from_millis;
+        let mut curve = Curve::new([(1, ms(50)), (4, ms(49)), (8, ms(80)), (16, ms(160))]);
+        let is_near = |time: Duration, expected| time.abs_diff(ms(expected)) < ms(1);
+        assert!(is_near(curve.pass(3, 0, 0), 50) && is_near(curve.pass(12, 0, 0), 120));
+
+        curve.fit_drafts(4, 12, ms(100));
+        curve.fit_prompts(200, ms(900));
+        assert!(is_near(curve.pass(4, 12, 0), 100) && is_near(curve.pass(0, 0, 200), 900));
+        assert!(is_near(curve.pass(8, 8, 0), 120), "a draft token costs half of a decoded one");
+    }
+}

@@ -1,0 +1,49 @@
+//! Predicts what drafts will do for a pair of real models, with no cluster and no peers.
+//!
+//! It measures the pair on this machine, and then rehearses an evening in virtual time. There the
+//! real scheduler serves the stand-in, whose passes take the measured times and whose draft model
+//! has the measured agreement.
+
+mod agreement;
+mod passes;
+
+use std::sync::Arc;
+
+use cost::Cost;
+use speculation::Policy;
+
+pub(crate) use self::agreement::{agreement, usual_questions};
+pub(crate) use self::passes::{Shape, time_draft_model, time_target};
+use crate::bench::Arm;
+use crate::fleet::{Class, Fleet};
+use crate::load::Traffic;
+use crate::rehearsal::{ANCHORS, Measured, Rehearsal};
+use crate::workload::{Dataset, Requests};
+
+/// The median of this many replies varies by about 2% from one seed to another.
+const MEASURED_STREAMS: usize = 90;
+
+/// The median time per output token, in ms, when each anchor has `streams` running and, if the arm
+/// has peers, `peers` of them.
+pub(crate) fn tpot_ms(
+    measured: &Arc<Measured>,
+    shape: Shape,
+    streams: usize,
+    arm: Arm,
+    peers: &Class,
+) -> f64 {
+    let clients = ANCHORS * streams;
+    let peers = vec![Class { count: ANCHORS * peers.count, ..peers.clone() }];
+    let dataset = Dataset::Around { prompt: shape.prompt_tokens, reply: shape.reply_tokens };
+    let rehearsal = Rehearsal {
+        traffic: Traffic::Closed { clients, turns: 1 },
+        requests: Requests { dataset: Some(dataset), ..Requests::default() },
+        streams: MEASURED_STREAMS.max(2 * clients),
+        fleet: arm.has_peers().then_some(Fleet { churn_per_minute: 0.0, peers }),
+        cost: Cost { cache_tokens: 4 * streams * shape.context_tokens() + 65_536, ..Cost::FREE },
+        measured: Some(measured.clone()),
+        policy: Policy { self_draft: arm.self_drafts(), ..Policy::default() },
+        seed: 0,
+    };
+    rehearsal.run().per_token_ms(0.5)
+}

@@ -1,0 +1,130 @@
+//! Times real models' passes as an anchor would run them: with a KV cache of a typical length for
+//! each stream, and with the sampling that follows.
+
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use cost::Curve;
+use model::{BatchDraftModel, BlockId, DraftNode, Model, Sampling, Segment, SequenceId, Token};
+
+use super::agreement::draft_after;
+
+/// Each size of pass is timed this often, and the median is taken.
+const ROUNDS: usize = 7;
+/// The draft tokens that each stream has when their cost is measured.
+const DRAFTS: usize = 3;
+const SAMPLING: Sampling =
+    Sampling { key: 0, temperature: 0.7, top_k: 0, top_p: 1.0, banned: None };
+
+/// The load that passes are timed for.
+#[derive(Clone, Copy)]
+pub(crate) struct Shape {
+    pub(crate) prompt_tokens: usize,
+    pub(crate) reply_tokens: usize,
+    /// The most streams that one anchor will have.
+    pub(crate) streams: usize,
+}
+
+impl Shape {
+    /// What a stream has cached halfway through its reply.
+    pub(crate) fn context_tokens(self) -> usize {
+        self.prompt_tokens + self.reply_tokens / 2
+    }
+}
+
+/// Leaves the model's cache full of nonsense.
+pub(crate) fn time_target(model: &mut dyn Model, shape: Shape) -> Curve {
+    let full_blocks = shape.context_tokens().div_ceil(model.block_tokens());
+    let cached = full_blocks * model.block_tokens();
+    let largest = (shape.streams.max(8) * (1 + DRAFTS)).next_power_of_two();
+    // Passes with more streams than the load has share its full blocks, which saves memory.
+    let segment = |stream: usize, drafts: usize| {
+        let shared = stream % shape.streams * full_blocks;
+        let blocks = (shared..shared + full_blocks).chain([shape.streams * full_blocks + stream]);
+        let chain = (0..).zip(text(0..drafts));
+        let node = |(depth, token): (usize, _)| DraftNode { token, parent: depth.checked_sub(1) };
+        Segment {
+            blocks: blocks.map(|block| BlockId(block as u32)).collect(),
+            cached,
+            tokens: text(stream..stream + 1),
+            drafts: chain.map(node).collect(),
+            samples: true,
+        }
+    };
+    let prefill =
+        |part: Range<usize>| [Segment { cached: part.start, tokens: text(part), ..segment(0, 0) }];
+
+    run(model, &prefill(0..cached));
+    let prompt_time = median((0..3).map(|_| run(model, &prefill(0..shape.prompt_tokens))));
+    for block in 0..full_blocks {
+        let copy = model.export(BlockId(block as u32));
+        for stream in 1..shape.streams {
+            let to = BlockId((stream * full_blocks + block) as u32);
+            model.import(to, &copy).expect("a model takes its own blocks");
+        }
+    }
+    let mut pass = |streams: usize, drafts| {
+        run(model, &(0..streams).map(|stream| segment(stream, drafts)).collect::<Vec<_>>())
+    };
+    let mut curve = measure(largest, |streams| pass(streams, 0));
+    let streams = largest / (1 + DRAFTS);
+    curve.fit_drafts(streams, streams * DRAFTS, median((0..ROUNDS).map(|_| pass(streams, DRAFTS))));
+    curve.fit_prompts(shape.prompt_tokens, prompt_time);
+    curve
+}
+
+/// Runs a pass, and samples as if the first draft token of each stream were right.
+fn run(model: &mut dyn Model, batch: &[Segment]) -> Duration {
+    let began = Instant::now();
+    model.forward(batch);
+    for (index, segment) in batch.iter().enumerate() {
+        SAMPLING.sample(model.logits(index, None), 0);
+        if !segment.drafts.is_empty() {
+            SAMPLING.sample(model.logits(index, Some(0)), 0);
+            model.keep(index, &[0]);
+        }
+    }
+    model.synchronize();
+    began.elapsed()
+}
+
+/// Leaves the model's cache empty.
+pub(crate) fn time_draft_model(model: &mut dyn BatchDraftModel, shape: Shape) -> Curve {
+    let largest = shape.streams.max(4).next_power_of_two();
+    let mut pass = |sequences: Range<usize>, tokens: usize| {
+        let segment = |id| draft_after(id as u64, &text(id..id + tokens));
+        let (batch, began) = (sequences.map(segment).collect::<Vec<_>>(), Instant::now());
+        model.forward(&batch);
+        (0..batch.len()).for_each(|index| drop(model.candidates(index, &mut SAMPLING.into())));
+        model.synchronize();
+        began.elapsed()
+    };
+    let prompt_time = median((0..largest).map(|id| pass(id..id + 1, shape.prompt_tokens)));
+    pass(0..largest, shape.reply_tokens.div_ceil(2));
+    let mut curve = measure(largest, |streams| pass(0..streams, 1));
+    curve.fit_prompts(shape.prompt_tokens, prompt_time);
+    (0..largest as u64).for_each(|id| model.free(SequenceId(id)));
+    curve
+}
+
+/// Times passes of 1, 2, 3, 4, 6, 8, 12 and so on up to `largest` streams. The sizes take turns, so
+/// that a moment's disturbance cannot spoil every timing of one of them.
+fn measure(largest: usize, mut pass: impl FnMut(usize) -> Duration) -> Curve {
+    let is_timed = |size: &usize| matches!(size >> size.trailing_zeros(), 1 | 3);
+    let sizes: Vec<usize> = (1..=largest).filter(is_timed).collect();
+    let rounds: Vec<Vec<Duration>> =
+        (0..ROUNDS).map(|_| sizes.iter().map(|&size| pass(size)).collect()).collect();
+    let typical = |(at, &size): (usize, _)| (size, median(rounds.iter().map(|round| round[at])));
+    Curve::new(sizes.iter().enumerate().map(typical))
+}
+
+fn median(times: impl Iterator<Item = Duration>) -> Duration {
+    let mut times: Vec<_> = times.collect();
+    times.sort();
+    times[times.len() / 2]
+}
+
+/// Varied tokens that every vocabulary has, so that a mixture of experts routes them apart.
+fn text(positions: Range<usize>) -> Vec<Token> {
+    positions.map(|position| Token((32 + 37 * position % 223) as u32)).collect()
+}
