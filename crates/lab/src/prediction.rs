@@ -47,3 +47,41 @@ pub(crate) fn tpot_ms(
     };
     rehearsal.run().per_token_ms(0.5)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use cost::Curve;
+
+    use super::*;
+    use crate::fleet::Behaviour;
+
+    /// With no drafts and with peers, for a target that takes 50 ms for one token and this long for 64.
+    fn predict(ms_for_64: u64) -> [f64; 2] {
+        let curve = |ms: [u64; 2]| Curve::new([1, 64].into_iter().zip(ms.map(Duration::from_millis)));
+        let (target, draft_model) = (curve([50, ms_for_64]), curve([5, 10]));
+        let measured = Arc::new(Measured { agreement: 0.8, target, draft_model });
+        let peer = Class {
+            name: "peer".into(),
+            count: 1,
+            agreement: 0.8,
+            tokens_per_s: 200.0,
+            prefill_tokens_per_s: 2000.0,
+            round_trip_ms: 2.0,
+            behaviour: Behaviour::Honest,
+            turn_at_s: None,
+            cover: None,
+        };
+        let shape = Shape { prompt_tokens: 32, reply_tokens: 60, streams: 1 };
+        [Arm::NoPeers, Arm::Mesh].map(|arm| tpot_ms(&measured, shape, 1, arm, &peer))
+    }
+
+    #[test]
+    fn peers_are_predicted_to_help_only_where_further_tokens_are_cheap() {
+        let [alone, helped] = predict(60);
+        assert!((50.0..52.0).contains(&alone) && helped < alone / 2.0, "{alone} {helped}");
+        let [alone, helped] = predict(64 * 50);
+        assert!(helped > 0.95 * alone, "{alone} {helped}");
+    }
+}

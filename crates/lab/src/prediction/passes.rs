@@ -9,8 +9,9 @@ use model::{BatchDraftModel, BlockId, DraftNode, Model, Sampling, Segment, Seque
 
 use super::agreement::draft_after;
 
-/// Each size of pass is timed this often, and the median is taken.
-const ROUNDS: usize = 7;
+/// Each size of pass is timed this often. The mean is taken, and not the median, because a reply
+/// waits for the slow passes too.
+const ROUNDS: usize = 12;
 /// The draft tokens that each stream has when their cost is measured.
 const DRAFTS: usize = 3;
 const SAMPLING: Sampling =
@@ -55,7 +56,7 @@ pub(crate) fn time_target(model: &mut dyn Model, shape: Shape) -> Curve {
         |part: Range<usize>| [Segment { cached: part.start, tokens: text(part), ..segment(0, 0) }];
 
     run(model, &prefill(0..cached));
-    let prompt_time = median((0..3).map(|_| run(model, &prefill(0..shape.prompt_tokens))));
+    let prompt_time = mean((0..4).map(|_| run(model, &prefill(0..shape.prompt_tokens))));
     for block in 0..full_blocks {
         let copy = model.export(BlockId(block as u32));
         for stream in 1..shape.streams {
@@ -68,7 +69,7 @@ pub(crate) fn time_target(model: &mut dyn Model, shape: Shape) -> Curve {
     };
     let mut curve = measure(largest, |streams| pass(streams, 0));
     let streams = largest / (1 + DRAFTS);
-    curve.fit_drafts(streams, streams * DRAFTS, median((0..ROUNDS).map(|_| pass(streams, DRAFTS))));
+    curve.fit_drafts(streams, streams * DRAFTS, mean((0..ROUNDS).map(|_| pass(streams, DRAFTS))));
     curve.fit_prompts(shape.prompt_tokens, prompt_time);
     curve
 }
@@ -99,7 +100,7 @@ pub(crate) fn time_draft_model(model: &mut dyn BatchDraftModel, shape: Shape) ->
         model.synchronize();
         began.elapsed()
     };
-    let prompt_time = median((0..largest).map(|id| pass(id..id + 1, shape.prompt_tokens)));
+    let prompt_time = mean((0..largest).map(|id| pass(id..id + 1, shape.prompt_tokens)));
     pass(0..largest, shape.reply_tokens.div_ceil(2));
     let mut curve = measure(largest, |streams| pass(0..streams, 1));
     curve.fit_prompts(shape.prompt_tokens, prompt_time);
@@ -114,14 +115,14 @@ fn measure(largest: usize, mut pass: impl FnMut(usize) -> Duration) -> Curve {
     let sizes: Vec<usize> = (1..=largest).filter(is_timed).collect();
     let rounds: Vec<Vec<Duration>> =
         (0..ROUNDS).map(|_| sizes.iter().map(|&size| pass(size)).collect()).collect();
-    let typical = |(at, &size): (usize, _)| (size, median(rounds.iter().map(|round| round[at])));
+    let typical = |(at, &size): (usize, _)| (size, mean(rounds.iter().map(|round| round[at])));
     Curve::new(sizes.iter().enumerate().map(typical))
 }
 
-fn median(times: impl Iterator<Item = Duration>) -> Duration {
-    let mut times: Vec<_> = times.collect();
-    times.sort();
-    times[times.len() / 2]
+/// Leaves out the first, which also pays for its buffers.
+fn mean(times: impl Iterator<Item = Duration>) -> Duration {
+    let times: Vec<_> = times.collect();
+    times[1..].iter().sum::<Duration>() / (times.len() - 1) as u32
 }
 
 /// Varied tokens that every vocabulary has, so that a mixture of experts routes them apart.
