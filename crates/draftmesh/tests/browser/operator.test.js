@@ -222,6 +222,7 @@ test("the dashboard follows the leader's death, a reload, a lost quorum and the 
   const card = (name) => page.getByRole("article").filter({ hasText: name });
   await sees("All 3 anchors are serving.");
   await page.locator("#speedup", { hasText: /\d×/ }).waitFor();
+  await page.getByText(/\d+% of the gain is from peers/).waitFor();
   const leader = await card("Leader").getByRole("heading").textContent();
 
   await cluster.kill(leader);

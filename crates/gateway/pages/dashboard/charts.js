@@ -8,7 +8,7 @@ import { badge, count } from "./format.js";
 const CHARTS = {
   speedup: [
     ["tpot_ms", "TPOT, ms", "--accent"],
-    ["tpot_ms_without_peers", "with no peers", "--edge"],
+    ["tpot_ms_without_peers", "with no drafts", "--edge"],
   ],
   ttft: [
     ["ttft_p50_ms", "p50, ms", "--accent"],

@@ -25,8 +25,11 @@ function drawTile(name, figure, detail) {
 /** While no replies are being written, the last figures stay, with their time. */
 function drawSpeedup({ speed: current, last_speed: last }) {
   const speed = current ?? last?.speed;
+  const share = speed?.peers_share;
+  const sources = `${percent(share)} of the gain is from peers,\n${percent(1 - share)} from the anchors’ own drafts`;
+  setText(byId("speedup-sources"), typeof share === "number" ? sources : "");
   if (!speed) return drawTile("speedup", times(null), "No reply has been written yet");
-  const tpot = `${ms(speed.tpot_ms)} a token, against ${ms(speed.tpot_ms_without_peers)} with no peers`;
+  const tpot = `${ms(speed.tpot_ms)} a token, against ${ms(speed.tpot_ms_without_peers)} with no drafts`;
   const style = { dateStyle: "short", timeStyle: "short" };
   const when = current
     ? ""

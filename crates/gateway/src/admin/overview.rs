@@ -58,10 +58,13 @@ pub struct Speed {
     pub tokens_per_second: f64,
     /// The mean time per output token.
     pub tpot_ms: f64,
-    /// An estimate of the same with no peers, and as many streams.
+    /// An estimate of the same with no drafts from anyone, and as many streams.
     pub tpot_ms_without_peers: f64,
     /// The one over the other.
     pub speedup: f64,
+    /// The share of the gain that comes from peers, if any draft token was accepted. The rest comes
+    /// from the anchors' own drafts. Each accepted token counts alike, since each saves one pass.
+    pub peers_share: Option<f64>,
 }
 
 /// How fast replies came at some time.
@@ -317,11 +320,13 @@ fn speed<'a>(reports: impl IntoIterator<Item = &'a Report>) -> Option<Speed> {
             tokens_per_second += work.time_use.tokens / work.period;
         }
     }
+    let drafted = all.tokens_drafted_by_peers + all.tokens_drafted_by_anchor;
     (all.tokens > 0.0 && all.waited > 0.0).then(|| Speed {
         tokens_per_second,
         tpot_ms: 1e3 * all.waited / all.tokens,
         tpot_ms_without_peers: 1e3 * all.waited_without_peers / all.tokens,
         speedup: all.waited_without_peers / all.waited,
+        peers_share: (drafted > 0.0).then(|| all.tokens_drafted_by_peers / drafted),
     })
 }
 

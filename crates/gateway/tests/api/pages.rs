@@ -114,12 +114,18 @@ async fn the_speedup_counts_only_anchors_whose_tokens_reach_clients() {
         report.serving = report.anchor != AnchorId(0);
         let waited_without_peers = if report.serving { 3.0 } else { 100.0 };
         report.work.period = 5.0;
-        report.work.time_use =
-            TimeUse { tokens: 100.0, waited: 2.0, waited_without_peers, ..TimeUse::default() };
+        report.work.time_use = TimeUse {
+            tokens: 100.0,
+            waited: 2.0,
+            waited_without_peers,
+            tokens_drafted_by_peers: 30.0,
+            tokens_drafted_by_anchor: 10.0,
+            ..TimeUse::default()
+        };
         Some(report)
     });
     let speed = json!({"tokens_per_second": 40.0, "tpot_ms": 20.0,
-                      "tpot_ms_without_peers": 30.0, "speedup": 1.5});
+                      "tpot_ms_without_peers": 30.0, "speedup": 1.5, "peers_share": 0.75});
     assert_eq!(overview.await["speed"], speed);
 }
 

@@ -30,8 +30,12 @@ pub(super) fn page(overview: &Overview) -> String {
 
 fn headlines(speed: Option<Speed>, ledger: &Ledger, peer_counts: &BTreeMap<State, u32>) -> String {
     let speedup = speed.map_or("no replies are being written".into(), |speed| {
+        let sources = speed.peers_share.map_or(String::new(), |share| {
+            let (peers, own) = (percent(share), percent(1.0 - share));
+            format!("\ngain     {peers} from peers, {own} from the anchors' own drafts")
+        });
         format!(
-            "about {:.2}x: TPOT {:.1} ms, against {:.1} ms with no peers; {:.0} tokens a second",
+            "about {:.2}x: TPOT {:.1} ms, against {:.1} ms with no drafts; {:.0} tokens a second{sources}",
             speed.speedup, speed.tpot_ms, speed.tpot_ms_without_peers, speed.tokens_per_second
         )
     });
