@@ -9,6 +9,7 @@ import { tmpdir } from "node:os";
 import { delimiter, join } from "node:path";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
 
 import axe from "axe-core";
 import { chromium } from "playwright-core";
@@ -16,6 +17,9 @@ import { chromium } from "playwright-core";
 const PROGRAM = process.env.DRAFTMESH ?? "draftmesh";
 /** Only a failure waits this long. */
 const PATIENCE_MS = 90_000;
+
+export const inRepository = (path) =>
+  fileURLToPath(new URL(`../../../../${path}`, import.meta.url));
 
 export async function until(what, condition) {
   for (const deadline = Date.now() + PATIENCE_MS; Date.now() < deadline; await sleep(50)) {

@@ -1,11 +1,9 @@
 // Makes the pictures in docs/images: DRAFTMESH=path/to/draftmesh node screenshots.js
 
 import { setTimeout as sleep } from "node:timers/promises";
-import { fileURLToPath } from "node:url";
 
-import { Cluster, launch, until } from "./rig.js";
+import { Cluster, inRepository, launch, until } from "./rig.js";
 
-const inRepository = (path) => fileURLToPath(new URL(`../../../../${path}`, import.meta.url));
 const [cluster, browser] = await Promise.all([
   Cluster.start("--fleet", inRepository("benchmark/fleet-600.json")),
   launch(),
@@ -19,7 +17,7 @@ async function visit(path, width, height, options) {
     deviceScaleFactor: 1.5,
     ...options,
   });
-  await page.goto(cluster.url + path);
+  await page.goto(new URL(path, cluster.url).href);
   return page;
 }
 
@@ -39,7 +37,19 @@ async function ask(page, question) {
   await until("it has begun", () => page.locator(".reply").last().textContent());
 }
 
+/** The demo page under the evening's load, on a cluster of its own with the usual two dozen peers. */
+async function shootDemo() {
+  const small = await Cluster.start();
+  const page = await visit(small.demo, 1280, 872);
+  await page.getByText("tokens are identical").waitFor();
+  await page.getByRole("button", { name: "Add the evening’s load" }).click();
+  await page.getByText("Their median is").waitFor({ timeout: 0 });
+  await shoot(page, "demo", { fullPage: true });
+  await Promise.all([page.close(), small.stop()]);
+}
+
 try {
+  await shootDemo();
   await cluster.restartWith(
     "gateway-0",
     "--page-name=Ask Tallwater Library",
