@@ -59,7 +59,8 @@ mod tests {
 
     /// With no drafts and with peers, for a target that takes 50 ms for one token and this long for 64.
     fn predict(ms_for_64: u64) -> [f64; 2] {
-        let curve = |ms: [u64; 2]| Curve::new([1, 64].into_iter().zip(ms.map(Duration::from_millis)));
+        let curve =
+            |ms: [u64; 2]| Curve::new([1, 64].into_iter().zip(ms.map(Duration::from_millis)));
         let (target, draft_model) = (curve([50, ms_for_64]), curve([5, 10]));
         let measured = Arc::new(Measured { agreement: 0.8, target, draft_model });
         let peer = Class {
