@@ -85,16 +85,13 @@ pub(crate) fn run(flags: Flags) -> Result<()> {
         let [_, own, _, both] = times;
         helped.extend((own / both >= CLEAR_GAIN).then(|| streams.to_string()));
     }
-    let loads = if helped.is_empty() {
-        "none of these loads".into()
-    } else {
-        helped.join(", ") + " streams"
-    };
     println!(
-        "\nStreams and peers are for each anchor. An anchor needs no peers to make its own drafts.\n\
-         Peers add {:.0}% or more to that at {loads}.",
-        100.0 * (CLEAR_GAIN - 1.0)
+        "\nStreams and peers are for each anchor. An anchor needs no peers for its own drafts."
     );
+    match helped.join(", ").as_str() {
+        "" => println!("Peers would make no clear difference at these loads."),
+        loads => println!("Peers would clearly help with this many streams: {loads}."),
+    }
     Ok(())
 }
 
