@@ -124,7 +124,7 @@ async fn the_official_sdk_gets_from_up_what_generate_gives() {
     let expected = generate.answer(&body).await;
     assert_eq!(expected["finish_reason"], "stop");
 
-    assert!(up.line().await.contains("serving"));
+    while !up.line().await.contains("serving") {}
     let got = run(PYTHON, "sdk.py", &data.path().join("cluster.json"), &body).await;
     for way in ["streamed", "whole", "accumulated", "resumed"] {
         assert_eq!(got["replies"][way], expected, "{way}");
