@@ -25,5 +25,19 @@ nearly 4 s to every restart at the reference cost. So `anchor::Models` runs them
 **One behaviour changed.** The ledger is told how fast an anchor imports KV blocks. That used to be read from the price list, and is now
 measured. Until an anchor has imported a block it reports the speed of its exports, which the benchmark makes 1.7 times higher.
 
+**Measured.** A rehearsal of 12 clients gave the same output before and after, in all four arms. On VMs of 8 cores, `peak` and `failover`
+kept every rule at the reference cost, and their passes took at most 0.1% longer than the formula. The fast cost leaves the least room for
+sampling, so `peak` was also timed at that cost, alternately on one idle VM, with the commit that added the wrapper (d010078) and its parent.
+
+| run | TPOT at p50 with no peers, ms | TPOT at p50 with the mesh, ms | the mesh's passes, over the formula |
+|---|---|---|---|
+| before, first | 16.4 | 14.1 | 0.1% |
+| after, first | 16.3 | 14.4 | 0.3% |
+| before, second | 16.4 | 15.0 | 0.5% |
+| after, second | 16.4 | 14.9 | 0.7% |
+
+Both runs before the change, and one after it, just broke the rule that the no-peer arm is within a tenth of the predicted 14.9 ms. The
+time is not in the passes, which kept to the formula.
+
 **Terminals keep the stand-in, but not the price lists.** A cluster that is installed with no model serves the stand-in, which is how
 an operator tries the packages, and a terminal can draft for that cluster only if it has the stand-in too.
