@@ -34,9 +34,9 @@ pub(crate) mod passes {
     /// greatest length.
     pub(crate) const PREFILL_BURST_TOKENS: f32 = 8192.0;
     /// Derived. The most time that a pass usually spends on prefill. A failover should take under 2 s
-    /// on a CPU: half a second to notice it, and three passes with their decoding. Those are the pass
-    /// that was lost, the one that the new owner is running, and the stream's own.
-    pub(crate) const LONGEST_PREFILL: Seconds = Seconds(0.3);
+    /// on a CPU. Half a second goes to noticing it, and the rest to four passes with their decoding: the
+    /// one that was lost, the one that the new owner is running, and two for the moved streams' last tokens.
+    pub(crate) const LONGEST_PREFILL: Seconds = Seconds(0.25);
     /// Chosen. A pause in the middle of a reply counts this many times as much as the same wait for
     /// a first token.
     pub(crate) const MOVED_STREAM_WEIGHT: f32 = 4.0;

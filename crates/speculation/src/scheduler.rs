@@ -30,7 +30,7 @@ use self::draft_passes::{Need, Prices};
 use self::pass_time::PassTime;
 use self::prefill::PrefillQueue;
 use self::waste_cap::WasteCap;
-use crate::constants::passes::{LONGEST_PREFILL, MAX_COST_ERROR, SMOOTHING};
+use crate::constants::passes::{MAX_COST_ERROR, SMOOTHING};
 use crate::kv_cache::KvCache;
 use crate::own_drafts::{DraftPlan, OwnDrafts};
 use crate::peers::{Conditions, Demand, Peers};
@@ -169,7 +169,7 @@ impl Scheduler {
         let rest_of_pass = self.usual.decoding.max(fixed);
         let tokens = prefill::chunk(&waiting, rest_of_pass / self.cost.prefill_token());
         // A short chunk limits pauses, but must not starve prompts or be mostly overhead.
-        let longest = LONGEST_PREFILL.max(rest_of_pass).max(self.cost.overhead() * 2.0);
+        let longest = prefill::longest(&waiting).max(rest_of_pass).max(self.cost.overhead() * 2.0);
         let tokens = tokens.min((longest / self.cost.prefill_token()).ceil() as usize);
         let tokens = tokens.min(self.cost.largest_safe_pass()).min(self.policy.prefill_tokens);
         prefill::share(waiting, tokens)

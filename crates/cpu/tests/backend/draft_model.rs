@@ -80,7 +80,7 @@ fn texts_that_share_its_passes_are_each_drafted_for_as_if_alone() {
             draft_model.free(SequenceId(1));
             texts[1] = Default::default();
         }
-        let present = (0..3).filter(|&id| noise::hash(id, step) % 4 > 0);
+        let present = (0..3).filter(|&id| !noise::hash(id, step).is_multiple_of(4));
         let batch = present.map(|id| {
             let (text, skipped) = &mut texts[id as usize];
             let gap = text.is_empty().then(|| Gap { skipped: 8..8 + 5 * id as usize, window: 20 });

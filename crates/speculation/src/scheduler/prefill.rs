@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use protocol::{AccountId, LoadReport};
 
-use crate::constants::passes::{MOVED_STREAM_WEIGHT, PREFILL_BURST_TOKENS};
+use crate::constants::passes::{LONGEST_PREFILL, MOVED_STREAM_WEIGHT, PREFILL_BURST_TOKENS};
 use crate::kv_cache::KvCache;
 use crate::seconds::Seconds;
 use crate::stream::{Phase, Stream, Streams, Turn};
@@ -87,6 +87,13 @@ pub(super) fn chunk(waiting: &[&Stream], overhead: f32) -> usize {
     let weight = |stream: &Stream| if stream.is_recovering() { MOVED_STREAM_WEIGHT } else { 1.0 };
     let backlog: f32 = waiting.iter().map(|it| weight(it) * it.unread().len() as f32).sum();
     (backlog * overhead).sqrt().max(overhead).ceil().max(1.0) as usize
+}
+
+/// The most time that a pass should spend on prefill. Streams that have moved here are paused
+/// already, so they get the time of two passes at once.
+pub(super) fn longest(waiting: &[&Stream]) -> Seconds {
+    let has_moved = waiting.iter().any(|stream| stream.is_recovering());
+    if has_moved { LONGEST_PREFILL * 2.0 } else { LONGEST_PREFILL }
 }
 
 /// Gives `tokens` to the first of the `waiting` streams, and what is left to the next.
