@@ -67,7 +67,6 @@ impl Flags {
         let cost = self.cost.unwrap_or_else(|| self.choice.usual_cost().into());
         let Choice { corpus, model, context_tokens, chat_template, threads, instructions } =
             self.choice;
-        let threads = threads.unwrap_or_else(|| usual_threads(model.as_deref(), self.anchors));
         let if_real = |value: String| model.is_some().then_some(value);
         let fleet = match self.fleet.as_deref() {
             None => model.is_none().then(|| SMALL_FLEET.into()),
@@ -83,7 +82,10 @@ impl Flags {
         };
         let has_real_peers = self.draft_model.is_some() && self.fleet.is_none();
         let real_peers = if has_real_peers { self.peers.unwrap_or(self.anchors) } else { 0 };
-        let peer_threads = usual_threads(self.draft_model.as_deref(), self.anchors + real_peers);
+        // The peers together get as many cores as one anchor.
+        let sharers = self.anchors + usize::from(real_peers > 0);
+        let threads = threads.unwrap_or_else(|| usual_threads(model.as_deref(), sharers));
+        let peer_threads = usual_threads(self.draft_model.as_deref(), sharers + real_peers);
         let chat_template = chat_template.map(std::path::absolute).transpose()?;
         let passed_on = [
             ("--pacing", self.pacing),
@@ -122,7 +124,7 @@ fn usual_threads(model: Option<&Path>, sharers: usize) -> NonZero<u16> {
     const BYTES_FOR_A_THREAD: u64 = 128 << 20;
     let bytes = model.and_then(|file| file.metadata().ok()).map_or(0, |file| file.len());
     let needed = u16::try_from(bytes / BYTES_FOR_A_THREAD).unwrap_or(u16::MAX);
-    NonZero::<u16>::MIN.saturating_add(needed).min(threads_each(sharers + 1))
+    NonZero::<u16>::MIN.saturating_add(needed).min(threads_each(sharers))
 }
 
 pub(crate) async fn run(flags: Flags) -> Result<()> {
