@@ -19,7 +19,6 @@ from urllib.request import Request, urlopen
 from compare import ASKS, TOPICS
 
 SENTENCES = 33
-ORACLES = 8
 
 
 def parse_flags():
@@ -29,6 +28,7 @@ def parse_flags():
     parser.add_argument("--api-keys", required=True, help="a file of keys, one a line")
     parser.add_argument("--model-name", default="target")
     parser.add_argument("--oracle", required=True, help="a `draftmesh generate` command line")
+    parser.add_argument("--oracles", type=int, default=8, help="how many to run at once")
     parser.add_argument("--clients", type=int, default=12)
     parser.add_argument("--seconds", type=float, default=90)
     parser.add_argument("--reply-tokens", type=int, default=200, help="the mean")
@@ -87,7 +87,7 @@ def run_clients(flags):
         return [reply for replies in pool.map(client, range(flags.clients)) for reply in replies]
 
 
-def count_wrong(command, replies):
+def count_wrong(command, oracles, replies):
     def check(share):
         lines = "".join(json.dumps(reply["request"]) + "\n" for reply in share)
         truths = subprocess.check_output(command.split(), input=lines, text=True).splitlines()
@@ -97,8 +97,8 @@ def count_wrong(command, replies):
             for it, truth in pairs
         )
 
-    with ThreadPoolExecutor(ORACLES) as pool:
-        return sum(pool.map(check, (replies[index::ORACLES] for index in range(ORACLES))))
+    with ThreadPoolExecutor(oracles) as pool:
+        return sum(pool.map(check, (replies[index::oracles] for index in range(oracles))))
 
 
 def in_ms(seconds):
@@ -116,7 +116,7 @@ def main():
         "replies": len(whole),
         "refused": sum(not it["tokens"] for it in replies),
         "cut_short": sum(bool(it["tokens"]) for it in replies) - len(whole),
-        "wrong": count_wrong(flags.oracle, replies),
+        "wrong": count_wrong(flags.oracle, flags.oracles, replies),
         "prompt_tokens": statistics.median(it["prompt_tokens"] for it in whole),
         "tpot_ms": in_ms(per_token),
         "ttft_ms": in_ms([it["arrivals"][0] - it["sent"] for it in whole]),

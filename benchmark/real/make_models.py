@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Makes the model files that the real-model benchmarks run. Needs `pip install gguf`.
 
-    make_models.py dense|experts SMALL.gguf OUT.gguf
+    make_models.py dense|experts SMALL.gguf OUT.gguf [TIMES]
     make_models.py llama-8b|qwen3-30b-a3b VOCABULARY.gguf OUT.gguf
 
 `dense` and `experts` are SmolLM2-135M in Q4_0, widened until a pass does as many matrix products as
@@ -10,6 +10,7 @@ vocabulary stay small. The rows of gate and up are repeated, and down is padded 
 has 7.8B weights. `experts` has 128 equal experts a layer, chosen by a random router: 30.7B weights,
 of which 3.4B serve each token, as in Qwen3-30B-A3B. The small model itself, which is rounded
 differently, drafts for both. The example `agreement`, in crates/cpu, says how often it is right.
+With a TIMES of 1 the layers are not widened, which makes a quicker oracle that says the same.
 
 `llama-8b` and `qwen3-30b-a3b` have those models' true shapes and Q4_K_M types, with random weights.
 They are for timing passes without drafts. llama.cpp's source has their vocabularies, in `models/`.
@@ -66,8 +67,8 @@ def dense(small, times=96):
     return "llama", {"llama.feed_forward_length": width}, list(widened(small, times))
 
 
-def experts(small):
-    family, metadata, plain = dense(small, times=3)
+def experts(small, times=3):
+    family, metadata, plain = dense(small, times)
     metadata |= {"llama.expert_count": EXPERTS, "llama.expert_used_count": ACTIVE_EXPERTS}
     tensors, routers = [], even_routers(small, EXPERTS, RANDOM)
     for name, kind, data in plain:
@@ -160,6 +161,6 @@ MODELS = {
 }
 
 if __name__ == "__main__":
-    model, source, path = sys.argv[1:]
+    model, source, path, *times = sys.argv[1:]
     source = GGUFReader(source)
-    write(path, source, *MODELS[model](source))
+    write(path, source, *MODELS[model](source, *map(int, times)))
