@@ -47,19 +47,16 @@ pub struct Tenant {
 }
 
 /// A reply's place in its grammar. A *path* is a list of draft tokens that might follow the reply.
-///
-/// A clone always stands where the original does, and cannot move it.
 pub struct Grammar {
     workers: Arc<Workers>,
     session: SessionId,
-    is_clone: bool,
 }
 
 impl Grammar {
     /// Nothing is compiled until the first question.
     pub(crate) fn new(source: &str, vocabulary: &dyn Vocabulary) -> Self {
         let workers = GrammarWorkers::of(vocabulary).clone();
-        Self { session: workers.open(source), workers, is_clone: false }
+        Self { session: workers.open(source), workers }
     }
 
     pub(crate) fn never_wait(&mut self, tenant: Tenant) {
@@ -101,21 +98,12 @@ impl Grammar {
     }
 
     pub(crate) fn consume(&mut self, tokens: &[Token]) {
-        if !self.is_clone {
-            self.workers.with(self.session, |session| session.consume(tokens));
-        }
-    }
-}
-
-impl Clone for Grammar {
-    fn clone(&self) -> Self {
-        self.workers.with(self.session, |session| session.holders += 1);
-        Self { workers: self.workers.clone(), is_clone: true, ..*self }
+        self.workers.with(self.session, |session| session.consume(tokens));
     }
 }
 
 impl Drop for Grammar {
     fn drop(&mut self) {
-        self.workers.release(self.session);
+        self.workers.close(self.session);
     }
 }

@@ -45,7 +45,6 @@ impl Default for LogitProcessors {
 }
 
 /// Draws the tokens of one reply, for an anchor or the oracle, or ranks a peer's candidates.
-#[derive(Clone)]
 pub struct Sampler {
     sampling: Sampling,
     /// `None` for a request with no processors, which then pays nothing for them.
@@ -63,7 +62,6 @@ enum Health {
     InvalidLogits,
 }
 
-#[derive(Clone)]
 struct State {
     settings: LogitProcessors,
     vocabulary_size: usize,

@@ -73,7 +73,7 @@ impl Queues {
     }
 
     pub(super) fn session(&mut self, id: SessionId) -> &mut Session {
-        self.sessions.get_mut(&id).expect("a session lasts as long as its holders")
+        self.sessions.get_mut(&id).expect("a session lasts as long as its `Grammar`")
     }
 
     pub(super) fn sessions_of(

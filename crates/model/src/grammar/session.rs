@@ -27,11 +27,9 @@ pub(super) type SessionId = u64;
 
 pub(super) struct Session {
     pub(super) tenant: Tenant,
-    /// Whether its holders block until a question is answered.
+    /// Whether whoever asks a question blocks until it is answered.
     pub(super) waits: bool,
     pub(super) source: Arc<str>,
-    /// How many [`Grammar`](super::Grammar)s refer to it.
-    pub(super) holders: usize,
     /// Chosen at the first question.
     pub(super) worker: Option<usize>,
     /// Its state in that worker, if it has any.
@@ -89,7 +87,6 @@ impl Session {
             tenant: Tenant::default(),
             waits: true,
             source: source.into(),
-            holders: 1,
             worker: None,
             cursor: None,
             forced: Vec::new(),

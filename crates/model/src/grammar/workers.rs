@@ -86,15 +86,10 @@ impl Workers {
         self.with(id, |session| session.answer(path))
     }
 
-    /// Ends a session once no one holds it, and has its worker forget the text.
-    pub(super) fn release(self: &Arc<Self>, id: SessionId) {
+    /// Ends a session, and has its worker forget the text.
+    pub(super) fn close(self: &Arc<Self>, id: SessionId) {
         let mut queues = self.queues();
-        let session = queues.session(id);
-        session.holders -= 1;
-        if session.holders > 0 {
-            return;
-        }
-        let worker = session.worker;
+        let worker = queues.session(id).worker;
         queues.close(id);
         if sandbox::is_enabled() {
             return self.wake_threads(&mut queues);
