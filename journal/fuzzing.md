@@ -59,6 +59,9 @@ A body near the limit of 512 KiB is still beyond these runs, and so is more than
 On the release's code each target ran for seven minutes on 8 cores: 3.2 million inputs for `http`, 6.7 million for `from_peer` and 24 million for
 `to_peer`. Nothing was found.
 
+`schema` was added with the sandbox. Seven processes ran it for 200 s, on 27,000 inputs in all, and found nothing. Each stayed near 40 MB. It is
+slow because many of its schemas use up a whole trial. The fuzzer gets no coverage from llguidance, which runs in another process, and no bug has been planted for this target.
+
 ## Can they find anything?
 One bug was planted for each, and each target started again with no corpus but the four seeds that `http` then had.
 
