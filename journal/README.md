@@ -31,6 +31,7 @@ commit and the machine named beside it. The current ones are in [results.md](res
 ## Surviving
 - [ledger.md](ledger.md): Raft inside the anchors, leases and admission.
 - [placement.md](placement.md): why the leader decides and logs; standbys, noticing a death, and fairness between callers.
+- [metering.md](metering.md): charging bytes to accounts, bounding the backlog, and telling a deadly stream from bad luck.
 - [replication.md](replication.md): keeping slow disks and elections out of a token's way.
 - [rejoining.md](rejoining.md): the rule for a replica that cannot trust its disk.
 - [membership.md](membership.md): changing the voters under that rule.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
-use model::{Logprobs, Token};
+use model::{Logprobs, MAX_TOP_LOGPROBS, Token};
 use protocol::serving::{End, Origin};
 use protocol::{AnchorId, Epoch, Position, StreamId};
 use tokio::sync::watch;
@@ -15,8 +15,8 @@ use tokio::time::sleep;
 use crate::command::Session;
 use crate::local::{Local, Replica};
 
-/// Keeps one batch of updates, and the time that the state is locked for it, small. Each
-/// alternative in a token's log probabilities counts as a token.
+/// Keeps one batch of updates, and the time that the state is locked for it, small. A token
+/// with log probabilities counts once more for each alternative that it may have.
 const TOKENS_AT_ONCE: usize = 16_384;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(50);
 
@@ -157,7 +157,7 @@ impl Follower {
                 Some((reply, end)) => {
                     let from = cursor.next.min(Position::after(reply));
                     let all_logprobs = state.logprobs(stream).filter(|it| !it.is_empty());
-                    let per_token = 1 + all_logprobs.map_or(0, |it| it[0].top.len());
+                    let per_token = 1 + all_logprobs.map_or(0, |_| usize::from(MAX_TOP_LOGPROBS));
                     let to = reply.len().min(from.index() + TOKENS_AT_ONCE / per_token);
                     let tokens = reply[from.index()..to].to_vec();
                     let logprobs = all_logprobs.map_or_else(Vec::new, |all| {

@@ -5,13 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::sync::{Mutex, MutexGuard};
 
+use model::MAX_TOP_LOGPROBS;
 use protocol::{AnchorId, Append, LoadReport, PeerSupply, StreamId};
 use tokio::sync::Notify;
 
 use crate::command::{Heartbeat, Load};
 use crate::request::reply_bytes;
 
-/// How far an anchor may run ahead of the ledger: about 260,000 tokens, or 5,000 with the most log
+/// How far an anchor may run ahead of the ledger: about 260,000 tokens, or 5,000 with log
 /// probabilities. While commits keep up, the outbox holds the tokens of one pass at most.
 const MOST_WAITING_BYTES: u64 = 1 << 20;
 /// The most tokens in one heartbeat, which is one entry of the log. The rest wait for the next.
@@ -175,7 +176,8 @@ impl Contents {
 }
 
 fn bytes_per_token(append: &Append) -> u64 {
-    reply_bytes(1, append.logprobs.first().map(|logprobs| logprobs.top.len()))
+    // Tokens may differ in how many alternatives they have, so each counts as having the most.
+    reply_bytes(1, append.logprobs.first().map(|_| MAX_TOP_LOGPROBS.into()))
         + append.drafted_by.first().map_or(0, size_of_val) as u64
 }
 

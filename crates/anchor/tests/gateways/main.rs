@@ -136,6 +136,40 @@ fn without_a_quorum_nothing_is_opened_and_nothing_is_abandoned() {
 }
 
 #[test]
+fn anchors_that_cannot_commit_stop_making_tokens_and_go_on_when_the_partition_heals() {
+    const DECODED: &str = r#"draftmesh_pass_tokens_total{kind="decode"}"#;
+    const STREAMS: u128 = 60;
+    const TOKENS: usize = 400;
+    let mut cluster = Cluster::start();
+    cluster.with_gateway(0, async |gateway| {
+        for stream in 0..STREAMS {
+            let mut large = OpenStream { background: true, ..opening(stream) };
+            (large.chat.max_tokens, large.chat.logprobs) = (Some(TOKENS as u32), Some(20));
+            gateway.open(large).await.unwrap();
+        }
+    });
+    let links = [(0, 1), (1, 2), (2, 0)].map(|(one, other)| (host(one), host(other)));
+    links.iter().for_each(|(one, other)| cluster.sim.hold(&**one, &**other));
+    let metrics = cluster.metrics.clone();
+    let decoded = || (0..3).map(|anchor| metrics.read(anchor, DECODED)).sum::<f64>();
+    let before = decoded();
+    // Long enough for every reply to be finished, if nothing held the anchors back.
+    cluster.run(async { sleep(Duration::from_secs(20)).await });
+    let ahead = decoded() - before;
+    assert!(ahead < 3.0 * 5_300.0, "the anchors ran {ahead} tokens ahead");
+    assert!(decoded() < 0.9 * (STREAMS as usize * TOKENS) as f64, "they had tokens left to make");
+
+    links.iter().for_each(|(one, other)| cluster.sim.release(&**one, &**other));
+    cluster.with_gateway(0, async |gateway| {
+        for stream in 0..STREAMS {
+            gateway.follow(stream).await;
+        }
+        gateway.until_all_end().await;
+        assert!(gateway.replies.values().all(|reply| reply.tokens.len() == TOKENS));
+    });
+}
+
+#[test]
 fn a_replica_that_lags_waits_before_it_calls_a_stream_gone() {
     let mut cluster = Cluster::start();
     (0..2).for_each(|other| cluster.sim.hold(host(2), host(other)));

@@ -107,7 +107,7 @@ impl Ended {
         let Opened { label, format, .. } = &self.opened;
         STREAM_BYTES
             + (label.len() + protocol::encoded_len(format) + size_of_val(&*self.origins)) as u64
-            + reply_bytes(self.reply.len(), self.logprobs.front().map(|it| it.top.len()))
+            + reply_bytes(self.reply.len(), self.logprobs.iter().map(|it| it.top.len()).max())
     }
 }
 
