@@ -36,7 +36,7 @@ enum Part {
     Load(Remote),
     /// Only check a recorded run.
     Check {
-        /// A history, and any files of faults that belong with it (see docs/promises.md).
+        /// A history, and any files of faults that belong with it (see docs/checks.md).
         #[arg(required = true, value_name = "FILE")]
         files: Vec<PathBuf>,
         /// The real model that the cluster served, if any.

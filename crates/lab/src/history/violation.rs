@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-/// One thing that is promised. `docs/promises.md` gives the source of each.
+/// One thing that is promised. `docs/checks.md` gives the source of each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Rule {
     /// Tokens, text and finish reason are the oracle's.
