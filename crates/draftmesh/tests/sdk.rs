@@ -72,8 +72,18 @@ async fn ask_cluster(interpreter: &str, script: &str, bodies: &[Value]) -> Value
     let folder = tempfile::tempdir().unwrap();
     let settings = Settings {
         gateways: 2,
-        // Far shorter than a reply, so that one in the background would be abandoned if it could be.
-        anchor_flags: ["--pacing", "sleep", "--grace", "2s"].map(String::from).into(),
+        // The grace is far shorter than a reply, so that one in the background would be abandoned if it
+        // could be. With drafts, the replies would be over before the scripts had killed anything.
+        anchor_flags: [
+            "--pacing",
+            "sleep",
+            "--grace",
+            "2s",
+            "--policy",
+            r#"{"self_draft": false}"#,
+        ]
+        .map(String::from)
+        .into(),
         ..Settings::new(PROGRAM, folder.path())
     };
     let cluster = Cluster::start(&settings).await.unwrap();

@@ -18,12 +18,18 @@ pub(crate) mod passes {
     /// Chosen. No one knows when a reply will end, so each is treated as if it had this many tokens
     /// to go. A small figure protects short replies, whose TPOT suffers most from a delay.
     pub(crate) const HORIZON_TOKENS: f32 = 64.0;
-    /// Chosen. The most that being behind multiplies a stream's weight by, or being ahead divides it by.
-    pub(crate) const MAX_URGENCY: f32 = 8.0;
+    /// Chosen. A stream is behind if its TPOT is more than this many times the typical one.
+    pub(crate) const TAIL_TPOT: f32 = 1.1;
+    /// Chosen. A stream's urgency grows e-fold for every this many tokens that it falls behind.
+    pub(crate) const TOKENS_BEHIND: f32 = 10.0;
+    /// Chosen. No stream's weight is greater, so that one which cannot catch up does not take every draft.
+    pub(crate) const MAX_WEIGHT: f32 = 12.0;
+    /// Derived. Promise 4 says that no stream is slowed by more than this share.
+    pub(crate) const PROMISED_TOLERANCE: f32 = 0.2;
     /// Derived from promise 4, which is kept for any reply of at least this many tokens.
     pub(crate) const SHORT_REPLY_TOKENS: f32 = 32.0;
     /// Chosen. Drafts may take this many times as long as the cost model expects, and still leave
-    /// every stream within its slack. Any longer delay is blamed on the machine and not on them.
+    /// every stream within promise 4. Any longer delay is blamed on the machine and not on them.
     pub(crate) const MAX_COST_ERROR: f32 = 10.0;
     /// Chosen. The share of a pass's fixed cost that drafts may waste, pass after pass.
     pub(crate) const WASTE_SHARE: f32 = 0.02;
@@ -40,6 +46,9 @@ pub(crate) mod passes {
     /// Chosen. A pause in the middle of a reply counts this many times as much as the same wait for
     /// a first token.
     pub(crate) const MOVED_STREAM_WEIGHT: f32 = 4.0;
+    /// Chosen. Where a stream has a peer, this share of what the anchor drafts for it counts as a gain.
+    /// The peer would have drafted the rest in time for a later pass.
+    pub(crate) const GAIN_BESIDE_A_PEER: f32 = 0.6;
 }
 
 /// Which peer drafts for which stream.
@@ -64,6 +73,9 @@ pub(crate) mod assignment {
     /// Measured on a real draft model. For each window, in tokens, the share of its accuracy that
     /// it keeps when it has read only that much of the end of a text.
     pub(crate) const WINDOWS: [(u32, f32); 4] = [(64, 0.84), (128, 0.88), (256, 0.90), (512, 0.94)];
+    /// Chosen. A peer is expected to stay with a stream for this share of the rest of its reply. The
+    /// smaller it is, the more a quick start counts against a high yield later.
+    pub(crate) const TENURE: f32 = 0.4;
     /// Chosen. Idle peers are ranked by what they would add to a reply that lasts this long.
     pub(crate) const RANKING_REPLY: Duration = Duration::from_millis(500);
 }

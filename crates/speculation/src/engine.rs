@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use model::{DraftWork, Segment, Token, Tokenizer};
 use protocol::report::TimeUse;
 use protocol::serving::DraftSource;
-use protocol::{Append, LoadReport, OwnedStream, Privacy, SpeedUp, StreamId};
+use protocol::{Append, LoadReport, OwnedStream, SpeedUp, StreamId};
 
 use crate::kv_cache::KvCache;
 use crate::own_drafts::{DraftOutput, DraftPlan, OwnDrafts};
@@ -34,8 +34,7 @@ pub struct Progress {
 /// pass's output to [`advance`](Self::advance). Streams, peers and drafts may come and go at any
 /// point; nothing here ever waits for them.
 pub struct Engine {
-    /// The least privacy that any stream has here.
-    privacy: Privacy,
+    policy: Policy,
     tokenizer: Arc<dyn Tokenizer>,
     streams: Streams,
     cache: KvCache,
@@ -59,7 +58,7 @@ impl Engine {
         probe_text: ProbeText,
     ) -> Self {
         Self {
-            privacy: policy.privacy,
+            policy: policy.clone(),
             tokenizer,
             streams: Streams::new(),
             cache,
@@ -79,17 +78,17 @@ impl Engine {
 
     /// The anchor has a new draft model with an empty cache, whose first `passes` took these times.
     pub fn use_draft_model(&mut self, passes: &[(DraftWork, Duration)]) {
-        self.scheduler.calibrate_drafts(passes);
+        self.scheduler.draft_passes.calibrate(passes);
         self.own = Some(OwnDrafts::new(self.cache.capacity()));
     }
 
     /// Starts a stream, or goes on with one that began elsewhere.
     pub fn take(&mut self, mut owned: OwnedStream, now: Instant) {
-        owned.privacy = owned.privacy.max(self.privacy);
+        owned.privacy = owned.privacy.max(self.policy.privacy);
         self.release(owned.stream, now);
         let stream = Stream::new(owned, Arc::clone(&self.tokenizer), now);
         let is_moved = stream.is_recovering();
-        self.peers.stream_began(&stream, now);
+        self.peers.stream_began(&stream, self.policy.peers_per_reply, now);
         self.streams.insert(stream.id, stream);
         self.admit();
         // A peer's prefill takes longer than the model's, so it starts at once. Moved streams come
@@ -134,7 +133,7 @@ impl Engine {
 
     /// Takes in what a pass of the anchor's own draft model has drafted.
     pub fn add_drafts(&mut self, output: DraftOutput) {
-        self.scheduler.learn_from_drafts(output.work, output.time);
+        self.scheduler.draft_passes.learn(output.work, output.time);
         self.own.as_mut().expect("it planned the pass").merge(output);
     }
 
@@ -189,7 +188,10 @@ impl Engine {
     pub fn advance(&mut self, output: PassOutput, elapsed: Duration, now: Instant) -> Progress {
         let PassOutput { plan, outcomes } = output;
         let (mut verified, mut counts) = (Vec::new(), TokenCounts::default());
+        let (mut weight, mut weighted_tokens) = (f32::MIN_POSITIVE, 0.0);
         for ((segment, part), (tokens, path)) in plan.batch.iter().zip(&plan.parts).zip(outcomes) {
+            weight += part.weight * f32::from(segment.samples);
+            weighted_tokens += part.weight * tokens.len() as f32;
             let sources: Vec<_> = path.into_iter().map(|draft| part.sources[draft]).collect();
             let gained = self.advance_stream(part, segment, tokens, &sources, now);
             counts.add(
@@ -198,12 +200,13 @@ impl Engine {
             );
             verified.extend(gained);
         }
-        let time = self.scheduler.learn(&counts, elapsed);
+        let time = self.scheduler.learn(&counts, weighted_tokens / weight, elapsed);
         for Append { stream, tokens, .. } in &verified {
             if let Some(stream) = self.streams.get_mut(stream) {
                 stream.timing.record(tokens.len(), time.charged(), time.baseline, now);
             }
         }
+        self.scheduler.compare_streams(&self.streams, now);
         let time_use = time.report(&counts);
         self.speed_up.without_drafts += time_use.waited_without_peers as f32;
         self.speed_up.taken += time_use.waited as f32;

@@ -62,9 +62,9 @@ impl DraftPlan {
 
 /// The draft model's choices for the token that follows a stream's text and then `path`.
 #[derive(Debug)]
-pub(crate) struct OwnStep {
-    pub(crate) path: Vec<Token>,
-    pub(crate) choices: Vec<(Token, Claim)>,
+struct OwnStep {
+    path: Vec<Token>,
+    choices: Vec<(Token, Claim)>,
 }
 
 /// One stream's text in the draft model's cache.
@@ -105,9 +105,18 @@ impl OwnDrafts {
         self.sequences.get(&stream.id)
     }
 
-    /// What has been drafted for a stream's next pass.
-    pub(crate) fn steps(&self, stream: &Stream) -> &[OwnStep] {
-        self.sequence(stream).map_or(&[], |sequence| &sequence.steps)
+    /// What has been drafted for a stream's next pass: paths, each with the tokens that may follow it
+    /// and their chances.
+    pub(crate) fn steps(
+        &self,
+        stream: &Stream,
+    ) -> impl Iterator<Item = (&[Token], impl Iterator<Item = (Token, f32)>)> {
+        let steps = self.sequence(stream).into_iter().flat_map(|sequence| &sequence.steps);
+        steps.map(|OwnStep { path, choices }| {
+            let chances =
+                choices.iter().map(|&(token, claim)| (token, self.reputation.chance(claim)));
+            (path.as_slice(), chances)
+        })
     }
 
     /// Adds a stream to a draft pass, which reads up to `read` more tokens of its text and then drafts

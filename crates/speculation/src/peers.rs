@@ -44,6 +44,7 @@ pub use self::probe::ProbeText;
 use self::prober::Prober;
 use self::referral::Followers;
 pub(crate) use self::yields::Conditions;
+use crate::own_drafts::OwnDrafts;
 use crate::stream::{Stream, Streams};
 
 pub(crate) struct Peers {
@@ -63,9 +64,9 @@ impl Peers {
         Self { pool, prober: Prober::new(probe_text), drafters, followers, balancer, steps }
     }
 
-    pub(crate) fn stream_began(&mut self, stream: &Stream, now: Instant) {
+    pub(crate) fn stream_began(&mut self, stream: &Stream, max_readers: Option<u16>, now: Instant) {
         let open_to_trials = self.pool.opens_to_trials(stream.privacy);
-        self.drafters.insert(stream.id, Drafters::new(stream, open_to_trials));
+        self.drafters.insert(stream.id, Drafters::new(stream, open_to_trials, max_readers));
         if stream.epoch > Epoch::default() {
             self.followers.stream_came(stream, now);
         }
@@ -108,22 +109,26 @@ impl Peers {
         conditions: Conditions,
         now: Instant,
     ) {
+        // Trials come first, or a stream that only a few peers may read would never host one.
+        trials::review_reserve(&mut self.pool, conditions);
+        let all = streams.values().zip(self.drafters.values_mut());
+        trials::begin(all.filter(|(it, _)| it.wants_peers()), &mut self.pool, conditions, now);
         let all = streams.values().zip(self.drafters.values_mut()).zip(demands);
         let bidders = all.filter_map(|((stream, drafters), it)| Some((stream, drafters, it?)));
         assignment::assign(bidders, &mut self.pool, conditions, now);
-        let all = streams.values().zip(self.drafters.values_mut());
-        trials::begin(all.filter(|(it, _)| it.wants_peers()), &mut self.pool, conditions, now);
     }
 
     /// Tells every drafter what the last pass verified, and what to draft for the next.
     pub(crate) fn renew_jobs(
         &mut self,
         streams: &Streams,
+        own: Option<&OwnDrafts>,
         pass_left: Duration,
         conditions: Conditions,
         now: Instant,
     ) {
         for (stream, drafters) in streams.values().zip(self.drafters.values_mut()) {
+            own.inspect(|own| drafters.add_own_drafts(stream, own));
             drafters.renew_jobs(stream, pass_left, conditions, &mut self.pool, now);
         }
     }

@@ -10,6 +10,8 @@ pub struct Policy {
     /// The least privacy that any stream has here. It has a setting of its own.
     #[serde(skip)]
     pub privacy: Privacy,
+    /// The most peers that may ever be shown one reply and its prompt. There is no limit by default.
+    pub peers_per_reply: Option<u16>,
     /// How strongly drafts and peers go to the streams that are behind. Zero serves the mean alone.
     pub fairness: f32,
     /// How much slower than with no peers the mesh may make a stream that it is not helping.
@@ -24,7 +26,8 @@ impl Default for Policy {
     fn default() -> Self {
         Self {
             privacy: Privacy::Open,
-            fairness: 6.0,
+            peers_per_reply: None,
+            fairness: 2.0,
             tolerance: 0.14,
             self_draft: true,
             prefill_tokens: 16_384,

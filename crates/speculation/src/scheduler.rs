@@ -3,8 +3,9 @@
 //! Everything is priced in seconds, by a [cost model](cost) that is fitted to the passes that have
 //! run. Each stream has a [weight](fairness), which grows as it falls behind. A pass takes every
 //! decoding stream, a [chunk of prefill](prefill), and then each [draft token](draft_budget) whose
-//! weighted gain exceeds its price. The same weights decide which streams get which peers. Two limits
-//! hold whatever the estimates say: no stream may run out of [slack], and the time that the anchor
+//! weighted gain exceeds its price. Before it, the anchor runs [its own draft model](draft_passes) for as
+//! long as that pays at the same prices. The weights also decide which streams get which peers. Two
+//! limits hold whatever the estimates say: no stream may run out of [slack], and the time that the anchor
 //! loses to wrong drafts is [capped](waste_cap).
 
 mod averages;
@@ -20,17 +21,17 @@ mod waste_cap;
 
 use std::time::{Duration, Instant};
 
-use model::DraftWork;
 use protocol::LoadReport;
 
 use self::averages::Averages;
 use self::cost::{CostModel, PassShape};
 use self::draft_budget::DraftBudget;
-use self::draft_passes::{Need, Prices};
+use self::draft_passes::{DraftPasses, Need, Prices};
 use self::pass_time::PassTime;
 use self::prefill::PrefillQueue;
 use self::waste_cap::WasteCap;
-use crate::constants::passes::{MAX_COST_ERROR, SMOOTHING};
+use crate::constants::assignment::TENURE;
+use crate::constants::passes::{MAX_COST_ERROR, PROMISED_TOLERANCE};
 use crate::kv_cache::KvCache;
 use crate::own_drafts::{DraftPlan, OwnDrafts};
 use crate::peers::{Conditions, Demand, Peers};
@@ -46,18 +47,15 @@ pub(crate) struct Scheduler {
     prefill: PrefillQueue,
     waste_cap: WasteCap,
     usual: Averages,
-    /// What passes of the anchor's draft model cost.
-    draft_cost: CostModel,
-    /// What they have taken since the last pass of the target model.
-    drafting: Seconds,
-    /// Of the streams that have a peer, the share that have lately been in those passes as well.
-    own_share: f32,
+    pub(crate) draft_passes: DraftPasses,
+    /// What the streams' TPOTs are compared with, to give them their weights.
+    typical_tpot: Seconds,
 }
 
 impl Scheduler {
     pub(crate) fn new(policy: Policy) -> Self {
-        let (cost, prefill, waste_cap, usual, draft_cost, drafting, own_share) = Default::default();
-        Self { policy, cost, prefill, waste_cap, usual, draft_cost, drafting, own_share }
+        let (cost, prefill, waste_cap, usual, draft_passes, typical_tpot) = Default::default();
+        Self { policy, cost, prefill, waste_cap, usual, draft_passes, typical_tpot }
     }
 
     /// Lets streams begin their prefill, as their accounts' shares allow.
@@ -78,59 +76,26 @@ impl Scheduler {
         own: &mut OwnDrafts,
         now: Instant,
     ) -> Option<DraftPlan> {
-        if !self.cost.is_settled() || self.usual.tokens_each == 0.0 {
+        let Averages { pass, decoding, weighted_tokens, tokens_in_all, .. } = self.usual;
+        // A draft pass has a fixed cost. If it spent each bit of credit as that came, it would always be
+        // too small to repay it, and the cap would never fill.
+        if self.allowance() < self.waste_cap.one_pass() || decoding == Seconds::ZERO {
             return None;
         }
-        let decoding = || streams.values().filter(|stream| stream.is_ready());
-        let needs = decoding().map(|stream| {
-            let life = fairness::horizon_tokens(&stream.timing) / self.usual.tokens_each;
-            let alone = peers
-                .of(stream)
-                .ready_in(now)
-                .map_or(life, |wait| life.min(wait / self.usual.pass));
-            let passes = 1.0 + alone + self.own_share * (life - alone);
-            Need {
-                stream,
-                offers: offers::gather(stream, peers, Some(own)),
-                weight: self.weight(stream, now),
-                passes,
-            }
+        let needs = streams.values().filter(|stream| stream.is_ready()).map(|stream| Need {
+            stream,
+            offers: offers::gather(stream, peers, Some(own)),
+            weight: self.weight(stream, now),
+            passes_until_peer: peers.of(stream).ready_in(now).map(|wait| wait / pass),
         });
-        let needs = needs.collect();
+        let needs: Vec<_> = needs.collect();
         let prices = Prices {
-            cost: &self.draft_cost,
-            rate: self.weight_of_all(streams, peers, Some(own), now) * self.usual.tokens_each
-                / self.usual.decoding.0,
-            verifying: self.cost.further_token(self.usual.tokens_in_all as usize),
-            tokens_a_pass: self.usual.tokens_each,
-            limit: self.limit_on_drafts(streams, peers, Some(own)),
-            allowance: self.waste_cap.allowance() - self.drafting,
-            may_read: self.drafting == Seconds::ZERO,
+            rate: self.weight_of_all(streams, peers, now) * weighted_tokens / decoding.0,
+            verifying: self.cost.further_token(tokens_in_all as usize),
+            tokens_a_pass: weighted_tokens,
+            limit: self.time_to_spare(streams).min(decoding),
         };
-        let plan = prices.plan(needs, own);
-        if plan.is_none() {
-            let with_peers: Vec<_> =
-                decoding().filter(|it| peers.of(it).ready_in(now) == Some(Seconds::ZERO)).collect();
-            let both = with_peers.iter().filter(|it| !own.steps(it).is_empty()).count();
-            let read = with_peers.iter().filter(|it| own.sequence(it).is_some()).count();
-            self.own_share += SMOOTHING * (both as f32 / read.max(1) as f32 - self.own_share);
-            own.reputation.fade();
-        }
-        plan
-    }
-
-    /// Learns from a pass of the anchor's draft model, which has delayed the next pass of the target.
-    pub(crate) fn learn_from_drafts(&mut self, work: DraftWork, elapsed: Duration) {
-        self.draft_cost.observe(PassShape::drafted(work), elapsed.into());
-        self.drafting += Seconds::from(elapsed).nonzero();
-    }
-
-    /// Starts afresh with the costs of a new draft model, from passes that were timed for the purpose.
-    pub(crate) fn calibrate_drafts(&mut self, passes: &[(DraftWork, Duration)]) {
-        self.draft_cost = CostModel::default();
-        for &(work, elapsed) in passes {
-            self.draft_cost.observe(PassShape::drafted(work), elapsed.into());
-        }
+        self.draft_passes.plan(&needs, &prices, own)
     }
 
     pub(crate) fn plan(
@@ -142,7 +107,7 @@ impl Scheduler {
     ) -> PassPlan {
         let decoding = streams.values().filter(|stream| stream.is_ready());
         let mut chosen: Vec<_> = decoding.map(|stream| (stream, 1)).collect();
-        chosen.extend(self.prefill_chunks(streams));
+        chosen.extend(self.prefill_chunks(streams, now));
 
         let mut plan = PassPlan::default();
         for &(stream, tokens) in &chosen {
@@ -151,9 +116,9 @@ impl Scheduler {
         if self.cost.is_settled() {
             let budget = DraftBudget {
                 cost: &self.cost,
-                weight: self.weight_of_all(streams, peers, own, now),
-                spent: self.drafting,
-                limit: self.limit_on_drafts(streams, peers, own),
+                weight: self.weight_of_all(streams, peers, now),
+                spent: self.draft_passes.spent.total(),
+                limit: self.limit_on_drafts(streams),
             };
             let trees = chosen.iter().map(|(stream, _)| offers::gather(stream, peers, own));
             budget.spend(&mut plan, &trees.collect::<Vec<_>>());
@@ -163,8 +128,8 @@ impl Scheduler {
     }
 
     /// The streams whose prompts the next pass works on, and how many tokens of each.
-    fn prefill_chunks<'a>(&self, streams: &'a Streams) -> Vec<(&'a Stream, usize)> {
-        let waiting = prefill::in_turn(streams);
+    fn prefill_chunks<'a>(&self, streams: &'a Streams, now: Instant) -> Vec<(&'a Stream, usize)> {
+        let waiting = prefill::in_turn(streams, now);
         let fixed = self.cost.time(PassShape::ONE_TOKEN).max(self.cost.overhead());
         let rest_of_pass = self.usual.decoding.max(fixed);
         let tokens = prefill::chunk(&waiting, rest_of_pass / self.cost.prefill_token());
@@ -177,59 +142,64 @@ impl Scheduler {
 
     /// What a token is worth to a stream.
     fn weight(&self, stream: &Stream, now: Instant) -> f32 {
-        fairness::weight(&stream.timing, self.usual.tpot(), self.policy.fairness, now)
+        fairness::weight(&stream.timing, self.typical_tpot, self.policy.fairness, now)
     }
 
     /// What a delay costs all the streams together, whether or not they are in the pass. A stream that
     /// gets no drafts falls behind whatever the scheduler does, and its growing weight would stop
     /// everyone's drafts for nothing. So it counts as a new stream does, and its slack protects it.
-    fn weight_of_all(
-        &self,
-        streams: &Streams,
-        peers: &Peers,
-        own: Option<&OwnDrafts>,
-        now: Instant,
-    ) -> f32 {
+    fn weight_of_all(&self, streams: &Streams, peers: &Peers, now: Instant) -> f32 {
         let delayed = streams.values().filter(|it| !matches!(it.phase, Phase::Deferred(_)));
         let weight = |stream| {
             let weight = self.weight(stream, now);
-            if own.is_some() || peers.of(stream).has_prospects() { weight } else { weight.min(1.0) }
+            let gets_drafts = self.draft_passes.has_model() || peers.of(stream).has_prospects();
+            if gets_drafts { weight } else { weight.min(1.0) }
         };
         delayed.map(weight).sum()
     }
 
-    /// The most that the next pass may spend on drafts, however good they look.
-    fn limit_on_drafts(
-        &self,
-        streams: &Streams,
-        peers: &Peers,
-        own: Option<&OwnDrafts>,
-    ) -> Seconds {
-        let spare = streams.values().filter(|stream| stream.is_decoding()).map(|stream| {
-            let expects_drafts = own.is_some() || peers.of(stream).has_prospects();
-            slack::to_spare(
-                &stream.timing,
-                self.usual.baseline,
-                self.policy.tolerance,
-                expects_drafts,
-            )
-        });
-        let least_spare =
-            spare.fold(Seconds::FOREVER, Seconds::min) - self.drafting / MAX_COST_ERROR;
-        least_spare
-            .max(waste_cap::tolerated(&self.cost))
-            .min(self.waste_cap.allowance() - self.drafting)
+    /// The least slack that any stream has left, after the draft passes since the last pass.
+    fn least_slack(&self, streams: &Streams, tolerance: f32) -> Seconds {
+        let decoding = streams.values().filter(|stream| stream.is_decoding());
+        let slack = decoding.map(|it| slack::left(&it.timing, self.usual.baseline, tolerance));
+        slack.fold(Seconds::FOREVER, Seconds::min) - self.draft_passes.spent.total()
     }
 
-    /// Learns from a pass that took `elapsed`.
-    pub(crate) fn learn(&mut self, counts: &TokenCounts, elapsed: Duration) -> PassTime {
-        let times = (elapsed.into(), std::mem::take(&mut self.drafting));
+    /// What one pass, of either model, may plan to spend on drafts: half of the least slack.
+    fn time_to_spare(&self, streams: &Streams) -> Seconds {
+        self.least_slack(streams, self.policy.tolerance) / 2.0
+    }
+
+    /// What the waste cap allows, after the draft passes since the last pass.
+    fn allowance(&self) -> Seconds {
+        self.waste_cap.allowance() - self.draft_passes.spent.drafting
+    }
+
+    /// The most that the next pass may spend on verifying drafts, however good they look.
+    fn limit_on_drafts(&self, streams: &Streams) -> Seconds {
+        let promised = self.least_slack(streams, self.policy.tolerance.max(PROMISED_TOLERANCE));
+        let safe = self.time_to_spare(streams).min(promised / MAX_COST_ERROR);
+        safe.max(waste_cap::tolerated(&self.cost)).min(self.allowance())
+    }
+
+    /// Learns from a pass that took `elapsed`. In it the streams gained `weighted_tokens` each, if every
+    /// stream is counted by its weight.
+    pub(crate) fn learn(
+        &mut self,
+        counts: &TokenCounts,
+        weighted_tokens: f32,
+        elapsed: Duration,
+    ) -> PassTime {
+        let own = std::mem::take(&mut self.draft_passes.spent);
+        let times = (elapsed.into(), own.total());
         let time = PassTime::new(counts, times, &self.cost, self.usual.tokens_each);
+        if self.cost.is_settled() {
+            let saved = time.plain * (counts.tokens_each() - 1.0);
+            self.waste_cap.settle(time.drafts + own.drafting, saved, time.plain, &self.cost);
+        }
         self.cost.observe(PassShape::counted(counts), elapsed.into());
-        let saved = time.plain * (counts.tokens_each() - 1.0);
-        self.waste_cap.settle(time.drafts + time.own_drafts, saved, time.plain, &self.cost);
         if counts.decode > 0 && self.cost.is_settled() {
-            self.usual.add(counts, &time);
+            self.usual.add(counts, weighted_tokens, &time);
         }
         time
     }
@@ -237,6 +207,11 @@ impl Scheduler {
     /// Takes in the passes that were run before any stream's.
     pub(crate) fn calibrate(&mut self, passes: &[(usize, Duration)]) {
         self.cost.calibrate(passes);
+    }
+
+    /// Notes how fast the streams are going, for their weights.
+    pub(crate) fn compare_streams(&mut self, streams: &Streams, now: Instant) {
+        self.typical_tpot = fairness::typical_tpot(streams, now).unwrap_or(self.usual.tpot());
     }
 
     /// What the ledger needs to know, to admit and place streams.
@@ -261,9 +236,11 @@ impl Scheduler {
     }
 
     pub(crate) fn conditions(&self) -> Conditions {
-        let Averages { pass, decoding, tokens_in_all, .. } = self.usual;
+        let Averages { pass, decoding, tokens_in_all, weighted_tokens, tokens_each, .. } =
+            self.usual;
         let token = self.cost.further_token(tokens_in_all as usize);
-        let break_even = token * tokens_in_all / decoding.nonzero();
+        let break_even =
+            token * (tokens_in_all / tokens_each.max(1.0) * weighted_tokens) / decoding.nonzero();
         Conditions { pass, break_even: break_even.clamp(0.001, 1.0) }
     }
 
@@ -275,14 +252,14 @@ impl Scheduler {
         pass_left: Duration,
         now: Instant,
     ) -> Vec<Option<Demand>> {
-        let total = self.weight_of_all(streams, peers, None, now);
+        let total = self.weight_of_all(streams, peers, now);
         let demand = |stream: &Stream| {
             let prefill = self.cost.prefill_token() * stream.unread().len() as f32;
             let first_token = Seconds::from(pass_left) + self.usual.decoding + prefill;
             Demand {
-                weight: self.weight(stream, now) / total,
+                weight: self.weight(stream, now) / total * self.usual.weighted_tokens.max(1.0),
                 starts_in: if stream.is_decoding() { Seconds::ZERO } else { first_token },
-                horizon: self.usual.tpot() * fairness::horizon_tokens(&stream.timing),
+                horizon: self.typical_tpot * TENURE * fairness::horizon_tokens(&stream.timing),
             }
         };
         streams.values().map(|stream| stream.wants_peers().then(|| demand(stream))).collect()

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use model::{Ending, Finish, Request, Token, Tokenizer};
 use protocol::drafting::TicketKey;
@@ -40,6 +40,10 @@ pub(crate) struct Turn {
     /// lengthen a failover's pause.
     pub(crate) is_new: bool,
     pub(crate) deadline: Instant,
+    /// If its account has used up its share, its prefill is spread out evenly until this time...
+    pub(crate) paced_until: Instant,
+    /// ...with this long for each token.
+    pub(crate) pace: Duration,
 }
 
 /// How fast a stream has gone on this anchor, since its first token here.
@@ -217,6 +221,11 @@ impl Stream {
 }
 
 impl Timing {
+    /// The time on the clock since its first token.
+    pub(crate) fn elapsed(&self, now: Instant) -> Seconds {
+        self.first_token_at.map_or(Seconds::ZERO, |first| (now - first).into())
+    }
+
     /// A pass that took `time` has given the stream `tokens`. With no drafts, each of them would have
     /// taken `baseline`.
     pub(crate) fn record(&mut self, tokens: usize, time: Seconds, baseline: Seconds, now: Instant) {

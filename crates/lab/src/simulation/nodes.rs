@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anchor::{Anchor, KvCacheSettings, ModelThread, Models};
-use cost::{Charged, Cost, Pacing, TransferCost};
+use cost::{Charged, ChargedDraft, Cost, Pacing, TransferCost};
 use link::{Identity, Network, Simulated};
 use model::SimulatedClock;
 use prometheus_client::registry::Registry;
@@ -16,7 +16,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use replication::MemoryDisk;
 use secrets::{Keyring, Kind};
-use stand_in::{Target, Weights};
+use stand_in::{StandInBatchDraft, Target, Weights};
 use tokio_util::sync::CancellationToken;
 
 use super::audit;
@@ -132,8 +132,17 @@ pub(super) async fn anchor(
 ) -> anyhow::Result<()> {
     let (clock, mut registry) = (SimulatedClock::default(), Registry::default());
     let settings = anchor_settings(setup, id, &launch, clock.clone());
-    let models = Models::new(Box::new(Target::new(Weights::built_in())), launch.seed)
-        .wrapped(|target| Charged::new(target, Cost::reference(), Pacing::Simulated(clock)));
+    let mut models =
+        Models::new(Box::new(Target::new(Weights::built_in())), launch.seed).wrapped(|target| {
+            Charged::new(target, Cost::reference(), Pacing::Simulated(clock.clone()))
+        });
+    // About half of all runs of an anchor draft for themselves, so streams move between both kinds.
+    if launch.seed % 7 < 4 {
+        let model = StandInBatchDraft::new(Weights::built_in(), StandInBatchDraft::AGREEMENT);
+        let model = ChargedDraft::new(Box::new(model), Cost::reference(), Pacing::Simulated(clock));
+        let sent = models.draft_model_sender().try_send(Box::new(model));
+        assert!(sent.is_ok(), "the channel has room for one");
+    }
     let network = Arc::new(BadCopies(network, launch.seed));
     let anchor = Anchor::start(settings, models, network, Arc::new(disk), &mut registry).await?;
     launch.metrics.replace(registry);

@@ -64,7 +64,13 @@ impl Engine {
     pub fn dispatch(&mut self, now: Instant) {
         self.peers.reunite_followers(&self.streams, now);
         self.assign_peers(now);
-        self.peers.renew_jobs(&self.streams, self.pass_left(now), self.scheduler.conditions(), now);
+        self.peers.renew_jobs(
+            &self.streams,
+            self.own.as_ref(),
+            self.pass_left(now),
+            self.scheduler.conditions(),
+            now,
+        );
     }
 
     pub(super) fn assign_peers(&mut self, now: Instant) {

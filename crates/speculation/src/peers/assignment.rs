@@ -52,7 +52,8 @@ impl Demand {
         while time < Seconds::FOREVER {
             let ready = || offers.iter().filter(|it| it.ready_in <= time).map(|it| it.tokens);
             let team = yields::of_team(ready().map(|tokens| tokens.team)) / TEAM_PREMIUM;
-            let speed_up = ready().map(|tokens| tokens.alone).fold(team, f32::max).ln_1p();
+            let speed_up =
+                yields::time_saved(ready().map(|tokens| tokens.alone).fold(team, f32::max));
             value += (speed_up - std::mem::replace(&mut earlier, speed_up)) * self.outlasts(time);
             let later = offers.iter().map(|offer| offer.ready_in).filter(|&it| it > time);
             time = later.fold(Seconds::FOREVER, Seconds::min);
@@ -179,7 +180,7 @@ impl Round<'_> {
     /// The bidder that is furthest from what the best of all peers at work would give it.
     fn neediest(&self) -> Option<usize> {
         let jobs = self.bidders.iter().flat_map(|bidder| &bidder.drafters.jobs);
-        let best = jobs.map(|job| job.worth.best()).fold(MIN_YIELD, f32::max).ln_1p();
+        let best = yields::time_saved(jobs.map(|job| job.worth.best()).fold(MIN_YIELD, f32::max));
         let open = self.bidders.iter().enumerate().filter(|(_, bidder)| !bidder.satisfied);
         let needs = open.map(|(index, it)| (index, it.demand.weight * best - it.value));
         needs.max_by(|a, b| a.1.total_cmp(&b.1)).map(|(index, _)| index)
@@ -187,7 +188,8 @@ impl Round<'_> {
 
     /// The jobs whose peers are the cheapest to take, with what taking each would lose.
     fn donors(&self) -> Vec<((usize, usize), f32)> {
-        let jobs = self.bidders.iter().enumerate().flat_map(|(index, bidder)| {
+        let open = self.bidders.iter().enumerate().filter(|(_, it)| !it.drafters.is_closed());
+        let jobs = open.flat_map(|(index, bidder)| {
             let jobs = bidder.drafters.jobs.iter().zip(&bidder.margins).enumerate();
             jobs.filter(|(_, (job, _))| job.worth.best() > 0.0 && job.passes > 0)
                 .map(move |(at, (job, margin))| ((index, at), margin / job.worth.best().powi(2)))
@@ -205,6 +207,9 @@ impl Round<'_> {
     /// What a peer would add to a bidder's jobs, but for one, with the window that suits it best.
     fn bid(&self, index: usize, except: Option<usize>, peer: PeerId) -> Option<Bid> {
         let Bidder { stream, drafters, demand, value, margins, .. } = &self.bidders[index];
+        if !drafters.may_show(peer) {
+            return None;
+        }
         let others = self.offers(index, except);
         let without = value - except.map_or(0.0, |job| margins[job]);
         let is_first = others.clone().all(|offer| offer.tokens.best() == 0.0);

@@ -6,9 +6,10 @@ use std::time::{Duration, Instant};
 
 use model::Token;
 use protocol::drafting::{Draft, MAX_CHOICES, MAX_DEPTH, Step};
+use protocol::serving::DraftSource;
 
 use super::id::PeerId;
-use crate::constants::jobs::MAX_TREE_NODES;
+use crate::constants::jobs::{MAX_TREE_NODES, MIN_LEAF_CHANCE};
 use crate::reputation::{Claim, Reputation};
 use crate::tree::{NodeId, Tree};
 
@@ -44,6 +45,12 @@ pub(crate) struct Node {
     extended_by: Option<(PeerId, Duration)>,
     /// A holder that did not, and how long it was waited for.
     stalled_by: Option<(PeerId, Duration)>,
+}
+
+impl Node {
+    pub(crate) fn source(&self) -> DraftSource {
+        if self.by.is_some() { DraftSource::Peer } else { DraftSource::Anchor }
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -134,6 +141,25 @@ impl DraftTree {
             self.tree[first_choice].holder = goes_on.then_some((peer, author.now));
         }
         true
+    }
+
+    /// Adds what the anchor has drafted after `path`, unless a peer has already drafted there. The
+    /// holder of that place is then free to be sent further on.
+    pub(crate) fn add_own_step(
+        &mut self,
+        path: &[Token],
+        choices: impl Iterator<Item = (Token, f32)>,
+    ) {
+        let has_room = self.tree.len() + MAX_CHOICES <= MAX_TREE_NODES;
+        let Some(place) = self.tree.find(path).filter(|&it| has_room && !self.is_extended(it))
+        else {
+            return;
+        };
+        self.tree[place].holder = None;
+        for (token, chance) in choices.filter(|&(_, chance)| chance >= MIN_LEAF_CHANCE) {
+            let node = self.tree.grow(place, token);
+            self.tree[node].chance = chance;
+        }
     }
 
     pub(crate) fn set_holder(&mut self, leaf: NodeId, holder: Option<(PeerId, Instant)>) {

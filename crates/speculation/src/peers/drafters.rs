@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use model::Token;
+use protocol::Epoch;
 use protocol::drafting::Draft;
 
 use super::draft_tree::{Author, DraftTree, Outcome, StepCounts};
@@ -14,6 +15,7 @@ use super::team;
 use super::yields::{self, Conditions};
 use crate::constants::assignment::TEAM_PREMIUM;
 use crate::constants::jobs::TIMED_PREFILL_TOKENS;
+use crate::own_drafts::OwnDrafts;
 use crate::reputation::Failure;
 use crate::seconds::Seconds;
 use crate::stream::Stream;
@@ -28,6 +30,8 @@ pub(crate) struct Drafters {
     pub(super) prefixes: Prefixes,
     /// Newcomers may be tried on this stream.
     pub(super) open_to_trials: bool,
+    /// How many more peers may be shown its text, if the operator has set a limit.
+    readers_left: Option<u16>,
 }
 
 /// What a peer must prefill before it can draft.
@@ -74,9 +78,28 @@ impl Drafters {
 
 /// Beginning and ending jobs.
 impl Drafters {
-    pub(super) fn new(stream: &Stream, open_to_trials: bool) -> Self {
+    pub(super) fn new(stream: &Stream, open_to_trials: bool, max_readers: Option<u16>) -> Self {
+        // An earlier owner may have used up the limit, so only peers that follow the stream here may read it.
+        let readers_left =
+            max_readers.map(|most| if stream.epoch == Epoch::default() { most } else { 0 });
         let prefixes = Prefixes::of(&stream.text[..stream.text.len() - 1], stream.cache_scope);
-        Self { jobs: Vec::new(), team: DraftTree::default(), prefixes, open_to_trials }
+        Self {
+            jobs: Vec::new(),
+            team: DraftTree::default(),
+            prefixes,
+            open_to_trials,
+            readers_left,
+        }
+    }
+
+    /// Whether the operator's limit lets this peer read the stream, which it does if the peer already is.
+    pub(super) fn may_show(&self, peer: PeerId) -> bool {
+        !self.is_closed() || self.jobs.iter().any(|job| job.peer == peer)
+    }
+
+    /// Whether as many peers have read the stream as may. Any that it loses cannot be replaced.
+    pub(super) fn is_closed(&self) -> bool {
+        self.readers_left == Some(0)
     }
 
     /// How much of the text a peer would have to prefill, with no window.
@@ -110,6 +133,9 @@ impl Drafters {
         now: Instant,
     ) {
         let Context { window, window_start, reuse, unread } = context;
+        if pool.peer(id).stream() != Some(stream.id) {
+            self.readers_left = self.readers_left.map(|left| left.saturating_sub(1));
+        }
         let job_id = pool.begin_job(id, stream.id, stream.privacy);
         let peer = pool.peer_mut(id);
         (peer.window, peer.cached) = (window, Prefixes::default());
@@ -191,6 +217,13 @@ impl Drafters {
         self.regroup();
         for (index, leaf) in self.steer(&mut Vec::new(), now).into_iter().enumerate() {
             self.send_orders(stream, index, leaf, Some(pass_left), conditions, pool);
+        }
+    }
+
+    /// Lets a team go on from where the anchor's own drafts end, instead of drafting the same tokens.
+    pub(super) fn add_own_drafts(&mut self, stream: &Stream, own: &OwnDrafts) {
+        if self.has_team() {
+            own.steps(stream).for_each(|(path, choices)| self.team.add_own_step(path, choices));
         }
     }
 

@@ -32,6 +32,8 @@ pub struct PeerCounts {
 pub(super) struct PeerIndex {
     /// By the time from which they may be probed.
     pub(super) awaiting_probe: BTreeSet<(Instant, PeerId)>,
+    /// By their numbers in the queue.
+    pub(super) in_reserve: BTreeSet<(u64, PeerId)>,
     /// For each clearance, by their numbers in the queue.
     awaiting_trial: [BTreeSet<(u64, PeerId)>; 2],
     /// For each clearance, by rank.
@@ -62,6 +64,7 @@ impl PeerIndex {
         let change = if is_insert { 1 } else { -1 };
         match peer.stage {
             Stage::AwaitingProbe(from) => set(&mut self.awaiting_probe, (from, id), is_insert),
+            Stage::InReserve(number) => set(&mut self.in_reserve, (number, id), is_insert),
             Stage::AwaitingTrial(number) => {
                 set(&mut self.awaiting_trial[clearance], (number, id), is_insert);
             }
@@ -79,7 +82,7 @@ impl PeerIndex {
                 .strict_add_signed(change as i64 * i64::from(rank.min(HIGHEST_COUNTED_RANK)));
         }
         let count = match peer.stage {
-            Stage::AwaitingTrial(_) | Stage::Idle(_) => &mut self.counts.idle,
+            Stage::InReserve(_) | Stage::AwaitingTrial(_) | Stage::Idle(_) => &mut self.counts.idle,
             Stage::OnTrial(_) | Stage::Drafting(..) => &mut self.counts.drafting,
             _ if peer.strikes == 0 => &mut self.counts.probing,
             _ => &mut self.counts.quarantined,
@@ -87,7 +90,7 @@ impl PeerIndex {
         *count = count.strict_add_signed(change);
     }
 
-    /// How many peers have passed their probes but not yet their trials.
+    /// How many peers are on trial or waiting for one.
     pub(super) fn newcomers(&self) -> usize {
         self.awaiting_trial.iter().map(BTreeSet::len).sum::<usize>() + self.on_trial
     }

@@ -26,7 +26,10 @@ pub(super) enum Stage {
     /// It is new or quarantined, and may be probed from this time on.
     AwaitingProbe(Instant),
     Probing,
-    /// It has passed its probe, and has this number in the queue for a trial.
+    /// It has passed its probe, but is not known to be fast enough to help with passes of the present
+    /// length. It has this number in the queue to be looked at again.
+    InReserve(u64),
+    /// It is fast enough, and has this number in the queue for a trial.
     AwaitingTrial(u64),
     /// It drafts for this stream, but nothing is yet expected of it.
     OnTrial(StreamId),

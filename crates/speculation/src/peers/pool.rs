@@ -9,11 +9,12 @@ use protocol::{JobId, JoinTokenId, Privacy, StreamId};
 
 use super::draft_tree::Outcome;
 use super::id::PeerId;
-use super::index::PeerIndex;
+use super::index::{PeerCounts, PeerIndex};
 use super::newcomers::Newcomers;
 use super::outbox::Outbox;
 use super::peer::{Peer, Stage};
 use super::prefixes::Prefixes;
+use super::yields::time_saved;
 use super::yields::{Conditions, Yield};
 use crate::constants::assignment::RANKING_REPLY;
 use crate::constants::trust::{FIRST_QUARANTINE, MAX_STRIKES, TOKENS_TO_FORGIVE};
@@ -29,6 +30,8 @@ pub(super) struct Pool {
     peers: BTreeMap<PeerId, Peer>,
     index: PeerIndex,
     newcomers: Newcomers,
+    /// How many numbers in queues have been given out.
+    queued: u64,
     pub(super) join_tokens: BTreeMap<JoinTokenId, JoinTokenUse>,
     pub(super) outbox: Outbox,
 }
@@ -67,7 +70,8 @@ impl Pool {
     pub(super) fn rank(&self, id: PeerId) -> u32 {
         let start = self.peer(id).speed.latency(Window::NARROWEST.tokens(usize::MAX));
         let running = RANKING_REPLY.div_duration_f32(RANKING_REPLY + start);
-        (100.0 * running * self.worth(id, Window::WHOLE, RANKING_CONDITIONS).best()) as u32
+        let worth = self.worth(id, Window::WHOLE, RANKING_CONDITIONS).best();
+        (250.0 * running * time_saved(worth)) as u32
     }
 }
 
@@ -109,18 +113,20 @@ impl Pool {
 
     /// A stream has arrived. Says whether newcomers may be tried on it.
     pub(super) fn opens_to_trials(&mut self, privacy: Privacy) -> bool {
-        // With no peers yet, any that come will be newcomers.
-        let share = match self.index.counts.idle + self.index.counts.drafting {
+        // Peers in reserve are given no trials, so they must not enlarge the share that the others read.
+        // With no other peers yet, any that come will be newcomers.
+        let PeerCounts { idle, drafting, .. } = self.index.counts;
+        let share = match idle + drafting - self.index.in_reserve.len() {
             0 => 1.0,
             pool => self.index.newcomers() as f32 / pool as f32,
         };
         self.newcomers.opens_to_trials(share, privacy != Privacy::Private)
     }
 
-    /// Puts a newcomer at the end of the queue for trials.
-    pub(super) fn queue_for_trial(&mut self, id: PeerId) {
-        let JobId(number) = self.outbox.new_job_id();
-        self.move_to(id, Stage::AwaitingTrial(number));
+    /// Puts a newcomer at the end of the reserve, or of the queue for trials.
+    pub(super) fn enqueue(&mut self, id: PeerId, queue: fn(u64) -> Stage) {
+        self.queued += 1;
+        self.move_to(id, queue(self.queued));
     }
 
     /// Every peer that is shown a patron's text goes through here.
@@ -145,7 +151,7 @@ impl Pool {
         if self.newcomers.is_proven(self.peer(id).reputation.served) {
             self.move_to(id, Stage::Idle(self.rank(id)));
         } else {
-            self.queue_for_trial(id);
+            self.enqueue(id, Stage::InReserve);
         }
         self.outbox.send(id, Job::Stop);
     }

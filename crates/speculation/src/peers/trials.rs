@@ -5,6 +5,8 @@
 use std::time::Instant;
 
 use super::drafters::Drafters;
+use super::id::PeerId;
+use super::peer::Stage;
 use super::pool::Pool;
 use super::yields::Conditions;
 use crate::constants::assignment::MIN_YIELD;
@@ -24,17 +26,32 @@ pub(super) fn begin<'a>(
         let offers = hosts.iter_mut().filter_map(|(stream, drafters)| {
             let on_trial = drafters.jobs.iter().filter(|job| pool.peer(job.peer).is_on_trial());
             let peer = pool.index().next_newcomer(stream.privacy)?;
-            (on_trial.count() < MAX_ON_A_STREAM).then_some((peer, *stream, drafters))
+            (on_trial.count() < MAX_ON_A_STREAM && drafters.may_show(peer))
+                .then_some((peer, *stream, drafters))
         });
         let Some((peer, stream, drafters)) = offers.min_by_key(|(.., it)| it.jobs.len()) else {
             return;
         };
-        let window = Window::choices(stream.text.len()).take(2).last().unwrap_or_default();
-        if pool.peer(peer).predict(window, conditions).net(conditions) >= MIN_YIELD {
+        if is_fast_enough(peer, pool, conditions) {
+            let window = Window::choices(stream.text.len()).take(2).last().unwrap_or_default();
             let context = drafters.context(stream, peer, window, pool);
             drafters.begin_job(stream, peer, context, pool, now);
         } else {
-            pool.queue_for_trial(peer);
+            pool.enqueue(peer, Stage::InReserve);
         }
     }
+}
+
+/// Looks at the next few peers in reserve, and queues those for trials that are now fast enough. A
+/// peer that is too slow for a quiet anchor's short passes may be of use when the anchor is busy.
+pub(super) fn review_reserve(pool: &mut Pool, conditions: Conditions) {
+    for _ in 0..pool.index().in_reserve.len().min(MAX_AT_ONCE) {
+        let &(_, peer) = pool.index().in_reserve.first().expect("it was counted");
+        let is_fit = is_fast_enough(peer, pool, conditions);
+        pool.enqueue(peer, if is_fit { Stage::AwaitingTrial } else { Stage::InReserve });
+    }
+}
+
+fn is_fast_enough(peer: PeerId, pool: &Pool, conditions: Conditions) -> bool {
+    pool.peer(peer).predict(Window::NARROWEST, conditions).net(conditions) >= MIN_YIELD
 }

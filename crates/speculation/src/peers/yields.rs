@@ -107,3 +107,8 @@ impl Ability {
 pub(crate) fn of_team(members: impl Iterator<Item = f32>) -> f32 {
     members.zip(1_u16..).map(|(tokens, n)| tokens / (f32::from(n) * f32::from(n + 1))).sum()
 }
+
+/// The share of a stream's time that this many accepted tokens a pass save.
+pub(crate) fn time_saved(tokens: f32) -> f32 {
+    tokens / (1.0 + tokens)
+}

@@ -15,6 +15,8 @@ pub(super) struct Averages {
     pub(super) decoding: Seconds,
     /// The tokens that one stream gains in a pass.
     pub(super) tokens_each: f32,
+    /// The same, with each stream counted by its weight. Streams that are far ahead hardly affect it.
+    pub(super) weighted_tokens: f32,
     /// The tokens that all streams together gain in a pass.
     pub(super) tokens_in_all: f32,
     /// The TPOT that streams would have with no drafts.
@@ -24,10 +26,10 @@ pub(super) struct Averages {
 impl Averages {
     /// The TPOT of the average stream.
     pub(super) fn tpot(&self) -> Seconds {
-        (self.pass / self.tokens_each.max(1.0)).nonzero()
+        (self.pass / self.weighted_tokens.max(1.0)).nonzero()
     }
 
-    pub(super) fn add(&mut self, counts: &TokenCounts, time: &PassTime) {
+    pub(super) fn add(&mut self, counts: &TokenCounts, weighted_tokens: f32, time: &PassTime) {
         let decoding = time.plain + time.drafts_expected + time.own_drafts;
         // Peers are valued by how much they can draft during a usual pass. One long prompt must not
         // make them look useful where most passes are too short for them.
@@ -38,6 +40,7 @@ impl Averages {
         mix(&mut self.pass.0, pass.0);
         mix(&mut self.decoding.0, decoding.0);
         mix(&mut self.tokens_each, counts.tokens_each());
+        mix(&mut self.weighted_tokens, weighted_tokens);
         mix(&mut self.tokens_in_all, counts.tokens_each() * counts.decode as f32);
         mix(&mut self.baseline.0, time.baseline.0);
     }

@@ -7,22 +7,49 @@
 //! that is still prefilling, and leaves the draft model idle when peers serve every stream.
 
 use std::iter::successors;
+use std::time::Duration;
 
-use model::Token;
+use model::{DraftWork, Token};
 use protocol::drafting::{MAX_CHOICES, MAX_DEPTH};
 
 use super::cost::{CostModel, PassShape};
+use super::fairness;
 use super::offers::Offer;
+use crate::constants::passes::{GAIN_BESIDE_A_PEER, SMOOTHING};
 use crate::own_drafts::{DraftPlan, OwnDrafts};
 use crate::seconds::Seconds;
 use crate::stream::Stream;
 use crate::tree::{NodeId, Tree};
 use crate::window::Window;
 
+/// What the scheduler has learnt about passes of the anchor's draft model.
+#[derive(Debug, Default)]
+pub(crate) struct DraftPasses {
+    cost: CostModel,
+    has_model: bool,
+    /// What they have taken since the last pass of the target model.
+    pub(super) spent: Spent,
+    /// How often the anchor has lately gone on drafting for a stream whose peer was ready.
+    beside_peers: f32,
+}
+
+/// Time that the draft model has taken.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Spent {
+    /// On reading the streams' texts. The waste cap does not count this. Each text is read only once,
+    /// however bad the drafts are, and the reading is repaid over many passes.
+    prefill: Seconds,
+    pub(super) drafting: Seconds,
+}
+
+impl Spent {
+    pub(super) fn total(self) -> Seconds {
+        self.prefill + self.drafting
+    }
+}
+
 /// What a draft pass is weighed against.
-pub(super) struct Prices<'a> {
-    /// The costs of the draft model.
-    pub(super) cost: &'a CostModel,
+pub(super) struct Prices {
     /// The weighted tokens that the streams lose for each second by which they are delayed.
     pub(super) rate: f32,
     /// What verifying one draft token adds to the target model's pass.
@@ -31,11 +58,6 @@ pub(super) struct Prices<'a> {
     pub(super) tokens_a_pass: f32,
     /// The most that this draft pass may take.
     pub(super) limit: Seconds,
-    /// The most that it and the verifying of its tokens may take together.
-    pub(super) allowance: Seconds,
-    /// Only the first draft pass after a pass of the target model reads new text. Otherwise a long
-    /// prompt would be read all at once, in draft pass after draft pass, while every stream waited.
-    pub(super) may_read: bool,
 }
 
 /// A decoding stream that could be in the pass.
@@ -44,8 +66,8 @@ pub(super) struct Need<'a> {
     pub(super) offers: Tree<Offer>,
     /// What one more token in the next pass is worth to it.
     pub(super) weight: f32,
-    /// For how many passes it is expected to need the draft model. They share the cost of its prefill.
-    pub(super) passes: f32,
+    /// How many passes of the target model will go by before a peer drafts for it, if it has one.
+    pub(super) passes_until_peer: Option<f32>,
 }
 
 /// What one stream would add to the pass.
@@ -60,96 +82,163 @@ struct Bid<'a> {
     gain: f32,
 }
 
-impl Prices<'_> {
-    /// The next draft pass, if there is one that pays.
-    pub(super) fn plan(&self, needs: Vec<Need>, own: &mut OwnDrafts) -> Option<DraftPlan> {
-        let token = self.cost.further_token(needs.len());
-        let mut bids: Vec<Bid> =
-            needs.iter().filter_map(|need| self.bid(need, token, own)).collect();
-        let density = |bid: &Bid| bid.gain / (bid.unread + bid.paths.len()) as f32;
-        bids.sort_by(|a, b| density(b).total_cmp(&density(a)));
-
-        let fixed = self.cost.time(PassShape::ONE_TOKEN);
-        let (mut time, mut verifying, mut gain, mut room) = (fixed, Seconds::ZERO, 0.0, own.room);
-        let mut tokens_left = self.cost.largest_safe_pass();
-        let mut chosen = Vec::new();
-        for mut bid in bids {
-            let drafting =
-                token * bid.paths.len() as f32 + self.cost.context_token() * bid.context as f32;
-            verifying += self.verifying * bid.paths.len() as f32;
-            let time_left = self.limit.min(self.allowance - verifying) - time - drafting;
-            let read =
-                bid.unread.min((time_left / self.cost.prefill_token()) as usize).min(tokens_left);
-            let reservation =
-                if own.sequence(bid.stream).is_some() { 0 } else { bid.stream.reservation() };
-            if time_left < Seconds::ZERO || (read == 0 && bid.unread > 0) || reservation > room {
-                continue;
-            }
-            if read < bid.unread {
-                bid.paths.clear();
-            }
-            time += drafting + self.cost.prefill_token() * read as f32;
-            (gain, room, tokens_left) = (gain + bid.gain, room - reservation, tokens_left - read);
-            chosen.push((bid, read));
+impl DraftPasses {
+    /// Starts afresh with a new draft model, whose first `passes` were timed for the purpose.
+    pub(crate) fn calibrate(&mut self, passes: &[(DraftWork, Duration)]) {
+        (self.cost, self.has_model) = (CostModel::default(), true);
+        for &(work, elapsed) in passes {
+            self.cost.observe(PassShape::drafted(work), elapsed.into());
         }
-        (gain > self.price(fixed)).then(|| {
-            let mut plan = DraftPlan::default();
-            for (bid, read) in chosen {
-                own.add(&mut plan, bid.stream, bid.window, read, bid.paths);
-            }
-            plan
-        })
     }
 
-    /// The weighted tokens that a delay costs.
-    fn price(&self, time: Seconds) -> f32 {
-        self.rate * time.0
+    /// Learns from a draft pass, which has delayed the next pass of the target model.
+    pub(crate) fn learn(&mut self, work: DraftWork, elapsed: Duration) {
+        let (shape, elapsed) = (PassShape::drafted(work), Seconds::from(elapsed).nonzero());
+        self.cost.observe(shape, elapsed);
+        let prefill = (self.cost.prefill_token() * shape.prefill as f32).min(elapsed);
+        self.spent.prefill += prefill;
+        self.spent.drafting += elapsed - prefill;
+    }
+
+    pub(super) fn has_model(&self) -> bool {
+        self.has_model
+    }
+
+    /// The next draft pass, if there is one that pays.
+    pub(super) fn plan(
+        &mut self,
+        needs: &[Need],
+        prices: &Prices,
+        own: &mut OwnDrafts,
+    ) -> Option<DraftPlan> {
+        let token = self.cost.further_token(needs.len());
+        let bids = needs.iter().filter_map(|need| self.bid(need, token, prices, own)).collect();
+        let chosen = self.affordable(bids, token, prices, own);
+        let gain: f32 = chosen.iter().map(|bid| bid.gain).sum();
+        if gain <= prices.of(self.cost.time(PassShape::ONE_TOKEN)) {
+            self.end_round(needs, own);
+            return None;
+        }
+        let mut plan = DraftPlan::default();
+        for bid in chosen {
+            own.add(&mut plan, bid.stream, bid.window, bid.unread, bid.paths);
+        }
+        Some(plan)
+    }
+
+    /// There will be no more draft passes before the next pass of the target model.
+    fn end_round(&mut self, needs: &[Need], own: &mut OwnDrafts) {
+        let shared = needs.iter().filter(|it| it.has_peer() && own.sequence(it.stream).is_some());
+        let drafted = shared.clone().filter(|it| own.steps(it.stream).next().is_some());
+        let share = drafted.count() as f32 / shared.count().max(1) as f32;
+        self.beside_peers += SMOOTHING * (share - self.beside_peers);
+        own.reputation.fade();
+    }
+
+    /// The bids that gain most, as many as the limit and the draft model's cache allow.
+    fn affordable<'a>(
+        &self,
+        mut bids: Vec<Bid<'a>>,
+        token: Seconds,
+        prices: &Prices,
+        own: &OwnDrafts,
+    ) -> Vec<Bid<'a>> {
+        bids.sort_by(|a, b| b.gain.total_cmp(&a.gain));
+        let (mut time, mut room) = (self.cost.time(PassShape::ONE_TOKEN), own.room);
+        bids.retain_mut(|bid| {
+            let paths = bid.paths.len() as f32;
+            let drafting = token * paths + self.cost.context_token() * bid.context as f32;
+            let readable = ((prices.limit - time - drafting) / self.cost.prefill_token()) as usize;
+            if readable < bid.unread {
+                // A text that is too long for one pass is read over several, before anything is drafted.
+                bid.unread = readable;
+                bid.paths.clear();
+            }
+            let longer = time + drafting + self.cost.prefill_token() * bid.unread as f32;
+            let reservation = own.sequence(bid.stream).map_or(bid.stream.reservation(), |_| 0);
+            let fits =
+                longer <= prices.limit && reservation <= room && bid.unread + bid.paths.len() > 0;
+            if fits {
+                (time, room) = (longer, room - reservation);
+            }
+            fits
+        });
+        bids
     }
 
     /// What drafting for a stream would gain, with the window that suits it best. `token` is what one
     /// token adds to a draft pass.
-    fn bid<'a>(&self, need: &Need<'a>, token: Seconds, own: &OwnDrafts) -> Option<Bid<'a>> {
+    fn bid<'a>(
+        &self,
+        need: &Need<'a>,
+        token: Seconds,
+        prices: &Prices,
+        own: &OwnDrafts,
+    ) -> Option<Bid<'a>> {
         let (stream, length) = (need.stream, need.stream.text.len());
         let starts: Vec<(Window, usize, usize)> = match own.sequence(stream) {
             Some(it) => vec![(it.window, it.given - it.skipped, length - it.given)],
             None => Window::choices(length).map(|it| (it, 0, it.tokens(length))).collect(),
         };
-        if !self.may_read && starts[0].2 > 0 {
+        // Only the first draft pass of a round reads new text. Otherwise a long prompt would be read
+        // all at once, in draft pass after draft pass, while every stream waited.
+        if self.spent.total() > Seconds::ZERO && starts[0].2 > 0 {
             return None;
         }
-        let places = self.places(need, token, own.reputation.accuracy());
+        let places = need.places(token, prices, own.reputation.accuracy());
         let drafting: f32 = places.iter().map(|&(_, gain)| gain).sum();
         let gains = starts.into_iter().map(|(window, context, unread)| {
             // A window costs a share of the accuracy at each level of the tree.
-            let kept =
-                window.accuracy_kept().powf(if context == 0 { self.tokens_a_pass } else { 1.0 });
+            let levels = if context == 0 { prices.tokens_a_pass } else { 1.0 };
             // The last pass's tokens must be read for every pass, and the rest only once.
-            let recurring = self.tokens_a_pass.min(unread as f32);
-            let reading =
-                self.cost.prefill_token() * (recurring + (unread as f32 - recurring) / need.passes);
+            let recurring = prices.tokens_a_pass.min(unread as f32);
+            let read = recurring + (unread as f32 - recurring) / self.passes_of_use(need);
             let attending = self.cost.context_token() * (context + unread) as f32;
-            (drafting * kept - self.price(reading + attending), window, context, unread)
+            let price = prices.of(self.cost.prefill_token() * read + attending);
+            (drafting * window.accuracy_kept().powf(levels) - price, window, context, unread)
         });
         let (gain, window, context, unread) = gains.max_by(|a, b| a.0.total_cmp(&b.0))?;
         let paths = places.into_iter().map(|(place, _)| need.offers.path(place));
         (gain > 0.0).then(|| Bid { stream, window, context, unread, paths: paths.collect(), gain })
     }
 
-    /// The places in a stream's tree at which drafting pays, each with what it would gain.
-    fn places(&self, need: &Need, token: Seconds, accuracy: f32) -> Vec<(NodeId, f32)> {
-        let tree = &need.offers;
+    /// For how many passes a stream is expected to use the draft model. They share the cost of its prefill.
+    fn passes_of_use(&self, need: &Need) -> f32 {
+        let life = fairness::horizon_tokens(&need.stream.timing);
+        let alone = need.passes_until_peer.map_or(life, |passes| passes.min(life));
+        1.0 + alone + self.beside_peers * (life - alone)
+    }
+}
+
+impl Prices {
+    /// The weighted tokens that a delay costs.
+    fn of(&self, time: Seconds) -> f32 {
+        self.rate * time.0
+    }
+}
+
+impl Need<'_> {
+    fn has_peer(&self) -> bool {
+        self.passes_until_peer == Some(0.0)
+    }
+
+    /// The places in the stream's tree at which drafting pays, each with what it would gain.
+    fn places(&self, token: Seconds, prices: &Prices, accuracy: f32) -> Vec<(NodeId, f32)> {
+        let tree = &self.offers;
+        let weight = self.weight * if self.has_peer() { GAIN_BESIDE_A_PEER } else { 1.0 };
         let chances = tree.products(NodeId::ROOT, |offer| offer.chance);
         let open = tree.nodes().filter(|&node| !tree[node].is_extended_by_anchor);
         let gains = open.map(|node| {
             let covered: f32 = tree.children(node).map(|(child, _)| tree[child].chance).sum();
-            let value = need.weight * chances[node.index()] * (1.0 - covered);
+            let value = weight * chances[node.index()] * (1.0 - covered);
             // Each choice is right as often as the first, in the cases that the better ones leave.
             let choices = successors(Some(accuracy), |chance| Some(chance * (1.0 - accuracy)));
-            let net =
-                choices.take(MAX_CHOICES).map(|chance| chance * value - self.price(self.verifying));
-            (node, net.take_while(|&net| net > 0.0).sum::<f32>() - self.price(token))
+            let net = choices
+                .take(MAX_CHOICES)
+                .map(|chance| chance * value - prices.of(prices.verifying));
+            (node, net.take_while(|&net| net > 0.0).sum::<f32>() - prices.of(token))
         });
-        let room = need.stream.room_for_drafts().min(MAX_DEPTH);
+        let room = self.stream.room_for_drafts().min(MAX_DEPTH);
         gains.filter(|&(node, gain)| gain > 0.0 && tree.path(node).len() < room).collect()
     }
 }

@@ -1,9 +1,10 @@
 //! All the draft tokens that are on offer for one stream, from every source, as one tree.
 
+use model::Token;
 use protocol::drafting::MAX_DEPTH;
 use protocol::serving::DraftSource;
 
-use crate::own_drafts::{OwnDrafts, OwnStep};
+use crate::own_drafts::OwnDrafts;
 use crate::peers::Peers;
 use crate::stream::Stream;
 use crate::tree::{NodeId, Tree};
@@ -13,7 +14,7 @@ use crate::tree::{NodeId, Tree};
 pub(super) struct Offer {
     /// The chance that it is right, if its parent is.
     pub(super) chance: f32,
-    /// Who offered it first. Only the root has no source.
+    /// Who offered it first.
     pub(super) source: Option<DraftSource>,
     /// The anchor's own draft model has drafted the token after it.
     pub(super) is_extended_by_anchor: bool,
@@ -21,30 +22,28 @@ pub(super) struct Offer {
 
 /// The peers' best tree, with the anchor's own drafts and the tokens that a grammar forces laid over it.
 pub(super) fn gather(stream: &Stream, peers: &Peers, own: Option<&OwnDrafts>) -> Tree<Offer> {
-    let from_peer = |chance| Offer { chance, source: Some(DraftSource::Peer), ..Offer::default() };
-    let mut tree = peers.of(stream).best_tree().tree().map(|node| from_peer(node.chance));
+    let mut tree = peers.of(stream).best_tree().tree().map(|node| Offer {
+        chance: node.chance,
+        source: Some(node.source()),
+        is_extended_by_anchor: false,
+    });
     let mut place = NodeId::ROOT;
     for token in stream.sampler.forced().into_iter().take(MAX_DEPTH) {
         overrule(&mut tree, place, [(token, 1.0)].into_iter());
         place = tree.grow(place, token);
     }
     let Some(own) = own else { return tree };
-    for OwnStep { path, choices } in own.steps(stream) {
+    for (path, choices) in own.steps(stream) {
         // The peer's token that this step follows may have gone since, with its peer.
         let Some(place) = tree.find(path) else { continue };
         tree[place].is_extended_by_anchor = true;
-        let chances = choices.iter().map(|&(token, claim)| (token, own.reputation.chance(claim)));
-        overrule(&mut tree, place, chances);
+        overrule(&mut tree, place, choices);
     }
     tree
 }
 
 /// Gives `place` these children, at these chances. Any others share the chance that is left over.
-fn overrule(
-    tree: &mut Tree<Offer>,
-    place: NodeId,
-    children: impl Iterator<Item = (model::Token, f32)>,
-) {
+fn overrule(tree: &mut Tree<Offer>, place: NodeId, children: impl Iterator<Item = (Token, f32)>) {
     let mut others: Vec<NodeId> = tree.children(place).map(|(child, _)| child).collect();
     let mut unclaimed = 1.0_f32;
     for (token, chance) in children {

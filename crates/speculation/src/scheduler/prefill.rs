@@ -57,24 +57,33 @@ impl PrefillQueue {
             let cost = (token * stream.unread().len() as f32).duration();
             let is_new = !stream.is_recovering();
             let deadline = if is_new { now + cost.div_f32(SHARE) } else { stream.arrived };
-            stream.phase = Phase::Prefilling(table, Turn { is_new, deadline });
+            let mut turn =
+                Turn { is_new, deadline, paced_until: now, pace: (token / share).duration() };
             if !is_free {
-                self.clocks.insert(stream.account, clock + cost.div_f32(share));
+                let clock = clock + cost.div_f32(share);
+                self.clocks.insert(stream.account, clock);
+                turn.paced_until += clock.saturating_duration_since(now + burst);
             }
+            stream.phase = Phase::Prefilling(table, turn);
             is_idle = false;
         }
     }
 }
 
-/// The streams whose prefill can go on, in the order in which they are to be served.
-pub(super) fn in_turn(streams: &Streams) -> Vec<&Stream> {
-    let turn = |stream: &Stream| match stream.phase {
-        Phase::Prefilling(_, turn) if !stream.sampler.awaits_mask() => Some(turn),
-        _ => None,
-    };
-    let mut waiting: Vec<_> = streams.values().filter(|stream| turn(stream).is_some()).collect();
-    waiting.sort_by_key(|stream| turn(stream));
-    waiting
+/// The streams whose prefill can go on, in the order in which they are to be served, each with the
+/// most tokens that it may have now.
+pub(super) fn in_turn(streams: &Streams, now: Instant) -> Vec<(&Stream, usize)> {
+    let is_pacing_needed = streams.values().any(Stream::is_decoding);
+    let waiting = streams.values().filter_map(|stream| {
+        let Phase::Prefilling(_, turn) = stream.phase else { return None };
+        let later = turn.paced_until.saturating_duration_since(now).div_duration_f32(turn.pace);
+        let tokens =
+            stream.unread().len().saturating_sub(if is_pacing_needed { later as usize } else { 0 });
+        (tokens > 0 && !stream.sampler.awaits_mask()).then_some((turn, stream, tokens))
+    });
+    let mut waiting: Vec<_> = waiting.collect();
+    waiting.sort_by_key(|&(turn, ..)| turn);
+    waiting.into_iter().map(|(_, stream, tokens)| (stream, tokens)).collect()
 }
 
 /// How many tokens a pass prefills, if the rest of it costs as much as `overhead` of them.
@@ -83,23 +92,23 @@ pub(super) fn in_turn(streams: &Streams) -> Vec<&Stream> {
 /// that are decoding. As with any batch size, the sum is least at the geometric mean. The chunk grows
 /// with the backlog, so prefill keeps up with any arrivals that the anchor can bear, and it grows with
 /// the overhead, so drafts cannot crowd it out.
-pub(super) fn chunk(waiting: &[&Stream], overhead: f32) -> usize {
+pub(super) fn chunk(waiting: &[(&Stream, usize)], overhead: f32) -> usize {
     let weight = |stream: &Stream| if stream.is_recovering() { MOVED_STREAM_WEIGHT } else { 1.0 };
-    let backlog: f32 = waiting.iter().map(|it| weight(it) * it.unread().len() as f32).sum();
+    let backlog: f32 = waiting.iter().map(|&(it, tokens)| weight(it) * tokens as f32).sum();
     (backlog * overhead).sqrt().max(overhead).ceil().max(1.0) as usize
 }
 
 /// The most time that a pass should spend on prefill. Streams that have moved here are paused
 /// already, so they get the time of two passes at once.
-pub(super) fn longest(waiting: &[&Stream]) -> Seconds {
-    let has_moved = waiting.iter().any(|stream| stream.is_recovering());
+pub(super) fn longest(waiting: &[(&Stream, usize)]) -> Seconds {
+    let has_moved = waiting.iter().any(|(stream, _)| stream.is_recovering());
     if has_moved { LONGEST_PREFILL * 2.0 } else { LONGEST_PREFILL }
 }
 
 /// Gives `tokens` to the first of the `waiting` streams, and what is left to the next.
-pub(super) fn share(waiting: Vec<&Stream>, mut tokens: usize) -> Vec<(&Stream, usize)> {
-    let shares = waiting.into_iter().map_while(|stream| {
-        let share = stream.unread().len().min(tokens);
+pub(super) fn share(waiting: Vec<(&Stream, usize)>, mut tokens: usize) -> Vec<(&Stream, usize)> {
+    let shares = waiting.into_iter().map_while(|(stream, most)| {
+        let share = most.min(tokens);
         tokens -= share;
         (share > 0).then_some((stream, share))
     });

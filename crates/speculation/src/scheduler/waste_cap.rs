@@ -15,15 +15,29 @@ pub(super) fn tolerated(cost: &CostModel) -> Seconds {
 ///
 /// It earns the time that accepted drafts really saved, plus the loss that is tolerated. If drafts
 /// cost more than was expected it goes into debt, and there are no more until that is repaid.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct WasteCap {
     credit: Seconds,
+    /// How long the latest pass would have taken with no drafts and no prefill.
+    plain: Seconds,
+}
+
+impl Default for WasteCap {
+    /// It starts full, so that a new anchor need not wait for its drafts.
+    fn default() -> Self {
+        Self { credit: Seconds::FOREVER, plain: Seconds::ZERO }
+    }
 }
 
 impl WasteCap {
     /// The most that the next pass may spend on drafts.
     pub(super) fn allowance(&self) -> Seconds {
         self.credit.max(Seconds::ZERO)
+    }
+
+    /// One pass's worth of credit.
+    pub(super) fn one_pass(&self) -> Seconds {
+        self.plain
     }
 
     /// Accounts for a pass that would have taken `plain` with no drafts and no prefill.
@@ -34,9 +48,9 @@ impl WasteCap {
         plain: Seconds,
         cost: &CostModel,
     ) {
-        let (credit, most) =
-            (self.credit + tolerated(cost) + saved - spent, plain * MAX_CREDIT_PASSES);
-        self.credit = Seconds(credit.0.clamp(-most.0, most.0));
+        let most = plain * MAX_CREDIT_PASSES;
+        let credit = self.credit + tolerated(cost) + saved - spent;
+        (self.credit, self.plain) = (Seconds(credit.0.clamp(-most.0, most.0)), plain);
     }
 }
 

@@ -1,28 +1,29 @@
-//! Promise 1: whatever peers send, however passes are batched and prompts are cut, and wherever a
+//! Promise 1: whatever peers send and the anchor drafts, however passes are batched and prompts are cut, and wherever a
 //! stream is handed over, its tokens are those of `generate`.
 
 mod dear_tokens;
 mod noise;
+mod own_drafts;
 mod peers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use cost::Cost;
+use cost::{ChargedDraft, Cost, Pacing};
 use draftmesh_speculation::{
     Credentials, Engine, KvCache, PassPlan, PeerId, Policy, ProbeText, TokenCounts,
 };
 use model::{
-    Chat, DraftModel, DraftToken, LogitProcessors, Message, Model, Request, Role, Sampler,
-    Sampling, Token, Tool, ToolChoice, Tools,
+    Chat, Clock, DraftModel, DraftToken, LogitProcessors, Message, Model, Request, Role, Sampler,
+    Sampling, SimulatedClock, Token, Tool, ToolChoice, Tools,
 };
 use proptest::prelude::*;
 use proptest::strategy::ValueTree;
 use proptest::test_runner::{RngAlgorithm, TestRng};
 use protocol::drafting::{Draft, Job, Processing, Step};
 use protocol::{AccountId, CacheScope, Epoch, JobId, OwnedStream, Position, Privacy, StreamId};
-use stand_in::{StandInDraft, Target, Weights};
+use stand_in::{StandInBatchDraft, StandInDraft, Target, Weights};
 
 /// A peer that knows every answer, so that it is trusted and its lies reach the passes.
 struct Trickster {
@@ -79,6 +80,8 @@ impl Trickster {
 struct Anchor {
     engine: Engine,
     model: Box<dyn Model>,
+    /// The anchor's own draft model, if it has one, and the clock that times it.
+    draft_model: Option<(ChargedDraft, Clock)>,
     price: Box<dyn Fn(&PassPlan) -> Duration>,
     peers: BTreeMap<PeerId, Trickster>,
     /// How many times a peer was told to draft for a stream.
@@ -104,6 +107,7 @@ impl Anchor {
         Self {
             engine,
             model,
+            draft_model: None,
             price,
             peers: BTreeMap::new(),
             renewals: 0,
@@ -111,6 +115,28 @@ impl Anchor {
             shown: Vec::new(),
             now,
         }
+    }
+
+    /// Gives it a draft model whose first choice is right this often.
+    fn with_draft_model(mut self, agreement: f32) -> Self {
+        let (clock, cost) = (SimulatedClock::default(), Cost::named("reference").unwrap());
+        let model = Box::new(StandInBatchDraft::new(Weights::built_in(), agreement));
+        let mut model = ChargedDraft::new(model, cost, Pacing::Simulated(clock.clone()));
+        let clock = Clock::Simulated(clock);
+        self.engine.use_draft_model(&model::time_draft_passes(&mut model, &clock));
+        self.draft_model = Some((model, clock));
+        self
+    }
+
+    /// Runs the draft model for as long as the engine asks, and then plans a pass of the target model.
+    fn plan(&mut self) -> Option<PassPlan> {
+        let Some((model, clock)) = &mut self.draft_model else { return self.engine.plan(self.now) };
+        while let Some(plan) = self.engine.plan_drafts(self.now) {
+            let output = plan.run(model, clock);
+            self.now += output.time;
+            self.engine.add_drafts(output);
+        }
+        self.engine.plan(self.now).inspect(|plan| plan.cache_work().run_on_draft_model(model))
     }
 
     fn let_peers_answer(&mut self, rng: &mut TestRng, lies: f64) {
@@ -148,7 +174,7 @@ fn serve(
         (0..requests.len()).map(|index| (index, false)).collect();
     let mut total = TokenCounts::default();
     while !unfinished.is_empty() {
-        let plan = anchor.engine.plan(anchor.now);
+        let plan = anchor.plan();
         anchor.engine.dispatch(anchor.now);
         // Streams arrive, and are handed over afresh, in the middle of passes.
         for (&index, taken) in &mut unfinished {
@@ -269,9 +295,13 @@ proptest! {
         cache_tokens in 1_000_usize..6_000,
         peers in 0_u64..16,
         lies in 0.0..0.5,
+        own_agreement in prop::option::of(0.3_f32..1.0),
         seed in any::<[u8; 32]>(),
     ) {
         let mut anchor = Anchor::new(Policy { prefill_tokens, ..Policy::default() }, cache_tokens, peers);
+        if let Some(agreement) = own_agreement {
+            anchor = anchor.with_draft_model(agreement);
+        }
         let rng = &mut TestRng::from_seed(RngAlgorithm::ChaCha, &seed);
         prop_assert_eq!(serve(&requests, &mut anchor, rng, lies).0, oracle(&requests));
     }

@@ -122,3 +122,17 @@ fn a_peer_that_answers_with_what_other_probes_revealed_never_passes() {
     }
     assert_eq!(engine.peer_counts().quarantined, 200);
 }
+
+#[test]
+fn a_reply_is_shown_to_no_more_peers_than_the_operator_allows() {
+    let readers = |peers_per_reply| {
+        let mut anchor = Anchor::new(Policy { peers_per_reply, ..Policy::default() }, 10_000, 30);
+        anchor.engine.take(owned(0), anchor.now);
+        run(&mut anchor, 60);
+        let prompt = &owned(0).request.prompt;
+        let shown = anchor.shown.iter().filter(|(_, text)| text.starts_with(prompt));
+        shown.map(|(peer, _)| peer).collect::<BTreeSet<_>>().len()
+    };
+    assert!(readers(None) > 4);
+    assert_eq!([Some(0), Some(1), Some(4)].map(readers), [0, 1, 4]);
+}

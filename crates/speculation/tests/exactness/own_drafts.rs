@@ -1,0 +1,62 @@
+//! When an anchor runs its own draft model, and when it leaves it idle.
+
+use super::dear_tokens::request;
+use super::*;
+
+const REPLY_TOKENS: u32 = 200;
+
+/// Serves `streams` replies at once. Returns what the passes held, and the seconds that they all took.
+fn serve_at_once(mut anchor: Anchor, streams: u32, privacy: Privacy) -> (TokenCounts, f64) {
+    let rng = &mut TestRng::from_seed(RngAlgorithm::ChaCha, &[0; 32]);
+    for number in 0..streams {
+        let owned = OwnedStream {
+            stream: StreamId(number.into()),
+            epoch: Epoch(0),
+            account: AccountId(0),
+            cache_scope: CacheScope::default(),
+            privacy,
+            request: Arc::new(request(number.into(), REPLY_TOKENS)),
+            reply: Vec::new(),
+            pause: Duration::ZERO,
+            ticket_key: Default::default(),
+        };
+        anchor.engine.take(owned, anchor.now);
+    }
+    let (mut counts, began) = (TokenCounts::default(), anchor.now);
+    while let Some(plan) = anchor.plan() {
+        anchor.engine.dispatch(anchor.now);
+        anchor.let_peers_answer(rng, 0.0);
+        let elapsed = (anchor.price)(&plan);
+        anchor.now += elapsed;
+        counts += anchor.engine.advance(plan.run(&mut *anchor.model), elapsed, anchor.now).counts;
+    }
+    (counts, (anchor.now - began).as_secs_f64())
+}
+
+fn anchor(peers: u64) -> Anchor {
+    Anchor::new(Policy::default(), 100_000, peers)
+}
+
+#[test]
+fn private_streams_are_drafted_for_by_the_anchor_and_by_no_peer() {
+    for streams in [1, 40] {
+        let (_, without) = serve_at_once(anchor(50), streams, Privacy::Private);
+        let (counts, with) =
+            serve_at_once(anchor(50).with_draft_model(0.8), streams, Privacy::Private);
+        assert_eq!(counts.own_accepted, counts.draft_accepted);
+        assert!(with < 0.7 * without, "{streams} streams took {with} s, against {without}");
+    }
+}
+
+#[test]
+fn the_anchor_stands_aside_for_peers_that_do_better() {
+    let (counts, _) = serve_at_once(anchor(8).with_draft_model(0.6), 4, Privacy::Open);
+    assert!(counts.own_accepted * 5 < counts.draft_accepted, "{counts:?}");
+}
+
+#[test]
+fn a_draft_model_that_is_always_wrong_costs_little() {
+    let (_, without) = serve_at_once(anchor(0), 10, Privacy::Open);
+    let (_, with) = serve_at_once(anchor(0).with_draft_model(0.0), 10, Privacy::Open);
+    assert!(with < 1.05 * without, "{with} s, against {without}");
+}
