@@ -226,7 +226,13 @@ impl Plan<'_> {
                     let mut to = self.destination(owner, prefill_tokens);
                     to.cached_at = self.better_cache(request, owner);
                     self.prefixes.admit(request, owner, prefill_tokens, self.state.now());
-                    self.loads.admit(request, &to, self.prefixes.shared_tokens(owner));
+                    let holding = self.loads.new_holding(request, self.state);
+                    self.loads.admit(
+                        request.account,
+                        holding,
+                        &to,
+                        self.prefixes.shared_tokens(owner),
+                    );
                     Decision::Admit { stream, to }
                 }
                 Err(refusal) => Decision::Refuse { stream, refusal },

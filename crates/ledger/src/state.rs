@@ -108,6 +108,11 @@ impl State {
         self.refusals.get(stream)
     }
 
+    /// A request's privacy. A chat stays as private as it has ever been, since later turns repeat it.
+    pub(crate) fn privacy_of(&self, request: &StreamRequest) -> Privacy {
+        request.privacy.max(self.private_chats.get(request.chat).copied().unwrap_or_default())
+    }
+
     pub(crate) fn running(&self) -> &BTreeMap<StreamId, Running> {
         &self.running
     }

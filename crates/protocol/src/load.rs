@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::AnchorId;
 use crate::drafting::TicketKey;
+use crate::{AnchorId, Privacy};
 
 /// An anchor's backlog and its measured speeds. A measure is zero until it is known.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -59,6 +59,8 @@ pub struct PeerSupply {
     pub connected: u32,
     /// The tokens that they could add to a pass, if each had a stream to itself.
     pub drafting_power: f32,
+    /// The most private text that any of them may see.
+    pub clearance: Privacy,
     /// The key with which other anchors sign the tickets of the peers that they send here.
     pub ticket_key: Option<TicketKey>,
 }

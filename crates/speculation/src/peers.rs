@@ -229,6 +229,7 @@ impl Peers {
         PeerSupply {
             connected: (probing + quarantined + idle + drafting) as u32,
             drafting_power: balancing::drafting_power(&self.pool),
+            clearance: if self.pool.index().trusted > 0 { Privacy::Trusted } else { Privacy::Open },
             ticket_key: self.balancer.ticket_key,
         }
     }

@@ -10,7 +10,7 @@ use protocol::serving::Refusal;
 use protocol::{AccountId, AnchorId, LoadReport};
 
 use super::Plan;
-use super::loads::{AnchorLoad, Holding, discount};
+use super::loads::{AnchorLoad, discount};
 use super::prefix_index::ARRIVAL_WINDOW;
 use crate::StreamRequest;
 
@@ -40,7 +40,7 @@ impl Plan<'_> {
         let spoken_for = self.loads.reserved() + self.loads.fragmentation(reservation);
         let free = self.loads.capacity.saturating_sub(spoken_for);
         let needed_free = self.room_to_leave(request.account);
-        let stream = Holding::of(request, request.prompt_tokens(), self.loads.block_tokens);
+        let stream = self.loads.new_holding(request, self.state);
         let hosts = (stream.private_streams > 0).then(|| self.private_hosts());
         let offers = self.loads.available().filter_map(|(id, anchor)| {
             let room = reservation - discount(self.prefixes.held_tokens(id, &prompt));

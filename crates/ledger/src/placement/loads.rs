@@ -27,6 +27,8 @@ pub(super) struct Loads {
     pub speeds: Speeds,
     pub gains: Gains,
     pub block_tokens: u64,
+    /// The most private text that any peer of the cluster may see.
+    clearance: Privacy,
     /// The largest reservation of any running stream.
     largest: u64,
 }
@@ -99,8 +101,18 @@ impl Loads {
         let anchors = state.anchors().iter().map(|it| (it.member.id, empty(it))).collect();
         let (accounts, capacity, speeds) = (BTreeMap::new(), capacity(state), Speeds::of(state));
         let gains = Gains::default();
-        let mut loads =
-            Self { anchors, accounts, capacity, speeds, gains, block_tokens, largest: 0 };
+        let alive = state.anchors().iter().filter(|anchor| anchor.member.alive);
+        let clearance = alive.map(|anchor| anchor.peers.clearance).max().unwrap_or_default();
+        let mut loads = Self {
+            anchors,
+            accounts,
+            capacity,
+            speeds,
+            gains,
+            block_tokens,
+            clearance,
+            largest: 0,
+        };
         for stream in state.running().values() {
             let holding = loads.holding(stream);
             loads.largest = loads.largest.max(holding.reserved);
@@ -131,7 +143,23 @@ impl Loads {
     }
 
     pub(super) fn holding(&self, stream: &Running) -> Holding {
-        Holding::of(&stream.request, stream.text_tokens(), self.block_tokens)
+        self.one_stream(&stream.request, stream.text_tokens(), stream.request.privacy)
+    }
+
+    /// What a request would hold as it starts.
+    pub(super) fn new_holding(&self, request: &StreamRequest, state: &State) -> Holding {
+        self.one_stream(request, request.prompt_tokens(), state.privacy_of(request))
+    }
+
+    fn one_stream(&self, request: &StreamRequest, context: u64, privacy: Privacy) -> Holding {
+        let is_private = privacy > self.clearance;
+        Holding {
+            streams: 1,
+            context,
+            reserved: request.reservation(self.block_tokens),
+            private_streams: is_private.into(),
+            private_context: if is_private { context } else { 0 },
+        }
     }
 
     /// What all running streams reserve.
@@ -150,13 +178,18 @@ impl Loads {
     }
 
     /// Allows for a new stream, after which its owner's streams save `shared` tokens.
-    pub(super) fn admit(&mut self, request: &StreamRequest, to: &Destination, shared: u64) {
-        let holding = Holding::of(request, request.prompt_tokens(), self.block_tokens);
+    pub(super) fn admit(
+        &mut self,
+        account: AccountId,
+        holding: Holding,
+        to: &Destination,
+        shared: u64,
+    ) {
         self.largest = self.largest.max(holding.reserved);
-        self.accounts.entry(request.account).or_default().add(holding);
+        self.accounts.entry(account).or_default().add(holding);
         let owner = self.anchor(to.placement.owner);
-        owner.receive(request.account, holding, to);
-        owner.demands.entry(request.account).or_default().arrived += to.prefill_tokens;
+        owner.receive(account, holding, to);
+        owner.demands.entry(account).or_default().arrived += to.prefill_tokens;
         owner.fresh += to.prefill_tokens as f64;
         owner.shared = shared;
     }
@@ -221,18 +254,6 @@ impl AnchorLoad {
 }
 
 impl Holding {
-    /// One stream, whose text is `context` tokens long.
-    pub(super) fn of(request: &StreamRequest, context: u64, block_tokens: u64) -> Self {
-        let is_private = request.privacy == Privacy::Private;
-        Self {
-            streams: 1,
-            context,
-            reserved: request.reservation(block_tokens),
-            private_streams: is_private.into(),
-            private_context: if is_private { context } else { 0 },
-        }
-    }
-
     /// Its private streams alone, but for their reservations.
     pub(super) fn private(self) -> Self {
         Self { streams: self.private_streams, context: self.private_context, reserved: 0, ..self }

@@ -74,8 +74,7 @@ impl State {
     fn admit(&mut self, id: StreamId, to: Destination) -> Option<()> {
         let to = self.check_destination(to)?;
         let mut request = self.take_pending(id)?;
-        let earlier = self.private_chats.get(request.chat).copied().unwrap_or_default();
-        request.privacy = request.privacy.max(earlier);
+        request.privacy = self.privacy_of(&request);
         if request.privacy > Privacy::Open {
             let entry = Entry::small(request.privacy, request.account.group(), self.now);
             self.private_chats.insert(request.chat, entry);

@@ -146,7 +146,7 @@ fn private_streams_gather_on_as_few_anchors_as_can_run_them_as_fast_as_the_rest(
 fn the_anchor_with_the_private_streams_runs_fewer_streams_and_gives_up_its_peers() {
     let mut cluster = peak_with_private(3, 10);
     let loads = cluster.loads();
-    assert!((70..115).contains(&loads[0]) && loads[1].abs_diff(loads[2]) < 5, "{loads:?}");
+    assert!((95..115).contains(&loads[0]) && loads[1].abs_diff(loads[2]) < 5, "{loads:?}");
     assert_eq!(cluster.wants_peers(), [false, true, true]);
     assert_eq!(peak_with_private(3, 1).wants_peers(), [true; 3], "no anchor is a better place");
 }
@@ -159,6 +159,33 @@ fn a_few_private_streams_at_a_quiet_hour_share_the_anchor_that_has_fewest_peers(
     }
     cluster.open_mixed(0..12, 4);
     assert_eq!((cluster.loads()[1], cluster.private_loads()), (3, vec![3, 0, 0]));
+}
+
+#[test]
+fn streams_for_trusted_peers_gather_like_private_ones_only_while_there_is_no_such_peer() {
+    for (clearance, loads) in [(Privacy::Open, [0, 0, 6]), (Privacy::Trusted, [2, 2, 2])] {
+        let mut cluster = well_supplied(3);
+        cluster.send(0, |heartbeat| heartbeat.peers.clearance = clearance);
+        let trusted =
+            |stream| request(&OpenStream { privacy: Privacy::Trusted, ..opening(stream) });
+        cluster.submit_all(
+            (0..60).map(|it| if it < 54 { request(&opening(it)) } else { trusted(it) }),
+        );
+        let mut counts =
+            [0, 1, 2].map(|anchor| (54..60).filter(|&it| cluster.owner(it) == anchor).count());
+        counts.sort_unstable();
+        assert_eq!(counts, loads);
+    }
+}
+
+#[test]
+fn a_later_turn_of_a_private_chat_goes_to_the_host_even_if_it_does_not_say_that_it_is_private() {
+    let mut cluster = peak_with_private(3, 10);
+    let host =
+        cluster.open(&OpenStream { privacy: Privacy::Private, ..opening(1000) }).unwrap().owner;
+    for turn in 1001..1011 {
+        assert_eq!(cluster.open(&next_turn(1000, turn)).unwrap().owner, host);
+    }
 }
 
 #[test]

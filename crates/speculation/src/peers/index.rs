@@ -42,6 +42,8 @@ pub(super) struct PeerIndex {
     holders: PrefixIndex,
     pub(super) counts: PeerCounts,
     pub(super) on_trial: usize,
+    /// How many peers have a trusted join token.
+    pub(super) trusted: usize,
     /// The ranks of all proven peers, each limited to [`HIGHEST_COUNTED_RANK`], added up.
     pub(super) total_rank: u64,
 }
@@ -62,6 +64,7 @@ impl PeerIndex {
         }
         let clearance = usize::from(peer.credentials.clearance > Privacy::Open);
         let change = if is_insert { 1 } else { -1 };
+        self.trusted = self.trusted.strict_add_signed(change * clearance as isize);
         match peer.stage {
             Stage::AwaitingProbe(from) => set(&mut self.awaiting_probe, (from, id), is_insert),
             Stage::InReserve(number) => set(&mut self.in_reserve, (number, id), is_insert),

@@ -1,13 +1,17 @@
-use std::time::Instant;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use protocol::JoinTokenId;
+use model::{Chat, Message, Role};
+use protocol::{CacheScope, JoinTokenId, OwnedStream, Privacy, StreamId};
 use stand_in::{Target, Weights};
 
 use super::*;
+use crate::peers::drafters::Context;
 use crate::peers::yields::Speed;
 use crate::peers::{Credentials, Peers, ProbeText};
 use crate::reputation::Reputation;
 use crate::seconds::Seconds;
+use crate::stream::Stream;
 
 const FAST: Speed = speed(200.0);
 const TOO_SLOW: Speed = speed(25.0);
@@ -46,6 +50,32 @@ impl Cluster {
             let peer = Peer::new(Credentials::default(), Instant::now());
             pool.join(id, Peer { speed, reputation: Reputation::referred(0.8, served), ..peer });
             pool.end_job(id, Default::default());
+        }
+    }
+
+    /// Starts a stream on the first anchor, with a team of its idle peers.
+    fn start_team(&mut self, stream: u128, size: usize) {
+        let (tokenizer, now) = (Weights::built_in().tokenizer(), Instant::now());
+        let chat = Chat::new(vec![Message::new(Role::User, "When do you open?")]);
+        let owned = OwnedStream {
+            stream: StreamId(stream),
+            epoch: Default::default(),
+            account: Default::default(),
+            cache_scope: CacheScope::new(0),
+            privacy: Privacy::Open,
+            ticket_key: TicketKey::default(),
+            request: Arc::new(chat.prepare(&*tokenizer, 1024, 0).unwrap()),
+            reply: Vec::new(),
+            pause: Duration::ZERO,
+        };
+        let (stream, peers) = (Stream::new(owned, tokenizer, now), &mut self.anchors[0]);
+        peers.stream_began(&stream, now);
+        for _ in 0..size {
+            let (_, id) = peers.pool.index().best_idle(Privacy::Open).max().unwrap();
+            let context =
+                Context { window: Default::default(), window_start: 0, reuse: 0, unread: 0 };
+            let drafters = peers.drafters.get_mut(&stream.id).unwrap();
+            drafters.begin_job(&stream, id, context, &mut peers.pool, now);
         }
     }
 
@@ -126,6 +156,26 @@ fn a_few_peers_that_look_perfect_do_not_drive_the_others_away() {
     let mut cluster = Cluster::new(&[100, 100]);
     cluster.add(0, 4, speed(2000.0), 200);
     assert_eq!(cluster.run(100), 0);
+}
+
+#[test]
+fn idle_peers_go_first_and_then_the_members_of_the_largest_teams() {
+    let mut cluster = Cluster::new(&[13, 0]);
+    [1, 2, 8].into_iter().zip(0..).for_each(|(size, stream)| cluster.start_team(stream, size));
+    cluster.run(100);
+    let teams: Vec<_> = cluster.anchors[0].drafters.values().map(|it| it.jobs.len()).collect();
+    assert!(teams[..2] == [1, 2] && teams[2] <= 4, "{teams:?}");
+    assert_eq!(cluster.anchors[0].counts().idle, 0);
+}
+
+#[test]
+fn an_anchor_reports_whether_it_has_a_trusted_peer() {
+    let (peers, id) = (&mut Cluster::new(&[3]).anchors[0], PeerId(99));
+    let trusted = Credentials { clearance: Privacy::Trusted, ..Credentials::default() };
+    peers.join(id, trusted, None, Instant::now());
+    assert_eq!(peers.supply().clearance, Privacy::Trusted);
+    peers.leave(id);
+    assert_eq!(peers.supply().clearance, Privacy::Open);
 }
 
 #[test]
