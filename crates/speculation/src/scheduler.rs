@@ -134,7 +134,9 @@ impl Scheduler {
         let rest_of_pass = self.usual.decoding.max(fixed);
         let tokens = prefill::chunk(&waiting, rest_of_pass / self.cost.prefill_token());
         // A short chunk limits pauses, but must not starve prompts or be mostly overhead.
-        let longest = prefill::longest(&waiting).max(rest_of_pass).max(self.cost.overhead() * 2.0);
+        let longest = prefill::longest(&waiting, self.cost.prefill_token())
+            .max(rest_of_pass)
+            .max(self.cost.overhead() * 2.0);
         let tokens = tokens.min((longest / self.cost.prefill_token()).ceil() as usize);
         let tokens = tokens.min(self.cost.largest_safe_pass()).min(self.policy.prefill_tokens);
         prefill::share(waiting, tokens)

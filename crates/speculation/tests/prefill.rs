@@ -144,6 +144,12 @@ fn on_a_cpu_a_long_prompt_pauses_no_reply_for_half_a_second() {
     // The tokens alone cost 20 s.
     assert!(anchor.time_to_first_token(long) < 26 * SECOND);
     assert!(anchor.longest_pass < SECOND / 2, "{:?}", anchor.longest_pass);
+
+    // Nor does it lengthen the pass that a moved stream is waiting for.
+    anchor.start(1, 4_000, 8);
+    anchor.pass();
+    let moved = anchor.move_here(20, Duration::ZERO);
+    assert!(anchor.time_to_first_token(moved) < SECOND / 5);
 }
 
 #[test]

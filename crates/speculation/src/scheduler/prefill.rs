@@ -98,11 +98,15 @@ pub(super) fn chunk(waiting: &[(&Stream, usize)], overhead: f32) -> usize {
     (backlog * overhead).sqrt().max(overhead).ceil().max(1.0) as usize
 }
 
-/// The most time that a pass should spend on prefill. Streams that have moved here are paused
-/// already, so they get the time of two passes at once.
-pub(super) fn longest(waiting: &[(&Stream, usize)]) -> Seconds {
-    let has_moved = waiting.iter().any(|(stream, _)| stream.is_recovering());
-    if has_moved { LONGEST_PREFILL * 2.0 } else { LONGEST_PREFILL }
+/// The most time that a pass should spend on prefill, if each token takes `token`. Streams that have
+/// moved here are paused until the pass ends. So it does no more than they need, and if they need
+/// much, it does the work of two passes at once.
+pub(super) fn longest(waiting: &[(&Stream, usize)], token: Seconds) -> Seconds {
+    let moved = waiting.iter().filter(|(stream, _)| stream.is_recovering());
+    match moved.map(|(stream, _)| stream.unread().len()).sum::<usize>() {
+        0 => LONGEST_PREFILL,
+        tokens => (token * tokens as f32).min(LONGEST_PREFILL * 2.0),
+    }
 }
 
 /// Gives `tokens` to the first of the `waiting` streams, and what is left to the next.
