@@ -69,7 +69,7 @@ impl Cluster {
             pause: Duration::ZERO,
         };
         let (stream, peers) = (Stream::new(owned, tokenizer, now), &mut self.anchors[0]);
-        peers.stream_began(&stream, now);
+        peers.stream_began(&stream, None, now);
         for _ in 0..size {
             let (_, id) = peers.pool.index().best_idle(Privacy::Open).max().unwrap();
             let context =
