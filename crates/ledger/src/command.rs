@@ -1,7 +1,8 @@
-//! What is written in the replicated log. A change here needs `scripts/record-ledger`.
+//! The commands that anchors write to the replicated log, and their outcomes. After changing any
+//! type here, run `scripts/record-ledger`.
 //!
-//! A command whose proposer heard no answer may yet be applied, late or beside its retry. Each is
-//! harmless then.
+//! If a proposer hears no answer, its command may still be applied, either late or in addition to
+//! its retry. Every command is designed to be harmless when that happens.
 
 use protocol::keys::{Grant, KeyChange, KeyRefusal};
 use protocol::operating::AdminError;
@@ -17,25 +18,27 @@ use crate::state::{TerminalClaim, TerminalCounts};
 pub(crate) enum Command {
     Join(Join),
     Heartbeat(Heartbeat),
-    /// Finds a stream, or queues it for the leader to admit or refuse.
+    /// Finds the request's stream if it exists. Otherwise queues the request for the leader to
+    /// admit or refuse.
     Submit(StreamRequest),
     /// Finds a stream whose request has been repeated, and notes that it is still wanted.
     Resume(StreamId),
     Decide(Decisions),
     Act(StreamId, StreamAction),
     ChangeAnchor(AnchorId, AnchorChange),
-    /// Adds and revokes keys and join tokens, on the word of a node's secrets folder.
+    /// Adds and revokes the keys and join tokens that a node has found in its secrets folder.
     RecordGrants(Vec<Grant>),
-    /// The same for the holder of an operator key, if that key is still in force.
+    /// Adds and revokes keys for an operator, if the operator's own key is still in force.
     ChangeKeys(KeyChange),
-    /// Replaces all of an anchor's earlier claims.
+    /// Says how many peers an anchor wants to admit with each limited join token. Replaces all of
+    /// that anchor's earlier claims.
     ClaimTerminals(AnchorId, Vec<TerminalClaim>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Outcome {
     Recorded,
-    /// What the anchor now holds of what it claimed.
+    /// How many of the claimed places for terminals the anchor was granted.
     Terminals(TerminalCounts),
     /// The proposer is alive, in this session.
     Alive(Session),
@@ -57,23 +60,25 @@ pub(crate) enum AnchorChange {
     Forget,
 }
 
-/// Counts the times that an anchor has joined. A stream is owned by one session.
+/// One period of an anchor's membership, from joining until it leaves or is evicted. The number
+/// goes up at each join. A stream is owned by one session, so a restarted anchor owns nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Session(pub u64);
 
-/// An anchor has caught up and wants streams.
+/// Says that an anchor has caught up with the log and is ready to be given streams.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Join {
     pub anchor: AnchorId,
     pub peer_address: Address,
     pub cache_tokens: u64,
-    /// It was evicted, although it had been running all along.
+    /// The process did not restart: it was evicted for being silent, and is joining again.
     pub after_eviction: bool,
     /// It still has the copies of KV blocks that it had in its last session.
     pub kept_copies: bool,
 }
 
-/// All that an anchor has to say since its last heartbeat. Even an empty one shows that it is alive.
+/// Everything that an anchor has to tell the ledger since its last heartbeat, including new tokens.
+/// Even an empty heartbeat shows that the anchor is alive.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Heartbeat {
     pub anchor: AnchorId,
@@ -82,14 +87,16 @@ pub(crate) struct Heartbeat {
     pub load: Load,
     pub peers: PeerSupply,
     pub appends: Vec<Append>,
-    /// Streams whose KV cache has been copied to this standby.
+    /// Streams whose KV cache has now been copied, each with the standby that has the copy.
     pub mirrored: Vec<(StreamId, AnchorId)>,
-    /// Streams that a gateway has followed through this anchor since it last said so.
+    /// Streams that a gateway has read through this anchor since the last such report. A stream
+    /// that no one reads is eventually abandoned.
     pub followed: Vec<StreamId>,
     pub cancelled: Vec<StreamId>,
 }
 
-/// A scheduler's report, which covers the streams that it had been given by `revision`.
+/// An anchor's load, as its scheduler reported it. The report includes only the streams that the
+/// anchor had been given up to `revision`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Load {
     pub report: LoadReport,

@@ -1,4 +1,4 @@
-//! The task that logs the planner's decisions while this anchor leads.
+//! The task that runs the planner in rounds while this anchor leads, and logs its decisions.
 //!
 //! Only one round is in flight at a time, so each is planned from a state that includes the last.
 
@@ -27,7 +27,8 @@ pub(crate) async fn run(local: Arc<Local>, replica: Replica) {
             let (mut planner, state) = (local.planner(), local.state());
             if last_round >= next_reading {
                 next_reading = last_round + IDLE_INTERVAL;
-                // This also keeps a follower's planner ready to take over.
+                // Followers run this too, so that their planners are up to date if they become
+                // leader.
                 let usage = planner.usage(&state);
                 local.metrics.observe(&state, usage);
                 announce(&local.full, serving && local.session().is_some() && !usage.has_room);
@@ -36,7 +37,7 @@ pub(crate) async fn run(local: Arc<Local>, replica: Replica) {
             leads.then(|| planner.plan(&state, round))
         };
         if let Some(decisions) = decisions {
-            // Whatever is lost is decided again in the next round.
+            // If the proposal is lost, the next round makes the same decisions again.
             _ = replica.propose(Command::Decide(decisions)).await;
         }
         tokio::select! {

@@ -1,7 +1,9 @@
-//! What the leader logs. A change here needs `scripts/record-ledger`.
+//! The decisions that the leader writes to the log. After changing any type here, run
+//! `scripts/record-ledger`.
 //!
-//! Other commands may be applied between the making of a decision and its entry. So each names what
-//! it was based on, and has no effect if that has changed.
+//! Other commands may be applied between the time that the leader makes a decision and the time
+//! that it is applied. So each decision names what it was based on, such as the stream's epoch, and
+//! has no effect if that has changed.
 
 use std::time::Duration;
 
@@ -15,7 +17,7 @@ use crate::Placement;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Decisions {
     pub leader: AnchorId,
-    /// A round from before the latest term has no effect.
+    /// The Raft term of the leader that planned the round. A round from an earlier term is ignored.
     pub term: u64,
     /// Moves the ledger's clock, before the decisions are applied.
     pub elapsed: Duration,
@@ -28,15 +30,17 @@ pub(crate) enum Decision {
     Admit { stream: StreamId, to: Destination },
     /// Turns a pending stream away.
     Refuse { stream: StreamId, refusal: Refusal },
-    /// Ends `epoch`, and gives the stream to an owner under the next.
+    /// Gives the stream to a new owner in the next epoch, if it is still in `epoch`.
     Migrate { stream: StreamId, epoch: Epoch, to: Destination },
     /// Names the anchor that a stream's KV cache is mirrored to.
     SetStandby { stream: StreamId, epoch: Epoch, standby: Option<AnchorId> },
-    /// Ends an anchor's session, unless it has sent more than this many heartbeats by now.
+    /// Declares an anchor dead and ends its session. Skipped if the anchor's count of heartbeats
+    /// has passed `heartbeats`, since it was then alive after all.
     Evict { anchor: AnchorId, heartbeats: u64 },
-    /// Cancels a stream, unless it has been followed since `followed`.
+    /// Cancels a stream that no client is reading, unless one has read it since the time
+    /// `followed`.
     Abandon { stream: StreamId, followed: Duration },
-    /// Ends a stream that no anchor can run, unless it has moved.
+    /// Ends a stream that no anchor can run, unless it has migrated since `epoch`.
     Abort { stream: StreamId, epoch: Epoch, end: End },
     /// Forgets some records of one kind.
     Expire { records: Records, expired: Expired },
@@ -45,16 +49,17 @@ pub(crate) enum Decision {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Destination {
     pub placement: Placement,
-    /// The work that the leader expects of the owner before the next token, in tokens of prefill.
+    /// The work that the leader expects the owner to do before the stream's next token, measured in
+    /// tokens of prefill.
     pub prefill_tokens: u64,
     /// Another anchor that has KV blocks which the owner could use.
     pub cached_at: Option<AnchorId>,
 }
 
-/// What the ledger keeps for a while.
+/// The kinds of record that the ledger keeps for a limited time.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Records {
-    /// Each leaves a tombstone.
+    /// Finished streams. Forgetting one leaves a tombstone, so that a resume gets 410.
     EndedStreams,
     Tombstones,
     Refusals,

@@ -1,4 +1,4 @@
-//! Reading streams as they are committed.
+//! How a gateway's connection reads streams' tokens from this replica as they are committed.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,8 +15,8 @@ use tokio::time::sleep;
 use crate::command::Session;
 use crate::local::{Local, Replica};
 
-/// Keeps one batch of updates, and the time that the state is locked for it, small. A token
-/// with log probabilities counts once more for each alternative that it may have.
+/// The most tokens in one batch of updates, so that the state is locked only briefly. A token with
+/// log probabilities counts once more for each alternative that it may have.
 const TOKENS_AT_ONCE: usize = 16_384;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(50);
 
@@ -32,12 +32,12 @@ pub struct Committed {
 }
 
 impl Committed {
-    /// Their stream.
+    /// The stream that the tokens belong to.
     pub fn stream(&self) -> StreamId {
         self.stream
     }
 
-    /// Where the first belongs, counted from the start of the reply.
+    /// The position of the first token, counted from the start of the reply.
     pub fn from(&self) -> Position {
         self.from
     }
@@ -47,12 +47,12 @@ impl Committed {
         &self.tokens
     }
 
-    /// One for each token, if the request asked for them.
+    /// Each token's log probabilities. Empty unless the request asked for them.
     pub fn logprobs(&self) -> &[Logprobs] {
         &self.logprobs
     }
 
-    /// One for each token, if the request asked for them.
+    /// Each token's anchor and drafter. Empty unless the request asked for them.
     pub fn origins(&self) -> &[Origin] {
         &self.origins
     }
@@ -63,18 +63,20 @@ impl Committed {
     }
 }
 
-/// What has happened to the followed streams. One that has ended or gone is followed no longer.
+/// What has happened to the followed streams. A stream that has ended or is gone is unfollowed
+/// automatically.
 #[derive(Debug, Default, PartialEq)]
 pub struct Updates {
     /// New tokens and ends.
     pub committed: Vec<Committed>,
-    /// Streams that are in a new epoch, and their owners.
+    /// Streams that have migrated, each with its new epoch and owner.
     pub migrated: Vec<(StreamId, Epoch, AnchorId)>,
     /// Streams that the ledger does not hold.
     pub gone: Vec<StreamId>,
 }
 
-/// One reader's place in each stream that it follows. A slow reader costs no more than that.
+/// One reader's position in each stream that it follows. No tokens are queued for the reader, so a
+/// slow one takes no more memory than a fast one.
 ///
 /// A stream is not abandoned while it is followed on any anchor.
 pub struct Follower {
@@ -89,8 +91,9 @@ pub struct Follower {
 struct Cursor {
     next: Position,
     epoch: Epoch,
-    /// The stream may have been opened elsewhere a moment ago. Its absence from this replica means
-    /// something only after this many catch-ups, the last of which began after the follow did.
+    /// The stream may have been opened on another anchor a moment ago, and not have reached this
+    /// replica yet. So it is reported as gone only once the count of catch-ups with the leader
+    /// reaches this number, which takes one that began after the follow did.
     certain_after: u64,
 }
 
@@ -121,7 +124,7 @@ impl Follower {
         }
     }
 
-    /// Waits for updates. Cancelling this loses none.
+    /// Waits for updates. Cancelling the wait loses no update.
     pub async fn next(&mut self) -> Updates {
         loop {
             let joined = self.changes.borrow_and_update().is_some();

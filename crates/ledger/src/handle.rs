@@ -1,4 +1,4 @@
-//! What the rest of an anchor holds.
+//! [`Ledger`], the handle through which the rest of an anchor uses the ledger.
 
 mod admin;
 mod keys;
@@ -27,12 +27,14 @@ use crate::placement::{self, Usage};
 use crate::request::digest;
 use crate::{Member, OwnershipChanges, Settings, controller};
 
-/// A lost quorum is noticed far sooner. This bounds the wait on one that has merely stalled.
+/// How long opening a stream waits for the ledger. This matters only if the quorum has stalled: a
+/// lost quorum is noticed far sooner.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a stopping anchor waits for its streams to migrate a few at a time. Any that are left then
 /// move together. Only streams whose KV cache cannot be mirrored take nearly this long.
 const HANDOVER_TIME: Duration = Duration::from_secs(12);
-/// For each later step of leaving. Without a quorum there is no one to hand anything to.
+/// How long a stopping anchor waits for each step after the handover. A step may never finish, if
+/// there is no quorum.
 const LEAVING_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// One anchor's handle on the ledger. The anchor's heartbeat stops when the last clone is dropped.
@@ -90,8 +92,8 @@ impl Ledger {
         self.serving.clone()
     }
 
-    /// Whether even a short request from a caller who has nothing running would be refused, because
-    /// no anchor is available or none has room.
+    /// Whether the cluster is full: even a short request from a caller who has nothing running
+    /// would be refused, because no anchor is available or none has room.
     pub fn full(&self) -> watch::Receiver<bool> {
         self.local.full.subscribe()
     }
@@ -119,13 +121,14 @@ impl Ledger {
         TicketKey(digest("draftmesh anchor's ticket key", &(self.settings.secret, minute)))
     }
 
-    /// What peers each available anchor has, and how the good ones should be spread among them.
+    /// The peers of each available anchor, and whether that anchor should get a share of the good
+    /// ones.
     pub fn peer_shares(&self) -> Vec<PeerShare> {
         let mut planner = self.local.planner();
         planner.peer_shares(&self.local.state())
     }
 
-    /// Follows what keeps this anchor's replica from serving.
+    /// Watches what this anchor's replica is waiting for, if it cannot serve yet.
     pub fn awaited(&self) -> watch::Receiver<Option<Awaited>> {
         self.replica.awaited()
     }
@@ -135,7 +138,7 @@ impl Ledger {
         self.replica.ledger()
     }
 
-    /// Follows which anchors make up the cluster.
+    /// Watches the list of anchors that make up the cluster.
     pub fn listings(&self) -> watch::Receiver<BTreeMap<AnchorId, Listing>> {
         self.replica.listings()
     }
@@ -185,7 +188,8 @@ impl Ledger {
         }
     }
 
-    /// The heartbeat may be ahead: an anchor with no session has nothing to wait for.
+    /// Advances this anchor's departure to `step`, but never moves it back. The heartbeat task may
+    /// already be further on, since an anchor with no session leaves at once.
     fn depart(&self, step: Departure) {
         self.departure.send_modify(|departure| *departure = step.max(*departure));
     }
@@ -205,7 +209,8 @@ impl Ledger {
         }
     }
 
-    /// What this replica holds, once it has all that it believes was committed before the call.
+    /// A copy of this replica's state, taken once it has applied everything that it believes was
+    /// committed before the call.
     #[cfg(feature = "simulation")]
     pub async fn inspect(&self) -> Result<crate::Inspection, replication::Unavailable> {
         self.replica.catch_up().await?;

@@ -1,4 +1,5 @@
-//! The one task that speaks for this anchor: it joins, then proposes heartbeat after heartbeat.
+//! The task that joins this anchor to the ledger, and then proposes one heartbeat after another.
+//! Heartbeats carry the anchor's new tokens, and show that it is alive.
 //!
 //! Only one heartbeat is in flight at a time. That keeps each stream's appends in order, and when
 //! commits are slow the heartbeats grow larger instead of more numerous.
@@ -60,7 +61,8 @@ impl Heartbeater {
     pub(crate) async fn run(mut self) {
         let mut session = None;
         while session.is_some() || self.intent() == Intent::Stay {
-            // An anchor that can speak but not hear would stay alive and never learn of its streams.
+            // Send heartbeats only while this replica is serving. Otherwise an anchor that can send
+            // but not receive would seem alive, yet never learn which streams it has been given.
             if self.status.wait_for(|status| status.serving).await.is_err() {
                 return;
             }
@@ -112,7 +114,8 @@ impl Heartbeater {
         let Settings { id: anchor, grace, .. } = self.settings;
         let now = Instant::now();
         self.last_heartbeat = now;
-        // Often enough for the leader's grace, should that be shorter than this anchor's.
+        // Report followed streams at least once a second, in case the leader's grace period is
+        // shorter than this anchor's.
         let report_every = (grace / 4).min(Duration::from_secs(1));
         let with_followed = now - self.last_report_of_followed >= report_every;
         if with_followed {
@@ -128,7 +131,8 @@ impl Heartbeater {
             biased;
             () = self.local.outbox.urgent() => {}
             () = sleep_until(self.last_heartbeat + IDLE_INTERVAL) => {}
-            // After an election, the old leader's lease is short.
+            // Send a heartbeat right after an election, because the previous leader has little of
+            // its lease left.
             _ = self.status.changed() => {}
             _ = departure.wait_for(|&departure| departure == Departure::Leaving) => {}
         }

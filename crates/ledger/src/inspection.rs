@@ -1,4 +1,4 @@
-//! The state as a simulation sees it, to compare with what clients were given.
+//! A read-only view of the state, with which a simulation checks what clients were given.
 
 use model::Token;
 use protocol::StreamId;
@@ -24,7 +24,8 @@ impl Inspection {
         Planner::new(&settings).usage(&self.0).reserved_tokens
     }
 
-    /// What the log on `disk` says of its cluster, and the state at the end of that log.
+    /// Reads the log on `disk`, and returns which cluster it belongs to and the state that it leads
+    /// to.
     pub fn of(
         disk: &replication::DiskCopy,
     ) -> Result<(Option<replication::Replayed>, Self), replication::Error> {

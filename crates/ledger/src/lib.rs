@@ -2,13 +2,14 @@
 //!
 //! Every anchor holds a replica. The crate has three layers:
 //!
-//! - `state` is the deterministic state machine. Applying a `command` only checks and records it.
+//! - `state` is the deterministic state machine. Applying a `command` only checks it and records
+//!   it, and makes no choices.
 //! - `placement` holds every policy: admission, owners, standbys, migration, eviction and expiry.
 //!   It runs on the leader, whose `controller` logs each `decision`. Releases with different
 //!   policies can therefore share a ledger. Neither layer does I/O or reads a clock.
-//! - The rest is one anchor's view: a [`Ledger`] to write through, [`OwnershipChanges`] that say
-//!   which streams to run, and a [`Follower`] for each gateway, which is the only source of
-//!   [`Committed`] tokens.
+//! - The other modules are what one anchor uses: a [`Ledger`] to write through,
+//!   [`OwnershipChanges`] that say which streams to run, and a [`Follower`] for each gateway, which
+//!   is the only source of [`Committed`] tokens.
 
 mod command;
 mod controller;

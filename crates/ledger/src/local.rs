@@ -28,11 +28,12 @@ pub(crate) struct Local {
     pub revision: watch::Sender<(Option<Session>, u64)>,
     /// Notified when a client is waiting for the leader to decide something.
     pub decision_needed: Notify,
-    /// Locked before `state`.
+    /// To avoid deadlock, lock this before `state`.
     planner: Mutex<Planner>,
     state: Mutex<State>,
-    /// The session that this process was last given. Until there is one, the state may be history
-    /// that is being replayed, and nothing is done on its word. Also wakes the readers.
+    /// The session that this process was last given. Until it has one, the replica may still be
+    /// replaying old entries, so the anchor must not act on the state. Sending on this channel is
+    /// also how readers of the state are woken.
     session: watch::Sender<Option<Session>>,
 }
 
@@ -83,7 +84,8 @@ impl Local {
         let (anchors, anchor) = (state.anchors(), self.anchor);
         announce(&self.draining, anchors.is_draining(anchor));
         announce(&self.revision, (anchors.session(anchor), anchors.revision(anchor)));
-        // This holds a reference, so the state copies its grants before it changes them.
+        // Comparing pointers is enough: the channel holds a reference to the grants, so the state
+        // has to copy them before it can change them.
         if !Arc::ptr_eq(&self.grants.borrow(), &state.grants) {
             self.grants.send_replace(state.grants.clone());
         }
@@ -115,7 +117,7 @@ pub(crate) fn announce<T: Copy + PartialEq>(watched: &watch::Sender<T>, new: T) 
     watched.send_if_modified(|value| std::mem::replace(value, new) != new);
 }
 
-/// The ledger as the replica sees it.
+/// Adapts [`Local`] to the state machine interface that the replica drives.
 pub(crate) struct Applier(pub Arc<Local>);
 
 impl replication::Machine for Applier {

@@ -1,4 +1,5 @@
-//! What this anchor has yet to tell the ledger. It holds one entry a stream, however long it waits.
+//! What this anchor has yet to tell the ledger, such as tokens to commit. A stream's tokens are
+//! merged into one entry, however long they wait.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,9 +16,11 @@ use crate::request::reply_bytes;
 /// How far an anchor may run ahead of the ledger: about 260,000 tokens, or 5,000 with log
 /// probabilities. While commits keep up, the outbox holds the tokens of one pass at most.
 const MOST_WAITING_BYTES: u64 = 1 << 20;
-/// The most tokens in one heartbeat, which is one entry of the log. The rest wait for the next.
+/// The most bytes of tokens in one heartbeat, which is one entry of the log. The rest wait for the
+/// next heartbeat.
 const MOST_BYTES_PER_HEARTBEAT: u64 = 2 * MOST_WAITING_BYTES;
-/// Past this, a cancelled stream runs until its grace period ends, and followers' reports are dropped.
+/// The most cancellations, or reports of followed streams, that wait here. Further ones are
+/// dropped, and a stream whose cancellation is dropped runs until its grace period ends.
 const MOST_NOTES: usize = 65_536;
 
 #[derive(Default)]
@@ -36,7 +39,7 @@ struct Contents {
     lately_followed: BTreeSet<StreamId>,
     peers: PeerSupply,
     load: Load,
-    /// The revision up to which the scheduler has been handed its streams.
+    /// The ledger's revision of this anchor's streams that the scheduler has been told of so far.
     handed_out: u64,
     mirrored: BTreeMap<StreamId, AnchorId>,
 }
@@ -79,7 +82,8 @@ impl Outbox {
         *self.contents().followers.entry(stream).or_default() += 1;
     }
 
-    /// `running` is false for a stream that has ended, for which no grace period starts.
+    /// Notes that a gateway has stopped following a stream. `running` is false if the stream has
+    /// ended, in which case no grace period needs to start.
     pub(crate) fn unfollow(&self, stream: StreamId, running: bool) {
         let mut contents = self.contents();
         if let Entry::Occupied(mut followers) = contents.followers.entry(stream) {
@@ -98,7 +102,8 @@ impl Outbox {
         self.urgent.notified().await;
     }
 
-    /// Moves all that fits into a heartbeat, whose other fields are the caller's to fill in.
+    /// Moves as much as fits into a new heartbeat. The caller fills in the anchor, session and
+    /// intent.
     pub(crate) fn take(&self, with_followed: bool) -> Heartbeat {
         let mut contents = self.contents();
         let mut followed = BTreeSet::new();
@@ -121,7 +126,8 @@ impl Outbox {
         }
     }
 
-    /// Takes back a heartbeat that may not have been applied, ahead of what has come since.
+    /// Takes back the contents of a heartbeat that may not have been applied, so that they are sent
+    /// again before anything newer.
     pub(crate) fn put_back(&self, heartbeat: Heartbeat) {
         let mut contents = self.contents();
         let since = take(&mut contents.appends);

@@ -1,4 +1,4 @@
-//! Which streams this anchor is to run.
+//! Tells the pass loop which streams to start and stop running, as the ledger's placement changes.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -40,15 +40,16 @@ pub enum OwnershipChange {
 
 /// The changes to this anchor's streams, in order.
 ///
-/// They are the difference between the ledger and what was handed out before, rather than a queue of
-/// what happened. So none is missed when the replica leaps ahead to a snapshot, and they cannot pile up.
+/// The changes are computed by comparing the ledger's state with what was handed out before, and
+/// are not queued as they happen. So none is missed when the replica skips ahead to a snapshot, and
+/// they cannot pile up.
 pub struct OwnershipChanges {
     local: Arc<Local>,
     changes: watch::Receiver<(Option<Session>, u64)>,
     /// The epoch and the standby of each stream that has been handed out.
     held: BTreeMap<StreamId, (Epoch, Option<AnchorId>)>,
     ready: VecDeque<OwnershipChange>,
-    /// The revision that `ready` leads up to.
+    /// The revision that the anchor will have reached once it has taken all the changes in `ready`.
     revision: u64,
 }
 
@@ -58,7 +59,7 @@ impl OwnershipChanges {
         Self { changes, local, held: BTreeMap::new(), ready: VecDeque::new(), revision: 0 }
     }
 
-    /// Waits for the next change. Cancelling this loses none.
+    /// Waits for the next change. Cancelling the wait loses no change.
     pub async fn recv(&mut self) -> OwnershipChange {
         loop {
             if let Some(change) = self.try_recv() {

@@ -32,14 +32,16 @@ use crate::decision::{Decision, Decisions};
 use crate::state::State;
 use crate::{Settings, StreamRequest};
 
-/// The most that one round moves the ledger's clock. A pause, an election or a lost quorum therefore
-/// takes almost none of the ledger's time, and evicts and abandons nothing.
+/// The most that one round advances the ledger's clock. A paused leader, an election or a lost
+/// quorum therefore passes almost no time on that clock, and does not make anchors look dead or
+/// streams look abandoned.
 pub(crate) const LONGEST_TICK: Duration = Duration::from_millis(100);
 
-/// Every new stream brings a round. What looks at all the streams is done only this often.
+/// How often the policies that look at every stream are run. Rounds are more frequent than this,
+/// since each new stream triggers one.
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(25);
 
-/// The trade-offs of placement. The leader's are the ones that count.
+/// The tunable settings of placement. Only the leader's have any effect.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Policy {
     /// A request that could not start within this time is refused.
@@ -47,8 +49,9 @@ pub struct Policy {
     /// The share of the cluster's KV cache and prefill rate that the patrons of one address may
     /// use while anyone else is being served.
     pub address_share: f64,
-    /// Prefill counts as if it were spread over this many passes: those of a short reply, which
-    /// suffers most from it. Fewer favour cached prefixes, and more favour even batches.
+    /// When anchors are compared, prefill is counted as if it were spread over this many passes.
+    /// That is the length of a short reply, which prefill slows most. A smaller number favours
+    /// anchors that have the prefix cached, and a larger one favours batches of even size.
     pub prefill_passes: f64,
     /// A stream migrates if that shortens its TPOT by more than this fraction.
     pub imbalance: f64,
@@ -66,19 +69,20 @@ impl Default for Policy {
 }
 
 impl Policy {
-    /// One that places and migrates streams quite differently, for tests of mixed releases.
+    /// A policy that places and migrates streams quite differently from the default, for tests of
+    /// clusters with mixed releases.
     pub fn rival() -> Self {
         Self { prefill_passes: 0.1, imbalance: 0.0, ..Self::default() }
     }
 }
 
-/// What the leader knows of a round that the state does not.
+/// The inputs to a round of planning that are not in the replicated state.
 #[derive(Clone, Copy)]
 pub(crate) struct Round<'a> {
     pub term: u64,
-    /// Since the last round.
+    /// The time since the last round.
     pub elapsed: Duration,
-    /// Anchors whose machines answer that nothing listens at their address.
+    /// Anchors whose address refuses connections, which means that their process is gone.
     pub crashed: &'a BTreeSet<AnchorId>,
 }
 
@@ -91,7 +95,8 @@ pub(crate) struct Usage {
     pub has_room: bool,
 }
 
-/// All that it remembers is worked out from the state, and is only a hint.
+/// Makes the leader's decisions. Everything that it remembers between rounds is derived from the
+/// state and is only a hint, so any anchor's planner can take over.
 pub(crate) struct Planner {
     settings: Settings,
     prefixes: PrefixIndex,
@@ -101,7 +106,8 @@ pub(crate) struct Planner {
     departures: Departures,
 }
 
-/// A round in the making. Each decision also changes `loads`, so that later ones allow for it.
+/// One round while it is being planned. Each decision also updates `loads`, so that later decisions
+/// in the round take it into account.
 struct Plan<'a> {
     policy: Policy,
     state: &'a State,
@@ -134,7 +140,8 @@ impl Planner {
         if upkeep {
             self.departures.begin_round();
         }
-        // An eviction may be overtaken by a heartbeat, so nothing is built on it until it is logged.
+        // A round that evicts an anchor decides nothing else. A late heartbeat can still cancel the
+        // eviction, so the anchor's streams are moved only once it has been applied.
         if decisions.is_empty() {
             let planned = self.run_policy(state, |planner| planner.place(state, upkeep));
             decisions = planned.unwrap_or_else(|| fallback::decisions(state));
@@ -169,7 +176,8 @@ impl Planner {
         self.run_policy(state, usage).unwrap_or_default()
     }
 
-    /// `None` if the policy panicked, after which its hints are worked out afresh.
+    /// Runs a policy and catches any panic. Returns `None` after a panic, and rebuilds the
+    /// planner's hints from the state.
     fn run_policy<T>(&mut self, state: &State, policy: impl FnOnce(&mut Self) -> T) -> Option<T> {
         self.detector.observe(state);
         let result = fallback::catch_panic(|| policy(self));

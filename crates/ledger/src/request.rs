@@ -13,11 +13,12 @@ use serde::{Deserialize, Serialize};
 /// The memory that a stream's record and its index entries take, whatever the stream holds.
 pub(crate) const STREAM_BYTES: u64 = 768;
 
-/// Tells a repeat of a request from another request under the same key.
+/// A digest of a request's body. It shows whether a request with a known `Idempotency-Key` is a
+/// true repeat or a different request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct BodyDigest([u8; 16]);
 
-/// A request for a stream, tokenized and digested.
+/// A request for a stream, with tokens in place of its text and digests in place of names.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StreamRequest {
     pub(crate) stream: StreamId,
@@ -39,8 +40,8 @@ pub struct StreamRequest {
 }
 
 impl StreamRequest {
-    /// `generation` is the request's chat, prepared with the stream's [`fallback_seed`].
-    /// `common_tokens` is as in [`CacheScope`].
+    /// Builds the ledger's form of a request. `generation` is its chat, tokenized with the stream's
+    /// [`fallback_seed`]. `common_tokens` is as in [`CacheScope`].
     pub fn new(opening: &OpenStream, generation: Request, common_tokens: u32) -> Self {
         let OpenStream {
             stream, caller, ref chat, privacy, resuming, background, ref label, ..
@@ -91,12 +92,13 @@ pub(crate) fn reply_bytes(tokens: usize, top: Option<usize>) -> u64 {
     tokens as u64 * (size_of::<Token>() + top.map_or(0, logprobs)) as u64
 }
 
-/// The seed of a request that names none.
+/// The seed for a request that does not give one.
 ///
-/// It follows from the stream's id, so that even a repeat which the ledger has forgotten yields the
-/// same text. The id cannot be worked out from it, for peers get a key made from the seed.
+/// The seed is derived from the stream's id, so a repeated request gets the same text even if the
+/// ledger has forgotten the first. The derivation is one-way, because peers are sent a key made
+/// from the seed and must not learn the id.
 pub fn fallback_seed(stream: StreamId) -> i64 {
-    // JavaScript clients would round a larger one.
+    // Keeps the seed within 53 bits, since JavaScript clients would round a larger number.
     const EXACT_IN_JSON: i64 = (1 << 53) - 1;
     i64::from_le_bytes(digest("draftmesh fallback seed", &stream)) & EXACT_IN_JSON
 }

@@ -32,18 +32,19 @@ pub struct Settings {
     pub cache_tokens: u64,
     /// The size of its KV blocks. A stream reserves whole ones. An anchor takes it from its model.
     pub block_tokens: u64,
-    /// It has started with the copies of KV blocks that it had when it crashed.
+    /// Whether this anchor started with the copies of KV blocks that it had when it crashed.
     pub kept_copies: bool,
     /// How long a stream is kept after it ends. The leader's setting is the one that counts.
     pub retention: Duration,
-    /// The most memory that running and finished streams may take in each replica. Again the
-    /// leader's counts.
+    /// The most memory that running and finished streams may take in each replica. Only the
+    /// leader's setting counts.
     pub storage_bytes: u64,
-    /// How long a stream runs on with no one following it. Again the leader's counts.
+    /// How long a stream runs on with no one following it. Only the leader's setting counts.
     pub grace: Duration,
     /// How streams are placed while this anchor leads.
     pub placement: Policy,
-    /// The date now, by which streams are stamped. The ledger reads no calendar of its own.
+    /// The date at start-up, from which streams' creation times are computed. The ledger never
+    /// reads the system's date itself, so that a simulation can set it.
     pub started: SystemTime,
     /// The source of all randomness. Outside a simulation it must differ at every start.
     pub seed: u64,
@@ -78,7 +79,8 @@ impl Settings {
 
     pub(crate) fn replication(&self, model: Fingerprint) -> replication::Settings {
         replication::Settings {
-            // Text outlives two compactions at most. The third is slack for writing them.
+            // Erased text is gone from the disk after two compactions at most. A third of the time
+            // is left over for writing them.
             compact_every: self.retention.min(LONGEST_STAY_ON_DISK) / 3,
             join: self.join.clone(),
             cluster: self.cluster,

@@ -1,8 +1,8 @@
 //! The replicated state, and what each command does to it.
 //!
-//! Applying a command only checks and records it; every choice is made in `placement`. The state's
-//! encoding is canonical, so that replicas can compare digests of it. A change to anything in this
-//! module's types or behaviour needs `scripts/record-ledger`.
+//! Applying a command only checks it and records it; every choice is made in `placement`. The
+//! state's encoding is canonical, so that replicas can compare digests of it. A change to anything
+//! in this module's types or behaviour needs `scripts/record-ledger`.
 
 mod anchors;
 mod charges;
@@ -49,15 +49,18 @@ pub(crate) struct State {
     last_outage: Duration,
     /// Submissions that await the leader's decision, oldest first.
     pending: Vec<StreamRequest>,
-    /// Kept until the anchors that submitted them have looked.
+    /// Recent refusals, kept until the anchors that submitted the requests have had time to read
+    /// them.
     refusals: Expiring<StreamId, Refusal>,
     running: BTreeMap<StreamId, Running>,
-    /// The `most_bytes` of their requests.
+    /// What each account is charged for its running streams: the sum of their requests'
+    /// `most_bytes`.
     running_charges: Charges,
     ended: Expiring<StreamId, Arc<Ended>>,
     /// What has been erased or has expired, by [`StreamId::completion`].
     tombstones: Expiring<StreamId, ()>,
-    /// The strictest that each chat has been, unless it has always been open.
+    /// The strictest privacy level that each chat has had. Chats that were always open are left
+    /// out.
     private_chats: Expiring<ChatId, Privacy>,
     pub(crate) grants: Arc<Grants>,
     pub(crate) terminals: TerminalTable,
@@ -238,7 +241,8 @@ impl State {
         self.end_session(anchor);
     }
 
-    /// The anchor's streams become orphans, and it stands by for no others.
+    /// Ends an anchor's session. Its streams become orphans, and it stops being any stream's
+    /// standby.
     fn end_session(&mut self, anchor: AnchorId) {
         self.anchors.end_session(anchor);
         self.terminals.claim(anchor, &[]);
@@ -277,8 +281,8 @@ impl State {
             StreamAction::Find => {}
             StreamAction::Cancel => self.end(stream, End::Cancelled),
             StreamAction::Erase => {
-                // Erasures of unknown streams share one account, so a flood of them displaces
-                // no tombstone of a real stream.
+                // All erasures of unknown streams are charged to one shared account, so a flood of
+                // them cannot push out the tombstones of real streams.
                 let mut account = self.tombstones.account(stream.completion()).unwrap_or_default();
                 for choice in stream.choices() {
                     self.end(choice, End::Cancelled);
@@ -324,7 +328,8 @@ impl State {
             (Ok(()), Some((finish, counts))) => {
                 self.end(append.stream, End::Finished(finish, counts));
             }
-            // The owner has lost track of the text. A new epoch has it start from what is committed.
+            // The owner's tokens contradict the ledger. Begin a new epoch, which makes the owner
+            // start again from what is committed.
             (Err(Rejection::Alarm(_)), _) => {
                 let revision = self.anchors.revise(stream.placement.owner);
                 stream.begin_epoch(stream.text_tokens(), revision, self.now);
@@ -349,7 +354,8 @@ impl State {
         self.ended.insert(id, Entry { bytes: value.bytes(), value, account, written: self.now });
     }
 
-    /// A tombstone outlives its stream's text, so it does not name a patron's address.
+    /// Records that a stream is gone. A tombstone is kept longer than the stream's text, so for
+    /// privacy it is charged to all patrons together and not to one address.
     fn add_tombstone(&mut self, stream: StreamId, account: AccountId) {
         self.tombstones.insert(stream.completion(), Entry::small((), account.group(), self.now));
     }

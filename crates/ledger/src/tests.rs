@@ -36,7 +36,7 @@ const RETENTION: Duration = Duration::from_secs(60);
 const GRACE: Duration = Duration::from_secs(30);
 const TICK: Duration = Duration::from_millis(50);
 const SECOND: Duration = Duration::from_secs(1);
-/// With [`MAX_TOKENS`], about the benchmark's mean.
+/// Together with [`MAX_TOKENS`], this makes a request about as large as the benchmark's average.
 const PROMPT_TOKENS: usize = 320;
 const MAX_TOKENS: u32 = 380;
 /// About what an anchor measures at the reference cost.
@@ -54,14 +54,14 @@ struct Cluster {
     events: Vec<Event>,
     /// Every command so far, if they are being kept.
     log: Option<Vec<Command>>,
-    /// The leader's.
+    /// The leader's settings.
     settings: Settings,
     planner: Planner,
     term: u64,
     crashed: BTreeSet<AnchorId>,
-    /// What every anchor reports. It covers none of their streams.
+    /// The load that every anchor reports. It includes none of the streams that the test opens.
     report: LoadReport,
-    /// What some anchors report instead, and their peers.
+    /// For some anchors, a different load report, and the peers that they have.
     drafting: BTreeMap<AnchorId, (LoadReport, PeerSupply)>,
 }
 
@@ -84,7 +84,7 @@ impl Cluster {
         cluster
     }
 
-    /// One whose anchors have measured their speeds.
+    /// A cluster whose anchors have measured their speeds.
     fn measured() -> Self {
         Self::with(|cluster| cluster.report = MEASURED)
     }
@@ -173,7 +173,7 @@ impl Cluster {
         self.submit_all(streams.map(|stream| request(&opening(stream))))
     }
 
-    /// Has one round decide them all, and counts those that were admitted.
+    /// Submits the requests, decides them all in one round, and counts those that were admitted.
     fn submit_all(&mut self, requests: impl Iterator<Item = StreamRequest>) -> usize {
         let before = self.state.running().len();
         requests.for_each(|request| drop(self.apply(submit(request))));
@@ -260,7 +260,7 @@ fn submit(request: StreamRequest) -> Command {
     Command::Submit(request)
 }
 
-/// Its prompt is like no other stream's.
+/// A request whose prompt shares no prefix with any other stream's.
 fn request(opening: &OpenStream) -> StreamRequest {
     request_with(opening, vec![Token(opening.stream.0 as u32); PROMPT_TOKENS])
 }
@@ -295,7 +295,7 @@ fn next_turn(first: u128, stream: u128) -> OpenStream {
     next
 }
 
-/// The true token at each position is that position.
+/// An append for `positions`. In these tests, the token at position n is always n.
 fn append(stream: u128, epoch: u32, positions: Range<u32>) -> Append {
     let (stream, epoch, from) = (StreamId(stream), Epoch(epoch), Position(positions.start));
     Append {

@@ -1,6 +1,7 @@
 //! The ledger's state and its leader's planner, with no replicas, no disk and no clock.
 //!
-//! Rehearsals use it to place streams and peers as a real cluster would.
+//! Rehearsals, which run a cluster in virtual time, use it to place streams and peers as a real
+//! cluster would.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -42,7 +43,7 @@ impl Unreplicated {
         ledger
     }
 
-    /// Takes an anchor's heartbeat. Each must send a few a second, or it is evicted.
+    /// Applies an anchor's heartbeat. Each anchor must send a few a second, or it is evicted.
     pub fn hear(&mut self, anchor: AnchorId, report: LoadReport, appends: Vec<Append>) {
         let peers = self.state.anchors().get(anchor).map(|it| it.peers).unwrap_or_default();
         let heartbeat = Heartbeat { peers, appends, ..self.heartbeat(anchor, report) };
@@ -61,7 +62,7 @@ impl Unreplicated {
         Heartbeat { anchor, session, load, ..Heartbeat::default() }
     }
 
-    /// Has the leader plan a round, `elapsed` after the last. That may be at most 100 ms.
+    /// Plans and applies one round, `elapsed` after the last. `elapsed` may be at most 100 ms.
     pub fn decide(&mut self, elapsed: Duration) {
         let round = Round { term: 1, elapsed, crashed: &BTreeSet::new() };
         let decisions = self.planner.plan(&self.state, round);

@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 pub struct CacheScope {
     /// A digest of the API key or the patron's session, and of the request's `cache_salt`.
     pub id: u128,
-    /// This many leading tokens are the operator's own system prompt, which is no one's secret.
+    /// How many of the first tokens are the operator's system prompt. That is not secret, so its
+    /// blocks are shared between all scopes.
     pub common_tokens: u32,
 }
 
@@ -21,7 +22,7 @@ impl CacheScope {
     /// The scope of blocks that hold nothing but the operator's system prompt.
     pub const COMMON: u128 = u128::MAX;
 
-    /// A scope with no common part.
+    /// A scope whose blocks are shared with no other scope.
     pub fn new(id: u128) -> Self {
         Self { id, common_tokens: 0 }
     }
@@ -33,13 +34,13 @@ impl CacheScope {
 }
 
 impl BlockDigest {
-    /// What precedes the first block of every text.
+    /// The digest of the empty text, from which the chain of block digests starts.
     pub fn root(model: Fingerprint) -> Self {
         Self(blake3::derive_key("draftmesh KV block", &model.0))
     }
 
-    /// The digest of each whole block of `text` from position `start` on, where this is the digest
-    /// of the text before `start`. Each includes the one before it, so comparing two digests
+    /// The digest of each whole block of `text` from position `start` on. `self` must be the digest
+    /// of the text before `start`. Each digest includes the one before it, so comparing two digests
     /// compares the whole prefixes.
     pub fn chain(
         self,

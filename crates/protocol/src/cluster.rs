@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{AnchorId, ClusterId};
 
-/// One line of history. Logs with different ids never mix.
+/// Identifies one history of the ledger. Replicas with different ids never exchange log entries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LedgerId {
     /// The cluster.
@@ -22,20 +22,21 @@ impl LedgerId {
     }
 }
 
-/// What an anchor is waiting for before it can serve. A later variant is nearer the cause.
+/// What an anchor is waiting for before it can serve. When anchors give different answers, the
+/// later variant is closer to the root cause.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Awaited {
-    /// It has no ledger, and has found no anchor that has.
+    /// It has no ledger, and has found no anchor that has one.
     Founding,
-    /// It has a leader, and is behind it or cannot call it.
+    /// There is a leader, but this anchor is behind it or cannot reach it.
     CatchUp,
-    /// It has no leader. These are the voters.
+    /// There is no leader. The list is of the voters, a majority of whom must elect one.
     Quorum(Vec<AnchorId>),
-    /// It leads, and nothing commits.
+    /// It is the leader, but its entries are not being committed.
     Commit,
     /// It has restarted, and has not heard from these voters.
     Voters(Vec<AnchorId>),
-    /// Only a learner still has the ledger.
+    /// No voter has the ledger any more, only a learner, so an operator must force a recovery.
     Recovery,
 }
 
@@ -66,7 +67,7 @@ impl fmt::Display for Awaited {
     }
 }
 
-/// Some anchors, for a message.
+/// Lists anchors' names, for use in a message.
 pub fn names(anchors: &[AnchorId]) -> String {
     Vec::from_iter(anchors.iter().map(AnchorId::to_string)).join(", ")
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Address, JobId, Position};
 
-/// Raised whenever a message here changes.
+/// The version of this protocol. Raise it whenever a message here changes.
 pub const VERSION: u32 = 2;
 /// The largest message that a peer may send.
 pub const MAX_MESSAGE_BYTES: usize = 16 * 1024;
@@ -24,10 +24,10 @@ pub const MAX_DEPTH: usize = 32;
 /// How many of a text's first tokens a peer prefills before it skips to its window.
 pub const WINDOW_HEAD: usize = 32;
 
-/// From a peer.
+/// A message from a peer to its anchor.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum FromPeer {
-    /// The first message, and only the first.
+    /// The peer's first message. It is sent only once.
     Hello(Hello),
     /// Draft tokens for the current job.
     Draft(Draft),
@@ -52,14 +52,15 @@ pub struct Hello {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TicketKey(pub [u8; 32]);
 
-/// One anchor's word to another about a peer, which the peer carries and need not understand.
+/// A signed note about a peer from one anchor to another, which spares the peer a new probe. The
+/// peer carries it and need not understand it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ticket {
-    /// Names the stream to those who have its [`TicketKey`], and to no one else.
+    /// Identifies the stream, in a form that only holders of its [`TicketKey`] can recognise.
     pub stream: [u8; 16],
-    /// What is said.
+    /// What the first anchor knows of the peer, encoded.
     pub body: Vec<u8>,
-    /// Shows who said it.
+    /// Proves that the ticket was made by an anchor that has the [`TicketKey`].
     pub signature: [u8; 16],
 }
 
@@ -70,11 +71,11 @@ pub struct Draft {
     pub job: JobId,
     /// The length of the text that its steps continue.
     pub version: Position,
-    /// Parents before children.
+    /// The new steps. A step comes after any step that its path leads through.
     pub steps: Vec<Step>,
 }
 
-/// The choices at one place in the tree of possible continuations.
+/// A peer's candidates for the token at one position in the tree of possible continuations.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Step {
     /// The tokens between the end of the text and this place.
@@ -83,7 +84,7 @@ pub struct Step {
     pub choices: Vec<DraftToken>,
 }
 
-/// To a peer.
+/// A message from an anchor to a peer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToPeer {
     /// The peer has joined.
@@ -103,13 +104,13 @@ pub enum ToPeer {
         /// Where to join.
         anchor: Address,
     },
-    /// Work.
+    /// Starts, renews or stops the peer's job.
     Job(Job),
     /// If this connection ends during the present job, join this anchor at once and keep the KV cache.
     Standby {
-        /// Where the stream will go on.
+        /// The anchor that would take over the job's stream.
         anchor: Address,
-        /// For the [`Hello`].
+        /// The ticket to put in the [`Hello`] to that anchor.
         ticket: Ticket,
     },
 }
@@ -119,7 +120,7 @@ pub enum ToPeer {
 pub enum Job {
     /// Drop any other job and take this one.
     Start {
-        /// Goes on every draft for it.
+        /// The job's id, which the peer puts in every draft for it.
         id: JobId,
         /// How the anchor will draw its tokens.
         sampling: Sampling,
@@ -157,17 +158,18 @@ pub struct Processing {
     pub processors: LogitProcessors,
 }
 
-/// What to draft, and when to send it. Orders are short: a peer that hears nothing more soon rests.
+/// What to draft, and when to send it. Orders ask for only a few steps, so a peer that hears
+/// nothing more from its anchor soon stops.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Orders {
     /// Draft only continuations that begin with these tokens.
     pub branch: Vec<Token>,
-    /// Which of them.
+    /// Whether to draft a single chain or a tree of continuations.
     pub shape: Shape,
-    /// Rest after drafting at this many places.
+    /// Stop drafting after this many steps.
     pub steps: u16,
-    /// Hold steps back until this long after the orders arrive, which is shortly before the next
-    /// pass, and send them as one draft.
+    /// Hold steps back until this long after the orders arrive, and then send them as one draft.
+    /// The anchor sets it so that the draft comes shortly before the next pass.
     pub due_in: Duration,
     /// From then on, leave this long between drafts. If it is zero, send every step at once.
     pub interval: Duration,

@@ -1,4 +1,4 @@
-//! Names for things.
+//! The ids of anchors, streams, callers and jobs, and other small typed numbers.
 
 use std::fmt;
 use std::ops::Add;
@@ -26,7 +26,7 @@ id! {
 }
 
 id! {
-    /// Drawn when a cluster is founded.
+    /// A cluster's id, chosen at random when it is founded.
     ClusterId(u64), "{:016x}"
 }
 
@@ -46,7 +46,8 @@ id! {
 }
 
 id! {
-    /// Whose fair share a stream uses: one API key, or the patrons at one address.
+    /// The unit between which the service is shared fairly: one API key, or the patrons at one
+    /// address.
     AccountId(u64), "{:016x}"
 }
 
@@ -56,7 +57,8 @@ id! {
 }
 
 id! {
-    /// Counts a stream's owners. Only the newest may append.
+    /// Goes up each time a stream gets a new owner. Only the owner in the latest epoch may append
+    /// tokens.
     Epoch(u32), "{}"
 }
 
@@ -105,8 +107,8 @@ impl CallerId {
         Self(digest | Self::PATRON)
     }
 
-    /// Whose share of the service this caller uses. Anyone can make up any number of sessions, so
-    /// all patrons have one share between them.
+    /// The caller whose share of the service this caller uses. An API key has its own. Anyone can
+    /// make up any number of patron sessions, so all patrons have one share between them.
     pub fn account(self) -> Self {
         if self.0 & Self::PATRON == 0 { self } else { Self(Self::PATRON) }
     }
@@ -121,17 +123,17 @@ impl AccountId {
         Self(digest | Self::PATRONS.0 | 1)
     }
 
-    /// Whether it is not an API key's.
+    /// Whether this account belongs to patrons and not to an API key.
     pub fn is_patrons(self) -> bool {
         self.0 & Self::PATRONS.0 != 0
     }
 
-    /// The key's own account, or for any patron's, [`PATRONS`](Self::PATRONS).
+    /// The account itself if it is an API key's, and [`PATRONS`](Self::PATRONS) for any patron's.
     pub fn group(self) -> Self {
         if self.is_patrons() { Self::PATRONS } else { self }
     }
 
-    /// Whether it is one address's.
+    /// Whether this is the account of the patrons at one known address.
     pub fn is_address(self) -> bool {
         self.is_patrons() && self != Self::PATRONS
     }

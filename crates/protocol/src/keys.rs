@@ -12,15 +12,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::{CallerId, JoinTokenId, Privacy};
 
-/// What a secret is for. None serves two purposes.
+/// What a secret is for. Each secret has exactly one purpose.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Kind {
-    /// The API.
+    /// Lets an application call the API.
     ApiKey,
-    /// Drafting.
+    /// Lets a peer join and draft.
     JoinToken,
-    /// The operator's pages.
+    /// Lets an operator use the dashboard.
     OperatorKey,
 }
 
@@ -54,14 +54,14 @@ pub struct KeyLimits {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Status {
-    /// In force wherever it is known, which may not be everywhere yet.
+    /// Accepted by the nodes that know of it, but not yet committed to the ledger.
     #[default]
     Adding,
     /// In force, and in the ledger.
     Active,
-    /// Refused wherever that is known.
+    /// Refused by the nodes that know of the revocation, which is not yet committed to the ledger.
     Revoking,
-    /// Revoked, in the ledger too.
+    /// Revoked, and the ledger has committed that.
     Revoked,
 }
 
@@ -69,7 +69,8 @@ pub enum Status {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Grant {
-    /// First, so that of two copies the later compares as greater.
+    /// This field comes first so that, of two copies of a grant, the one with the later status
+    /// compares as greater.
     #[serde(default)]
     pub status: Status,
     /// What the operator calls it.
@@ -83,7 +84,7 @@ pub struct Grant {
 }
 
 impl Grant {
-    /// The grant that `secret` will be known by.
+    /// Makes the grant for `secret`. It keeps only the secret's digest.
     pub fn new(name: &str, kind: Kind, limits: KeyLimits, secret: &str) -> Self {
         Self { status: Status::Adding, name: name.into(), kind, limits, digest: digest(secret) }
     }
@@ -109,13 +110,13 @@ impl Grant {
         Self { status: Status::Revoking, ..self.clone() }
     }
 
-    /// Its holder, who has the same id on every gateway.
+    /// The id of whoever holds this key. It is the same on every gateway.
     pub fn caller(&self) -> CallerId {
         let id = blake3::derive_key("draftmesh caller", self.digest.as_bytes());
         CallerId::of_key(u64::from_le_bytes(*id.first_chunk().expect("a digest has 32 bytes")))
     }
 
-    /// The same id, for a join token.
+    /// The id of this join token. It is the same on every anchor.
     pub fn token_id(&self) -> JoinTokenId {
         JoinTokenId(self.caller().0)
     }
@@ -133,7 +134,7 @@ pub struct KeyChange {
 /// Why a [`KeyChange`] was not made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum KeyRefusal {
-    /// Whoever asks has no operator key that is in force.
+    /// The request's operator key is unknown or has been revoked.
     NotAnOperator,
     /// Another key or token in force has the new one's name.
     NameTaken,
@@ -141,15 +142,16 @@ pub enum KeyRefusal {
     LastOperatorKey,
 }
 
-/// Every grant that one place knows of, revoked ones included.
+/// All the grants that one node, folder or ledger knows of, revoked ones included.
 ///
-/// It holds them by digest, so the time that a look-up takes says nothing about a secret.
+/// Grants are looked up by the secret's digest, so the time that a look-up takes reveals nothing
+/// about any secret.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Vec<Grant>", into = "Vec<Grant>")]
 pub struct Grants(BTreeMap<String, Grant>);
 
 impl Grants {
-    /// Takes whatever is new or later in `grants`, and says whether anything was.
+    /// Adds each of `grants` that is new or has a later status. Returns whether anything changed.
     pub fn merge(&mut self, grants: impl IntoIterator<Item = Grant>) -> bool {
         let mut changed = false;
         for grant in grants {
@@ -161,8 +163,9 @@ impl Grants {
         changed
     }
 
-    /// Commits all of an operator's change or none of it. Only the ledger calls this, so the key
-    /// that asks is checked in the same order as its own revocation, whatever a gateway believes.
+    /// Applies an operator's change, either whole or not at all. Only the ledger calls this. So a
+    /// change that is logged after its operator key was revoked is refused, even if the gateway had
+    /// not heard of the revocation.
     pub fn apply(&mut self, change: &KeyChange) -> Result<(), KeyRefusal> {
         let fresh: Vec<_> =
             change.grants.iter().map(Grant::committed).filter(|it| !self.covers(it)).collect();
@@ -197,7 +200,7 @@ impl Grants {
         self.0.get(&grant.digest)
     }
 
-    /// What `secret` is granted now.
+    /// The grant for `secret`, if it is in force.
     pub fn find(&self, secret: &str) -> Option<&Grant> {
         self.0.get(&digest(secret)).filter(|grant| grant.is_in_force())
     }
@@ -214,7 +217,8 @@ impl Grants {
         grants
     }
 
-    /// Those in force under `name`. There are two only if two servers took the name at once.
+    /// The grants in force that have this name. There can be two only if two servers added the same
+    /// name at the same moment.
     pub fn named(&self, name: &str) -> impl Iterator<Item = &Grant> {
         self.iter().filter(move |grant| grant.is_in_force() && grant.name == name)
     }
@@ -234,7 +238,8 @@ impl From<Grants> for Vec<Grant> {
     }
 }
 
-/// Every secret holds 128 random bits, so a slow hash would add nothing.
+/// The digest under which a secret is stored. Every secret holds 128 random bits, so it cannot be
+/// guessed and a slow password hash is not needed.
 fn digest(secret: &str) -> String {
     let mut hasher = blake3::Hasher::new_derive_key("draftmesh secret");
     hasher.update(secret.as_bytes()).finalize().to_string()

@@ -1,16 +1,17 @@
 //! What anchors say to each other to copy KV blocks.
 //!
-//! A copy is a hint. Any of these messages may be lost, repeated or late, which costs only time.
+//! A copy only saves prefill. Any of these messages may be lost, repeated or late, which costs time
+//! but changes no token.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{AnchorId, BlockDigest, StreamId};
 
-/// From the anchor that dialled. Each is answered by one [`Response`], in order.
+/// A message from the anchor that opened the link. Each is answered by one [`Response`], in order.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
-    /// You are this stream's standby. Answered by [`Response::Holding`].
+    /// Tells the receiver that it is this stream's standby. Answered by [`Response::Holding`].
     Offer {
         /// The stream.
         stream: StreamId,
@@ -19,7 +20,7 @@ pub enum Request {
     },
     /// Keep these in host memory.
     Store(Vec<Block>),
-    /// Send me what you have of this stream's blocks.
+    /// Asks the receiver to send the blocks that it has of this stream.
     Fetch {
         /// Who asks.
         anchor: AnchorId,
@@ -27,31 +28,31 @@ pub enum Request {
         stream: StreamId,
         /// Its blocks so far.
         digests: Vec<BlockDigest>,
-        /// How many of the first are not needed.
+        /// How many of the first blocks the asker already has.
         skip: usize,
     },
 }
 
-/// To the anchor that dialled.
+/// The answer to a [`Request`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Response {
     /// The standby has a stream's first blocks already, from a shared prefix or an earlier link.
     Holding {
         /// The stream.
         stream: StreamId,
-        /// How many.
+        /// How many of the first blocks it has.
         blocks: usize,
     },
     /// The blocks have arrived.
     Stored,
-    /// What there is of the blocks will be sent.
+    /// The receiver will send whichever of the blocks it has.
     Fetching,
 }
 
 /// One block of one stream.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Block {
-    /// The stream, with which it is erased.
+    /// The stream that it belongs to. Erasing that stream frees the copy.
     pub stream: StreamId,
     /// Its place in the block table.
     pub index: usize,
@@ -76,8 +77,9 @@ impl BlockCopy {
         Self { checksum: blake3::keyed_hash(&digest.0, &bytes).into(), bytes: bytes.into() }
     }
 
-    /// The bytes, if they are intact and were exported under `digest`. The importer works that out
-    /// from the committed text and its own fingerprint, so one comparison checks all three.
+    /// The bytes, if they are intact and were exported under `digest`. The importer computes
+    /// `digest` from the committed text and its own model's fingerprint, so this one comparison
+    /// detects damaged bytes, the wrong text and the wrong model.
     pub fn verified(&self, digest: &BlockDigest) -> Option<&[u8]> {
         (blake3::keyed_hash(&digest.0, &self.bytes) == self.checksum).then_some(&self.bytes)
     }

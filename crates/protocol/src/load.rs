@@ -7,12 +7,13 @@ use serde::{Deserialize, Serialize};
 use crate::drafting::TicketKey;
 use crate::{AnchorId, Privacy};
 
-/// An anchor's backlog and its measured speeds. A measure is zero until it is known.
+/// An anchor's prefill backlog and its measured speeds. Each speed is zero until it has been
+/// measured.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LoadReport {
     /// What it has yet to prefill, after prefix cache hits and imports.
     pub prefill_backlog_tokens: u32,
-    /// How fast it works off a backlog, beside its decoding.
+    /// How fast it prefills a backlog while it goes on decoding its other streams.
     pub prefill_tokens_per_s: f32,
     /// What an empty pass costs, as a multiple of what a new token adds to it.
     pub pass_cost: f32,
@@ -20,7 +21,7 @@ pub struct LoadReport {
     pub context_token_cost: f32,
     /// How fast it imports mirrored KV blocks.
     pub import_tokens_per_s: f32,
-    /// What drafts have lately done for its streams.
+    /// How much drafts have lately sped up its streams.
     pub speed_up: SpeedUp,
 }
 
@@ -28,7 +29,8 @@ impl LoadReport {
     /// The share of an anchor's time that one account's prompts may take from other accounts'
     /// streams. The scheduler enforces it, and admission allows for it.
     pub const PREFILL_SHARE: f32 = 0.25;
-    /// How long placement remembers load. A pass or a prompt of this age counts 1/e as much as a new one.
+    /// The time constant with which placement forgets past load. A pass or a prompt of this age
+    /// counts 1/e as much as a new one.
     pub const MEMORY: Duration = Duration::from_secs(1);
 }
 
@@ -45,7 +47,7 @@ pub struct SpeedUp {
 }
 
 impl SpeedUp {
-    /// Lets what has been measured so far grow older by `elapsed`.
+    /// Decays both sums, as if `elapsed` had passed with nothing measured.
     pub fn fade(&mut self, elapsed: Duration) {
         let kept = (-elapsed.div_duration_f32(LoadReport::MEMORY)).exp();
         *self = Self { without_drafts: kept * self.without_drafts, taken: kept * self.taken };
@@ -55,7 +57,7 @@ impl SpeedUp {
 /// What an anchor says of its peers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PeerSupply {
-    /// How many are connected, whatever they are worth.
+    /// How many peers are connected, useful or not.
     pub connected: u32,
     /// The tokens that they could add to a pass, if each had a stream to itself.
     pub drafting_power: f32,
@@ -66,12 +68,13 @@ pub struct PeerSupply {
 }
 
 impl PeerSupply {
-    /// No number of real peers was measured to add much more than this many tokens to each of a
-    /// stream's passes. No one peer counts for more, however good it makes itself look.
+    /// The most tokens that peers are assumed to add to each of a stream's passes. In measurements,
+    /// no number of real peers added much more. It also caps what one peer can count for, however
+    /// good it makes itself look.
     pub const GREATEST_GAIN: f32 = 2.0;
 }
 
-/// An available anchor's peers, and its claim on the cluster's good peers.
+/// An available anchor's peers, and whether it should get a share of the cluster's good ones.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct PeerShare {
     /// Which anchor.

@@ -8,10 +8,10 @@ use serde::{Deserialize, Serialize};
 use crate::download::Offer;
 use crate::{Address, AnchorId, ClusterId};
 
-/// Each is answered by a [`Reply`].
+/// A request to one anchor. Each is answered by a [`Reply`].
 #[derive(Serialize, Deserialize)]
 pub enum Request {
-    /// Say how you are.
+    /// Asks for an [`Inspection`].
     Inspect,
     /// Ignore this text. It is sent to measure the link.
     Discard(String),
@@ -21,7 +21,7 @@ pub enum Request {
     InstallCertificates {
         /// The anchors'.
         anchor: String,
-        /// The gateways'.
+        /// The certificate and key for gateways.
         gateway: String,
     },
     /// The next part of a new draft model.
@@ -33,7 +33,7 @@ pub enum Request {
 /// An inspection if one was asked for, or why the request failed.
 pub type Reply = Result<Option<Inspection>, String>;
 
-/// How one anchor is.
+/// One anchor's state and settings, as `draftmesh doctor` checks them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Inspection {
     /// Which anchor.

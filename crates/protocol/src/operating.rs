@@ -1,10 +1,11 @@
-//! What an operator asks of the anchors.
+//! An operator's requests to list, drain, resume and remove anchors.
 
 use serde::{Deserialize, Serialize};
 
 use crate::{Address, AnchorId};
 
-/// Each can be repeated without harm, and is answered with the list of anchors as it then stands.
+/// A request about the cluster's anchors. Each can be repeated without harm, and is answered with
+/// the list of anchors as it then stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AdminRequest {
     /// Change nothing.
@@ -17,7 +18,7 @@ pub enum AdminRequest {
     Remove(AnchorId),
 }
 
-/// One anchor in that list.
+/// One anchor, as an operator's list shows it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AnchorInfo {
     /// Which anchor.

@@ -17,30 +17,30 @@ pub struct OwnedStream {
     pub stream: StreamId,
     /// Goes on every [`Append`] for it, so that the ledger can refuse those of earlier owners.
     pub epoch: Epoch,
-    /// Whose share of the anchor it uses.
+    /// The account whose fair share of the anchor the stream uses.
     pub account: AccountId,
     /// Whose KV blocks it may share.
     pub cache_scope: CacheScope,
     /// Which peers may see it.
     pub privacy: Privacy,
-    /// Signs the tickets with which its drafters follow it.
+    /// The key that signs the tickets with which the stream's peers follow it to a new owner.
     pub ticket_key: TicketKey,
-    /// What fixes its text.
+    /// The prompt and sampling settings, which determine the reply.
     pub request: Arc<Request>,
     /// The tokens that earlier owners committed.
     pub reply: Vec<Token>,
-    /// How long its client has waited since.
+    /// How long its client has been waiting for the next token.
     pub pause: Duration,
 }
 
 /// Tokens that a pass has verified. No client may see them until the ledger has committed them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Append {
-    /// Whose they are.
+    /// The stream that the tokens belong to.
     pub stream: StreamId,
     /// As in the [`OwnedStream`].
     pub epoch: Epoch,
-    /// Where the first belongs in the reply.
+    /// The position of the first token in the reply.
     pub from: Position,
     /// The tokens, in order. Empty only if the stream ends because its grammar has failed.
     pub tokens: Vec<Token>,

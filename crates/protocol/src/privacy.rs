@@ -5,16 +5,18 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-/// Which peers may see a text. Stricter is greater, so several demands combine by `max`.
+/// Which peers may see a text. A stricter level compares as greater, so `max` combines several
+/// levels.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Privacy {
-    /// Any that has passed its probe.
+    /// Any peer that has passed its probe.
     #[default]
     Open,
-    /// Only those of them whose join token the operator has marked as trusted.
+    /// Only peers that have passed their probe and whose join token the operator has marked as
+    /// trusted.
     Trusted,
-    /// None.
+    /// No peer.
     Private,
 }
 

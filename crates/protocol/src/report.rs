@@ -15,7 +15,7 @@ use crate::{Address, AnchorId, JoinTokenId, Privacy};
 /// The most peers of one [`PeerState`] that a report lists. The rest are only counted.
 pub const LISTED_OF_EACH_STATE: usize = 25;
 
-/// One anchor's account of itself.
+/// One anchor's status report.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
     /// Which anchor.
@@ -36,7 +36,7 @@ pub struct Report {
     pub gateways: Vec<(Duration, GatewayReport)>,
 }
 
-/// One gateway's account of itself, which anchors pass on to the other gateways.
+/// One gateway's status report, which anchors pass on to the other gateways.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct GatewayReport {
     /// Its host and port.
@@ -47,7 +47,7 @@ pub struct GatewayReport {
     pub connections: u32,
     /// Streams that they are reading.
     pub streams: u32,
-    /// Since it started.
+    /// Its counts of requests and tokens since it started.
     pub counts: Counts,
 }
 
@@ -56,7 +56,7 @@ pub struct GatewayReport {
 pub struct JoinTokenUse {
     /// How many are connected.
     pub peers: u32,
-    /// How many times one was sent a chat, since the anchor started.
+    /// How many times any of them was sent a chat, since the anchor started.
     pub chats_read: u64,
     /// Their draft tokens that were accepted, since the anchor started.
     pub accepted_tokens: u64,
@@ -107,17 +107,18 @@ pub struct WorkReport {
     pub cache_usage: f64,
     /// How far back `time_use` goes, in seconds.
     pub period: f64,
-    /// Its latest passes.
+    /// Where the time of its latest passes went.
     pub time_use: TimeUse,
     /// How many of its peers have each status.
     pub statuses: Vec<(PeerState, u32)>,
-    /// Some peers of each status, by the names that they chose. A name may be anything at all.
+    /// A sample of the peers of each status, with the names that they chose. A name is untrusted
+    /// text.
     pub peers: Vec<(String, PeerStats)>,
     /// Every join token that a peer has come with.
     pub join_tokens: BTreeMap<JoinTokenId, JoinTokenUse>,
 }
 
-/// Where the time of some passes went, in seconds, and what it bought.
+/// Where the time of some passes went, in seconds, and how many tokens they produced.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct TimeUse {
     /// Prefill.
@@ -157,7 +158,7 @@ impl AddAssign for TimeUse {
     }
 }
 
-/// What an anchor has measured of a peer. It takes the peer's word for none of it.
+/// What an anchor has measured of a peer. None of it is reported by the peer itself.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PeerStats {
     /// How far it is trusted, and why.
@@ -166,11 +167,12 @@ pub struct PeerStats {
     pub accuracy: Option<f32>,
     /// Its speed, if it has passed its probe.
     pub steps_per_second: Option<f32>,
-    /// Its distance, if it has passed its probe.
+    /// The network round trip to it, if it has passed its probe.
     pub round_trip_ms: Option<f32>,
-    /// The most private streams that its join token lets it see.
+    /// The strictest privacy level whose streams its join token lets it see.
     pub clearance: Privacy,
-    /// Times quarantined, less those forgiven. Each makes the next quarantine longer.
+    /// How many times it has been quarantined, less those that have been forgiven. Each strike
+    /// makes the next quarantine longer.
     pub strikes: u32,
 }
 

@@ -16,7 +16,7 @@ use crate::keys::{Grant, KeyChange, KeyRefusal};
 use crate::report::{GatewayReport, Report};
 use crate::{AccountId, Address, AnchorId, CallerId, Epoch, Position, Privacy, StreamId};
 
-/// From a gateway.
+/// A message from a gateway to an anchor.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "opening is the commonest of them")]
 pub enum FromGateway {
@@ -38,10 +38,11 @@ pub enum FromGateway {
     Unfollow(StreamId),
     /// End a stream that no client can come back to.
     Cancel(StreamId),
-    /// Do something about a stream without ever starting it. The [`ToGateway::Answer`] says what the
-    /// ledger holds once that is committed: [`Refusal::Erased`] if it holds nothing.
+    /// Finds, cancels or erases a stream, and never starts one. The [`ToGateway::Answer`] says what
+    /// the ledger holds once that is committed: [`Refusal::Erased`] if it holds nothing.
     ///
-    /// No caller is named, since a gateway derives the stream's id from the caller who asks.
+    /// The message names no caller. A gateway derives the stream's id from the caller's identity,
+    /// so a caller can name only its own streams.
     Act {
         /// Comes back with the answer.
         request_id: u64,
@@ -54,7 +55,7 @@ pub enum FromGateway {
     Tokenize {
         /// Comes back with the answer.
         request_id: u64,
-        /// Whose turn it takes.
+        /// The account that asks. Accounts take turns at the tokenizer.
         account: AccountId,
         /// What to do.
         task: TokenizerTask,
@@ -66,10 +67,11 @@ pub enum FromGateway {
         /// List only the peers whose names hold this.
         named: String,
     },
-    /// Put this in your reports, so that the other gateways see it.
+    /// This gateway's status, which the anchor adds to its own reports so that other gateways see
+    /// it.
     Publish(GatewayReport),
-    /// Commit these, which the gateway has from its secrets folder or from an earlier ledger. They
-    /// are repeated until [`ToGateway::Grants`] shows them.
+    /// Keys that the gateway has from its secrets folder or from an earlier ledger, for the anchor
+    /// to commit. The gateway repeats them until [`ToGateway::Grants`] includes them.
     Grants(Vec<Grant>),
     /// Add or revoke keys for an operator. Answered by [`ToGateway::KeysChanged`].
     ChangeKeys {
@@ -119,7 +121,7 @@ pub struct OpenStream {
     pub stream: StreamId,
     /// Who asks.
     pub caller: CallerId,
-    /// Whose fair share it uses.
+    /// The account whose fair share the stream uses.
     pub account: AccountId,
     /// The most streams that the account may have running, this one included.
     pub at_once: Option<NonZeroU32>,
@@ -131,11 +133,13 @@ pub struct OpenStream {
     pub operator_prompt: bool,
     /// Which peers may see it.
     pub privacy: Privacy,
-    /// It must be found and never started: the caller has seen part of it, or may start no more.
+    /// Only find the stream, and never start it. Set if the caller has already seen part of the
+    /// reply, or is over its quota for new streams.
     pub resuming: bool,
     /// Run it to its end even if no one follows it.
     pub background: bool,
-    /// What a gateway will need to describe the stream later. The ledger keeps it unread.
+    /// Data that a gateway will need to describe the stream later. The ledger stores it without
+    /// reading it.
     pub label: Bytes,
 }
 
@@ -158,10 +162,10 @@ impl OpenStream {
     }
 }
 
-/// To a gateway.
+/// A message from an anchor to a gateway.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToGateway {
-    /// The first message, and again whenever it changes.
+    /// The anchor's status. It is the first message, and is sent again whenever it changes.
     Status(Status),
     /// The answer to an `Open` or an `Act`.
     Answer {
@@ -194,9 +198,11 @@ pub enum ToGateway {
     /// Followed streams have new owners. A gateway follows each on its owner, so that the death of
     /// any other anchor does not pause it.
     Migrated(Vec<(StreamId, Epoch, AnchorId)>),
-    /// Every anchor of the cluster, from one that serves, and again whenever they change.
+    /// Every anchor of the cluster. Sent only by an anchor that is serving, and again whenever the
+    /// list changes.
     Anchors(BTreeMap<AnchorId, Address>),
-    /// Every key that the ledger has, before it says that it serves, and again whenever they change.
+    /// Every key that the ledger has. Sent before the anchor first says that it is serving, and
+    /// again whenever the keys change.
     Grants(Vec<Grant>),
     /// The answer to a `ChangeKeys`.
     KeysChanged {
@@ -237,7 +243,7 @@ pub struct Opened {
     pub created: u64,
     /// How many tokens had been committed when this answer was made.
     pub committed: Position,
-    /// No more will be.
+    /// The stream has ended, so no more tokens will be committed.
     pub ended: bool,
     /// How to find reasoning and tool calls in its text.
     pub format: ReplyFormat,
@@ -261,10 +267,10 @@ pub enum Refusal {
     TooLong {
         /// The field of the request to shorten.
         field: String,
-        /// By how much.
+        /// A message that says by how much it is too long.
         message: String,
     },
-    /// The stream exists, with another request.
+    /// The stream exists, but was started by a different request with the same idempotency key.
     #[error("this idempotency key was used for a different request")]
     Conflict,
     /// The stream existed and has been erased, or was to be resumed and is unknown.
@@ -313,7 +319,8 @@ pub struct Piece {
     pub origin: Option<Origin>,
 }
 
-/// How a token came to be. Unlike the token itself, this differs from one run to the next.
+/// Which anchor produced a token, and who drafted it. Unlike the token itself, this can differ from
+/// one run to the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
     /// The anchor that decided it.
@@ -335,7 +342,7 @@ pub enum DraftSource {
 /// A token's [`Logprobs`], with bytes in place of tokens.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PieceLogprobs {
-    /// The token's own.
+    /// The log probability of the chosen token.
     pub logprob: f32,
     /// The likeliest tokens in its place, best first.
     pub top: Vec<(Vec<u8>, f32)>,
@@ -354,7 +361,7 @@ pub enum End {
     Deadly,
 }
 
-/// What peers did for a stream, on the anchor that finished it.
+/// Statistics of a stream's drafts, counted only on the anchor that finished it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DraftCounts {
     /// Passes that gave it tokens.
@@ -371,7 +378,7 @@ pub struct DraftCounts {
 const LONGEST_RUN: usize = 32;
 
 impl Piece {
-    /// A token, spelt out.
+    /// Looks up the bytes of a token, and of its alternatives.
     pub fn new(token: Token, logprobs: Option<&Logprobs>, tokenizer: &dyn Tokenizer) -> Self {
         let bytes = |token| tokenizer.bytes(token).to_vec();
         let logprobs = logprobs.map(|Logprobs { logprob, top }| {

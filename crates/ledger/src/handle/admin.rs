@@ -1,4 +1,4 @@
-//! What the ledger does for an operator.
+//! Listing, draining, resuming and removing anchors, for an operator.
 
 use protocol::AnchorId;
 use protocol::operating::{AdminError, AdminRequest, AnchorInfo};
@@ -32,7 +32,8 @@ impl Ledger {
     pub async fn administer(&self, request: AdminRequest) -> Result<Vec<AnchorInfo>, AdminError> {
         let answer = async {
             self.replica.catch_up().await.map_err(unavailable)?;
-            // Read first, so that an anchor is unlisted only once the state has forgotten it too.
+            // Read the list first, so that an anchor drops off it only once the state has forgotten
+            // that anchor too.
             let anchors = self.anchors();
             match request {
                 AdminRequest::List => {}
@@ -51,7 +52,8 @@ impl Ledger {
         timeout(OPEN_TIMEOUT, answer).await.unwrap_or(Err(AdminError::Unavailable))
     }
 
-    /// Its streams go first, then its vote and its replica, and last its entry in the state.
+    /// Takes the next step in removing an anchor. First its streams move away, then it loses its
+    /// vote and its replica, and last its entry in the state is deleted.
     async fn remove(&self, anchor: AnchorId, anchors: &[AnchorInfo]) -> Result<(), AdminError> {
         let joined = self.members().iter().any(|member| member.id == anchor);
         match anchors.iter().find(|info| info.id == anchor) {

@@ -12,7 +12,7 @@ use crate::command::{Command, Outcome};
 use crate::{TerminalClaim, TerminalCounts};
 
 impl Ledger {
-    /// Follows every key and token, revoked ones included.
+    /// Watches every key and join token, revoked ones included.
     pub fn grants(&self) -> watch::Receiver<Arc<Grants>> {
         self.local.grants.subscribe()
     }
@@ -34,7 +34,8 @@ impl Ledger {
         }
     }
 
-    /// Replaces this anchor's claims, and returns what it then holds. `None` if that is not known.
+    /// Replaces this anchor's claims to places for terminals, and returns how many it then holds
+    /// for each join token. `None` if the ledger could not be reached.
     pub async fn claim_terminals(&self, claims: &[TerminalClaim]) -> Option<TerminalCounts> {
         let anchor = self.settings.id;
         // Without a quorum, this anchor may have been evicted and its places given to others.

@@ -21,8 +21,9 @@ impl Ledger {
         answer.inspect_err(|refusal| self.local.metrics.refused(refusal))
     }
 
-    /// Only the first request for a stream passes through every anchor's disk. A refusal is not
-    /// logged at all, and a repeat is logged without its text.
+    /// Logs as little as possible, since every entry is written to every anchor's disk. Only the
+    /// first request for a stream is logged whole. A repeat is logged without its text, and a
+    /// request that would be refused is not logged at all.
     async fn submit(&self, mut request: StreamRequest) -> Result<Opened, Refusal> {
         let date = self.settings.started + self.started.elapsed();
         request.created = date.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
@@ -43,8 +44,8 @@ impl Ledger {
         }
     }
 
-    /// What to log for a request: nothing if it already awaits the leader's decision. It fails if
-    /// this anchor would refuse the request if it led.
+    /// The command to log for a request, or `None` if the request already awaits the leader's
+    /// decision. Fails with a refusal if this anchor's own planner would refuse the request.
     fn command_for(&self, request: &StreamRequest) -> Result<Option<Command>, Refusal> {
         let (mut planner, state) = (self.local.planner(), self.local.state());
         Ok(match state.find(request)? {
@@ -63,13 +64,14 @@ impl Ledger {
         }
         let state = self.local.state();
         match state.find(request)? {
-            // As it was when it started, by which a gateway tells a new stream from a repeat.
+            // Describe the stream as it was when it started, with nothing committed. That is how a
+            // gateway tells a new stream from a repeat.
             Some(opened) => Ok(Opened { committed: Position(0), ended: false, ..opened }),
             None => Err(state.refusal(request.stream).cloned().unwrap_or(Refusal::Unavailable)),
         }
     }
 
-    /// Acts on a stream, and says what the ledger then holds of it.
+    /// Finds, cancels or erases a stream, and returns what the ledger then holds of it.
     pub async fn act(&self, stream: StreamId, action: StreamAction) -> Result<Opened, Refusal> {
         self.while_serving(async {
             if action == StreamAction::Find {
@@ -94,8 +96,8 @@ impl Ledger {
         timeout(OPEN_TIMEOUT, answer).await.unwrap_or(Err(Refusal::Unavailable))
     }
 
-    /// Commits verified tokens, in the order given. Never waits: what cannot be sent now is merged
-    /// with what follows, and sent again through any change of leader.
+    /// Queues verified tokens to be committed, in the order given, and returns at once. Tokens that
+    /// cannot be sent now go with a later heartbeat, and are sent again after any change of leader.
     pub fn append(&self, appends: Vec<Append>) {
         self.local.outbox.append(appends);
     }

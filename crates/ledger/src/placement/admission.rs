@@ -1,8 +1,8 @@
 //! Whether a new stream is admitted, and which anchor runs it.
 //!
-//! It needs room in a KV cache, and a place in a prefill queue. Both are shared between accounts,
-//! in tokens. Neither test of fairness looks at the request's own length, so long prompts are
-//! refused no more often than short ones.
+//! A new stream needs room in a KV cache, and a place in a prefill queue. Both are shared fairly
+//! between accounts, and measured in tokens. Fairness depends on how much the account already uses
+//! and not on the new request's length, so long prompts are refused no more often than short ones.
 
 use std::time::Duration;
 
@@ -14,21 +14,26 @@ use super::loads::{AnchorLoad, discount};
 use super::prefix_index::ARRIVAL_WINDOW;
 use crate::StreamRequest;
 
-/// A full service finishes dozens of streams in this time.
+/// The refusal when there is no room. A full service finishes dozens of streams in a second, so a
+/// retry after that has a fair chance.
 const FULL: Refusal = Refusal::Full { retry_after: Duration::from_secs(1) };
-/// An account may hold this many times the room that is still free: the dynamic threshold by which
-/// a switch shares its buffer. Alone it can fill eight ninths, and no quota needs setting.
+/// An account may hold this many times as much KV cache as is still free. One account alone can
+/// then fill eight ninths, some room is always left for others, and no quota needs setting. Network
+/// switches share their buffers by the same rule, which they call a dynamic threshold.
 const SHARE_OF_FREE_ROOM: u64 = 8;
-/// The same for an account that holds under a third of all the room. It is starving no one, and is
-/// refused only when the room is all but gone.
+/// Replaces [`SHARE_OF_FREE_ROOM`] for an account that holds under a third of the whole capacity.
+/// Such an account is not crowding anyone out, so it is refused only when almost no room is left.
 const MODEST_SHARE_OF_FREE_ROOM: u64 = 64;
-/// A question and an answer of a line or two each.
+/// The size of the request with which the health check asks whether there is room: a question and
+/// an answer of a line or two each.
 const SHORT_REQUEST_TOKENS: u64 = 64;
-/// Stands in for the request's own prefill, in seconds, when its wait is estimated.
+/// When a request's wait is estimated, its own prefill is assumed to take this many seconds, so
+/// that its real length does not affect whether it is admitted.
 const NOMINAL_PREFILL_S: f64 = 1.0;
 
 impl Plan<'_> {
-    /// The owner for a new stream, and how much of the prompt it must prefill.
+    /// Chooses the owner of a new stream, or refuses it. Also returns how many tokens of the prompt
+    /// that owner must prefill.
     pub(super) fn consider(&self, request: &StreamRequest) -> Result<(AnchorId, u64), Refusal> {
         self.check_quota(request)?;
         let reservation = request.reservation(self.loads.block_tokens);
@@ -66,7 +71,8 @@ impl Plan<'_> {
             && self.loads.available().any(can_start)
     }
 
-    /// An anchor that has more of the prompt cached than its owner, who can fetch it from there.
+    /// The anchor that has most of the prompt cached, if that is more than `owner` has. The owner
+    /// can fetch the blocks from there.
     pub(super) fn better_cache(
         &self,
         request: &StreamRequest,
@@ -78,15 +84,17 @@ impl Plan<'_> {
         best.filter(|&best| cached(best) > cached(owner))
     }
 
-    /// A gateway can count only requests, and a stream may run on with none: in the background, or
-    /// while it waits to be resumed.
+    /// Refuses a stream if its account already has as many running as its key allows. A gateway
+    /// cannot check this, because it counts only open requests, and a stream can run with none: in
+    /// the background, or while it waits to be resumed.
     fn check_quota(&self, request: &StreamRequest) -> Result<(), Refusal> {
         let running = self.loads.accounts.get(&request.account).map_or(0, |it| it.streams);
         let reached = request.at_once.filter(|most| running >= most.get());
         reached.map_or(Ok(()), |at_once| Err(Refusal::OverQuota { at_once }))
     }
 
-    /// Asking again would never help a request that no anchor could hold even alone.
+    /// Refuses a request that is too large for every anchor's KV cache. It is refused as invalid
+    /// and not as "full", because asking again would never help.
     fn check_size(&self, reservation: u64) -> Result<(), Refusal> {
         let largest = self.loads.anchors.values().map(|anchor| anchor.cache_tokens).max();
         match largest.filter(|&largest| largest < reservation) {
@@ -103,8 +111,8 @@ impl Plan<'_> {
 
     /// How much room must stay free for others, if `account` is to take any more.
     ///
-    /// An address leaves as much as it holds. Anyone can use many addresses, so all patrons together
-    /// also leave what one key would.
+    /// The patrons at one address must leave as much room free as they hold. Anyone can use many
+    /// addresses, so all patrons together must also leave as much as one API key would.
     fn room_to_leave(&self, account: AccountId) -> u64 {
         let own = self.loads.accounts.get(&account).map_or(0, |holding| holding.reserved);
         let patrons = self.loads.accounts.iter().filter(|(account, _)| account.is_patrons());
@@ -115,7 +123,9 @@ impl Plan<'_> {
         held.div_ceil(share).max(if account.is_address() { own } else { 0 })
     }
 
-    /// Context and prefill lengthen everyone's passes, so one address is held to a share of each.
+    /// Whether the patrons at one address are within their share of the KV cache and of prefill
+    /// time. Long contexts and prefill lengthen every stream's passes, so one address is limited to
+    /// a share of each. The limit does not apply to API keys, or while no one else is being served.
     fn is_within_address_share(&self, account: AccountId) -> bool {
         let demands = || self.loads.anchors.values().flat_map(|anchor| &anchor.demands);
         let mut active = self.loads.accounts.keys().chain(demands().map(|(account, _)| account));
@@ -127,16 +137,19 @@ impl Plan<'_> {
         let prefill: u64 = own.map(|(_, demand)| demand.arrived.max(demand.waiting)).sum();
         let rate = self.loads.available().count() as f64 * self.loads.speeds.prefill_per_s;
         let share = self.policy.address_share;
-        // Its context grows after admission, up to what it has reserved.
+        // Contexts keep growing after admission, so count at least a third of what is reserved.
         holding.context.max(holding.reserved / 3) as f64 <= share * self.loads.capacity as f64
             && prefill as f64 <= share * rate * ARRIVAL_WINDOW.as_secs_f64()
     }
 
-    /// An anchor shares its prefill time equally between accounts. So a request waits for its own
-    /// account's backlog, and for no more than as much of each other's. Among other accounts' running
-    /// streams, its own backlog is also held to a share of the anchor's time.
+    /// Whether a new request of `account` would start on `anchor` within the longest allowed wait.
+    /// An anchor shares its prefill time equally between accounts. So the request waits for its own
+    /// account's backlog, and for at most the same amount of each other account's. If other
+    /// accounts have streams decoding there, its account also gets only a share of the anchor's
+    /// time.
     fn starts_in_time(&self, anchor: &AnchorLoad, account: AccountId) -> bool {
-        // One that has just started is taken to be like the others.
+        // An anchor that has not measured its prefill rate yet is assumed to be as fast as the
+        // others.
         let measured = |it: &AnchorLoad| it.report.prefill_tokens_per_s > 0.0;
         let rate = match measured(anchor) {
             true => f64::from(anchor.report.prefill_tokens_per_s),
@@ -147,13 +160,14 @@ impl Plan<'_> {
         if waiting == 0 {
             return true;
         }
-        // The ledger knows whose prompts are waiting, and only the anchor how far it has got.
+        // The ledger knows whose prompts are waiting, but only the anchor knows how much of them is
+        // left to prefill. Assume that the same fraction is left of every account's.
         let left = anchor.backlog() as f64 / waiting as f64;
         let own = anchor.demands.get(&account).map_or(0.0, |it| it.waiting as f64 * left);
         let others = anchor.demands.iter().filter(|&(&other, _)| other != account);
         let ahead = others.map(|(_, other)| {
             let backlog = other.waiting as f64 * left;
-            // Taking it to go on arriving as it has been.
+            // Assume that the other account's prompts keep arriving at their recent rate.
             let with_arrivals = backlog.max(other.arrived as f64);
             backlog.min(own + NOMINAL_PREFILL_S * rate).max(with_arrivals.min(own))
         });

@@ -1,9 +1,9 @@
 //! The time per output token (TPOT) that streams can expect on each anchor, drafts included.
 //!
-//! This one estimate decides where a new stream goes, when a running one moves, and where good peers
-//! should be. It is the cost of the anchor's passes with no drafts, which follows from the streams
-//! that the ledger has given it, divided by the speed-up that drafts give there. The aim is to lower
-//! the p99, so it is the TPOT of the anchor's slowest streams that counts.
+//! The same estimate decides where a new stream goes, when a running one moves, and where good
+//! peers should be. It is the cost of the anchor's passes with no drafts, which follows from the
+//! streams that the ledger has given it, divided by the speed-up that drafts give there. The aim is
+//! to lower the p99, so it is the TPOT of the anchor's slowest streams that counts.
 //!
 //! Times are in units of what one new token adds to a pass.
 
@@ -12,29 +12,31 @@ use protocol::PeerSupply;
 use super::Plan;
 use super::loads::{AnchorLoad, Holding};
 
-/// Streams differ in their luck with drafts. The slowest in a hundred was measured to get about this
-/// share of the average stream's gain, both at the peak and when quiet.
+/// Some streams gain less from drafts than others. The stream at the 99th percentile of TPOT was
+/// measured to get about this share of the average stream's gain, both at peak load and when quiet.
 const UNLUCKY_SHARE: f64 = 0.7;
 /// An anchor with no peers is assumed to gain nothing from drafts. That assumption counts as much as
 /// a measurement of this many streams, so it is soon outweighed if such an anchor drafts for itself.
 const ASSUMED_STREAMS: f64 = 8.0;
 
-/// What drafts add to a stream's speed-up, as a straight line in [`peer_supply`].
+/// A model of how much drafts add to a stream's speed-up: a linear function of [`peer_supply`].
 ///
 /// The line is fitted to what all the anchors have measured. One anchor's own measurement would not
 /// do: it is noisy, and an anchor that is given no streams measures nothing.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Gains {
-    /// With no peers at all, which is what the anchors' own drafts give.
+    /// The gain with no peers at all, which comes from the anchors' own draft models.
     own: f64,
-    /// For each unit of supply. It is 0 where passes are too short or tokens too dear for peers to help.
+    /// The gain for each unit of peer supply. It is 0 if passes are too short, or verifying a token
+    /// costs too much, for peers to help.
     from_peers: f64,
 }
 
 impl Gains {
     /// Fits the line by least squares, with each anchor weighted by the streams that it has measured.
     pub(super) fn fit<'a>(anchors: impl Iterator<Item = &'a AnchorLoad>) -> Self {
-        // Keeps every quotient defined. With no evidence, the slope is 1: peers are believed.
+        // Added to avoid dividing by zero. With no measurements it makes the slope 1, so peers are
+        // assumed to help as much as their supply suggests.
         const TINY: f64 = 1e-3;
         let (mut streams, mut supply, mut gain, mut squares, mut products) =
             (0.0, 0.0, 0.0, 0.0, 0.0);
@@ -56,7 +58,8 @@ impl Gains {
         Self { own: ((gain - from_peers * supply) / (streams + TINY)).max(0.0), from_peers }
     }
 
-    /// The speed-up of the least lucky streams, if each has this `supply` of peers.
+    /// The speed-up of the streams that gain least from drafts, if each stream has this `supply` of
+    /// peers.
     pub(super) fn speed_up(self, supply: f64) -> f64 {
         1.0 + UNLUCKY_SHARE * (self.own + self.from_peers * supply)
     }
@@ -78,7 +81,7 @@ impl Plan<'_> {
             / self.loads.gains.speed_up(supply)
     }
 
-    /// What streams add to each pass, with no drafts.
+    /// The cost that these streams and this prefill add to each pass, with no drafts.
     pub(super) fn work(&self, holding: Holding, prefill: f64) -> f64 {
         let context = holding.context as f64 * self.loads.speeds.context_cost;
         f64::from(holding.streams) + context + prefill / self.policy.prefill_passes

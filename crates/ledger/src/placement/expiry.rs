@@ -6,16 +6,18 @@ use crate::Settings;
 use crate::decision::{Decision, Expired, Records};
 use crate::state::{Running, State};
 
-/// How long a repeat of an erased stream is told that it was erased. With the default retention,
-/// the ledger stops growing after three quarters of an hour.
+/// How long the ledger remembers that a stream was erased, so that a repeat of its request gets
+/// 410. With the default retention, the ledger stops growing after three quarters of an hour.
 pub(crate) const TOMBSTONE_LIFE: Duration = Duration::from_secs(30 * 60);
-/// How long after its last turn a private chat is known for one.
+/// How long after a private chat's last turn the ledger still makes its further turns private.
 const PRIVACY_MEMORY: Duration = Duration::from_secs(24 * 60 * 60);
-/// Longer than an anchor waits for the answer to a submission.
+/// How long a refusal is kept for the anchor that submitted the request. It must be longer than
+/// that anchor waits for an answer.
 const REFUSAL_LIFE: Duration = Duration::from_secs(5);
 
 pub(super) fn due(state: &State, now: Duration, settings: &Settings) -> Vec<Decision> {
-    // No client can follow a stream while no anchor is available, so its grace begins afterwards.
+    // No client can read a stream during an outage, so the grace period starts again when the
+    // outage ends.
     let is_abandoned = |stream: &Running| {
         !stream.request.background
             && now - stream.followed.max(state.last_outage()) > settings.grace
@@ -25,8 +27,9 @@ pub(super) fn due(state: &State, now: Duration, settings: &Settings) -> Vec<Deci
         .map(|(&stream, it)| Decision::Abandon { stream, followed: it.followed })
         .collect();
 
-    // Admission keeps the streams within `storage_bytes`. Each other kind of record may take a
-    // quarter as much again, and past that the account that has most loses its oldest early.
+    // Admission keeps streams within `storage_bytes`. Each other kind of record may take a further
+    // quarter of that amount. Beyond it, the account that is charged most loses its oldest records
+    // early.
     let quarter = settings.storage_bytes / 4;
     for (records, life, most_bytes) in [
         (Records::EndedStreams, settings.retention, u64::MAX),

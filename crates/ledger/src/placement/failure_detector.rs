@@ -1,10 +1,12 @@
-//! Which anchors are dead.
+//! Decides which anchors are dead, and evicts them.
 //!
-//! A machine that refuses connections has lost its process, and is evicted at once. Silence proves
-//! less, so it is given a lease. The lease is on the ledger's clock, which moves only as the leader's
-//! rounds are committed: a stall of the leader or of the quorum uses none of it. And it grows on a
-//! network that has lately stalled, as an accrual failure detector's does, but by no more than a
-//! wrong eviction would cost. An anchor with few streams is cheap to replace, and is not waited for.
+//! An anchor whose port refuses connections has lost its process, and is evicted at once. An anchor
+//! that is merely silent may still be running, so it is evicted only when its *lease* runs out. The
+//! lease is measured on the ledger's clock, which advances only as the leader's rounds are
+//! committed, so a stall of the leader or of the quorum does not count against it. If the network
+//! has stalled lately the lease grows, as in an accrual failure detector, but by no more than the
+//! time that a wrong eviction would cost. So an anchor with few streams, which is cheap to replace,
+//! keeps a short lease.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -18,12 +20,14 @@ use crate::state::{Anchor, State};
 
 /// The silence that evicts an anchor on a network that has not been stalling.
 pub(crate) const LEASE: Duration = Duration::from_millis(400);
-/// A longer silence is an outage, and no reason to wait longer next time.
+/// The most that a lease can grow to. A longer silence counts as an outage and not as a stall, so
+/// it does not lengthen later leases.
 pub(crate) const LONGEST_LEASE: Duration = Duration::from_secs(2);
-/// What the old leader is taken to have been silent for when an election ends. The ledger's clock
-/// stood still meanwhile.
+/// The ledger's clock stands still during an election. So when an election ends, this much is added
+/// to the previous leader's silence.
 pub(crate) const ELECTION: Duration = Duration::from_millis(250);
-/// A wrong eviction moves an anchor's text this many times: away, to new standbys, and back.
+/// A wrong eviction copies an anchor's KV cache this many times: to the new owners, to their new
+/// standbys, and back when the anchor rejoins.
 const COPIES_PER_EVICTION: f64 = 3.0;
 /// How long a stall is remembered.
 pub(crate) const STALL_MEMORY: Duration = Duration::from_secs(120);
@@ -39,7 +43,7 @@ pub(super) struct FailureDetector {
 }
 
 impl FailureDetector {
-    /// Notes the silences that have ended without a restart.
+    /// Records each stall: a silence after which the same process was heard from again.
     pub(super) fn observe(&mut self, state: &State) {
         for anchor in state.anchors().iter() {
             let latest = (anchor.session, anchor.heartbeats, state.now() - anchor.heard);
@@ -67,7 +71,8 @@ impl FailureDetector {
         }
         let alive = || state.anchors().iter().filter(|anchor| anchor.member.alive);
         let overdue = alive().filter(|anchor| self.silence(anchor, now) >= LEASE / 2).count();
-        // More failures than the cluster is built for are likelier a fault of the network.
+        // If more anchors are silent than the cluster is built to lose, the network is the likelier
+        // cause, so every anchor gets the longest lease.
         let spare = failures_to_survive(state.anchors().iter().count());
         let lease =
             |anchor| if overdue > spare { LONGEST_LEASE } else { self.lease(state, anchor) };
@@ -86,7 +91,9 @@ impl FailureDetector {
             + if self.deposed.is_some_and(unheard) { ELECTION } else { Duration::ZERO }
     }
 
-    /// Half as much again as the second longest recent stall. One alone is no pattern.
+    /// How long `anchor` may be silent: 1.5 times the second longest recent stall, within limits.
+    /// The longest stall is ignored, because one stall alone does not show that the network is
+    /// unreliable.
     fn lease(&self, state: &State, anchor: AnchorId) -> Duration {
         let mut lengths: Vec<Duration> = self.stalls.iter().map(|&(_, length)| length).collect();
         lengths.sort_unstable();

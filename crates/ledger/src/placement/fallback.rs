@@ -1,9 +1,10 @@
 //! What the leader does when a policy panics.
 //!
-//! Any other panic stops its anchor. But every anchor plans from the same state, so a bug that this
-//! state sets off would stop each leader in turn. A policy changes nothing except the planner's
-//! hints, so its panic can be caught and the hints thrown away. That round is then planned by rules
-//! that are too simple to fail: accepted streams keep running, and new ones are refused.
+//! Any other panic stops its anchor. That would be dangerous here: every anchor plans from the same
+//! state, so a state that makes one leader panic would stop each new leader in turn. A policy
+//! changes nothing except the planner's hints, so it is safe to catch its panic and discard the
+//! hints. That round is then planned by rules that are too simple to fail: accepted streams keep
+//! running, and new ones are refused.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -17,7 +18,7 @@ use crate::Placement;
 use crate::decision::{Decision, Destination};
 use crate::state::State;
 
-/// The answer to a new request that the policies cannot judge.
+/// The answer to every new request while the admission policy is panicking.
 pub(super) const REFUSAL: Refusal = Refusal::Full { retry_after: Duration::from_secs(1) };
 
 thread_local! {

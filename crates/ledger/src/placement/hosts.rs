@@ -1,10 +1,10 @@
 //! Which anchors should run the private streams, and which should therefore have the good peers.
 //!
 //! An anchor with a private stream must keep its passes short, so it can run fewer streams. That
-//! price is about the same for one private stream as for fifty, so it pays to gather them on a few
-//! anchors, the *hosts*. Placing streams one at a time would never find this out, since no single
-//! stream frees an anchor. So the [estimate](super::estimate) is also applied to the whole cluster,
-//! once for each possible number of hosts.
+//! cost is about the same for one private stream as for fifty, so it pays to gather them on a few
+//! anchors, the *hosts*. Placing streams one at a time would never gather them, since moving any
+//! single private stream does not free its anchor of that cost. So the [estimate](super::estimate)
+//! is also applied to the whole cluster, once for each possible number of hosts.
 
 use protocol::{AnchorId, PeerShare};
 
@@ -17,7 +17,7 @@ use super::loads::Holding;
 struct Totals {
     anchors: f64,
     pass_cost: f64,
-    /// What all streams add to passes, and the private streams' part of that.
+    /// The cost that all streams add to passes, and the private streams' part of it.
     work: f64,
     private_work: f64,
     /// The speed-up of the slowest streams on a host, and on any other anchor.
@@ -26,12 +26,13 @@ struct Totals {
 }
 
 impl Totals {
-    /// The highest TPOT plus the mean, with this many hosts. Without the mean, a quiet cluster would
-    /// give every private stream an anchor of its own, to save it next to nothing.
+    /// The cost to minimise when choosing the number of hosts: the highest TPOT plus the mean TPOT.
+    /// If the mean were left out, a quiet cluster would give every private stream an anchor of its
+    /// own, for almost no gain.
     fn cost(self, hosts: usize) -> f64 {
         let Self { anchors, pass_cost, work, private_work, on_hosts, on_others } = self;
         let (hosts, others) = (hosts as f64, anchors - hosts as f64);
-        // Other streams go to the hosts too, until those are as slow as the other anchors.
+        // The hosts also take open streams, until their TPOT equals that of the other anchors.
         let even_tpot = (anchors * pass_cost + work) / (hosts * on_hosts + others * on_others);
         let hosted = (hosts * (even_tpot * on_hosts - pass_cost)).max(private_work).min(work);
         let host_tpot = (pass_cost + hosted / hosts) / on_hosts;
@@ -54,9 +55,10 @@ impl Plan<'_> {
         anchors.iter().take(best.unwrap_or(0)).map(|&(id, _)| id).collect()
     }
 
-    /// Peers can do nothing for a host's slowest streams except lengthen their passes, so they belong
-    /// on the other anchors. Each of those has the same claim, whatever it runs now: one that has just
-    /// come back has no streams only because it has no peers.
+    /// Says which anchors should have the good peers. On a host, peers cannot help the private
+    /// streams and only lengthen their passes, so the peers belong on the other anchors. Those all
+    /// get an equal share, however many streams they run now. Otherwise an anchor that has just
+    /// returned would get no peers for lack of streams, and no streams for lack of peers.
     pub(super) fn peer_shares(&self) -> Vec<PeerShare> {
         let mut hosts = self.private_hosts();
         hosts.retain(|host| self.loads.anchors[host].holding.private_streams > 0);

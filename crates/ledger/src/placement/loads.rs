@@ -1,4 +1,5 @@
-//! What each anchor and each account holds, added up afresh for every round.
+//! How much KV cache and prefill work each anchor and each account has. The planner adds these up
+//! from the state for every round.
 
 use std::collections::BTreeMap;
 
@@ -10,7 +11,8 @@ use crate::StreamRequest;
 use crate::decision::Destination;
 use crate::state::{Anchor, Running, State};
 
-/// Stands in for measures that no anchor has reported yet: an 8B model on a modest GPU.
+/// The speeds that are assumed until an anchor has measured its own: those of an 8B model on a
+/// modest GPU.
 const UNMEASURED: Speeds = Speeds {
     prefill_per_s: 10_000.0,
     import_per_s: 200_000.0,
@@ -21,9 +23,9 @@ const UNMEASURED: Speeds = Speeds {
 pub(super) struct Loads {
     pub anchors: BTreeMap<AnchorId, AnchorLoad>,
     pub accounts: BTreeMap<AccountId, Holding>,
-    /// The most that all running streams may reserve.
+    /// The most tokens of KV cache that all running streams together may reserve.
     pub capacity: u64,
-    /// The anchors' median.
+    /// The median of the speeds that the anchors have reported.
     pub speeds: Speeds,
     pub gains: Gains,
     pub block_tokens: u64,
@@ -43,7 +45,8 @@ pub(super) struct Speeds {
     pub context_cost: f64,
 }
 
-/// Amounts are in tokens. Orphans count only towards their accounts.
+/// One anchor's load, in tokens. A stream that has lost its owner counts towards its account, but
+/// towards no anchor.
 #[derive(Default)]
 pub(super) struct AnchorLoad {
     pub available: bool,
@@ -51,20 +54,20 @@ pub(super) struct AnchorLoad {
     pub report: LoadReport,
     pub peers: PeerSupply,
     pub holding: Holding,
-    /// What its streams save by sharing prefixes.
+    /// The KV cache that its streams save by sharing prefixes.
     pub shared: u64,
-    /// Prefill that it has been given since its report.
+    /// Prefill that the anchor has been given since its last load report.
     pub unreported: u64,
     /// The prefill of streams that have migrated to it and are waiting to go on.
     pub resuming: u64,
-    /// Its recent arrivals, weighted by how recent they are.
+    /// The prompt tokens that it has lately been given, with older ones counting less.
     pub fresh: f64,
     pub demands: BTreeMap<AccountId, Demand>,
     /// The accounts of its streams that are decoding, one for each.
     pub decoding: Vec<AccountId>,
-    /// The text of its streams, by their standby.
+    /// The total length of its streams, for each of their standbys.
     pub copies: BTreeMap<AnchorId, u64>,
-    /// The text of its streams that are not mirrored yet.
+    /// The total length of its streams that are not mirrored yet.
     pub unmirrored: u64,
 }
 
@@ -72,9 +75,9 @@ pub(super) struct AnchorLoad {
 pub(super) struct Holding {
     pub streams: u32,
     pub context: u64,
-    /// As if no prefix were shared.
+    /// The KV cache that the streams reserve, counted as if they shared no prefix.
     pub reserved: u64,
-    /// How many of the streams no peer may see, and their part of the context.
+    /// How many of the streams are private, and how much of `context` is theirs.
     pub private_streams: u32,
     pub private_context: u64,
 }
@@ -82,9 +85,10 @@ pub(super) struct Holding {
 /// One account's prefill on one anchor.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Demand {
-    /// Of its streams that have no token yet.
+    /// The prompt tokens of the account's streams that have no token yet.
     pub waiting: u64,
-    /// Of its streams that arrived within the window.
+    /// The prompt tokens of the account's streams that arrived within
+    /// [`ARRIVAL_WINDOW`](super::prefix_index::ARRIVAL_WINDOW).
     pub arrived: u64,
 }
 
@@ -177,7 +181,8 @@ impl Loads {
         survivors.saturating_sub(1) * (self.largest.max(reservation) - self.block_tokens.max(1))
     }
 
-    /// Allows for a new stream, after which its owner's streams save `shared` tokens.
+    /// Counts a newly admitted stream. `shared` is the KV cache that its owner's streams now save
+    /// by sharing prefixes.
     pub(super) fn admit(
         &mut self,
         account: AccountId,
@@ -237,12 +242,12 @@ impl AnchorLoad {
         u64::from(self.report.prefill_backlog_tokens) + self.unreported
     }
 
-    /// The prefill that is lengthening its passes.
+    /// The tokens of prefill that are lengthening this anchor's passes at present.
     pub(super) fn recent_prefill(&self) -> f64 {
         self.fresh.max(self.backlog() as f64)
     }
 
-    /// Negative if it has more streams than room.
+    /// The anchor's unreserved KV cache. Negative if its streams have reserved more than it has.
     pub(super) fn free_tokens(&self) -> i128 {
         i128::from(self.cache_tokens) + i128::from(discount(self.shared))
             - i128::from(self.holding.reserved)
@@ -254,7 +259,7 @@ impl AnchorLoad {
 }
 
 impl Holding {
-    /// Its private streams alone, but for their reservations.
+    /// The part that belongs to private streams. Reservations are left out.
     pub(super) fn private(self) -> Self {
         Self { streams: self.private_streams, context: self.private_context, reserved: 0, ..self }
     }
@@ -298,19 +303,21 @@ impl Speeds {
     }
 }
 
-/// How much less is reserved for `shared` tokens. They take no more memory, but every stream that
-/// reads them lengthens every pass. Counting half bounds the context at twice the cache.
+/// How much the reservations are reduced when `shared` tokens are shared between streams: by half
+/// of them. Shared tokens take no extra memory, but each stream that attends to them still
+/// lengthens every pass. Discounting only half keeps the total context within twice the size of the
+/// cache.
 pub(super) fn discount(shared: u64) -> u64 {
     shared / 2
 }
 
-/// What is left to do before a stream that has migrated goes on.
+/// The prefill that a migrated stream still needs before its next token.
 pub(super) fn resuming_tokens(stream: &Running) -> u64 {
     stream.wait.filter(|_| stream.epoch.0 > 0).map_or(0, |wait| wait.prefill_tokens)
 }
 
-/// What would be left if the largest anchors failed, as many as the cluster is meant to survive.
-/// The dead count among those.
+/// The KV cache that would be left if the largest anchors failed, as many as the cluster is meant
+/// to survive. Anchors that are already dead count among those failures.
 fn capacity(state: &State) -> u64 {
     let anchors = || state.anchors().iter().filter(|anchor| !anchor.member.draining);
     let mut caches: Vec<u64> = anchors().map(|anchor| anchor.cache_tokens).collect();
@@ -320,7 +327,8 @@ fn capacity(state: &State) -> u64 {
     caches.into_iter().fold(0, u64::saturating_add).min(working.fold(0, u64::saturating_add))
 }
 
-/// As many as the voters can lose, and in a large cluster a tenth of it.
+/// How many anchors the cluster is meant to survive losing at once: as many as the voters can lose,
+/// or a tenth of a large cluster.
 pub(super) fn failures_to_survive(anchors: usize) -> usize {
     match anchors {
         0 | 1 => 0,

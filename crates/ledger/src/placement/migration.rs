@@ -1,8 +1,9 @@
 //! When a running stream changes its owner, and to whom.
 //!
-//! A migration has one price: the time for which its new owner works before the stream goes on. That
-//! is an import of the KV blocks that it has copies of, and a prefill of the rest. Orphans move at once.
-//! All other moves wait until their destination has no more than [`LONGEST_PAUSE_S`] of such work.
+//! The cost of a migration is the time for which the new owner works before the stream's next
+//! token: it imports the KV blocks that it has copies of, and prefills the rest. Orphans, whose
+//! owners are gone, move at once. Any other move waits until its destination has no more than
+//! [`LONGEST_PAUSE_S`] of such work.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,23 +19,27 @@ use crate::Placement;
 use crate::decision::Decision;
 use crate::state::{Running, State};
 
-/// The work that an anchor is given at a time by migrations that could wait.
+/// The most work, in seconds, that migrations which are not urgent may give one anchor at a time.
 const LONGEST_PAUSE_S: f64 = 0.025;
-/// Two anchors' backlogs may differ by this much, since the ledger hears of a prefill only as it ends.
+/// Two anchors' prefill backlogs may differ by this many seconds before streams are moved to even
+/// them out. The margin is needed because the ledger hears of a prefill only when it ends.
 const UNEVEN_BACKLOG_S: f64 = 1.0;
 /// How long a draining anchor's streams wait to be mirrored, before they move without a copy.
 const MIRRORING_TIME: Duration = Duration::from_millis(2500);
-/// How long orphans wait for a second anchor. Anchors that were down together return moments apart.
+/// When only one anchor is available, orphans wait this long for a second. Anchors that went down
+/// together usually return moments apart, and the first should not get every stream.
 const RETURN_TIME: Duration = Duration::from_secs(2);
-/// How long a stream that is too large for every working anchor waits for another.
+/// How long a stream that is too large for every working anchor waits for a larger one, before it
+/// is ended.
 const LONGEST_WAIT_FOR_ROOM: Duration = Duration::from_secs(30);
 
-/// When each anchor that is to give up its streams was first seen so.
+/// For each anchor that is draining or stopping, when the planner first noticed that.
 #[derive(Default)]
 pub(super) struct Drains(BTreeMap<AnchorId, Duration>);
 
 impl Drains {
-    /// Those whose streams should wait no longer to be mirrored.
+    /// The draining anchors whose streams have waited long enough to be mirrored, and should now
+    /// move without a copy.
     pub(super) fn overdue(&mut self, state: &State) -> BTreeSet<AnchorId> {
         let draining = state.anchors().members().filter(|it| it.alive && !it.is_available());
         let since = |id| self.0.get(&id).copied().unwrap_or(state.now());
@@ -44,11 +49,11 @@ impl Drains {
     }
 }
 
-/// Streams that are to move just after their next tokens are committed. The pass that an owner has in
-/// flight is lost in a move, and at that moment it has only just begun.
+/// Streams that are to move just after their next tokens are committed. A move wastes the pass that
+/// the old owner is running, and at that moment the pass has only just begun, so least is wasted.
 #[derive(Default)]
 pub(super) struct Departures {
-    /// The length of each one's reply, in the last round and in this one.
+    /// The length of each such stream's reply, in the last round and in this one.
     earlier: BTreeMap<StreamId, usize>,
     waiting: BTreeMap<StreamId, usize>,
 }
@@ -58,7 +63,8 @@ impl Departures {
         self.earlier = std::mem::take(&mut self.waiting);
     }
 
-    /// Whether the stream should move in this round. One that is not decoding has no pass to lose.
+    /// Whether the stream should move in this round. A stream that is not decoding can move at
+    /// once, since no pass would be wasted.
     fn is_due(&mut self, stream: &Running) -> bool {
         let (id, length) = (stream.request.stream, stream.reply.len());
         if length == 0 || stream.wait.is_some() {
@@ -82,8 +88,9 @@ pub(crate) fn is_handing_over(state: &State, anchor: AnchorId) -> bool {
         && !is_closing_down(state)
 }
 
-/// With one anchor left, the quorum is about to go or has only just come back. Moving streams would
-/// gain no time, and would leave that anchor with everything.
+/// Whether only one anchor is left to take streams. The quorum is then about to be lost or has only
+/// just returned, so moving streams would gain no time, and would leave that anchor with all of
+/// them.
 fn is_closing_down(state: &State) -> bool {
     state.anchors().members().filter(|member| member.alive && !member.leaving).count() < 2
 }
@@ -99,7 +106,8 @@ impl Plan<'_> {
         };
         let mut orphans: Vec<&Running> =
             state.running().values().filter(|it| it.orphaned && !may_return(it)).collect();
-        // The longest first, so that the short ones can even out what each anchor has to do.
+        // Place mirrored streams first, and then the longest, so that the short ones can even out
+        // the anchors' work.
         orphans.sort_by_key(|stream| (!stream.mirrored, Reverse(stream.text_tokens())));
         for stream in orphans {
             match self.new_owner(stream) {
@@ -121,8 +129,9 @@ impl Plan<'_> {
         }
     }
 
-    /// Whether no living anchor has been large enough for too long. A drained one may be resumed,
-    /// and time in which no anchor was available at all says nothing of the stream's size.
+    /// Whether the stream has waited too long for an anchor that is large enough to hold it. A
+    /// drained anchor counts as large enough, since it may be resumed. Time during an outage does
+    /// not count as waiting.
     fn is_too_large(&self, stream: &Running, room: u64) -> bool {
         let (state, now) = (self.state, self.state.now());
         stream.waited(now).min(now - state.last_outage()) >= LONGEST_WAIT_FOR_ROOM
@@ -159,7 +168,8 @@ impl Plan<'_> {
         }
     }
 
-    /// Evens out the available anchors: first what they must prefill again, then their passes.
+    /// Moves streams to even out the available anchors: first their backlogs of prefill after a
+    /// failover, and then the lengths of their passes.
     pub(super) fn balance(&mut self) {
         let state = self.state;
         let streams_of = |anchor| state.streams_of(anchor).map(|it| it.1).filter(|it| !it.orphaned);
@@ -187,7 +197,7 @@ impl Plan<'_> {
         let (state, hosts) = (self.state, self.private_hosts());
         let movable = state.running().values().filter(|it| it.mirrored && it.wait.is_none());
         for stream in movable {
-            // Either may have stopped, or left the cluster, since it was chosen.
+            // The owner or the standby may have stopped, or left the cluster, since it was chosen.
             let available = |id| self.loads.anchors.get(&id).filter(|it| it.available);
             let Placement { owner, standby: Some(standby) } = stream.placement else { continue };
             let (Some(from), Some(to)) = (available(owner), available(standby)) else { continue };
@@ -205,9 +215,10 @@ impl Plan<'_> {
         }
     }
 
-    /// The standby if the stream is mirrored there, or else an anchor that still has most of an earlier
-    /// copy. Among equals it is the one that would resume the stream soonest, with a head start for
-    /// the standby, which may have part of a copy.
+    /// Chooses a stream's next owner. The first choice is its standby, if the stream is fully
+    /// mirrored there, and the next is an anchor that still has most of an earlier copy. Otherwise
+    /// it is the anchor that would resume the stream soonest, with a preference for the standby,
+    /// which may have part of a copy.
     fn new_owner(&self, stream: &Running) -> Option<AnchorId> {
         let room = self.loads.holding(stream).reserved;
         let able = self.loads.available().filter(|(_, anchor)| anchor.has_room(room));

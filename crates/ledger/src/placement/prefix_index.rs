@@ -1,7 +1,9 @@
-//! Which prompt prefixes each anchor probably has in its KV cache, and what it was lately given.
+//! An estimate of which prompt prefixes each anchor has in its KV cache, and a record of the
+//! prompts that each was given lately.
 //!
-//! It is inferred from where streams have run, as a cache-aware router's is. An error costs only
-//! time: the anchor prefills more than was expected, or a stream waits for room.
+//! Anchors do not report their caches. As in a cache-aware router, the contents are inferred from
+//! where streams have run. A wrong guess costs only time: the anchor prefills more than was
+//! expected, or a stream waits for room.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -38,7 +40,7 @@ pub(super) struct Arrival {
     pub tokens: u64,
 }
 
-/// One session of one anchor.
+/// What one anchor is believed to have cached, during one of its sessions.
 #[derive(Default)]
 struct Cache {
     session: Session,
@@ -48,7 +50,7 @@ struct Cache {
     chunks: BTreeMap<Digest, Chunk>,
     /// The chunks that no running stream uses, least recently used first.
     idle: BTreeSet<(Duration, Digest)>,
-    /// Uses of a chunk beyond its first.
+    /// How many times running streams use a chunk that another running stream also uses, in total.
     shared: u64,
 }
 
@@ -65,7 +67,7 @@ struct Chunk {
 }
 
 impl PrefixIndex {
-    /// Only whole blocks of `block_tokens` can be shared.
+    /// Makes an empty index for anchors whose KV blocks hold `block_tokens` tokens each.
     pub(super) fn new(block_tokens: u64) -> Self {
         let chunk_tokens = CHUNK_TOKENS.next_multiple_of(block_tokens.max(1)) as usize;
         Self { chunk_tokens, caches: BTreeMap::new(), arrivals: VecDeque::new() }
@@ -80,7 +82,7 @@ impl PrefixIndex {
         self.matching_tokens(anchor, prompt, |_| true)
     }
 
-    /// How much of a prompt running streams hold there.
+    /// How many tokens of a prompt are in blocks that the anchor's running streams already use.
     pub(super) fn held_tokens(&self, anchor: AnchorId, prompt: &[Digest]) -> u64 {
         self.matching_tokens(anchor, prompt, |chunk| chunk.streams > 0)
     }
@@ -119,7 +121,8 @@ impl PrefixIndex {
         }
     }
 
-    /// Says whether the stream is new to the anchor.
+    /// Records that a stream's prompt is cached on `anchor`. Returns false if that was already
+    /// known.
     fn hold(&mut self, request: &StreamRequest, anchor: AnchorId) -> bool {
         let Some(cache) = self.caches.get_mut(&anchor) else { return false };
         if cache.streams.contains_key(&request.stream) {
@@ -144,7 +147,8 @@ impl PrefixIndex {
             if cache.revision == Some(anchor.revision) {
                 continue;
             }
-            // A pending stream has been placed by a round that is still in flight.
+            // Keep a stream that is still pending: the round that placed it has not been applied
+            // yet.
             let is_gone =
                 |stream: &StreamId| !anchor.streams.contains(stream) && !state.is_pending(*stream);
             let gone: Vec<_> = cache.streams.extract_if(.., |stream, _| is_gone(stream)).collect();
@@ -174,7 +178,8 @@ impl Cache {
         chunk.streams += 1;
     }
 
-    /// The reply stays cached too, and a chat's next turn begins with it.
+    /// Marks an ended stream's chunks as idle. Its reply is added to the cached text, since the
+    /// chat's next turn will begin with it.
     fn release(&mut self, text: &Text, reply: &[Token], chunk_tokens: usize, now: Duration) {
         let whole = BlockDigest::hints(
             &[&text.generation.prompt, reply].concat(),

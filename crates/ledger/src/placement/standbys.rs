@@ -7,8 +7,9 @@ use crate::Placement;
 use crate::decision::{Decision, Destination};
 use crate::state::Running;
 
-/// A new standby starts with no copy. So an owner's standbys are evened out only while less than
-/// this much of its text is unmirrored, and only if they differ by twice as much.
+/// Changing a stream's standby discards its copy, so changes are limited. An owner's streams get
+/// new standbys to even out load only while fewer than this many of its tokens are unmirrored, and
+/// only if the imbalance is over twice this many.
 const UNMIRRORED_TOKENS: u64 = 8_000;
 
 impl Plan<'_> {
@@ -41,8 +42,9 @@ impl Plan<'_> {
         is_uneven && load.available && load.unmirrored < UNMIRRORED_TOKENS
     }
 
-    /// What an anchor is sent by all owners counts too. They would else all pick the emptiest, whose
-    /// traffic would then grow with their number.
+    /// The best standby for a stream of `owner`: the other anchor with the least burden. The copies
+    /// that an anchor gets from all owners count too. Otherwise every owner would pick the emptiest
+    /// anchor, whose traffic would then grow with the size of the cluster.
     fn standby_for(&self, owner: AnchorId) -> Option<AnchorId> {
         let received = |standby| -> u64 {
             self.loads.anchors.values().filter_map(|it| it.copies.get(&standby)).sum()
@@ -51,7 +53,8 @@ impl Plan<'_> {
         others.min_by_key(|&standby| self.burden(owner, standby) + received(standby) / 2)
     }
 
-    /// What `standby` would have to import if `owner` died, and half of the text that it holds.
+    /// How costly it would be for `standby` to take over from `owner`, in tokens: all the copies
+    /// that it would have to import, plus half the context of its own streams.
     fn burden(&self, owner: AnchorId, standby: AnchorId) -> u64 {
         let copies = self.loads.anchors[&owner].copies.get(&standby).copied().unwrap_or(0);
         self.loads.anchors[&standby].holding.context / 2 + copies

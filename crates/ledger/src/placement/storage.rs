@@ -1,12 +1,13 @@
 //! Whether the ledger has room to store a new stream.
 //!
-//! A stream is charged to its account from its admission, for the most that it can come to store,
-//! and after its end for what it does store. An account may hold up to twice the room that is still
-//! free, so one alone can fill two thirds. Beyond that, each of its new streams takes the place of
-//! its own oldest finished ones, and is refused if it has none. Another key's are never touched.
+//! While a stream runs, its account is charged for the most that it could come to store. After it
+//! ends, the account is charged for what it does store. An account may hold up to twice the room
+//! that is still free, so one alone can fill two thirds. Beyond that, each of its new streams takes
+//! the place of its own oldest finished ones, and is refused if it has none. No other key's streams
+//! are dropped to make room.
 //!
-//! Anyone can use many addresses, so all patrons together have the share of one key. Among them, the
-//! address that holds most gives way.
+//! Anyone can use many addresses, so all patrons together have the share of one key. When they
+//! exceed it, finished streams are dropped from the address that holds most.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,7 +21,8 @@ use crate::{Settings, StreamRequest};
 
 /// An account may hold this many times the room that is still free.
 const SHARE_OF_FREE_ROOM: u64 = 2;
-/// Room comes back as streams end and grow old, which takes seconds.
+/// The refusal when storage is full. Room comes back only as streams end and grow old enough to
+/// drop, so the client is told to wait several seconds.
 const FULL: Refusal = Refusal::Full { retry_after: Duration::from_secs(5) };
 
 /// What accounts are charged, allowing for the decisions of the round so far.
@@ -68,7 +70,8 @@ impl<'a> Storage<'a> {
         }
         let held = self.running.of_group(account) + self.ended.of_group(account);
         let free = self.capacity.saturating_sub(self.running.total() + self.ended.total());
-        // Every byte that the account takes also lowers its share, and every byte dropped raises it.
+        // The account may hold twice what is free. Each byte that it takes raises what it holds by
+        // one and lowers that limit by two, hence the factor `parts`.
         let excess = (held + wanted * parts).saturating_sub(free * SHARE_OF_FREE_ROOM);
         if excess == 0 {
             return Ok(None);
@@ -77,7 +80,8 @@ impl<'a> Storage<'a> {
             true => self.ended.largest(AccountId::is_patrons).ok_or(FULL)?,
             false => account,
         };
-        // Others may have lowered its share. It then stops growing, but need not shrink.
+        // Drop no more than the new stream needs. If other accounts have lowered this one's share,
+        // it stops growing but does not have to shrink.
         let bytes = self.whole_streams(payer, excess.div_ceil(parts).min(wanted)).ok_or(FULL)?;
         Ok(Some(Shortfall { payer, bytes }))
     }
@@ -96,7 +100,8 @@ impl<'a> Storage<'a> {
         Some(Decision::Expire { records: Records::EndedStreams, expired })
     }
 
-    /// The size of the fewest of an account's oldest finished streams that come to `bytes`.
+    /// The total size of the account's oldest finished streams, taking just enough of them to free
+    /// `bytes`. `None` if it does not have enough that may be dropped.
     fn whole_streams(&self, account: AccountId, bytes: u64) -> Option<u64> {
         let given_up = self.given_up.get(&account).copied().unwrap_or(0);
         let finished = self.state.ended().of(account).map(|(_, entry)| entry);

@@ -1,19 +1,20 @@
 //! Finding the stream that crashes every anchor that runs it, without blaming any other.
 //!
 //! Each stream counts the owners that have crashed since its last token. A count alone proves
-//! nothing, since the anchors may be crashing for another reason, and since the streams that share
-//! an anchor with a deadly one crash with it. So the leader tests a stream before it gives up on it:
+//! nothing, since the anchors may be crashing for another reason, and since harmless streams crash
+//! along with the guilty one when they share its anchor. So the leader tests a stream before it
+//! gives up on it:
 //!
 //! | crashes | how the stream is placed next |
 //! |---|---|
 //! | up to 2 | like any other |
-//! | 3 | on an anchor that runs no other suspect, which tells the suspects apart |
+//! | 3 | on an anchor that runs no other suspect, so that another crash points to one stream |
 //! | 4 and 5 | the same, and only after the cluster has stayed up for a while without it |
 //! | 6 | it is ended with an error |
 //!
-//! That while is twice as long as the cluster had stayed up when the stream's last owner crashed.
-//! Crashes that have another cause go on during it, so the stream just waits until they stop. One
-//! token clears its count.
+//! That wait is twice as long as the cluster had gone without a crash when the stream's last owner
+//! crashed. If the crashes have another cause, they continue during the wait, so the stream keeps
+//! waiting until they stop and is not blamed. One new token resets its count to zero.
 
 use std::time::Duration;
 

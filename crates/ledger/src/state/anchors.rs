@@ -40,15 +40,15 @@ pub(crate) struct Anchor {
     /// Whether this session follows the eviction of the same process.
     pub after_eviction: bool,
     pub cache_tokens: u64,
-    /// Counts its joins and heartbeats.
+    /// How many joins and heartbeats of this anchor have been applied.
     pub heartbeats: u64,
-    /// When the latest of them was applied.
+    /// When its latest join or heartbeat was applied, by the ledger's clock.
     pub heard: Duration,
     pub load: Load,
     pub peers: PeerSupply,
     pub streams: BTreeSet<StreamId>,
-    /// Counts the changes to its streams, their epochs and their standbys, so that a reader need
-    /// look only after one.
+    /// Goes up whenever this anchor's streams, their epochs or their standbys change. A reader
+    /// needs to look at the streams again only when it has.
     pub revision: u64,
 }
 
@@ -125,13 +125,15 @@ impl AnchorTable {
             (Some(anchor), AnchorChange::Forget) if anchor.streams.is_empty() => {
                 self.0.remove(&id);
             }
-            // It was resumed while it was being removed, and its streams have yet to move.
+            // An operator resumed the anchor while it was being removed, so it may still have
+            // streams and cannot be forgotten yet.
             (Some(_), AnchorChange::Forget) => return Err(AdminError::Unavailable),
         }
         Ok(())
     }
 
-    /// Has an anchor look at its streams again, and returns its new revision.
+    /// Raises an anchor's revision, which makes it look at its streams again. Returns the new
+    /// revision.
     pub(super) fn revise(&mut self, anchor: AnchorId) -> u64 {
         let anchor = self.get_mut(anchor);
         anchor.member.streams = anchor.streams.len() as u32;

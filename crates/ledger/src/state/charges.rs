@@ -4,7 +4,7 @@ use imbl::OrdMap;
 use protocol::AccountId;
 use serde::{Deserialize, Serialize};
 
-/// Bytes by account. Its clones share their memory.
+/// The bytes charged to each account. Cloning is cheap, since clones share their memory.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Charges {
     accounts: OrdMap<AccountId, u64>,

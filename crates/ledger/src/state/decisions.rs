@@ -1,4 +1,5 @@
-//! Recording the leader's decisions. One whose premise no longer holds is skipped.
+//! Applies the leader's decisions to the state. A decision is skipped if what it was based on has
+//! changed since it was made.
 
 use protocol::serving::End;
 use protocol::{AnchorId, Epoch, Privacy, StreamId};
@@ -22,7 +23,7 @@ impl State {
         Outcome::Recorded
     }
 
-    /// `None` if the decision was skipped.
+    /// Applies one decision. Returns `None` if it was skipped.
     fn record(&mut self, decision: Decision, events: &mut Vec<Event>) -> Option<()> {
         match decision {
             Decision::Admit { stream, to } => self.admit(stream, to)?,
@@ -100,7 +101,8 @@ impl State {
         self.running.get_mut(&stream).filter(|stream| stream.epoch == epoch)
     }
 
-    /// The owner must be alive.
+    /// Checks a destination against the present state. Returns `None` if its owner is no longer
+    /// alive.
     fn check_destination(&self, mut to: Destination) -> Option<Destination> {
         self.anchors.session(to.placement.owner)?;
         to.placement.standby = self.check_standby(to.placement.owner, to.placement.standby);

@@ -1,4 +1,4 @@
-//! One stream's record, and the rule by which it grows.
+//! One stream's record in the ledger, and the rules for appending tokens to it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,7 +13,7 @@ use crate::StreamRequest;
 use crate::decision::Destination;
 use crate::request::{BodyDigest, STREAM_BYTES, reply_bytes};
 
-/// Where a stream runs, and where it would go on.
+/// Which anchor runs a stream, and which would take it over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
     /// The anchor that runs it.
@@ -31,20 +31,21 @@ pub(crate) struct Running {
     pub cached_at: Option<AnchorId>,
     /// The standby has caught up with its KV cache.
     pub mirrored: bool,
-    /// The anchors that have been its owner or its standby, and how many tokens' KV blocks each had by
-    /// then. They keep those in host memory, even through a crash.
+    /// The anchors that have been its owner or its standby, each with the number of tokens for
+    /// which it then had KV blocks. They keep those blocks in host memory, even through a crash.
     pub earlier_copies: BTreeMap<AnchorId, u64>,
     /// Its owner's session has ended, and it needs a new owner.
     pub orphaned: bool,
     pub epoch: Epoch,
     pub reply: Vec<Token>,
-    /// As long as the reply, or empty. A snapshot shares them, since they can be large.
+    /// One entry for each token of the reply, or none if the request did not ask for them. They can
+    /// be large, so snapshots share them.
     pub logprobs: Vector<Logprobs>,
-    /// As long as the reply, or empty.
+    /// One entry for each token of the reply, or none if the request did not ask for them.
     pub origins: Vec<Origin>,
-    /// Set until the first token of its epoch.
+    /// Set while the stream waits for its first token under the present owner.
     pub wait: Option<Wait>,
-    /// When someone was last known to want it.
+    /// When a client was last known to be reading the stream or asking for it.
     pub followed: Duration,
     pub crashes: Crashes,
 }
@@ -53,16 +54,16 @@ pub(crate) struct Running {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Crashes {
     pub count: u32,
-    /// When an anchor had last crashed, at the time that the stream was last moved.
+    /// The time of the cluster's most recent crash, as of when the stream last moved.
     pub(super) calm_since: Duration,
-    /// The time from then until its new owner crashed.
+    /// The time from `calm_since` until the stream's new owner crashed.
     pub interval: Duration,
 }
 
 /// A stream's wait for its first token, or for the first after a migration.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Wait {
-    /// Further migrations do not change this.
+    /// When the wait began. If the stream migrates again before a token comes, this stays the same.
     pub since: Duration,
     /// As in the [`Destination`].
     pub prefill_tokens: u64,
@@ -70,7 +71,7 @@ pub(crate) struct Wait {
     pub revision: u64,
 }
 
-/// What a resume needs of a stream that is over. That does not include its prompt.
+/// A stream that has ended, with only what a resume needs. Its prompt is not kept.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Ended {
     pub body: BodyDigest,
@@ -90,7 +91,7 @@ pub(crate) enum Rejection {
     Alarm(Alarm),
 }
 
-/// What only a fault in an anchor can cause.
+/// An append that cannot be right, and that only a fault in the owning anchor can cause.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Alarm {
     /// Tokens are missing before the append.
@@ -167,7 +168,7 @@ impl Running {
         self.earlier_copies.get(&anchor).copied().unwrap_or(0)
     }
 
-    /// Records who has its KV blocks, before its placement changes.
+    /// Records which anchors have this stream's KV blocks. Call it before the placement changes.
     fn remember_copies(&mut self) {
         let owner = self.wait.is_none().then_some(self.placement.owner);
         let standby = self.placement.standby.filter(|_| self.mirrored);
@@ -203,14 +204,15 @@ impl Running {
         self.begin_epoch(to.prefill_tokens, revision, now);
     }
 
-    /// Fences off every append that is on its way.
+    /// Starts the next epoch, so that appends which the previous owner has already sent are
+    /// refused.
     pub(super) fn begin_epoch(&mut self, prefill_tokens: u64, revision: u64, now: Duration) {
         self.epoch = Epoch(self.epoch.0 + 1);
         let since = self.wait.map_or(now, |wait| wait.since);
         self.wait = Some(Wait { since, prefill_tokens, revision });
     }
 
-    /// Takes all of an append from `anchor`, or none of it.
+    /// Adds an append from `anchor` to the reply, either whole or not at all.
     pub(super) fn append(&mut self, anchor: AnchorId, append: &Append) -> Result<(), Rejection> {
         if append.epoch != self.epoch {
             return Err(Rejection::Stale);
@@ -239,7 +241,8 @@ impl Running {
         let ends_rightly = match append.finish {
             None => length < longest,
             Some((Finish::Length, _)) => length == longest,
-            // A client is promised the end together with the last token.
+            // A reply that stops must say so in the append that has its last token, because clients
+            // are promised the two together.
             Some((Finish::Stop | Finish::InvalidLogits, _)) => {
                 length <= longest && !fresh.is_empty()
             }
@@ -249,7 +252,8 @@ impl Running {
     }
 
     pub(super) fn into_ended(self, end: End) -> Ended {
-        // Copied, since a vector that is shrunk in place leaves a hole behind it in the heap.
+        // Copy the reply to an allocation of the exact size. Shrinking the vector in place would
+        // fragment the heap.
         let reply = self.reply.as_slice().into();
         let opened = Opened { ended: true, ..self.opened() };
         let (logprobs, origins) = (self.logprobs, self.origins.into());

@@ -1,4 +1,5 @@
-//! How many peers each anchor has with each join token that is limited to a number of terminals.
+//! Enforces `--terminals`, the limit on how many peers may be joined with one join token in the
+//! whole cluster. Each anchor claims places for its peers, and the ledger counts them.
 
 use std::collections::BTreeMap;
 
@@ -27,7 +28,8 @@ impl TerminalTable {
         self.0.get(&anchor).cloned().unwrap_or_default()
     }
 
-    /// What `anchor` would get: for each token, no more than the other anchors have left.
+    /// How many places `anchor` would be granted for each token: what it wants, or what the other
+    /// anchors have left if that is less.
     pub(crate) fn available(&self, anchor: AnchorId, claims: &[TerminalClaim]) -> TerminalCounts {
         let granted = claims.iter().map(|claim| {
             let others = self.0.iter().filter(|&(&other, _)| other != anchor);

@@ -1,4 +1,4 @@
-//! A decision that is overtaken before it is applied.
+//! A decision has no effect if the state has changed before it is applied.
 
 use super::*;
 

@@ -48,7 +48,7 @@ fn well_supplied(anchors: u32) -> Cluster {
     cluster
 }
 
-/// The peak, after every stream that it began with has been replaced.
+/// A cluster at peak load, run until every stream that it began with has been replaced.
 fn peak_with_private(anchors: u32, one_in: u128) -> Cluster {
     let (mut cluster, streams) = (well_supplied(anchors), 133 * u128::from(anchors));
     cluster.open_mixed(0..streams, one_in);

@@ -39,7 +39,7 @@ fn a_stopping_anchors_mirrored_streams_move_in_batches_that_are_soon_imported() 
     cluster.open_many(0, 0..399);
     cluster.advance(true);
     cluster.send(2, |heartbeat| heartbeat.intent = Intent::HandOver);
-    // None moves until its owner has finished a pass.
+    // A stream moves only just after its owner has finished a pass.
     for left in [133, 105, 77, 49, 21, 0] {
         cluster.run(2 * TICK, &[0, 1, 2]);
         assert_eq!(cluster.loads()[2], left);

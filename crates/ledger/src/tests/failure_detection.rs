@@ -10,7 +10,8 @@ fn time_to_evict(cluster: &mut Cluster, heard: &[u32]) -> Duration {
     cluster.state.now() - since
 }
 
-/// Anchor 2 is silent for a while, and joins again if it must. Says whether it had to.
+/// Keeps anchor 2 silent for `length`, and has it join again if it was evicted. Returns whether it
+/// was.
 fn stall(cluster: &mut Cluster, length: Duration, restarts: bool) -> bool {
     cluster.run(length, &[0, 1]);
     let evicted = !cluster.alive().contains(&2);

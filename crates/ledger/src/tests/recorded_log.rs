@@ -149,7 +149,7 @@ fn history() -> Vec<Command> {
     round.decisions.push(Decision::Expire { records: Records::EndedStreams, expired });
     cluster.apply(Command::Decide(round));
 
-    // The same again, so that every entry also arrives late.
+    // Apply the whole log a second time, to cover entries that arrive late.
     let log = cluster.log.unwrap();
     let late = log.iter().cloned().flat_map(|command| match command {
         Command::Decide(round) if round.decisions.is_empty() => vec![],

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{CallerId, JoinTokenId};
 
-/// Each bucket of the TTFT histogram ends this many times later than the last.
+/// The upper edge of each bucket of the TTFT histogram is this many times that of the bucket
+/// before.
 const TTFT_BUCKET_RATIO: f64 = 1.1;
 
 /// What is counted. All patrons count as one caller.
