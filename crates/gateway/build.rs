@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::{env, fs, io};
 
-/// The name that each is served by, and where its package keeps it.
+/// For each library file, the name under which it is served and its path in its npm package.
 const LIBRARIES: [(&str, &str); 4] = [
     ("marked.js", "marked/lib/marked.esm.js"),
     ("dompurify.js", "dompurify/dist/purify.es.mjs"),

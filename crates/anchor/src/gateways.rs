@@ -21,14 +21,16 @@ use crate::main_loop::StatusClient;
 
 /// A gateway that reads nothing for this long is disconnected, and can follow its streams afresh.
 const SEND_TIMEOUT: Duration = Duration::from_secs(2);
-/// Well within the time after which a gateway asks a second anchor.
+/// How often a gateway is told that its request is still in the tokenizer. It is well within the
+/// time after which a gateway would ask a second anchor.
 const SAY_WORKING_EVERY: Duration = Duration::from_millis(100);
 /// The most requests of one gateway that may await their answers.
 const MAX_UNANSWERED: usize = 2048;
-/// Far more than can run at once.
+/// The most streams that one gateway may follow. It is far more than can run at once.
 const MAX_FOLLOWS: usize = 65_536;
-/// A full queue of requests says nothing of room, and may hold the resume of an accepted stream.
-/// So it is not answered with `Full`, which would be final: the gateway asks another anchor.
+/// The answer when too many of a gateway's requests are waiting. It is not `Full`, which the client
+/// would get as a 429: the cluster may have room, and the request may be a resume. With
+/// `Unavailable`, the gateway tries another anchor.
 const BUSY: Refusal = Refusal::Unavailable;
 
 /// What all of an anchor's gateways share.
@@ -76,7 +78,8 @@ pub async fn serve(service: Arc<GatewayService>, link: Link) {
     tracing::info!(%reason, "a gateway's link ended");
 }
 
-/// Nothing is queued for a gateway. While it is slow its cursors stand still, and no one else waits.
+/// One gateway's link. No tokens are queued for it: while the gateway is slow, its positions in its
+/// streams stop advancing, and no one else waits.
 struct Connection {
     service: Arc<GatewayService>,
     sender: Sender<ToGateway>,
@@ -116,7 +119,8 @@ impl Connection {
                 }
                 Ok(()) = awaited.changed() => self.send_status(is_serving).await?,
                 Ok(()) = full.changed() => self.send_status(is_serving).await?,
-                // An anchor that does not serve may be far behind.
+                // Pass on the list of anchors only while serving. Otherwise this replica's list may
+                // be out of date.
                 Ok(()) = listings.changed(), if is_serving => {
                     let listings = listings.borrow_and_update().clone();
                     let anchors = listings.into_iter().map(|(id, it)| (id, it.address));

@@ -1,7 +1,8 @@
 //! Keeps this anchor's keyring and the ledger's keys in step.
 //!
-//! `draftmesh secrets` writes a change in a secrets folder, and the keyring takes it from there. It
-//! is committed from here. Every other node then has it from the ledger, and writes it in its folder.
+//! `draftmesh secrets` writes a change to a secrets folder, and this anchor's keyring reads it from
+//! there. This module then commits it to the ledger. Every other node gets it from the ledger, and
+//! writes it to its own folder.
 
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use tokio::time::sleep;
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 
-/// Runs for ever.
+/// Copies changes between the keyring and the ledger, in both directions. Never returns.
 pub(crate) async fn synchronize(keyring: Keyring, ledger: Ledger) {
     let (mut local, mut committed) = (keyring.subscribe(), ledger.grants());
     loop {
@@ -21,7 +22,8 @@ pub(crate) async fn synchronize(keyring: Keyring, ledger: Ledger) {
         let missing: Vec<_> =
             known.iter().filter(|grant| !recorded.covers(grant)).cloned().collect();
         let is_behind = !missing.is_empty();
-        // Before it has joined, its replica may simply not have caught up.
+        // Wait until this anchor has joined. Before that, the ledger may have the change and only
+        // this replica lack it.
         if is_behind && ledger.has_joined() {
             ledger.record_grants(missing).await;
         }

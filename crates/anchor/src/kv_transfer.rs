@@ -1,4 +1,4 @@
-//! Carries KV blocks between anchors. What to copy, and when, is for [`Mirror`] to say.
+//! Sends and receives KV blocks between anchors. [`Mirror`] decides what to copy, and when.
 //!
 //! An anchor dials each one that it has something for, and keeps that link. Everything that happens
 //! on a link comes to the pass loop as an [`Event`], since the loop owns the KV cache.
@@ -28,9 +28,11 @@ use self::links::{Outbox, Pacer};
 use self::metrics::TransferMetrics;
 use crate::now;
 
-/// The link time that one message may take, and so hold up a fetch.
+/// The longest that one message may occupy a link. An urgent fetch waits no longer than this behind
+/// it.
 const BATCH_TIME: Duration = Duration::from_millis(10);
-/// Each link has only a few requests or responses on their way.
+/// The size of the queue of events. It can be small, since each link has only a few messages in
+/// flight.
 const EVENTS: usize = 256;
 
 /// Something for [`KvTransfer::handle`].
@@ -57,7 +59,7 @@ pub struct KvTransfer {
 }
 
 impl KvTransfer {
-    /// Also returns what serves the links that other anchors dial.
+    /// Makes the pass loop's end, and also the handler for links that other anchors dial.
     pub(crate) fn new(
         anchor: AnchorId,
         tokens_per_s: f64,
@@ -89,7 +91,8 @@ impl KvTransfer {
         (transfer, receiving)
     }
 
-    /// Says where a stream is to be mirrored from now on. `None` also when it leaves.
+    /// Sets the anchor to which a stream is mirrored from now on. Pass `None` when the stream
+    /// leaves this anchor.
     pub(crate) fn set_standby(&mut self, stream: StreamId, standby: Option<AnchorId>) {
         self.mirror.set_standby(stream, standby.filter(|_| self.is_enabled));
     }
@@ -151,7 +154,7 @@ impl KvTransfer {
                 self.diallers.spawn(links::dial(anchor, address, links, queue, events));
                 outbox
             });
-            // If the link has failed, an event is on its way.
+            // A failure to send can be ignored: the link has failed, and an event will report that.
             _ = outbox.send((self.egress.send(&request), request));
         }
         for (stream, standby) in self.mirror.take_mirrored() {

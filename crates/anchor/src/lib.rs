@@ -38,21 +38,22 @@ use self::maintenance::Maintenance;
 pub use self::models::Models;
 use self::peers::{DraftModelFile, JoinRules, TerminalLimits};
 
-/// Room for every peer's drafts during a long pass.
+/// The size of the queue of peers' events. It has room for every peer's drafts during a long pass.
 const PEER_EVENTS: usize = 4096;
-/// Lets gateways hear that this anchor has stopped serving, and get its last answers.
+/// A pause before exiting, so that gateways hear that this anchor has stopped serving, and get its
+/// last answers.
 const SHUTDOWN_DELAY: Duration = Duration::from_millis(100);
 
 /// What an anchor is told when it starts.
 #[derive(Clone)]
 pub struct Settings {
-    /// Who it is, who the others are, and the ledger's terms.
+    /// The settings of its ledger replica, including its own id and the other anchors' addresses.
     pub ledger: ledger::Settings,
     /// Where it takes links from gateways and other anchors.
     pub listen: Address,
     /// Where it takes peers.
     pub peer_listen: Address,
-    /// What it shows to other nodes and to peers.
+    /// The certificate that it shows to other nodes and to peers.
     pub identity: Identity,
     /// The join tokens.
     pub keyring: Keyring,
@@ -60,7 +61,7 @@ pub struct Settings {
     pub secrets: Option<secrets::Folder>,
     /// The most peers joined at once.
     pub max_peers: usize,
-    /// What peers may fetch.
+    /// The draft model file that peers may download.
     pub draft_model: Option<Arc<DraftModelFile>>,
     /// What clients call the model.
     pub model_name: String,
@@ -123,7 +124,7 @@ pub enum Error {
         /// How long it was given.
         seconds: u64,
     },
-    /// A part that should run for ever has not. This is a bug.
+    /// A task that should run for ever has ended. This is a bug.
     #[error("a part of the anchor stopped; please report this, with the log")]
     Broken,
 }
@@ -131,7 +132,7 @@ pub enum Error {
 /// A running anchor. Dropping it stops it as a crash would.
 pub struct Anchor {
     ledger: Ledger,
-    /// Each should run for ever, and says why it has not.
+    /// The anchor's tasks. Each should run for ever, and returns an error if it stops.
     parts: JoinSet<Error>,
 }
 
@@ -161,7 +162,8 @@ impl Anchor {
         let tls = settings.identity.acceptor();
         let links = Links::new(network, settings.identity);
         let incoming = links.incoming(link_listener);
-        // The ledger must count room as the KV cache does, or it admits streams that then wait for some.
+        // The ledger must count room in the same blocks as the KV cache. Otherwise it would admit
+        // streams that the cache has no room for.
         let (block_tokens, cache_tokens) = (model.block_tokens() as u64, kv_cache.tokens as u64);
         let cache_tokens = cache_tokens - cache_tokens % block_tokens;
         let mut cache = KvCache::new(fingerprint, model.block_tokens(), kv_cache.tokens)
@@ -245,7 +247,8 @@ impl Anchor {
         tokio::select! {
             biased;
             error = self.ledger.failed() => {
-                // Being removed is a fault only in an anchor that is started again afterwards.
+                // An anchor that is removed while it serves exits normally. It is an error only to
+                // start an anchor that has already been removed.
                 let served = self.ledger.has_joined();
                 if error != replication::Error::Removed || !served {
                     return Err(error.into());
@@ -262,7 +265,8 @@ impl Anchor {
     }
 }
 
-/// An anchor that cannot use the file still works, and keeps its copies in its own memory.
+/// Restores the copies of KV blocks that an earlier run left in shared memory. If the file cannot
+/// be used, the anchor still works, and keeps copies in its own memory.
 fn restore_copies(cache: &mut KvCache, path: &Path, model: Fingerprint) {
     match HostFile::open(path, model) {
         Ok((file, prefixes)) => cache.restore_host_memory(Box::new(file), prefixes, now()),
@@ -307,7 +311,7 @@ async fn take_links(
     }
 }
 
-/// The runtime's clock, which a simulation can own.
+/// The time on tokio's clock, which a simulation can control.
 fn now() -> Instant {
     tokio::time::Instant::now().into_std()
 }

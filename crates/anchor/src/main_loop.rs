@@ -32,11 +32,12 @@ use crate::kv_transfer::{Event, KvTransfer};
 use crate::peers::PeerEvent;
 use crate::{Error, Models, now};
 
-/// How often the gauges are refreshed, and probes are looked after when there are no passes.
+/// How often the gauges are refreshed, and peers' probes are advanced when no passes are running.
 const MAINTENANCE_PERIOD: Duration = Duration::from_millis(100);
 /// The most peer events taken in between two passes, so that no flood can hold up the model.
 const EVENTS_BETWEEN_PASSES: usize = 128;
-/// The longest that the running streams wait while those of a failover are imported.
+/// After a failover, the longest that KV blocks are imported between two passes, so that the
+/// streams already running here keep going.
 const IMPORTS_BETWEEN_PASSES: Duration = Duration::from_millis(100);
 
 /// How an anchor runs its passes.
@@ -123,7 +124,8 @@ impl MainLoop {
             let pass = watchdog.watch(plan.tokens(), self.runner.start(plan));
             self.engine.dispatch(now());
             self.send_jobs();
-            // These exports wait behind the pass, so the model does them while the next is planned.
+            // The exports are queued behind the pass, so the model runs them while the next pass is
+            // being planned.
             self.export_blocks();
             let (output, time) = self.attend_until(pass).await?;
             let progress = self.engine.advance(output, time, now());
@@ -135,7 +137,8 @@ impl MainLoop {
         }
     }
 
-    /// Runs the anchor's own draft model, for as long as that pays, and then plans the next pass.
+    /// Runs the anchor's own draft model for as long as the scheduler finds that worthwhile, and
+    /// then plans the next pass.
     async fn draft_and_plan(&mut self, watchdog: &Watchdog) -> Result<Option<PassPlan>, Error> {
         // While the ledger cannot commit, more tokens would only pile up in memory.
         if self.ledger.is_backlogged() {
@@ -174,7 +177,7 @@ impl MainLoop {
         self.kv_transfer.export(self.engine.kv_cache(), |exports| self.runner.offload(exports));
     }
 
-    /// Takes in what has already arrived, and waits for nothing.
+    /// Handles the events that have already arrived, without waiting for more.
     fn catch_up(&mut self) {
         while let Some(change) = self.ownership.try_recv() {
             self.on_ownership_change(change);
@@ -185,7 +188,7 @@ impl MainLoop {
         }
     }
 
-    /// Sees to peers and the ledger while the model works.
+    /// Handles events from peers and the ledger until `pass` finishes.
     async fn attend_until<T>(&mut self, pass: impl Future<Output = T>) -> T {
         let mut pass = pin!(pass);
         loop {
@@ -197,7 +200,7 @@ impl MainLoop {
         }
     }
 
-    /// Sends what is ready, then sees to the next thing that happens.
+    /// Sends any messages that are ready, and then waits for the next event and handles it.
     async fn attend(&mut self) {
         self.send_jobs();
         tokio::select! {
@@ -289,7 +292,8 @@ impl MainLoop {
         self.ledger.report_load(LoadReport { import_tokens_per_s, ..self.engine.load() });
     }
 
-    /// Says what this anchor's peers are worth, and sends a few to an anchor that is short of them.
+    /// Reports this anchor's peers to the ledger, and sends a few of them to an anchor that is
+    /// short of peers.
     fn share_peers(&mut self) {
         self.engine.set_ticket_key(self.ledger.ticket_key());
         self.ledger.report_peers(self.engine.peer_supply());
@@ -308,7 +312,8 @@ impl MainLoop {
         }
     }
 
-    /// A peer that does not keep up with what it is sent is of no use, and is never waited for.
+    /// Sends a peer a message without waiting. A peer whose queue is full is too slow to be useful,
+    /// and is disconnected.
     fn send(&mut self, peer: PeerId, message: ToPeer) {
         if self.outboxes.get(&peer).is_some_and(|outbox| outbox.try_send(message).is_err()) {
             self.hang_up(peer);

@@ -15,7 +15,7 @@ pub struct Models {
     pub(crate) target: Box<dyn Model>,
     /// The draft model that the anchor runs itself, and any that replace it later.
     pub(crate) draft_models: mpsc::Receiver<Box<dyn BatchDraftModel>>,
-    /// Anchors serve together only if theirs are equal.
+    /// The target's fingerprint. Anchors serve together only if their fingerprints are equal.
     pub(crate) fingerprint: Fingerprint,
     pub(crate) probe_text: ProbeText,
     /// The tokens and the time of each pass that was run to calibrate the scheduler.

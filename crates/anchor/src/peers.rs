@@ -36,13 +36,15 @@ use self::handshake::{Accepted, Admitted};
 pub use self::terminal_limits::TerminalLimits;
 use self::throttle::{SharedLimit, Throttled};
 
-/// Connections that have yet to say Hello. At [`ACCEPT_PRICE`], no flood can replace them all in
-/// less than three quarters of a second.
+/// The most connections that may be waiting to finish their handshake. At the rate that
+/// [`ACCEPT_PRICE`] allows, a flood needs at least three quarters of a second to push out an honest
+/// peer's.
 const MAX_HANDSHAKES: usize = 2048;
-/// Three round trips on a very poor network, with time to spare.
+/// The time allowed for a handshake: three round trips on a very poor network, with time to spare.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
-/// Bounds the work that peers can cause by leaving and coming back.
-/// A full backlog must clear well within a peer's patience, or all in it will have given up.
+/// The shortest average time between two accepted connections, which bounds the work that peers can
+/// cause by reconnecting. It must be short enough that a full backlog clears before the peers in it
+/// time out.
 const ACCEPT_PRICE: Duration = Duration::from_micros(500);
 /// Accepting fails when file descriptors run out, and trying again at once would only spin.
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
@@ -56,7 +58,7 @@ pub struct JoinRules {
     pub tls: Acceptor,
     /// The join tokens.
     pub keyring: Keyring,
-    /// How many peers hold each of those that has a limit.
+    /// How many peers use each join token that is limited to a number of terminals.
     pub terminal_limits: Arc<TerminalLimits>,
     /// The fingerprint of the anchor's tokenizer.
     pub vocabulary: Fingerprint,
@@ -79,14 +81,15 @@ pub enum PeerEvent {
         token: JoinTokenId,
         /// Where its connection comes from. A whole branch may share one address.
         address: IpAddr,
-        /// The most private stream that its join token lets it see.
+        /// The strictest privacy level whose streams its join token lets it see.
         clearance: Privacy,
-        /// What it says that another anchor gave it.
+        /// A ticket that it says another anchor gave it. It has not been checked yet.
         ticket: Option<Ticket>,
         /// Dropping this hangs up, once what it holds has been sent.
         outbox: mpsc::Sender<ToPeer>,
     },
-    /// A draft of a sound shape. Its job, version and tokens may still be anything.
+    /// A draft that is within the protocol's size limits. Its job, version and tokens have not been
+    /// checked yet.
     Drafted {
         /// Who sent it.
         peer: PeerId,
@@ -153,7 +156,8 @@ impl From<tungstenite::Error> for CloseReason {
 struct PeerServer {
     rules: JoinRules,
     slots: Arc<Semaphore>,
-    /// As many may wait for the draft model as may join, and neither kind crowds out the other.
+    /// Limits the connections that download the draft model. They are counted separately from
+    /// joined peers, so neither kind can crowd out the other.
     downloads: Semaphore,
     shared_limit: SharedLimit,
     events: mpsc::Sender<PeerEvent>,
@@ -233,14 +237,14 @@ impl PeerServer {
         io: Box<dyn Io>,
         place: PendingConnection,
     ) -> Result<Accepted, CloseReason> {
-        // Beneath TLS, so that padding and records with nothing in them are paid for too.
+        // Throttle beneath TLS, so that padding and empty TLS records count against the limit too.
         let io = Throttled::new(io, self.shared_limit.allowance());
         let handshake = timeout(HANDSHAKE_TIMEOUT, handshake::admit(io, &self.rules, &self.slots));
         let admitted = place.during(handshake).await.and_then(Result::ok);
         admitted.unwrap_or(Err(CloseReason::SlowHandshake))
     }
 
-    /// Sees a connection through from the end of its handshake to its own end.
+    /// Serves a connection from the end of its handshake until it closes.
     async fn attend(
         self: Arc<Self>,
         peer: PeerId,
@@ -281,7 +285,8 @@ impl PeerServer {
             reason = connection::hold(socket, unparsed, peer, outgoing, self) => reason,
         };
         self.count(peer, reason);
-        // The slot is kept until the pass loop can be told, which bounds the tasks that wait here.
+        // Keep the peer's slot until the pass loop has been told that it left. That bounds the
+        // number of tasks that can wait here.
         if let Ok(room) = self.events.reserve().await {
             drop(slot);
             room.send(PeerEvent::Left { peer });

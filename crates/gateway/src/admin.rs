@@ -1,4 +1,5 @@
-//! The operator's API. `overview` says how things stand, and `history` how they got there.
+//! The operator's API, which the dashboard reads. `overview` gives the cluster's present state, and
+//! `history` its last day.
 
 mod events;
 mod history;
@@ -25,12 +26,12 @@ use self::monitor::unix_seconds;
 use crate::state::Gateway;
 use crate::{ApiError, Operator};
 
-/// Longer than any peer's name.
+/// The longest search for a peer's name. No peer's name is as long.
 const MAX_SEARCH_BYTES: usize = 256;
 
 #[derive(Deserialize)]
 pub(crate) struct Search {
-    /// A part of the names of the peers to list.
+    /// List only the peers whose names contain this.
     #[serde(default)]
     peer: String,
 }
@@ -66,12 +67,13 @@ pub(crate) async fn history(
     Ok(([(header::CACHE_CONTROL, "no-store")], Json(span)))
 }
 
-/// Samples the service for as long as it is polled. `name` is this gateway's.
+/// Adds a sample to the history every few seconds, until the future is dropped. `name` is this
+/// gateway's name.
 pub(crate) async fn sample(gateway: Arc<Gateway>, name: String) {
     let (started, mut ticks) = (Instant::now(), interval(SAMPLE_EVERY));
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let metrics = &gateway.upstream.metrics;
-    // An anchor would look down while its link was still being made.
+    // Wait for a link to an anchor first, or the first sample would show every anchor as down.
     gateway.upstream.model().await.ok();
     sleep(Duration::from_secs(1)).await;
     ticks.reset_immediately();
@@ -93,8 +95,9 @@ pub(crate) async fn sample(gateway: Arc<Gateway>, name: String) {
     }
 }
 
-/// Whether the chat page should speak of peers. A cluster's first peers join between two samples,
-/// so a "no" is checked with the anchors, though at most once a second however many pages ask.
+/// Whether the cluster has peers, in which case the chat page warns that they can read the chat.
+/// The first peers may have joined since the last sample, so a "no" is checked with the anchors,
+/// though at most once a second however many pages ask.
 pub(crate) async fn has_peers(gateway: &Gateway) -> bool {
     {
         let mut monitor = gateway.monitor();

@@ -17,7 +17,7 @@ use crate::limits::request_kind::RequestKind;
 use crate::openai::headers::bearer_token;
 use crate::state::Gateway;
 
-/// Someone who sent a valid API key, or a patron where patrons are let in.
+/// Someone who sent a valid API key, or a patron if the gateway runs with `--patrons`.
 #[derive(Clone)]
 pub(crate) struct Caller {
     pub(crate) id: CallerId,
@@ -76,13 +76,14 @@ impl FromRequestParts<Arc<Gateway>> for Operator {
     }
 }
 
-/// The request's API key, or all the patrons as one caller. It is charged to no quota.
+/// Identifies who sent the request, without charging any quota: its API key, or one id that stands
+/// for all patrons.
 pub(crate) fn key_or_patrons(request: &Parts, gateway: &Gateway) -> Option<CallerId> {
     let patron = patrons::caller(request).filter(|_| gateway.patrons).map(CallerId::account);
     patron.or_else(|| Some(find_grant(request, gateway, Kind::ApiKey)?.caller()))
 }
 
-/// What the request's key is granted, if it is of this `kind`.
+/// The grant for the request's key, if that key is in force and of this `kind`.
 pub(crate) fn find_grant(request: &Parts, gateway: &Gateway, kind: Kind) -> Option<Arc<Grant>> {
     gateway.keys.find(kind, bearer_token(request)?)
 }

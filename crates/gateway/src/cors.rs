@@ -5,11 +5,12 @@ use std::time::Duration;
 use axum::http::{HeaderName, HeaderValue, Method, Uri, header};
 use tower_http::cors::{AllowHeaders, AllowOrigin, CorsLayer};
 
-/// Stands for this machine's own pages, on any port.
+/// In `--allow-origins`, this stands for pages that are served from this machine, on any port.
 const LOCALHOST: &str = "localhost";
 const PREFLIGHT_LIFE: Duration = Duration::from_secs(600);
 
-/// Keys are sent in a header and never in a cookie, so credentials are not allowed.
+/// The CORS rules for these origins. They do not allow credentials, since keys are sent in a header
+/// and never in a cookie.
 pub(crate) fn layer(origins: Vec<String>) -> CorsLayer {
     let ours = ["x-draftmesh-seed", "x-draftmesh-anchor"].map(HeaderName::from_static);
     CorsLayer::new()

@@ -60,7 +60,8 @@ pub struct Settings {
     pub listen: Address,
     /// Where some of the anchors take links. The gateway learns of the rest from them.
     pub anchors: Vec<Address>,
-    /// The cluster that they must be of. If none is given, it is the first that serves.
+    /// The cluster that those anchors must belong to. If none is given, the gateway adopts the
+    /// first cluster that serves it.
     pub cluster: Option<ClusterId>,
     /// The API keys and the operator's key.
     pub keys: Keyring,
@@ -76,7 +77,7 @@ pub struct Settings {
     pub behind_proxy: bool,
     /// Pages of these origins may call the API. `localhost` stands for any port, and `*` for all.
     pub allowed_origins: Vec<String>,
-    /// Beyond this many, each new client takes the place of an idle one.
+    /// The most client connections. Beyond this many, each new one takes the place of an idle one.
     pub max_connections: usize,
     /// How long running replies may take to finish once the gateway is told to stop.
     pub drain: Duration,
@@ -105,7 +106,8 @@ impl Settings {
 
 /// Serves clients until `stop` resolves and their replies have finished. Fails if it cannot listen.
 ///
-/// The registry is filled at once, so that it can be served while the gateway runs.
+/// The metrics are registered before this returns, so that the registry can be served while the
+/// gateway runs.
 pub fn run<Stop: Future<Output = ()>>(
     settings: Settings,
     network: Arc<dyn Network>,

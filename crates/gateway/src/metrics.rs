@@ -60,7 +60,8 @@ impl Metrics {
     }
 }
 
-/// The dashboard's counters, since this gateway started. Prometheus is not given them, since they name keys.
+/// The dashboard's counters, since this gateway started. They are not exported to Prometheus,
+/// because they identify API keys.
 #[derive(Default)]
 pub(crate) struct UseCounters(Mutex<Counts>);
 

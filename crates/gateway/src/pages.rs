@@ -22,7 +22,7 @@ macro_rules! ours {
     ($($name:literal),*) => { [$(($name, include_str!(concat!("../pages/", $name)))),*] };
 }
 
-/// `build.rs` puts these in place.
+/// Includes a file that `build.rs` has put in the build's output folder.
 macro_rules! built {
     ($($name:literal),*) => { [$(($name, include_str!(concat!(env!("OUT_DIR"), "/", $name)))),*] };
 }
@@ -50,8 +50,8 @@ const ASSETS: &[(&str, &str)] = &ours![
 const LIBRARIES: &[(&str, &str)] = &built!["marked.js", "dompurify.js", "uplot.js", "uplot.css"];
 const LANGUAGES: &str = include_str!(concat!(env!("OUT_DIR"), "/languages.json"));
 
-/// Nothing inline and nothing from elsewhere. With `trusted-types`, the browser lets only DOMPurify
-/// turn a string into markup.
+/// The pages' content security policy. It allows no inline script or style, and nothing from
+/// another origin. With `trusted-types`, the browser lets only DOMPurify turn a string into markup.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
     connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
     require-trusted-types-for 'script'; trusted-types dompurify";
@@ -85,9 +85,10 @@ fn headers(content_type: &'static str) -> [(HeaderName, &'static str); 6] {
         (header::CONTENT_SECURITY_POLICY, POLICY),
         (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
         (header::REFERRER_POLICY, "no-referrer"),
-        // Looking up the host of a link in a reply would tell that host of the reply.
+        // If the browser looked up the host of a link in a reply, that host would learn something
+        // of the reply.
         (header::X_DNS_PREFETCH_CONTROL, "off"),
-        // Nor may Back bring the last patron's page out of a cache.
+        // The browser's Back button must not bring the last patron's page out of a cache.
         (header::CACHE_CONTROL, "no-store"),
     ]
 }
@@ -99,7 +100,8 @@ async fn logo(State(gateway): State<Arc<Gateway>>) -> Response {
     }
 }
 
-/// All that the chat page needs before it can draw itself. The system prompt is not among it.
+/// The settings that the chat page needs before it can draw itself. They do not include the system
+/// prompt.
 async fn settings(State(gateway): State<Arc<Gateway>>, request: Parts) -> impl IntoResponse {
     let Assistant { name, greeting, erase_after, .. } = &gateway.assistant;
     let mut languages: BTreeMap<String, BTreeMap<String, String>> =

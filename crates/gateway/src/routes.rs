@@ -17,7 +17,7 @@ use crate::openapi::openapi;
 use crate::state::Gateway;
 use crate::{ApiError, admin, cors, pages};
 
-/// The paths of the API. Tests hold the OpenAPI document to them, and to their answers.
+/// The paths of the API. Tests check that the OpenAPI document describes each path and its answers.
 fn documented() -> Vec<(&'static str, MethodRouter<Arc<Gateway>>)> {
     vec![
         ("/health", get(health)),
@@ -49,7 +49,8 @@ pub(crate) fn router(gateway: Arc<Gateway>, metrics: Arc<Metrics>, origins: &[St
         .route("/operator/keys", get(admin::keys::list).post(admin::keys::add))
         .route("/operator/keys/{name}", delete(admin::keys::revoke))
         .merge(pages::router())
-        // Or it would pass for a response's id, and clients that probe for it would get 405.
+        // Without this route, `compact` would be taken for a response's id, and clients that test
+        // for the endpoint would get 405 and not 404.
         .route("/v1/responses/compact", post(unknown_path))
         .fallback(unknown_path)
         .method_not_allowed_fallback(wrong_method)

@@ -26,7 +26,8 @@ use crate::limits::connections::{ClientConnection, ConnectionLimits};
 use crate::metrics::Metrics;
 use crate::{ApiError, Settings};
 
-/// Also how long an idle connection is kept.
+/// How long a client has to send a request's headers. An idle connection is closed after the same
+/// time.
 const HEADER_TIME_LIMIT: Duration = Duration::from_secs(30);
 /// A client that takes no byte for this long is disconnected.
 const STALL_TIME_LIMIT: Duration = Duration::from_secs(60);
@@ -151,7 +152,7 @@ async fn serve_http(
     let service = service_fn(move |mut request: Request<_>| {
         request.extensions_mut().insert(client.clone());
         let (guard, answer) = (client.begin_request(), router.call(request));
-        // The request lasts as long as the response's body.
+        // Keep the request counted as in progress until its response's body has been sent.
         let with_guard = move |error| {
             let _held = &guard;
             error
@@ -162,7 +163,8 @@ async fn serve_http(
         .timer(TokioTimer::new())
         .header_read_timeout(HEADER_TIME_LIMIT)
         .max_buf_size(BUFFER_BYTES)
-        // The date would be the gateway's only use of the real clock.
+        // Send no `Date` header. It would be the gateway's only use of the real clock, which a
+        // simulation cannot control.
         .auto_date_header(false)
         .serve_connection(TokioIo::new(io), service);
     Ok(shutdown.watch(connection).await?)

@@ -44,7 +44,7 @@ impl Gateway {
         self.monitor.lock().expect("no holder panics")
     }
 
-    /// The name of the model being served, provided that it is the one `wanted`.
+    /// The name of the model that is served. Fails if `wanted` names a different one.
     pub(crate) async fn model(&self, wanted: Option<&str>) -> Result<String, ApiError> {
         let served = self.upstream.model().await?;
         if wanted.is_some_and(|wanted| wanted != served && wanted != ANY_MODEL) {

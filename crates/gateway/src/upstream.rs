@@ -34,7 +34,8 @@ use crate::metrics::Metrics;
 
 /// How long a new request waits for a quorum: several elections' worth.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(4);
-/// How often gaps are repaired and unawaited requests forgotten.
+/// How often the gateway asks again for tokens that it missed, and forgets requests that no client
+/// waits for.
 const SWEEP_EVERY: Duration = Duration::from_millis(100);
 
 /// How a client reads the stream that it opens. Only the gateway needs to know this.
@@ -69,12 +70,14 @@ impl Upstream {
             ids_made: AtomicU64::new(0),
             requests_sent: AtomicUsize::new(0),
             metrics,
-            // Every client's open, follow and cancel may fall on one anchor at once.
+            // Large enough for the case that every client's open, follow and cancel go to one
+            // anchor at once.
             outbox_capacity: 4 * settings.max_connections,
         }
     }
 
-    /// Keeps a link to each of `anchors`, and to all that they name, for as long as the result is kept.
+    /// Keeps a link to each of `anchors`, and to every other anchor that they list, until the
+    /// result is dropped.
     pub(crate) fn connect(self: &Arc<Self>, links: &Links, anchors: &[Address]) -> JoinSet<()> {
         let mut tasks = JoinSet::new();
         for (index, address) in anchors.iter().enumerate() {
@@ -106,7 +109,8 @@ impl Upstream {
         self.router().is_full()
     }
 
-    /// What the anchors that answer are waiting for: of all their reasons, the nearest to the cause.
+    /// What the anchors are waiting for, if they cannot serve. If they give several reasons, this
+    /// is the one closest to the root cause.
     pub(crate) fn awaited(&self) -> Option<Awaited> {
         self.router().awaited()
     }
@@ -172,7 +176,8 @@ impl Upstream {
         Ok(reply)
     }
 
-    /// Reads from its start a stream that an action has found. Leaving does not cancel it.
+    /// Reads an existing stream again from its start. Dropping the reader does not cancel the
+    /// stream.
     pub(crate) fn reread(
         self: &Arc<Self>,
         stream: StreamId,
@@ -192,7 +197,7 @@ impl Upstream {
         }
     }
 
-    /// Acts on a stream, and says what the ledger then holds of the stream.
+    /// Finds, cancels or erases a stream, and returns what the ledger then holds of it.
     pub(crate) async fn act(
         &self,
         stream: StreamId,
@@ -232,12 +237,14 @@ impl Upstream {
     }
 }
 
-/// The stream that a caller's idempotency key names. No other caller can name it.
+/// The id of the stream for a caller's idempotency key. Another caller who uses the same key gets a
+/// different id.
 pub(crate) fn keyed_stream(caller: CallerId, key: &[u8]) -> StreamId {
     stream_id("draftmesh keyed stream", caller.0, key)
 }
 
-/// An id that cannot be worked out without `scope` and `name`, and does not give them away.
+/// Derives a stream id by a one-way hash. The id cannot be computed without `scope` and `name`, and
+/// does not reveal them.
 pub(crate) fn stream_id(kind: &str, scope: u64, name: &[u8]) -> StreamId {
     let mut hasher = blake3::Hasher::new_derive_key(kind);
     let mut id = [0; 16];

@@ -1,4 +1,4 @@
-//! A bounded queue in front of a few threads, which accounts get in round-robin order.
+//! A bounded queue for a few worker threads, in which accounts take turns.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -21,8 +21,8 @@ struct Occupancy {
 
 struct Share {
     taken: usize,
-    /// Lets no more of an account's work wait for the threads than could run on them, so that the
-    /// rest of it stands in no one else's way.
+    /// Limits how much of this account's work waits for the threads to as much as they could run at
+    /// once. The rest waits here, so it is not ahead of any other account's.
     in_flight: Arc<Semaphore>,
 }
 
@@ -34,7 +34,7 @@ struct Place<'a> {
 }
 
 impl FairQueue {
-    /// Holds this many `places`, of which `width` are worked on at once.
+    /// A queue with room for `places` pieces of work, of which `width` run at once.
     pub(super) fn new(places: usize, width: usize) -> Self {
         let (threads, occupancy) = (Semaphore::new(width), Mutex::default());
         Self { places, width_per_account: width, threads, occupancy }
@@ -58,7 +58,8 @@ impl FairQueue {
         Some(work.await)
     }
 
-    /// An account may take as many places as it leaves free: half of them, if it is alone.
+    /// Takes a place in the queue, if the account holds no more than are still free. So one account
+    /// alone can take half of them.
     fn enter(&self, account: AccountId) -> Option<Place<'_>> {
         let mut occupancy = self.occupancy();
         if occupancy.accounts.get(&account).map_or(0, |share| share.taken)

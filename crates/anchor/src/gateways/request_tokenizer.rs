@@ -43,7 +43,8 @@ pub struct RequestTokenizer {
     /// trial that is running takes a process.
     quick_trials: FairQueue,
     full_trials: FairQueue,
-    /// Patrons' addresses take turns here, for the one key's share of quick trials that all have.
+    /// All patrons together have one key's share of the quick trials. Their addresses take turns
+    /// for that share in this queue.
     patrons_trials: FairQueue,
 }
 
@@ -79,7 +80,7 @@ impl RequestTokenizer {
         let opening = Arc::new(opening);
         let tokenized = queue.run(opening.account, self.tokenize(opening.clone())).await;
         let (request, common_tokens) = tokenized.unwrap_or(Err(BUSY))?;
-        // A stream that can only be resumed had its trial when it began.
+        // A resume needs no trial: its grammar was tried when the stream began.
         if !opening.resuming && Trial::is_needed(&request, &*self.tokenizer) {
             self.try_grammar(&opening, &Arc::new(request.clone())).await?;
         }
@@ -132,7 +133,7 @@ impl RequestTokenizer {
         })
     }
 
-    /// Serves `/tokenize` and `/detokenize`, whose texts no context bounds.
+    /// Serves `/tokenize` and `/detokenize`. Their texts may be longer than the model's context.
     pub(super) async fn run(
         &self,
         account: AccountId,
@@ -168,7 +169,8 @@ impl RequestTokenizer {
     }
 }
 
-/// How many of the prompt's first tokens follow from the operator's system prompt alone.
+/// How many of the prompt's first tokens depend only on the operator's system prompt, and so may be
+/// shared between patrons.
 fn common_tokens(opening: &OpenStream, prompt: &[Token], tokenizer: &dyn Tokenizer) -> u32 {
     let shares = opening.operator_prompt && opening.cache_salt.is_none();
     let Some(system) = opening.chat.messages.first().filter(|_| shares) else { return 0 };

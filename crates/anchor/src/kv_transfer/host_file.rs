@@ -21,16 +21,18 @@ use protocol::{BlockDigest, StreamId};
 use rustix::fs::OFlags;
 use speculation::BlockStore;
 
-/// A file that no process has written for this long holds only streams that have gone on elsewhere.
+/// A file that has not been written for this long is of no use, since its streams have continued on
+/// other anchors.
 const STALE_AFTER: Duration = Duration::from_secs(300);
-/// The size of the preamble and of each header. Each is a hash, and then what was hashed.
+/// The size of the preamble and of each header. Each begins with a hash of the rest, by which a
+/// partly written one is recognised.
 const RECORD_BYTES: usize = 160;
 const HASH_BYTES: usize = 16;
 
 /// A block's stream, its index there, its digest, its parent's digest, and its checksum.
 type Header = (StreamId, usize, BlockDigest, Option<BlockDigest>, [u8; 32]);
 
-/// The blocks that each stream begins with.
+/// For each stream, the digests of its first blocks that are in the file, in order.
 pub(crate) type Prefixes = BTreeMap<StreamId, Vec<BlockDigest>>;
 
 /// An open file. Dropping this deletes it, so only a crash leaves one behind.
@@ -42,7 +44,7 @@ pub(crate) struct HostFile {
     block_bytes: usize,
     /// Each block's slot and checksum.
     slots: HashMap<BlockDigest, (u64, [u8; 32])>,
-    /// The slots that are free are these, and all from `end` on.
+    /// The free slots below `end`. All slots from `end` on are free too.
     free: Vec<u64>,
     end: u64,
     /// Blocks for which the file system had no room.
@@ -89,7 +91,8 @@ impl HostFile {
         RECORD_BYTES as u64 + slot * (RECORD_BYTES + self.block_bytes) as u64
     }
 
-    /// The header goes last, so a crash in the middle leaves a free slot.
+    /// Writes a block into a slot. The header is written last, so a crash in the middle leaves the
+    /// slot free.
     fn write(&mut self, slot: u64, block: &Block, parent: Option<BlockDigest>) -> io::Result<()> {
         let Block { stream, index, digest, copy: BlockCopy { checksum, bytes } } = block;
         if self.block_bytes == 0 {
@@ -120,7 +123,7 @@ impl BlockStore for HostFile {
             return self.overflow[digest].clone();
         };
         let mut bytes = vec![0; self.block_bytes];
-        // If this fails, so will the checksum.
+        // An error can be ignored: the bytes will then fail their checksum.
         _ = self.file.read_exact_at(&mut bytes, self.offset(slot) + RECORD_BYTES as u64);
         BlockCopy { checksum, bytes: bytes.into() }
     }
@@ -141,8 +144,8 @@ impl Drop for HostFile {
     }
 }
 
-/// A block that streams share is filed under only one of them. So each stream's blocks are found by
-/// going back from its last one, parent by parent.
+/// Works out which blocks belong to each stream. A shared block's header names only one of its
+/// streams, so each stream's blocks are found by following parent digests back from its last block.
 fn prefixes(headers: &HashMap<BlockDigest, Header>) -> Prefixes {
     let mut last = BTreeMap::new();
     for &(stream, index, digest, ..) in headers.values() {
@@ -169,7 +172,8 @@ fn unseal(record: &[u8; RECORD_BYTES]) -> Option<&[u8]> {
     blake3::hash(bytes).as_bytes().starts_with(hash).then_some(bytes)
 }
 
-/// Anyone may make files in shared memory, and whoever could write this one could change replies.
+/// Opens and locks the file, and checks that no other user can write it. Any user may create files
+/// in shared memory, and whoever could write this one could change replies.
 fn lock(path: &Path) -> io::Result<File> {
     let mut options = OpenOptions::new();
     options.read(true).write(true).create(true).mode(0o600);
@@ -217,7 +221,7 @@ mod tests {
         BlockCopy::new(&digest(name), vec![name; 300])
     }
 
-    /// Two streams that share block 1, in a file as a crash would leave it after `then`.
+    /// Writes two streams that share block 1, runs `then`, and leaves the file as a crash would.
     fn crashed(folder: &Path, then: impl FnOnce(&mut HostFile)) -> PathBuf {
         let (mut host, _) = HostFile::open(&folder.join("running"), MODEL).unwrap();
         for (stream, index, name) in [(u128::MAX, 0, 1), (u128::MAX, 1, 2), (8, 1, 3)] {

@@ -18,7 +18,7 @@ const REDIAL: Duration = Duration::from_millis(200);
 /// Requests, each with the time at which it may leave. The mirror's window bounds their number.
 pub(super) type Outbox = mpsc::UnboundedSender<(Instant, Request)>;
 
-/// One direction of the anchor's network, which all its links share.
+/// Paces one direction of this anchor's KV traffic to `--link-gbit`. All its links share one pacer.
 #[derive(Clone)]
 pub(super) struct Pacer {
     tokens_per_s: f64,
@@ -37,13 +37,13 @@ impl Pacer {
         }
     }
 
-    /// When a request that is given to the network now will have gone out.
+    /// The time at which a request that is sent now will have left, at the allowed rate.
     pub(super) fn send(&self, request: &Request) -> Instant {
         self.pace(request, |busy_until, now, time| busy_until.max(now) + time)
     }
 
-    /// When one that has just arrived can have come in. It came in as it went out, unless other
-    /// anchors were sending too.
+    /// The time at which a request that has just arrived may be handled, at the allowed rate. That
+    /// is now, unless several anchors were sending at once.
     fn receive(&self, request: &Request) -> Instant {
         self.pace(request, |busy_until, now, time| now.max(busy_until + time))
     }
@@ -117,7 +117,8 @@ impl Receiving {
     }
 }
 
-/// A timer rounds up to the next millisecond, even for a time that has come.
+/// Sleeps until `due`, unless that has passed. A timer would round even a past time up to the next
+/// millisecond.
 async fn until(due: Instant) {
     if due > Instant::now() {
         sleep_until(due).await;

@@ -38,7 +38,8 @@ impl TransferMetrics {
         self.tokens.get_or_create(&[("op", op)]).clone()
     }
 
-    /// The mean speed of all imports so far. Until the first, that of exports stands in for it.
+    /// The mean speed of all imports so far. Before the first import, the speed of exports is used
+    /// instead.
     pub(super) fn import_tokens_per_s(&self) -> f64 {
         let (tokens, seconds) = match self.tokens("imported").get() {
             0 => (self.tokens("exported").get(), self.seconds.get()),

@@ -1,7 +1,7 @@
-//! The anchors' addresses that peers are given, and when this anchor wants no peers.
+//! Which anchors' addresses peers are given, and when this anchor sends its peers elsewhere.
 //!
-//! Every connection is some work for its anchor, whatever the peer is worth. So an anchor that has
-//! far more than the others sends newcomers on to them, and a peer picks a near one among those.
+//! Every connection costs its anchor some work, even if the peer is useless. So an anchor that has
+//! far more connections than the others sends new peers on to them, and each peer picks a near one.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -9,18 +9,19 @@ use std::time::{Duration, Instant};
 use ledger::Member;
 use protocol::{Address, AnchorId, PeerShare};
 
-/// An anchor with no quorum for this long may be the only one that is cut off.
+/// An anchor that has had no quorum for this long lets its peers go, since the other anchors may be
+/// serving without it.
 const STRANDED_AFTER: Duration = Duration::from_secs(5);
 /// An anchor is crowded if it has this many more peers than the others have on average.
 const CROWDED_BY: f32 = 100.0;
 
 pub(super) struct Redirects {
     pub(super) anchor: AnchorId,
-    /// Of the anchors that are at work.
+    /// The peer addresses of the anchors that are available.
     addresses: BTreeMap<AnchorId, Address>,
-    /// What a peer is told as it joins.
+    /// The addresses that a peer is sent when it joins.
     welcome: Vec<Address>,
-    /// Newcomers are sent on to the anchors in their welcome.
+    /// This anchor has too many peers, so new ones are sent on to the anchors in `welcome`.
     crowded: bool,
     useful: Instant,
 }
@@ -96,7 +97,7 @@ mod tests {
         (0..count).map(member).collect()
     }
 
-    /// As anchor 0 sees it, when the available anchors have so many `peers`.
+    /// The redirects of anchor 0, when the available anchors have these numbers of `peers`.
     fn reviewed(members: &[Member], peers: &[u32]) -> (Redirects, bool) {
         let share = |(member, &connected): (&Member, &u32)| {
             let supply = PeerSupply { connected, ..PeerSupply::default() };

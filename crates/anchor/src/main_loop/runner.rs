@@ -20,8 +20,8 @@ pub enum ModelThread {
     Dedicated,
     /// On a thread that shares its core with other programs, and so sleeps between passes.
     Shared,
-    /// In a simulation, where the anchor starts no thread at all. Work takes as long on the runtime's
-    /// clock as the model moves this one.
+    /// In a simulation, where the anchor starts no thread at all. The model advances this clock by
+    /// the time that its work would take, and the runner then sleeps for as long in simulated time.
     Simulated(SimulatedClock),
 }
 
@@ -123,7 +123,8 @@ impl Runner {
         self.submit(|worker| worker.offload(offload))
     }
 
-    /// Frees KV blocks with no pass, so that an idle anchor keeps no text that it has let go.
+    /// Frees KV blocks without running a pass, so that an idle anchor does not keep the text of
+    /// streams that it has released.
     pub(super) fn free(&mut self, work: CacheWork) {
         if !work.is_empty() {
             drop(self.submit(|worker| worker.free(work)));
@@ -154,7 +155,8 @@ impl Runner {
     }
 }
 
-/// The next pass is usually a moment away, and a thread that sleeps may be slow to get its core back.
+/// Takes the next task, and polls for `stay_awake` before it sleeps. The next pass is usually a
+/// moment away, and a thread that sleeps may be slow to get its core back.
 fn next_task(queue: &mpsc::Receiver<Task>, stay_awake: Duration) -> Option<Task> {
     let began = Instant::now();
     while began.elapsed() < stay_awake {

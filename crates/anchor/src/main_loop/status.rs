@@ -1,4 +1,4 @@
-//! The pass loop's account of itself, made only when an operator asks.
+//! The pass loop's part of an anchor's status report. It is put together only when a gateway asks.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
@@ -15,13 +15,15 @@ use tokio::sync::{mpsc, oneshot};
 const ROUNDS: usize = 50;
 /// The most reports made in one round, so that no number of dashboards can slow the passes.
 const ANSWERS_A_ROUND: usize = 8;
-/// As many as can be answered before a gateway stops waiting.
+/// The most requests for a report that may wait. It is as many as can be answered before a gateway
+/// times out.
 const MAX_QUESTIONS: usize = 12 * ANSWERS_A_ROUND;
 
 /// A gateway's report is passed on for this long.
 const GATEWAY_REPORT_LIFE: Duration = Duration::from_secs(60);
 
-/// A part of the names of the peers to list, and where the answer goes.
+/// A request for a report: the text that listed peers' names must contain, and where to send the
+/// answer.
 type Question = (String, oneshot::Sender<WorkReport>);
 
 /// Asks the pass loop what it is doing, and holds what else goes in a report.
@@ -35,7 +37,8 @@ pub struct StatusClient {
 }
 
 impl StatusClient {
-    /// A client, and what the pass loop needs to answer it. `privacy` is the anchor's least.
+    /// Makes a client, and the recorder with which the pass loop answers it. `privacy` is the
+    /// anchor's `--privacy`.
     pub fn new(privacy: Privacy) -> (Self, StatusRecorder) {
         let (ask, questions) = mpsc::channel(MAX_QUESTIONS);
         let client =
@@ -43,8 +46,8 @@ impl StatusClient {
         (client, StatusRecorder { questions, names: BTreeMap::new(), rounds: VecDeque::new() })
     }
 
-    /// A report with nothing of the ledger's in it. It lists only the peers whose names hold
-    /// `named`. `None` if too many are asking at once.
+    /// The anchor's report, without the part about the ledger. It lists only the peers whose names
+    /// contain `named`. `None` if too many requests are waiting.
     pub(crate) async fn report(&self, named: String) -> Option<Report> {
         let (answer, work) = oneshot::channel();
         self.questions.try_send((named, answer)).ok()?;
@@ -70,7 +73,7 @@ impl StatusClient {
     }
 }
 
-/// What the pass loop notes down for no one but the operator.
+/// Records the figures that the pass loop needs only for status reports.
 pub struct StatusRecorder {
     questions: mpsc::Receiver<Question>,
     names: BTreeMap<PeerId, String>,
@@ -93,7 +96,7 @@ impl StatusRecorder {
         }
     }
 
-    /// Answers a few questions, if there are any, and begins a new round.
+    /// Answers a few waiting requests for reports, and begins a new round.
     pub(super) fn close_round(&mut self, engine: &Engine, now: Instant) {
         for _ in 0..ANSWERS_A_ROUND {
             let Ok((named, answer)) = self.questions.try_recv() else { break };
@@ -125,7 +128,8 @@ impl StatusRecorder {
     }
 }
 
-/// Counts every peer, and lists a few of each status, so that no crowd hides one bad peer.
+/// Counts every peer, and lists a few of each status, so that one quarantined peer is listed even
+/// among thousands of good ones.
 fn list_peers<'a>(
     peers: impl Iterator<Item = (&'a str, PeerStats)>,
     named: &str,

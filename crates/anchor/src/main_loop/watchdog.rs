@@ -1,7 +1,7 @@
-//! Gives up on a pass that will never end.
+//! Stops the anchor if its model hangs in a pass.
 //!
-//! The ledger's beats do not come from the model's thread. An anchor whose model has hung would go on
-//! renewing its lease, and keep its streams for ever.
+//! Heartbeats do not come from the model's thread. So without this, an anchor whose model has hung
+//! would still look alive, and would keep its streams for ever.
 
 use std::time::Duration;
 
@@ -10,12 +10,13 @@ use tokio::time::Instant;
 
 use crate::Error;
 
-/// Every pass may take this long,
+/// The time that every pass is allowed, whatever its size.
 const GRACE: Duration = Duration::from_secs(60);
-/// and this many times what the last pass suggests, besides.
+/// A pass is also allowed this many times the duration that the last pass suggests for it.
 const SLACK: u32 = 10;
 
-/// It goes by the last pass and not by the planner's fit, which may be far out for a new kind of pass.
+/// Sets a time limit for each pass. The limit is based on the last pass and not on the scheduler's
+/// cost model, which may be far off for a new kind of pass.
 pub(super) struct Watchdog {
     last_tokens: usize,
     last_time: Duration,
@@ -27,7 +28,7 @@ impl Watchdog {
         Self { last_tokens: 1, last_time: Duration::from_secs(1) }
     }
 
-    /// The outcome of a pass over `tokens`, unless that takes absurdly long.
+    /// Waits for a pass over `tokens`, and fails if it takes far longer than expected.
     pub(super) async fn watch<T>(
         &mut self,
         tokens: usize,
@@ -39,21 +40,22 @@ impl Watchdog {
         Ok(outcome)
     }
 
-    /// The same, but it learns nothing from the time. This is for passes of the anchor's draft model,
-    /// which are quicker than the target's.
+    /// Like `watch`, but does not record how long the pass took. This is for passes of the anchor's
+    /// draft model, which are quicker than the target's.
     pub(super) fn limit<F: Future>(
         &self,
         tokens: usize,
         pass: F,
     ) -> impl Future<Output = Result<F::Output, Error>> + use<F> {
-        // Twice the tokens take at most twice the time, and half of them may take as long.
+        // Assume the worst: a larger pass takes longer in proportion, and a smaller one takes just
+        // as long.
         let growth = tokens.div_ceil(self.last_tokens) as u32;
         let seconds = (GRACE + self.last_time * growth * SLACK).as_secs();
         async move { within_uptime(seconds, pass).await.ok_or(Error::Hung { tokens, seconds }) }
     }
 }
 
-/// The outcome of a copy of a few KV blocks, unless that takes absurdly long.
+/// Waits for a copy of a few KV blocks, and fails if it takes far longer than expected.
 pub(super) async fn watch_copy<T>(copy: impl Future<Output = T>) -> Result<T, Error> {
     let seconds = GRACE.as_secs();
     within_uptime(seconds, copy).await.ok_or(Error::Hung { tokens: 0, seconds })

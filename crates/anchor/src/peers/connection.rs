@@ -1,8 +1,9 @@
 //! Carries one joined peer's messages, both ways, until either side is done.
 //!
-//! A peer is read quickly only for what it was asked: the steps that were ordered, and the answers to
-//! pings. Anything else is dropped here, and makes the anchor stop reading that peer for a while. So
-//! the work that peers can cause follows the jobs that they have, and not their number.
+//! A peer is read quickly only for what it was asked: the steps that were ordered, and the answers
+//! to pings. Anything else is dropped here, and makes the anchor stop reading that peer for a
+//! while. So the work that peers can cause depends on the jobs that the anchor has given out, and
+//! not on how many peers connect.
 
 use std::convert::Infallible;
 use std::sync::atomic::Ordering::Relaxed;
@@ -21,20 +22,25 @@ use super::throttle::UnparsedBytes;
 use super::{CloseReason, PeerEvent, PeerServer, Socket};
 
 const PING_EVERY: Duration = Duration::from_secs(1);
-/// How many pings' time a peer has to answer one.
+/// A peer has this many ping intervals in which to answer a ping.
 const MISSED_PINGS: u32 = 3;
 const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long, and for how many more messages, a dismissed peer is given to hang up too.
+/// After dismissing a peer, how long the anchor keeps reading, and for how many messages, so that
+/// the peer can close first.
 const LINGER: Duration = Duration::from_millis(500);
 const LINGER_MESSAGES: usize = 256;
-/// 500 messages a second, of any kind: room for a draft after every step of a very fast peer.
+/// Limits a peer to 500 messages a second, of any kind. That allows a draft after every step of a
+/// very fast peer.
 const MESSAGE_PRICE: Duration = Duration::from_millis(2);
-/// How long a peer goes unread after a message that it was not asked for, and after each byte of it.
+/// How long the anchor stops reading from a peer for each message that it did not ask for, and for
+/// each byte of such a message.
 const UNASKED_PRICE: Duration = Duration::from_millis(250);
 const UNASKED_BYTE_PRICE: Duration = Duration::from_micros(250);
-/// A WebSocket library's own pings, and a repeated answer to ours, stay within this.
+/// How much of that delay a peer can incur before it takes effect. A WebSocket library's own pings,
+/// and a repeated answer to ours, stay within this.
 const UNASKED_BURST: Duration = Duration::from_secs(20);
-/// No ping carries this, since a count of bytes sent starts above it.
+/// Marks that the last ping has been answered. No ping has this value, since the count of bytes
+/// sent starts above it.
 const ANSWERED: u64 = 0;
 
 /// What a peer has been asked for, and has yet to send.
@@ -45,7 +51,8 @@ struct Asked {
 }
 
 impl Asked {
-    /// Steps made under earlier orders may still be on their way, but cannot be saved up.
+    /// Allows the peer `steps` more steps. Steps from earlier orders may still be on their way, so
+    /// some of that allowance is kept, but a peer cannot accumulate it.
     fn order(&self, steps: u16) {
         self.steps.store(self.steps.load(Relaxed).min(MAX_STEPS) + usize::from(steps), Relaxed);
     }

@@ -19,7 +19,8 @@ use tokio_tungstenite::tungstenite::Message;
 use super::{CloseReason, JoinRules, Socket};
 
 const CHUNK_BYTES: u64 = 64 * 1024;
-/// Few, so that the first terminals have a whole model, and can draft, while the rest wait.
+/// The most downloads at once. It is small so that the first terminals get a whole model, and can
+/// start drafting, while the rest wait.
 const CONCURRENT_DOWNLOADS: usize = 8;
 /// A download that has had a slot for this long gives it up, so that slow readers block no one.
 const TURN: Duration = Duration::from_secs(60);
@@ -92,7 +93,8 @@ impl DraftModelFile {
         let _slot = loop {
             tokio::select! {
                 slot = &mut queued => break slot,
-                // A pong needs no answer.
+                // Keep the waiting connection alive with a pong, which unlike a ping needs no
+                // answer.
                 () = sleep(KEEPALIVE_EVERY) => write(socket, Message::Pong(<_>::default())).await?,
             }
         };
@@ -114,7 +116,8 @@ impl DraftModelFile {
     }
 }
 
-/// Unlike the time of modification, `mv` and `cp -p` do not carry this over.
+/// When the file last changed. This is its ctime, which unlike the modification time is not
+/// preserved by `mv` and `cp -p`.
 fn changed_at(metadata: &Metadata) -> Duration {
     Duration::new(metadata.ctime() as u64, metadata.ctime_nsec() as u32)
 }

@@ -1,4 +1,5 @@
-//! From a bare connection to a peer that has a slot, or has been told why not.
+//! A new peer's handshake: TLS, the WebSocket upgrade and `Hello`. It ends with the peer either
+//! admitted or told why not.
 
 use std::sync::Arc;
 
@@ -15,12 +16,14 @@ use tokio_tungstenite::tungstenite::{self, Bytes, Message};
 use super::throttle::{Throttled, UnparsedBytes};
 use super::{CloseReason, JoinRules, Socket};
 
-/// The library's default is 128 KiB, which thousands of peers would multiply.
+/// The size of a WebSocket's buffers. The library's default is 128 KiB, which would add up over
+/// thousands of peers.
 const BUFFER_BYTES: usize = 2 * 1024;
-/// Room for the longest text that a job can start with.
+/// The most bytes that may wait to be written to a peer. It has room for the longest text that a
+/// job can start with.
 const MAX_UNSENT_BYTES: usize = 1024 * 1024;
 const MAX_NAME_CHARACTERS: usize = 64;
-/// Several times what an anchor writes.
+/// The largest ticket that a peer may present. It is several times the size of a real one.
 const MAX_TICKET_BYTES: usize = 512;
 
 pub(super) const WRONG_TOKEN: &str =
@@ -86,7 +89,8 @@ pub(super) async fn refuse(socket: &mut Socket, refusal: &ToPeer) -> tungstenite
     socket.close(None).await
 }
 
-/// A Hello, with its name made safe to show, and what its token grants, or the reason to refuse it.
+/// Checks a peer's first message. Returns its `Hello`, with the name made safe to display, and its
+/// token's grant, or else the reason to refuse it.
 fn judge(
     first: &[u8],
     rules: &JoinRules,

@@ -1,4 +1,4 @@
-//! Holds each join token to its number of terminals, in the whole cluster.
+//! Enforces each join token's limit on its number of terminals, across the whole cluster.
 //!
 //! An anchor claims in the ledger as many places as it has peers with a limited token, and welcomes
 //! them once that is committed. One claim covers all of them, so peers cannot flood the ledger.
@@ -15,7 +15,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
 const CLAIM_EVERY: Duration = Duration::from_millis(100);
-/// Less than a peer waits for its welcome.
+/// How long a peer's claim may wait for the ledger. It is less than a peer waits for its welcome.
 const DECISION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The peers of one anchor whose tokens are limited.
@@ -27,7 +27,8 @@ pub struct TerminalLimits {
 
 struct Holders {
     limit: u32,
-    /// In the order of their claims. Each is sent `true` once it has a place, and is dropped if not.
+    /// The peers that have or want a place, in the order in which they came. Each is sent `true`
+    /// once it has a place, and is dropped if it is refused one.
     peers: Vec<watch::Sender<bool>>,
 }
 
@@ -58,7 +59,8 @@ impl TerminalLimits {
                     let granted = granted.get(token).map_or(0, |&places| places as usize);
                     let peers =
                         &mut tokens.get_mut(token).expect("only this task removes any").peers;
-                    // Any beyond `wanted` have come since, and are in the next claim.
+                    // Drop the peers that were refused a place. Any beyond `wanted` came after this
+                    // claim was made, and will be in the next.
                     peers.drain(granted..*wanted as usize);
                     peers[..granted].iter().for_each(|peer| {
                         peer.send_if_modified(|has_place| !std::mem::replace(has_place, true));
@@ -99,7 +101,8 @@ impl Place {
         }
     }
 
-    /// An anchor that was taken for dead may find that its places have gone to others.
+    /// Resolves if the peer loses its place. That can happen if this anchor was evicted, and its
+    /// places were given to others.
     pub(super) async fn until_lost(&mut self) {
         let Some((_, decided)) = &mut self.0 else { return pending().await };
         while decided.changed().await.is_ok() {}

@@ -1,5 +1,6 @@
-//! Limits how fast peers are read, one by one and all together. What is not read stays in their
-//! own buffers.
+//! Limits how fast the anchor reads from each peer, and from all peers together. What is not read
+//! stays in the peers' own buffers. Each cost is expressed as a time: a byte that costs 2 µs allows
+//! 500 kB a second.
 
 use std::future::poll_fn;
 use std::io;
@@ -15,21 +16,22 @@ use protocol::drafting::MAX_MESSAGE_BYTES;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep_until};
 
-/// How much may be spent at once after a rest.
+/// How much unused allowance a peer can save up and spend at once.
 const BURST: Duration = Duration::from_millis(250);
-/// 500 kB a second.
+/// The cost of each byte, which limits a peer to 500 kB a second.
 const BYTE_PRICE: Duration = Duration::from_micros(2);
-/// A read costs the anchor a system call, however few bytes it yields.
+/// The cost of each read, which takes the anchor a system call however few bytes it yields.
 const READ_PRICE: Duration = Duration::from_micros(500);
 /// All peers together get as much as this many would at their limits: 95,000 small drafts a second.
 const SHARES: u32 = 256;
-/// The largest message, and room to read ahead by a whole TLS record and some of the next.
+/// The most bytes that may be read without completing a message: the largest message, and room to
+/// read ahead by a whole TLS record and some of the next.
 const MAX_UNPARSED_BYTES: usize = MAX_MESSAGE_BYTES + 24 * 1024;
 /// The most that a WebSocket frame, in three TLS records, adds to a message of a legal size.
 const WRAPPING_BYTES: usize = 8 + 3 * 29;
 
-/// The limit that all peers share. When it binds they are read in turn, so a flood delays an
-/// honest draft by about one message from each flooder.
+/// The limit that all peers share. When it is reached, peers are read in turn, so a flood delays an
+/// honest draft by about one message from each flooding peer.
 #[derive(Clone)]
 pub(super) struct SharedLimit(Arc<RateLimiter>);
 
@@ -43,7 +45,7 @@ impl SharedLimit {
     }
 }
 
-/// One spender's limit, within the shared one.
+/// One peer's own limit, together with the shared one.
 pub(super) struct Allowance {
     own: RateLimiter,
     shared_limit: SharedLimit,
@@ -75,7 +77,8 @@ impl Allowance {
 
 /// Counts the bytes that were read and have not come out of the WebSocket as a message.
 ///
-/// Fragments can be empty, so a message may be of a legal size and yet never end.
+/// The limit on a message's size is not enough: a peer could send empty fragments for ever, and
+/// never finish the message.
 #[derive(Clone, Default)]
 pub(super) struct UnparsedBytes(Arc<AtomicUsize>);
 
@@ -86,7 +89,8 @@ impl UnparsedBytes {
     }
 }
 
-/// The connection beneath a WebSocket and its TLS, whose reads are paid for.
+/// The connection beneath a WebSocket and its TLS. Each read from it is charged to the peer's
+/// allowance.
 pub(super) struct Throttled<T> {
     io: T,
     allowance: Allowance,

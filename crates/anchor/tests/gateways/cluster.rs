@@ -33,7 +33,7 @@ pub(crate) struct Cluster {
     clients: usize,
 }
 
-/// Each anchor's, since it last started.
+/// Each anchor's metrics, since it last started.
 #[derive(Clone, Default)]
 pub(crate) struct Metrics(Rc<RefCell<[Registry; 3]>>);
 
@@ -122,12 +122,12 @@ impl Cluster {
         self.sim.crash(host(anchor));
     }
 
-    /// As SIGTERM would.
+    /// Asks an anchor to stop, as SIGTERM would.
     pub(crate) fn ask_to_stop(&self, anchor: u32) {
         self.stops[anchor as usize].notify_one();
     }
 
-    /// The same, and waits for the anchor to exit.
+    /// Asks an anchor to stop, and waits for it to exit.
     pub(crate) fn stop(&mut self, anchor: u32) {
         self.ask_to_stop(anchor);
         while self.sim.is_host_running(host(anchor)) {

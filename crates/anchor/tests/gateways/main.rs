@@ -94,7 +94,8 @@ fn an_anchor_that_is_told_to_stop_owns_nothing_by_the_time_it_exits() {
 
 #[test]
 fn an_anchor_that_is_told_to_stop_gives_up_its_streams_no_faster_than_others_can_resume_them() {
-    // Migrations are paced by what they cost, so each of these must cost something.
+    // A request that is long enough to cost something to migrate, since migrations are paced by
+    // their cost.
     fn opening(stream: u128) -> OpenStream {
         let mut long = cluster::opening(stream);
         long.chat.messages[0].content = format!("{stream} {}", "renew ".repeat(600));

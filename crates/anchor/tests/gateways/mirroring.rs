@@ -15,7 +15,8 @@ use crate::cluster::{Cluster, host, link_rate, opening, truth_of};
 
 const STREAMS: u128 = 9;
 const PROMPT_TOKENS: usize = 1000;
-/// A block, and what a pass or two may have added to it.
+/// The most tokens that a survivor may have to prefill for a mirrored stream: one block, and what a
+/// pass or two may have added to it.
 const TAIL_TOKENS: f64 = 40.0;
 
 const COMPUTED: &str = r#"draftmesh_pass_tokens_total{kind="prompt"}"#;

@@ -10,9 +10,11 @@ use tokio::time::Instant;
 
 use crate::cluster::{Cluster, opening};
 
-/// In simulated time, which only the network's jitter and the ledger's rounds disturb.
+/// The largest difference in TTFT that counts as noise. Time is simulated, so only the network's
+/// jitter and the ledger's rounds disturb it.
 const NOISE: Duration = Duration::from_millis(15);
-/// Prefilling a text takes twice this.
+/// A TTFT that is shorter by this much shows a cache hit. Prefilling one of the texts takes twice
+/// as long.
 const HIT: Duration = Duration::from_millis(60);
 
 /// Who asks, with which salt, and whether the first message is the operator's.
@@ -28,7 +30,8 @@ fn chat(stream: u128, (caller, salt, operator_prompt): Asker, texts: [u64; 2]) -
     chat
 }
 
-/// The owner and the TTFT of a chat of texts 0 and 1 by `second`, after `first` has had `texts`.
+/// Has `first` send a chat of `texts`. Then has `second` send a chat of texts 0 and 1, and returns
+/// that chat's owner and TTFT.
 fn observe(first: Asker, texts: [u64; 2], second: Asker) -> (AnchorId, Duration) {
     Cluster::start().with_gateway(0, async move |gateway| {
         gateway.open(chat(0, first, texts)).await.unwrap();
@@ -42,7 +45,8 @@ fn observe(first: Asker, texts: [u64; 2], second: Asker) -> (AnchorId, Duration)
     })
 }
 
-/// Whether `second` can tell that `first` had the same texts, from its having had `others`.
+/// Whether `second` can tell the case in which `first` sent the same texts from the case in which
+/// it sent `others`.
 fn can_tell(first: Asker, second: Asker, others: [u64; 2]) -> bool {
     let (same, different) = (observe(first, [0, 1], second), observe(first, others, second));
     let is_faster = same.1 + HIT < different.1;

@@ -1,4 +1,5 @@
-//! What happened between two overviews, in words.
+//! Compares two overviews of the cluster, and describes what changed as events for the dashboard's
+//! charts, such as a failover or an election.
 
 use serde::Serialize;
 
@@ -58,7 +59,7 @@ pub(super) fn between(before: &Overview, after: &Overview) -> Vec<(Kind, String)
 
 fn anchors(before: &Overview, after: &Overview) -> Vec<(Kind, String)> {
     use Role::{Drained, Follower, Leader, NotServing, Unreachable};
-    // A gateway that hears no anchor does not know who they are.
+    // An overview with no anchors means that this gateway reached none, not that they were removed.
     if before.anchors.is_empty() || after.anchors.is_empty() {
         return Vec::new();
     }

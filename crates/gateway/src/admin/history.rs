@@ -11,19 +11,19 @@ use super::events::{Event, Kind};
 use super::overview::{Overview, State};
 use super::use_by_key::Traffic;
 
-/// As long as the period that an anchor's rates cover.
+/// The time between samples. It equals the period over which an anchor measures its rates.
 pub(super) const SAMPLE_EVERY: Duration = Duration::from_secs(5);
 const HOUR_S: u64 = 3_600;
 pub(super) const DAY_S: u64 = 24 * HOUR_S;
 const MAX_EVENTS: usize = 1_000;
-/// About one for every two pixels of a chart.
+/// The most points that a chart is sent: about one for every two pixels.
 const MAX_POINTS: u64 = 360;
 
-/// Times are in seconds since 1970.
+/// The samples and events of the last day. Times are in seconds since 1970.
 #[derive(Default)]
 pub(super) struct History {
     samples: VecDeque<Sample>,
-    /// Every counter's growth in each hour, by when that began.
+    /// How much each counter grew in each hour, with the time at which that hour began.
     hours: VecDeque<(u64, Counts)>,
     events: VecDeque<Event>,
 }
@@ -31,11 +31,11 @@ pub(super) struct History {
 struct Sample {
     at: u64,
     tokens_per_second: f64,
-    /// With peers, and without.
+    /// The measured TPOT, and the estimated TPOT with no drafts.
     tpot_ms: Option<(f64, f64)>,
     streams: Option<f64>,
     drafting_peers: f64,
-    /// Since the last sample, for all callers together.
+    /// The traffic since the last sample, for all callers together.
     traffic: Counts,
 }
 
@@ -50,7 +50,7 @@ pub(super) struct Span {
     pub(super) events: Vec<Event>,
 }
 
-/// The means of some samples.
+/// One point of a chart: the means of the samples in its step of time.
 #[derive(Serialize)]
 struct Point {
     at: u64,
@@ -104,7 +104,8 @@ impl History {
         total(recent.map(|sample| &sample.traffic))
     }
 
-    /// Between 23 and 24 hours' worth, once this gateway has run for so long.
+    /// The counters' growth over the last 23 to 24 hours, or since this gateway started if that is
+    /// less.
     pub(super) fn last_day(&self) -> Counts {
         total(self.hours.iter().map(|(_, counts)| counts))
     }

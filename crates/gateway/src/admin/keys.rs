@@ -72,7 +72,8 @@ pub(crate) async fn revoke(
     commit(&gateway, operator, revoked).await.map(|()| StatusCode::NO_CONTENT)
 }
 
-/// After a 503 the change may still be made, and the list of keys shows whether it was.
+/// Asks the ledger to make a change. If this fails with 503 the change may still be made, and the
+/// list of keys shows whether it was.
 async fn commit(gateway: &Gateway, operator: Operator, grants: Vec<Grant>) -> Result<(), ApiError> {
     let change = KeyChange { operator: operator.0, grants };
     let outcome = gateway.upstream.change_keys(&change).await;
@@ -90,7 +91,8 @@ async fn commit(gateway: &Gateway, operator: Operator, grants: Vec<Grant>) -> Re
             }
         }
     })?;
-    // The anchors' own word of the change may arrive after the answer.
+    // Update this gateway's keyring now, since the anchors' announcement of the change may arrive
+    // after the answer.
     gateway.keys.merge(change.grants.iter().map(Grant::committed));
     Ok(())
 }

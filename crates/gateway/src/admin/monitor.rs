@@ -1,4 +1,4 @@
-//! Follows the whole service, whether or not anyone has the dashboard open.
+//! Collects the reports of all anchors and gateways, whether or not anyone has the dashboard open.
 //!
 //! Gateways do not know of each other. Each sends its own report to the anchors, which pass on
 //! all that they have, so every gateway keeps the same history.
@@ -19,24 +19,25 @@ use crate::upstream::Upstream;
 
 /// A gateway that has missed two reports is taken to be down.
 const SILENT_AFTER_S: u64 = 3 * SAMPLE_EVERY.as_secs();
-/// One that was taken away on purpose is listed for this long.
+/// How long a silent gateway stays listed, in seconds. It may have been shut down on purpose.
 const FORGET_AFTER_S: u64 = 3_600;
 
 /// What this gateway has seen of the service.
 #[derive(Default)]
 pub(crate) struct Monitor {
     pub(super) history: History,
-    /// The least privacy that any anchor gave its streams, when they last answered.
+    /// The lowest `--privacy` setting among the anchors, when they last answered.
     pub(crate) privacy: Privacy,
     /// Whether any anchor had a peer, when they last answered.
     pub(super) has_peers: bool,
-    /// When a page last made this gateway ask them that.
+    /// When a request for the chat page last made this gateway ask the anchors whether they have
+    /// peers.
     pub(super) asked_about_peers: Option<Instant>,
     /// The latest sample in which replies were being written.
     last_speed: Option<PastSpeed>,
     /// Each node's uptime and counters, by its name, as it last reported them.
     counters: BTreeMap<String, (Duration, Counts)>,
-    /// Each gateway's latest report, and when that was new.
+    /// Each gateway's latest report, and when that report was first seen.
     gateways: BTreeMap<String, (GatewayReport, u64)>,
     previous: Option<Overview>,
     began: u64,
@@ -47,7 +48,8 @@ pub(super) fn unix_seconds() -> u64 {
 }
 
 impl Monitor {
-    /// The anchors' `reports`, with what only the history can tell.
+    /// Builds the overview from the anchors' `reports`, and adds what only the history knows, such
+    /// as each key's use in the last day.
     pub(super) fn overview(
         &self,
         upstream: &Upstream,
@@ -98,7 +100,7 @@ impl Monitor {
             }
             self.take_counts(&report.anchor.to_string(), report.uptime, counts, &mut growth, now);
         }
-        // Several anchors pass on each gateway's report, and the one that has had it least long wins.
+        // Several anchors pass on a report of each gateway. Use the newest.
         let mut relayed: Vec<_> =
             reports.iter().flat_map(|report| report.gateways.clone()).collect();
         relayed.push((Duration::ZERO, own));
@@ -137,7 +139,8 @@ impl Monitor {
                 );
                 growth.merge(&counts);
             }
-            // What an older node has counted so far may belong to any day.
+            // The node started before this gateway did, so it is not known when its counts so far
+            // were made. Leave them out.
             None if uptime.as_secs() > now.saturating_sub(self.began) => {}
             None => growth.merge(&counts),
         }
@@ -175,7 +178,8 @@ mod tests {
         report
     }
 
-    /// The requests that are new, when each anchor has had a report of the other gateway's for so long.
+    /// Takes a sample, and returns how many new requests it counted. `relayed` has each anchor's
+    /// copy of another gateway's report, with that copy's age.
     fn sample(monitor: &mut Monitor, now: u64, relayed: &[(u64, GatewayReport)]) -> u64 {
         let report = |(age_s, other): &(u64, GatewayReport)| Report {
             gateways: vec![(Duration::from_secs(*age_s), other.clone())],

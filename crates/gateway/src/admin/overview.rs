@@ -1,5 +1,5 @@
-//! The anchors' reports, put together and put into words. The dashboard and `draftmesh status`
-//! both only lay this out, so they cannot disagree.
+//! Combines the anchors' reports into one overview of the cluster. The dashboard and `draftmesh
+//! status` both only display this overview, so they cannot disagree.
 
 use std::collections::BTreeMap;
 
@@ -13,15 +13,15 @@ pub use super::use_by_key::{Key, Traffic};
 /// The whole service, at one moment. Rates cover the last five seconds or so.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Overview {
-    /// Whether anyone need act.
+    /// Whether the cluster is healthy, degraded or down.
     pub health: Health,
-    /// The same, in a sentence.
+    /// The cluster's health, in a sentence.
     pub summary: String,
     /// The model that is served.
     pub model: Option<String>,
     /// How fast replies come, if any are coming.
     pub speed: Option<Speed>,
-    /// How fast they came when any last did.
+    /// How fast replies came the last time that any were running.
     pub last_speed: Option<PastSpeed>,
     /// Requests in the last minute.
     pub traffic: Traffic,
@@ -29,25 +29,25 @@ pub struct Overview {
     pub gateways: Vec<Gateway>,
     /// The patrons, and every key and join token.
     pub keys: Vec<Key>,
-    /// The ledger, as the best-informed anchor has it.
+    /// The ledger, as the most up-to-date anchor has it.
     pub ledger: Option<Ledger>,
     /// Every anchor, answering or not.
     pub anchors: Vec<Anchor>,
-    /// How many peers stand where.
+    /// How many peers are in each state.
     pub peer_counts: BTreeMap<State, u32>,
     /// Some peers of each status from each anchor, the quarantined first.
     pub peers: Vec<Peer>,
 }
 
-/// Whether anyone need act.
+/// Whether the cluster needs an operator's attention.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Health {
     /// Every anchor serves, unless it is drained.
     Healthy,
-    /// Some do.
+    /// Some anchors serve, and some that should do not.
     Degraded,
-    /// None does.
+    /// No anchor serves.
     Down,
 }
 
@@ -58,9 +58,9 @@ pub struct Speed {
     pub tokens_per_second: f64,
     /// The mean time per output token.
     pub tpot_ms: f64,
-    /// An estimate of the same with no drafts from anyone, and as many streams.
+    /// An estimate of the mean time per output token for the same streams with no drafts at all.
     pub tpot_ms_without_peers: f64,
-    /// The one over the other.
+    /// `tpot_ms_without_peers` divided by `tpot_ms`.
     pub speedup: f64,
     /// The share of the gain that comes from peers, if any draft token was accepted. The rest comes
     /// from the anchors' own drafts. Each accepted token counts alike, since each saves one pass.
@@ -144,13 +144,13 @@ pub struct Activity {
     pub term: u64,
     /// Streams in its cache.
     pub running_streams: u32,
-    /// Streams that wait for KV blocks.
+    /// Streams that wait for room in its KV cache.
     pub waiting_streams: u32,
     /// The share of its cache that is reserved.
     pub cache_usage: f64,
     /// Its peers, of any status.
     pub peers: u32,
-    /// How many of them stand where.
+    /// How many of its peers are in each state.
     pub peer_counts: BTreeMap<State, u32>,
     /// How fast its replies come, if any are coming.
     pub speed: Option<Speed>,
@@ -177,7 +177,7 @@ pub struct Time {
     pub idle: f64,
 }
 
-/// A status without its reason, as in the gauge `draftmesh_peers`.
+/// A peer's state, without the reason for it, as in the gauge `draftmesh_peers`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum State {
@@ -185,7 +185,7 @@ pub enum State {
     Drafting,
     /// It has passed its probe, and has no job.
     Idle,
-    /// New.
+    /// It is new, and has not passed its probe yet.
     Probing,
     /// It gets no job until it passes another probe.
     Quarantined,
@@ -194,15 +194,16 @@ pub enum State {
 /// One peer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Peer {
-    /// What it calls itself, less anything that could upset a terminal or reorder a line.
+    /// The name that it gave, without characters that could control a console or reverse the
+    /// direction of text.
     pub name: String,
     /// The anchor that it has joined.
     pub anchor: AnchorId,
-    /// Where it stands.
+    /// Its state.
     pub state: State,
-    /// Why.
+    /// Why it is in that state, in words.
     pub reason: String,
-    /// The measurements behind that.
+    /// What its anchor has measured of it.
     #[serde(flatten)]
     pub stats: PeerStats,
 }
@@ -311,7 +312,8 @@ fn peer_counts<'a>(reports: impl IntoIterator<Item = &'a Report>) -> BTreeMap<St
     counts
 }
 
-/// An anchor that is cut off goes on making tokens, but no one gets them.
+/// The speed of replies on the anchors that serve. Others are left out: an anchor that is cut off
+/// goes on making tokens, but no client gets them.
 fn speed<'a>(reports: impl IntoIterator<Item = &'a Report>) -> Option<Speed> {
     let (mut all, mut tokens_per_second) = (TimeUse::default(), 0.0);
     for Report { serving, work, .. } in reports {
@@ -333,7 +335,7 @@ fn speed<'a>(reports: impl IntoIterator<Item = &'a Report>) -> Option<Speed> {
 fn time(time_use: &TimeUse, period: f64) -> Time {
     let TimeUse { decoding, prompts, accepted_drafts, rejected_drafts, own_drafts, .. } = *time_use;
     let busy = decoding + prompts + accepted_drafts + rejected_drafts + own_drafts;
-    // A pass that began before the period is counted whole.
+    // A pass that began before the period is counted whole, so the busy time can exceed the period.
     let whole = period.max(busy).max(f64::MIN_POSITIVE);
     Time {
         decode: decoding / whole,

@@ -1,4 +1,5 @@
-//! The counters of use, put together for the whole service and for each key and join token.
+//! Adds up the counters of requests and tokens, for the whole service and for each key and join
+//! token.
 
 use protocol::CallerId;
 use protocol::report::{Count, Counts, Report};
@@ -57,7 +58,7 @@ impl Traffic {
     }
 }
 
-/// The patrons, then every grant by name.
+/// The rows of the dashboard's table: first the patrons, and then every key and join token by name.
 pub(super) fn list(grants: &[Grant], day: &Counts, reports: &[Report]) -> Vec<Key> {
     let of_caller = |caller| Key {
         requests: day.get(Count::Requests(caller)),

@@ -1,17 +1,19 @@
 //! Patrons, who use the chat page with no API key.
 //!
-//! A browser makes up a secret for each chat, and sends it where a key would go. Nothing is issued
-//! or stored, so every gateway knows the patron again, and no one else can reach their streams.
+//! A browser makes up a secret for each chat, and sends it where an API key would go. The patron's
+//! id is a digest of that secret. So every gateway recognises the patron with nothing stored, and
+//! no one without the secret can reach the patron's streams.
 
 use axum::http::request::Parts;
 use protocol::CallerId;
 
 use crate::openai::headers::bearer_token;
 
-/// All that the chat page needs.
+/// The only paths that patrons may use. They are all that the chat page needs.
 const PATHS: [&str; 2] = ["/v1/chat/completions", "/v1/models"];
 const PREFIX: &str = "patron-";
-/// Nothing can prove that a secret is random, but it can be kept from being too short to be.
+/// The length of a patron's secret, in hexadecimal digits. The gateway cannot check that a secret
+/// is random, but it can refuse one that is short enough to guess.
 const SECRET_DIGITS: usize = 32;
 
 /// The patron who sent `request`, if one did.

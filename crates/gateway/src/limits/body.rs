@@ -16,17 +16,19 @@ use super::memory;
 use super::quotas::Permit;
 use crate::ApiError;
 
-/// Room for a whole context even with every character escaped.
+/// The largest body. It has room for a prompt that fills the model's context, even with every
+/// character escaped.
 const MAX_BYTES: usize = 512 << 10;
-/// A socket that is closed with bytes unread is reset, and its client never reads the answer.
-/// So this much of a body that is refused is read anyway, and thrown away.
+/// How much of a refused body is read and thrown away. If a socket is closed with bytes unread it
+/// is reset, and the client never sees the error.
 const MAX_DISCARDED_BYTES: usize = 32 << 20;
 const TIME_LIMIT: Duration = Duration::from_secs(30);
-/// How long an answer waits for a body that its route had no use for.
+/// How long a response is delayed in order to read a request body that its handler did not need.
 const UNWANTED_TIME_LIMIT: Duration = Duration::from_secs(1);
 
-/// Reads and drops a body that the route left alone, as when it refused the key. hyper would
-/// otherwise close the connection unannounced, and the client's next request on it would fail.
+/// Reads and drops a body that the handler did not read, for example because it refused the key.
+/// Otherwise hyper would close the connection without warning, and the client's next request on it
+/// would fail.
 pub(crate) async fn drain_unread(request: Request, route: Next) -> Response {
     if request.body().is_end_stream() {
         return route.run(request).await;

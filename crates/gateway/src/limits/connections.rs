@@ -1,8 +1,8 @@
 //! The limit on connections, and which are evicted to keep it.
 //!
-//! A connection is safe only while it serves a request whose key is good. At any other time it
-//! is pending, and a new connection may evict it. No address has a limit on its
-//! connections, for a whole library may sit behind one.
+//! A connection cannot be evicted while it serves a request with a valid key. At any other time it
+//! is *pending*, and a new connection may evict it. No address has a limit on its connections,
+//! since a whole library may share one address.
 
 use std::net::IpAddr;
 use std::num::NonZeroU32;
@@ -18,9 +18,10 @@ use crate::limits::quotas::{Permit, QuotaOwner, Quotas};
 use crate::limits::request_kind::RequestKind;
 use crate::{ApiError, Settings};
 
-/// One connection in this many is kept from requests in progress, so that a new client can always connect.
+/// One place in this many is kept for pending connections and never given to a running request, so
+/// that a new client can always connect.
 const PENDING_SHARE: usize = 8;
-/// What the patrons at one address may ask: ample for a large branch.
+/// The quota of the patrons at one address. It is ample for a large branch.
 const PATRONS_AT_ONCE: Option<NonZeroU32> = NonZeroU32::new(128);
 const PATRONS_PER_MINUTE: Option<NonZeroU32> = NonZeroU32::new(1200);
 
@@ -43,7 +44,7 @@ pub(crate) struct ClientConnection {
 
 /// A request in progress.
 struct Admitted {
-    /// A patron has none.
+    /// The grant of the request's key. `None` for a patron.
     grant: Option<Arc<Grant>>,
     _permit: Arc<Permit>,
 }
@@ -89,8 +90,9 @@ impl ClientConnection {
         Ok(self.serve(Some(grant), permit))
     }
 
-    /// Charges the current request to its address, since a patron can make up any number of names.
-    /// Behind a proxy there is only the proxy's, so all patrons share what is left by the keys.
+    /// Charges the current request to its client's address, since a patron can make up any number
+    /// of secrets. Behind a proxy the client's address is not known, so all patrons share whatever
+    /// the API keys leave free.
     pub(crate) fn admit_patron(
         &self,
         patron: CallerId,

@@ -1,7 +1,8 @@
 //! How much of a gateway's memory, and of its links to the anchors, each account may use.
 //!
-//! A request pays before it spends: for its body as that arrives, for what it quotes from the ledger,
-//! and for the longest reply that it could get. It holds what it has paid until it is answered.
+//! Memory is reserved before it is used: for a request's body as it arrives, for any earlier
+//! responses that it reads from the ledger, and for the longest reply that it could get. The
+//! reservation lasts until the request has been answered.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,8 +19,9 @@ const SHARE_OF_FREE_ROOM: usize = 4;
 pub(crate) const LARGEST_SHARE: usize =
     CAPACITY_BYTES / (SHARE_OF_FREE_ROOM + 1) * SHARE_OF_FREE_ROOM;
 
-/// What one account may have parsed here and sent to or from the anchors. It is hundreds of times
-/// what three anchors can prefill, which leaves room for long prompts that are mostly cached.
+/// How many bytes a second one account may have parsed here, or sent to or from the anchors. It is
+/// hundreds of times what three anchors can prefill, which leaves room for long prompts that are
+/// mostly cached.
 const TRAFFIC_BYTES_PER_S: f64 = (16 << 20) as f64;
 const TRAFFIC_BURST: Duration = Duration::from_secs(2);
 /// Smaller messages are bounded by the rate of requests alone, so no large one ever holds them up.
@@ -36,7 +38,8 @@ pub(crate) fn for_json(text: &[u8]) -> usize {
     COPIES_OF_TEXT * text.len() + JSON_VALUE_BYTES * values
 }
 
-/// What each account holds. Anyone can use many addresses, so all patrons count as one key as well.
+/// The memory that each account has reserved. Anyone can use many addresses, so all patrons
+/// together are also limited as if they were one key.
 #[derive(Default)]
 pub(super) struct Memory {
     accounts: BTreeMap<AccountId, usize>,
@@ -50,9 +53,10 @@ impl Memory {
         let own = self.accounts.get(&account).copied().unwrap_or(0);
         let held = if account.is_patrons() { self.patrons } else { own };
         let share = (CAPACITY_BYTES - self.total) * SHARE_OF_FREE_ROOM;
-        // Every byte that it takes also lowers its share.
+        // Each byte that the account takes also lowers its share, since the share is a multiple of
+        // what is free.
         let room = share.saturating_sub(held) / (SHARE_OF_FREE_ROOM + 1);
-        // One address leaves the other patrons as much as it holds.
+        // The patrons at one address must leave as much free for other patrons as they hold.
         let room = if account.is_address() { room.saturating_sub(own) / 2 } else { room };
         if bytes <= room {
             self.accounts.insert(account, own + bytes);
@@ -70,8 +74,9 @@ impl Memory {
     }
 }
 
-/// The rate of large messages, for each key and for all patrons. Requests that can start a stream
-/// are counted apart from the others, so that a flood of them stops no resume.
+/// Limits the rate of large messages, for each key and for all patrons together. Requests that can
+/// start a stream are counted separately from the others, so that a flood of new requests cannot
+/// block a resume.
 #[derive(Default)]
 pub(super) struct Traffic(BTreeMap<(AccountId, bool), RateLimiter>);
 
@@ -88,7 +93,7 @@ impl Traffic {
         }
         let limiter = self.0.entry((account.group(), may_start));
         let limiter = limiter.or_insert_with(|| RateLimiter::new(TRAFFIC_BURST));
-        // One message may use the whole burst, or a large one could never be sent.
+        // Cap the cost of one message at the whole burst, or a large one could never be sent.
         let cost = Duration::from_secs_f64(bytes as f64 / TRAFFIC_BYTES_PER_S).min(TRAFFIC_BURST);
         let now = Instant::now();
         let Some(until) = limiter.charge(cost, now) else { return Ok(()) };

@@ -17,11 +17,14 @@ use super::usage::{RETRY_AFTER, Usage};
 use crate::ApiError;
 use crate::limits::request_kind::RequestKind;
 
-/// Whatever its limits, a caller holds at most this many times what is left for the others.
+/// Whatever its quota, a caller may hold at most this many times as many requests as there is still
+/// room for.
 const SHARE_OF_FREE_ROOM: usize = 8;
-/// A connection that its client has lost may look open for a minute, beside the one that resumes it.
+/// How many resumes a key may have open for each stream that it may run. It needs two, because a
+/// connection that its client has lost may look open for a minute beside the one that replaces it.
 const READERS_PER_STREAM: NonZeroU32 = NonZeroU32::new(2).unwrap();
-/// Even the smallest quota leaves room to poll a response, and to resume over a bad network.
+/// The fewest resumes that any key may have open, so that even the smallest quota leaves room to
+/// poll a response and to resume over a bad network.
 const MIN_READERS: NonZeroU32 = NonZeroU32::new(16).unwrap();
 const MIN_READS_PER_MINUTE: NonZeroU32 = NonZeroU32::new(600).unwrap();
 
@@ -29,7 +32,7 @@ const MIN_READS_PER_MINUTE: NonZeroU32 = NonZeroU32::new(600).unwrap();
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum QuotaOwner {
     Caller(CallerId),
-    /// For those who have no key.
+    /// A client's address, for patrons, who have no key.
     Origin(IpAddr),
 }
 
@@ -56,7 +59,8 @@ pub(crate) struct Quotas(Arc<Mutex<QuotaTable>>);
 struct QuotaTable {
     capacity: usize,
     in_progress: usize,
-    /// Of those, the ones with no key. They have one share between them, from however many addresses.
+    /// How many of the requests in progress are patrons'. They have one share between them, however
+    /// many addresses they come from.
     keyless: usize,
     accounts: BTreeMap<QuotaOwner, Account>,
     /// Idle accounts are dropped whenever there are this many accounts.
@@ -99,8 +103,9 @@ impl Quotas {
         self.table().in_progress
     }
 
-    /// Only a request that names no stream is refused for good here. Any other may belong to an
-    /// accepted one, and is told to try again.
+    /// Charges a request to its caller's quota, or refuses it. Only a request that names no stream
+    /// gets 429 here. Any other may be resuming an accepted stream, so it gets 503, which tells the
+    /// client to try again.
     pub(crate) fn admit(
         &self,
         owner: QuotaOwner,
@@ -206,17 +211,19 @@ impl Permit {
         self.limits.at_once
     }
 
-    /// If not, the request can only find a stream.
+    /// Whether this request may start a new stream. If not, it can only find an existing one.
     pub(crate) fn may_start(&self) -> bool {
         *self.charged_as() == RequestKind::New
     }
 
-    /// The answer to a request that was let in only in case it is a repeat, if it is not one.
+    /// The error to send if this request turns out to be new. It is set when the caller is over its
+    /// quota, and the request was let in only because it might be a repeat.
     pub(crate) fn over_quota(&self) -> Option<ApiError> {
         self.over_quota.clone()
     }
 
-    /// Moves the charge for a request whose stream turns out to have been started before.
+    /// Moves the charge from the quota for new streams to the allowance for repeats, once the
+    /// ledger has said that the stream already exists.
     pub(crate) fn recount_as_repeat(&self) {
         let (mut table, mut charged_as) = (self.quotas.table(), self.charged_as());
         let (account, limits) = (table.account(self), allowance(&self.limits, RequestKind::Repeat));
@@ -243,7 +250,7 @@ impl Drop for Permit {
     }
 }
 
-/// What a caller with these `limits` may ask for one kind of request.
+/// The limits on one kind of request, for a caller whose key has these `limits`.
 fn allowance(limits: &KeyLimits, kind: RequestKind) -> KeyLimits {
     if kind == RequestKind::New {
         return *limits;

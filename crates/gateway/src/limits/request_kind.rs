@@ -1,7 +1,7 @@
 //! Whether a request starts, repeats or resumes a stream, as far as its headers can tell.
 //!
-//! A client may claim anything, but gains no stream by it: only a request that has been charged to
-//! the quota for new ones can start one.
+//! A client can make any request look like a resume, but gains nothing by it: only a request that
+//! has been charged to the quota for new streams can start one.
 
 use axum::http::Method;
 use axum::http::request::Parts;
@@ -9,12 +9,13 @@ use protocol::Position;
 
 use crate::openai::headers::{IDEMPOTENCY_KEY, last_event_id};
 
-/// Each has an allowance of its own, so that a flood of one kind stops no request of the next.
+/// The kinds of request. Each has its own allowance, so that a flood of new requests, for example,
+/// cannot block resumes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum RequestKind {
     /// It names no stream.
     New,
-    /// It has an idempotency key, and only the ledger knows whether that is new.
+    /// It has an idempotency key. Only the ledger knows whether that key has been used before.
     Repeat,
     /// It reads, cancels or erases a stream that its caller has had.
     Resume,

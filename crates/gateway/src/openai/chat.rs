@@ -66,7 +66,8 @@ async fn answer(
         Endpoint::Completions => request::read_completion(&body)?,
     };
     let output = json::read(&body)?;
-    // It takes many times the room of its text, and a reply may take minutes.
+    // Free the parsed JSON now. It takes many times the memory of its text, and the reply may take
+    // minutes.
     drop(body);
     let streamed = request.streamed;
     let key = idempotency_key(headers)?;

@@ -9,13 +9,13 @@ use crate::limits::memory::LARGEST_SHARE;
 use crate::limits::quotas::Permit;
 use crate::upstream::{MAX_STEPS, MAX_UNANSWERED};
 
-/// More tokens are not charged for, so that an absurd `max_tokens` reaches an anchor, whose refusal
-/// names the model's limit.
+/// The most reply tokens that memory is reserved for. With this cap, a request with an absurd
+/// `max_tokens` still reaches an anchor, whose refusal tells the client the model's limit.
 const MOST_CHARGED_TOKENS: u32 = 1 << 18;
-/// A token in the transcript, and each of its log probabilities there.
+/// The memory of a token in the transcript, and of each of its log probabilities there.
 const PACKED_TOKEN_BYTES: usize = 64;
 const PACKED_LOGPROB_BYTES: usize = 12;
-/// A token once it has been decoded, and again as an event or a part of a body.
+/// The memory of a token once it has been decoded, and written as an event or as part of a body.
 const DECODED_TOKEN_BYTES: usize = 300;
 /// One log probability as JSON, with its token's text and bytes.
 const JSON_LOGPROB_BYTES: usize = 80;
@@ -24,7 +24,7 @@ const JSON_LOGPROB_BYTES: usize = 80;
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct ReplySize {
     pub(super) tokens: u32,
-    /// For each token: its own, and those of the likeliest in its place.
+    /// How many log probabilities each token has: its own, and those of the likeliest alternatives.
     pub(super) logprobs: u8,
 }
 
@@ -34,8 +34,9 @@ impl ReplySize {
         Self { tokens, logprobs: chat.logprobs.map_or(0, |top| top + 1) }
     }
 
-    /// The most that reading it takes, if the answer holds the whole reply `whole_copies` times.
-    /// That is never for a streamed completion, and once for a body that is not streamed.
+    /// The most memory that reading the reply can take, if the response holds `whole_copies` copies
+    /// of the whole reply. A streamed completion holds none, and one that is not streamed holds
+    /// one.
     pub(super) fn memory(self, whole_copies: usize) -> usize {
         let (tokens, logprobs) = (self.tokens as usize, usize::from(self.logprobs));
         let json = logprobs * JSON_LOGPROB_BYTES;
@@ -49,11 +50,11 @@ impl ReplySize {
 /// The memory that messages take beyond their text.
 pub(super) fn overhead(messages: &[Message]) -> usize {
     let calls: usize = messages.iter().map(|message| size_of_val(&*message.tool_calls)).sum();
-    // Each short string takes a whole allocation.
+    // Doubled, because even a short string takes a whole allocation.
     2 * (size_of_val(messages) + calls)
 }
 
-/// Charges for opening a stream `choices` times, and for reading each reply.
+/// Reserves the memory and traffic for opening `choices` streams and reading their replies.
 pub(super) fn pay_for(
     permit: &Permit,
     opening: &OpenStream,

@@ -1,4 +1,5 @@
-//! What drafts did for a reply: in total, under vLLM's names, which load tools read; and for each token.
+//! Draft statistics in a reply: the totals, under the names that vLLM uses and load tools read, and
+//! each token's origin.
 
 use protocol::serving::{DraftCounts, DraftSource, Origin};
 use serde::Serialize;

@@ -52,7 +52,8 @@ impl ApiError {
         Self::new(StatusCode::BAD_REQUEST, "unsupported_parameter", message).about(field)
     }
 
-    /// No anchor serves, and this is what they are waiting for.
+    /// The 503 for when no anchor is serving. It says what the anchors are waiting for, if that is
+    /// known.
     pub(crate) fn unavailable(awaited: Option<Awaited>) -> Self {
         let message = match awaited {
             Some(awaited) => format!("no anchor is serving: {awaited}"),
@@ -75,7 +76,7 @@ impl ApiError {
         Self { retry_after: Some(wait), ..self }
     }
 
-    /// What it is about was never there, or is no longer.
+    /// Whether the error means that the stream or response never existed, or no longer does.
     pub(crate) fn is_gone(&self) -> bool {
         matches!(self.status, StatusCode::NOT_FOUND | StatusCode::GONE)
     }

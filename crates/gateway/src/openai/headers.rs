@@ -13,7 +13,7 @@ pub(crate) const IDEMPOTENCY_KEY: &str = "Idempotency-Key";
 pub(crate) const LAST_EVENT_ID: &str = "Last-Event-ID";
 const MAX_KEY_BYTES: usize = 255;
 
-/// Describes the headers that name a stream.
+/// Describes, for the OpenAPI document, the headers that name a stream.
 #[derive(IntoParams)]
 #[into_params(parameter_in = Header)]
 #[expect(dead_code, reason = "it only documents them")]

@@ -77,7 +77,7 @@ impl<T> TextOr<T> {
     }
 }
 
-/// Not derived, because serde's `untagged` loses the path to an error too.
+/// Written by hand, because with serde's `untagged` an error would not name the field at fault.
 impl<'de, T: Deserialize<'de>> Deserialize<'de> for TextOr<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         deserializer.deserialize_any(TextOrVisitor(PhantomData))

@@ -7,7 +7,8 @@ use utoipa::ToSchema;
 
 use crate::upstream::{PackedPiece, Step};
 
-/// One token's. A long reply holds thousands, so each is unpacked only while it is being written.
+/// The log probabilities of one token. A long reply holds thousands, so each is unpacked only while
+/// it is being written.
 #[derive(Clone, Serialize, ToSchema)]
 #[serde(into = "Logprob")]
 #[schema(value_type = Logprob)]
@@ -18,7 +19,8 @@ pub(crate) struct TokenLogprob(pub(crate) PackedPiece);
 #[serde(into = "Map<String, Value>")]
 pub(crate) struct TopByText(PackedPiece);
 
-/// One token's, in the model's own distribution: before penalties, grammar and temperature.
+/// One token's log probability, in the model's own distribution: before penalties, grammar and
+/// temperature.
 #[derive(Serialize, ToSchema)]
 struct Logprob {
     token: String,
@@ -34,7 +36,7 @@ struct TopLogprob {
     bytes: Vec<u8>,
 }
 
-/// A choice's, with an entry for each token.
+/// The log probabilities of a choice, with an entry for each token.
 #[derive(Serialize, ToSchema)]
 #[serde(untagged)]
 pub(crate) enum ChoiceLogprobs {
@@ -68,7 +70,8 @@ impl From<TokenLogprob> for Logprob {
 
 impl From<TopByText> for Map<String, Value> {
     fn from(TopByText(packed): TopByText) -> Self {
-        // Of two tokens with one spelling, the likelier comes last and stays.
+        // Reverse the order, so that if two tokens have the same text, the likelier is inserted
+        // last and is the one that the map keeps.
         let top = Logprob::from(TokenLogprob(packed)).top_logprobs.into_iter().rev();
         top.map(|top| (top.token, top.logprob.into())).collect()
     }

@@ -10,7 +10,7 @@ use super::tools::FunctionKind;
 #[derive(Deserialize, ToSchema)]
 pub(crate) struct InputMessage {
     role: InputRole,
-    /// Only an assistant's message may do without. Parts are joined by newlines.
+    /// Only an assistant's message may have no content. Parts are joined by newlines.
     content: Option<TextOr<TextPart>>,
     tool_calls: Option<Vec<InputCall>>,
     /// For the role `tool`: the call that this answers.
@@ -67,7 +67,7 @@ struct InputFunction {
 }
 
 impl InputMessage {
-    /// Fails with the name of a member that it lacks.
+    /// Converts the message. If a required member is missing, the error is its name.
     pub(crate) fn read(self) -> Result<Message, &'static str> {
         let call = |InputCall { id, function: InputFunction { name, arguments }, .. }| ToolCall {
             id,

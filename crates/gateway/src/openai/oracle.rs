@@ -44,7 +44,8 @@ pub fn describe_reply(reply: &Reply, tokenizer: &dyn Tokenizer) -> Value {
                 TokenLogprob(PackedPiece::new(&Piece::new(token, Some(it), tokenizer)))
             })
             .collect();
-        // Through text, which spells an `f32` as the gateway does.
+        // Convert by way of JSON text, so that each `f32` is printed exactly as the gateway prints
+        // it.
         let content = serde_json::to_string(&content).and_then(|text| text.parse::<Value>());
         line["logprobs"] =
             json!({"content": content.expect("they are valid JSON"), "refusal": null});

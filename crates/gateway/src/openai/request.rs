@@ -17,8 +17,9 @@ const MAX_STOP_STRINGS: usize = 16;
 const MAX_STOP_BYTES: usize = 256;
 const MAX_BIASED_TOKENS: usize = 1024;
 
-/// Fields of OpenAI's and vLLM's that would change the reply, each with the values, in JSON, at
-/// which it does not. Any other field that is not read here is ignored.
+/// Fields that OpenAI or vLLM support and draftmesh does not, and that would change the reply. Each
+/// is listed with the JSON values at which it changes nothing and is accepted. Any other unknown
+/// field is ignored.
 const UNSUPPORTED: &[(&str, &[&str])] = &[
     ("best_of", &["1"]),
     ("use_beam_search", &["false"]),
@@ -64,14 +65,14 @@ pub(crate) struct CommonParams {
     top_p: Option<f64>,
     /// 0 and -1 mean no limit.
     top_k: Option<i64>,
-    /// Only tokens with this share of the likeliest one's probability are drawn.
+    /// Only tokens with at least this fraction of the likeliest token's probability can be drawn.
     #[schema(minimum = 0, maximum = 1, default = 0)]
     min_p: Option<f32>,
     #[schema(minimum = -2, maximum = 2, default = 0)]
     frequency_penalty: Option<f32>,
     #[schema(minimum = -2, maximum = 2, default = 0)]
     presence_penalty: Option<f32>,
-    /// As in vLLM, it counts the prompt too.
+    /// Penalises tokens that have appeared before. As in vLLM, that includes the prompt's.
     #[schema(minimum = 0.01, maximum = 100, default = 1)]
     repetition_penalty: Option<f32>,
     /// From token ids to what is added to their logits, from -100 to 100.
@@ -106,7 +107,8 @@ pub(crate) enum ReasoningEffort {
     Xhigh,
 }
 
-/// What the client calls the parts of a [`Chat`] that can prove too long.
+/// The names that the client's API uses for the parts of a [`Chat`] that can be too long, for error
+/// messages.
 #[derive(Clone, Copy)]
 pub struct FieldNames {
     pub(crate) messages: &'static str,
@@ -115,7 +117,7 @@ pub struct FieldNames {
 
 /// A request's body, checked and with the differences between the APIs removed.
 pub(crate) struct ChatRequest {
-    /// A gateway needs it, and the oracle does not.
+    /// The model that the request names. A gateway requires it, but `draftmesh generate` does not.
     pub(crate) model: Option<String>,
     pub(crate) chat: Chat,
     pub(crate) names: FieldNames,

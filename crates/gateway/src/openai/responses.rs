@@ -1,4 +1,5 @@
-//! The Responses API. A response is a stream in the ledger, and nothing else.
+//! The Responses API. Each response is stored as one stream in the ledger, and the gateway keeps
+//! nothing of it.
 
 mod events;
 mod history;
@@ -62,7 +63,9 @@ pub(crate) async fn create(
             let opened = reply.opened.clone();
             (reply, ResponseHead { name, model, label, opened })
         }
-        // What it quotes may have been deleted since the first request with this key was answered.
+        // The request refers to a response that is gone. If it is a repeat, that response may have
+        // been deleted after the first request was answered, so look for the existing stream before
+        // failing.
         Err(error) if key.is_some() => {
             let earlier = StoredResponse::new(&gateway, name, &caller);
             earlier.repeat(&label, streamed).await?.ok_or(error)?

@@ -10,17 +10,19 @@ use tokio::time::{sleep, timeout};
 
 use crate::upstream::StreamError;
 
-/// With one newline: once it has seen an `id`, OpenAI's Python SDK takes a comment followed by a
-/// blank line for an event, and fails to parse it.
+/// A comment that keeps an idle connection open. It ends with only one newline: once OpenAI's
+/// Python SDK has seen an `id`, it takes a comment followed by a blank line for an event, and fails
+/// to parse it.
 const KEEP_ALIVE: &[u8] = b": ping\n";
 const KEEP_ALIVE_EVERY: Duration = Duration::from_secs(3);
-/// hyper discards what it has not yet written when a body fails.
+/// How long to wait between sending an error event and cutting the connection. Without a pause,
+/// hyper would discard the event before writing it.
 const PAUSE_BEFORE_ABORT: Duration = Duration::from_millis(50);
 
 /// The events that were ready together.
 pub(crate) struct Batch {
     pub(crate) events: Vec<u8>,
-    /// Set if none follow. After an error the connection is cut.
+    /// Set if no events follow these. After an error, the connection is cut.
     pub(crate) end: Option<Result<(), StreamError>>,
 }
 
@@ -30,7 +32,8 @@ pub(crate) trait EventSource: Send + 'static {
     fn next(&mut self) -> impl Future<Output = Batch> + Send;
 }
 
-/// The body is pulled by the client's socket, so a slow reader only falls behind in the transcript.
+/// Streams `source` to the client. Events are made only as fast as the client's socket takes them,
+/// so nothing piles up for a slow reader.
 pub(crate) fn respond(mut source: impl EventSource) -> Response {
     let body = async_stream::stream! {
         loop {
@@ -42,7 +45,8 @@ pub(crate) fn respond(mut source: impl EventSource) -> Response {
             match end {
                 None => {}
                 Some(Ok(())) => return,
-                // Many clients take any clean end of the body for a finished reply.
+                // Cut the connection, because many clients take any clean end of the body for a
+                // finished reply.
                 Some(Err(error)) => {
                     sleep(PAUSE_BEFORE_ABORT).await;
                     yield Err(io::Error::other(error));

@@ -1,4 +1,5 @@
-//! `/tokenize` and `/detokenize`, which take and give the fields of both vLLM's and llama.cpp's.
+//! `/tokenize` and `/detokenize`. They accept and return the field names of both vLLM and
+//! llama.cpp.
 
 use std::sync::Arc;
 
@@ -17,7 +18,8 @@ use crate::auth::Caller;
 use crate::limits::body;
 use crate::state::Gateway;
 
-/// For encoding, every byte of the text is taken to be a token.
+/// The memory that the answer takes for each token. Before a text is tokenized, each of its bytes
+/// is assumed to be a token.
 const ANSWER_BYTES_PER_TOKEN: usize = 16;
 
 /// A text, or else the `messages` and `tools` of a chat completion.
@@ -92,7 +94,7 @@ async fn run(
     task: TokenizerTask,
 ) -> Result<Tokenized, ApiError> {
     gateway.model(model.as_deref()).await?;
-    // The answer is held as it came, and again as JSON.
+    // Reserve for the answer twice: as the anchor sent it, and as JSON.
     caller.permit.reserve_memory(match &task {
         TokenizerTask::Encode(chat) => ANSWER_BYTES_PER_TOKEN * protocol::encoded_len(chat),
         TokenizerTask::Decode(tokens) => ANSWER_BYTES_PER_TOKEN * tokens.len(),

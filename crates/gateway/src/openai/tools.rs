@@ -25,7 +25,8 @@ pub(crate) struct ChatTool {
     pub(crate) function: Function,
 }
 
-/// Responses lists these bare, with a `type`.
+/// A function that the model may call. The Responses API puts these fields directly beside `type`,
+/// and Chat Completions nests them.
 #[derive(Deserialize, ToSchema)]
 pub(crate) struct Function {
     #[serde(rename = "type")]
@@ -73,7 +74,8 @@ struct NamedSchema {
 }
 
 impl ToolParams {
-    /// With `none`, the model is not told of the tools at all.
+    /// Combines the functions with `tool_choice`. With `none`, the model is not told of the tools
+    /// at all.
     pub(crate) fn apply(self, functions: Vec<Function>) -> Result<Tools, ApiError> {
         let mut offered: Vec<Tool> = functions.into_iter().map(Tool::from).collect();
         check_names(&offered)?;
@@ -139,7 +141,7 @@ impl From<Function> for Tool {
 }
 
 impl Function {
-    /// As a response repeats it.
+    /// The JSON with which a response object repeats these settings.
     pub(crate) fn echo(&self) -> Value {
         let Self { name, description, parameters, .. } = self;
         json!({"type": "function", "name": name, "description": description, "parameters": parameters, "strict": true})
@@ -159,7 +161,7 @@ impl ResponseFormat {
         }
     }
 
-    /// As a response repeats it.
+    /// The JSON with which a response object repeats this format.
     pub(crate) fn echo(&self) -> Value {
         match self.r#type {
             FormatKind::Text => json!({"type": "text"}),

@@ -40,12 +40,13 @@ impl AnchorConnection {
             .map(|status| status.anchor)
     }
 
-    /// Whether what it sends is to be believed.
+    /// Whether this anchor belongs to the gateway's cluster, so that its messages can be trusted.
     pub(super) fn is_ours(&self) -> bool {
         self.status.is_some() && !self.is_removed
     }
 
-    /// Forgets the status of an anchor that holds another ledger, so that it is given nothing.
+    /// If this anchor holds a different ledger from `ours`, forgets its status, so that no request
+    /// is sent to it.
     pub(super) fn disown_unless_of(&mut self, ours: Option<LedgerId>) {
         let is_foreign = |status: &mut Status| {
             status.ledger.zip(ours).is_some_and(|(its, ours)| its != ours && !its.supersedes(ours))
@@ -55,8 +56,8 @@ impl AnchorConnection {
         }
     }
 
-    /// Never waits. If the message cannot be queued the link is closed, and what depended on it
-    /// is then asked of another.
+    /// Queues a message without waiting. If the queue is full the link is closed, and its requests
+    /// are sent again to another anchor.
     pub(super) fn send(&mut self, message: FromGateway) {
         self.outbox.take_if(|outbox| outbox.try_send(message).is_err());
     }
@@ -120,7 +121,8 @@ async fn pump(
             Some(changes) = key_changes.next() => Some(changes),
             message = queued.recv() => message,
         } {
-            // No one pays for a request that has been given up, so these must not pile up on a slow link.
+            // Drop requests that no client waits for any more. Their memory is no longer charged to
+            // anyone, so they must not pile up on a slow link.
             if let FromGateway::Open { request_id, .. } | FromGateway::Tokenize { request_id, .. } =
                 message
                 && !upstream.router().is_awaited(request_id)

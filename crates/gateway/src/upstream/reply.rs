@@ -12,16 +12,17 @@ use tokio::time::Instant;
 use super::Upstream;
 use super::transcript::{PackedPiece, StreamError, Transcript};
 
-/// Keeps each write to a client who is far behind to a modest size.
+/// The most tokens in one write, so that writes to a client who is far behind stay small.
 pub(crate) const MAX_STEPS: usize = 32;
 
-/// A stream being read. Dropping it lets the stream go, or cancels it if no one can come back.
+/// A stream that one client is reading. Dropping this stops following the stream, and cancels it
+/// unless a client could resume it.
 pub(crate) struct Reply {
     stream: StreamId,
     pub(crate) opened: Opened,
     /// Dropping it also erases the stream.
     pub(crate) unstored: bool,
-    /// Whose use it counts as, unless it is only being read again.
+    /// The caller whose usage the reply counts towards. `None` if it is only being read again.
     pub(super) charged_to: Option<CallerId>,
     upstream: Arc<Upstream>,
     transcript: watch::Receiver<Transcript>,
@@ -33,16 +34,18 @@ pub(crate) struct Reply {
     reasoning_tokens: u32,
     /// How much of the transcript has gone through `text`.
     read: Position,
-    /// Tokens up to here are read only to learn what text they held back.
+    /// The client already has the tokens up to here. They are still decoded, because some of their
+    /// text may have been held back for a later token, but they are not sent.
     seen: Position,
-    /// Only for a first reading, since a replay's TTFT and TPOT say nothing about the cluster.
+    /// When the request arrived. Set only for a first reading, since a replay's TTFT and TPOT say
+    /// nothing about the cluster.
     asked: Option<Instant>,
     /// When the first token and the latest were read.
     times: Option<(Instant, Instant)>,
 }
 
-/// One token and the text that it settles. These depend on the reply's tokens and stop strings
-/// alone, never on how the tokens arrived or where a client resumed.
+/// One token, and the text that can be sent now that it has come. Both depend only on the reply's
+/// tokens and stop strings, never on how the tokens arrived or where a client resumed.
 pub(crate) struct Step {
     /// The number of tokens up to and including this one.
     pub(crate) position: Position,
@@ -72,7 +75,7 @@ impl Finished {
     }
 }
 
-/// What the API and the metrics call a way to finish.
+/// The name of a finish reason in the API and in the metrics.
 pub(crate) fn finish_reason(finish: Finish, has_calls: bool) -> &'static str {
     match finish {
         Finish::Stop if has_calls => "tool_calls",
@@ -82,10 +85,11 @@ pub(crate) fn finish_reason(finish: Finish, has_calls: bool) -> &'static str {
     }
 }
 
-/// What was ready together.
+/// The steps of a reply that were ready at the same time.
 pub(crate) struct Progress {
     pub(crate) steps: Vec<Step>,
-    /// Set if nothing follows. A completion comes with the last step, unless that was seen before.
+    /// Set if nothing follows. The end of a finished reply comes with its last step, unless the
+    /// client had already seen that step.
     pub(crate) end: Option<Result<Finished, StreamError>>,
 }
 
@@ -232,7 +236,8 @@ impl Reply {
 impl Drop for Reply {
     fn drop(&mut self) {
         self.upstream.router().leave(self.stream, &self.transcript);
-        // Without a runtime, or a quorum, it is erased when the ledger's retention ends.
+        // Erase a stream that was not to be stored. If that fails, for lack of a runtime or a
+        // quorum, the ledger erases it when its retention ends.
         if self.unstored
             && let Ok(runtime) = tokio::runtime::Handle::try_current()
         {

@@ -1,8 +1,9 @@
 //! Retries and hedged requests to the ledger, across anchors.
 //!
-//! Every attempt names the same stream, so any number of them do what one does. A request might
-//! also be one that crashes whichever anchor reads it. So it is never sent to a second anchor while
-//! the first says that it is working on it, and is given up once two links have broken under it.
+//! Every attempt names the same stream, so repeating one is harmless. But a request might be one
+//! that crashes any anchor that reads it. So it is never sent to a second anchor while the first
+//! says that it is working on it, and it is given up once two links have broken while it was
+//! outstanding.
 
 use std::time::Duration;
 
@@ -17,9 +18,11 @@ use super::{QUORUM_TIMEOUT, Upstream};
 const HEDGE_AFTER: Duration = Duration::from_millis(250);
 /// The pause when there is no anchor to ask, and the shortest after an anchor could not answer.
 const RETRY_AFTER: Duration = Duration::from_millis(25);
-/// When it is the ledger that is slow, more attempts only slow it further.
+/// The most attempts that may be outstanding at once. If it is the ledger that is slow, more
+/// attempts would only slow it further.
 pub(crate) const MAX_UNANSWERED: usize = 3;
-/// One anchor may crash at any moment. A second, within seconds, suggests that the request is the cause.
+/// A request is given up after this many links have broken while it was outstanding. One anchor may
+/// crash at any moment, but a second within seconds suggests that the request is the cause.
 const MAX_LOST: usize = 2;
 
 /// What became of one attempt.

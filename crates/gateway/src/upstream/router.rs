@@ -1,4 +1,5 @@
-//! Which anchor each request and each followed stream goes through. Nothing here waits.
+//! Chooses which anchor each request and each followed stream goes through, and moves them to
+//! another when a link fails. Nothing here waits.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,12 +16,13 @@ use super::transcript::{Merge, StreamError, Transcript};
 use crate::Settings;
 use crate::metrics::Metrics;
 
-/// Where the news of a request's attempts goes.
+/// The channel on which a request hears what became of each of its attempts.
 type Asker = mpsc::UnboundedSender<(ConnectionId, News)>;
 
 pub(super) struct AnchorRouter {
     connections: Vec<AnchorConnection>,
-    /// Anchors of any other cluster, or of an earlier generation, are not listened to.
+    /// The ledger that this gateway serves. Anchors of any other cluster, or from before a forced
+    /// recovery, are ignored.
     ledger: Option<LedgerId>,
     /// Places in `connections` that are not in use.
     vacant: Vec<ConnectionId>,
@@ -30,11 +32,13 @@ pub(super) struct AnchorRouter {
     listed: BTreeMap<AnchorId, Address>,
     /// Where each anchor was when it was last listed, even if it has been removed since.
     last_addresses: BTreeMap<AnchorId, Address>,
-    /// The addresses of those that no connection in the settings leads to.
+    /// The addresses of listed anchors that none of the configured addresses leads to. The gateway
+    /// dials these too.
     discovered: watch::Sender<BTreeSet<Address>>,
-    /// Only streams that have not ended.
+    /// The streams that clients are reading and that have not ended.
     follows: BTreeMap<StreamId, Follow>,
-    /// Each is answered exactly once: by its anchor, or for it when its connection goes down.
+    /// Requests that await an answer. Each gets exactly one: from its anchor, or a `Lost` if its
+    /// connection goes down.
     unanswered: BTreeMap<u64, (ConnectionId, Asker)>,
     /// Where each awaited report is to go.
     surveys: BTreeMap<u64, (ConnectionId, mpsc::Sender<Report>)>,
@@ -50,11 +54,13 @@ struct Follow {
     /// Whether a client who has left could come back.
     resumable: bool,
     owner: AnchorId,
-    /// The latest that an anchor has told of. One that lags may name an earlier owner.
+    /// The latest epoch that any anchor has reported. It is kept because an anchor that lags may
+    /// report an earlier owner.
     epoch: Epoch,
     /// The connection that was last asked for its tokens, if that is still up.
     via: Option<ConnectionId>,
-    /// The last delivery began beyond the end of the transcript.
+    /// The last delivery began beyond the end of the transcript, so some tokens were missed and
+    /// must be asked for again.
     gap: bool,
 }
 
@@ -256,7 +262,8 @@ impl AnchorRouter {
     }
 
     pub(super) fn leave(&mut self, stream: StreamId, transcript: &watch::Receiver<Transcript>) {
-        // An ended follow is gone already, and any that is here now belongs to later readers.
+        // If the transcript has ended, its follow was already removed. Any follow of this stream
+        // that exists now belongs to later readers.
         if transcript.borrow().end().is_some() {
             return;
         }
@@ -271,7 +278,8 @@ impl AnchorRouter {
         }
     }
 
-    /// If this is lost, the ledger ends the stream anyway when its grace period is over.
+    /// Asks an anchor to cancel a stream. If the message is lost, the ledger still ends the stream
+    /// when its grace period is over.
     pub(super) fn cancel(&mut self, stream: StreamId) {
         let connection = serving(&self.connections, stream.0 as usize).next();
         if let Some(connection) = connection {
@@ -279,8 +287,8 @@ impl AnchorRouter {
         }
     }
 
-    /// Asks again for what is missing. Doing so at each gap would ask once for every delivery that
-    /// was already on its way.
+    /// Asks again for the tokens that each stream has missed. This runs on a timer: asking as soon
+    /// as a gap is seen would repeat the request for every delivery that was already on its way.
     pub(super) fn repair_gaps(&mut self) {
         for (&stream, follow) in &mut self.follows {
             if let (true, Some(connection)) = (follow.gap, follow.via) {
@@ -304,7 +312,8 @@ impl AnchorRouter {
             if status.serving || self.model.borrow().is_none() {
                 self.model.send_replace(Some(status.model.clone()));
             }
-            // An anchor with no ledger may be a retired machine, whose id has gone to another.
+            // Trust an anchor's id only if it has a ledger. One with none may be a retired machine,
+            // whose id now belongs to another.
             if let Some(configured) = self.configured.get_mut(connection.0) {
                 *configured = status.ledger.map(|_| status.anchor).or(*configured);
             }
@@ -314,7 +323,8 @@ impl AnchorRouter {
         self.reroute();
     }
 
-    /// An anchor that has been added again elsewhere is no longer at its configured address.
+    /// Takes in a new list of the cluster's anchors. If an anchor has been added again at another
+    /// address, its configured address no longer counts as leading to it.
     fn handle_listing(&mut self, listed: BTreeMap<AnchorId, Address>) {
         for (id, address) in &listed {
             if self.last_addresses.insert(*id, address.clone()).is_some_and(|old| old != *address) {
@@ -327,8 +337,9 @@ impl AnchorRouter {
         self.reroute();
     }
 
-    /// Retired machines that are restored from copies of their disks serve an old state of this very
-    /// ledger. So an anchor that was once listed, and is no longer, is ignored until others list it again.
+    /// Marks the connections of anchors that have been removed. A retired machine that is restored
+    /// from a copy of its disk would serve an old state of this same ledger. So an anchor that was
+    /// once listed, and is no longer, is ignored until other anchors list it again.
     fn mark_removed(&mut self) {
         let is_removed =
             |id: AnchorId| self.last_addresses.contains_key(&id) && !self.listed.contains_key(&id);
@@ -338,7 +349,9 @@ impl AnchorRouter {
         }
     }
 
-    /// A configured address is preferred to a discovered one, which this gateway may be unable to reach.
+    /// Works out which listed anchors must be dialled at the address that the cluster gives for
+    /// them. A configured address is used where there is one, since this gateway may be unable to
+    /// reach the other.
     fn update_discovered(&mut self) {
         let discovered =
             self.listed.iter().filter(|(id, _)| !self.configured.contains(&Some(**id)));
@@ -365,7 +378,8 @@ impl AnchorRouter {
         }
     }
 
-    /// Takes tokens from any connection: what is committed is the same wherever it is read.
+    /// Adds delivered tokens to their stream's transcript. They may come from any connection, since
+    /// committed tokens are the same on every anchor.
     fn deliver(&mut self, delivery: Delivery) {
         let stream = delivery.stream;
         let Some(follow) = self.follows.get_mut(&stream) else { return };
@@ -400,7 +414,8 @@ impl AnchorRouter {
 }
 
 impl Follow {
-    /// Moves to a serving anchor, unless it is on one or there is none. Says whether it moved.
+    /// Follows the stream through a serving anchor, unless it already is or there is none. Returns
+    /// whether it changed anchors.
     fn route(&mut self, stream: StreamId, connections: &mut [AnchorConnection]) -> bool {
         if self.via.is_some_and(|via| connections[via.0].serving().is_some()) {
             return false;
@@ -435,7 +450,7 @@ impl Follow {
     }
 }
 
-/// The connections that serve, in a circle that starts at `first`.
+/// The connections whose anchors are serving, starting at index `first` and wrapping around.
 fn serving(connections: &[AnchorConnection], first: usize) -> impl Iterator<Item = ConnectionId> {
     let circle = (0..connections.len())
         .map(move |step| (first % connections.len() + step) % connections.len());

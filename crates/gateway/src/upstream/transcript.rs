@@ -36,7 +36,8 @@ impl StreamError {
     }
 }
 
-/// A [`Piece`] as it is encoded. With log probabilities, that is a seventh of its size as a value.
+/// A [`Piece`] in its encoded form. With log probabilities, that takes a seventh of the memory of
+/// the decoded value.
 #[derive(Clone)]
 pub(crate) struct PackedPiece(Arc<[u8]>);
 
@@ -95,7 +96,8 @@ impl Transcript {
             Some(
                 End::Cancelled | End::NoRoom | End::Deadly | End::Finished(Finish::GrammarLimit, _),
             ) => pieces.len() >= known.len(),
-            // The last token's event carries the finish, so that token must not have left yet.
+            // A finish must arrive together with the last token, because that token's event carries
+            // the finish reason.
             Some(End::Finished(..)) => grows,
         };
         if !(agrees && ends_in_time) {

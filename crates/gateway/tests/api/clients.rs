@@ -96,7 +96,7 @@ async fn a_request_that_never_ends_holds_up_no_one_and_is_hung_up_on() {
 async fn endless_headers_are_refused() {
     let rig = Rig::start().await;
     let mut client = rig.connect().await.unwrap();
-    // The limit of 32 KiB, and more than the pipes on the way can hold.
+    // Longer than the limit of 32 KiB, and than the in-memory pipes can buffer.
     let request = format!("GET /health HTTP/1.1\r\nPadding: {}", "x".repeat(96 << 10));
     client.write_all(request.as_bytes()).await.expect_err("the gateway read it all");
     let mut status = [0; 12];

@@ -15,7 +15,7 @@ async fn a_follow_moves_within_400_ms_when_its_anchor_dies_or_hangs() {
     for (fault, limit_ms) in [(Health::Killed, 1), (Health::Paused, 401)] {
         let mut rig = Rig::start().await;
         let (stream, mut response) = rig.stream(&[]).await;
-        // The fault falls inside a character.
+        // The anchor fails between two tokens that split one character.
         rig.deliver(OWNER, stream, 0, &[&b"caf"[..], b"\xc3"], None);
         settle().await;
         let failed = Instant::now();

@@ -1,4 +1,4 @@
-//! The OpenAPI document that a gateway serves, held to what that gateway does.
+//! Checks that the OpenAPI document that a gateway serves matches what that gateway does.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -163,7 +163,8 @@ fn operation(method: &str, path: &str) -> String {
     format!("/paths/{}/{method}", path.replace('/', "~1"))
 }
 
-/// The document allows for fields to come. Here, one that it does not list is a mistake.
+/// Makes the schemas reject fields that they do not list. The published document allows them, for
+/// future additions, but in this test one means that the document is incomplete.
 fn forbid_unlisted_fields(value: &mut Value) {
     match value {
         Value::Array(items) => items.iter_mut().for_each(forbid_unlisted_fields),

@@ -7,7 +7,8 @@ use serde_json::{Value, json};
 use crate::rig::{Event, FINISHED, Ledger, Response, Rig, opened};
 
 const CREATE: &str = "POST /v1/responses";
-/// A character cut in two, and the start of a stop string that is held back and then completed.
+/// Tokens that split one character, and a stop string whose start is held back before it is
+/// completed.
 const TEXTS: [&[u8]; 5] = [b"Caf\xc3", b"\xa9", b" EN", b"d E", b"ND"];
 
 fn request(fields: Value) -> Value {

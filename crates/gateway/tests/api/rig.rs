@@ -234,7 +234,8 @@ pub(crate) fn opened() -> Opened {
     }
 }
 
-/// The paused clock moves only when every task is idle, so this waits for exactly that.
+/// Waits until every task is idle. It does so by sleeping, since the paused clock advances only
+/// then.
 pub(crate) async fn settle() {
     sleep(Duration::from_millis(1)).await;
 }

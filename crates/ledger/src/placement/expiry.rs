@@ -6,8 +6,8 @@ use crate::Settings;
 use crate::decision::{Decision, Expired, Records};
 use crate::state::{Running, State};
 
-/// How long the ledger remembers that a stream was erased, so that a repeat of its request gets
-/// 410. With the default retention, the ledger stops growing after three quarters of an hour.
+/// How long the ledger remembers that a stream was erased, and so refuses a repeat of its request.
+/// With the default retention, the ledger stops growing after three quarters of an hour.
 pub(crate) const TOMBSTONE_LIFE: Duration = Duration::from_secs(30 * 60);
 /// How long after a private chat's last turn the ledger still makes its further turns private.
 const PRIVACY_MEMORY: Duration = Duration::from_secs(24 * 60 * 60);

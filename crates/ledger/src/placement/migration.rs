@@ -26,8 +26,9 @@ const LONGEST_PAUSE_S: f64 = 0.025;
 const UNEVEN_BACKLOG_S: f64 = 1.0;
 /// How long a draining anchor's streams wait to be mirrored, before they move without a copy.
 const MIRRORING_TIME: Duration = Duration::from_millis(2500);
-/// When only one anchor is available, orphans wait this long for a second. Anchors that went down
-/// together usually return moments apart, and the first should not get every stream.
+/// When only one anchor is left, the orphans of a dead anchor wait this long for it to return.
+/// Anchors that went down together usually return moments apart, and the first should not get every
+/// stream.
 const RETURN_TIME: Duration = Duration::from_secs(2);
 /// How long a stream that is too large for every working anchor waits for a larger one, before it
 /// is ended.

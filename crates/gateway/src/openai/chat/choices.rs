@@ -17,12 +17,12 @@ use crate::upstream::{Finished, Reading, Reply, Step, StreamError};
 /// Reads the choices a token at a time and by turns, so that events come in the same order at every
 /// reading, whichever anchors were faster.
 pub(super) struct Choices {
-    /// Those with tokens to come, the one whose turn it is first.
+    /// The choices that have tokens to come. The one whose turn is next is at the front.
     running: VecDeque<Choice>,
     /// The tokens of all choices so far, which is the latest event's id.
     pub(super) position: Position,
     seen: Position,
-    /// How each of the others ended.
+    /// How each finished choice ended.
     pub(super) finished: Vec<Finished>,
 }
 
@@ -49,7 +49,8 @@ pub(super) enum Next {
     End(Result<(), StreamError>),
 }
 
-/// Opens or finds every choice. The first fixes the seed, and its prefill serves the others.
+/// Opens or finds the stream of every choice. The first is opened before the others, because it
+/// fixes their seeds and they can share its prefill.
 pub(super) async fn open_all(
     gateway: &Gateway,
     caller: &Caller,
@@ -68,9 +69,11 @@ pub(super) async fn open_all(
     if choices == 1 {
         return Ok(vec![open(gateway, caller, opening, names, reading).await?]);
     }
-    // The label tells this request from one with another `n`.
+    // Store `n` in the label, so that a repeat with a different `n` is seen to be a different
+    // request.
     opening.label = vec![choices].into();
-    // `seen` counts the tokens of all choices together, so each is read from its start.
+    // The client's `seen` counts the tokens of all choices together, so read each choice from its
+    // start, and skip events later.
     let reading = Reading { seen: Position(0), ..reading };
     let first = open(gateway, caller, opening.clone(), names, reading).await?;
     let others = (1..choices).map(|index| {
@@ -91,7 +94,8 @@ pub(super) async fn open_all(
 }
 
 impl Choices {
-    /// For a client that has `seen` so many events. A lone reply skips those itself.
+    /// Reads `replies` for a client that has already `seen` this many events. If there is only one
+    /// reply, it has already been set to skip them.
     pub(super) fn new(replies: Vec<Reply>, seen: Position) -> Self {
         let position = if replies.len() == 1 { seen } else { Position(0) };
         let choice = |(index, reply)| Choice { index, reply, steps: VecDeque::new(), end: None };

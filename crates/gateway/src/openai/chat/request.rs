@@ -15,7 +15,7 @@ use crate::openai::request::{ChatRequest, CommonParams, FieldNames, ReasoningEff
 use crate::openai::spec::all_of;
 use crate::openai::tools::{ChatTool, ResponseFormat, ToolParams};
 
-/// As at OpenAI and in vLLM.
+/// The default `max_tokens` of the Completions API, as at OpenAI and in vLLM.
 const DEFAULT_COMPLETION_TOKENS: u32 = 16;
 
 all_of!(ChatCompletionRequest: CommonParams, OutputParams, ToolParams, ChatParams);
@@ -31,7 +31,7 @@ pub(crate) struct ChatParams {
     /// Give each token's log probability.
     #[serde(default)]
     logprobs: bool,
-    /// And those of this many of the likeliest tokens in its place.
+    /// Also give the log probabilities of this many of the likeliest tokens at each position.
     #[schema(maximum = 20)]
     top_logprobs: Option<u8>,
 }

@@ -170,13 +170,15 @@ impl CompletionEncoder {
             .expect("every reply is valid JSON"))
     }
 
-    /// The role rides on the first token and the finish on the last. In events of their own they
-    /// would have no position, and a client that resumed could miss them or get them twice.
+    /// Writes one token's event. The role is sent with the first token, and the finish reason with
+    /// the last. In events of their own they would have no position, so a client that resumed could
+    /// miss them or get them twice.
     fn token_event(&self, events: &mut Vec<u8>, id: Position, token: &ChoiceStep) {
         let ChoiceStep { index, ref step, finished } = *token;
         if index > 0 && step.position == Position(1) && step.logprob.is_some() && !self.bare {
-            // OpenAI's Python helper counts twice the log probabilities of a later choice's first
-            // chunk. This one holds nothing, so a client that resumes may get it again.
+            // Begin each later choice with an empty chunk, because OpenAI's Python helper counts
+            // the log probabilities of such a choice's first chunk twice. The chunk holds nothing,
+            // so it does no harm if a client that resumes gets it again.
             let delta = Some(Delta::default());
             data(events, &self.envelope(CHUNK, &[Choice { index, delta, ..Choice::default() }]));
         }
@@ -190,7 +192,8 @@ impl CompletionEncoder {
         let choices = [Choice { delta, ..choice }];
         let counts_usage = self.options.stream_options.continuous_usage_stats == Some(true);
         let usage = counts_usage.then(|| self.usage(id.0, 0));
-        // The usage chunk has them otherwise. aiperf drops statistics that come twice.
+        // Send the draft statistics here only if no usage chunk will carry them. aiperf drops
+        // statistics that come twice.
         let metrics = finished.filter(|_| !self.sends_final_usage()).map(|it| it.drafts.into());
         events.extend_from_slice(format!("id: {id}\n").as_bytes());
         data(
@@ -235,7 +238,7 @@ impl CompletionEncoder {
         }
     }
 
-    /// With the usage of all choices, and the draft statistics of one.
+    /// Adds the usage of all choices together, and the draft statistics of one of them.
     fn totals<'a>(
         &'a self,
         object: &'static str,

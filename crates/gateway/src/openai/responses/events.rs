@@ -1,8 +1,8 @@
 //! A response as numbered events, and the output items that they build.
 //!
-//! The numbers follow from the tokens alone, so they are the same on every gateway and at every
-//! reading, however the tokens arrived. A reply that is only text has four events that open it, one
-//! for each token, and four that close it.
+//! The events' numbers depend only on the reply's tokens, so they are the same on every gateway and
+//! at every reading, however the tokens arrived. A reply that is only text has four events that
+//! open it, one for each token, and four that close it.
 
 use model::ToolCall;
 use protocol::serving::Opened;
@@ -20,12 +20,14 @@ use crate::upstream::{Reply, Step};
 const OPENING_EVENTS: u64 = 4;
 const CLOSING_EVENTS: u64 = 4;
 
-/// How many times an answer holds the whole reply. Each closing event repeats it.
+/// How many copies of the whole reply the gateway holds while it answers. A streamed response
+/// repeats the reply in each of its closing events.
 pub(super) fn whole_copies(streamed: bool) -> usize {
     if streamed { CLOSING_EVENTS as usize } else { 1 }
 }
 
-/// How many events anyone can have seen of a stream, if that is known without reading it.
+/// The most events that any client can have seen of a stream so far, if that can be known without
+/// reading its tokens.
 pub(super) fn events_so_far(opened: &Opened) -> Option<u64> {
     let closing = if opened.ended { CLOSING_EVENTS } else { 0 };
     opened.format.is_plain().then_some(OPENING_EVENTS + u64::from(opened.committed.0) + closing)
@@ -86,7 +88,7 @@ macro_rules! event {
 }
 
 impl ResponseEvents {
-    /// For a client that has `seen` so many events.
+    /// Reads `reply` for a client that has already `seen` this many events.
     pub(super) fn new(reply: Reply, head: ResponseHead, seen: u64) -> Self {
         let mut writer = EventWriter { next_number: 0, seen, events: Vec::new() };
         writer.add("response.created", event!(response: head.in_progress()));
@@ -200,7 +202,8 @@ impl EventSource for ResponseEvents {
             end = progress.end.map(|end| Ending::of(end).map(|ending| self.end(ending)));
         }
         if let Some(Err(error)) = end {
-            // It may break before the place at which the client resumed.
+            // The stream may fail before it reaches the event at which the client resumed. The
+            // error must still be numbered after that event.
             self.writer.next_number = self.writer.next_number.max(self.writer.seen);
             self.writer.add("error", event!(error: ApiError::from(error).body().error));
         }

@@ -1,6 +1,7 @@
 //! `previous_response_id` and item references: turning kept responses back into messages.
 //!
-//! A response is found through its caller's id, so another key's is simply not there.
+//! A response's stream id depends on the caller, so one API key cannot refer to another key's
+//! responses.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,11 +22,12 @@ use crate::auth::Caller;
 use crate::openai::json::must_be;
 use crate::state::Gateway;
 
-/// Each costs the ledger a read.
+/// The most responses that one request may refer to. Each costs a read from the ledger.
 const MAX_QUOTED_RESPONSES: usize = 256;
 const READS_AT_ONCE: usize = 8;
-/// The longest conversation. A short request can quote a long item many times, and each turn of a
-/// chain can add a whole body of ids and other text that is never tokenized.
+/// The longest conversation, in bytes. The model's context does not bound it: a short request can
+/// refer to a long item many times, and each turn can add ids and other text that is never
+/// tokenized.
 const MAX_BYTES: usize = 1 << 20;
 
 /// A response that has ended.

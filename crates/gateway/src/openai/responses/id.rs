@@ -6,13 +6,15 @@ use protocol::{CallerId, StreamId};
 
 use crate::upstream::{Upstream, stream_id};
 
-/// What a caller knows a response by. It leads to the stream only together with that caller, so no
-/// gateway has to remember whose it is: under any other API key it names a stream that never was.
+/// The id by which a caller knows a response. The stream's id is derived from this and the caller
+/// together, so no gateway has to remember who owns a response: with any other API key, the id
+/// leads to a stream that does not exist.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct ResponseId(u128);
 
 impl ResponseId {
-    /// The same for every repeat of an idempotency key, and otherwise new.
+    /// Makes a response's id. It is the same for every repeat of an idempotency key, and otherwise
+    /// new.
     pub(super) fn new(
         upstream: &Upstream,
         caller: CallerId,
@@ -30,7 +32,8 @@ impl ResponseId {
         stream_id("draftmesh response stream", caller.0, &self.0.to_le_bytes())
     }
 
-    /// The id of an output item, which holds this one so that a reference can be followed.
+    /// The id of one of the response's output items. It contains the response's id, so that a later
+    /// request that refers to the item can find the response.
     pub(super) fn item_id(self, prefix: &str, index: usize) -> String {
         format!("{prefix}_{:032x}_{index}", self.0)
     }

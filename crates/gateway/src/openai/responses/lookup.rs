@@ -24,12 +24,13 @@ use crate::openai::sse::EventSource;
 use crate::state::Gateway;
 use crate::upstream::{Reply, StreamError};
 
-/// The response that a path names for a caller. The ledger has yet to say whether it exists.
+/// The response that a request's path names, for one caller. It may not exist: the ledger has not
+/// been asked yet.
 pub(crate) struct StoredResponse {
     gateway: Arc<Gateway>,
     pub(super) name: ResponseId,
     stream: StreamId,
-    /// Pays for all that is read.
+    /// The request's permit, to which everything that is read is charged.
     permit: Arc<Permit>,
 }
 

@@ -19,7 +19,7 @@ use crate::openai::spec::all_of;
 use crate::openai::tools::{Function, ResponseFormat, ToolParams};
 
 const NAMES: FieldNames = FieldNames { messages: "input", max_tokens: "max_output_tokens" };
-/// As at OpenAI.
+/// The most pairs in `metadata`, as at OpenAI.
 const MAX_METADATA: usize = 16;
 const MAX_METADATA_BYTES: usize = 64 + 512;
 
@@ -69,7 +69,7 @@ struct ReasoningParams {
 /// Its `type` says which of the other fields it needs.
 #[derive(Default, Deserialize, ToSchema)]
 struct InputItem {
-    /// If absent, a message, or a reference if it has no `role`.
+    /// If absent, the item is a message if it has a `role`, and otherwise a reference.
     r#type: Option<ItemKind>,
     id: Option<String>,
     role: Option<InputRole>,
@@ -96,7 +96,8 @@ pub(super) enum Input {
     Message(Message),
     /// A kept response's input and output, by its id.
     PreviousResponse(String),
-    /// An item of a kept response's output, by its id, and where the request has that.
+    /// A reference to one output item of a stored response: the item's id, and the field of the
+    /// request that names it.
     Reference {
         id: String,
         field: String,
@@ -120,7 +121,8 @@ pub(crate) fn read_alone(body: &Value) -> Result<ChatRequest, ApiError> {
     Ok(request)
 }
 
-/// A request and what is kept of it, both without the conversation, and the inputs that make that up.
+/// Reads a body into three parts: the request, the settings to store with its response, and the
+/// inputs from which the conversation is still to be built.
 pub(super) fn read(body: &Value) -> Result<(ChatRequest, StoredSettings, Vec<Input>), ApiError> {
     let (params, inputs) = ResponseParams::read(body)?;
     let (request, settings) = params.finish(body, &inputs)?;
@@ -144,7 +146,8 @@ pub(super) fn add_conversation(
     Ok(())
 }
 
-/// Calls are items of their own here, but templates expect them inside the assistant's message.
+/// Adds a message to the conversation. The Responses API lists tool calls as separate items, but
+/// chat templates expect them inside the assistant's message, so they are merged into it.
 pub(super) fn append(messages: &mut Vec<Message>, message: Message) {
     match messages.last_mut() {
         Some(last) if last.role == Role::Assistant && !message.tool_calls.is_empty() => {
@@ -242,7 +245,8 @@ impl ResponseParams {
 }
 
 impl InputItem {
-    /// Fails with the name of a member that it lacks. Earlier reasoning is dropped, as templates do.
+    /// Converts the item. If a required member is missing, the error is its name. Earlier reasoning
+    /// is dropped, as chat templates drop it.
     fn read(self, index: usize) -> Result<Option<Input>, &'static str> {
         let implied = if self.role.is_none() && self.id.is_some() {
             ItemKind::ItemReference

@@ -11,11 +11,11 @@ use serde_json::Value;
 
 use super::{Response, Rig, opened};
 
-/// Outlives any gateway.
+/// The streams of all scripted anchors. It outlives any one gateway.
 pub(crate) struct Ledger {
-    /// Every stream commits these at once.
+    /// The tokens that every stream commits as soon as it opens.
     pub(crate) texts: Vec<Vec<u8>>,
-    /// And then ends so, or runs on.
+    /// How every stream then ends. If `None`, it keeps running.
     pub(crate) end: Option<End>,
     /// How many tokens go in one delivery.
     pub(crate) batch: usize,
