@@ -47,6 +47,7 @@ commit and the machine named beside it. The current ones are in [results.md](res
 ## Operating
 - [operating.md](operating.md): settings, and a peer that gives way to patrons.
 - [rollout.md](rollout.md): three programs, packages, keys in the ledger, revoking certificates, and the draft model's download.
+- [cluster-settings.md](cluster-settings.md): changing the model and the chat page's settings once, for every server.
 - [demo.md](demo.md): what the demo page races against, how it knows who drafted a token, and how its buttons are guarded.
 - [pages.md](pages.md): the chat page and its Markdown, where the dashboard's history lives, and whether its speed-up is true.
 - [attacks.md](attacks.md): what the lab's hostile peers and callers did to the first scheduler.

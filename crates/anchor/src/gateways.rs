@@ -11,6 +11,7 @@ use ledger::{Committed, Follower, Ledger, StreamRequest, Updates};
 use link::{Link, Sender};
 use model::Tokenizer;
 use protocol::AnchorId;
+use protocol::page::Page;
 use protocol::report::Report;
 use protocol::serving::{Delivery, FromGateway, Piece, Refusal, Status, ToGateway};
 use tokio::task::JoinSet;
@@ -104,6 +105,10 @@ impl Connection {
         listings.mark_changed();
         let mut grants = self.service.ledger.grants();
         grants.mark_changed();
+        let mut page = self.service.ledger.page();
+        if page.borrow().revision > 0 {
+            page.mark_changed();
+        }
         let (mut awaited, mut is_serving) = (self.service.ledger.awaited(), false);
         let mut full = self.service.ledger.full();
         loop {
@@ -112,6 +117,10 @@ impl Connection {
                 Ok(()) = grants.changed() => {
                     let grants = grants.borrow_and_update().iter().cloned().collect();
                     self.send(ToGateway::Grants(grants)).await?;
+                }
+                Ok(()) = page.changed() => {
+                    let page = Page::clone(&page.borrow_and_update());
+                    self.send(ToGateway::Page(page)).await?;
                 }
                 Ok(()) = serving.changed() => {
                     is_serving = *serving.borrow_and_update();
@@ -158,6 +167,7 @@ impl Connection {
             FromGateway::Open { request_id, .. }
             | FromGateway::Act { request_id, .. }
             | FromGateway::ChangeKeys { request_id, .. }
+            | FromGateway::ChangePage { request_id, .. }
             | FromGateway::Tokenize { request_id, .. }
                 if self.preparing.len() + self.answers.len() >= MAX_UNANSWERED =>
             {
@@ -202,6 +212,12 @@ impl Connection {
                 let ledger = self.service.ledger.clone();
                 self.answers.spawn(async move {
                     ToGateway::KeysChanged { request_id, outcome: ledger.change_keys(change).await }
+                });
+            }
+            FromGateway::ChangePage { request_id, change } => {
+                let ledger = self.service.ledger.clone();
+                self.answers.spawn(async move {
+                    ToGateway::PageChanged { request_id, outcome: ledger.change_page(change).await }
                 });
             }
             FromGateway::Unfollow(stream) => self.follower.unfollow(stream),

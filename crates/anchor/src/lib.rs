@@ -4,11 +4,13 @@
 //! with the drafts that come in through [`peers`], and appends what it verifies. Once that is
 //! committed, [`gateways`] delivers it. This file only wires those parts together.
 
+mod addresses;
 pub mod gateways;
 mod keys;
 mod kv_transfer;
 pub mod main_loop;
 mod maintenance;
+mod model_folder;
 mod models;
 mod operators;
 pub mod peers;
@@ -35,6 +37,8 @@ use self::kv_transfer::{HostFile, KvTransfer, Receiving};
 pub use self::main_loop::ModelThread;
 use self::main_loop::{PassSettings, StatusClient};
 use self::maintenance::Maintenance;
+pub use self::maintenance::ModelChanges;
+pub use self::model_folder::{DRAFT_MODEL, ModelFolder};
 pub use self::models::Models;
 use self::peers::{DraftModelFile, JoinRules, TerminalLimits};
 
@@ -63,6 +67,8 @@ pub struct Settings {
     pub max_peers: usize,
     /// The draft model file that peers may download.
     pub draft_model: Option<Arc<DraftModelFile>>,
+    /// What lets the operator change the target model, if anything does.
+    pub model_changes: Option<ModelChanges>,
     /// What clients call the model.
     pub model_name: String,
     /// The SIMD instructions that a real model runs with, for the operator.
@@ -113,6 +119,12 @@ pub enum Error {
     /// Its replica of the ledger has stopped.
     #[error(transparent)]
     Ledger(#[from] replication::Error),
+    /// The cluster has changed its model, or this anchor's is not the one that it began with.
+    #[error(
+        "the cluster serves a model with another fingerprint; restore any setting of the model that \
+         you changed here, or run `draftmesh invite` for this server on another"
+    )]
+    OtherModel(Fingerprint),
     /// A pass has taken so long that it will never end.
     #[error(
         "the model has not finished a pass of {tokens} tokens in {seconds} s, so this anchor stops and \
@@ -195,7 +207,8 @@ impl Anchor {
             ledger: ledger.clone(),
             model: fingerprint,
             vocabulary: model.tokenizer().fingerprint(),
-            secrets: settings.secrets,
+            secrets: settings.secrets.clone(),
+            model_changes: settings.model_changes,
             draft_model: draft_model.clone(),
         });
         let service = GatewayService {
@@ -221,6 +234,9 @@ impl Anchor {
         let mut parts = JoinSet::new();
         parts.spawn(take_links(incoming, receiving, Arc::new(service), maintenance));
         parts.spawn(keys::synchronize(keyring, ledger.clone()).map(|()| Error::Broken));
+        if let Some(folder) = settings.secrets {
+            parts.spawn(addresses::record(folder, ledger.clone()).map(|()| Error::Broken));
+        }
         parts.spawn(terminal_limits.enforce(ledger.clone()).map(|()| Error::Broken));
         parts.spawn(
             peers::serve(peer_listener, join_rules, events, registry).map(|()| Error::Broken),
@@ -255,6 +271,11 @@ impl Anchor {
                 }
                 tracing::info!("removed from the cluster");
                 return Ok(());
+            }
+            model = self.ledger.other_model() => {
+                // The others may not have heard yet that the change is committed.
+                sleep(SHUTDOWN_DELAY).await;
+                return Err(Error::OtherModel(model));
             }
             Some(stopped) = self.parts.join_next() => return Err(stopped.unwrap_or(Error::Broken)),
             _ = stop => {}

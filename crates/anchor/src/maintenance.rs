@@ -1,7 +1,11 @@
-//! Serves `draftmesh doctor`, `secrets rotate` and `draft-model`.
+//! Serves `draftmesh doctor`, `secrets rotate`, `model` and `draft-model`.
 
 use std::error::Error;
+use std::ffi::OsString;
+use std::fs;
 use std::io::Write;
+use std::path::Path;
+use std::process::Command;
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -10,11 +14,23 @@ use link::Link;
 use model::Fingerprint;
 use protocol::AnchorId;
 use protocol::maintenance::{Inspection, Reply, Request};
-use secrets::Folder;
-use tempfile::NamedTempFile;
+use secrets::{Certificates, Folder};
+use tempfile::{NamedTempFile, TempDir};
 use tokio::task::spawn_blocking;
 
+use crate::model_folder::STAGED;
 use crate::peers::DraftModelFile;
+use crate::{DRAFT_MODEL, ModelFolder};
+
+/// What lets the operator change an anchor's target model.
+#[derive(Clone)]
+pub struct ModelChanges {
+    /// Where its models are.
+    pub folder: ModelFolder,
+    /// A program and its arguments. Given a folder as one more, it loads the model there as this
+    /// anchor would, and prints the encoded fingerprints of the model and of its vocabulary.
+    pub trial: Vec<OsString>,
+}
 
 pub(crate) struct Maintenance {
     pub id: AnchorId,
@@ -23,30 +39,53 @@ pub(crate) struct Maintenance {
     pub vocabulary: Fingerprint,
     pub secrets: Option<Folder>,
     pub draft_model: Option<Arc<DraftModelFile>>,
+    pub model_changes: Option<ModelChanges>,
 }
 
-/// A draft model on its way in. Dropping this deletes it.
-type Upload = Option<(NamedTempFile, blake3::Hasher)>;
+/// What has come in on one link. Dropping this deletes it.
+#[derive(Default)]
+struct Upload {
+    file: Option<(NamedTempFile, blake3::Hasher)>,
+    staged: Option<TempDir>,
+}
+
+type Outcome<T> = Result<T, Box<dyn Error + Send + Sync>>;
 
 impl Maintenance {
     /// Answers each request, until the link ends.
     pub(crate) async fn serve(self: Arc<Self>, link: Link) {
         let (mut replies, mut requests) = link.split::<Reply, Request>();
-        let mut upload = None;
+        let mut upload = Upload::default();
         while let Ok(request) = requests.recv().await {
-            let reply = if let Request::Inspect = request {
-                Ok(Some(self.inspect().await))
-            } else {
-                let this = self.clone();
-                let writing = spawn_blocking(move || {
-                    (this.write(request, &mut upload).map_err(|error| error.to_string()), upload)
-                });
-                let written;
-                (written, upload) = writing.await.expect("writing a file does not panic");
-                written.map(|()| None)
-            };
-            if replies.send(&reply).await.is_err() {
+            let reply = self.answer(request, &mut upload).await;
+            if replies.send(&reply.map_err(|error| error.to_string())).await.is_err() {
                 return;
+            }
+        }
+    }
+
+    async fn answer(
+        self: &Arc<Self>,
+        request: Request,
+        upload: &mut Upload,
+    ) -> Outcome<Option<Inspection>> {
+        let this = self.clone();
+        match request {
+            Request::Inspect => Ok(Some(self.inspect().await)),
+            Request::ChangeModel(change) => match self.ledger.change_model(change).await? {
+                true => Ok(None),
+                false => Err("a change to another model was ordered first".into()),
+            },
+            Request::TryModel => {
+                let staged = upload.staged.take().ok_or("no model has been sent")?;
+                let (model, vocabulary) = spawn_blocking(move || this.try_model(staged)).await??;
+                Ok(Some(Inspection { model, vocabulary, ..self.inspect().await }))
+            }
+            _ => {
+                let mut lent = std::mem::take(upload);
+                let writing = spawn_blocking(move || this.write(request, &mut lent).map(|()| lent));
+                *upload = writing.await??;
+                Ok(None)
             }
         }
     }
@@ -65,41 +104,94 @@ impl Maintenance {
             serving: *self.ledger.serving().borrow(),
             anchors: listings.into_iter().map(|(id, listing)| (id, listing.address)).collect(),
             peer_address: own.map(|member| member.peer_address),
+            running_streams: self.ledger.report().running_streams,
             model: self.model,
             vocabulary: self.vocabulary,
             draft_model,
         }
     }
 
-    fn write(&self, request: Request, upload: &mut Upload) -> Result<(), Box<dyn Error>> {
+    fn write(&self, request: Request, upload: &mut Upload) -> Outcome<()> {
         let secrets = || self.secrets.as_ref().ok_or("it has no secrets folder");
-        let path =
+        let draft_path =
             || self.draft_model.as_ref().map(|it| it.path()).ok_or("it has no --draft-model");
         match request {
-            Request::Inspect | Request::Discard(_) => {}
             Request::RecordCluster(cluster) => secrets()?.set_cluster(cluster)?,
-            Request::InstallCertificates { anchor, gateway } => {
-                secrets()?.install(&anchor, &gateway)?
+            Request::InstallCertificates { authority, anchor, gateway } => {
+                secrets()?.install(&Certificates { authority, anchor, gateway })?
             }
-            Request::DraftModelPart(bytes) => {
-                let (file, hasher) = match upload {
-                    Some(begun) => begun,
-                    None => {
-                        let file = NamedTempFile::new_in(path()?.with_file_name("."))?;
-                        upload.insert((file, blake3::Hasher::new()))
-                    }
+            Request::FilePart(bytes) => {
+                let folder = match &self.model_changes {
+                    Some(changes) => changes.folder.0.clone(),
+                    None => draft_path()?.with_file_name("."),
                 };
-                file.write_all(&bytes)?;
-                // A little at a time, since one long sync would hold up the ledger's.
-                file.as_file().sync_data()?;
-                hasher.update(&bytes);
+                let added = upload.add(&bytes, &folder);
+                added.map_err(|error| format!("cannot write in {}: {error}", folder.display()))?
             }
             Request::InstallDraftModel(digest) => {
-                let whole = upload.take().filter(|(_, hasher)| hasher.finalize() == digest);
-                whole.ok_or("the draft model arrived damaged")?.0.persist(path()?)?;
+                upload.whole_file(digest)?.persist(draft_path()?)?;
                 tracing::info!("now offering a new draft model");
             }
+            Request::StageFile(name, digest) => {
+                let file = upload.whole_file(digest)?;
+                let staged = match &mut upload.staged {
+                    Some(staged) => staged,
+                    none => none.insert(self.model_changes()?.folder.stage()?),
+                };
+                file.persist(staged.path().join(Path::new(&name).file_name().ok_or("no name")?))?;
+            }
+            Request::Inspect
+            | Request::Discard(_)
+            | Request::TryModel
+            | Request::ChangeModel(_) => {}
         }
         Ok(())
+    }
+
+    fn model_changes(&self) -> Outcome<&ModelChanges> {
+        let advice =
+            "its `model` is not a folder that `draftmesh init` made, so it cannot be changed";
+        Ok(self.model_changes.as_ref().ok_or(advice)?)
+    }
+
+    /// In another process, so that a model that crashes or exhausts the memory harms no stream.
+    fn try_model(&self, staged: TempDir) -> Outcome<(Fingerprint, Fingerprint)> {
+        let ModelChanges { folder, trial } = self.model_changes()?;
+        let tried = Command::new(&trial[0]).args(&trial[1..]).arg(staged.path()).output()?;
+        if !tried.status.success() {
+            let reason = String::from_utf8_lossy(&tried.stderr);
+            return Err(
+                format!("the model did not load ({}): {}", tried.status, reason.trim()).into()
+            );
+        }
+        let (model, vocabulary) = protocol::decode(&tried.stdout)?;
+        let [old_draft, draft] = [&folder.current(), staged.path()].map(|it| it.join(DRAFT_MODEL));
+        if vocabulary == self.vocabulary && old_draft.exists() && !draft.exists() {
+            fs::hard_link(old_draft, draft)?;
+        }
+        if model != self.model {
+            folder.keep(staged, model)?;
+        }
+        Ok((model, vocabulary))
+    }
+}
+
+impl Upload {
+    fn add(&mut self, bytes: &[u8], folder: &Path) -> std::io::Result<()> {
+        let (file, hasher) = match &mut self.file {
+            Some(begun) => begun,
+            none => {
+                none.insert((NamedTempFile::with_prefix_in(STAGED, folder)?, blake3::Hasher::new()))
+            }
+        };
+        hasher.update(bytes);
+        file.write_all(bytes)?;
+        // A little at a time, since one long sync would hold up the ledger's.
+        file.as_file().sync_data()
+    }
+
+    fn whole_file(&mut self, digest: [u8; 32]) -> Outcome<NamedTempFile> {
+        let whole = self.file.take().filter(|(_, hasher)| hasher.finalize() == digest);
+        Ok(whole.ok_or("the file is empty, or arrived damaged")?.0)
     }
 }

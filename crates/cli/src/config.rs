@@ -20,10 +20,11 @@ type Tables = BTreeMap<String, BTreeMap<String, Spanned<Value>>>;
 const INSTALLED: &str = "/etc/draftmesh/draftmesh.toml";
 /// The commands that an operator types on a server. They read that file if no other is named, and
 /// take from this second table what their own leaves out.
-const OPERATORS_COMMANDS: [(&str, &str); 5] = [
+const OPERATORS_COMMANDS: [(&str, &str); 6] = [
     ("anchors", "anchors"),
     ("doctor", "anchor"),
     ("draft-model", "anchors"),
+    ("model", "anchors"),
     ("secrets", "anchors"),
     ("status", "status"),
 ];

@@ -19,7 +19,7 @@ pub struct Choice {
     /// Build the stand-in model from this text. Every anchor and peer needs the same
     #[arg(long, value_name = "FILE")]
     pub corpus: Option<PathBuf>,
-    /// Run this real model instead of the stand-in. See docs/real-models.md
+    /// Run this real model instead of the stand-in. An anchor also takes the folder that `draftmesh init` fills. See docs/real-models.md
     #[arg(long, value_name = "FILE.gguf", conflicts_with = "corpus")]
     pub model: Option<PathBuf>,
     /// The most tokens in one chat with --model, reply included [default: 8192]

@@ -6,6 +6,7 @@ mod history;
 pub(crate) mod keys;
 pub(crate) mod monitor;
 pub mod overview;
+pub(crate) mod page;
 pub(crate) mod usage;
 mod use_by_key;
 

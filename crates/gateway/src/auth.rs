@@ -7,6 +7,7 @@ use std::sync::Arc;
 use axum::extract::FromRequestParts;
 use axum::http::StatusCode;
 use axum::http::request::Parts;
+use protocol::page::Page;
 use protocol::{CallerId, Privacy};
 use secrets::{Grant, Kind};
 
@@ -24,8 +25,8 @@ pub(crate) struct Caller {
     /// The lowest privacy level that its streams get.
     pub(crate) privacy: Privacy,
     pub(crate) permit: Arc<Permit>,
-    /// Its chats open with the operator's system prompt: a patron's always, a key's if it asks.
-    pub(crate) asks_assistant: bool,
+    /// Its chats open with this page's system prompt: a patron's always, a key's if it asks.
+    pub(crate) page: Option<Arc<Page>>,
 }
 
 impl FromRequestParts<Arc<Gateway>> for Caller {
@@ -38,15 +39,20 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
         let (client, kind) = (ClientConnection::of(request), RequestKind::of(request));
         if let Some(id) = patrons::caller(request).filter(|_| gateway.patrons) {
             let permit = client.admit_patron(id, kind)?;
-            return Ok(Self { id, privacy: Privacy::Open, permit, asks_assistant: true });
+            let page = Some(gateway.upstream.page().await?);
+            return Ok(Self { id, privacy: Privacy::Open, permit, page });
         }
         let grant = find_grant(request, gateway, Kind::ApiKey).ok_or_else(|| {
             let message = "send a valid API key, as `Authorization: Bearer KEY`";
             ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", message)
         })?;
-        let privacy = grant.limits.privacy;
-        let asks_assistant = request.headers.contains_key("x-draftmesh-assistant");
-        Ok(Self { id: grant.caller(), privacy, asks_assistant, permit: client.admit(grant, kind)? })
+        let (id, privacy) = (grant.caller(), grant.limits.privacy);
+        let permit = client.admit(grant, kind)?;
+        let page = match request.headers.contains_key("x-draftmesh-assistant") {
+            true => Some(gateway.upstream.page().await?),
+            false => None,
+        };
+        Ok(Self { id, privacy, permit, page })
     }
 }
 

@@ -12,11 +12,10 @@
 //! | `cors` | which other origins' pages may call |
 //! | `limits` | quotas, rate limits, and bounds on connections and bodies |
 //! | `upstream` | opens and follows streams across failovers; knows nothing of HTTP |
-//! | `admin` | the operator's API: the overview, a day of history, use by key |
-//! | `pages`, `assistant` | the dashboard and the chat page; the operator's branding and system prompt |
+//! | `admin` | the operator's API: the overview, a day of history, keys, the chat page's settings |
+//! | `pages` | the dashboard and the chat page |
 
 mod admin;
-mod assistant;
 mod auth;
 mod cors;
 mod health;
@@ -41,11 +40,11 @@ use secrets::Keyring;
 use tokio::task::JoinSet;
 
 pub use admin::overview;
-pub use assistant::{Assistant, Logo, Translated};
 pub use auth::Operator;
 pub use openai::error::{ApiError, ErrorBody};
 pub use openai::oracle::{describe_reply, parse_chat};
 pub use openai::request::FieldNames;
+pub use pages::PageOptions;
 
 use crate::metrics::Metrics;
 use crate::state::Gateway;
@@ -67,8 +66,8 @@ pub struct Settings {
     pub keys: Keyring,
     /// Whether the chat page may be used with no API key.
     pub patrons: bool,
-    /// What the operator has made of the chat page.
-    pub assistant: Assistant,
+    /// Those settings of the chat page that are not in the ledger.
+    pub page: PageOptions,
     /// Names the streams that have no idempotency key. No two runs of any gateways may share one.
     pub seed: u64,
     /// The certificate to show to clients, if not the cluster's own.
@@ -93,7 +92,7 @@ impl Settings {
             cluster: None,
             keys,
             patrons: false,
-            assistant: Assistant::default(),
+            page: PageOptions::default(),
             seed,
             certificate: None,
             behind_proxy: false,

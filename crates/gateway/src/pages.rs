@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::request::Parts;
@@ -16,7 +17,22 @@ use secrets::Kind;
 use serde_json::json;
 
 use crate::state::Gateway;
-use crate::{Assistant, admin, auth};
+use crate::{admin, auth};
+
+/// The chat page's settings that each gateway has for itself. The rest are in the ledger.
+#[derive(Clone, Debug)]
+pub struct PageOptions {
+    /// The page erases a chat that has been left alone for this long.
+    pub erase_after: Duration,
+    /// The page's texts in further languages, or changes to the built-in ones.
+    pub languages: BTreeMap<String, BTreeMap<String, String>>,
+}
+
+impl Default for PageOptions {
+    fn default() -> Self {
+        Self { erase_after: Duration::from_secs(300), languages: BTreeMap::new() }
+    }
+}
 
 macro_rules! ours {
     ($($name:literal),*) => { [$(($name, include_str!(concat!("../pages/", $name)))),*] };
@@ -45,7 +61,8 @@ const ASSETS: &[(&str, &str)] = &ours![
     "dashboard/dashboard.js",
     "dashboard/format.js",
     "dashboard/keys.js",
-    "dashboard/nodes.js"
+    "dashboard/nodes.js",
+    "dashboard/page.js"
 ];
 const LIBRARIES: &[(&str, &str)] = &built!["marked.js", "dompurify.js", "uplot.js", "uplot.css"];
 const LANGUAGES: &str = include_str!(concat!(env!("OUT_DIR"), "/languages.json"));
@@ -94,8 +111,9 @@ fn headers(content_type: &'static str) -> [(HeaderName, &'static str); 6] {
 }
 
 async fn logo(State(gateway): State<Arc<Gateway>>) -> Response {
-    match &gateway.assistant.logo {
-        Some(logo) => (headers(logo.content_type), logo.bytes.clone()).into_response(),
+    let page = gateway.upstream.known_page();
+    match page.logo_type() {
+        Some(content_type) => (headers(content_type), page.logo.clone()).into_response(),
         None => (headers("image/svg+xml"), include_str!("../pages/icon.svg")).into_response(),
     }
 }
@@ -103,19 +121,20 @@ async fn logo(State(gateway): State<Arc<Gateway>>) -> Response {
 /// The settings that the chat page needs before it can draw itself. They do not include the system
 /// prompt.
 async fn settings(State(gateway): State<Arc<Gateway>>, request: Parts) -> impl IntoResponse {
-    let Assistant { name, greeting, erase_after, .. } = &gateway.assistant;
+    let page = gateway.upstream.known_page();
     let mut languages: BTreeMap<String, BTreeMap<String, String>> =
         serde_json::from_str(LANGUAGES).expect("a test reads the built-in languages");
-    for (tag, texts) in gateway.assistant.languages.clone() {
+    for (tag, texts) in gateway.page.languages.clone() {
         languages.entry(tag).or_default().extend(texts);
     }
     let key = auth::find_grant(&request, &gateway, Kind::ApiKey);
     let privacy =
         gateway.monitor().privacy.max(key.map(|key| key.limits.privacy).unwrap_or_default());
     let settings = json!({
-        "name": name,
-        "greeting": greeting,
-        "erase_after_s": erase_after.as_secs(),
+        "name": page.name,
+        "greeting": page.greeting,
+        "sampling": page.sampling,
+        "erase_after_s": gateway.page.erase_after.as_secs(),
         "privacy": privacy,
         "has_peers": admin::has_peers(&gateway).await,
         "is_stand_in": gateway.upstream.known_model() == Some(model::name(None)),

@@ -48,6 +48,7 @@ pub(crate) fn router(gateway: Arc<Gateway>, metrics: Arc<Metrics>, origins: &[St
         .route("/operator/history", get(admin::history))
         .route("/operator/keys", get(admin::keys::list).post(admin::keys::add))
         .route("/operator/keys/{name}", delete(admin::keys::revoke))
+        .route("/operator/page", get(admin::page::read).put(admin::page::replace))
         .merge(pages::router())
         // Without this route, `compact` would be taken for a response's id, and clients that test
         // for the endpoint would get 405 and not 404.

@@ -7,7 +7,7 @@ use secrets::Keyring;
 
 use crate::admin::monitor::Monitor;
 use crate::upstream::Upstream;
-use crate::{ApiError, Assistant, Settings};
+use crate::{ApiError, PageOptions, Settings};
 
 /// Stands for whichever model is served.
 pub(crate) const ANY_MODEL: &str = "default";
@@ -20,7 +20,7 @@ pub(crate) struct Gateway {
     pub(crate) authority: Vec<u8>,
     /// Whether patrons may do without a key.
     pub(crate) patrons: bool,
-    pub(crate) assistant: Assistant,
+    pub(crate) page: PageOptions,
     monitor: Mutex<Monitor>,
 }
 
@@ -35,7 +35,7 @@ impl Gateway {
             keys: settings.keys.clone(),
             authority,
             patrons: settings.patrons,
-            assistant: settings.assistant.clone(),
+            page: settings.page.clone(),
             monitor: Mutex::default(),
         })
     }

@@ -16,6 +16,7 @@ use std::time::Duration;
 use link::Links;
 use protocol::cluster::Awaited;
 use protocol::keys::{KeyChange, KeyRefusal};
+use protocol::page::{Page, PageChange, PageRefusal};
 use protocol::serving::{
     FromGateway, OpenStream, Opened, Refusal, StreamAction, Tokenized, TokenizerTask,
 };
@@ -124,6 +125,20 @@ impl Upstream {
         }
     }
 
+    /// The chat page's settings. Waits only if no anchor has ever served.
+    pub(crate) async fn page(&self) -> Result<Arc<Page>, Refusal> {
+        let mut page = self.router().page();
+        match timeout(QUORUM_TIMEOUT, page.wait_for(Option::is_some)).await {
+            Ok(Ok(page)) => page.clone().ok_or(Refusal::Unavailable),
+            _ => Err(Refusal::Unavailable),
+        }
+    }
+
+    /// The same without waiting, and the built-in settings if no anchor has ever served.
+    pub(crate) fn known_page(&self) -> Arc<Page> {
+        self.router().page().borrow().clone().unwrap_or_default()
+    }
+
     /// An id that no gateway has made before.
     pub(crate) fn fresh_id(&self) -> StreamId {
         let number = self.ids_made.fetch_add(1, Ordering::Relaxed);
@@ -224,6 +239,15 @@ impl Upstream {
         change: &KeyChange,
     ) -> Result<Result<(), KeyRefusal>, Refusal> {
         let request = |request_id| FromGateway::ChangeKeys { request_id, change: change.clone() };
+        retry::ask(self, request, self.round_robin()).await
+    }
+
+    /// Has the ledger replace the chat page's settings, if the operator may.
+    pub(crate) async fn change_page(
+        &self,
+        change: &PageChange,
+    ) -> Result<Result<(), PageRefusal>, Refusal> {
+        let request = |request_id| FromGateway::ChangePage { request_id, change: change.clone() };
         retry::ask(self, request, self.round_robin()).await
     }
 

@@ -4,8 +4,11 @@
 //! If a proposer hears no answer, its command may still be applied, either late or in addition to
 //! its retry. Every command is designed to be harmless when that happens.
 
+use model::Fingerprint;
 use protocol::keys::{Grant, KeyChange, KeyRefusal};
+use protocol::maintenance::ModelChange;
 use protocol::operating::AdminError;
+use protocol::page::{PageChange, PageRefusal};
 use protocol::serving::{Opened, Refusal, StreamAction};
 use protocol::{Address, AnchorId, Append, LoadReport, PeerSupply, StreamId};
 use serde::{Deserialize, Serialize};
@@ -33,6 +36,10 @@ pub(crate) enum Command {
     /// Says how many peers an anchor wants to admit with each limited join token. Replaces all of
     /// that anchor's earlier claims.
     ClaimTerminals(AnchorId, Vec<TerminalClaim>),
+    /// Begins a change of the target model.
+    ChangeModel(ModelChange),
+    /// Replaces the chat page's settings, if the operator's key is still in force.
+    ChangePage(PageChange),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -48,7 +55,12 @@ pub(crate) enum Outcome {
     Pending,
     Answer(Result<Opened, Refusal>),
     KeysChanged(Result<(), KeyRefusal>),
+    PageChanged(Result<(), PageRefusal>),
     AnchorChanged(Result<(), AdminError>),
+    /// Whether the cluster serves the model that was ordered, or is changing to it.
+    ModelOrdered(bool),
+    /// The proposer may join only with this model.
+    OtherModel(Fingerprint),
 }
 
 /// An operator's change to an anchor.
@@ -75,6 +87,8 @@ pub(crate) struct Join {
     pub after_eviction: bool,
     /// It still has the copies of KV blocks that it had in its last session.
     pub kept_copies: bool,
+    /// The model that it has loaded, if the ledger is to check that.
+    pub model: Option<Fingerprint>,
 }
 
 /// Everything that an anchor has to tell the ledger since its last heartbeat, including new tokens.

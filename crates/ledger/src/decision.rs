@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use model::Fingerprint;
 use protocol::serving::{End, Refusal};
 use protocol::{AccountId, AnchorId, Epoch, StreamId};
 use serde::{Deserialize, Serialize};
@@ -44,6 +45,8 @@ pub(crate) enum Decision {
     Abort { stream: StreamId, epoch: Epoch, end: End },
     /// Forgets some records of one kind.
     Expire { records: Records, expired: Expired },
+    /// Has the cluster serve the model that the operator ordered, unless a stream is running.
+    CompleteModelChange { to: Fingerprint },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

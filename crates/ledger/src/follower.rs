@@ -146,6 +146,10 @@ impl Follower {
     fn read(&mut self) -> Updates {
         let (mut updates, mut tokens_read, mut in_doubt) = (Updates::default(), 0, false);
         let state = self.local.state();
+        // This anchor is about to restart, and its tokenizer could misspell the new model's tokens.
+        if state.target.model != self.local.model {
+            return updates;
+        }
         for (&stream, cursor) in &mut self.cursors {
             if let Some(running) = state.running().get(&stream).filter(|it| it.epoch > cursor.epoch)
             {

@@ -59,7 +59,7 @@ impl Ledger {
         registry: &mut Registry,
     ) -> Result<(Self, OwnershipChanges), replication::Error> {
         let started = Instant::now();
-        let local = Arc::new(Local::new(&settings, Metrics::new(registry)));
+        let local = Arc::new(Local::new(&settings, model, Metrics::new(registry)));
         let changes = OwnershipChanges::new(local.clone());
         let machine = Applier(local.clone());
         let replica = Replica::start(settings.replication(model), machine, links, disk).await?;
@@ -215,6 +215,13 @@ impl Ledger {
     pub async fn inspect(&self) -> Result<crate::Inspection, replication::Unavailable> {
         self.replica.catch_up().await?;
         Ok(crate::Inspection(self.local.state().clone()))
+    }
+
+    /// Resolves, with the cluster's model, if this anchor cannot join because it has loaded another.
+    pub async fn other_model(&self) -> Fingerprint {
+        let mut other = self.local.other_model.subscribe();
+        let other = other.wait_for(Option::is_some).await.ok().and_then(|other| *other);
+        other.expect("the sender is in `local`")
     }
 
     /// Resolves if the replica stops for good.

@@ -77,6 +77,10 @@ impl Heartbeater {
                     }
                     self.rest().await;
                 }
+                Ok(Outcome::OtherModel(model)) => {
+                    self.local.other_model.send_replace(Some(model));
+                    break;
+                }
                 Ok(_) => session = None,
                 Err(Unavailable) => sleep(PAUSE_AFTER_FAILURE).await,
             }
@@ -95,6 +99,7 @@ impl Heartbeater {
             cache_tokens,
             after_eviction,
             kept_copies,
+            model: self.local.model,
         };
         self.replica.propose(Command::Join(join)).await
     }

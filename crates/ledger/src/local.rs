@@ -2,8 +2,10 @@
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use model::Fingerprint;
 use protocol::AnchorId;
 use protocol::keys::Grants;
+use protocol::page::Page;
 use protocol::serving::End;
 use tokio::sync::{Notify, watch};
 
@@ -18,12 +20,17 @@ pub(crate) type Replica = replication::Replica<Applier>;
 
 pub(crate) struct Local {
     pub anchor: AnchorId,
+    /// The model that this anchor has loaded, if the ledger is to check that.
+    pub model: Option<Fingerprint>,
+    /// The cluster's model, once the ledger has refused this anchor for having another.
+    pub other_model: watch::Sender<Option<Fingerprint>>,
     pub outbox: Outbox,
     pub metrics: Metrics,
     pub draining: watch::Sender<bool>,
     /// See [`Ledger::full`](crate::Ledger::full).
     pub full: watch::Sender<bool>,
     pub grants: watch::Sender<Arc<Grants>>,
+    pub page: watch::Sender<Arc<Page>>,
     /// Changes when the streams that this anchor is to run may have.
     pub revision: watch::Sender<(Option<Session>, u64)>,
     /// Notified when a client is waiting for the leader to decide something.
@@ -38,16 +45,19 @@ pub(crate) struct Local {
 }
 
 impl Local {
-    pub(crate) fn new(settings: &Settings, metrics: Metrics) -> Self {
+    pub(crate) fn new(settings: &Settings, model: Fingerprint, metrics: Metrics) -> Self {
         let (anchor, planner) = (settings.id, Mutex::new(Planner::new(settings)));
         let (outbox, draining, revision, decision_needed, state, session) = Default::default();
         Self {
             anchor,
+            model: settings.changeable_model.then_some(model),
+            other_model: watch::Sender::default(),
             outbox,
             metrics,
             draining,
             full: watch::Sender::default(),
             grants: watch::Sender::default(),
+            page: watch::Sender::default(),
             revision,
             decision_needed,
             planner,
@@ -88,6 +98,9 @@ impl Local {
         // has to copy them before it can change them.
         if !Arc::ptr_eq(&self.grants.borrow(), &state.grants) {
             self.grants.send_replace(state.grants.clone());
+        }
+        if self.page.borrow().revision != state.page.revision {
+            self.page.send_replace(state.page.clone());
         }
         drop(state);
         self.session.send_modify(|_| {});

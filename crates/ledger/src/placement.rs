@@ -11,6 +11,7 @@ mod fallback;
 mod hosts;
 mod loads;
 mod migration;
+mod model_change;
 mod prefix_index;
 mod standbys;
 mod storage;
@@ -26,6 +27,7 @@ use self::failure_detector::FailureDetector;
 use self::loads::Loads;
 pub(crate) use self::migration::is_handing_over;
 use self::migration::{Departures, Drains};
+use self::model_change::ModelChangeTimer;
 use self::prefix_index::PrefixIndex;
 use self::storage::Storage;
 use crate::decision::{Decision, Decisions};
@@ -102,6 +104,7 @@ pub(crate) struct Planner {
     prefixes: PrefixIndex,
     detector: FailureDetector,
     drains: Drains,
+    model_change: ModelChangeTimer,
     last_upkeep: Duration,
     departures: Departures,
 }
@@ -125,6 +128,7 @@ impl Planner {
             prefixes: PrefixIndex::new(settings.block_tokens),
             detector: FailureDetector::default(),
             drains: Drains::default(),
+            model_change: ModelChangeTimer::default(),
             last_upkeep: Duration::ZERO,
             departures: Departures::default(),
         }
@@ -149,6 +153,7 @@ impl Planner {
         if upkeep {
             self.last_upkeep = now;
             decisions.extend(expiry::due(state, now, &self.settings));
+            decisions.extend(self.model_change.due(state));
         }
         Decisions { leader, term: round.term, elapsed, decisions }
     }

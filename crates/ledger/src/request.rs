@@ -4,7 +4,7 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use model::{Logprobs, Request, Role, Token};
+use model::{Chat, Fingerprint, Logprobs, Request, Role, Token};
 use protocol::drafting::TicketKey;
 use protocol::serving::{OpenStream, Origin};
 use protocol::{AccountId, CacheScope, ChatId, Privacy, StreamId};
@@ -35,6 +35,8 @@ pub struct StreamRequest {
     /// When it was submitted, in seconds since 1970.
     pub(crate) created: u64,
     pub(crate) ticket_key: TicketKey,
+    /// The model that it was tokenized for, if the ledger is to check that.
+    pub(crate) model: Option<Fingerprint>,
     /// The most memory that the ledger can come to need for it and its reply.
     pub(crate) most_bytes: u64,
 }
@@ -46,6 +48,10 @@ impl StreamRequest {
         let OpenStream {
             stream, caller, ref chat, privacy, resuming, background, ref label, ..
         } = *opening;
+        // The operator may change the system prompt at any time. A reply can still be resumed
+        // afterwards, and a private chat stays private, because neither digest includes it.
+        let messages = chat.messages.iter().skip(opening.operator_prompt.into()).cloned().collect();
+        let chat = &Chat { messages, ..chat.clone() };
         let first_question = chat.messages.iter().position(|message| message.role == Role::User);
         let first_turn = &chat.messages[..first_question.map_or(0, |at| at + 1)];
         let salted = (caller, &opening.cache_salt);
@@ -70,6 +76,7 @@ impl StreamRequest {
             generation: Arc::new(generation),
             created: 0,
             ticket_key: TicketKey::default(),
+            model: None,
             most_bytes,
         }
     }

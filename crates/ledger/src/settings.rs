@@ -26,6 +26,9 @@ pub struct Settings {
     pub found: bool,
     /// See [`replication::Settings::trust_disk`].
     pub trust_disk: bool,
+    /// The operator can change the model while the cluster runs. Replicas with different models
+    /// must then share the ledger for a moment, so it is the ledger that says which may join.
+    pub changeable_model: bool,
     /// Where peers reach this anchor.
     pub peer_address: Address,
     /// The most tokens that this anchor can cache.
@@ -63,6 +66,7 @@ impl Settings {
             cluster: None,
             found: false,
             trust_disk: false,
+            changeable_model: false,
             peer_address: Address::new(),
             cache_tokens,
             block_tokens: 0,
@@ -78,6 +82,7 @@ impl Settings {
     }
 
     pub(crate) fn replication(&self, model: Fingerprint) -> replication::Settings {
+        let model = if self.changeable_model { Fingerprint([0; 16]) } else { model };
         replication::Settings {
             // Erased text is gone from the disk after two compactions at most. A third of the time
             // is left over for writing them.

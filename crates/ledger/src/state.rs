@@ -9,6 +9,7 @@ mod charges;
 mod decisions;
 mod expiring;
 mod stream;
+mod target;
 mod terminals;
 
 use std::collections::BTreeMap;
@@ -18,6 +19,7 @@ use std::time::Duration;
 use imbl::Vector;
 use model::{Logprobs, Token};
 use protocol::keys::{Grant, Grants};
+use protocol::page::{Page, PageChange, PageRefusal};
 use protocol::serving::{End, Opened, Origin, Refusal, StreamAction};
 use protocol::{AccountId, AnchorId, Append, ChatId, Privacy, StreamId};
 use serde::{Deserialize, Serialize};
@@ -29,6 +31,7 @@ use self::expiring::{Entry, Expiring};
 pub use self::stream::Placement;
 pub(crate) use self::stream::{Alarm, Running};
 use self::stream::{Ended, Rejection};
+use self::target::Target;
 use self::terminals::TerminalTable;
 pub use self::terminals::{TerminalClaim, TerminalCounts};
 use crate::StreamRequest;
@@ -64,6 +67,8 @@ pub(crate) struct State {
     private_chats: Expiring<ChatId, Privacy>,
     pub(crate) grants: Arc<Grants>,
     pub(crate) terminals: TerminalTable,
+    pub(crate) target: Target,
+    pub(crate) page: Arc<Page>,
 }
 
 /// Something that an operator would want to know of.
@@ -211,6 +216,8 @@ impl State {
             Command::ChangeKeys(change) => {
                 Outcome::KeysChanged(Arc::make_mut(&mut self.grants).apply(&change))
             }
+            Command::ChangePage(change) => Outcome::PageChanged(self.change_page(change)),
+            Command::ChangeModel(change) => Outcome::ModelOrdered(self.target.order(change)),
             Command::ClaimTerminals(anchor, claims) => match self.anchors.session(anchor) {
                 Some(_) => Outcome::Terminals(self.terminals.claim(anchor, &claims)),
                 None => Outcome::SessionEnded,
@@ -221,7 +228,29 @@ impl State {
         }
     }
 
+    fn change_page(
+        &mut self,
+        PageChange { operator, page }: PageChange,
+    ) -> Result<(), PageRefusal> {
+        // A repeat succeeds again.
+        if page != *self.page {
+            if !self.grants.is_operator(operator) {
+                return Err(PageRefusal::NotAnOperator);
+            }
+            if page.revision != self.page.revision + 1 {
+                return Err(PageRefusal::Stale);
+            }
+            page.check().or(Err(PageRefusal::Invalid))?;
+            self.page = Arc::new(page);
+        }
+        Ok(())
+    }
+
     fn join(&mut self, join: Join, events: &mut Vec<Event>) -> Outcome {
+        self.target.model = self.target.model.or(join.model);
+        if let Some(model) = self.target.model.filter(|&model| join.model != Some(model)) {
+            return Outcome::OtherModel(model);
+        }
         // It may have restarted before anyone missed it.
         self.crash(join.anchor);
         for stream in self.running.values_mut().filter(|_| !join.kept_copies) {
@@ -258,6 +287,9 @@ impl State {
 
     fn submit(&mut self, request: StreamRequest) -> Outcome {
         let stream = request.stream;
+        if request.model != self.target.model {
+            return Outcome::Answer(Err(Refusal::Unavailable));
+        }
         if let Some(answer) = self.find(&request).transpose() {
             if answer.is_ok() {
                 self.mark_followed(stream);

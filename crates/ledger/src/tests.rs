@@ -9,6 +9,7 @@ mod expiry;
 mod failover;
 mod failure_detection;
 mod histories;
+mod operator;
 mod recorded_log;
 mod routing;
 mod storage;

@@ -142,6 +142,12 @@ impl Identity {
         self.0.as_ref().map_or(&[], |member| &member.authority)
     }
 
+    /// Whether `authority`, in DER, is a certificate of this cluster's authority, with any names.
+    pub fn has_authority(&self, authority: &[u8]) -> bool {
+        let [own, other] = [self.authority(), authority].map(|it| roots(it.into()).ok());
+        own.zip(other).is_some_and(|(own, other)| own.roots == other.roots)
+    }
+
     /// No TLS, and no checks. For a simulation, which TLS's randomness would keep from repeating.
     pub fn unchecked() -> Self {
         Self(None)
@@ -299,9 +305,12 @@ fn client(
     Ok(client.with_root_certificates(roots))
 }
 
+/// The authority's name constraints are there to protect browsers. They are ignored here, so that a
+/// node that has an earlier copy of its certificate accepts a gateway that has been given a new name.
 fn roots(authority: Vec<u8>) -> Result<Arc<RootCertStore>, BadCertificate> {
     let mut roots = RootCertStore::empty();
     roots.add(authority.into())?;
+    roots.roots[0].name_constraints = None;
     Ok(Arc::new(roots))
 }
 

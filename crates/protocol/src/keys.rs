@@ -173,7 +173,7 @@ impl Grants {
         if fresh.is_empty() {
             return Ok(());
         }
-        if self.operators().all(|operator| operator.caller() != change.operator) {
+        if !self.is_operator(change.operator) {
             return Err(KeyRefusal::NotAnOperator);
         }
         if fresh.iter().any(|new| new.is_in_force() && self.named(&new.name).next().is_some()) {
@@ -184,6 +184,11 @@ impl Grants {
         }
         self.merge(fresh);
         Ok(())
+    }
+
+    /// Whether `caller` holds an operator key that is in force.
+    pub fn is_operator(&self, caller: CallerId) -> bool {
+        self.operators().any(|operator| operator.caller() == caller)
     }
 
     fn operators(&self) -> impl Iterator<Item = &Grant> {

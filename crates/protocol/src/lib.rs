@@ -11,6 +11,7 @@ mod load;
 pub mod maintenance;
 pub mod operating;
 mod ownership;
+pub mod page;
 mod privacy;
 pub mod report;
 pub mod serving;

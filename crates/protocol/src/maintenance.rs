@@ -1,4 +1,4 @@
-//! What an operator's commands ask of one anchor, apart from the ledger. None needs a quorum.
+//! What an operator's commands ask of one anchor. Only a change of model needs a quorum.
 
 use std::collections::BTreeMap;
 
@@ -19,15 +19,35 @@ pub enum Request {
     RecordCluster(ClusterId),
     /// Put these certificates and keys, in PEM, in the secrets folder.
     InstallCertificates {
+        /// The authority's, which lists the gateways' names.
+        authority: String,
         /// The anchors'.
         anchor: String,
         /// The certificate and key for gateways.
         gateway: String,
     },
-    /// The next part of a new draft model.
-    DraftModelPart(Vec<u8>),
-    /// Offer the parts sent on this link to peers, if they have this digest.
+    /// The next part of a file.
+    FilePart(Vec<u8>),
+    /// The parts are a draft model. Offer it to peers, if it has this digest.
     InstallDraftModel([u8; 32]),
+    /// The parts are a file of a new target model. Keep it under this name, if it has this digest.
+    StageFile(String, [u8; 32]),
+    /// Load the staged files in another process, and keep them if that works. Answered by an
+    /// inspection that has their fingerprints.
+    TryModel,
+    /// Have the ledger change to a model that every anchor has tried.
+    ChangeModel(ModelChange),
+}
+
+/// An operator's order to serve another target model.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ModelChange {
+    /// The order has no effect unless this model is being served, so a late copy of it is harmless.
+    pub from: Fingerprint,
+    /// The new model.
+    pub to: Fingerprint,
+    /// Finished streams are kept only if so, since their tokens would otherwise spell another text.
+    pub same_vocabulary: bool,
 }
 
 /// An inspection if one was asked for, or why the request failed.
@@ -46,6 +66,8 @@ pub struct Inspection {
     pub anchors: BTreeMap<AnchorId, Address>,
     /// Where it tells peers to reach it, once it has joined.
     pub peer_address: Option<Address>,
+    /// How many streams are running in the whole cluster.
+    pub running_streams: u32,
     /// The fingerprint of its model.
     pub model: Fingerprint,
     /// The fingerprint of its tokenizer.

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cluster::{Awaited, LedgerId};
 use crate::keys::{Grant, KeyChange, KeyRefusal};
+use crate::page::{Page, PageChange, PageRefusal};
 use crate::report::{GatewayReport, Report};
 use crate::{AccountId, Address, AnchorId, CallerId, Epoch, Position, Privacy, StreamId};
 
@@ -80,6 +81,13 @@ pub enum FromGateway {
         /// What to change, and who asks.
         change: KeyChange,
     },
+    /// Replace the chat page's settings for an operator. Answered by [`ToGateway::PageChanged`].
+    ChangePage {
+        /// Comes back with the answer.
+        request_id: u64,
+        /// The new settings, and who asks.
+        change: PageChange,
+    },
 }
 
 /// Work for an anchor's tokenizer.
@@ -129,7 +137,7 @@ pub struct OpenStream {
     pub chat: Chat,
     /// It shares KV blocks only with the caller's other requests that have the same salt.
     pub cache_salt: Option<String>,
-    /// The chat is a patron's, and its first message is the operator's system prompt.
+    /// The chat's first message is the operator's system prompt.
     pub operator_prompt: bool,
     /// Which peers may see it.
     pub privacy: Privacy,
@@ -210,6 +218,16 @@ pub enum ToGateway {
         request_id: u64,
         /// What the ledger said, if it could be reached.
         outcome: Result<Result<(), KeyRefusal>, Refusal>,
+    },
+    /// The chat page's settings, if they were ever changed: before it says that it serves, and again
+    /// after each change.
+    Page(Page),
+    /// The answer to a `ChangePage`.
+    PageChanged {
+        /// As in the request.
+        request_id: u64,
+        /// What the ledger said, if it could be reached.
+        outcome: Result<Result<(), PageRefusal>, Refusal>,
     },
 }
 

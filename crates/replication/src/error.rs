@@ -35,7 +35,9 @@ pub enum Error {
     #[error("the anchor at {0} has this --id already; choose another, or remove that anchor first")]
     Taken(Address),
     /// The cluster lets no one in.
-    #[error("the cluster takes no more anchors: it runs with --no-standby, or is at its largest")]
+    #[error(
+        "the cluster takes no more anchors: it is a lone anchor that `draftmesh init` did not set up, or is at its largest"
+    )]
     Closed,
     /// The disk was written by another release.
     #[error(

@@ -58,7 +58,7 @@ impl Settings {
         &self.anchors[&self.id]
     }
 
-    /// Whether this replica is the whole cluster, for good.
+    /// Whether this replica is the whole cluster, as far as its settings say.
     pub(crate) fn is_lone(&self) -> bool {
         self.anchors.len() == 1 && self.join.is_empty()
     }

@@ -1,12 +1,19 @@
 //! The certificates by which a cluster's nodes know one another.
 
+use std::net::IpAddr;
+
 use link::{ANCHOR_NAME, Generation};
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::KeyUsagePurpose::{DigitalSignature, KeyCertSign};
-use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
+use rcgen::{
+    BasicConstraints, CertificateParams, CidrSubnet, DnType, GeneralSubtree, IsCa, Issuer, KeyPair,
+    NameConstraints,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
+
+const THIS_MACHINE: [&str; 3] = ["localhost", "127.0.0.1", "::1"];
 
 /// The kinds of node that have a certificate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,6 +25,7 @@ pub enum Role {
 }
 
 /// One cluster's certificates, in PEM. They never expire, for terminals' clocks are often wrong.
+#[derive(Clone)]
 pub struct Certificates {
     /// What everyone checks the others against. It is no secret.
     pub authority: String,
@@ -37,8 +45,7 @@ impl Certificates {
 /// What it takes to issue certificates. No node needs it, so it is kept out of the secrets folder.
 #[derive(Serialize, Deserialize)]
 pub struct Authority {
-    /// The names and addresses that the gateways' certificate is good for, besides the machine's own.
-    pub hosts: Vec<String>,
+    hosts: Vec<String>,
     certificate: String,
     key: String,
 }
@@ -46,9 +53,38 @@ pub struct Authority {
 impl Authority {
     /// A new cluster's.
     pub fn new(hosts: &[String]) -> Result<Self, Error> {
-        let key = new_key()?;
-        let certificate = Self::parameters()?.self_signed(&key)?.pem();
-        Ok(Self { hosts: hosts.into(), certificate, key: key.serialize_pem() })
+        let key = new_key()?.serialize_pem();
+        let mut authority = Self { hosts: Vec::new(), certificate: String::new(), key };
+        authority.set_hosts(hosts).map(|()| authority)
+    }
+
+    /// The names and addresses that the gateways' certificate is good for, besides the machine's own.
+    pub fn hosts(&self) -> &[String] {
+        &self.hosts
+    }
+
+    /// Changes those names. The authority's own certificate lists them as its name constraints, so
+    /// that its key cannot pose as any other site to a browser. That certificate therefore changes
+    /// too. Its key stays, and the key is all that nodes and terminals go by.
+    pub fn set_hosts(&mut self, hosts: &[String]) -> Result<(), Error> {
+        let mut hosts: Vec<_> = hosts.iter().map(|host| host.to_lowercase()).collect();
+        // With that name, a gateway could pass for an anchor.
+        hosts.retain(|host| !host.ends_with(".draftmesh.internal"));
+        hosts.sort();
+        hosts.dedup();
+        if hosts == self.hosts && !self.certificate.is_empty() {
+            return Ok(());
+        }
+        let names = hosts.iter().map(String::as_str).chain(THIS_MACHINE).chain([ANCHOR_NAME]);
+        let permitted_subtrees = names.map(subtree).collect();
+        let mut root = Self::parameters()?;
+        root.name_constraints =
+            Some(NameConstraints { permitted_subtrees, excluded_subtrees: Vec::new() });
+        // Firefox refuses a second certificate that has the issuer and the number of one it knows.
+        root.serial_number = Some(rand::random::<u64>().into());
+        self.certificate = root.self_signed(&KeyPair::from_pem(&self.key)?)?.pem();
+        self.hosts = hosts;
+        Ok(())
     }
 
     /// New certificates, with new keys.
@@ -62,10 +98,7 @@ impl Authority {
             let key = new_key()?;
             Ok(node.signed_by(&key, &issuer)?.pem() + &key.serialize_pem())
         };
-        // With that name, a gateway could pass for an anchor.
-        let hosts = self.hosts.iter().map(String::as_str);
-        let hosts = hosts.filter(|host| !host.to_lowercase().ends_with(".draftmesh.internal"));
-        let hosts = hosts.chain(["localhost", "127.0.0.1", "::1"]);
+        let hosts = self.hosts.iter().map(String::as_str).chain(THIS_MACHINE);
         Ok(Certificates {
             anchor: sign(named("draftmesh anchor", vec![ANCHOR_NAME.into()])?)?,
             gateway: sign(named("draftmesh gateway", hosts.map(Into::into).collect())?)?,
@@ -78,6 +111,17 @@ impl Authority {
         authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         authority.key_usages = vec![KeyCertSign];
         Ok(authority)
+    }
+}
+
+/// One address, or one name and those beneath it.
+fn subtree(host: &str) -> GeneralSubtree {
+    match host.parse::<IpAddr>() {
+        Ok(address) => {
+            let bits = if address.is_ipv4() { 32 } else { 128 };
+            GeneralSubtree::IpAddress(CidrSubnet::from_addr_prefix(address, bits))
+        }
+        Err(_) => GeneralSubtree::DnsName(host.trim_start_matches("*.").into()),
     }
 }
 

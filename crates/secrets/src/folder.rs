@@ -7,10 +7,13 @@ use std::thread;
 use std::time::Duration;
 
 use link::{Generation, Identity};
-use protocol::ClusterId;
+use protocol::{Address, ClusterId};
 
-use crate::{Authority, Error, Grant, Grants, KeyLimits, Keyring, Kind, Role, new_secret};
+use crate::{
+    Authority, Certificates, Error, Grant, Grants, KeyLimits, Keyring, Kind, Role, new_secret,
+};
 
+const ANCHORS: &str = "anchors";
 const AUTHORITY: &str = "authority.pem";
 const CLUSTER: &str = "cluster-id";
 const GRANTS: &str = "grants.json";
@@ -57,8 +60,13 @@ impl Folder {
 
     /// The name and text of every file, for a new server.
     pub fn files(&self) -> Result<Vec<(String, String)>, Error> {
-        let names =
-            [certificate_file(Role::Anchor), certificate_file(Role::Gateway), GRANTS, CLUSTER];
+        let names = [
+            certificate_file(Role::Anchor),
+            certificate_file(Role::Gateway),
+            GRANTS,
+            CLUSTER,
+            ANCHORS,
+        ];
         let present = names.into_iter().filter(|name| self.0.join(name).exists());
         present.chain([AUTHORITY]).map(|name| Ok((name.into(), self.read(name)?))).collect()
     }
@@ -67,7 +75,7 @@ impl Folder {
     pub fn fill(&self, files: &[(String, String)]) -> Result<(), Error> {
         fs::create_dir_all(&self.0).map_err(|reason| Error::Write(self.0.clone(), reason))?;
         files.iter().try_for_each(|(name, text)| {
-            let is_public = [AUTHORITY, GRANTS, CLUSTER].contains(&name.as_str());
+            let is_public = [AUTHORITY, GRANTS, CLUSTER, ANCHORS].contains(&name.as_str());
             self.write(name, text, if is_public { EVERYONE } else { OWNER_ONLY })
         })
     }
@@ -79,9 +87,13 @@ impl Folder {
     }
 
     /// Takes new certificates, if they are this cluster's and no older than those it has.
-    pub fn install(&self, anchor: &str, gateway: &str) -> Result<(), Error> {
+    pub fn install(&self, certificates: &Certificates) -> Result<(), Error> {
+        let Certificates { authority, anchor, gateway } = certificates;
         let _turn = self.lock()?;
         let (identity, current) = (self.identity(Role::Anchor)?, self.generation()?);
+        if !link::certificate_in(authority).is_ok_and(|it| identity.has_authority(&it)) {
+            return Err(Error::Refused("they are of another authority".into()));
+        }
         for node in [anchor, gateway] {
             let new = identity.verify(node).map_err(|reason| Error::Refused(reason.to_string()))?;
             if new < current {
@@ -89,7 +101,8 @@ impl Folder {
             }
         }
         self.write(certificate_file(Role::Gateway), gateway, OWNER_ONLY)?;
-        self.write(certificate_file(Role::Anchor), anchor, OWNER_ONLY)
+        self.write(certificate_file(Role::Anchor), anchor, OWNER_ONLY)?;
+        self.write(AUTHORITY, authority, EVERYONE)
     }
 
     /// An identity that follows this folder's certificates for as long as the process lives.
@@ -128,6 +141,17 @@ impl Folder {
     /// Records which cluster was founded with these secrets.
     pub fn set_cluster(&self, cluster: ClusterId) -> Result<(), Error> {
         self.write(CLUSTER, &format!("{cluster}\n"), EVERYONE)
+    }
+
+    /// Where the cluster's anchors were when one that uses this folder last served. Empty if none has.
+    pub fn anchors(&self) -> Vec<Address> {
+        self.read(ANCHORS).unwrap_or_default().lines().map(Into::into).collect()
+    }
+
+    /// Records where they are.
+    pub fn set_anchors(&self, anchors: &[Address]) -> Result<(), Error> {
+        let _turn = self.lock()?;
+        self.write(ANCHORS, &(anchors.join("\n") + "\n"), EVERYONE)
     }
 
     /// Every key and token that this folder has heard of.
@@ -204,9 +228,8 @@ impl Folder {
 
     /// Without this, a key added at the moment of a revocation could undo it.
     fn lock(&self) -> Result<File, Error> {
-        let path = self.0.join(AUTHORITY);
-        let locked = File::open(&path).and_then(|file| file.lock().map(|()| file));
-        locked.map_err(|reason| Error::Read(path, reason))
+        let locked = File::open(&self.0).and_then(|folder| folder.lock().map(|()| folder));
+        locked.map_err(|reason| Error::Read(self.0.clone(), reason))
     }
 
     fn write_grants(&self, grants: &Grants) -> Result<(), Error> {

@@ -1,6 +1,7 @@
 //! `draftmesh anchor`: runs the model, and a replica of the ledger.
 
 use std::collections::BTreeMap;
+use std::io::Write;
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::os::unix::process::CommandExt;
@@ -10,7 +11,9 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anchor::peers::DraftModelFile;
-use anchor::{Anchor, KvCacheSettings, ModelThread, Models, Settings};
+use anchor::{
+    Anchor, DRAFT_MODEL, KvCacheSettings, ModelChanges, ModelFolder, ModelThread, Models, Settings,
+};
 use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use cost::{Charged, Cost, Pacing, TransferCost};
@@ -106,7 +109,7 @@ pub(crate) struct Flags {
     /// The most that all their downloads together may take of this anchor's network
     #[arg(long, default_value = "200", value_name = "MBIT/S")]
     download_rate: NonZeroU32,
-    /// Run as the only anchor. If its disk is lost, so are tokens that clients have seen
+    /// Start as the only anchor. Until others join, if its disk is lost, so are tokens that clients have seen
     #[arg(long)]
     no_standby: bool,
     /// Promise that --data is never restored from a copy. After a restart any majority of the voters
@@ -119,23 +122,50 @@ pub(crate) struct Flags {
     /// Overrides of the speculation policy
     #[arg(long, value_name = "JSON")]
     policy: Option<String>,
+    /// Only load the model in this folder, and print its fingerprints
+    #[arg(long, hide = true)]
+    try_model: Option<PathBuf>,
+    /// What --model named, if that was a folder.
+    #[arg(skip)]
+    model_folder: Option<ModelFolder>,
 }
 
-/// Runs an anchor to its end. If its ledger asks for a restart, the process starts over under the
-/// same id, so that nothing made from the old state survives.
-pub(crate) fn main(flags: Flags) -> Result<()> {
+/// Runs an anchor to its end. If its ledger asks for a restart, or the cluster changes its model, the
+/// process starts over under the same id, so that nothing made from the old state survives.
+pub(crate) fn main(mut flags: Flags) -> Result<()> {
+    flags.find_models()?;
+    if flags.try_model.is_some() {
+        return try_model(&flags);
+    }
     let (program, runtime) = (std::env::current_exe(), Runtime::new()?);
+    let folder = flags.model_folder.clone();
     let ended = runtime.block_on(run(flags));
     // A thread may be stuck in a write to a disk that hangs.
     runtime.shutdown_timeout(Duration::from_secs(1));
-    match ended.as_ref().err().and_then(|error| error.downcast_ref()) {
-        Some(anchor::Error::Ledger(reason)) if reason.needs_restart() => {
+    match (ended.as_ref().err().and_then(|error| error.downcast_ref()), folder) {
+        (Some(anchor::Error::Ledger(reason)), _) if reason.needs_restart() => {
             tracing::error!("restarting: {reason}");
-            let error = Command::new(program?).args(std::env::args_os().skip(1)).exec();
-            Err(error).context("cannot restart; start this anchor again")
         }
-        _ => ended,
+        (Some(&anchor::Error::OtherModel(model)), Some(folder)) if folder.can_switch_to(model) => {
+            tracing::info!("restarting, with the cluster's new model");
+            folder.switch_to(&folder.tried(model)).context("cannot change to the new model")?;
+        }
+        _ => return ended,
     }
+    let error = Command::new(program?).args(std::env::args_os().skip(1)).exec();
+    Err(error).context("cannot restart; start this anchor again")
+}
+
+/// See [`ModelChanges::trial`].
+fn try_model(flags: &Flags) -> Result<()> {
+    // If two models do not fit in memory, the kernel must end this process and not the anchor.
+    std::fs::write("/proc/self/oom_score_adj", "1000").ok();
+    let mut loaded = flags.choice.load(Some(flags.cache))?;
+    flags.kv_cache(&loaded, &flags.cost()?)?;
+    flags.choice.fallback_warning()?;
+    let model = &mut *loaded.model;
+    let fingerprints = (model::fingerprint(model), model.tokenizer().fingerprint());
+    Ok(std::io::stdout().write_all(&protocol::encode(&fingerprints))?)
 }
 
 /// Serves until SIGTERM or SIGINT, and then hands its streams to the other anchors.
@@ -145,7 +175,7 @@ async fn run(flags: Flags) -> Result<()> {
             "this machine's clock is years behind, so replies will have wrong dates; set it"
         );
     }
-    let cost = Cost::load(flags.cost.as_deref().unwrap_or(flags.choice.usual_cost()))?;
+    let cost = flags.cost()?;
     if let Some(hardware) = flags.choice.hardware() {
         tracing::info!("loading the model, which will run on {hardware}");
     }
@@ -166,12 +196,33 @@ async fn run(flags: Flags) -> Result<()> {
 }
 
 impl Flags {
+    /// If --model is a [`ModelFolder`], points it and --draft-model at the files in there.
+    pub(crate) fn find_models(&mut self) -> Result<()> {
+        let Some(folder) = self.choice.model.take_if(|path| path.is_dir()).map(ModelFolder) else {
+            return Ok(());
+        };
+        let files = self.try_model.clone().unwrap_or_else(|| folder.current());
+        self.choice.model = ModelFolder::target(&files)
+            .with_context(|| format!("--model: cannot read {}", files.display()))?;
+        self.draft_model = self.choice.model.is_some().then(|| files.join(DRAFT_MODEL));
+        self.model_folder = Some(folder);
+        Ok(())
+    }
+
+    fn cost(&self) -> Result<Cost> {
+        Cost::load(self.cost.as_deref().unwrap_or(self.choice.usual_cost()))
+    }
+
     fn settings(&self, kv_cache: KvCacheSettings) -> Result<Settings> {
         let policy = self.policy.as_deref().map(serde_json::from_str).transpose();
         let policy: speculation::Policy =
             policy.context("cannot use --policy")?.unwrap_or_default();
         let secrets = secrets::Folder::at(&self.secrets);
+        let trial =
+            [std::env::current_exe()?.into()].into_iter().chain(std::env::args_os().skip(1));
+        let trial = trial.chain(["--try-model".into()]).collect();
         Ok(Settings {
+            model_changes: self.model_folder.clone().map(|folder| ModelChanges { folder, trial }),
             ledger: self.ledger(kv_cache.tokens as u64)?,
             listen: self.listen.to_string(),
             peer_listen: self.peer_listen.to_string(),
@@ -247,15 +298,22 @@ impl Flags {
         ensure!(self.retention >= Duration::from_secs(1), "--retention must be at least 1s");
         ensure!(self.grace >= Duration::from_secs(1), "--grace must be at least 1s");
 
+        // An anchor that began alone must not serve alone, from an old or empty disk, once others
+        // have joined it. One that joined may outlive all those that --join names.
+        let (secrets, mut join) = (secrets::Folder::at(&self.secrets), self.join.clone());
+        let cluster = secrets.cluster().context("cannot use --secrets")?;
+        let recorded = secrets.anchors();
+        if anchors.len() == 1 && recorded.len() > 1 {
+            join.extend(recorded.into_iter().filter(|address| address != own));
+        }
         let host = own.rsplit_once(':').map_or(own.as_str(), |(host, _)| host);
         let usual_peer_address = format!("{host}:{}", self.peer_listen.port());
         Ok(ledger::Settings {
             id,
             anchors,
-            join: self.join.clone(),
-            cluster: secrets::Folder::at(&self.secrets)
-                .cluster()
-                .context("cannot use --secrets")?,
+            join,
+            cluster,
+            changeable_model: self.model_folder.is_some(),
             found: false,
             trust_disk: self.trust_disk,
             peer_address: self.peer_address.clone().unwrap_or(usual_peer_address),

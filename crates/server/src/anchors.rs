@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use link::{Links, Purpose, Tcp};
 use protocol::operating::{AdminError, AdminRequest, AnchorInfo};
 use protocol::{Address, AnchorId};
@@ -22,7 +22,7 @@ const LONGEST_SILENCE: Duration = Duration::from_secs(10);
 pub(crate) struct Flags {
     #[command(subcommand)]
     verb: Verb,
-    /// The --listen address of any anchor, or of several
+    /// The --listen address of any anchor, or of several [default: those that --secrets lists]
     #[arg(long, global = true, value_delimiter = ',', value_name = "HOST:PORT,..")]
     anchors: Vec<Address>,
     /// The secrets folder, as an anchor has it
@@ -56,10 +56,10 @@ enum Verb {
 
 /// Repeats the order until it has taken full effect, and prints the roll.
 pub(crate) async fn run(flags: Flags) -> Result<()> {
-    ensure!(!flags.anchors.is_empty(), "give --anchors the address of any anchor");
+    let anchors = &crate::maintenance::known_anchors(&flags.anchors, &flags.secrets)?;
     let secrets = Folder::at(&flags.secrets);
     let identity = secrets.identity(Role::Anchor).context("cannot use --secrets")?;
-    let (links, anchors, wait) = (Links::new(Arc::new(Tcp), identity), &flags.anchors, flags.wait);
+    let (links, wait) = (Links::new(Arc::new(Tcp), identity), flags.wait);
     let order = match flags.verb {
         Verb::Found => return bootstrap::found(&links, anchors, &secrets, wait).await,
         Verb::Recover { yes } => return bootstrap::recover(&links, anchors, yes, wait).await,
@@ -68,7 +68,7 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
         Verb::Resume { id } => AdminRequest::Resume(AnchorId(id)),
         Verb::Remove { id } => AdminRequest::Remove(AnchorId(id)),
     };
-    let mut caller = Caller { links, anchors: flags.anchors };
+    let mut caller = Caller { links, anchors: anchors.clone() };
     let deadline = Instant::now() + flags.wait;
     let mut roll = caller.give(order).await?;
     while !is_done(order, &roll) && Instant::now() < deadline {

@@ -4,9 +4,14 @@
 
 mod disk;
 mod links;
+mod requests;
 
 use std::fmt::Display;
 use std::net::TcpListener;
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::Command;
 
 use anyhow::{Result, ensure};
 use futures::future::join_all;
@@ -23,6 +28,9 @@ pub(crate) struct Flags {
     /// The port at which every server's gateway listens
     #[arg(long, default_value_t = crate::setup::GATEWAY_PORT, value_name = "PORT")]
     gateway_port: u16,
+    /// The names at which patrons reach the chat page [default: the servers' own]
+    #[arg(long, value_delimiter = ',', value_name = "NAME,..")]
+    host: Vec<String>,
     #[command(flatten)]
     anchor: anchor::Flags,
 }
@@ -52,8 +60,15 @@ impl Findings {
     }
 }
 
-pub(crate) async fn run(Flags { gateway_port, anchor: flags }: Flags) -> Result<()> {
+pub(crate) async fn run(Flags { gateway_port, host, anchor: mut flags }: Flags) -> Result<()> {
     let mut findings = Findings::default();
+    if let Err(error) = flags.find_models() {
+        findings.fail(
+            "model",
+            format!("{error:#}"),
+            "run `draftmesh invite` for this server on another",
+        );
+    }
     let mut sessions = reach_anchors(&flags, &mut findings).await?;
     let id = AnchorId(flags.id);
     let own = sessions.iter().find(|session| session.found.id == id).map(|it| it.found.clone());
@@ -67,19 +82,30 @@ pub(crate) async fn run(Flags { gateway_port, anchor: flags }: Flags) -> Result<
     disk::check(&flags.data, &mut findings);
     let running = own.map(|own| (own.model, own.vocabulary));
     check_models(&flags, running, &sessions, &mut findings);
+    for file in flags.choice.model.iter().chain(&flags.draft_model).filter(|file| file.exists()) {
+        check_service_can_read(file, &flags.secrets, &mut findings);
+    }
+    if sessions.iter().any(|session| session.found.anchors.len() == 1) {
+        let fix = "add two servers with `draftmesh invite`";
+        findings.warn_if(true, "anchor", crate::setup::NO_STANDBY, fix);
+    }
+    let servers: Vec<_> = sessions.iter().map(Session::host).collect();
+    requests::check(&servers, &host, gateway_port, &flags.secrets, &mut findings).await?;
     ensure!(findings.faults == 0, "checks that failed: {}", findings.faults);
     Ok(())
 }
 
-/// Those that the ledger lists, or if no anchor has a ledger, those in the settings.
+/// Those that the ledger lists, or if no anchor has a ledger, those that this server last knew of.
 async fn reach_anchors(flags: &anchor::Flags, findings: &mut Findings) -> Result<Vec<Session>> {
     let links = maintenance::links(&flags.secrets)?;
     let open = async |addresses: &[Address]| {
         join_all(addresses.iter().map(|address| Session::open(&links, address))).await
     };
     let founders = flags.anchors.iter().map(|(_, address)| address);
-    let mut addresses: Vec<_> =
-        founders.chain(&flags.address).chain(&flags.join).cloned().collect();
+    let mut addresses = secrets::Folder::at(&flags.secrets).anchors();
+    if addresses.is_empty() {
+        addresses.extend(founders.chain(&flags.address).chain(&flags.join).cloned());
+    }
     let answers = open(&addresses).await;
     if let Some(serving) = answers.iter().flatten().find(|session| session.found.serving) {
         addresses = serving.found.anchors.values().cloned().collect();
@@ -147,7 +173,12 @@ fn check_models(
     };
     let name = model::name(flags.choice.model.as_deref());
     let is_stand_in = flags.choice.model.is_none();
-    findings.warn_if(is_stand_in, "model", name, "set `model` to a real one, for real answers");
+    findings.warn_if(
+        is_stand_in,
+        "model",
+        name,
+        "run `draftmesh model FILE.gguf`, for real answers",
+    );
     if let Some(hardware) = flags.choice.hardware() {
         findings.warn_if(
             hardware.instructions.is_portable(),
@@ -185,6 +216,25 @@ fn check_models(
             }
             Ok(_) => findings.ok("model", "the draft model fits it"),
         },
+    }
+}
+
+/// This command runs as root, and the anchor as the user who owns its `secrets`. An anchor that is
+/// running has read the file already, and would fail only at its next start.
+fn check_service_can_read(file: &Path, secrets: &Path, findings: &mut Findings) {
+    let Ok(owner) = secrets.metadata() else { return };
+    let mut test = Command::new("/bin/sh");
+    test.args(["-c", "test -r \"$0\""]).arg(file).uid(owner.uid()).gid(owner.gid());
+    let is_forbidden = test.status().is_ok_and(|status| !status.success());
+    // The package's unit has ProtectHome and PrivateTmp.
+    let is_hidden = secrets.starts_with("/etc/draftmesh")
+        && ["/home", "/root", "/tmp", "/var/tmp"].iter().any(|folder| file.starts_with(folder));
+    if is_forbidden || is_hidden {
+        findings.fail(
+            "model",
+            format!("the service cannot read {}", file.display()),
+            "keep it in /var/lib/draftmesh-models, and `chown -R draftmesh:` that folder",
+        );
     }
 }
 

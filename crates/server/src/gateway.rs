@@ -19,8 +19,9 @@ use cli::{scraping, stop};
 /// The flags of `draftmesh gateway`.
 #[derive(clap::Args)]
 pub(crate) struct Flags {
-    /// The --listen address of one anchor or, better, several. They name the rest
-    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,..")]
+    /// The --listen address of one anchor or, better, several. They name the rest [default: those
+    /// that --secrets lists, which an anchor on this server keeps up to date]
+    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,..")]
     anchors: Vec<Address>,
     /// Where clients connect
     #[arg(long, default_value = "127.0.0.1:8080", value_name = "ADDR")]
@@ -54,7 +55,7 @@ pub(crate) struct Flags {
     #[arg(long, default_value = "30s", value_parser = humantime::parse_duration, value_name = "TIME")]
     drain: Duration,
     #[command(flatten)]
-    assistant: crate::assistant::Flags,
+    page: crate::page::Flags,
 }
 
 /// Serves until SIGTERM or SIGINT, and then lets running replies finish.
@@ -64,11 +65,11 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
     let settings = Settings {
         name: Some(format!("{}:{}", gethostname::gethostname().display(), flags.listen.port())),
         certificate: flags.certificate()?,
-        assistant: flags.assistant.read()?,
+        page: flags.page.read()?,
         behind_proxy: flags.behind_proxy,
         allowed_origins: flags.allow_origins,
         listen: flags.listen.to_string(),
-        anchors: flags.anchors,
+        anchors: crate::maintenance::known_anchors(&flags.anchors, &flags.secrets)?,
         cluster: secrets.cluster().context("cannot use --secrets")?,
         keys: secrets.keyring().context("cannot use --secrets")?,
         patrons: flags.patrons,

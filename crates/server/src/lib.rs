@@ -2,12 +2,13 @@
 
 mod anchor;
 mod anchors;
-mod assistant;
 mod doctor;
-mod draft_model;
 mod gateway;
 mod generate;
+mod https;
 mod maintenance;
+mod models;
+mod page;
 mod secrets;
 mod self_draft;
 mod setup;
@@ -31,10 +32,12 @@ enum Command {
     Join(setup::Join),
     /// Let one more server join
     Invite(setup::Invite),
-    /// Check ports, clocks, the disk, the model and the links between servers, and name each fix
+    /// Check ports, clocks, the disk, the model, the links and a real request, and name each fix
     Doctor(Box<doctor::Flags>),
+    /// Change the model that answers, on every server
+    Model(models::TargetFlags),
     /// Give terminals a new draft model
-    DraftModel(draft_model::Flags),
+    DraftModel(models::DraftFlags),
     /// Run the model, and a replica of the ledger
     Anchor(Box<anchor::Flags>),
     /// Serve the OpenAI API to clients, in front of the anchors
@@ -83,7 +86,8 @@ pub fn main() -> ExitCode {
         Command::Join(flags) => Runtime::new()?.block_on(setup::join(flags)),
         Command::Invite(flags) => Runtime::new()?.block_on(setup::invite(flags)),
         Command::Doctor(flags) => Runtime::new()?.block_on(doctor::run(*flags)),
-        Command::DraftModel(flags) => Runtime::new()?.block_on(draft_model::run(flags)),
+        Command::Model(flags) => Runtime::new()?.block_on(models::change_target(flags)),
+        Command::DraftModel(flags) => Runtime::new()?.block_on(models::change_draft(flags)),
         Command::Generate(flags) => generate::run(flags),
         Command::Peer(_) => {
             // That program has no subcommands.

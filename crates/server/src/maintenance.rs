@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use futures::future::{join_all, try_join_all};
 use link::{Links, Purpose, Receiver, Sender, Tcp};
 use protocol::Address;
 use protocol::maintenance::{Inspection, Reply, Request};
@@ -13,6 +14,13 @@ use secrets::{Folder, Role};
 pub(crate) fn links(secrets: &Path) -> Result<Links> {
     let identity = Folder::at(secrets).identity(Role::Anchor).context("cannot use --secrets")?;
     Ok(Links::new(Arc::new(Tcp), identity))
+}
+
+/// The anchors to ask first: those that the operator has `given`, or else those that `secrets` lists.
+pub(crate) fn known_anchors(given: &[Address], secrets: &Path) -> Result<Vec<Address>> {
+    let anchors = if given.is_empty() { Folder::at(secrets).anchors() } else { given.into() };
+    ensure!(!anchors.is_empty(), "give --anchors the address of any anchor");
+    Ok(anchors)
 }
 
 pub(crate) struct Session {
@@ -36,27 +44,19 @@ impl Session {
         opening.await.with_context(|| format!("no answer from the anchor at {address}"))
     }
 
-    /// Opens one to each of `addresses`, which must be all of the cluster's anchors and no other.
-    pub(crate) async fn open_all(links: &Links, addresses: &[Address]) -> Result<Vec<Self>> {
-        ensure!(!addresses.is_empty(), "give --anchors the address of every anchor");
-        let mut sessions = Vec::new();
-        for address in addresses {
-            let advice = "nothing was changed; start it, or run `draftmesh anchors remove` and \
-                          leave it out of --anchors";
-            sessions
-                .push(Self::open(links, address).await.map_err(|it| anyhow!("{it:#}; {advice}"))?);
-        }
-        for listed in sessions.iter().map(|session| &session.found.anchors) {
-            for (id, address) in listed {
-                let is_given = sessions.iter().any(|session| session.found.id == *id);
-                ensure!(is_given, "{id} is at {address}; add it to --anchors, or remove it first");
-            }
-            for Self { address, found, .. } in &sessions {
-                let is_member = listed.contains_key(&found.id);
-                ensure!(is_member, "{address} is not in the cluster; leave it out of --anchors");
-            }
-        }
-        Ok(sessions)
+    /// Opens one to every anchor of the cluster, as the first of `known` that serves lists them.
+    pub(crate) async fn open_all(links: &Links, known: &[Address]) -> Result<Vec<Self>> {
+        let answers = join_all(known.iter().map(|address| Self::open(links, address))).await;
+        let serving = answers.iter().flatten().find(|session| session.found.serving);
+        let serving = serving.context("no anchor is serving; `draftmesh status` says why")?;
+        let sessions = serving.found.anchors.values().map(|address| Self::open(links, address));
+        let advice = "nothing was changed; start it, or run `draftmesh anchors remove`";
+        try_join_all(sessions).await.map_err(|error| anyhow!("{error:#}; {advice}"))
+    }
+
+    /// The name of the anchor's server.
+    pub(crate) fn host(&self) -> &str {
+        self.address.rsplit_once(':').map_or(&self.address, |(host, _)| host)
     }
 
     pub(crate) async fn ask(&mut self, request: &Request) -> Result<Option<Inspection>> {

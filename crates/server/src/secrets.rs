@@ -1,6 +1,6 @@
 //! `draftmesh secrets`: a cluster's certificates, keys and join tokens.
 
-mod rotate;
+pub(crate) mod rotate;
 
 use std::num::NonZeroU32;
 use std::path::PathBuf;

@@ -9,26 +9,34 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use link::Generation;
 use protocol::maintenance::Request;
-use protocol::{Address, AnchorId};
-use secrets::{KeyLimits, Kind, write_private};
+use protocol::{Address, AnchorId, ClusterId};
+use secrets::{Authority, KeyLimits, Kind, write_private};
 
 pub(crate) use self::installation::GATEWAY_PORT;
-use self::installation::{
-    DRAFT_MODEL, Installation, JOIN_TOKEN, LINK_PORT, OPERATOR_KEY, PEER_PORT, addresses,
-};
+use self::installation::{Installation, JOIN_TOKEN, LINK_PORT, OPERATOR_KEY, PEER_PORT, addresses};
 use self::invitation::Invitation;
 use crate::maintenance::{Session, links};
+use crate::models;
+use crate::secrets::rotate;
 
 /// A large model takes minutes to load and to test itself.
-const START_TIMEOUT: Duration = Duration::from_secs(1800);
+pub(crate) const START_TIMEOUT: Duration = Duration::from_secs(1800);
+
+/// What an operator must know before running a pilot on one server.
+pub(crate) const NO_STANDBY: &str = "one server has no standby: while it is down nothing is served, \
+    and if its disk is lost, so are replies that patrons have seen";
 
 /// The flags of `draftmesh init`.
 #[derive(clap::Args)]
 pub(crate) struct Init {
     /// Every server, this one first, by names that servers and terminals can all resolve
-    #[arg(required = true, num_args = 2.., value_name = "SERVER")]
+    #[arg(required = true, value_name = "SERVER")]
     servers: Vec<String>,
+    /// Run a pilot on one server, although its tokens have no standby. `draftmesh invite` adds more later
+    #[arg(long)]
+    no_standby: bool,
     /// The model that answers. docs/real-models.md says which ones work
     #[arg(long, required_unless_present = "stand_in", value_name = "FILE.gguf")]
     model: Option<PathBuf>,
@@ -38,7 +46,7 @@ pub(crate) struct Init {
     /// A smaller model of the same family, for terminals to draft with
     #[arg(long, value_name = "FILE.gguf")]
     draft_model: Option<PathBuf>,
-    /// More names at which patrons will reach the chat page
+    /// The names at which patrons will reach the chat page [default: the servers' own]
     #[arg(long, value_delimiter = ',', value_name = "NAME,..")]
     host: Vec<String>,
     /// Have the chat page ask for an API key. Otherwise anyone who can reach it may use it
@@ -85,36 +93,36 @@ pub(crate) async fn init(flags: Init) -> Result<()> {
     let (servers, secrets) = (&flags.servers, here.secrets());
     ensure!(
         secrets.cluster()?.is_none(),
-        "this server is in a cluster already; `draftmesh invite` adds another"
+        "this server is in a cluster already; `draftmesh invite` adds a server, and `draftmesh secrets \
+         rotate --host` a name. To begin again, stop the services, and empty /etc/draftmesh and \
+         /var/lib/draftmesh"
     );
     flags.check()?;
     here.make_folders()?;
-    let model = flags.model.as_ref().map(|file| here.add_model(file, None)).transpose()?;
-    if let Some(file) = &flags.draft_model {
-        here.add_model(file, Some(DRAFT_MODEL))?;
-    }
-    if !secrets.exists() {
-        secrets.create(&[&servers[..], &flags.host].concat())?.save(&secrets.authority_path())?;
-        for (file, name, kind) in [
-            (OPERATOR_KEY, "operator", Kind::OperatorKey),
-            (JOIN_TOKEN, "terminals", Kind::JoinToken),
-        ] {
-            write_private(&here.file(file), &secrets.add(name, kind, KeyLimits::default())?)?;
-        }
-    }
-    let settings = installation::first_settings(servers, model.as_deref(), !flags.no_patrons);
+    here.add_models(&models::files(flags.model.as_deref(), flags.draft_model.as_deref())?)?;
+    flags.make_secrets()?;
+    let anchors = addresses(servers, LINK_PORT);
+    secrets.set_anchors(&anchors)?;
+    let settings = installation::first_settings(servers, &flags.host, !flags.no_patrons);
     here.write_settings(&settings)?;
+    if flags.no_standby {
+        println!("Warning: {NO_STANDBY}.\n");
+        // A lone anchor founds its cluster by itself, and lets others join only if that has an id.
+        secrets.set_cluster(ClusterId(rand::random()))?;
+    }
     here.start()?;
     let others = (1..).zip(&servers[1..]).map(|(id, server)| {
-        let settings = installation::settings_for(&settings, server, AnchorId(id));
+        let settings = installation::settings_for(&settings, server, AnchorId(id), &anchors);
         Invitation { server: server.clone(), settings }
     });
-    invitation::hand_out(here, *listen, &servers[0], others.collect()).await?;
+    if !flags.no_standby {
+        invitation::hand_out(here, *listen, &servers[0], others.collect()).await?;
+    }
 
     println!(
         "Waiting for the anchors to load the model. `journalctl -u draftmesh-anchor` shows how far they are."
     );
-    let (links, anchors) = (links(&here.secrets_path())?, addresses(servers, LINK_PORT));
+    let links = links(&here.secrets_path())?;
     let cluster = replication::operator::found(&links, &anchors, START_TIMEOUT).await?;
     for anchor in &anchors {
         Session::open(&links, anchor).await?.ask(&Request::RecordCluster(cluster)).await?;
@@ -130,6 +138,11 @@ impl Init {
         names.dedup();
         ensure!(names.len() == self.servers.len(), "a server is named twice");
         ensure!(
+            names.len() > 1 || self.no_standby,
+            "{NO_STANDBY}. Name three servers, or accept that for a pilot with --no-standby"
+        );
+        ensure!(names.len() == 1 || !self.no_standby, "--no-standby is only for one server");
+        ensure!(
             names.iter().all(|name| !name.contains([':', ','])),
             "name the servers without ports, and with spaces between them"
         );
@@ -140,6 +153,26 @@ impl Init {
             drafts.is_none() || drafts == vocabulary,
             "--draft-model has another vocabulary than --model; choose one of the same family"
         );
+        Ok(())
+    }
+
+    /// If an earlier run has made them, only the names in the certificates are corrected.
+    fn make_secrets(&self) -> Result<()> {
+        let here = &self.inviting.installation;
+        let (secrets, hosts) = (here.secrets(), [&self.servers[..], &self.host].concat());
+        if secrets.exists() {
+            let mut authority = Authority::load(&secrets.authority_path())?;
+            authority.set_hosts(&hosts)?;
+            secrets.install(&authority.issue(Generation::default())?)?;
+            return Ok(authority.save(&secrets.authority_path())?);
+        }
+        secrets.create(&hosts)?.save(&secrets.authority_path())?;
+        for (file, name, kind) in [
+            (OPERATOR_KEY, "operator", Kind::OperatorKey),
+            (JOIN_TOKEN, "terminals", Kind::JoinToken),
+        ] {
+            write_private(&here.file(file), &secrets.add(name, kind, KeyLimits::default())?)?;
+        }
         Ok(())
     }
 
@@ -182,20 +215,21 @@ pub(crate) async fn invite(Invite { server, inviting }: Invite) -> Result<()> {
     let known = listed.iter().find(|(_, address)| **address == format!("{server}:{LINK_PORT}"));
     let fresh = || AnchorId(listed.keys().last().map_or(0, |last| last.0 + 1));
     let id = known.map_or_else(fresh, |(id, _)| *id);
-    let settings = installation::settings_for(&own, &server, id);
-    invitation::hand_out(
-        &here,
-        inviting.listen,
-        &name,
-        vec![Invitation { server: server.clone(), settings }],
-    )
-    .await?;
-    if known.is_none() {
-        println!(
-            "It will be {id}. Add it to the lists of anchors in every server's draftmesh.toml but for \
-             [anchor]'s, and run `draftmesh secrets rotate {} --host {server}`.",
-            here.secrets_path().display()
-        );
+    let anchors = Vec::from_iter(listed.values().cloned());
+    let settings = installation::settings_for(&own, &server, id, &anchors);
+    let mut rotation = rotate::Flags::default();
+    (rotation.dir, rotation.host) = (here.secrets_path(), vec![server.clone()]);
+    let advice = format!("draftmesh secrets rotate {} --host {server}", rotation.dir.display());
+    // This needs the authority's key. Without it the server works, but browsers refuse its name.
+    let needs_name = known.is_none() && !installation::has_patrons_names(&own);
+    let lacks_name = needs_name && rotate::run(rotation).await.is_err();
+    invitation::hand_out(&here, inviting.listen, &name, vec![Invitation { server, settings }])
+        .await?;
+    println!(
+        "It is {id}. `draftmesh anchors list` shows it as serving once it has loaded the model."
+    );
+    if lacks_name {
+        println!("So that browsers accept its name, now run: {advice} --authority-key FILE");
     }
     Ok(())
 }

@@ -172,7 +172,8 @@ impl RequestTokenizer {
 /// How many of the prompt's first tokens depend only on the operator's system prompt, and so may be
 /// shared between patrons.
 fn common_tokens(opening: &OpenStream, prompt: &[Token], tokenizer: &dyn Tokenizer) -> u32 {
-    let shares = opening.operator_prompt && opening.cache_salt.is_none();
+    let is_patron = AccountId::from(opening.caller).is_patrons();
+    let shares = opening.operator_prompt && is_patron && opening.cache_salt.is_none();
     let Some(system) = opening.chat.messages.first().filter(|_| shares) else { return 0 };
     let messages = vec![system.clone(), Message::new(Role::User, "")];
     let bare = Chat { date: opening.chat.date, ..Chat::new(messages) }.prompt(tokenizer);

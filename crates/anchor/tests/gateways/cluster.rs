@@ -169,6 +169,7 @@ fn settings(id: u32, seed: u64, clock: SimulatedClock) -> Settings {
         host_file: None,
         max_peers: 1,
         secrets: None,
+        model_changes: None,
         draft_model: None,
         model_name: "stand-in".into(),
         instructions: None,
@@ -282,6 +283,8 @@ impl Gateway {
             ToGateway::Status(status) => self.serving = status.serving,
             ToGateway::Answer { outcome, .. } => self.answer = Some(outcome),
             ToGateway::KeysChanged { .. }
+            | ToGateway::Page(_)
+            | ToGateway::PageChanged { .. }
             | ToGateway::Report { .. }
             | ToGateway::Tokenized { .. } => {
                 panic!("it was not asked for")

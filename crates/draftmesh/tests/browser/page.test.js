@@ -6,10 +6,9 @@ import { join } from "node:path";
 import { after, before, test } from "node:test";
 
 import { COMPLETIONS, Patron } from "./patron.js";
-import { Cluster, assertAccessible, launch, until } from "./rig.js";
+import { Cluster, assertAccessible, launch, newPage, until } from "./rig.js";
 
 const SYSTEM_PROMPT = { role: "system", content: "The library closes at eight." };
-const LOGO = '<svg xmlns="http://www.w3.org/2000/svg" width="96" height="32"/>';
 const PHONE = { viewport: { width: 320, height: 568 }, isMobile: true, hasTouch: true };
 
 let cluster, browser;
@@ -21,17 +20,14 @@ before(async () => {
   );
   await cluster.restartWith(
     "gateway-0",
-    "--page-name=Ask Tallwater",
-    "--page-name=es=Pregunte a Tallwater",
-    "--greeting=Good evening, <b>reader</b>",
-    "--logo",
-    file("logo.svg", LOGO),
-    "--system-prompt-file",
-    file("facts.txt", `\uFEFF${SYSTEM_PROMPT.content}\r\n`),
     "--language",
     file("fr.json", '{"send": "Envoyer"}'),
     "--erase-idle-chats=2m",
   );
+  await cluster.setPage({
+    name: { "": "Ask Tallwater", es: "Pregunte a Tallwater" },
+    system_prompt: SYSTEM_PROMPT.content,
+  });
 });
 after(() => Promise.all([cluster.stop(), browser.close()]));
 
@@ -62,14 +58,36 @@ async function receive(patron, markdown, size = 5) {
   await patron.ask("Show me");
 }
 
-test("the page has the operator's name, logo and greeting, and replies follow the system prompt", async (t) => {
+test("the dashboard sets the page's logo, greeting and sampling, and replies follow the system prompt", async (t) => {
+  const operator = await newPage(t, browser, PHONE);
+  await operator.goto(`${cluster.url}/operator`);
+  await operator.getByLabel("Operator’s key").fill(cluster.operator_key);
+  await operator.keyboard.press("Enter");
+  await operator.getByRole("button", { name: "Edit the chat page" }).click();
+  const form = operator.getByRole("dialog");
+  await form.getByLabel("Greeting").fill("Good evening, <b>reader</b>");
+  await form.getByLabel("Temperature").fill("0.3");
+  await assertAccessible(operator);
+  const save = async (buffer) => {
+    await form
+      .getByLabel("New logo")
+      .setInputFiles({ name: "a.png", mimeType: "image/png", buffer });
+    await form.getByRole("button", { name: "Save" }).click();
+  };
+  await save(Buffer.from('<svg xmlns="http://www.w3.org/2000/svg" onload="alert(1)"/>'));
+  await form.getByText("the logo must be a PNG").waitFor();
+  await save(await operator.screenshot({ clip: { x: 0, y: 0, width: 96, height: 32 } }));
+  await form.waitFor({ state: "hidden" });
+
   const patron = await arrive(t, 20);
+  const asked = patron.page.waitForRequest(COMPLETIONS);
   assert.equal(await patron.page.title(), "Ask Tallwater");
   await patron.sees("Good evening, <b>reader</b>");
   await until("the logo is shown", () =>
     patron.page.locator("header img").evaluate((it) => it.naturalWidth === 96),
   );
   await patron.ask("When do you close?");
+  assert.equal((await asked).postDataJSON().temperature, 0.3);
   await patron.getsExactlyTheRightReply([SYSTEM_PROMPT]);
 });
 

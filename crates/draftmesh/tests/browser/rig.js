@@ -89,6 +89,19 @@ export class Cluster {
     await this.untilHealthy();
   }
 
+  /** Changes the chat page's settings, and waits until this gateway has them. */
+  async setPage(settings) {
+    const [url, headers] = [
+      `${this.url}/operator/page`,
+      { Authorization: `Bearer ${this.operator_key}` },
+    ];
+    const read = async () => (await fetch(url, { headers })).json();
+    const old = await read();
+    const body = JSON.stringify({ ...old, ...settings });
+    assert.equal((await fetch(url, { method: "PUT", headers, body })).status, 204);
+    await until("the page has changed", async () => (await read()).revision > old.revision);
+  }
+
   async overview(url = this.url) {
     const headers = { Authorization: `Bearer ${this.operator_key}` };
     return (await fetch(`${url}/operator/status`, { headers })).json();

@@ -50,11 +50,7 @@ async function shootDemo() {
 
 try {
   await shootDemo();
-  await cluster.restartWith(
-    "gateway-0",
-    "--page-name=Ask Tallwater Library",
-    "--page-name=es=Biblioteca de Tallwater",
-  );
+  await cluster.setPage({ name: { "": "Ask Tallwater Library", es: "Biblioteca de Tallwater" } });
   const desk = await visit("/", 1000, 600);
   await ask(desk, "Is there a quiet room where my daughter can study?");
   await desk.getByRole("button", { name: "Retry" }).waitFor();

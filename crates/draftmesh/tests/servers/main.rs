@@ -1,10 +1,11 @@
 //! What an operator does to servers that share no file.
 #![cfg(target_os = "linux")]
 
+mod models;
 mod rig;
+mod setup;
 
 use std::fs;
-use std::net::TcpListener;
 use std::sync::Arc;
 
 use lab::client::{Client, Outcome};
@@ -16,15 +17,13 @@ use secrets::{Folder, Role};
 use serde_json::json;
 use stand_in::Weights;
 
-use crate::rig::{PROGRAM, Server, cluster, sum, until};
+use crate::rig::{PROGRAM, Server, cluster, small_model, sum, until};
 
 const PEERS: &str = "draftmesh_peers";
 
 #[tokio::test(flavor = "multi_thread")]
 async fn bare_servers_give_real_answers_and_terminals_follow_the_draft_model() {
-    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/small-model");
-    let model = String::from_utf8(std::process::Command::new(script).output().unwrap().stdout);
-    let model = model.unwrap().trim().to_owned();
+    let model = small_model();
     let servers = cluster(&format!("--model {model} --draft-model {model}")).await;
     let key = servers[1].run("secrets add DIR api-key catalogue").await;
     until(async || servers[2].answers(&key).await == 200).await;
@@ -117,7 +116,7 @@ async fn a_join_token_admits_its_number_of_terminals_in_the_whole_cluster() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn certificates_are_reissued_and_revoked_under_load_and_terminals_need_no_change() {
-    let mut servers = Vec::from(cluster("--stand-in").await);
+    let mut servers = Vec::from(cluster("--stand-in --host chat.example").await);
     let key = servers[0].run("secrets add DIR api-key load").await;
     until(async || servers[1].answers(&key).await == 200).await;
     let token = servers[0].read("join-token");
@@ -149,12 +148,8 @@ async fn certificates_are_reissued_and_revoked_under_load_and_terminals_need_no_
     until(async || servers[3].metric("draftmesh_serving").await == 1.0).await;
     assert_eq!(servers[3].answers(&key).await, 0);
     let all: Vec<_> = servers.iter().map(|server| format!("{}:7400", server.name)).collect();
-    let rotate = format!("secrets rotate DIR --anchors {}", all.join(","));
-    assert!(
-        !servers[0].try_run("secrets rotate DIR").await.status.success(),
-        "it missed an anchor"
-    );
-    assert!(!servers[1].try_run(&rotate).await.status.success(), "it has the authority's key");
+    let rotate = "secrets rotate DIR";
+    assert!(!servers[1].try_run(rotate).await.status.success(), "it has the authority's key");
     servers[0].run(&format!("{rotate} --host {}", servers[3].name)).await;
     until(async || servers[3].answers(&key).await == 200).await;
     thief.run(&intrude).await;
@@ -179,35 +174,4 @@ async fn certificates_are_reissued_and_revoked_under_load_and_terminals_need_no_
     let is_fine = |it: &&Outcome| matches!(it, Outcome::Finished(_) | Outcome::Cut);
     assert!(outcomes.iter().all(is_fine), "{outcomes:?}");
     assert_eq!(oracle::mismatches(PROGRAM.as_ref(), &exchanges).await.unwrap(), [""; 0]);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn the_doctor_names_each_fault_and_its_fix() {
-    let mut servers = cluster("--stand-in").await;
-    let healthy = servers[0].run("doctor").await;
-    for finding in ["Mbit/s", "a round trip to", "differs from this server by", "a sync takes"] {
-        assert!(healthy.contains(finding), "{healthy}");
-    }
-
-    servers[0].stop().await;
-    servers[1].gateway.take().unwrap().kill().await.unwrap();
-    let _squatter = TcpListener::bind((&*servers[0].name, 7401)).unwrap();
-    let output = servers[0].try_run("doctor --model absent.gguf").await;
-    let findings = String::from_utf8(output.stdout).unwrap();
-    let lines: Vec<_> = findings.lines().collect();
-    for (fault, fix) in [
-        (
-            format!("no answer from the anchor at {}", servers[0].name),
-            "systemctl start draftmesh-anchor",
-        ),
-        (format!("cannot listen at {}:7401", servers[0].name), "`peer-listen`"),
-        (format!("{}:8443 does not answer", servers[1].name), "firewall"),
-        ("absent.gguf".into(), "change `model`"),
-    ] {
-        let is_named = |pair: &[&str]| {
-            pair[0].starts_with("FAIL") && pair[0].contains(&fault) && pair[1].contains(fix)
-        };
-        assert!(lines.windows(2).any(is_named), "{fault}:\n{findings}");
-    }
-    assert!(!output.status.success());
 }

@@ -101,6 +101,7 @@ impl Server {
             other.start();
         }
         if self.anchor.is_none() {
+            until(async || self.path("/etc/draftmesh/draftmesh.toml").exists()).await;
             self.start();
         }
         assert!(timeout(TIMEOUT, inviting.wait()).await.unwrap().unwrap().success());
@@ -140,6 +141,13 @@ impl Server {
         let peer = format!("peer --join {name}:7401 --join-token {token} --cache {cache} {flags}");
         self.command(&peer).spawn().unwrap()
     }
+}
+
+/// A real model that is small enough for a test.
+pub(crate) fn small_model() -> String {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/small-model");
+    let path = std::process::Command::new(script).output().unwrap().stdout;
+    String::from_utf8(path).unwrap().trim().into()
 }
 
 /// Three servers, after `init` with `flags`, once each serves.

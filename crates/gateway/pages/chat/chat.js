@@ -73,6 +73,7 @@ async function write(turn) {
     body: chat.request(turn),
     key: turn.keys.at(-1),
     seen: turn.seen,
+    shown: () => turn.reply,
     newKey: () => chat.newKey(turn),
     onTrouble: (trouble) => keepingUp(() => setText(status, trouble ? say(trouble) : "")),
     signal,

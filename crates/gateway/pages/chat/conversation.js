@@ -2,6 +2,7 @@
 
 import { sleep } from "../dom.js";
 import { erase } from "./service.js";
+import { settings } from "./settings.js";
 
 const CHAT = "draftmesh.chat";
 const UNERASED = "draftmesh.unerased";
@@ -62,6 +63,7 @@ export class Conversation {
       question,
       privacy,
       seed,
+      sampling: { ...settings.sampling, temperature: settings.sampling.temperature ?? 0.7 },
       keys: [],
       reasoning: "",
       reply: "",
@@ -109,8 +111,8 @@ export class Conversation {
       { role: "assistant", content: reply },
     ]);
     messages.push({ role: "user", content: turn.question });
-    const { seed, privacy } = turn;
-    return { model: "default", messages, stream: true, temperature: 0.7, seed, privacy };
+    const { sampling, seed, privacy } = turn;
+    return { model: "default", messages, stream: true, ...sampling, seed, privacy };
   }
 
   /** Forgets the chat here at once, and queues its erasure from the servers. */

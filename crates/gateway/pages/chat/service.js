@@ -35,17 +35,22 @@ export async function erase(credential, key) {
  * Yields a reply's tokens after the first `seen`, each once, through any number of broken
  * connections. Throws a Refusal, or the signal's reason.
  *
- * `newKey` records and returns a new Idempotency-Key. `onTrouble` hears "busy", "offline" or null.
+ * `shown` returns the text so far. `newKey` records and returns a new Idempotency-Key. `onTrouble` hears "busy", "offline" or null.
  */
-export async function* follow({ credential, body, key, seen, newKey, onTrouble, signal }) {
-  let resumeAfter = seen;
+export async function* follow({ credential, body, key, seen, shown, newKey, onTrouble, signal }) {
+  let [resumeAfter, repeated] = [seen, ""];
   for (let failures = 0; ; failures++) {
     let waitMs = Math.min(200 * 2 ** failures, 3000);
     try {
       for await (const token of attempt({ credential, body, key, resumeAfter, signal })) {
         onTrouble(null);
         resumeAfter = token.id;
-        if (token.id <= seen) continue;
+        if (token.id <= seen) {
+          // If the operator has changed the model or the system prompt, this is another reply.
+          repeated += token.text;
+          if (!shown().startsWith(repeated)) throw new Refusal(409, {});
+          continue;
+        }
         [seen, failures, waitMs] = [token.id, 0, 200];
         yield token;
         if (token.finish) return;
@@ -55,7 +60,7 @@ export async function* follow({ credential, body, key, seen, newKey, onTrouble, 
       signal.throwIfAborted();
       if (hasLapsed(error, resumeAfter)) {
         // The body names its seed, so a new stream repeats the old one, and then goes on.
-        [key, resumeAfter] = [newKey(), 0];
+        [key, resumeAfter, repeated] = [newKey(), 0, ""];
       } else if (error.status === 429) {
         waitMs = Math.max(waitMs, 1000);
         onTrouble("busy");

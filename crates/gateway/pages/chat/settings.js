@@ -2,7 +2,7 @@
 
 import { sleep } from "../dom.js";
 
-/** `erase_after_s`, `has_peers`, `is_stand_in`, and `privacy`: the least that a chat is given. */
+/** `sampling`, `erase_after_s`, `has_peers`, `is_stand_in`, and `privacy`: the least that a chat is given. */
 export const settings = {};
 let texts = {};
 

@@ -6,6 +6,7 @@ import { drawHistory } from "./charts.js";
 import { TONES, count, ms, percent, times, wholeMs, words } from "./format.js";
 import { drawKeys } from "./keys.js";
 import { drawAnchors, drawGateways, drawPeers } from "./nodes.js";
+import "./page.js";
 
 let latest = null;
 let answeredAt = null;
@@ -81,7 +82,7 @@ function drawStale(tone, why) {
 
 function showSignIn(shown) {
   byId("sign-in").hidden = !shown;
-  byId("pause").hidden = byId("sign-out").hidden = shown;
+  for (const id of ["edit-page", "pause", "sign-out"]) byId(id).hidden = shown;
   if (shown) byId("key").focus();
 }
 

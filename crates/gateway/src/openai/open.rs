@@ -1,5 +1,6 @@
 //! From a parsed request to a stream. Every API opens its streams here.
 
+use model::{Chat, Message, Role};
 use protocol::serving::{OpenStream, Refusal};
 use protocol::{Position, StreamId};
 
@@ -23,25 +24,38 @@ pub(super) async fn model_for(
 
 /// What an anchor is sent for `request`: the chat, and who asks for it.
 pub(super) fn opening(
-    gateway: &Gateway,
     caller: &Caller,
     request: ChatRequest,
     stream: StreamId,
 ) -> Result<OpenStream, ApiError> {
     let ChatRequest { mut chat, privacy, cache_salt, .. } = request;
-    if caller.asks_assistant {
-        gateway.assistant.introduce(&mut chat)?;
+    let prompt = caller.page.as_ref().map(|page| &page.system_prompt).filter(|it| !it.is_empty());
+    if let Some(prompt) = prompt {
+        add_system_prompt(&mut chat, prompt)?;
     }
     let account = caller.permit.account();
     Ok(OpenStream {
         account,
         at_once: caller.permit.at_once(),
         cache_salt,
-        operator_prompt: account.is_patrons() && gateway.assistant.system_prompt.is_some(),
+        operator_prompt: prompt.is_some(),
         privacy: privacy.max(caller.privacy),
         resuming: !caller.permit.may_start(),
         ..OpenStream::new(stream, caller.id, chat)
     })
+}
+
+/// Puts the operator's system prompt before `chat`, which may have no other.
+fn add_system_prompt(chat: &mut Chat, prompt: &str) -> Result<(), ApiError> {
+    // A chat template writes the tools' descriptions into the system message.
+    let has_system_text = chat.messages.iter().any(|message| message.role == Role::System)
+        || !chat.tools.offered.is_empty();
+    if has_system_text || chat.raw {
+        let message = "the operator sets the system prompt; send no system message, and no tools";
+        return Err(ApiError::invalid("messages", message));
+    }
+    chat.messages.insert(0, Message::new(Role::System, prompt));
+    Ok(())
 }
 
 /// Starts or finds a stream. An error names the field at fault as the client did, by `names`.

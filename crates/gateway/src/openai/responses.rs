@@ -95,7 +95,7 @@ async fn start(
     let opening = OpenStream {
         background: label.background,
         label: protocol::encode(label).into(),
-        ..opening(gateway, caller, request, name.stream(caller.id))?
+        ..opening(caller, request, name.stream(caller.id))?
     };
     pay_for(&caller.permit, &opening, 1, whole_copies)?;
     let reading = Reading { repeatable, unstored: !label.store, ..Reading::default() };

@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use link::{Error, Link, Links, Purpose};
 use protocol::cluster::LedgerId;
+use protocol::page::Page;
 use protocol::serving::{FromGateway, Status, ToGateway};
 use protocol::{Address, AnchorId};
 use tokio::sync::{mpsc, watch};
@@ -27,6 +28,8 @@ pub(super) struct ConnectionId(pub(super) usize);
 pub(super) struct AnchorConnection {
     pub(super) outbox: Option<mpsc::Sender<FromGateway>>,
     pub(super) status: Option<Status>,
+    /// The chat page's settings, as its anchor has them.
+    pub(super) page: Arc<Page>,
     /// Its anchor has been removed from the cluster, whatever it says itself.
     pub(super) is_removed: bool,
 }

@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use protocol::keys::KeyRefusal;
+use protocol::page::PageRefusal;
 use protocol::serving::{FromGateway, Opened, Refusal, Tokenized};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -39,6 +40,7 @@ pub(super) enum Outcome {
     Opened(Opened),
     Tokenized(Tokenized),
     KeysChanged(Result<(), KeyRefusal>),
+    PageChanged(Result<(), PageRefusal>),
 }
 
 /// The answer that one kind of request expects.
@@ -61,6 +63,12 @@ impl Expected for Tokenized {
 impl Expected for Result<(), KeyRefusal> {
     fn of(outcome: Outcome) -> Option<Self> {
         if let Outcome::KeysChanged(changed) = outcome { Some(changed) } else { None }
+    }
+}
+
+impl Expected for Result<(), PageRefusal> {
+    fn of(outcome: Outcome) -> Option<Self> {
+        if let Outcome::PageChanged(changed) = outcome { Some(changed) } else { None }
     }
 }
 

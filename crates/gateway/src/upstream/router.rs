@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use protocol::cluster::{Awaited, LedgerId};
+use protocol::page::Page;
 use protocol::report::{GatewayReport, Report};
 use protocol::serving::{Delivery, FromGateway, Refusal, Status, ToGateway};
 use protocol::{Address, AnchorId, Epoch, StreamId};
@@ -44,6 +45,8 @@ pub(super) struct AnchorRouter {
     surveys: BTreeMap<u64, (ConnectionId, mpsc::Sender<Report>)>,
     next_ticket: u64,
     model: watch::Sender<Option<String>>,
+    /// `None` until an anchor has served.
+    page: watch::Sender<Option<Arc<Page>>>,
     metrics: Arc<Metrics>,
 }
 
@@ -80,12 +83,17 @@ impl AnchorRouter {
             surveys: BTreeMap::new(),
             next_ticket: 0,
             model: watch::Sender::new(None),
+            page: watch::Sender::new(None),
             metrics,
         }
     }
 
     pub(super) fn model(&self) -> watch::Receiver<Option<String>> {
         self.model.subscribe()
+    }
+
+    pub(super) fn page(&self) -> watch::Receiver<Option<Arc<Page>>> {
+        self.page.subscribe()
     }
 
     pub(super) fn anchors_serving(&self) -> usize {
@@ -157,6 +165,13 @@ impl AnchorRouter {
             }
             ToGateway::KeysChanged { request_id, outcome } => {
                 self.answer(request_id, outcome.map(Outcome::KeysChanged))
+            }
+            ToGateway::PageChanged { request_id, outcome } => {
+                self.answer(request_id, outcome.map(Outcome::PageChanged))
+            }
+            ToGateway::Page(page) => {
+                self.connections[connection.0].page = Arc::new(page);
+                self.update_page();
             }
             ToGateway::Working(requests) => {
                 for (asked, asker) in requests.iter().filter_map(|id| self.unanswered.get(id)) {
@@ -320,7 +335,16 @@ impl AnchorRouter {
         }
         self.update_discovered();
         self.mark_removed();
+        self.update_page();
         self.reroute();
+    }
+
+    /// Takes the latest settings that a serving anchor has, and keeps them while none serves.
+    fn update_page(&mut self) {
+        let serving = self.connections.iter().filter(|it| it.serving().is_some());
+        if let Some(page) = serving.map(|it| &it.page).max_by_key(|page| page.revision) {
+            self.page.send_replace(Some(page.clone()));
+        }
     }
 
     /// Takes in a new list of the cluster's anchors. If an anchor has been added again at another

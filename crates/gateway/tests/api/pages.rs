@@ -1,5 +1,6 @@
 //! Patrons, the operator, and the files of their pages.
 
+use protocol::page::Page;
 use protocol::report::{Listed, PeerState, PeerStats, Report, TimeUse};
 use protocol::serving::{FromGateway, ToGateway};
 use protocol::{AnchorId, Privacy};
@@ -53,11 +54,13 @@ async fn a_cache_salt_reaches_the_anchor() {
 
 #[tokio::test(start_paused = true)]
 async fn the_operators_system_prompt_opens_every_patrons_chat_and_cannot_be_replaced() {
-    let mut rig = Rig::with(|settings| {
-        settings.patrons = true;
-        settings.assistant.system_prompt = Some("We close at eight.".into());
-    })
-    .await;
+    let mut rig = Rig::with(|settings| settings.patrons = true).await;
+    // The second is from an anchor that lags.
+    for (anchor, revision, prompt) in [(0, 2, "We close at eight."), (1, 1, "We close at six.")] {
+        let page = Page { revision, system_prompt: prompt.into(), ..Page::default() };
+        rig.say(anchor, ToGateway::Page(page));
+    }
+    rig.all_heard().await;
     let page = ("x-draftmesh-assistant", "1");
     let key = ("authorization", "Bearer key");
     for (headers, opens) in

@@ -34,6 +34,7 @@ pub(super) fn ensure(data: &Path, host: IpAddr) -> Result<Issued> {
     }
     // If the ledgers have been deleted since the last run, this one is to found another cluster.
     let _ = fs::remove_file(data.join("secrets/cluster-id"));
+    let _ = fs::remove_file(data.join("secrets/anchors"));
     fs::create_dir_all(&issued)?;
     let issue = |file: &str, kind, names: Vec<String>| -> Result<Vec<String>> {
         let path = issued.join(file);

@@ -108,6 +108,7 @@ fn anchor_settings(
         host_file: None,
         max_peers: 64,
         secrets: None,
+        model_changes: None,
         draft_model: None,
         model_name: "stand-in".into(),
         instructions: None,

@@ -1,8 +1,14 @@
-//! Listing, draining, resuming and removing anchors, for an operator.
+//! What an operator changes: the anchors, the target model and the chat page's settings.
+
+use std::sync::Arc;
 
 use protocol::AnchorId;
+use protocol::maintenance::ModelChange;
 use protocol::operating::{AdminError, AdminRequest, AnchorInfo};
+use protocol::page::{Page, PageChange, PageRefusal};
+use protocol::serving::Refusal;
 use replication::Unavailable;
+use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::{Ledger, OPEN_TIMEOUT};
@@ -50,6 +56,31 @@ impl Ledger {
             Ok(self.anchors())
         };
         timeout(OPEN_TIMEOUT, answer).await.unwrap_or(Err(AdminError::Unavailable))
+    }
+
+    /// Closes admission, so that the model changes once the running streams have ended. Says
+    /// `false` if another change has been ordered first.
+    pub async fn change_model(&self, change: ModelChange) -> Result<bool, AdminError> {
+        match timeout(OPEN_TIMEOUT, self.replica.propose(Command::ChangeModel(change))).await {
+            Ok(Ok(Outcome::ModelOrdered(is_ordered))) => Ok(is_ordered),
+            _ => Err(AdminError::Unavailable),
+        }
+    }
+
+    /// Follows the chat page's settings.
+    pub fn page(&self) -> watch::Receiver<Arc<Page>> {
+        self.local.page.subscribe()
+    }
+
+    /// Replaces them, if the operator's key is in force when the change is applied.
+    pub async fn change_page(
+        &self,
+        change: PageChange,
+    ) -> Result<Result<(), PageRefusal>, Refusal> {
+        match timeout(OPEN_TIMEOUT, self.replica.propose(Command::ChangePage(change))).await {
+            Ok(Ok(Outcome::PageChanged(outcome))) => Ok(outcome),
+            _ => Err(Refusal::Unavailable),
+        }
     }
 
     /// Takes the next step in removing an anchor. First its streams move away, then it loses its

@@ -27,6 +27,7 @@ impl Ledger {
     async fn submit(&self, mut request: StreamRequest) -> Result<Opened, Refusal> {
         let date = self.settings.started + self.started.elapsed();
         request.created = date.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+        request.model = self.local.model;
         request.ticket_key =
             TicketKey(digest("draftmesh ticket key", &(self.settings.secret, request.stream)));
         let command = match self.command_for(&request) {

@@ -38,7 +38,7 @@ impl Plan<'_> {
         self.check_quota(request)?;
         let reservation = request.reservation(self.loads.block_tokens);
         self.check_size(reservation)?;
-        if !self.is_within_address_share(request.account) {
+        if self.state.target.change.is_some() || !self.is_within_address_share(request.account) {
             return Err(FULL);
         }
         let prompt = self.prefixes.digests(request);
@@ -68,6 +68,7 @@ impl Plan<'_> {
             anchor.has_room(room) && self.starts_in_time(anchor, AccountId::default())
         };
         self.loads.reserved() + self.loads.fragmentation(room) + room <= self.loads.capacity
+            && self.state.target.change.is_none()
             && self.loads.available().any(can_start)
     }
 

@@ -6,7 +6,7 @@ use protocol::{AnchorId, Epoch, Privacy, StreamId};
 
 use super::{Entry, Event, Running, State};
 use crate::command::Outcome;
-use crate::decision::{Decision, Decisions, Destination, Records};
+use crate::decision::{Decision, Decisions, Destination, Expired, Records};
 
 impl State {
     pub(super) fn decide(&mut self, round: Decisions, events: &mut Vec<Event>) -> Outcome {
@@ -58,18 +58,21 @@ impl State {
                 self.end(stream, end);
                 events.push(Event::Aborted(stream, end));
             }
+            Decision::CompleteModelChange { to } => self.complete_change(to)?,
             Decision::Expire { records, expired } => match records {
-                Records::EndedStreams => {
-                    for (stream, account) in self.ended.expire(expired) {
-                        self.add_tombstone(stream, account);
-                    }
-                }
+                Records::EndedStreams => self.expire_streams(expired),
                 Records::Tombstones => drop(self.tombstones.expire(expired)),
                 Records::Refusals => drop(self.refusals.expire(expired)),
                 Records::PrivateChats => drop(self.private_chats.expire(expired)),
             },
         }
         Some(())
+    }
+
+    pub(super) fn expire_streams(&mut self, expired: Expired) {
+        for (stream, account) in self.ended.expire(expired) {
+            self.add_tombstone(stream, account);
+        }
     }
 
     fn admit(&mut self, id: StreamId, to: Destination) -> Option<()> {

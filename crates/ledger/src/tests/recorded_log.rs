@@ -5,9 +5,11 @@
 //! command. It does not run the planner, whose policies are free to change.
 
 use protocol::keys::{Grant, KeyChange, KeyLimits, Kind};
+use protocol::page::{Page, PageChange};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::operator::{NEW, OLD};
 use super::*;
 use crate::decision::{Decision, Expired, Records};
 use crate::request::digest;
@@ -125,6 +127,10 @@ fn history() -> Vec<Command> {
         let change = KeyChange { operator: operator(asker).caller(), grants: vec![grant] };
         cluster.apply(Command::ChangeKeys(change));
     }
+    for asker in ["ann", "bob"] {
+        let page = Page { revision: 1, system_prompt: asker.into(), ..Page::default() };
+        cluster.apply(Command::ChangePage(PageChange { operator: operator(asker).caller(), page }));
+    }
     for anchor in [2, 1] {
         cluster.apply(Command::ClaimTerminals(AnchorId(anchor), vec![claim]));
     }
@@ -148,6 +154,14 @@ fn history() -> Vec<Command> {
     let expired = Expired::OldestOf { account: AccountId(0), bytes: 1 };
     round.decisions.push(Decision::Expire { records: Records::EndedStreams, expired });
     cluster.apply(Command::Decide(round));
+
+    cluster.join_with(2, OLD);
+    cluster.join_with(1, NEW);
+    cluster.order(OLD, NEW, false);
+    for stream in Vec::from_iter(cluster.state.running().keys().copied()) {
+        _ = cluster.act(stream.0, StreamAction::Cancel);
+    }
+    cluster.run(3 * SECOND, &[2, 1]);
 
     // Apply the whole log a second time, to cover entries that arrive late.
     let log = cluster.log.unwrap();

@@ -51,7 +51,12 @@ pub(crate) async fn wait_for_order(node: &Node) {
     let settings = &node.settings;
     let own = node.log.summary();
     if settings.is_lone() && own.last.is_none() {
-        return begin(node, LONE_CLUSTER, 0, founders(&settings.anchors));
+        return begin(
+            node,
+            settings.cluster.unwrap_or(LONE_CLUSTER),
+            0,
+            founders(&settings.anchors),
+        );
     }
     let mut orders = node.bootstrap.subscribe();
     let applies = |order: &Bootstrap| order.parent == node.log.summary().ledger();

@@ -28,7 +28,9 @@ pub(crate) async fn register(node: &Node, raft: &Raft, asker: Registration) -> O
     if *members.log_id() > Some(floor) {
         return None;
     }
-    let closed = node.settings.is_lone() || members.nodes().count() >= MAX_REPLICAS;
+    // Without a recorded cluster, a lone replica cannot be told from any other that was ever lone.
+    let cannot_grow = node.settings.is_lone() && node.settings.cluster.is_none();
+    let closed = cannot_grow || members.nodes().count() >= MAX_REPLICAS;
     match (members.get_node(&asker.id), asker.address) {
         (Some(Member { consulted: true, .. }), _) => None,
         (Some(Member { leaving: true, .. }), _) | (None, None) => Some(Registered::Removed),

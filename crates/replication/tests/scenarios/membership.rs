@@ -1,7 +1,7 @@
 //! Anchors that join and leave, and voters that are replaced.
 
 use draftmesh_replication::{Error, MemoryDisk};
-use protocol::AnchorId;
+use protocol::{AnchorId, ClusterId};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -130,6 +130,27 @@ fn a_newcomer_is_told_if_its_id_is_taken_or_the_cluster_is_a_lone_anchor() {
     let mut cluster = founded(1, 1, 7);
     cluster.start(1);
     cluster.until(|cluster| cluster.failure(1) == Some(Error::Closed));
+}
+
+#[test]
+fn a_lone_anchor_grows_to_three_and_never_serves_alone_again_from_an_old_or_empty_disk() {
+    for is_wiped in [false, true] {
+        let mut cluster = founded(1, 2, 9);
+        cluster.configure(0, |settings| settings.cluster = Some(ClusterId(0)));
+        cluster.restart_after(0, |_| {});
+        cluster.recovers_on(&[0]);
+        let old = cluster.disk(0).copy();
+        (1..3).for_each(|anchor| cluster.start(anchor));
+        cluster.until(|cluster| cluster.members(0) == [vec![0, 1, 2], vec![]]);
+        cluster.recovers();
+
+        cluster.isolate(0);
+        cluster.configure(0, |settings| settings.join = vec!["anchor-1:1".into()]);
+        cluster.restart_after(0, |disk| if is_wiped { disk.wipe() } else { disk.roll_back(&old) });
+        cluster.always(ms(3_000), |cluster| !cluster.status(0).serving);
+        cluster.heal();
+        cluster.recovers();
+    }
 }
 
 #[test]

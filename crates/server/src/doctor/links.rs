@@ -37,8 +37,7 @@ pub(super) async fn check(
             "`draftmesh status` says what it waits for; if it is drained, `draftmesh anchors resume`",
         ),
     }
-    let host = address.rsplit_once(':').map_or(&*address, |(host, _)| host);
-    let gateway = (format!("{host}:{gateway_port}"), "patrons", "draftmesh-gateway");
+    let gateway = (format!("{}:{gateway_port}", session.host()), "patrons", "draftmesh-gateway");
     let peers = found.peer_address.map(|port| (port, "terminals", "draftmesh-anchor"));
     for (port, users, service) in peers.into_iter().chain([gateway]) {
         match timeout(CONNECT_TIMEOUT, Tcp.connect(&port)).await {

@@ -11,22 +11,22 @@ use protocol::Address;
 use protocol::maintenance::Request;
 use secrets::{Authority, Certificates, Folder};
 
-use crate::maintenance::{Session, links};
+use crate::maintenance::{Session, known_anchors, links};
 
 /// Nodes read their folders five times a second.
 const TIME_TO_NOTICE: Duration = Duration::from_secs(1);
 
-#[derive(clap::Args)]
-pub(super) struct Flags {
+#[derive(clap::Args, Default)]
+pub(crate) struct Flags {
     /// The secrets folder
-    dir: PathBuf,
+    pub dir: PathBuf,
     /// More names and addresses at which clients will reach the gateways
     #[arg(long, value_delimiter = ',', value_name = "NAME,..")]
-    host: Vec<String>,
+    pub host: Vec<String>,
     /// Also revoke every earlier certificate. Remove a stolen server's anchor first
     #[arg(long)]
     revoke_old: bool,
-    /// The --listen address of every anchor [default: change only this folder]
+    /// The --listen address of any anchor [default: those that the folder lists, if it lists any]
     #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,..")]
     anchors: Vec<Address>,
     /// The file that `init` made beside the folder [default: DIR.authority-key]
@@ -34,16 +34,15 @@ pub(super) struct Flags {
     authority_key: Option<PathBuf>,
 }
 
-pub(super) async fn run(flags: Flags) -> Result<()> {
+pub(crate) async fn run(mut flags: Flags) -> Result<()> {
     let folder = Folder::at(&flags.dir);
     let key_file = flags.authority_key.clone().unwrap_or_else(|| folder.authority_path());
     let mut authority = Authority::load(&key_file)?;
-    authority.hosts.extend(flags.host.iter().cloned());
-    authority.hosts.sort();
-    authority.hosts.dedup();
-
-    if !flags.anchors.is_empty() {
-        Session::open_all(&links(&flags.dir)?, &flags.anchors).await?;
+    let earlier_hosts = authority.hosts().to_vec();
+    authority.set_hosts(&[&earlier_hosts[..], &flags.host].concat())?;
+    if let Ok(known) = known_anchors(&flags.anchors, &flags.dir) {
+        let sessions = Session::open_all(&links(&flags.dir)?, &known).await?;
+        flags.anchors = sessions.into_iter().map(|session| session.address).collect();
     }
     let current = folder.generation()?;
     let renewed = Generation { number: current.number + 1, ..current };
@@ -56,9 +55,12 @@ pub(super) async fn run(flags: Flags) -> Result<()> {
         flags.install(&authority, revoking).await?;
         println!("Every earlier certificate is revoked.");
     }
-    println!("The gateways' certificate names: {}", authority.hosts.join(", "));
+    println!("The gateways' certificate names: {}", authority.hosts().join(", "));
+    if authority.hosts() != earlier_hosts {
+        println!("For the new names, browsers must be given authority.pem again.");
+    }
     match flags.anchors.len() {
-        0 => println!("Copy anchor.pem and gateway.pem to every other node's secrets folder."),
+        0 => println!("Copy the three .pem files to every other node's secrets folder."),
         _ => println!("Copy gateway.pem to any machine that runs a gateway and no anchor."),
     }
     Ok(())
@@ -66,10 +68,11 @@ pub(super) async fn run(flags: Flags) -> Result<()> {
 
 impl Flags {
     async fn install(&self, authority: &Authority, generation: Generation) -> Result<()> {
-        let Certificates { anchor, gateway, .. } = authority.issue(generation)?;
+        let certificates = authority.issue(generation)?;
         // This folder first, so that running the command again after a failure makes a later generation.
-        Folder::at(&self.dir).install(&anchor, &gateway)?;
-        let request = Request::InstallCertificates { anchor, gateway };
+        Folder::at(&self.dir).install(&certificates)?;
+        let Certificates { authority, anchor, gateway } = certificates;
+        let request = Request::InstallCertificates { authority, anchor, gateway };
         for address in &self.anchors {
             // Each on a new link, since an anchor that revokes certificates ends the old ones.
             Session::open(&links(&self.dir)?, address).await?.ask(&request).await?;

@@ -1,9 +1,10 @@
 //! Where a server keeps its settings, secrets and models, as the package's units expect them.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::Command;
 
+use anchor::ModelFolder;
 use anyhow::{Context, Result, ensure};
 use protocol::{Address, AnchorId};
 use secrets::Folder;
@@ -14,7 +15,6 @@ pub(super) const PEER_PORT: u16 = 7401;
 pub(crate) const GATEWAY_PORT: u16 = 8443;
 pub(super) const OPERATOR_KEY: &str = "operator-key";
 pub(super) const JOIN_TOKEN: &str = "join-token";
-pub(super) const DRAFT_MODEL: &str = "draft.gguf";
 const SETTINGS: &str = "draftmesh.toml";
 const CONFIG: &str = "/etc/draftmesh";
 const MODELS: &str = "/var/lib/draftmesh-models";
@@ -25,6 +25,9 @@ pub(super) struct Installation {
     /// Write every file beneath this folder, and leave their owner as it is
     #[arg(long, value_name = "DIR", hide = true)]
     root: Option<PathBuf>,
+    /// Only write the files, because something else starts the services. The container image sets this
+    #[arg(long, env = "DRAFTMESH_NO_SYSTEMD")]
+    no_systemd: bool,
 }
 
 impl Installation {
@@ -44,9 +47,8 @@ impl Installation {
         Folder::at(self.secrets_path())
     }
 
-    /// Where the model called `name` is kept.
-    pub(super) fn model(&self, name: &str) -> PathBuf {
-        self.path(MODELS).join(name)
+    pub(super) fn models(&self) -> ModelFolder {
+        ModelFolder(self.path(MODELS))
     }
 
     pub(super) fn make_folders(&self) -> Result<()> {
@@ -57,24 +59,15 @@ impl Installation {
         })
     }
 
-    /// Copies a model to where the services can read it, and returns its name there. Clients know a
-    /// model by that name.
-    pub(super) fn add_model(&self, file: &Path, name: Option<&str>) -> Result<String> {
-        let name = name.or(file.file_name().and_then(|name| name.to_str())).context("--model")?;
-        // By way of another name, since `file` may be that very file.
-        let copy = self.model(name).with_added_extension("new");
-        fs::copy(file, &copy)
-            .with_context(|| format!("cannot copy {} to {MODELS}", file.display()))?;
-        fs::rename(copy, self.model(name))?;
-        Ok(name.into())
-    }
-
-    /// The names of the models that `settings` use, of those that are here.
-    pub(super) fn models(&self, settings: &Table) -> Vec<String> {
-        let path = |key| settings.get("anchor")?.get(key)?.as_str();
-        let names = ["model", "draft-model"].into_iter().filter_map(path);
-        let names = names.filter_map(|path| path.strip_prefix(MODELS)?.strip_prefix('/'));
-        names.filter(|name| self.model(name).exists()).map(Into::into).collect()
+    /// Copies files, each under the name beside it, to where the services can read them.
+    pub(super) fn add_models(&self, files: &[(PathBuf, String)]) -> Result<()> {
+        let staged = self.models().stage()?;
+        for (file, name) in files {
+            let copy = staged.path().join(name);
+            let copied = fs::copy(file, &copy).and_then(|_| fs::File::open(&copy)?.sync_all());
+            copied.with_context(|| format!("cannot copy {} to {MODELS}", file.display()))?;
+        }
+        Ok(self.models().switch_to(&staged.keep())?)
     }
 
     pub(super) fn read_settings(&self) -> Result<Table> {
@@ -85,11 +78,15 @@ impl Installation {
     pub(super) fn write_settings(&self, settings: &Table) -> Result<()> {
         let header =
             "# A table is a command, and a key is one of its flags: see `draftmesh anchor --help`.";
-        Ok(fs::write(self.file(SETTINGS), format!("{header}\n\n{settings}"))?)
+        let written = fs::write(self.file(SETTINGS), format!("{header}\n\n{settings}"));
+        written.with_context(|| format!("cannot write {}", self.file(SETTINGS).display()))
     }
 
     /// Starts the services, now and at every boot.
     pub(super) fn start(&self) -> Result<()> {
+        if self.no_systemd {
+            return Ok(());
+        }
         if self.root.is_none() {
             let folders = [self.secrets_path(), self.path(MODELS)];
             run(Command::new("chown").args(["-R", "draftmesh:"]).args(folders))?;
@@ -111,8 +108,8 @@ pub(super) fn addresses(servers: &[String], port: u16) -> Vec<Address> {
     servers.iter().map(|server| format!("{server}:{port}")).collect()
 }
 
-/// The settings of the first of `servers`.
-pub(super) fn first_settings(servers: &[String], model: Option<&str>, patrons: bool) -> Table {
+/// The settings of the first of `servers`. `hosts` are the names that patrons use.
+pub(super) fn first_settings(servers: &[String], hosts: &[String], patrons: bool) -> Table {
     let anchors = addresses(servers, LINK_PORT);
     let numbered: Vec<_> =
         anchors.iter().enumerate().map(|(id, at)| format!("{id}={at}")).collect();
@@ -124,15 +121,18 @@ pub(super) fn first_settings(servers: &[String], model: Option<&str>, patrons: b
         listen = (everywhere(LINK_PORT))
         peer-listen = (everywhere(PEER_PORT))
         metrics-listen = (everywhere(7402))
+        model = MODELS
         data = "/var/lib/draftmesh"
         secrets = (secrets.clone())
 
         [gateway]
-        anchors = (anchors.clone())
         listen = (everywhere(GATEWAY_PORT))
         metrics-listen = (everywhere(7403))
         secrets = (secrets.clone())
         patrons = patrons
+
+        [doctor]
+        host = (hosts.to_vec())
 
         [status]
         authority = (format!("{secrets}/authority.pem"))
@@ -140,26 +140,29 @@ pub(super) fn first_settings(servers: &[String], model: Option<&str>, patrons: b
         url = (format!("https://localhost:{GATEWAY_PORT}"))
 
         [anchors]
-        anchors = (anchors.clone())
         secrets = (secrets.clone())
     };
-    if let (Some(model), Some(Value::Table(anchor))) = (model, settings.get_mut("anchor")) {
-        anchor.insert("model".into(), format!("{MODELS}/{model}").into());
-        anchor.insert("draft-model".into(), format!("{MODELS}/{DRAFT_MODEL}").into());
+    if let ([_], Some(Value::Table(anchor))) = (servers, settings.get_mut("anchor")) {
+        anchor.insert("no-standby".into(), true.into());
     }
-    settings_for(&settings, &servers[0], AnchorId(0))
+    settings_for(&settings, &servers[0], AnchorId(0), &anchors)
 }
 
-/// Another server's `settings`, changed to be those of `server`.
-pub(super) fn settings_for(settings: &Table, server: &str, id: AnchorId) -> Table {
+/// Another server's `settings`, changed to be those of `server`. The cluster now has `anchors`.
+pub(super) fn settings_for(
+    settings: &Table,
+    server: &str,
+    id: AnchorId,
+    anchors: &[Address],
+) -> Table {
     let (mut settings, address) = (settings.clone(), format!("{server}:{LINK_PORT}"));
-    let others = settings.get("gateway").and_then(|gateway| gateway.get("anchors")).cloned();
     let Some(Value::Table(anchor)) = settings.get_mut("anchor") else { return settings };
     anchor.insert("id".into(), id.0.into());
     anchor.remove("peer-address");
     if !founders(anchor).any(|founder| founder == format!("{}={address}", id.0)) {
         anchor.remove("anchors");
-        anchor.extend(others.map(|others| ("join".into(), others)));
+        anchor.remove("no-standby");
+        anchor.insert("join".into(), anchors.to_vec().into());
         anchor.insert("address".into(), address.into());
     }
     settings
@@ -171,6 +174,12 @@ pub(super) fn own_name(settings: &Table) -> Option<String> {
     let number = format!("{}=", anchor.get("id")?);
     let listed = founders(anchor).find_map(|founder| founder.strip_prefix(&number));
     Some(listed.or_else(|| anchor.get("address")?.as_str())?.rsplit_once(':')?.0.into())
+}
+
+/// Whether `init` was given --host. If not, patrons use the servers' own names.
+pub(super) fn has_patrons_names(settings: &Table) -> bool {
+    let hosts = settings.get("doctor").and_then(|doctor| doctor.get("host")?.as_array());
+    hosts.is_some_and(|hosts| !hosts.is_empty())
 }
 
 fn founders(anchor: &Table) -> impl Iterator<Item = &str> {

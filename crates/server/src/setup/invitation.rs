@@ -11,9 +11,11 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anchor::ModelFolder;
 use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -22,7 +24,7 @@ use protocol::Address;
 use secrets::{Kind, Role, write_private};
 use serde::{Deserialize, Serialize};
 use tokio::fs::File;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, copy_buf};
+use tokio::io::{AsyncBufRead, AsyncReadExt, AsyncWriteExt, BufReader, copy_buf};
 use tokio::time::timeout;
 use toml::Table;
 
@@ -98,8 +100,9 @@ async fn read_digest(tls: Acceptor, io: Box<dyn Io>) -> Result<(Box<dyn Io>, [u8
 
 async fn send(here: &Installation, invitation: &Invitation, mut io: Box<dyn Io>) -> Result<()> {
     let (mut models, mut files) = (Vec::new(), Vec::new());
-    for name in here.models(&invitation.settings) {
-        let file = File::open(here.model(&name)).await?;
+    for path in ModelFolder::files(&here.models().current())? {
+        let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+        let file = File::open(path).await?;
         models.push((name, file.metadata().await?.len()));
         files.push(file);
     }
@@ -121,12 +124,12 @@ async fn send(here: &Installation, invitation: &Invitation, mut io: Box<dyn Io>)
 /// Becomes the server that `invitation` is for.
 pub(super) async fn accept(here: &Installation, inviter: &Address, invitation: &str) -> Result<()> {
     here.make_folders()?;
-    let damaged = "the invitation is damaged; copy the whole of it, some 500 characters";
+    let damaged = "the invitation is damaged; copy the whole of it, some 700 characters";
     let authority = secrets::authority_in(invitation).context(damaged)?;
     if let Ok(own) = here.secrets().identity(Role::Anchor) {
         let path = here.secrets_path();
         ensure!(
-            own.authority() == authority,
+            own.has_authority(&authority),
             "this server is in another cluster; to leave that, delete {} and /var/lib/draftmesh",
             path.display()
         );
@@ -143,15 +146,16 @@ pub(super) async fn accept(here: &Installation, inviter: &Address, invitation: &
     let bundle: Bundle = protocol::decode(&bundle).context("install the same release on both")?;
 
     let mut io = BufReader::with_capacity(BUFFER_BYTES, io);
+    let staged = here.models().stage()?;
     for (name, bytes) in &bundle.models {
-        println!("Fetching {name}, {} MB.", bytes / 1_000_000);
-        let part = here.model(name).with_added_extension("new");
-        let mut file = File::create(&part).await?;
-        let copied = copy_buf(&mut (&mut io).take(*bytes), &mut file).await?;
-        ensure!(copied == *bytes, "the connection broke; run this again");
-        file.sync_all().await?;
-        std::fs::rename(part, here.model(name))?;
+        let megabytes = bytes / 1_000_000;
+        println!("Fetching {name}, {megabytes} MB.");
+        receive(&mut io, &staged.path().join(name), *bytes).await.with_context(|| {
+            let folder = here.models().0;
+            format!("cannot store {name}, of {megabytes} MB, in {}; nothing was kept, so mend this and run the same command again", folder.display())
+        })?;
     }
+    here.models().switch_to(&staged.keep())?;
     here.secrets().fill(&bundle.secrets)?;
     if let Some(key) = &bundle.operator_key {
         write_private(&here.file(OPERATOR_KEY), key)?;
@@ -160,4 +164,11 @@ pub(super) async fn accept(here: &Installation, inviter: &Address, invitation: &
     here.start()?;
     io.write_u8(0).await?;
     Ok(io.shutdown().await?)
+}
+
+async fn receive(from: impl AsyncBufRead + Unpin, to: &Path, bytes: u64) -> Result<()> {
+    let mut file = File::create(to).await?;
+    let copied = copy_buf(&mut from.take(bytes), &mut file).await?;
+    ensure!(copied == bytes, "the connection broke");
+    Ok(file.sync_all().await?)
 }

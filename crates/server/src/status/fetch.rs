@@ -2,20 +2,11 @@
 
 use std::net::IpAddr;
 use std::path::Path;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use gateway::overview::Overview;
-use http_body_util::BodyExt;
 use hyper::{Request, StatusCode, Uri, header};
-use hyper_rustls::HttpsConnectorBuilder;
-use hyper_util::client::legacy::Client;
-use hyper_util::rt::TokioExecutor;
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
-use rustls::{ClientConfig, RootCertStore};
-use tokio::time::timeout;
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -29,14 +20,8 @@ pub(super) async fn overview(
         .header(header::AUTHORIZATION, format!("Bearer {key}"))
         .body(String::new())
         .context("the operator's key must be one line of text")?;
-    let connector = HttpsConnectorBuilder::new().with_tls_config(trust(authority)?);
-    let connector = connector.https_or_http().enable_http1().build();
-    let exchange = async {
-        let answer =
-            Client::builder(TokioExecutor::new()).build(connector).request(request).await?;
-        anyhow::Ok((answer.status(), answer.collect().await?.to_bytes()))
-    };
-    let answer = timeout(TIMEOUT, exchange).await.context("it took too long").flatten();
+    let answer =
+        crate::https::exchange(request, crate::https::trust(authority)?, None, TIMEOUT).await;
     let (status, body) = answer.with_context(|| {
         format!(
             "no answer from {url}; give --url a running gateway, and --authority the cluster's \
@@ -61,23 +46,4 @@ fn address(url: &str, peer: &str) -> Result<Uri> {
         "--url: the key would cross the network unencrypted; use https://"
     );
     Ok(address)
-}
-
-/// The system's authorities, and the one given.
-fn trust(authority: Option<&Path>) -> Result<ClientConfig> {
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-    if let Some(file) = authority {
-        let certificate = CertificateDer::from_pem_file(file)
-            .with_context(|| format!("--authority: no certificate in {}", file.display()))?;
-        roots.add(certificate).context("--authority")?;
-    }
-    #[expect(
-        deprecated,
-        reason = "it has no post-quantum key exchange, but needs only a C compiler"
-    )]
-    let provider = Arc::new(rustls::crypto::ring::default_provider());
-    let config =
-        ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
-    Ok(config?.with_root_certificates(roots).with_no_client_auth())
 }

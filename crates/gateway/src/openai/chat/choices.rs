@@ -63,7 +63,7 @@ pub(super) async fn open_all(
     if choices > 1 && caller.permit.account().is_patrons() {
         return Err(ApiError::invalid("n", "several choices need an API key"));
     }
-    let mut opening = opening(gateway, caller, request, stream)?;
+    let mut opening = opening(caller, request, stream)?;
     opening.resuming |= seen > Position(0);
     pay_for(&caller.permit, &opening, choices, whole_copies)?;
     if choices == 1 {

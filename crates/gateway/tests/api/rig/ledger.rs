@@ -96,6 +96,7 @@ impl Ledger {
                 );
             }
             FromGateway::ChangeKeys { .. }
+            | FromGateway::ChangePage { .. }
             | FromGateway::GetReport { .. }
             | FromGateway::Publish(_) => {
                 panic!("no operator is here")

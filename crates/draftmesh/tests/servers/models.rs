@@ -1,0 +1,68 @@
+//! `draftmesh model`.
+
+use std::fs;
+use std::process::Stdio;
+
+use lab::client::{Client, Outcome};
+use lab::load::{Load, Traffic};
+use lab::oracle;
+use lab::workload::Workload;
+use serde_json::json;
+use stand_in::Weights;
+use tokio::io::{AsyncBufReadExt, BufReader};
+
+use crate::rig::{PROGRAM, cluster, small_model, sum, until};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_model_changes_under_load_although_an_anchor_crashes_in_the_middle() {
+    let (mut servers, model) = (cluster("--stand-in").await, small_model());
+    let key = servers[0].run("secrets add DIR api-key load").await;
+    let _terminal =
+        servers[0].terminal(&servers[0].read("join-token"), "--threads 1 --check-every 1s");
+    until(async || {
+        servers[1].answers(&key).await == 200 && sum(&servers, "draftmesh_peers").await == 1.0
+    })
+    .await;
+    let client =
+        Client::new(&[format!("http://{}:8443", servers[1].name)], std::slice::from_ref(&key));
+    let traffic = Traffic::Closed { clients: 9, turns: 1 };
+    let mut load = Load::start(client, Workload::new(Weights::built_in(), 1), traffic);
+
+    let damaged = servers[1].path("/damaged.gguf");
+    fs::write(&damaged, &fs::read(&model).unwrap()[..3 << 20]).unwrap();
+    let refusal = servers[1].try_run(&format!("model {}", damaged.display())).await;
+    assert!(String::from_utf8(refusal.stderr).unwrap().contains("the model did not load"));
+    let mut exchanges = vec![load.next().await];
+
+    let change = format!("model {model} --draft-model {model}");
+    let mut command = servers[1].command(&change).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(command.stdout.take().unwrap()).lines();
+    while !lines.next_line().await.unwrap().unwrap().contains("has yet to finish") {}
+    command.kill().await.unwrap();
+    servers[2].stop().await;
+
+    let is_new = async |server: usize| {
+        let (_, models) = servers[server].http("GET /v1/models", &key, "").await;
+        models.to_string().contains("SmolLM2")
+    };
+    until(async || servers[1].metric("draftmesh_running_streams").await == 0.0).await;
+    exchanges.extend(load.stop().await);
+    let is_fine =
+        |it: &Outcome| matches!(it, Outcome::Finished(_) | Outcome::Cut | Outcome::Refused(429));
+    assert!(exchanges.iter().all(|it| is_fine(&it.outcome)), "{exchanges:?}");
+    assert_eq!(oracle::mismatches(PROGRAM.as_ref(), &exchanges).await.unwrap(), [""; 0]);
+    until(async || is_new(0).await && is_new(1).await).await;
+
+    servers[2].start();
+    until(async || {
+        sum(&servers, "draftmesh_serving").await == 3.0
+            && sum(&servers, "draftmesh_peers").await == 1.0
+    })
+    .await;
+    let question = json!({"model": "default", "temperature": 0, "max_tokens": 16,
+        "messages": [{"role": "user", "content": "Which city is the capital of Japan?"}]});
+    let (_, reply) =
+        servers[2].http("POST /v1/chat/completions", &key, &question.to_string()).await;
+    assert!(reply["choices"].to_string().contains("Tokyo"), "{reply}");
+    assert_eq!(servers[2].path("/var/lib/draftmesh-models").read_dir().unwrap().count(), 2);
+}

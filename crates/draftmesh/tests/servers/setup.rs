@@ -1,0 +1,179 @@
+//! `init`, `join` and `doctor`, and a pilot that grows.
+
+use std::fs;
+use std::net::TcpListener;
+use std::os::unix::fs::{PermissionsExt, chown};
+use std::process::{Command, Stdio};
+
+use lab::client::{Client, Outcome};
+use lab::load::{Load, Traffic};
+use lab::oracle;
+use lab::workload::Workload;
+use secrets::Authority;
+use serde_json::json;
+use stand_in::Weights;
+use tokio::io::{AsyncBufReadExt, BufReader};
+
+use crate::rig::{PROGRAM, Server, cluster, until};
+
+/// Asserts that `doctor` fails, and that it names each fault with its fix.
+async fn assert_faults(server: &Server, flags: &str, faults: &[(&str, &str)]) {
+    let output = server.try_run(&format!("doctor {flags}")).await;
+    let findings = String::from_utf8(output.stdout).unwrap();
+    let lines: Vec<_> = findings.lines().collect();
+    for (fault, fix) in faults {
+        let is_named = |pair: &[&str]| {
+            pair[0].starts_with("FAIL") && pair[0].contains(fault) && pair[1].contains(fix)
+        };
+        assert!(lines.windows(2).any(is_named), "{fault}:\n{findings}");
+    }
+    assert!(!output.status.success());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_doctor_names_each_fault_and_its_fix() {
+    let mut servers = cluster("--stand-in --no-patrons").await;
+    let healthy = servers[0].run("doctor").await;
+    for finding in ["Mbit/s", "a round trip to", "differs from this server by", "a sync takes"] {
+        assert!(healthy.contains(finding), "{healthy}");
+    }
+    assert_eq!(healthy.matches(":8443 answers, in").count(), 3, "{healthy}");
+    assert!(!servers[0].run("secrets list DIR").await.contains("doctor"));
+    let wrong_name = ("not valid for name", "--host chat.example");
+    assert_faults(&servers[0], "--host chat.example", &[wrong_name]).await;
+
+    // Its port is open, and it refuses everything, since it believes itself to be of another cluster.
+    servers[2].gateway.take().unwrap().kill().await.unwrap();
+    fs::write(servers[2].path("/etc/draftmesh/secrets/cluster-id"), "1").unwrap();
+    servers[2].gateway = servers[2].command("gateway --patrons").spawn().ok();
+    until(async || servers[2].http("GET /health", "", "").await.0 == 503).await;
+    servers[0].stop().await;
+    servers[1].gateway.take().unwrap().kill().await.unwrap();
+    let _squatter = TcpListener::bind((&*servers[0].name, 7401)).unwrap();
+    let [first, second, third] = servers.each_ref().map(|server| &server.name);
+    let faults = [
+        (&*format!("no answer from the anchor at {first}"), "systemctl start draftmesh-anchor"),
+        (&format!("cannot listen at {first}:7401"), "`peer-listen`"),
+        (&format!("{second}:8443 does not answer"), "firewall"),
+        (&format!("{third}:8443 answers 503"), "journalctl"),
+        ("absent.gguf", "change `model`"),
+    ];
+    assert_faults(&servers[0], "--model absent.gguf", &faults).await;
+
+    // Only root can act as another user, and only root could read the file.
+    let model = servers[0].path("/model.gguf");
+    fs::write(&model, "").unwrap();
+    fs::set_permissions(&model, fs::Permissions::from_mode(0o000)).unwrap();
+    chown(servers[0].path("/etc/draftmesh/secrets"), Some(65534), Some(65534)).ok();
+    let flags = format!("--model {}", model.display());
+    assert_faults(&servers[0], &flags, &[("the service cannot read", "chown")]).await;
+}
+
+/// Starts `init`, and returns it with the first command that it prints for another server.
+async fn begin_init(server: &Server, arguments: &str) -> (tokio::process::Child, String) {
+    let (name, root) = (&server.name, server.root.path().display());
+    let init = format!("init {name} {arguments} --root {root} --listen {name}:7404");
+    let mut init = server.command(&init).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(init.stdout.as_mut().unwrap()).lines();
+    loop {
+        if let Some(join) = lines.next_line().await.unwrap().unwrap().strip_prefix("  draftmesh ") {
+            return (init, join.into());
+        }
+    }
+}
+
+#[tokio::test]
+async fn init_again_corrects_the_names_and_the_root_is_good_for_no_other() {
+    let server = Server::bare();
+    for host in ["chta.example", "chat.example"] {
+        let (mut init, _) = begin_init(&server, &format!("mesh1 --stand-in --host {host}")).await;
+        init.kill().await.unwrap();
+    }
+    let secrets = server.path("/etc/draftmesh/secrets");
+    let is_believed = |certificate: &str, name| {
+        let mut verify = Command::new("openssl");
+        verify.args(["verify", "-CAfile", "authority.pem", "-verify_hostname", name, certificate]);
+        verify.current_dir(&secrets).output().unwrap().status.success()
+    };
+    assert!(
+        is_believed("gateway.pem", "chat.example") && !is_believed("gateway.pem", "chta.example")
+    );
+
+    let mut stolen = Authority::load(&secrets.with_added_extension("authority-key")).unwrap();
+    stolen.set_hosts(&["bank.example".into()]).unwrap();
+    fs::write(secrets.join("forged.pem"), stolen.issue(Default::default()).unwrap().gateway)
+        .unwrap();
+    assert!(!is_believed("forged.pem", "bank.example"));
+}
+
+#[tokio::test]
+async fn a_join_that_cannot_store_the_model_names_it_and_leaves_no_part() {
+    let (first, full) = (Server::bare(), Server::bare());
+    let (_init, join) = begin_init(&first, "mesh1 --stand-in").await;
+    fs::write(first.path("/var/lib/draftmesh-models/current/large.gguf"), vec![0; 8 << 20])
+        .unwrap();
+    let script = format!("trap '' XFSZ; ulimit -f 1024; exec {PROGRAM} {join} --root \"$0\"");
+    let output = Command::new("sh").args(["-c", &script]).arg(full.root.path()).output().unwrap();
+    let complaint = String::from_utf8(output.stderr).unwrap();
+    assert!(complaint.contains("cannot store large.gguf, of 8 MB, in"), "{complaint}");
+    assert_eq!(full.path("/var/lib/draftmesh-models").read_dir().unwrap().count(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pilot_grows_to_three_under_load_and_outlives_its_first_server() {
+    let mut servers = [(); 4].map(|()| Server::bare());
+    let (init, [pilot, others @ ..]) =
+        (format!("init {} --stand-in", servers[0].name), &mut servers);
+    let refusal = pilot.try_run(&format!("{init} --root {}", pilot.root.path().display())).await;
+    assert!(String::from_utf8(refusal.stderr).unwrap().contains("no standby"));
+    pilot.invite(&format!("{init} --no-standby"), &mut []).await;
+    let (operator, key) =
+        (pilot.read("operator-key"), pilot.run("secrets add DIR api-key load").await);
+    assert!(pilot.run("doctor").await.contains("no standby"));
+    let page = json!({"name": {"": "Ask Tallwater"}}).to_string();
+    assert_eq!(pilot.http("PUT /operator/page", &key, &page).await.0, 401);
+    assert_eq!(pilot.http("PUT /operator/page", &operator, &page).await.0, 204);
+
+    let client = Client::new(&[format!("http://{}:8443", pilot.name)], std::slice::from_ref(&key));
+    let traffic = Traffic::Closed { clients: 6, turns: 1 };
+    let mut load = Load::start(client, Workload::new(Weights::built_in(), 1), traffic);
+    let mut exchanges = vec![load.next().await];
+    for other in &mut others[..2] {
+        pilot.invite(&format!("invite {}", other.name), std::slice::from_mut(other)).await;
+        until(async || {
+            other.answers(&key).await == 200 && other.metric("draftmesh_serving").await == 1.0
+        })
+        .await;
+    }
+    until(async || !pilot.run("anchors list").await.contains("learner")).await;
+    assert_eq!(others[1].run("doctor").await.matches(":8443 answers, in").count(), 3);
+
+    // With an empty disk it must copy the others' ledger, and not begin one of its own.
+    pilot.anchor.take().unwrap().kill().await.unwrap();
+    fs::remove_dir_all(pilot.path("/var/lib/draftmesh")).unwrap();
+    pilot.anchor = pilot.command("anchor").spawn().ok();
+    until(async || pilot.metric("draftmesh_serving").await == 1.0).await;
+    assert_eq!(pilot.run("anchors list").await.matches("serving").count(), 3);
+    exchanges.push(load.next().await);
+    exchanges.extend(load.stop().await);
+    let outcomes: Vec<_> = exchanges.iter().map(|it| &it.outcome).collect();
+    assert!(
+        outcomes.iter().all(|it| matches!(it, Outcome::Finished(_) | Outcome::Cut)),
+        "{outcomes:?}"
+    );
+    assert_eq!(oracle::mismatches(PROGRAM.as_ref(), &exchanges).await.unwrap(), [""; 0]);
+
+    // No setting is edited, although the first server is replaced by a fourth.
+    let [second, third, fourth] = others;
+    third.invite(&format!("invite {}", fourth.name), std::slice::from_mut(fourth)).await;
+    until(async || fourth.metric("draftmesh_serving").await == 1.0).await;
+    fourth.run("anchors remove 0").await;
+    until(async || !second.read("secrets/anchors").contains(&pilot.name)).await;
+    pilot.stop().await;
+    second.stop().await;
+    second.start();
+    let name =
+        async || second.http("GET /assets/settings.json", "", "").await.1["name"][""].clone();
+    until(async || name().await == "Ask Tallwater").await;
+    assert_eq!(second.run("anchors list").await.lines().count(), 4);
+}

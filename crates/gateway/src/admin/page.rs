@@ -1,0 +1,59 @@
+//! `/operator/page`: reads and replaces the chat page's settings, for the whole cluster.
+//!
+//! The JSON is a [`Page`], with its logo in base64. As with keys, it is the ledger that checks the
+//! operator's key, when it applies the change.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use protocol::page::{Page, PageChange, PageRefusal};
+use serde_json::{Value, json};
+
+use crate::limits::body;
+use crate::openai::json;
+use crate::state::Gateway;
+use crate::{ApiError, Operator};
+
+/// `GET /operator/page`.
+pub(crate) async fn read(
+    State(gateway): State<Arc<Gateway>>,
+    _: Operator,
+) -> Result<impl IntoResponse, ApiError> {
+    let page = gateway.upstream.page().await?;
+    let mut answer = json!(Page { logo: Default::default(), ..Page::clone(&page) });
+    answer["logo"] = BASE64_STANDARD.encode(&page.logo).into();
+    Ok(([(header::CACHE_CONTROL, "no-store")], Json(answer)))
+}
+
+/// `PUT /operator/page`. The body has the `revision` that it replaces, or none to replace any.
+pub(crate) async fn replace(
+    State(gateway): State<Arc<Gateway>>,
+    operator: Operator,
+    request: Body,
+) -> Result<StatusCode, ApiError> {
+    let body = json::parse(&body::read(request, &operator.1).await?)?;
+    let mut page: Page = json::read(&body)?;
+    let logo = BASE64_STANDARD.decode(&page.logo);
+    page.logo = logo.map_err(|_| ApiError::invalid("logo", "give the logo in base64"))?.into();
+    page.check().map_err(|(field, rule)| ApiError::invalid(field, rule))?;
+    if body.get("revision").is_none_or(Value::is_null) {
+        page.revision = gateway.upstream.page().await?.revision;
+    }
+    page.revision = page.revision.saturating_add(1);
+
+    let outcome = gateway.upstream.change_page(&PageChange { operator: operator.0, page }).await;
+    match outcome.map_err(|_| ApiError::unavailable(gateway.upstream.awaited()))? {
+        Ok(()) => Ok(StatusCode::NO_CONTENT),
+        Err(PageRefusal::NotAnOperator) => Err(Operator::refusal()),
+        Err(PageRefusal::Stale | PageRefusal::Invalid) => {
+            let message = "someone else has changed these settings; open them again";
+            Err(ApiError::new(StatusCode::CONFLICT, "settings_changed", message))
+        }
+    }
+}

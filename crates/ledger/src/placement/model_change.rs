@@ -1,0 +1,29 @@
+//! When the leader completes a change of model, which restarts every anchor.
+
+use std::time::Duration;
+
+use crate::decision::Decision;
+use crate::state::State;
+
+/// After the last stream ends, gateways have this long to fetch its last tokens.
+const DELIVERY_TIME: Duration = Duration::from_secs(2);
+/// A voter that restarts waits for every other voter. After this time a dead anchor is not one.
+const DEMOTION_TIME: Duration = Duration::from_secs(15);
+
+#[derive(Default)]
+pub(super) struct ModelChangeTimer {
+    /// Since when a change has been waiting with no stream running.
+    idle_since: Option<Duration>,
+}
+
+impl ModelChangeTimer {
+    pub(super) fn due(&mut self, state: &State) -> Option<Decision> {
+        let now = state.now();
+        let change = state.target.change.filter(|_| state.running().is_empty());
+        self.idle_since = change.map(|_| self.idle_since.unwrap_or(now));
+        let is_delivered = now.saturating_sub(self.idle_since?) >= DELIVERY_TIME;
+        let can_restart = (state.anchors().iter())
+            .all(|anchor| anchor.member.alive || now - anchor.heard >= DEMOTION_TIME);
+        (is_delivered && can_restart).then_some(Decision::CompleteModelChange { to: change?.to })
+    }
+}

@@ -1,0 +1,127 @@
+//! Changes of the target model, and of the chat page's settings.
+
+use model::{Fingerprint, Message, Role};
+use protocol::keys::{Grant, KeyLimits, Kind};
+use protocol::maintenance::ModelChange;
+use protocol::page::{Page, PageChange, PageRefusal};
+
+use super::*;
+
+pub(super) const OLD: Fingerprint = Fingerprint([1; 16]);
+pub(super) const NEW: Fingerprint = Fingerprint([2; 16]);
+
+impl Cluster {
+    pub(super) fn join_with(&mut self, anchor: u32, model: Fingerprint) -> Outcome {
+        self.apply(Command::Join(Join { model: Some(model), ..join(anchor) }))
+    }
+
+    pub(super) fn order(
+        &mut self,
+        from: Fingerprint,
+        to: Fingerprint,
+        same_vocabulary: bool,
+    ) -> bool {
+        let change = ModelChange { from, to, same_vocabulary };
+        self.apply(Command::ChangeModel(change)) == Outcome::ModelOrdered(true)
+    }
+
+    fn open_with(&mut self, stream: u128, model: Fingerprint) -> Result<Opened, Refusal> {
+        self.submit(StreamRequest { model: Some(model), ..request(&opening(stream)) })
+    }
+}
+
+/// It serves `OLD`, and runs stream 0.
+fn serving() -> Cluster {
+    let mut cluster = Cluster::with(|cluster| cluster.settings.grace = 100 * SECOND);
+    (0..3).for_each(|anchor| drop(cluster.join_with(anchor, OLD)));
+    cluster.open_with(0, OLD).unwrap();
+    cluster
+}
+
+#[test]
+fn the_model_changes_only_once_every_accepted_stream_has_ended() {
+    let mut cluster = serving();
+    assert!(cluster.order(OLD, NEW, true));
+    assert!(matches!(cluster.open_with(1, OLD), Err(Refusal::Full { .. })));
+    cluster.run(5 * SECOND, &[0, 1, 2]);
+    assert_eq!(cluster.join_with(2, NEW), Outcome::OtherModel(OLD));
+    assert!(cluster.open_with(0, OLD).is_ok(), "it can still be resumed");
+
+    cluster.finish(0);
+    cluster.run(SECOND, &[0, 1, 2]);
+    assert_eq!(cluster.alive(), [0, 1, 2], "gateways need time to fetch its last tokens");
+    cluster.run(2 * SECOND, &[0, 1, 2]);
+    assert_eq!(cluster.alive(), [0; 0]);
+    assert_eq!(cluster.join_with(0, OLD), Outcome::OtherModel(NEW));
+    (0..3).for_each(|anchor| drop(cluster.join_with(anchor, NEW)));
+    assert_eq!(cluster.open_with(1, OLD), Err(Refusal::Unavailable), "it was tokenized too early");
+    assert!(cluster.open_with(1, NEW).is_ok());
+}
+
+#[test]
+fn finished_streams_outlive_a_change_only_if_their_tokens_keep_their_meaning() {
+    for same_vocabulary in [true, false] {
+        let mut cluster = serving();
+        cluster.finish(0);
+        cluster.order(OLD, NEW, same_vocabulary);
+        cluster.run(3 * SECOND, &[0, 1, 2]);
+        assert_eq!(cluster.state.target.model, Some(NEW));
+        assert_eq!(cluster.progress(0).is_some(), same_vocabulary);
+    }
+}
+
+#[test]
+fn a_change_waits_until_a_dead_anchor_cannot_hold_up_the_others_restart() {
+    let mut cluster = serving();
+    cluster.finish(0);
+    cluster.order(OLD, NEW, true);
+    cluster.run(12 * SECOND, &[0, 1]);
+    assert_eq!(cluster.alive(), [0, 1]);
+    cluster.run(4 * SECOND, &[0, 1]);
+    assert_eq!(cluster.state.target.model, Some(NEW));
+}
+
+#[test]
+fn of_two_orders_the_first_stands_and_a_late_copy_changes_nothing() {
+    let (mut cluster, third) = (serving(), Fingerprint([3; 16]));
+    assert!(cluster.order(OLD, NEW, true) && !cluster.order(OLD, third, true));
+    cluster.finish(0);
+    cluster.run(3 * SECOND, &[0, 1, 2]);
+    assert!(cluster.order(OLD, NEW, true) && !cluster.order(OLD, third, true));
+    assert_eq!(cluster.state.target.change, None);
+}
+
+#[test]
+fn the_page_changes_only_for_a_key_in_force_from_the_latest_revision_and_within_bounds() {
+    let (mut cluster, grant) =
+        (Cluster::new(), |name| Grant::new(name, Kind::OperatorKey, KeyLimits::default(), name));
+    cluster.apply(Command::RecordGrants(vec![grant("ann"), grant("bob").revoked()]));
+    let page =
+        |revision, prompt: &str| Page { revision, system_prompt: prompt.into(), ..Page::default() };
+    for (asker, page, outcome) in [
+        ("bob", page(1, "Closed."), Err(PageRefusal::NotAnOperator)),
+        ("ann", page(1, "Open."), Ok(())),
+        ("ann", page(1, "Open."), Ok(())),
+        ("ann", page(1, "Closed."), Err(PageRefusal::Stale)),
+        ("ann", page(2, &"long".repeat(10_000)), Err(PageRefusal::Invalid)),
+        ("ann", Page { logo: "<svg/>".into(), ..page(2, "") }, Err(PageRefusal::Invalid)),
+    ] {
+        let change = PageChange { operator: grant(asker).caller(), page };
+        assert_eq!(cluster.apply(Command::ChangePage(change)), Outcome::PageChanged(outcome));
+    }
+    assert_eq!(*cluster.state.page, page(1, "Open."));
+}
+
+#[test]
+fn a_new_system_prompt_stops_no_resume_and_makes_no_private_chat_open() {
+    let under = |prompt, mut opening: OpenStream| {
+        opening.chat.messages.insert(0, Message::new(Role::System, prompt));
+        OpenStream { operator_prompt: true, ..opening }
+    };
+    let (mut cluster, private) =
+        (Cluster::new(), OpenStream { privacy: Privacy::Private, ..opening(0) });
+    cluster.open(&under("Open.", private.clone())).unwrap();
+    cluster.open(&under("Closed.", OpenStream { resuming: true, ..private })).unwrap();
+    cluster.open(&under("Closed.", next_turn(0, 1))).unwrap();
+    assert_eq!(cluster.running(1).request.privacy, Privacy::Private);
+}

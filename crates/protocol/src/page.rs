@@ -1,0 +1,120 @@
+//! What the operator makes of the chat page. The ledger holds it, so every gateway shows the same.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::CallerId;
+
+const MAX_LANGUAGES: usize = 32;
+const MAX_TAG_BYTES: usize = 16;
+const MAX_TEXT_BYTES: usize = 1 << 10;
+const MAX_PROMPT_BYTES: usize = 32 << 10;
+const MAX_LOGO_BYTES: usize = 128 << 10;
+
+/// Texts by language tag, such as `es` or `pt-br`. The empty tag is for every other language.
+pub type Translated = BTreeMap<String, String>;
+
+/// The chat page's settings. Whatever is empty keeps its built-in value.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Page {
+    /// Counts the changes so far.
+    pub revision: u64,
+    /// The page's title.
+    pub name: Translated,
+    /// What an empty chat shows.
+    pub greeting: Translated,
+    /// An image that is shown beside the name.
+    pub logo: Bytes,
+    /// Opens every patron's chat.
+    pub system_prompt: String,
+    /// What the page asks for.
+    pub sampling: Sampling,
+}
+
+/// The fields of the same names in the page's requests.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Sampling {
+    /// With none, the page asks for 0.7.
+    pub temperature: Option<f64>,
+    /// With none, every token may be drawn.
+    pub top_p: Option<f64>,
+    /// With none, the API's default applies.
+    pub max_tokens: Option<u32>,
+}
+
+/// What an operator asks for through a gateway.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PageChange {
+    /// The operator key that the request showed.
+    pub operator: CallerId,
+    /// The new settings. Their revision must follow the ledger's, so that neither a late copy of an
+    /// earlier change nor a form that was opened long ago can undo another.
+    pub page: Page,
+}
+
+/// Why a [`PageChange`] was not made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PageRefusal {
+    /// Whoever asks has no operator key that is in force.
+    NotAnOperator,
+    /// Another change was made first.
+    Stale,
+    /// It fails [`Page::check`].
+    Invalid,
+}
+
+impl Page {
+    /// The logo's media type, by its first bytes. SVG is not among these, since it can carry script.
+    pub fn logo_type(&self) -> Option<&'static str> {
+        match &*self.logo {
+            [0x89, b'P', b'N', b'G', ..] => Some("image/png"),
+            [0xff, 0xd8, 0xff, ..] => Some("image/jpeg"),
+            [b'R', b'I', b'F', b'F', _, _, _, _, b'W', b'E', b'B', b'P', ..] => Some("image/webp"),
+            _ => None,
+        }
+    }
+
+    /// Names the first field that is out of bounds, and says what it may be.
+    pub fn check(&self) -> Result<(), (&'static str, &'static str)> {
+        let is_short = |texts: &Translated| {
+            let fits = |(tag, text): (&String, &String)| {
+                tag.len() <= MAX_TAG_BYTES && text.len() <= MAX_TEXT_BYTES
+            };
+            texts.len() <= MAX_LANGUAGES && texts.iter().all(fits)
+        };
+        let is_image = self.logo_type().is_some() && self.logo.len() <= MAX_LOGO_BYTES;
+        let Sampling { temperature, top_p, max_tokens } = self.sampling;
+        let require = |holds: bool, field, rule| if holds { Ok(()) } else { Err((field, rule)) };
+        require(is_short(&self.name), "name", "the name may take 1 KiB in each of 32 languages")?;
+        require(
+            is_short(&self.greeting),
+            "greeting",
+            "the greeting may take 1 KiB in each of 32 languages",
+        )?;
+        require(
+            self.logo.is_empty() || is_image,
+            "logo",
+            "the logo must be a PNG, JPEG or WebP image of at most 128 KiB",
+        )?;
+        require(
+            self.system_prompt.len() <= MAX_PROMPT_BYTES,
+            "system_prompt",
+            "the system prompt may take 32 KiB",
+        )?;
+        require(
+            temperature.is_none_or(|it| (0.0..=2.0).contains(&it)),
+            "temperature",
+            "the temperature must be from 0 to 2",
+        )?;
+        require(
+            top_p.is_none_or(|it| it > 0.0 && it <= 1.0),
+            "top_p",
+            "top-p must be above 0, and at most 1",
+        )?;
+        require(max_tokens != Some(0), "max_tokens", "a reply must be allowed at least one token")
+    }
+}

@@ -1,0 +1,122 @@
+//! The last check: a real request through each gateway, by the names that patrons use.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Result;
+use hyper::{Request, StatusCode, header};
+use rustls::ClientConfig;
+use secrets::{Folder, KeyLimits, Kind};
+use serde_json::{Value, json};
+use tokio::time::{Instant, sleep};
+
+use super::Findings;
+use crate::https;
+
+/// A large model on a busy server may take this long over the system prompt.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(120);
+/// A new key reaches every gateway well within this time.
+const KEY_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Asks the gateway on each of `servers` by each of `names`, and then asks wherever the names lead.
+/// With no names, patrons use the servers' own.
+pub(super) async fn check(
+    servers: &[&str],
+    names: &[String],
+    port: u16,
+    secrets: &Path,
+    findings: &mut Findings,
+) -> Result<()> {
+    let trust = https::trust(Some(&secrets.join("authority.pem")))?;
+    let mut caller = Caller { trust, port, secrets, key: None };
+    let names = || names.iter().map(String::as_str);
+    for &server in servers {
+        for name in names().chain(names().next().is_none().then_some(server)) {
+            caller.check(server, name, findings).await;
+        }
+    }
+    for name in names().filter(|name| !servers.contains(name)) {
+        caller.check(name, name, findings).await;
+    }
+    Ok(caller.key.map_or(Ok(()), |(name, _)| Folder::at(secrets).revoke(&name))?)
+}
+
+struct Caller<'a> {
+    trust: ClientConfig,
+    port: u16,
+    secrets: &'a Path,
+    /// The name and the secret of a key that was made for this check, if a gateway takes no patrons.
+    key: Option<(String, String)>,
+}
+
+impl Caller<'_> {
+    async fn check(&mut self, host: &str, name: &str, findings: &mut Findings) {
+        let (url, began) = (format!("https://{name}:{}", self.port), Instant::now());
+        let way = if host == name { url } else { format!("{url} on {host}") };
+        match self.ask_with_credential(host, name).await {
+            Ok((StatusCode::OK, _)) => {
+                findings.ok("reply", format!("{way} answers, in {:.1?}", began.elapsed()));
+            }
+            Ok((status, body)) => findings.fail(
+                "reply",
+                format!(
+                    "{way} answers {status}: {}",
+                    body["error"]["message"].as_str().unwrap_or("")
+                ),
+                "mend any fault above; then read `journalctl -u draftmesh-gateway` on that server",
+            ),
+            Err(error) => {
+                let reason = error.root_cause().to_string();
+                let fix = match reason.contains("certificate") {
+                    true => format!(
+                        "`draftmesh secrets rotate {} --host {name}`; or if the gateway has its own \
+                         `certificate`, use one for that name, from an authority that this server trusts",
+                        self.secrets.display()
+                    ),
+                    false => format!("check that {host} resolves, and that a gateway runs there"),
+                };
+                findings.fail("reply", format!("{way} does not answer: {reason}"), fix);
+            }
+        }
+    }
+
+    /// Asks as a patron, and if that is refused, with an API key.
+    async fn ask_with_credential(&mut self, host: &str, name: &str) -> Result<(StatusCode, Value)> {
+        let mut credential = format!("patron-{:032x}", rand::random::<u128>());
+        let deadline = Instant::now() + KEY_TIMEOUT;
+        loop {
+            let answer = self.ask(host, name, &credential).await?;
+            if answer.0 != StatusCode::UNAUTHORIZED || Instant::now() > deadline {
+                return Ok(answer);
+            }
+            credential = self.key()?;
+            sleep(Duration::from_millis(200)).await;
+        }
+    }
+
+    fn key(&mut self) -> Result<String> {
+        let (_, secret) = match &mut self.key {
+            Some(key) => key,
+            none => {
+                let name = format!("doctor-{:04x}", rand::random::<u16>());
+                let secret =
+                    Folder::at(self.secrets).add(&name, Kind::ApiKey, KeyLimits::default())?;
+                none.insert((name, secret))
+            }
+        };
+        Ok(secret.clone())
+    }
+
+    async fn ask(&self, host: &str, name: &str, credential: &str) -> Result<(StatusCode, Value)> {
+        let messages = [json!({"role": "user", "content": "Hello."})];
+        let chat = json!({"model": "default", "messages": messages, "max_tokens": 4});
+        let request = Request::post(format!("https://{host}:{}/v1/chat/completions", self.port))
+            .header(header::HOST, format!("{name}:{}", self.port))
+            .header(header::AUTHORIZATION, format!("Bearer {credential}"))
+            .header("x-draftmesh-assistant", "1")
+            .body(chat.to_string())?;
+        let (status, body) =
+            https::exchange(request, self.trust.clone(), Some(name), REPLY_TIMEOUT).await?;
+        Ok((status, serde_json::from_slice(&body).unwrap_or_default()))
+    }
+}

@@ -1,0 +1,211 @@
+//! `draftmesh model` and `draftmesh draft-model`: give every anchor a new target or draft model.
+
+use std::fs::File;
+use std::io::Read;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anchor::{DRAFT_MODEL, ModelFolder};
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::{join_all, try_join_all};
+use link::Links;
+use model::Fingerprint;
+use protocol::Address;
+use protocol::maintenance::{Inspection, ModelChange, Request};
+use tokio::time::{Instant, sleep};
+
+use crate::maintenance::{Session, known_anchors, links};
+use crate::setup::START_TIMEOUT;
+
+const PART_BYTES: u64 = 1 << 20;
+const BETWEEN_QUESTIONS: Duration = Duration::from_millis(500);
+
+/// The flags of `draftmesh model`.
+#[derive(clap::Args)]
+pub(crate) struct TargetFlags {
+    /// The model that is to answer. docs/real-models.md says which ones work
+    #[arg(value_name = "FILE.gguf")]
+    file: PathBuf,
+    /// A smaller model of its family [default: the present one, if it has the same vocabulary]
+    #[arg(long, value_name = "FILE.gguf")]
+    draft_model: Option<PathBuf>,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+/// The flags of `draftmesh draft-model`.
+#[derive(clap::Args)]
+pub(crate) struct DraftFlags {
+    /// A smaller model with the vocabulary of the anchors' own
+    #[arg(value_name = "FILE.gguf")]
+    file: PathBuf,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+#[derive(clap::Args)]
+struct Cluster {
+    /// The --listen address of any anchor [default: those that --secrets lists]
+    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,..")]
+    anchors: Vec<Address>,
+    /// The secrets folder, as an anchor has it
+    #[arg(long, default_value = "secrets", value_name = "DIR")]
+    secrets: PathBuf,
+}
+
+impl Cluster {
+    async fn open(&self) -> Result<Vec<Session>> {
+        let known = known_anchors(&self.anchors, &self.secrets)?;
+        Session::open_all(&links(&self.secrets)?, &known).await
+    }
+}
+
+/// No anchor offers the file until all of them have it.
+pub(crate) async fn change_draft(DraftFlags { file, cluster }: DraftFlags) -> Result<()> {
+    let (_, vocabulary) = cli::models::drafter(&file, None)?;
+    let mut sessions = cluster.open().await?;
+    ensure!(
+        sessions.iter().all(|session| session.found.vocabulary == vocabulary),
+        "its vocabulary is not that of the anchors' model; choose one of the same family"
+    );
+    let digest = upload(&mut sessions, &file).await?;
+    ask_all(&mut sessions, Request::InstallDraftModel(digest)).await?;
+    println!("Every anchor offers it. Idle terminals start to fetch it within a minute.");
+    Ok(())
+}
+
+/// The service is untouched until every anchor has loaded the model once. From the order onward
+/// the cluster carries out the change by itself, and this command only watches.
+pub(crate) async fn change_target(flags: TargetFlags) -> Result<()> {
+    let mut sessions = flags.cluster.open().await?;
+    let change = flags.prepare(&mut sessions).await.context("the model was not changed")?;
+    if change.to == change.from {
+        println!("The cluster serves this model already.");
+        return Ok(());
+    }
+    order(&mut sessions, change).await?;
+    println!(
+        "New requests are refused until the change is complete. It goes on if you interrupt this."
+    );
+    let anchors = sessions.into_iter().map(|session| session.address).collect();
+    await_model(&links(&flags.cluster.secrets)?, anchors, change.to).await?;
+    println!("Every anchor serves {}.", model::name(Some(&flags.file)));
+    if !change.same_vocabulary && flags.draft_model.is_none() {
+        println!("Terminals can help only once you have run: draftmesh draft-model FILE.gguf");
+    }
+    Ok(())
+}
+
+impl TargetFlags {
+    /// Sends the files to every anchor, and has each try them.
+    async fn prepare(&self, sessions: &mut [Session]) -> Result<ModelChange> {
+        let drafts = self.draft_model.as_ref().map(|file| cli::models::drafter(file, None));
+        let draft_vocabulary = drafts.transpose()?.map(|(_, vocabulary)| vocabulary);
+        for (file, name) in files(Some(&self.file), self.draft_model.as_deref())? {
+            println!("Sending {} to every anchor.", file.display());
+            let digest = upload(sessions, &file).await?;
+            ask_all(sessions, Request::StageFile(name, digest)).await?;
+        }
+        println!("Each anchor is loading it, while the old model serves.");
+        let tried = ask_all(sessions, Request::TryModel).await?;
+        let (old, new) = (&sessions[0].found, tried.first().context("no anchor answered")?);
+        ensure!(
+            tried.iter().all(|other| other.model == new.model),
+            "the anchors compute different tokens with it; give them one release and the same settings"
+        );
+        ensure!(
+            draft_vocabulary.is_none_or(|vocabulary| vocabulary == new.vocabulary),
+            "--draft-model has another vocabulary; choose one of the same family"
+        );
+        let same_vocabulary = old.vocabulary == new.vocabulary;
+        Ok(ModelChange { from: old.model, to: new.model, same_vocabulary })
+    }
+}
+
+/// Any anchor can take the order, and a repeat of it is harmless.
+async fn order(sessions: &mut [Session], change: ModelChange) -> Result<()> {
+    let mut outcome = Ok(None);
+    for session in sessions {
+        outcome = session.ask(&Request::ChangeModel(change)).await;
+        if outcome.is_ok() {
+            break;
+        }
+    }
+    outcome.map(drop).context("the model may not be changed; run this again")
+}
+
+/// Reports progress until all of `anchors` have joined the ledger with `model`.
+async fn await_model(links: &Links, anchors: Vec<Address>, model: Fingerprint) -> Result<()> {
+    let (mut reported, mut since) = (String::new(), Instant::now());
+    loop {
+        let answers = join_all(anchors.iter().map(|address| Session::open(links, address))).await;
+        let found: Vec<_> = answers.iter().flatten().map(|session| &session.found).collect();
+        let is_done = |found: &Inspection| found.model == model && found.serving;
+        let late = anchors.iter().zip(&answers);
+        let late = late.filter(|(_, answer)| !answer.as_ref().is_ok_and(|it| is_done(&it.found)));
+        let late = Vec::from_iter(late.map(|(address, _)| address.as_str())).join(", ");
+        let progress = match found
+            .iter()
+            .filter(|it| it.model != model && it.serving)
+            .map(|it| it.running_streams)
+            .max()
+        {
+            _ if late.is_empty() => return Ok(()),
+            Some(streams @ 1..) => {
+                format!("Replies that the old model has yet to finish: {streams}.")
+            }
+            _ if found.iter().any(|it| is_done(it)) => format!(
+                "The new model is serving. Waiting for {late}; if it is stopped or drained, start or resume it."
+            ),
+            _ => "Waiting for the anchors to restart with the new model.".into(),
+        };
+        if progress != reported {
+            println!("{progress}");
+            (reported, since) = (progress, Instant::now());
+        } else if since.elapsed() > START_TIMEOUT {
+            bail!("gave up waiting for {late}; `draftmesh doctor` says what is wrong");
+        }
+        sleep(BETWEEN_QUESTIONS).await;
+    }
+}
+
+/// Each file that belongs in a [`ModelFolder`] for these models, and its name there.
+pub(crate) fn files(target: Option<&Path>, draft: Option<&Path>) -> Result<Vec<(PathBuf, String)>> {
+    let name = |file: &Path| file.file_name().unwrap_or_default().to_string_lossy().into_owned();
+    let mut files = Vec::from_iter(target.map(Path::to_owned));
+    if let Some(target) = target {
+        ensure!(
+            name(target) != DRAFT_MODEL,
+            "rename the model: {DRAFT_MODEL} is the draft model's name"
+        );
+        if let Some((stem, rest)) = name(target).split_once("-00001-of-") {
+            files = ModelFolder::files(&target.with_file_name("."))?;
+            files.retain(|it| {
+                name(it).starts_with(stem)
+                    && name(it).len() == name(target).len()
+                    && name(it).ends_with(rest)
+            });
+        }
+    }
+    let named = files.into_iter().map(|file| (file.clone(), name(&file)));
+    Ok(named.chain(draft.map(|file| (file.into(), DRAFT_MODEL.into()))).collect())
+}
+
+/// Returns the digest of what was sent.
+async fn upload(sessions: &mut [Session], path: &Path) -> Result<[u8; 32]> {
+    let unreadable = || format!("cannot read {}", path.display());
+    let (file, mut hasher) = (File::open(path).with_context(unreadable)?, blake3::Hasher::new());
+    loop {
+        let mut part = Vec::new();
+        if (&file).take(PART_BYTES).read_to_end(&mut part).with_context(unreadable)? == 0 {
+            return Ok(hasher.finalize().into());
+        }
+        hasher.update(&part);
+        ask_all(sessions, Request::FilePart(part)).await?;
+    }
+}
+
+async fn ask_all(sessions: &mut [Session], request: Request) -> Result<Vec<Inspection>> {
+    let answers = try_join_all(sessions.iter_mut().map(|session| session.ask(&request))).await?;
+    Ok(answers.into_iter().flatten().collect())
+}

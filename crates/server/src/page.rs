@@ -1,0 +1,58 @@
+//! The flags of `draftmesh gateway` for the chat page. Its other settings are in the ledger.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use gateway::PageOptions;
+
+/// The page warns for the last 30 s, which leaves as long again to read a reply.
+const SHORTEST_IDLE_TIME: Duration = Duration::from_secs(60);
+
+#[derive(clap::Args)]
+#[group(id = "page")]
+#[command(
+    next_help_heading = "The chat page (the dashboard sets its name, logo, system prompt and sampling)"
+)]
+pub(crate) struct Flags {
+    /// The page erases a chat that has been left alone for this long
+    #[arg(long, default_value = "5m", value_parser = humantime::parse_duration, value_name = "TIME")]
+    erase_idle_chats: Duration,
+    /// The page's texts in another language, in a file named for it, such as fr.json
+    #[arg(long, value_name = "FILE")]
+    language: Vec<PathBuf>,
+}
+
+impl Flags {
+    pub(crate) fn read(&self) -> Result<PageOptions> {
+        ensure!(
+            self.erase_idle_chats >= SHORTEST_IDLE_TIME,
+            "--erase-idle-chats must be at least 1m"
+        );
+        let language = |path: &PathBuf| {
+            let tag = path.file_stem().unwrap_or_default().to_string_lossy().to_lowercase();
+            let texts = serde_json::from_str(&read_text(path)?);
+            Ok((
+                tag,
+                texts.with_context(|| format!("{} is not an object of texts", path.display()))?,
+            ))
+        };
+        Ok(PageOptions {
+            erase_after: self.erase_idle_chats,
+            languages: self
+                .language
+                .iter()
+                .map(language)
+                .collect::<Result<_>>()
+                .context("cannot use --language")?,
+        })
+    }
+}
+
+/// Without the byte order mark that Windows editors add.
+fn read_text(path: &Path) -> Result<String> {
+    let text = fs::read_to_string(path)
+        .with_context(|| format!("cannot read {} as UTF-8", path.display()))?;
+    Ok(text.trim_start_matches('\u{feff}').trim().into())
+}
