@@ -1,0 +1,56 @@
+# One server: an anchor and a gateway. Every server has this same file. See docs/containers.md.
+
+x-node: &node
+  image: localhost/draftmesh:latest
+  # The servers and the terminals reach each other by the hosts' names, and limits apply to each
+  # patron's own address, which a published port may hide.
+  network_mode: host
+  init: true
+  read_only: true
+  cap_drop: [ALL]
+  security_opt: [no-new-privileges]
+  # A core dump would put patrons' text on the disk.
+  ulimits: { nofile: 65536, core: 0 }
+  # A service fails until `init` or `join` has written its settings, and is then started again.
+  restart: unless-stopped
+
+services:
+  anchor:
+    <<: *node
+    command: [anchor, --config, /etc/draftmesh/draftmesh.toml]
+    # Time to hand its streams to the other anchors.
+    stop_grace_period: 30s
+    volumes:
+      - settings:/etc/draftmesh
+      - models:/var/lib/draftmesh-models
+      - ledger:/var/lib/draftmesh
+      # Copies of KV blocks are kept here, so that they outlive a crash. A container's own /dev/shm
+      # would not do: it holds only 64 MB, and is emptied at every restart.
+      - /dev/shm/draftmesh:/dev/shm
+
+  gateway:
+    <<: *node
+    command: [gateway, --config, /etc/draftmesh/draftmesh.toml]
+    # Longer than --drain, in which running replies finish.
+    stop_grace_period: 40s
+    volumes:
+      - settings:/etc/draftmesh
+
+  # The operator's commands, such as `docker compose run --rm draftmesh doctor`. They see the folder
+  # that holds this file as their working folder.
+  draftmesh:
+    image: localhost/draftmesh:latest
+    profiles: [commands]
+    network_mode: host
+    init: true
+    working_dir: /here
+    volumes:
+      - settings:/etc/draftmesh
+      - models:/var/lib/draftmesh-models
+      - ledger:/var/lib/draftmesh
+      - .:/here:ro
+
+volumes:
+  settings:
+  models:
+  ledger:
