@@ -147,48 +147,59 @@ impl Upstream {
 
     /// Starts the stream that `opening` describes, or finds it, and follows it.
     ///
-    /// An opening outlives a client that hangs up, so it holds the client's `permit` until it is done.
-    pub(crate) async fn open(
+    /// `pay` is told how many tokens the stream has already, before any is fetched, and may refuse. It is
+    /// kept until the opening is done, even if the client hangs up, so it can hold the client's permit.
+    pub(crate) async fn open<E: Send + 'static, F: Future<Output = Result<(), E>> + Send>(
         self: &Arc<Self>,
         opening: OpenStream,
         reading: Reading,
-        permit: impl Send + 'static,
-    ) -> Result<Reply, Refusal> {
-        let upstream = self.clone();
+        pay: impl FnOnce(Position) -> F + Send + 'static,
+    ) -> Result<Result<Reply, E>, Refusal> {
+        let (upstream, asked) = (self.clone(), Instant::now());
         // In a task of its own, so that if the client leaves meanwhile there is still a `Reply`
         // to drop, which cancels the stream.
         let task = tokio::spawn(async move {
-            let _permit = permit;
-            upstream.open_and_follow(opening, reading).await
+            let opened = upstream.start_or_find(&opening, reading).await?;
+            let paid = pay(opened.committed).await;
+            Ok(paid.map(|()| upstream.follow(&opening, opened, reading, asked)))
         });
         task.await.unwrap_or(Err(Refusal::Unavailable))
     }
 
-    async fn open_and_follow(
-        self: Arc<Self>,
-        opening: OpenStream,
-        Reading { repeatable, unstored, seen }: Reading,
-    ) -> Result<Reply, Refusal> {
-        let asked = Instant::now();
-        let OpenStream { stream, caller, resuming, background, .. } = opening;
+    async fn start_or_find(
+        &self,
+        opening: &OpenStream,
+        Reading { repeatable, seen, .. }: Reading,
+    ) -> Result<Opened, Refusal> {
         let request = |request_id| FromGateway::Open { request_id, opening: opening.clone() };
-        let opened: Result<Opened, _> = retry::ask(&self, request, self.round_robin()).await;
+        let opened: Result<Opened, _> = retry::ask(self, request, self.round_robin()).await;
         if !repeatable && opened == Err(Refusal::Unavailable) {
             // It may have been opened all the same.
-            self.router().cancel(stream);
+            self.router().cancel(opening.stream);
         }
         let opened = opened?;
         if seen > opened.committed {
             let message = format!("this stream has only {} tokens so far", opened.committed);
             return Err(Refusal::Invalid { field: "Last-Event-ID".to_owned(), message });
         }
+        Ok(opened)
+    }
+
+    fn follow(
+        self: Arc<Self>,
+        opening: &OpenStream,
+        opened: Opened,
+        Reading { repeatable, unstored, seen }: Reading,
+        asked: Instant,
+    ) -> Reply {
+        let OpenStream { stream, caller, resuming, background, .. } = *opening;
         let transcript = self.router().follow(stream, opened.owner, repeatable || background);
         let asked = (!resuming).then_some(asked);
         let mut reply =
             Reply::new(self, stream, &opening.chat.stop, opened, transcript, seen, asked);
         reply.unstored = unstored;
         reply.charged_to = Some(caller.account());
-        Ok(reply)
+        reply
     }
 
     /// Reads an existing stream again from its start. Dropping the reader does not cancel the

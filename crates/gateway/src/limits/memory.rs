@@ -25,7 +25,7 @@ pub(crate) const LARGEST_SHARE: usize =
 const TRAFFIC_BYTES_PER_S: f64 = (16 << 20) as f64;
 const TRAFFIC_BURST: Duration = Duration::from_secs(2);
 /// Smaller messages are bounded by the rate of requests alone, so no large one ever holds them up.
-const UNMETERED_TRAFFIC_BYTES: usize = 32 << 10;
+pub(super) const UNMETERED_TRAFFIC_BYTES: usize = 32 << 10;
 
 /// Text is held four times: as the body, as JSON values, as a chat, and on its way to an anchor.
 const COPIES_OF_TEXT: usize = 4;
@@ -88,9 +88,6 @@ impl Traffic {
         may_start: bool,
         bytes: usize,
     ) -> Result<(), Duration> {
-        if bytes <= UNMETERED_TRAFFIC_BYTES {
-            return Ok(());
-        }
         let limiter = self.0.entry((account.group(), may_start));
         let limiter = limiter.or_insert_with(|| RateLimiter::new(TRAFFIC_BURST));
         // Cap the cost of one message at the whole burst, or a large one could never be sent.

@@ -5,14 +5,16 @@ use std::net::IpAddr;
 use std::num::NonZeroU32;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use axum::http::StatusCode;
 use protocol::serving::Refusal;
 use protocol::{AccountId, CallerId};
 use secrets::KeyLimits;
-use tokio::time::Instant;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::memory::{Memory, Traffic};
+use super::memory::{Memory, Traffic, UNMETERED_TRAFFIC_BYTES};
 use super::usage::{RETRY_AFTER, Usage};
 use crate::ApiError;
 use crate::limits::request_kind::RequestKind;
@@ -27,6 +29,10 @@ const READERS_PER_STREAM: NonZeroU32 = NonZeroU32::new(2).unwrap();
 /// poll a response and to resume over a bad network.
 const MIN_READERS: NonZeroU32 = NonZeroU32::new(16).unwrap();
 const MIN_READS_PER_MINUTE: NonZeroU32 = NonZeroU32::new(600).unwrap();
+/// How many stored responses an account may be fetching at once. Each may prove to be a megabyte.
+const FETCHES_AT_ONCE: usize = 16;
+/// How long a read from the ledger waits behind its account's other reads.
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Whom a request is charged to.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -69,8 +75,11 @@ struct QuotaTable {
     traffic: Traffic,
 }
 
-/// Its usage for each [`RequestKind`].
-struct Account([Usage; 3]);
+struct Account {
+    /// For each [`RequestKind`].
+    usages: [Usage; 3],
+    fetches: Arc<Semaphore>,
+}
 
 /// A request in progress, until this is dropped.
 pub(crate) struct Permit {
@@ -81,6 +90,8 @@ pub(crate) struct Permit {
     limits: KeyLimits,
     kind: RequestKind,
     reserved_bytes: AtomicUsize,
+    /// What it has read from the ledger.
+    read_bytes: AtomicUsize,
     charged_as: Mutex<RequestKind>,
     over_quota: Option<ApiError>,
 }
@@ -117,8 +128,7 @@ impl Quotas {
         if !table.has_room_for(owner) {
             return Err(no_room(kind));
         }
-        let account =
-            table.accounts.entry(owner).or_insert_with(|| Account([(); 3].map(|()| Usage::new())));
+        let account = table.accounts.entry(owner).or_insert_with(Account::new);
         let mut charge = |kind| account.usage(kind).charge(&allowance(limits, kind), now);
         let too_many = |_| busy("this key has sent this gateway too many repeats and resumes");
         let (charged_as, over_quota) = match kind {
@@ -138,6 +148,7 @@ impl Quotas {
             account: owner.account(),
             kind,
             reserved_bytes: AtomicUsize::new(0),
+            read_bytes: AtomicUsize::new(0),
             limits: *limits,
             charged_as,
             over_quota,
@@ -163,19 +174,24 @@ impl QuotaTable {
     fn sweep(&mut self, now: Instant) {
         if self.accounts.len() >= self.sweep_at {
             self.accounts
-                .retain(|_, Account(usages)| !usages.iter().all(|usage| usage.is_idle(now)));
+                .retain(|_, account| !account.usages.iter().all(|usage| usage.is_idle(now)));
             self.sweep_at = 2 * self.accounts.len();
         }
     }
 }
 
 impl Account {
+    fn new() -> Self {
+        let fetches = Arc::new(Semaphore::new(FETCHES_AT_ONCE));
+        Self { usages: [(); 3].map(|()| Usage::new()), fetches }
+    }
+
     fn usage(&mut self, kind: RequestKind) -> &mut Usage {
-        &mut self.0[kind as usize]
+        &mut self.usages[kind as usize]
     }
 
     fn in_progress(&self) -> usize {
-        self.0.iter().map(|usage| usage.in_progress).sum()
+        self.usages.iter().map(|usage| usage.in_progress).sum()
     }
 }
 
@@ -196,13 +212,41 @@ impl Permit {
 
     /// Counts `bytes` that are to be parsed, or that pass between this gateway and an anchor.
     pub(crate) fn charge_traffic(&self, bytes: usize) -> Result<(), ApiError> {
-        let may_start = self.may_start();
-        let charged = self.quotas.table().traffic.charge(self.account, may_start, bytes);
+        if bytes <= UNMETERED_TRAFFIC_BYTES {
+            return Ok(());
+        }
         let reason = "you are sending large requests too fast";
-        charged.map_err(|wait| match self.kind {
+        self.try_traffic(bytes).map_err(|wait| match self.kind {
             RequestKind::New => ApiError::over_quota(format!("{reason}; slow down"), wait),
             RequestKind::Repeat | RequestKind::Resume => busy(reason),
         })
+    }
+
+    /// Waits until the account's traffic has room for `bytes` that come from the ledger. A short request
+    /// can read many streams, so it is their sum that may be too small to count.
+    pub(crate) async fn pay_for_read(&self, bytes: usize) -> Result<(), ApiError> {
+        if self.read_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes <= UNMETERED_TRAFFIC_BYTES {
+            return Ok(());
+        }
+        let paid = async {
+            while let Err(wait) = self.try_traffic(bytes) {
+                sleep(wait).await;
+            }
+        };
+        timeout(READ_TIMEOUT, paid).await.map_err(|_| reading_too_fast())
+    }
+
+    /// Waits for a turn to fetch something whose size is not known until it has come. The turn must be
+    /// kept until that has been [paid for](Self::pay_for_read).
+    pub(crate) async fn turn_to_fetch(&self) -> Result<OwnedSemaphorePermit, ApiError> {
+        let fetches = self.quotas.table().account(self).fetches.clone();
+        let turn = timeout(READ_TIMEOUT, fetches.acquire_owned()).await;
+        Ok(turn.map_err(|_| reading_too_fast())?.expect("the semaphore is never closed"))
+    }
+
+    fn try_traffic(&self, bytes: usize) -> Result<(), Duration> {
+        let may_start = self.may_start();
+        self.quotas.table().traffic.charge(self.account, may_start, bytes)
     }
 
     /// The most streams that the account may have running. The ledger counts them, since a stream
@@ -268,6 +312,10 @@ fn no_room(kind: RequestKind) -> ApiError {
         RequestKind::New => Refusal::Full { retry_after: RETRY_AFTER }.into(),
         RequestKind::Repeat | RequestKind::Resume => busy("this gateway has no room"),
     }
+}
+
+fn reading_too_fast() -> ApiError {
+    busy("you are reading long replies again too fast")
 }
 
 fn busy(reason: &str) -> ApiError {

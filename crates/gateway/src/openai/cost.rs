@@ -1,6 +1,7 @@
 //! The memory that a request and its reply can take in a gateway, worked out before the stream opens.
 
 use model::{Chat, DEFAULT_MAX_TOKENS, Message};
+use protocol::Position;
 use protocol::serving::OpenStream;
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +20,8 @@ const PACKED_LOGPROB_BYTES: usize = 12;
 const DECODED_TOKEN_BYTES: usize = 300;
 /// One log probability as JSON, with its token's text and bytes.
 const JSON_LOGPROB_BYTES: usize = 80;
+/// What a token, or one log probability, counts for as traffic. It is mostly the work of decoding it.
+const TRAFFIC_BYTES_PER_ENTRY: usize = 48;
 
 /// How large a reply can be.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -32,6 +35,12 @@ impl ReplySize {
     pub(super) fn of(chat: &Chat) -> Self {
         let tokens = chat.max_tokens.unwrap_or(DEFAULT_MAX_TOKENS).min(MOST_CHARGED_TOKENS);
         Self { tokens, logprobs: chat.logprobs.map_or(0, |top| top + 1) }
+    }
+
+    /// The traffic of reading its first `committed` tokens again. A gateway needs all of them to make
+    /// sense of the next, even for a client that wants only the last.
+    pub(super) fn replay_traffic(self, committed: Position) -> usize {
+        committed.index() * (1 + usize::from(self.logprobs)) * TRAFFIC_BYTES_PER_ENTRY
     }
 
     /// The most memory that reading the reply can take, if the response holds `whole_copies` copies

@@ -4,6 +4,7 @@ use model::{Chat, Message, Role};
 use protocol::serving::{OpenStream, Refusal};
 use protocol::{Position, StreamId};
 
+use super::cost::ReplySize;
 use super::request::{ChatRequest, FieldNames};
 use crate::ApiError;
 use crate::auth::Caller;
@@ -66,13 +67,20 @@ pub(super) async fn open(
     names: FieldNames,
     reading: Reading,
 ) -> Result<Reply, ApiError> {
-    let reply = gateway.upstream.open(opening, reading, permit.clone()).await;
+    let (payer, size) = (permit.clone(), ReplySize::of(&opening.chat));
+    let pay = move |committed| async move {
+        // A stream that cannot be repeated is read only once, as it is made.
+        payer
+            .pay_for_read(if reading.repeatable { size.replay_traffic(committed) } else { 0 })
+            .await
+    };
+    let reply = gateway.upstream.open(opening, reading, pay).await;
     let reply = reply.map_err(|refusal| match refusal {
         Refusal::Invalid { field, message } => names.error_for(&field, &message, false),
         Refusal::TooLong { field, message } => names.error_for(&field, &message, true),
         Refusal::Erased => permit.over_quota().unwrap_or_else(|| refusal.into()),
         refusal => refusal.into(),
-    })?;
+    })??;
     if reading.repeatable && reply.opened.committed > Position(0) {
         permit.recount_as_repeat();
     }

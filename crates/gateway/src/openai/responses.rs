@@ -134,7 +134,7 @@ pub(crate) async fn retrieve(
         return Err(ApiError::invalid("starting_after", message));
     }
     let (stream_headers, reply) =
-        (stream_headers(&head.opened), stored.reread(&head, whole_copies(true))?);
+        (stream_headers(&head.opened), stored.reread(&head, whole_copies(true)).await?);
     Ok((stream_headers, sse::respond(ResponseEvents::new(reply, head, seen))).into_response())
 }
 

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use protocol::serving::FromGateway;
 use serde_json::{Value, json};
 use tokio::io::AsyncWriteExt;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::rig::{FINISHED, Ledger, Response, Rig, body, settle};
 
@@ -96,4 +97,39 @@ async fn a_chain_of_responses_cannot_grow_without_limit_in_text_that_is_never_to
     }
     let refusal = ledger.call(&mut rig, RESPONSES, &[], &request).await.json().await;
     assert_eq!(refusal["error"]["code"], "context_length_exceeded");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crowd_of_reads_of_a_large_response_reaches_the_anchors_only_at_its_keys_traffic() {
+    let (mut ledger, mut rig) = (Ledger::new(&["a"], FINISHED), Rig::start().await);
+    let reasoning = json!({"summary": "x".repeat(500_000)});
+    let large = json!({"model": "default", "input": "Hi", "reasoning": reasoning});
+    let stored = ledger.call(&mut rig, RESPONSES, &[], &large).await.json().await;
+    let path = format!("GET /v1/responses/{}", stored["id"].as_str().unwrap());
+    let _readers: Vec<_> = (0..200).map(|_| rig.send(&path, &[], Vec::new())).collect();
+    let (began, mut reads) = (Instant::now(), 0);
+    while let heard = rig.all_heard().await
+        && !heard.is_empty()
+    {
+        let finds = heard.iter().filter(|it| matches!(it.1, FromGateway::Act { .. })).count();
+        assert!(finds <= 16, "{finds} answers of 500 kB would queue on the links at once");
+        reads += finds;
+        heard.into_iter().for_each(|(anchor, message)| ledger.handle(&rig, anchor, message));
+    }
+    let allowed = 16.0 + (2.0 + began.elapsed().as_secs_f64()) * f64::from(16 << 20) / 500e3;
+    assert!((60.0..allowed).contains(&(reads as f64)), "{reads} reads");
+}
+
+#[tokio::test(start_paused = true)]
+async fn resuming_near_the_end_of_a_long_reply_is_charged_for_all_that_is_read_again() {
+    let (mut ledger, mut rig) = (Ledger::new(&["a"; 2000], FINISHED), Rig::start().await);
+    ledger.batch = 2000;
+    let request = chat(json!({"logprobs": true, "top_logprobs": 20}));
+    let (key, near_the_end) = (("idempotency-key", "long"), ("last-event-id", "1999"));
+    assert_eq!(ledger.call(&mut rig, CHAT, &[key], &request).await.status, 200);
+    let began = Instant::now();
+    for _ in 0..50 {
+        assert_eq!(ledger.call(&mut rig, CHAT, &[key, near_the_end], &request).await.status, 200);
+    }
+    assert!(began.elapsed() > Duration::from_secs(4), "two million entries came at once");
 }

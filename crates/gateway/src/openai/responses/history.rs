@@ -103,7 +103,7 @@ async fn read(stored: StoredResponse, field: String) -> Result<(ResponseId, Quot
     if !head.opened.ended {
         return Err(must_be(&field, "from a response that has ended"));
     }
-    let events = read_to_end(stored.reread(&head, whole_copies(false))?, head)
+    let events = read_to_end(stored.reread(&head, whole_copies(false)).await?, head)
         .await
         .map_err(|error| if_gone(error.into()))?;
     let (head, items) = events.into_output();

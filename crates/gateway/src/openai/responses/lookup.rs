@@ -8,7 +8,7 @@ use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use protocol::StreamId;
-use protocol::serving::{Refusal, StreamAction};
+use protocol::serving::{Opened, Refusal, StreamAction};
 
 use super::events::{ResponseEvents, whole_copies};
 use super::id::ResponseId;
@@ -72,17 +72,13 @@ impl StoredResponse {
         if head.label.digest != request.digest {
             return Err(Refusal::Conflict.into());
         }
-        let mut reply = self.reread(&head, whole_copies(streamed))?;
+        let mut reply = self.reread(&head, whole_copies(streamed)).await?;
         reply.unstored = !head.label.store;
         Ok(Some((reply, head)))
     }
 
     async fn head(&self, action: StreamAction) -> Result<Option<ResponseHead>, ApiError> {
-        let opened = match self.gateway.upstream.act(self.stream, action).await {
-            Err(Refusal::Erased) => return Ok(None),
-            outcome => outcome?,
-        };
-        self.permit.charge_traffic(opened.label.len())?;
+        let Some(opened) = self.fetch(action).await? else { return Ok(None) };
         let Ok(label) = protocol::decode::<StoredSettings>(&opened.label) else { return Ok(None) };
         self.permit
             .reserve_memory(memory::for_json(&opened.label) + cost::overhead(&label.input))?;
@@ -90,12 +86,27 @@ impl StoredResponse {
         Ok(Some(ResponseHead { name: self.name, model, label, opened }))
     }
 
+    /// In a task of its own, so that a client that hangs up still pays for what the anchor sends.
+    async fn fetch(&self, action: StreamAction) -> Result<Option<Opened>, ApiError> {
+        let turn = self.permit.turn_to_fetch().await?;
+        let (gateway, permit, stream) = (self.gateway.clone(), self.permit.clone(), self.stream);
+        let task = tokio::spawn(async move {
+            let _turn = turn;
+            let opened = match gateway.upstream.act(stream, action).await {
+                Err(Refusal::Erased) => return Ok(None),
+                outcome => outcome?,
+            };
+            permit.pay_for_read(opened.label.len()).await.map(|()| Some(opened))
+        });
+        task.await.unwrap_or_else(|_| Err(Refusal::Unavailable.into()))
+    }
+
     pub(super) async fn erase(&self) -> Result<(), ApiError> {
         Ok(self.gateway.upstream.erase(self.stream).await?)
     }
 
     /// A reader from the first token, for an answer that holds the reply `whole_copies` times.
-    pub(super) fn reread(
+    pub(super) async fn reread(
         &self,
         head: &ResponseHead,
         whole_copies: usize,
@@ -104,6 +115,7 @@ impl StoredResponse {
         let size =
             if opened.ended { ReplySize { tokens: opened.committed.0, ..*size } } else { *size };
         self.permit.reserve_memory(size.memory(whole_copies))?;
+        self.permit.pay_for_read(size.replay_traffic(opened.committed)).await?;
         Ok(self.gateway.upstream.reread(self.stream, opened.clone(), stop))
     }
 
@@ -113,7 +125,7 @@ impl StoredResponse {
         if !head.opened.ended {
             return Ok((headers, Json(head.in_progress())).into_response());
         }
-        match read_to_end(self.reread(&head, whole_copies(false))?, head).await {
+        match read_to_end(self.reread(&head, whole_copies(false)).await?, head).await {
             Ok(events) => Ok((headers, Json(events.object())).into_response()),
             Err(StreamError::Erased) => Err(not_found()),
             Err(error) => Err(error.into()),

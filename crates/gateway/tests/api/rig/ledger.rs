@@ -64,7 +64,7 @@ impl Ledger {
         }
     }
 
-    fn handle(&mut self, rig: &Rig, anchor: usize, message: FromGateway) {
+    pub(crate) fn handle(&mut self, rig: &Rig, anchor: usize, message: FromGateway) {
         match message {
             FromGateway::Grants(_) => {}
             FromGateway::Open { request_id, opening } => {
