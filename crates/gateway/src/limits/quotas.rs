@@ -29,10 +29,11 @@ const READERS_PER_STREAM: NonZeroU32 = NonZeroU32::new(2).unwrap();
 /// poll a response and to resume over a bad network.
 const MIN_READERS: NonZeroU32 = NonZeroU32::new(16).unwrap();
 const MIN_READS_PER_MINUTE: NonZeroU32 = NonZeroU32::new(600).unwrap();
-/// How many stored responses an account may be fetching at once. Each may prove to be a megabyte.
-const FETCHES_AT_ONCE: usize = 16;
-/// How long a read from the ledger waits behind its account's other reads.
-const READ_TIMEOUT: Duration = Duration::from_secs(10);
+/// How many of an account's costlier questions the ledger is asked at once. Every account's messages
+/// share the links to the anchors, so this bounds what can stand before another's tokens.
+const LEDGER_TURNS: usize = 16;
+/// How long a request waits behind its own account's other uses of the ledger.
+const LEDGER_WAIT: Duration = Duration::from_secs(10);
 
 /// Whom a request is charged to.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -78,7 +79,7 @@ struct QuotaTable {
 struct Account {
     /// For each [`RequestKind`].
     usages: [Usage; 3],
-    fetches: Arc<Semaphore>,
+    ledger_turns: Arc<Semaphore>,
 }
 
 /// A request in progress, until this is dropped.
@@ -182,8 +183,8 @@ impl QuotaTable {
 
 impl Account {
     fn new() -> Self {
-        let fetches = Arc::new(Semaphore::new(FETCHES_AT_ONCE));
-        Self { usages: [(); 3].map(|()| Usage::new()), fetches }
+        let ledger_turns = Arc::new(Semaphore::new(LEDGER_TURNS));
+        Self { usages: [(); 3].map(|()| Usage::new()), ledger_turns }
     }
 
     fn usage(&mut self, kind: RequestKind) -> &mut Usage {
@@ -233,15 +234,15 @@ impl Permit {
                 sleep(wait).await;
             }
         };
-        timeout(READ_TIMEOUT, paid).await.map_err(|_| reading_too_fast())
+        timeout(LEDGER_WAIT, paid).await.map_err(|_| asking_too_much())
     }
 
-    /// Waits for a turn to fetch something whose size is not known until it has come. The turn must be
-    /// kept until that has been [paid for](Self::pay_for_read).
-    pub(crate) async fn turn_to_fetch(&self) -> Result<OwnedSemaphorePermit, ApiError> {
-        let fetches = self.quotas.table().account(self).fetches.clone();
-        let turn = timeout(READ_TIMEOUT, fetches.acquire_owned()).await;
-        Ok(turn.map_err(|_| reading_too_fast())?.expect("the semaphore is never closed"))
+    /// Waits for a turn to ask the ledger for more than counting requests can bound: a stored response,
+    /// whose size is not known until it has come, or a completion's second or later choice.
+    pub(crate) async fn turn_at_ledger(&self) -> Result<OwnedSemaphorePermit, ApiError> {
+        let ledger_turns = self.quotas.table().account(self).ledger_turns.clone();
+        let turn = timeout(LEDGER_WAIT, ledger_turns.acquire_owned()).await;
+        Ok(turn.map_err(|_| asking_too_much())?.expect("the semaphore is never closed"))
     }
 
     fn try_traffic(&self, bytes: usize) -> Result<(), Duration> {
@@ -314,8 +315,8 @@ fn no_room(kind: RequestKind) -> ApiError {
     }
 }
 
-fn reading_too_fast() -> ApiError {
-    busy("you are reading long replies again too fast")
+fn asking_too_much() -> ApiError {
+    busy("you are asking for stored replies or for choices too fast")
 }
 
 fn busy(reason: &str) -> ApiError {

@@ -3,6 +3,7 @@
 use model::{Chat, Message, Role};
 use protocol::serving::{OpenStream, Refusal};
 use protocol::{Position, StreamId};
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::cost::ReplySize;
 use super::request::{ChatRequest, FieldNames};
@@ -60,15 +61,18 @@ fn add_system_prompt(chat: &mut Chat, prompt: &str) -> Result<(), ApiError> {
 }
 
 /// Starts or finds a stream. An error names the field at fault as the client did, by `names`.
+/// A `turn` is kept until the ledger has answered, even if the client hangs up.
 pub(super) async fn open(
     gateway: &Gateway,
     Caller { permit, .. }: &Caller,
     opening: OpenStream,
     names: FieldNames,
     reading: Reading,
+    turn: Option<OwnedSemaphorePermit>,
 ) -> Result<Reply, ApiError> {
     let (payer, size) = (permit.clone(), ReplySize::of(&opening.chat));
     let pay = move |committed| async move {
+        drop(turn);
         // A stream that cannot be repeated is read only once, as it is made.
         payer
             .pay_for_read(if reading.repeatable { size.replay_traffic(committed) } else { 0 })

@@ -99,7 +99,7 @@ async fn start(
     };
     pay_for(&caller.permit, &opening, 1, whole_copies)?;
     let reading = Reading { repeatable, unstored: !label.store, ..Reading::default() };
-    open(gateway, caller, opening, names, reading).await
+    open(gateway, caller, opening, names, reading, None).await
 }
 
 /// The query of a retrieval.

@@ -1,5 +1,7 @@
 //! The tools that a request offers, and the format that it asks of the answer.
 
+use std::collections::BTreeSet;
+
 use model::{Tool, ToolChoice, Tools};
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
@@ -83,8 +85,9 @@ impl ToolParams {
         let mut mode = &asked;
         if asked["type"] == "allowed_tools" {
             let allowed = asked.get("allowed_tools").unwrap_or(&asked);
-            let listed = || allowed["tools"].as_array().into_iter().flatten();
-            offered.retain(|tool| listed().any(|it| function_name(it) == Some(&tool.name)));
+            let listed = allowed["tools"].as_array().into_iter().flatten();
+            let names: BTreeSet<_> = listed.filter_map(function_name).collect();
+            offered.retain(|tool| names.contains(&*tool.name));
             mode = &allowed["mode"];
         }
         let choice = match (mode.as_str(), function_name(mode)) {

@@ -133,3 +133,17 @@ async fn resuming_near_the_end_of_a_long_reply_is_charged_for_all_that_is_read_a
     }
     assert!(began.elapsed() > Duration::from_secs(4), "two million entries came at once");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_keys_further_choices_take_turns_at_the_ledger() {
+    let (mut ledger, mut rig) = (Ledger::new(&["a"], FINISHED), Rig::start().await);
+    let clients: Vec<_> = (0..20).map(|_| rig.ask(&[], json!({"n": 16}))).collect();
+    while let heard = rig.all_heard().await
+        && !heard.is_empty()
+    {
+        let opens = heard.iter().filter(|it| matches!(it.1, FromGateway::Open { .. })).count();
+        assert!(opens <= clients.len() + 16, "{opens} streams were asked for at once");
+        heard.into_iter().for_each(|(anchor, message)| ledger.handle(&rig, anchor, message));
+    }
+    assert_eq!(ledger.streams.len(), 20 * 16);
+}

@@ -67,7 +67,7 @@ pub(super) async fn open_all(
     opening.resuming |= seen > Position(0);
     pay_for(&caller.permit, &opening, choices, whole_copies)?;
     if choices == 1 {
-        return Ok(vec![open(gateway, caller, opening, names, reading).await?]);
+        return Ok(vec![open(gateway, caller, opening, names, reading, None).await?]);
     }
     // Store `n` in the label, so that a repeat with a different `n` is seen to be a different
     // request.
@@ -75,11 +75,13 @@ pub(super) async fn open_all(
     // The client's `seen` counts the tokens of all choices together, so read each choice from its
     // start, and skip events later.
     let reading = Reading { seen: Position(0), ..reading };
-    let first = open(gateway, caller, opening.clone(), names, reading).await?;
-    let others = (1..choices).map(|index| {
+    let first = open(gateway, caller, opening.clone(), names, reading, None).await?;
+    let (opening, seed) = (&opening, first.opened.seed);
+    let others = (1..choices).map(|index| async move {
+        let turn = caller.permit.turn_at_ledger().await?;
         let mut other = OpenStream { stream: stream.choice(index), ..opening.clone() };
-        other.chat.seed = Some(first.opened.seed.wrapping_add(index.into()));
-        open(gateway, caller, other, names, reading)
+        other.chat.seed = Some(seed.wrapping_add(index.into()));
+        open(gateway, caller, other, names, reading, Some(turn)).await
     });
     let others = futures::future::try_join_all(others).await?;
     let replies: Vec<_> = [first].into_iter().chain(others).collect();

@@ -88,7 +88,7 @@ impl StoredResponse {
 
     /// In a task of its own, so that a client that hangs up still pays for what the anchor sends.
     async fn fetch(&self, action: StreamAction) -> Result<Option<Opened>, ApiError> {
-        let turn = self.permit.turn_to_fetch().await?;
+        let turn = self.permit.turn_at_ledger().await?;
         let (gateway, permit, stream) = (self.gateway.clone(), self.permit.clone(), self.stream);
         let task = tokio::spawn(async move {
             let _turn = turn;
