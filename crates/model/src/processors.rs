@@ -4,6 +4,7 @@
 //! rebuild the same one.
 
 use std::borrow::Cow;
+use std::collections::HashSet;
 
 use serde::{Deserialize, Serialize};
 
@@ -211,9 +212,10 @@ impl State {
 
     /// Lets a large bias force a token that sparse logits leave out.
     fn list_biased(&self, logits: &mut Logits) {
-        if logits.len() < self.vocabulary_size / 2 {
+        if logits.len() < self.vocabulary_size / 2 && !self.settings.logit_bias.is_empty() {
+            let mut listed: HashSet<_> = logits.iter().map(|&(token, _)| token).collect();
             for &(token, bias) in &self.settings.logit_bias {
-                if bias > 0.0 && logits.iter().all(|&(listed, _)| listed != token) {
+                if bias > 0.0 && listed.insert(token) {
                     logits.push((token, UNLISTED_LOGIT));
                 }
             }
