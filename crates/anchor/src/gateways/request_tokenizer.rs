@@ -17,9 +17,10 @@ use super::fair_queue::FairQueue;
 
 /// A request longer than this waits in a queue of its own. Nearly every real one is shorter.
 const LONG_BYTES: usize = 32 << 10;
-/// A grammar whose full trial has not begun after this long is turned away, so that each request in
-/// a flood of costly schemas has its answer within 2 s.
-const FULL_TRIAL_WAIT: Duration = Duration::from_secs(1);
+/// A grammar that has queued for this long in all is turned away instead of having its full trial. So
+/// each request in a flood of costly schemas has its answer within 2 s, even if a busy machine makes
+/// that trial take twice as long.
+const FULL_TRIAL_WAIT: Duration = Duration::from_millis(250);
 /// Keeps an answer well within what a link carries.
 const MAX_DECODED_BYTES: usize = 2 << 20;
 
@@ -110,17 +111,24 @@ impl RequestTokenizer {
             self.perform(move || Ok(trial.run(&opening.chat, &request, &*tokenizer)))
         };
         // Unlike `BUSY`, this is not retried on another anchor.
-        let full = || Err(Refusal::Full { retry_after: FULL_TRIAL_WAIT });
-        let deadline = Instant::now() + FULL_TRIAL_WAIT;
-        let account = opening.account;
-        let quick = self.quick_trials.run(account.group(), run(Trial::Quick));
+        let full = || Err(Refusal::Full { retry_after: Duration::from_secs(1) });
+        let (account, arrived, mut queued) = (opening.account, Instant::now(), Duration::ZERO);
+        let quick = self.quick_trials.run(account.group(), async {
+            queued = arrived.elapsed();
+            run(Trial::Quick).await
+        });
         let quick = match account.is_patrons() {
             true => self.patrons_trials.run(account, quick).await.flatten(),
             false => quick.await,
         };
         let mut verdict = quick.unwrap_or_else(full)?;
         if let Err(TrialError::OutOfTime(_)) = verdict {
-            let is_late = || Instant::now() > deadline;
+            let rejoined = Instant::now();
+            // The trial that it waited for may have passed this very grammar.
+            let is_late = || {
+                queued + rejoined.elapsed() > FULL_TRIAL_WAIT
+                    && Trial::is_needed(request, &*self.tokenizer)
+            };
             let in_time = async { if is_late() { full() } else { run(Trial::Full).await } };
             verdict = self.full_trials.run(account.group(), in_time).await.unwrap_or_else(full)?;
         }
