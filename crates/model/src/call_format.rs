@@ -70,6 +70,37 @@ pub(crate) struct ReadCall<'a> {
     pub(crate) rest: &'a str,
 }
 
+/// Follows a JSON object's braces as its text grows. Parsing a call's arguments again at every token
+/// would take time in proportion to the square of their length.
+#[derive(Default)]
+pub(crate) struct ObjectScan {
+    scanned_bytes: usize,
+    depth: usize,
+    in_string: bool,
+    after_backslash: bool,
+}
+
+impl ObjectScan {
+    /// Whether `text`, which begins with the text that it was last given, is an object that has yet to close.
+    fn is_unclosed(&mut self, text: &str) -> bool {
+        for &byte in &text.as_bytes()[self.scanned_bytes..] {
+            if self.depth == 0 && (self.scanned_bytes > 0 || byte != b'{') {
+                break;
+            }
+            self.scanned_bytes += 1;
+            match byte {
+                _ if std::mem::take(&mut self.after_backslash) => {}
+                b'\\' => self.after_backslash = true,
+                b'"' => self.in_string = !self.in_string,
+                b'{' if !self.in_string => self.depth += 1,
+                b'}' if !self.in_string => self.depth -= 1,
+                _ => {}
+            }
+        }
+        self.depth > 0
+    }
+}
+
 impl CallId {
     /// The letters and digits in an id that a model writes.
     pub const LENGTH: usize = 9;
@@ -111,7 +142,12 @@ impl CallFormat {
 
     /// Reads the call with which `text` begins, unless that is not whole yet. The text of a call that
     /// is not the first begins where the arguments of the one before it ended.
-    pub(crate) fn read<'a>(&self, text: &'a str, is_first: bool) -> Option<ReadCall<'a>> {
+    pub(crate) fn read<'a>(
+        &self,
+        text: &'a str,
+        is_first: bool,
+        scan: &mut ObjectScan,
+    ) -> Option<ReadCall<'a>> {
         let text = match is_first {
             true => text.strip_prefix(&self.open)?,
             false => self.skip_id(text)?.strip_prefix(self.between.as_ref()?)?,
@@ -120,6 +156,7 @@ impl CallFormat {
         let name = self.id.as_ref().and_then(|id| name.split(&id.open).next()).unwrap_or(name);
         let (arguments, rest) = match &self.parameters {
             Some(tags) => tags.read(name, rest)?,
+            None if scan.is_unclosed(rest) => return None,
             None => read_object(rest)?,
         };
         Some(ReadCall { name, arguments, rest })

@@ -4,7 +4,7 @@ use std::mem;
 
 use serde::{Deserialize, Serialize};
 
-use crate::call_format::ReadCall;
+use crate::call_format::{ObjectScan, ReadCall};
 use crate::{CallFormat, ToolCall};
 
 /// Opens a thinking model's reasoning.
@@ -56,6 +56,8 @@ pub struct ReplyParser {
     section: Section,
     /// Text that cannot be placed yet.
     held: String,
+    /// Of the arguments of the call that is held.
+    scan: ObjectScan,
     /// Calls are named by a digest of the reply's seed, its prompt's length and the calls so far.
     ids: Option<Box<blake3::Hasher>>,
 }
@@ -100,7 +102,7 @@ impl ReplyParser {
         if let Some(ids) = &mut ids {
             ids.update(&seed.to_le_bytes()).update(&prompt_tokens.to_le_bytes());
         }
-        Self { format, section, held: String::new(), ids }
+        Self { format, section, held: String::new(), scan: ObjectScan::default(), ids }
     }
 
     /// Whether the next token is part of the reasoning.
@@ -133,7 +135,7 @@ impl ReplyParser {
 
     /// Places what it can of the held text. If that ends the section, says which follows.
     fn read_section(&mut self, parts: &mut ReplyParts) -> Option<Section> {
-        let Self { format, held, ids, .. } = self;
+        let Self { format, held, scan, ids, .. } = self;
         let trigger = || format.calls.as_ref().map_or("", |calls| calls.trigger());
         match self.section {
             Section::MaybeReasoning if begins_with(held, THINK_OPEN)? => {
@@ -161,12 +163,12 @@ impl ReplyParser {
             Section::FirstCall | Section::LaterCall => {
                 let is_first = self.section == Section::FirstCall;
                 let ReadCall { name, arguments, rest } =
-                    format.calls.as_ref()?.read(held, is_first)?;
+                    format.calls.as_ref()?.read(held, is_first, scan)?;
                 let digest =
                     ids.as_mut()?.update(name.as_bytes()).update(arguments.as_bytes()).finalize();
                 let id = format!("call_{}", &digest.to_hex()[..24]);
                 parts.calls.push(ToolCall { id, name: name.into(), arguments });
-                *held = rest.to_owned();
+                (*held, *scan) = (rest.to_owned(), ObjectScan::default());
                 Some(Section::LaterCall)
             }
         }
@@ -193,4 +195,24 @@ fn move_until(held: &mut String, marker: &str, settled: &mut String) -> bool {
     let start = held.char_indices().map(|(at, _)| at).find(may_begin);
     settled.extend(held.drain(..start.unwrap_or(held.len())));
     held.starts_with(marker)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Parsing all that is held at each piece would read half a terabyte.
+    #[test]
+    fn a_long_call_is_read_in_time_proportional_to_its_length() {
+        let calls = CallFormat::fallback();
+        let head = format!("{}f{}", calls.open, calls.middle);
+        let format = ReplyFormat { calls: Some(Box::new(calls)), ..ReplyFormat::default() };
+        let mut parser = ReplyParser::new(format, 0, 0);
+        let items = std::iter::repeat_n(r#"{"}\"\\": {}}, "#, 250_000);
+        let pieces = [r#"{"a": ["#].into_iter().chain(items).chain(["0]}"]);
+        let mut parts = parser.push(head);
+        pieces.clone().for_each(|piece| parts.extend(&parser.push(piece.into())));
+        assert_eq!(parts.calls.len(), 1);
+        assert!(parts.calls[0].arguments == pieces.collect::<String>());
+    }
 }
