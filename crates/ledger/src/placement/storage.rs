@@ -7,7 +7,8 @@
 //! are dropped to make room.
 //!
 //! Anyone can use many addresses, so all patrons together have the share of one key. When they
-//! exceed it, finished streams are dropped from the address that holds most.
+//! exceed it, finished streams are dropped from the address that holds most. Streams that have only
+//! just ended cannot be dropped, so one address may hold no more than half of that share.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -73,17 +74,26 @@ impl<'a> Storage<'a> {
         // The account may hold twice what is free. Each byte that it takes raises what it holds by
         // one and lowers that limit by two, hence the factor `parts`.
         let excess = (held + wanted * parts).saturating_sub(free * SHARE_OF_FREE_ROOM);
-        if excess == 0 {
-            return Ok(None);
-        }
-        let payer = match account.is_patrons() {
-            true => self.ended.largest(AccountId::is_patrons).ok_or(FULL)?,
-            false => account,
-        };
+        let own = self.running.of(account) + self.ended.of(account);
+        let share = (held + free) / parts * SHARE_OF_FREE_ROOM;
+        let paid_by =
+            |payer, bytes| Some(Shortfall { payer, bytes: self.whole_streams(payer, bytes)? });
         // Drop no more than the new stream needs. If other accounts have lowered this one's share,
         // it stops growing but does not have to shrink.
-        let bytes = self.whole_streams(payer, excess.div_ceil(parts).min(wanted)).ok_or(FULL)?;
-        Ok(Some(Shortfall { payer, bytes }))
+        let bytes = excess.div_ceil(parts).min(wanted);
+        let shortfall = if account.is_address() && own > 0 && own + wanted > share / 2 {
+            paid_by(account, wanted)
+        } else if excess == 0 {
+            return Ok(None);
+        } else if account.is_patrons() {
+            let can_pay = |it: AccountId| it.is_patrons() && paid_by(it, bytes).is_some();
+            // The second search looks at every address's streams, and is seldom needed.
+            let largest = self.ended.largest(AccountId::is_patrons).filter(|&it| can_pay(it));
+            largest.or_else(|| self.ended.largest(can_pay)).and_then(|it| paid_by(it, bytes))
+        } else {
+            paid_by(account, bytes)
+        };
+        shortfall.map(Some).ok_or(FULL)
     }
 
     /// Charges a stream that is being admitted, and returns the decision that makes room for it.

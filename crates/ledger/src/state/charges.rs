@@ -22,8 +22,12 @@ impl Charges {
     pub(crate) fn of_group(&self, account: AccountId) -> u64 {
         match account.is_patrons() {
             true => self.patrons,
-            false => self.accounts.get(&account).copied().unwrap_or(0),
+            false => self.of(account),
         }
+    }
+
+    pub(crate) fn of(&self, account: AccountId) -> u64 {
+        self.accounts.get(&account).copied().unwrap_or(0)
     }
 
     /// The account that is charged most, among those that `is_eligible` accepts.

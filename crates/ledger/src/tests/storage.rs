@@ -101,3 +101,30 @@ fn a_request_that_could_never_be_stored_is_told_so() {
     let refusal = small_store().open(&labelled(AccountId(1), 0, STORAGE_BYTES as usize));
     assert!(matches!(refusal, Err(Refusal::Invalid { .. })));
 }
+
+#[test]
+fn an_address_whose_streams_have_all_just_ended_keeps_no_other_patron_out() {
+    let mut cluster = small_store();
+    for stream in 0..200 {
+        if cluster.open(&labelled(AccountId::of_address(2), stream, LABEL_BYTES / 20)).is_ok() {
+            cluster.finish(stream);
+        }
+    }
+    assert!(cluster.open(&labelled(AccountId::of_address(4), 999, LABEL_BYTES)).is_ok());
+    assert_state_fits(&cluster);
+}
+
+#[test]
+fn when_the_largest_address_has_nothing_old_enough_to_drop_the_next_gives_way() {
+    let mut cluster = small_store();
+    let address = |stream: u128| AccountId::of_address(2 * stream as u64);
+    (10..13).for_each(|stream| _ = flood(&mut cluster, address(stream), stream..stream + 1));
+    cluster.run(GRACE, &[0, 1, 2]);
+    assert_eq!(
+        cluster.submit_all((0..3).map(|n| request(&labelled(address(1), n, LABEL_BYTES)))),
+        3
+    );
+    (0..3).for_each(|stream| cluster.finish(stream));
+    cluster.open(&labelled(address(99), 99, LABEL_BYTES)).unwrap();
+    assert_eq!((kept(&cluster, 0..3).len(), kept(&cluster, 10..13).len()), (3, 2));
+}
