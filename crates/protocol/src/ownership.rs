@@ -33,6 +33,16 @@ pub struct OwnedStream {
     pub pause: Duration,
 }
 
+impl OwnedStream {
+    /// An open stream with no reply yet, in the default account and cache scope. It is meant for tests
+    /// and rehearsals, which have no ledger: its ticket key is no secret.
+    pub fn new(stream: StreamId, request: Request) -> Self {
+        let (epoch, account, cache_scope, privacy, ticket_key, reply, pause) = Default::default();
+        let request = Arc::new(request);
+        Self { stream, epoch, account, cache_scope, privacy, ticket_key, request, reply, pause }
+    }
+}
+
 /// Tokens that a pass has verified. No client may see them until the ledger has committed them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Append {

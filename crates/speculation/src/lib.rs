@@ -7,6 +7,8 @@
 mod constants;
 mod drafting;
 mod engine;
+#[cfg(test)]
+mod fixtures;
 mod kv_cache;
 mod own_drafts;
 mod peers;

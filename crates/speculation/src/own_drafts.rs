@@ -20,7 +20,7 @@ use crate::window::Window;
 /// The work of one pass of the anchor's draft model. It adds one level to some streams' trees.
 #[derive(Debug, Default)]
 pub struct DraftPlan {
-    batch: Vec<DraftSegment>,
+    pub(crate) batch: Vec<DraftSegment>,
     /// Whose each segment is.
     streams: Vec<(StreamId, StreamSampler)>,
 }
@@ -186,5 +186,56 @@ impl OwnDrafts {
         if let Some(sequence) = self.sequences.remove(&stream.id) {
             self.room += sequence.reservation;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use super::*;
+    use crate::fixtures::{decoding, owned, tokens};
+
+    impl OwnDrafts {
+        /// Runs a draft pass that reads all of the text, and has these choices and confidences after `path`.
+        pub(crate) fn add_step(&mut self, stream: &Stream, path: &str, choices: &[(char, f32)]) {
+            let mut plan = DraftPlan::default();
+            let read = stream.text.len() - self.sequence(stream).map_or(0, |it| it.given);
+            self.add(&mut plan, stream, Window::WHOLE, read, vec![tokens(path)]);
+            let choice =
+                |&(letter, confidence)| DraftToken { token: Token(u32::from(letter)), confidence };
+            let candidates = vec![vec![choices.iter().map(choice).collect()]];
+            let (work, time) = Default::default();
+            self.merge(DraftOutput { plan, candidates, work, time });
+        }
+    }
+
+    #[test]
+    fn the_draft_model_is_judged_by_the_steps_that_lay_on_the_true_text() {
+        let stream = decoding(owned(0, 20), Instant::now());
+        let accuracy_after = |path, choice| {
+            let mut own = OwnDrafts::new(10_000);
+            own.add_step(&stream, path, &[(choice, 0.8)]);
+            own.score(&stream, &tokens("ab"));
+            assert_eq!(own.steps(&stream).count(), 0, "they were drafted for a shorter text");
+            own.reputation.accuracy()
+        };
+        let unjudged = accuracy_after("x", 'b');
+        assert!(accuracy_after("a", 'x') < unjudged && unjudged < accuracy_after("a", 'b'));
+    }
+
+    #[test]
+    fn a_window_reads_and_reserves_only_the_head_and_the_end_of_a_text() {
+        let (stream, mut own) = (decoding(owned(0, 1_000), Instant::now()), OwnDrafts::new(10_000));
+        let (mut plan, read) = (DraftPlan::default(), Window::NARROWEST.tokens(1_000));
+        own.add(&mut plan, &stream, Window::NARROWEST, read, vec![tokens("ab")]);
+        let Gap { skipped, window } = plan.batch[0].gap.clone().unwrap();
+        assert_eq!(
+            (skipped.start, skipped.end + window, plan.tokens()),
+            (WINDOW_HEAD, 1_000, 1_002)
+        );
+        assert_eq!(own.room, 10_000 - read - stream.request.max_tokens as usize);
+        own.stream_ended(&stream);
+        assert_eq!(own.room, 10_000);
     }
 }

@@ -19,6 +19,8 @@ mod prefixes;
 mod probe;
 mod prober;
 mod referral;
+#[cfg(test)]
+pub(crate) mod scene;
 mod team;
 mod trials;
 mod yields;

@@ -267,3 +267,6 @@ impl Scheduler {
         streams.values().map(|stream| stream.wants_peers().then(|| demand(stream))).collect()
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,11 +1,10 @@
 //! Grammars in real worker processes, beside passes that take no time, so that masks are often late.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use draftmesh_speculation::{Engine, KvCache, Policy, ProbeText};
 use model::{Chat, Finish, Message, Model, Request, Role, Token};
-use protocol::{AccountId, CacheScope, Epoch, OwnedStream, Privacy, StreamId};
+use protocol::{AccountId, OwnedStream, StreamId};
 use stand_in::{Target, Weights};
 
 #[ctor::ctor(unsafe)]
@@ -47,15 +46,9 @@ fn serve(requests: &[Request], move_every: usize) -> (Vec<Outcome>, usize) {
     let cache = KvCache::new(model.weights_fingerprint(), model.block_tokens(), 200_000);
     let mut engine = Engine::new(Policy::default(), model.tokenizer(), cache, probe_text);
     let owned = |index: usize, reply: &[Token]| OwnedStream {
-        stream: StreamId(index as u128),
-        epoch: Epoch(0),
         account: AccountId(1),
-        cache_scope: CacheScope::new(0),
-        privacy: Privacy::Open,
-        request: Arc::new(requests[index].clone()),
         reply: reply.to_vec(),
-        pause: Duration::ZERO,
-        ticket_key: Default::default(),
+        ..OwnedStream::new(StreamId(index as u128), requests[index].clone())
     };
     let mut now = Instant::now();
     (0..requests.len()).for_each(|index| engine.take(owned(index, &[]), now));

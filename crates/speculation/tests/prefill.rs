@@ -1,13 +1,12 @@
 //! How much an anchor prefills in each pass, and for whom.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use cost::Cost;
 use draftmesh_speculation::{Engine, KvCache, Policy, ProbeText};
 use model::{Chat, Message, Model, Request, Role, Token};
-use protocol::{AccountId, CacheScope, Epoch, OwnedStream, Privacy, StreamId};
+use protocol::{AccountId, CacheScope, OwnedStream, StreamId};
 use stand_in::{Target, Weights};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -49,15 +48,9 @@ impl Anchor {
         let request = chat.prepare(&*self.model.tokenizer(), 8192, 0).unwrap();
         let prompt = vec![Token(300); prompt_tokens];
         OwnedStream {
-            stream: StreamId(self.streams),
-            epoch: Epoch(0),
             account: AccountId(account),
             cache_scope: CacheScope::new(self.streams),
-            privacy: Privacy::Open,
-            request: Arc::new(Request { prompt, max_tokens, ..request }),
-            reply: Vec::new(),
-            pause: Duration::ZERO,
-            ticket_key: Default::default(),
+            ..OwnedStream::new(StreamId(self.streams), Request { prompt, max_tokens, ..request })
         }
     }
 

@@ -1,12 +1,11 @@
 //! The rehearsal's clients.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ledger::StreamRequest;
 use model::{Model, Token};
 use protocol::serving::OpenStream;
-use protocol::{AccountId, Append, CacheScope, CallerId, Epoch, OwnedStream, Privacy, StreamId};
+use protocol::{AccountId, Append, CacheScope, CallerId, OwnedStream, Privacy, StreamId};
 use stand_in::{Target, Weights};
 
 use super::Rehearsal;
@@ -154,15 +153,10 @@ impl Clients {
             OpenStream::new(stream, CallerId(request.caller as u64), request.chat.clone());
         let submitted = StreamRequest::new(&OpenStream { privacy, ..opening }, prepared.clone(), 0);
         let owned = OwnedStream {
-            stream,
-            epoch: Epoch::default(),
             account: AccountId(request.caller as u64),
             cache_scope: CacheScope::new(request.caller as u128),
             privacy,
-            request: Arc::new(prepared),
-            reply: Vec::new(),
-            pause: Duration::ZERO,
-            ticket_key: Default::default(),
+            ..OwnedStream::new(stream, prepared)
         };
         self.slots[slot] = Some(Client { request, asked: now, heard: None, reply: Vec::new() });
         (submitted, owned)

@@ -270,3 +270,6 @@ impl Round<'_> {
 fn best(bids: impl Iterator<Item = Bid>) -> Option<Bid> {
     bids.max_by(|a, b| a.gain.total_cmp(&b.gain))
 }
+
+#[cfg(test)]
+mod tests;

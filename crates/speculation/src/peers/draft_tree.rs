@@ -229,10 +229,7 @@ mod tests {
     use protocol::{JobId, Position};
 
     use super::*;
-
-    fn tokens(text: &str) -> Vec<Token> {
-        text.bytes().map(|byte| Token(byte.into())).collect()
-    }
+    use crate::fixtures::{spell, tokens};
 
     /// Merges steps, each a path and its draft tokens, that were made when the text was `version` long.
     fn merge(
@@ -264,9 +261,7 @@ mod tests {
     }
 
     fn paths(drafts: &DraftTree) -> Vec<String> {
-        let spell =
-            |node| drafts.tree.path(node).iter().map(|token| token.0 as u8 as char).collect();
-        drafts.tree.nodes().skip(1).map(spell).collect()
+        drafts.tree.nodes().skip(1).map(|node| spell(&drafts.tree.path(node))).collect()
     }
 
     #[test]

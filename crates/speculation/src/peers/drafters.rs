@@ -350,3 +350,6 @@ fn score_tree(
     });
     delivered
 }
+
+#[cfg(test)]
+mod tests;

@@ -222,3 +222,6 @@ impl Pool {
         self.join_tokens.entry(self.peers[&id].credentials.join_token).or_default()
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -191,3 +191,6 @@ fn orders(round: usize) -> Orders {
     let (branch, due_in, interval) = Default::default();
     Orders { branch, shape: Shape::Chain, steps, due_in, interval }
 }
+
+#[cfg(test)]
+mod tests;

@@ -55,3 +55,90 @@ pub(super) fn review_reserve(pool: &mut Pool, conditions: Conditions) {
 fn is_fast_enough(peer: PeerId, pool: &Pool, conditions: Conditions) -> bool {
     pool.peer(peer).predict(Window::NARROWEST, conditions).net(conditions) >= MIN_YIELD
 }
+
+#[cfg(test)]
+mod tests {
+    use protocol::{OwnedStream, Privacy};
+
+    use super::*;
+    use crate::constants::trials::{LEAST_SERVED, MAX_PASSES};
+    use crate::fixtures::{ms, owned};
+    use crate::peers::scene::{FAST, Scene, TOO_SLOW};
+
+    /// How many jobs each stream has, after so many fast newcomers have been offered trials.
+    fn trials(streams: u128, newcomers: usize) -> Vec<usize> {
+        let mut scene = Scene::new(streams);
+        (0..newcomers).for_each(|_| _ = scene.add_newcomer(FAST));
+        (0..3).for_each(|_| scene.assign(&vec![0.1; streams as usize]));
+        (0..streams).map(|stream| scene.drafters(stream).len()).collect()
+    }
+
+    #[test]
+    fn trials_are_spread_evenly_and_a_crowd_waits_its_turn() {
+        assert_eq!(trials(3, 6), [2, 2, 2]);
+        assert_eq!(trials(1, 200), [MAX_ON_A_STREAM]);
+        assert_eq!(trials(20, 200).iter().sum::<usize>(), MAX_AT_ONCE);
+    }
+
+    #[test]
+    fn a_newcomer_that_drafts_enough_right_tokens_is_given_the_stream() {
+        let mut scene = Scene::new(1);
+        let peer = scene.add_newcomer(FAST);
+        scene.assign(&[1.0]);
+        for _ in 0..LEAST_SERVED {
+            assert!(scene.peer(peer).is_on_trial());
+            scene.draft(peer, &[("", "a")]);
+            scene.pass(0, "ab");
+        }
+        assert!(matches!(scene.peer(peer).stage, Stage::Drafting(..)));
+    }
+
+    #[test]
+    fn a_trial_that_proves_nothing_ends_so_that_others_get_their_turn() {
+        let mut scene = Scene::new(1);
+        let peer = scene.add_newcomer(FAST);
+        scene.assign(&[1.0]);
+        let passes = (0..2 * MAX_PASSES).take_while(|_| {
+            scene.draft(peer, &[("", "a")]);
+            scene.peers.pool.peer_mut(peer).reputation =
+                crate::reputation::Reputation::referred(0.8, 0);
+            scene.pass(0, "ab");
+            scene.assign(&[1.0]);
+            scene.peer(peer).is_on_trial()
+        });
+        assert_eq!(passes.count() as u32, MAX_PASSES);
+    }
+
+    #[test]
+    fn a_newcomer_is_shown_nothing_until_passes_are_long_enough_for_it_to_help() {
+        let mut scene = Scene::new(1);
+        let peer = scene.add_newcomer(TOO_SLOW);
+        scene.assign(&[1.0]);
+        assert_eq!(scene.drafters(0), []);
+        scene.conditions.pass = ms(400.0);
+        scene.assign(&[1.0]);
+        assert_eq!(scene.drafters(0), [peer]);
+    }
+
+    #[test]
+    fn a_newcomer_is_tried_on_a_narrow_window_and_only_on_streams_that_it_may_see() {
+        let mut scene = Scene::new(0);
+        scene.add_stream(OwnedStream { privacy: Privacy::Trusted, ..owned(0, 4_000) });
+        let (_, trusted) = (scene.add_newcomer(FAST), scene.add_peer(FAST, 0, Privacy::Trusted));
+        scene.assign(&[1.0]);
+        assert_eq!(scene.drafters(0), [trusted]);
+        assert!(scene.job(trusted).window.tokens(4_000) < 200);
+    }
+
+    #[test]
+    fn newcomers_read_their_share_of_the_chats_and_peers_in_reserve_do_not_enlarge_it() {
+        let mut scene = Scene::new(0);
+        (0..6).for_each(|_| _ = scene.add_proven(FAST));
+        (0..2).for_each(|_| _ = scene.add_newcomer(FAST));
+        (0..50).for_each(|_| _ = scene.add_newcomer(TOO_SLOW));
+        scene.assign(&[]);
+        let pool = &mut scene.peers.pool;
+        assert_eq!((0..100).filter(|_| pool.opens_to_trials(Privacy::Open)).count(), 25);
+        assert!((0..100).all(|_| !pool.opens_to_trials(Privacy::Private)));
+    }
+}

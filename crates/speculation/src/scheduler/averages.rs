@@ -45,3 +45,38 @@ impl Averages {
         mix(&mut self.baseline.0, time.baseline.0);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{assert_near, ms};
+    use crate::scheduler::tests::costs;
+
+    /// Ten streams gain two tokens each, in 40 ms plus 1 ms for each token of a prompt, after 5 ms of drafting.
+    fn add(usual: &mut Averages, prompt: usize, passes: usize) {
+        let counts = TokenCounts { prompt, decode: 10, draft_accepted: 10, ..Default::default() };
+        let times = (ms(40.0 + prompt as f32), ms(5.0));
+        let time = PassTime::new(&counts, times, &costs(ms(20.0), ms(1.0), ms(0.0)), 2.0);
+        (0..passes).for_each(|_| usual.add(&counts, 2.0, &time));
+    }
+
+    #[test]
+    fn the_first_passes_count_in_full() {
+        let mut usual = Averages::default();
+        add(&mut usual, 0, 1);
+        add(&mut usual, 30, 1);
+        assert_near(usual.decoding.0, 0.045);
+        assert_near(usual.tpot().0, 0.060 / 2.0);
+        assert_near(usual.tokens_in_all, 20.0);
+    }
+
+    #[test]
+    fn one_long_prompt_hardly_changes_the_usual_pass_but_many_do() {
+        let mut usual = Averages::default();
+        add(&mut usual, 0, 100);
+        add(&mut usual, 500, 1);
+        assert!(usual.pass < ms(50.0));
+        add(&mut usual, 500, 300);
+        assert_near(usual.pass.0, 0.545);
+    }
+}

@@ -242,3 +242,6 @@ impl Need<'_> {
         gains.filter(|&(node, gain)| gain > 0.0 && tree.path(node).len() < room).collect()
     }
 }
+
+#[cfg(test)]
+mod tests;

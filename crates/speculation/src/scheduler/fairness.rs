@@ -50,16 +50,62 @@ pub(super) fn weight(timing: &Timing, typical_tpot: Seconds, fairness: f32, now:
 
 #[cfg(test)]
 mod tests {
+    use protocol::OwnedStream;
+
     use super::*;
+    use crate::fixtures::{assert_near, decoding, ms, owned};
+
+    const TYPICAL: Seconds = ms(30.0);
+
+    /// A stream has had `tokens`, each of which took `pace` times the typical TPOT.
+    fn timing(tokens: usize, pace: f32, now: Instant) -> Timing {
+        let first_token_at = Some(now - (TYPICAL * pace * tokens as f32).duration());
+        Timing { first_token_at, tokens, ..Timing::default() }
+    }
+
+    fn weight_of(tokens: usize, pace: f32, fairness: f32) -> f32 {
+        let now = Instant::now() + Seconds(3600.0).duration();
+        weight(&timing(tokens, pace, now), TYPICAL, fairness, now)
+    }
 
     #[test]
     fn a_token_is_worth_more_to_a_stream_that_is_behind_and_to_a_short_one() {
-        let weight = |tokens: usize, pace: f32| {
-            let (began, usual) = (Instant::now(), Seconds(0.03));
-            let timing = Timing { first_token_at: Some(began), tokens, ..Timing::default() };
-            weight(&timing, usual, 2.0, began + (usual * pace * tokens as f32).duration())
-        };
-        assert!(weight(100, 1.2) > 1.9 * weight(100, 1.0));
-        assert!(weight(10, 1.0) > 2.0 * weight(400, 1.0));
+        assert!(weight_of(100, 1.2, 2.0) > 1.9 * weight_of(100, 1.0, 2.0));
+        assert!(weight_of(10, 1.0, 2.0) > 2.0 * weight_of(400, 1.0, 2.0));
+    }
+
+    #[test]
+    fn with_no_fairness_a_new_stream_weighs_one_and_a_slow_one_only_a_little_more() {
+        assert_near(weight_of(0, 1.0, 0.0), 1.0);
+        assert!((1.1..1.5).contains(&(weight_of(100, 1.2, 0.0) / weight_of(100, 1.0, 0.0))));
+        assert!((0.2..0.5).contains(&weight_of(400, 1.0, 0.0)));
+    }
+
+    #[test]
+    fn fairness_adds_weight_only_to_streams_that_risk_ending_in_the_tail() {
+        let added = |pace| weight_of(300, pace, 2.0) / weight_of(300, pace, 0.0);
+        assert_near(added(0.8), 1.0);
+        assert_near(added(TAIL_TPOT), 3.0);
+        assert!((1.01..1.5).contains(&added(1.0)));
+    }
+
+    #[test]
+    fn a_stream_that_can_never_catch_up_does_not_outweigh_all_others() {
+        assert_eq!(weight_of(100, 1_000.0, 2.0), MAX_WEIGHT);
+    }
+
+    #[test]
+    fn one_account_with_many_fast_streams_does_not_set_the_typical_pace() {
+        let now = Instant::now() + Seconds(3600.0).duration();
+        let fast = [(0, 50, 0.2); 10].into_iter();
+        let others = [(1, 50, 0.5), (1, 50, 1.5), (2, 50, 1.3), (3, 0, 0.0), (4, 0, 0.0)];
+        let streams = (0..).zip(fast.chain(others)).map(|(id, (account, tokens, pace))| {
+            let mut stream =
+                decoding(OwnedStream { account: AccountId(account), ..owned(id, 20) }, now);
+            stream.timing = timing(tokens, pace, now);
+            (stream.id, stream)
+        });
+        assert_near(typical_tpot(&streams.collect(), now).unwrap().0, TYPICAL.0);
+        assert_eq!(typical_tpot(&Streams::new(), now), None);
     }
 }

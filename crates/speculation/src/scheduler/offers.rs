@@ -55,3 +55,51 @@ fn overrule(tree: &mut Tree<Offer>, place: NodeId, children: impl Iterator<Item 
     }
     others.into_iter().for_each(|other| tree[other].chance *= unclaimed);
 }
+
+#[cfg(test)]
+mod tests {
+    use protocol::StreamId;
+
+    use super::*;
+    use crate::fixtures::{assert_near, tokens};
+    use crate::peers::scene::Scene;
+
+    /// A peer offers "a" or "b", and then "c" after "a". The anchor has drafted `choices` after `path`.
+    fn offers(path: &str, choices: &[(char, f32)]) -> impl Fn(&str) -> Option<Offer> + use<> {
+        let (mut scene, mut own) = (Scene::new(1), OwnDrafts::new(10_000));
+        let peer = scene.hire(0);
+        scene.draft(peer, &[("", "ab"), ("a", "c")]);
+        let stream = &scene.streams[&StreamId(0)];
+        own.add_step(stream, path, choices);
+        let tree = gather(stream, &scene.peers, Some(&own));
+        move |path| tree.find(&tokens(path)).map(|node| tree[node])
+    }
+
+    #[test]
+    fn the_anchor_can_go_on_from_a_peers_draft_and_each_token_keeps_its_first_source() {
+        let offer = offers("a", &[('c', 0.8), ('d', 0.2)]);
+        let sources = ["a", "ac", "ad"].map(|path| offer(path).unwrap().source.unwrap());
+        assert_eq!(sources, [DraftSource::Peer, DraftSource::Peer, DraftSource::Anchor]);
+        assert_eq!(["", "a"].map(|path| offer(path).unwrap().is_extended_by_anchor), [false, true]);
+    }
+
+    #[test]
+    fn where_they_disagree_the_anchor_is_believed_and_the_peer_has_the_chance_that_is_left() {
+        let (before, after) = (offers("a", &[]), offers("", &[('x', 0.9)]));
+        let left = 1.0 - after("x").unwrap().chance;
+        assert!(left < 0.5);
+        assert_near(after("a").unwrap().chance, left * before("a").unwrap().chance);
+        assert_eq!(after("ac").unwrap().chance, before("ac").unwrap().chance);
+    }
+
+    #[test]
+    fn the_chances_of_one_places_tokens_never_add_up_to_more_than_one() {
+        let offer = offers("", &[('x', 1.0), ('y', 1.0), ('a', 1.0)]);
+        assert_near(["x", "y", "a", "b"].map(|it| offer(it).unwrap().chance).iter().sum(), 1.0);
+    }
+
+    #[test]
+    fn a_step_is_dropped_if_the_token_that_it_follows_has_gone() {
+        assert!(offers("z", &[('x', 0.9)])("z").is_none());
+    }
+}

@@ -70,3 +70,51 @@ impl PassTime {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{assert_near, ms};
+    use crate::scheduler::tests::costs;
+
+    /// It should take 100 ms: 30 for ten streams' tokens, 40 for a prompt and 30 for drafts.
+    const COUNTS: TokenCounts = TokenCounts {
+        prompt: 40,
+        decode: 10,
+        draft_accepted: 20,
+        own_accepted: 5,
+        draft_rejected: 10,
+        context: 0,
+    };
+
+    /// The anchor's draft model took 8 ms before it, and streams usually gain 4 tokens a pass.
+    fn took(elapsed: Seconds) -> PassTime {
+        PassTime::new(&COUNTS, (elapsed, ms(8.0)), &costs(ms(20.0), ms(1.0), ms(0.0)), 4.0)
+    }
+
+    #[test]
+    fn drafts_are_blamed_for_an_overrun_but_not_for_a_machine_that_stopped() {
+        assert_near(took(ms(100.0)).charged().0, 0.108);
+        assert_near(took(ms(200.0)).drafts.0, 0.130);
+        assert_near(took(Seconds(60.0)).drafts.0, 0.030 * MAX_COST_ERROR);
+    }
+
+    #[test]
+    fn the_baseline_bears_the_same_prefill_for_each_token_as_the_real_passes_do() {
+        assert_near(took(ms(100.0)).baseline.0, 0.030 + 0.040 / 4.0);
+    }
+
+    #[test]
+    fn the_operators_report_shares_out_the_time_that_was_measured() {
+        let it = took(ms(200.0)).report(&COUNTS);
+        let times =
+            [it.prompts, it.decoding, it.accepted_drafts, it.rejected_drafts, it.own_drafts];
+        let waits = [it.waited, it.waited_without_peers];
+        let expected = [0.08, 0.06, 0.04, 0.02, 0.008, 10.0 * 0.208, 30.0 * 0.08];
+        times.into_iter().chain(waits).zip(expected).for_each(|(a, b)| assert_near(a as f32, b));
+        assert_eq!(
+            [it.tokens, it.tokens_drafted_by_peers, it.tokens_drafted_by_anchor],
+            [30.0, 15.0, 5.0]
+        );
+    }
+}

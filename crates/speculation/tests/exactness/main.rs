@@ -7,7 +7,6 @@ mod own_drafts;
 mod peers;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use cost::{ChargedDraft, Cost, Pacing};
@@ -181,15 +180,11 @@ fn serve(
             if rng.random_bool(if *taken { 0.02 } else { 0.3 }) {
                 *taken = true;
                 let owned = OwnedStream {
-                    stream: StreamId(index as u128),
-                    epoch: Epoch(0),
                     account: AccountId(index as u64 % 2),
                     cache_scope: CacheScope::new(index as u128 % 2),
                     privacy: anchor.privacies[index % anchor.privacies.len()],
-                    request: Arc::new(requests[index].clone()),
                     reply: replies[index].clone(),
-                    pause: Duration::ZERO,
-                    ticket_key: Default::default(),
+                    ..OwnedStream::new(StreamId(index as u128), requests[index].clone())
                 };
                 anchor.engine.take(owned, anchor.now);
             }

@@ -59,15 +59,11 @@ impl Rehearsal {
     fn begin_stream(&mut self) {
         self.streams_begun += 1;
         let owned = OwnedStream {
-            stream: StreamId(self.streams_begun.into()),
-            epoch: Epoch(0),
             account: AccountId(self.streams_begun.into()),
-            cache_scope: CacheScope::default(),
-            privacy: Privacy::Open,
-            request: Arc::new(request(self.streams_begun.into(), self.reply_tokens)),
-            reply: Vec::new(),
-            pause: Duration::ZERO,
-            ticket_key: Default::default(),
+            ..OwnedStream::new(
+                StreamId(self.streams_begun.into()),
+                request(self.streams_begun.into(), self.reply_tokens),
+            )
         };
         self.anchor.engine.take(owned, self.anchor.now);
     }

@@ -10,15 +10,8 @@ fn serve_at_once(mut anchor: Anchor, streams: u32, privacy: Privacy) -> (TokenCo
     let rng = &mut TestRng::from_seed(RngAlgorithm::ChaCha, &[0; 32]);
     for number in 0..streams {
         let owned = OwnedStream {
-            stream: StreamId(number.into()),
-            epoch: Epoch(0),
-            account: AccountId(0),
-            cache_scope: CacheScope::default(),
             privacy,
-            request: Arc::new(request(number.into(), REPLY_TOKENS)),
-            reply: Vec::new(),
-            pause: Duration::ZERO,
-            ticket_key: Default::default(),
+            ..OwnedStream::new(StreamId(number.into()), request(number.into(), REPLY_TOKENS))
         };
         anchor.engine.take(owned, anchor.now);
     }

@@ -10,15 +10,9 @@ const STREAM: StreamId = StreamId(0x5eed);
 
 fn owned(epoch: u32) -> OwnedStream {
     OwnedStream {
-        stream: STREAM,
         epoch: Epoch(epoch),
-        account: AccountId(0),
-        cache_scope: CacheScope::new(0),
-        privacy: Privacy::Open,
-        request: Arc::new(request(1, 700)),
-        reply: Vec::new(),
-        pause: Duration::ZERO,
         ticket_key: TicketKey([7; 32]),
+        ..OwnedStream::new(STREAM, request(1, 700))
     }
 }
 

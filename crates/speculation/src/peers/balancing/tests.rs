@@ -1,43 +1,26 @@
-use std::sync::Arc;
-use std::time::{Duration, Instant};
-
-use model::{Chat, Message, Role};
-use protocol::{CacheScope, JoinTokenId, OwnedStream, Privacy, StreamId};
-use stand_in::{Target, Weights};
+use protocol::{JoinTokenId, Privacy};
 
 use super::*;
-use crate::peers::drafters::Context;
+use crate::fixtures::owned;
+use crate::peers::Credentials;
+use crate::peers::scene::{FAST, Scene, TOO_SLOW, speed};
 use crate::peers::yields::Speed;
-use crate::peers::{Credentials, Peers, ProbeText};
-use crate::reputation::Reputation;
-use crate::seconds::Seconds;
-use crate::stream::Stream;
-
-const FAST: Speed = speed(200.0);
-const TOO_SLOW: Speed = speed(25.0);
-
-const fn speed(tokens_per_s: f32) -> Speed {
-    let step = 1.0 / tokens_per_s;
-    Speed { round_trip: Seconds(0.002), step: Seconds(step), prefill: Seconds(step / 6.5) }
-}
 
 /// Anchors that hear of each other's peers two rounds late, as real ones do.
 struct Cluster {
-    anchors: Vec<Peers>,
+    anchors: Vec<Scene>,
     wants_peers: Vec<bool>,
     news: Vec<Vec<PeerShare>>,
-    connections: u64,
 }
 
 impl Cluster {
     /// Each anchor has so many proven, fast peers.
     fn new(good_peers: &[usize]) -> Self {
-        let text = ProbeText::new(&mut Target::new(Weights::built_in()), 0);
-        let anchors = good_peers.iter().map(|_| Peers::new(text.clone())).collect();
+        let anchors = good_peers.iter().map(|_| Scene::new(0)).collect();
         let wants_peers = vec![true; good_peers.len()];
-        let mut cluster = Self { anchors, wants_peers, news: Vec::new(), connections: 0 };
+        let mut cluster = Self { anchors, wants_peers, news: Vec::new() };
         for (anchor, &count) in good_peers.iter().enumerate() {
-            cluster.anchors[anchor].set_ticket_key(TicketKey([anchor as u8; 32]));
+            cluster.anchors[anchor].peers.set_ticket_key(TicketKey([anchor as u8; 32]));
             cluster.add(anchor, count, FAST, 200);
         }
         cluster
@@ -45,49 +28,13 @@ impl Cluster {
 
     /// Adds peers that have passed their probes, and have `served` so many right tokens since.
     fn add(&mut self, anchor: usize, count: usize, speed: Speed, served: u32) {
-        for _ in 0..count {
-            let (id, pool) = (self.next_id(), &mut self.anchors[anchor].pool);
-            let peer = Peer::new(Credentials::default(), Instant::now());
-            pool.join(id, Peer { speed, reputation: Reputation::referred(0.8, served), ..peer });
-            pool.end_job(id, Default::default());
-        }
-    }
-
-    /// Starts a stream on the first anchor, with a team of its idle peers.
-    fn start_team(&mut self, stream: u128, size: usize) {
-        let (tokenizer, now) = (Weights::built_in().tokenizer(), Instant::now());
-        let chat = Chat::new(vec![Message::new(Role::User, "When do you open?")]);
-        let owned = OwnedStream {
-            stream: StreamId(stream),
-            epoch: Default::default(),
-            account: Default::default(),
-            cache_scope: CacheScope::new(0),
-            privacy: Privacy::Open,
-            ticket_key: TicketKey::default(),
-            request: Arc::new(chat.prepare(&*tokenizer, 1024, 0).unwrap()),
-            reply: Vec::new(),
-            pause: Duration::ZERO,
-        };
-        let (stream, peers) = (Stream::new(owned, tokenizer, now), &mut self.anchors[0]);
-        peers.stream_began(&stream, None, now);
-        for _ in 0..size {
-            let (_, id) = peers.pool.index().best_idle(Privacy::Open).max().unwrap();
-            let context =
-                Context { window: Default::default(), window_start: 0, reuse: 0, unread: 0 };
-            let drafters = peers.drafters.get_mut(&stream.id).unwrap();
-            drafters.begin_job(&stream, id, context, &mut peers.pool, now);
-        }
-    }
-
-    fn next_id(&mut self) -> PeerId {
-        self.connections += 1;
-        PeerId(self.connections)
+        (0..count).for_each(|_| _ = self.anchors[anchor].add_peer(speed, served, Privacy::Open));
     }
 
     fn shares(&self) -> Vec<PeerShare> {
-        let share = |(id, (peers, &wants_peers)): (u32, (&Peers, &bool))| PeerShare {
+        let share = |(id, (anchor, &wants_peers)): (u32, (&Scene, &bool))| PeerShare {
             anchor: AnchorId(id),
-            supply: peers.supply(),
+            supply: anchor.peers.supply(),
             wants_peers,
         };
         (0..).zip(self.anchors.iter().zip(&self.wants_peers)).map(share).collect()
@@ -95,37 +42,40 @@ impl Cluster {
 
     /// Runs so many rounds, and counts the peers that moved.
     fn run(&mut self, rounds: usize) -> usize {
-        let before = self.connections;
+        let mut moved = 0;
         for _ in 0..rounds {
             self.news.push(self.shares());
             let shares = self.news[self.news.len().saturating_sub(3)].clone();
             for giver in 0..self.anchors.len() {
                 for (_, to, ticket) in
-                    self.anchors[giver].give_away(AnchorId(giver as u32), &shares)
+                    self.anchors[giver].peers.give_away(AnchorId(giver as u32), &shares)
                 {
                     self.arrive(to, ticket, Credentials::default());
+                    moved += 1;
                 }
             }
         }
-        (self.connections - before) as usize
+        moved
     }
 
     /// Says whether the peer was taken as a proven one.
     fn arrive(&mut self, at: AnchorId, ticket: Ticket, credentials: Credentials) -> bool {
-        let (id, peers) = (self.next_id(), &mut self.anchors[at.0 as usize]);
-        peers.join(id, credentials, Some(ticket), Instant::now());
-        matches!(peers.pool.peer(id).stage, Stage::Idle(_))
+        let anchor = &mut self.anchors[at.0 as usize];
+        let id = anchor.next_id();
+        anchor.peers.join(id, credentials, Some(ticket), anchor.now);
+        matches!(anchor.peer(id).stage, Stage::Idle(_))
     }
 
     fn good_peers(&self) -> Vec<usize> {
-        let count = |it: &Peers| it.pool.peers().filter_map(|(_, it)| power_to_give(it)).count();
+        let count =
+            |it: &Scene| it.peers.pool.peers().filter_map(|(_, it)| power_to_give(it)).count();
         self.anchors.iter().map(count).collect()
     }
 
     /// The ticket of a peer that the first anchor sends to the second.
     fn ticket(&mut self) -> Ticket {
         let shares = self.shares();
-        self.anchors[0].give_away(AnchorId(0), &shares).remove(0).2
+        self.anchors[0].peers.give_away(AnchorId(0), &shares).remove(0).2
     }
 }
 
@@ -160,19 +110,23 @@ fn a_few_peers_that_look_perfect_do_not_drive_the_others_away() {
 
 #[test]
 fn idle_peers_go_first_and_then_the_members_of_the_largest_teams() {
-    let mut cluster = Cluster::new(&[13, 0]);
-    [1, 2, 8].into_iter().zip(0..).for_each(|(size, stream)| cluster.start_team(stream, size));
+    let mut cluster = Cluster::new(&[2, 0]);
+    for (stream, size) in (0..).zip([1, 2, 8]) {
+        cluster.anchors[0].add_stream(owned(stream, 20));
+        (0..size).for_each(|_| _ = cluster.anchors[0].hire(stream));
+    }
     cluster.run(100);
-    let teams: Vec<_> = cluster.anchors[0].drafters.values().map(|it| it.jobs.len()).collect();
+    let teams: Vec<_> =
+        cluster.anchors[0].peers.drafters.values().map(|it| it.jobs.len()).collect();
     assert!(teams[..2] == [1, 2] && teams[2] <= 4, "{teams:?}");
-    assert_eq!(cluster.anchors[0].counts().idle, 0);
+    assert_eq!(cluster.anchors[0].peers.counts().idle, 0);
 }
 
 #[test]
 fn an_anchor_reports_whether_it_has_a_trusted_peer() {
-    let (peers, id) = (&mut Cluster::new(&[3]).anchors[0], PeerId(99));
+    let (Scene { peers, now, .. }, id) = (&mut Cluster::new(&[3]).anchors[0], PeerId(u64::MAX));
     let trusted = Credentials { clearance: Privacy::Trusted, ..Credentials::default() };
-    peers.join(id, trusted, None, Instant::now());
+    peers.join(id, trusted, None, *now);
     assert_eq!(peers.supply().clearance, Privacy::Trusted);
     peers.leave(id);
     assert_eq!(peers.supply().clearance, Privacy::Open);
@@ -191,7 +145,7 @@ fn newcomers_neither_move_nor_keep_good_peers_away() {
     cluster.run(100);
     let kept = cluster.good_peers()[0];
     assert!((11..=13).contains(&kept), "{kept}");
-    assert_eq!(cluster.anchors[0].supply().connected as usize, kept);
+    assert_eq!(cluster.anchors[0].peers.supply().connected as usize, kept);
 }
 
 #[test]
@@ -217,6 +171,6 @@ fn a_ticket_is_good_once_at_one_anchor_under_one_join_token_until_the_key_change
     assert!(!cluster.arrive(taker, ticket, Credentials { join_token: JoinTokenId(7), ..usual }));
 
     let ticket = cluster.ticket();
-    cluster.anchors[1].set_ticket_key(TicketKey([9; 32]));
+    cluster.anchors[1].peers.set_ticket_key(TicketKey([9; 32]));
     assert!(!cluster.arrive(taker, ticket, usual));
 }

@@ -1,0 +1,48 @@
+//! Values that this crate's unit tests build on. Tokens are spelt as letters, so "ab" is two tokens.
+
+use std::sync::LazyLock;
+use std::time::Instant;
+
+use model::{Chat, Fingerprint, Message, Model, Request, Role, Token};
+use protocol::{OwnedStream, StreamId};
+use stand_in::{Target, Weights};
+
+use crate::kv_cache::KvCache;
+use crate::seconds::Seconds;
+use crate::stream::{Phase, Stream};
+
+pub(crate) fn tokens(text: &str) -> Vec<Token> {
+    text.bytes().map(|byte| Token(byte.into())).collect()
+}
+
+pub(crate) fn spell(tokens: &[Token]) -> String {
+    tokens.iter().map(|token| token.0 as u8 as char).collect()
+}
+
+pub(crate) const fn ms(milliseconds: f32) -> Seconds {
+    Seconds(milliseconds / 1e3)
+}
+
+/// Fails unless `actual` is within 3% of `expected`.
+#[track_caller]
+pub(crate) fn assert_near(actual: f32, expected: f32) {
+    assert!((actual - expected).abs() <= 0.03 * expected.abs(), "{actual} is not {expected}");
+}
+
+/// A new, open stream whose reply will run to 2,000 tokens. All such prompts begin alike.
+pub(crate) fn owned(id: u128, prompt_tokens: usize) -> OwnedStream {
+    let chat = Chat { ignore_eos: true, ..Chat::new(vec![Message::new(Role::User, "Hello")]) };
+    let request = chat.prepare(&*Weights::built_in().tokenizer(), 8192, 0).unwrap();
+    let prompt = vec![Token(300); prompt_tokens];
+    OwnedStream::new(StreamId(id), Request { prompt, max_tokens: 2_000, ..request })
+}
+
+/// The stream as it is once the model has prefilled its text.
+pub(crate) fn decoding(owned: OwnedStream, now: Instant) -> Stream {
+    static MODEL: LazyLock<Fingerprint> =
+        LazyLock::new(|| Target::new(Weights::built_in()).weights_fingerprint());
+    let mut stream = Stream::new(owned, Weights::built_in().tokenizer(), now);
+    let table = KvCache::new(*MODEL, 256, 65_536).admit(stream.admission()).unwrap();
+    (stream.phase, stream.cached) = (Phase::Decoding(table), stream.text.len() - 1);
+    stream
+}

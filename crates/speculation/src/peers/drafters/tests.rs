@@ -1,0 +1,216 @@
+//! What a stream's peers are told to do, alone and in a team, and how they are judged.
+
+use protocol::StreamId;
+use protocol::drafting::{Job, Orders, Shape};
+use protocol::report::PeerState;
+
+use super::*;
+use crate::constants::jobs::{MIN_TIMEOUT, SEND_AHEAD, STEPS};
+use crate::fixtures::{assert_near, ms, owned, spell, tokens};
+use crate::peers::scene::{FAST, Scene, USUAL};
+
+fn orders(scene: &mut Scene, peer: PeerId) -> Orders {
+    let Some(Job::Renew { orders, .. }) = scene.last_message(peer) else { panic!("no orders") };
+    orders
+}
+
+fn drafters(scene: &mut Scene) -> &mut Drafters {
+    scene.peers.drafters.get_mut(&StreamId(0)).unwrap()
+}
+
+/// The leaf of the team's tree that each job holds.
+fn leaves(scene: &mut Scene) -> Vec<Option<String>> {
+    let Drafters { jobs, team, .. } = drafters(scene);
+    let path = |leaf: Option<NodeId>| Some(spell(&team.tree().path(leaf?)));
+    team::leaves(jobs, team).into_iter().map(path).collect()
+}
+
+fn holder(scene: &mut Scene, path: &str) -> PeerId {
+    let index = leaves(scene).iter().position(|leaf| leaf.as_deref() == Some(path));
+    drafters(scene).jobs[index.expect("no one holds it")].peer
+}
+
+/// A team of three, whose tree has "a" as its first choice and "b" as its second.
+fn team() -> Scene {
+    let mut scene = Scene::new(1);
+    let peers = [(); 3].map(|()| scene.hire(0));
+    peers.iter().for_each(|&peer| scene.draft(peer, &[("", "ab")]));
+    scene
+}
+
+/// Runs passes, before each of which the peer sends `steps`, until it loses its job. Says how and when.
+fn fails(steps: &[(&str, &str)], text: &str, pass: Seconds) -> Option<(PeerState, usize)> {
+    let mut scene = Scene::new(1);
+    scene.conditions.pass = pass;
+    let peer = scene.hire(0);
+    scene.draft(peer, &[("", &text[..1])]);
+    (1..200).find_map(|passes| {
+        scene.pass(0, text);
+        let failure = scene.peer(peer).failure;
+        assert_eq!(failure.is_some(), scene.drafters(0).is_empty());
+        if failure.is_none() {
+            scene.draft(peer, steps);
+        }
+        Some((failure?.0, passes))
+    })
+}
+
+#[test]
+fn a_peer_that_is_right_keeps_its_job_and_one_that_is_wrong_soon_loses_it() {
+    assert_eq!(fails(&[("", "a"), ("a", "b")], "abc", USUAL.pass), None);
+    assert!(matches!(fails(&[("", "x")], "a", USUAL.pass), Some((_, 5..=25))));
+}
+
+#[test]
+fn a_silent_peer_is_given_a_few_passes_and_never_less_than_a_brief_stall_of_the_network() {
+    let Some((PeerState::Unresponsive, short)) = fails(&[], "a", ms(10.0)) else { panic!() };
+    assert!((1.0..1.2).contains(&(ms(10.0) * short as f32 / MIN_TIMEOUT)), "{short}");
+    assert!(matches!(fails(&[], "a", Seconds(1.0)), Some((PeerState::Unresponsive, 5..=6))));
+}
+
+#[test]
+fn a_peer_is_not_silent_while_it_prefills_unless_that_takes_far_longer_than_it_should() {
+    let mut scene = Scene::new(0);
+    scene.add_stream(owned(0, 2_600));
+    scene.hire(0);
+    let ready_in =
+        |scene: &mut Scene| scene.peers.drafters[&StreamId(0)].ready_in(scene.now).unwrap();
+    assert_near(ready_in(&mut scene).0, 2.0);
+    (0..25).for_each(|_| scene.pass(0, "a"));
+    assert_near(ready_in(&mut scene).0, 1.0);
+    (0..50).for_each(|_| scene.pass(0, "a"));
+    assert_near(ready_in(&mut scene).0, 1.0);
+    (0..10).for_each(|_| scene.pass(0, "a"));
+    assert!(!drafters(&mut scene).has_prospects());
+}
+
+#[test]
+fn a_long_prefill_corrects_what_the_anchor_believes_of_a_peers_speed_and_a_short_one_does_not() {
+    let slowdown = |prompt_tokens| {
+        let mut scene = Scene::new(0);
+        scene.add_stream(owned(0, prompt_tokens));
+        let peer = scene.hire(0);
+        scene.now += FAST.latency(5 * prompt_tokens);
+        scene.draft(peer, &[("", "a")]);
+        scene.peer(peer).speed.prefill / FAST.prefill
+    };
+    assert_near(slowdown(500), 3.0);
+    assert_near(slowdown(20), 1.0);
+}
+
+#[test]
+fn a_near_peer_sends_its_tree_just_before_the_next_pass_and_a_far_one_several_times_a_pass() {
+    let orders_at = |round_trip| {
+        let mut scene = Scene::new(1);
+        let peer = scene.hire(0);
+        drafters(&mut scene).jobs[0].speed.round_trip = round_trip;
+        scene.draft(peer, &[("", "a")]);
+        scene.pass(0, "ab");
+        orders(&mut scene, peer)
+    };
+    let (near, far) = (orders_at(ms(10.0)), orders_at(ms(100.0)));
+    assert_near((near.due_in + SEND_AHEAD).as_secs_f32(), 0.030);
+    assert!(near.shape == Shape::Tree && near.interval.is_zero() && far.due_in.is_zero());
+    assert!((2.0..10.0).contains(&(USUAL.pass / Seconds::from(far.interval))));
+}
+
+#[test]
+fn a_peer_cannot_save_up_steps_to_flood_the_anchor_with() {
+    let mut scene = Scene::new(1);
+    let peer = scene.hire(0);
+    (0..5).for_each(|_| scene.pass(0, "a"));
+    assert_eq!(scene.job(peer).allowance, 2 * usize::from(STEPS));
+}
+
+#[test]
+fn a_draft_for_an_earlier_job_is_ignored() {
+    let mut scene = Scene::new(1);
+    let peer = scene.hire(0);
+    let choices = vec![model::DraftToken { token: Token(1), confidence: 0.5 }];
+    let steps = vec![protocol::drafting::Step { path: Vec::new(), choices }];
+    let draft = Draft { job: protocol::JobId(0), version: protocol::Position(20), steps };
+    scene.peers.hear(&scene.streams, peer, &draft, 1_000, scene.now);
+    assert_eq!(scene.peers.take_step_counts(), StepCounts { unwanted: 1, ..Default::default() });
+}
+
+#[test]
+fn a_pass_draws_on_the_most_promising_tree_of_peers_that_are_no_better_as_a_team() {
+    let mut scene = Scene::new(1);
+    let peers = [(); 3].map(|()| scene.hire(0));
+    drafters(&mut scene).jobs.iter_mut().for_each(|job| job.worth.team = job.worth.alone);
+    scene.draft(peers[0], &[("", "x")]);
+    scene.draft(peers[1], &[("", "a"), ("a", "b")]);
+    scene.draft(peers[2], &[("", "y")]);
+    assert!(!drafters(&mut scene).has_team());
+    assert!(drafters(&mut scene).best_tree().tree().find(&tokens("ab")).is_some());
+}
+
+#[test]
+fn members_of_a_team_take_a_branch_each_and_rest_if_there_is_none() {
+    let mut scene = team();
+    let mut held = leaves(&mut scene);
+    held.sort();
+    assert_eq!(held, [None, Some("a".into()), Some("b".into())]);
+    let second = holder(&mut scene, "b");
+    let Orders { branch, shape, .. } = orders(&mut scene, second);
+    assert_eq!((branch, shape), (tokens("b"), Shape::Chain));
+}
+
+#[test]
+fn a_member_follows_its_first_choice_and_a_resting_one_is_sent_to_its_second() {
+    let mut scene = team();
+    let (first, second) = (holder(&mut scene, "a"), holder(&mut scene, "b"));
+    scene.draft(first, &[("a", "cd")]);
+    assert_eq!([holder(&mut scene, "ac"), holder(&mut scene, "b")], [first, second]);
+    let third = holder(&mut scene, "ad");
+    assert_eq!(orders(&mut scene, third).branch, tokens("ad"));
+}
+
+#[test]
+fn a_member_changes_branch_only_for_a_clearly_likelier_one() {
+    let mut scene = team();
+    let (first, second) = (holder(&mut scene, "a"), holder(&mut scene, "b"));
+    scene.draft(first, &[("a", "cd")]);
+    scene.draft(second, &[("b", "e")]);
+    scene.draft(first, &[("ac", "fg")]);
+    assert_eq!(holder(&mut scene, "be"), second, "\"acg\" is about as likely");
+    scene.draft(second, &[("be", "h"), ("beh", "i"), ("behi", "j"), ("behij", "k")]);
+    assert_eq!(holder(&mut scene, "acg"), second);
+}
+
+#[test]
+fn a_member_that_stalls_loses_its_leaf_to_another_and_rejoins_when_it_is_heard_from() {
+    let mut scene = team();
+    let (stalled, second) = (holder(&mut scene, "a"), holder(&mut scene, "b"));
+    scene.wait(ms(25.0));
+    scene.draft(second, &[("b", "c")]);
+    assert_eq!(holder(&mut scene, "a"), stalled);
+    scene.wait(ms(15.0));
+    scene.draft(second, &[("bc", "d")]);
+    assert_ne!(holder(&mut scene, "a"), stalled);
+    assert_eq!(orders(&mut scene, stalled).shape, Shape::Tree);
+    scene.draft(stalled, &[("", "a")]);
+    assert_eq!(orders(&mut scene, stalled).shape, Shape::Chain);
+}
+
+#[test]
+fn a_team_goes_on_from_where_the_anchors_own_drafts_end() {
+    let (mut scene, mut own) = (team(), OwnDrafts::new(10_000));
+    own.add_step(scene.stream(0), "a", &[('c', 0.9)]);
+    own.add_step(scene.stream(0), "", &[('z', 0.9)]);
+    scene.peers.renew_jobs(&scene.streams, Some(&own), Duration::ZERO, USUAL, scene.now);
+    let mut held = leaves(&mut scene);
+    held.sort();
+    assert_eq!(held, [None, Some("ac".into()), Some("b".into())]);
+}
+
+#[test]
+fn a_quarantined_members_tokens_leave_the_teams_tree() {
+    let mut scene = team();
+    let liar = holder(&mut scene, "b");
+    scene.draft(liar, &[("b", "c"), ("bc", "d")]);
+    let reputation = &mut scene.peers.pool.peer_mut(liar).reputation;
+    (0..50).for_each(|_| reputation.score(crate::reputation::Claim::new(0, 1.0), false, true, 1.0));
+    scene.pass(0, "b");
+    assert_eq!(drafters(&mut scene).team.tree().len(), 1);
+}

@@ -1,0 +1,96 @@
+use protocol::drafting::Step;
+use protocol::report::PeerState;
+
+use super::*;
+use crate::constants::probes::MAX_BUSY;
+use crate::fixtures::{assert_near, ms};
+use crate::peers::PeerId;
+use crate::peers::scene::Scene;
+
+/// Takes a probe on a machine of this speed, and answers rightly in the rounds that `knows` accepts.
+fn take(speed: Speed, knows: impl Fn(usize) -> bool) -> (Option<Speed>, Reputation) {
+    let text = ProbeText::new(&mut stand_in::Target::new(stand_in::Weights::built_in()), 0);
+    let (mut now, mut reputation) = (Instant::now(), Reputation::default());
+    let (mut probe, Job::Start { text, .. }) = Probe::begin(JobId(1), text, now) else { panic!() };
+    now += (speed.prefill * text.len() as f32).duration();
+    loop {
+        let (round, &(place, answer)) = (probe.rounds.len(), probe.questions.last().unwrap());
+        let token = if knows(round) { answer } else { Token(answer.0 + 1) };
+        let choices = vec![model::DraftToken { token, confidence: 0.5 }];
+        let (version, steps) = (Position(place as u32), vec![Step { path: Vec::new(), choices }]);
+        let draft = Draft { job: JobId(1), version, steps };
+        now += speed.round_trip.duration();
+        for _ in 0..orders(round).steps {
+            now += speed.step.duration();
+            match probe.hear(&draft, &mut reputation, now) {
+                ProbeState::Passed(speed) => return (Some(speed), reputation),
+                ProbeState::Failed => return (None, reputation),
+                ProbeState::Waiting | ProbeState::Next(_) => {}
+            }
+        }
+    }
+}
+
+fn join(scene: &mut Scene) -> PeerId {
+    let peer = scene.next_id();
+    scene.peers.join(peer, Default::default(), None, scene.now);
+    peer
+}
+
+fn starts(scene: &mut Scene) -> usize {
+    scene.peers.run_probes(QUICK_PASS, scene.now);
+    let messages = std::iter::from_fn(|| scene.peers.poll_job());
+    messages.filter(|(_, job)| matches!(job, Job::Start { .. })).count()
+}
+
+#[test]
+fn a_probe_tells_a_peers_distance_from_its_speed() {
+    let speed = Speed { round_trip: ms(30.0), step: ms(7.0), prefill: ms(2.0) };
+    let measured = take(speed, |_| true).0.unwrap();
+    assert_near(measured.round_trip.0, speed.round_trip.0);
+    assert_near(measured.step.0, speed.step.0);
+    assert!((1.0..1.1).contains(&(measured.prefill / speed.prefill)), "{measured:?}");
+}
+
+#[test]
+fn a_peer_that_is_right_half_the_time_passes_even_after_a_bad_start_and_a_worse_one_fails() {
+    let (speed, reputation) = take(Speed::default(), |round| round >= ROUNDS / 2);
+    assert_eq!(speed.unwrap().step, SHORTEST_STEP.into());
+    assert_near(reputation.measured_accuracy().unwrap(), 0.51);
+    assert_eq!(take(Speed::default(), |round| round < ROUNDS / 3).0, None);
+}
+
+#[test]
+fn a_peer_that_does_not_answer_fails_and_has_longer_on_an_anchor_whose_model_is_slow() {
+    let failure = |shortest_pass, waited: Duration| {
+        let mut scene = Scene::new(0);
+        let peer = join(&mut scene);
+        scene.peers.run_probes(shortest_pass, scene.now + waited);
+        scene.peer(peer).failure.map(|(state, _)| state)
+    };
+    assert_eq!(failure(QUICK_PASS / 10, ROUND_TIMEOUT / 2), None);
+    assert_eq!(failure(QUICK_PASS, ROUND_TIMEOUT * 2), Some(PeerState::ProbeLate));
+    assert_eq!(failure(QUICK_PASS * 10, ROUND_TIMEOUT * 9), None);
+}
+
+#[test]
+fn a_crowd_is_probed_in_turns_and_silent_peers_do_not_keep_the_rest_waiting() {
+    let mut scene = Scene::new(0);
+    (0..3 * MAX_BUSY).for_each(|_| _ = join(&mut scene));
+    assert_eq!(starts(&mut scene), MAX_BUSY);
+    scene.now += BUSY_ROUND / 2;
+    assert_eq!(starts(&mut scene), 0);
+    scene.now += BUSY_ROUND;
+    assert_eq!(starts(&mut scene), MAX_BUSY);
+}
+
+#[test]
+fn a_quarantined_peer_is_probed_again_only_when_its_time_is_up() {
+    let mut scene = Scene::new(0);
+    join(&mut scene);
+    starts(&mut scene);
+    scene.now += 2 * ROUND_TIMEOUT;
+    assert_eq!(starts(&mut scene), 0);
+    scene.now += crate::constants::trust::FIRST_QUARANTINE;
+    assert_eq!(starts(&mut scene), 1);
+}

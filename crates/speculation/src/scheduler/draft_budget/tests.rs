@@ -1,0 +1,115 @@
+//! A pass here costs 19 ms, and 1 ms for each token.
+
+use std::iter::successors;
+use std::time::Instant;
+
+use super::*;
+use crate::fixtures::{decoding, ms, owned, spell};
+use crate::scheduler::tests::{costs, offers};
+
+const SURE: [(&str, f32); 4] = [("a", 1.0), ("ab", 1.0), ("abc", 1.0), ("abcd", 1.0)];
+
+struct Pass {
+    plan: PassPlan,
+    trees: Vec<Tree<Offer>>,
+    spent: Seconds,
+    limit: Seconds,
+}
+
+impl Pass {
+    fn new() -> Self {
+        let (plan, trees, spent) = Default::default();
+        Self { plan, trees, spent, limit: Seconds::FOREVER }
+    }
+
+    fn decoding(mut self, weight: f32, paths: &[(&str, f32)]) -> Self {
+        self.plan.add(&decoding(owned(0, 20), Instant::now()), 1, weight);
+        self.trees.push(offers(paths));
+        self
+    }
+
+    /// Adds the first `tokens` of a longer prompt, for which a peer has drafted already.
+    fn prefilling(mut self, tokens: usize) -> Self {
+        let mut stream = decoding(owned(0, 2 * tokens), Instant::now());
+        stream.cached = 0;
+        self.plan.add(&stream, tokens, 0.0001);
+        self.trees.push(offers(&SURE));
+        self
+    }
+
+    /// For each stream, the paths to the draft tokens that the pass verifies.
+    fn bought(mut self) -> Vec<Vec<String>> {
+        let Self { spent, limit, .. } = self;
+        let weight = self.plan.parts.iter().map(|part| part.weight).sum();
+        let cost = &costs(ms(19.0), ms(1.0), ms(0.0));
+        DraftBudget { cost, weight, spent, limit }.spend(&mut self.plan, &self.trees);
+        let paths = |drafts: &[DraftNode]| {
+            let path = |last: &DraftNode| {
+                let up = successors(Some(last), |node| Some(&drafts[node.parent?]));
+                spell(&up.map(|node| node.token).collect::<Vec<_>>()).chars().rev().collect()
+            };
+            drafts.iter().map(path).collect()
+        };
+        self.plan.batch.iter().map(|segment| paths(&segment.drafts)).collect()
+    }
+}
+
+/// Fails unless one more stream's draft token is bought just above this chance, and not just below it.
+#[track_caller]
+fn assert_breaks_even_at(chance: f32, pass: impl Fn() -> Pass) {
+    let is_bought =
+        |chance| pass().decoding(1.0, &[("z", chance)]).bought().pop().unwrap() == ["z"];
+    assert_eq!([0.95 * chance, 1.05 * chance].map(is_bought), [false, true]);
+}
+
+#[test]
+fn a_token_that_lengthens_a_lone_streams_pass_by_a_twentieth_must_be_right_that_often() {
+    assert_breaks_even_at(1.0 / 20.0, Pass::new);
+}
+
+#[test]
+fn a_token_must_be_likelier_the_more_streams_it_delays() {
+    let nine_others = || (0..9).fold(Pass::new(), |pass, _| pass.decoding(1.0, &[]));
+    assert_breaks_even_at(10.0 / 29.0, nine_others);
+}
+
+#[test]
+fn a_token_must_be_likelier_the_more_good_drafts_it_delays() {
+    // Six tokens in 25 ms.
+    assert_breaks_even_at(6.0 / 25.0, || Pass::new().decoding(1.0, &SURE));
+}
+
+#[test]
+fn a_longer_shot_pays_once_the_anchors_draft_model_has_lengthened_the_pass() {
+    assert_breaks_even_at(1.0 / 40.0, || Pass { spent: ms(20.0), ..Pass::new() });
+}
+
+#[test]
+fn a_prompt_in_the_pass_does_not_make_drafts_look_cheap_and_gets_none_until_its_end() {
+    assert_breaks_even_at(1.0 / 20.0, || Pass::new().prefilling(200));
+    let mut pass = Pass::new().prefilling(200);
+    pass.plan.parts[0].weight = 1.0;
+    assert!(pass.bought()[0].is_empty());
+}
+
+#[test]
+fn under_a_limit_the_likeliest_paths_go_first_whichever_stream_they_belong_to() {
+    let pass = Pass { limit: ms(4.5), ..Pass::new() }
+        .decoding(1.0, &[("a", 0.6), ("b", 0.35), ("ac", 0.5)])
+        .decoding(1.0, &[("x", 0.9), ("xy", 0.9), ("xyz", 0.35)]);
+    assert_eq!(pass.bought(), [["a", "b"], ["x", "xy"]]);
+}
+
+#[test]
+fn a_stream_that_is_behind_comes_before_one_whose_drafts_are_likelier() {
+    let pass = Pass { limit: ms(1.5), ..Pass::new() };
+    let bought = pass.decoding(1.0, &[("a", 0.9)]).decoding(3.0, &[("x", 0.4)]).bought();
+    assert_eq!(bought, [vec![], vec!["x"]]);
+}
+
+#[test]
+fn drafts_never_reach_beyond_the_cache_that_their_stream_has_reserved() {
+    let mut pass = Pass::new().decoding(1.0, &SURE);
+    pass.plan.parts[0].room = 2;
+    assert_eq!(pass.bought(), [["a", "ab"]]);
+}

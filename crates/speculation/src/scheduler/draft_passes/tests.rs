@@ -1,0 +1,184 @@
+//! A pass of the draft model here costs 2 ms, and 0.05 ms for each token.
+
+use std::time::Instant;
+
+use model::DraftSegment;
+
+use super::*;
+use crate::fixtures::{assert_near, decoding, ms, owned, spell, tokens};
+use crate::scheduler::tests::{costs, offers};
+
+/// The streams lose one token for every 20 ms by which they are delayed.
+const PRICES: Prices =
+    Prices { rate: 50.0, verifying: ms(0.1), tokens_a_pass: 2.0, limit: Seconds(1.0) };
+
+struct Rig {
+    passes: DraftPasses,
+    own: OwnDrafts,
+}
+
+impl Rig {
+    fn new() -> Self {
+        let cost = costs(ms(2.0), ms(0.05), ms(0.0));
+        Self { passes: DraftPasses { cost, ..Default::default() }, own: OwnDrafts::new(1_000_000) }
+    }
+
+    /// The segments of the next draft pass. There are none if no pass pays.
+    fn plan(&mut self, needs: &[Need], prices: Prices) -> Vec<DraftSegment> {
+        self.passes.plan(needs, &prices, &mut self.own).map(|plan| plan.batch).unwrap_or_default()
+    }
+
+    /// The paths after which the next draft pass drafts for a lone stream.
+    fn paths(&mut self, need: Need) -> Vec<String> {
+        let segments = self.plan(&[need], PRICES);
+        segments.iter().flat_map(|it| &it.paths).map(|path| spell(path)).collect()
+    }
+}
+
+fn stream(id: u128, prompt_tokens: usize) -> Stream {
+    decoding(owned(id, prompt_tokens), Instant::now())
+}
+
+/// The stream has no peer and no drafts.
+fn need(stream: &Stream) -> Need<'_> {
+    Need { stream, offers: offers(&[]), weight: 1.0, passes_until_peer: None }
+}
+
+/// The highest price of delay, in tokens a second, at which a draft pass still runs.
+fn highest_rate(mut runs: impl FnMut(Prices) -> bool) -> f32 {
+    let rates = (0..400).map(|step| 0.97_f32.powi(step) * 1e4);
+    rates.into_iter().find(|&rate| runs(Prices { rate, ..PRICES })).unwrap_or(0.0)
+}
+
+fn highest_rate_for(needs: &[Need]) -> f32 {
+    let mut rig = Rig::new();
+    highest_rate(|prices| !rig.plan(needs, prices).is_empty())
+}
+
+#[test]
+fn a_draft_pass_runs_only_while_the_token_that_it_gains_is_worth_the_delay() {
+    // Four choices gain nearly a token. They take 2.6 ms to draft and to verify.
+    let rate = highest_rate_for(&[need(&stream(0, 20))]);
+    assert!((320.0..390.0).contains(&rate), "{rate}");
+}
+
+#[test]
+fn streams_share_a_draft_passes_fixed_cost() {
+    let streams: Vec<_> = (0..10).map(|id| stream(id, 20)).collect();
+    let needs: Vec<_> = streams.iter().map(need).collect();
+    assert!(highest_rate_for(&needs) > 3.0 * highest_rate_for(&needs[..1]));
+}
+
+#[test]
+fn drafting_is_worth_more_for_a_stream_that_is_behind_and_less_beside_a_peer() {
+    let stream = stream(0, 2);
+    let usual = highest_rate_for(&[need(&stream)]);
+    let behind = highest_rate_for(&[Need { weight: 3.0, ..need(&stream) }]);
+    let beside = highest_rate_for(&[Need { passes_until_peer: Some(0.0), ..need(&stream) }]);
+    assert!((2.8..3.2).contains(&(behind / usual)) && beside < 0.9 * usual);
+}
+
+#[test]
+fn the_anchor_drafts_where_the_true_text_is_likely_to_leave_the_tree() {
+    let stream = stream(0, 20);
+    let paths =
+        |known: &[(&str, f32)]| Rig::new().paths(Need { offers: offers(known), ..need(&stream) });
+    assert_eq!(paths(&[]), [""]);
+    assert_eq!(paths(&[("a", 0.999), ("ab", 0.999)]), ["ab"]);
+    assert_eq!(paths(&[("a", 0.5), ("b", 0.2), ("c", 0.001)]), ["", "a", "b"]);
+}
+
+#[test]
+fn the_anchor_never_drafts_twice_in_one_place_or_beyond_the_end_of_a_reply() {
+    let mut stream = stream(0, 20);
+    let mut known = offers(&[("a", 0.5)]);
+    known[NodeId::ROOT].is_extended_by_anchor = true;
+    assert_eq!(Rig::new().paths(Need { offers: known, ..need(&stream) }), ["a"]);
+
+    std::sync::Arc::make_mut(&mut stream.request).max_tokens = 2;
+    assert_eq!(Rig::new().paths(Need { offers: offers(&[("a", 0.5)]), ..need(&stream) }), [""]);
+}
+
+#[test]
+fn a_long_prompt_is_read_through_a_window_when_delay_is_dear_and_whole_when_it_is_cheap() {
+    let stream = stream(0, 4_000);
+    let has_gap =
+        |rate| Rig::new().plan(&[need(&stream)], Prices { rate, ..PRICES })[0].gap.is_some();
+    assert_eq!([100.0, 10.0].map(has_gap), [true, false]);
+}
+
+#[test]
+fn a_long_context_makes_every_draft_pass_dearer() {
+    let stream = stream(0, 4_000);
+    let rate = |context_token| {
+        let mut rig = Rig::new();
+        rig.plan(&[need(&stream)], Prices { rate: 1.0, ..PRICES });
+        rig.passes.cost = costs(ms(2.0), ms(0.05), context_token);
+        highest_rate(|prices| !rig.plan(&[need(&stream)], prices).is_empty())
+    };
+    // Attending to the text takes about as long as all the rest.
+    assert!((1.8..2.3).contains(&(rate(ms(0.0)) / rate(ms(0.0006)))));
+}
+
+#[test]
+fn a_prompt_is_not_read_for_the_few_passes_before_a_peer_takes_over() {
+    let stream = stream(0, 96);
+    let waiting =
+        |passes| highest_rate_for(&[Need { passes_until_peer: Some(passes), ..need(&stream) }]);
+    assert!(waiting(1.0) < 0.6 * waiting(50.0));
+    assert_eq!(waiting(1e6), highest_rate_for(&[need(&stream)]));
+}
+
+#[test]
+fn an_anchor_that_has_gone_on_drafting_beside_peers_expects_to_again() {
+    let (old, new) = (stream(0, 20), stream(1, 96));
+    let with_peer = |stream| Need { passes_until_peer: Some(0.0), ..need(stream) };
+    let passes_after = |is_drafted_for: bool| {
+        let mut rig = Rig::new();
+        rig.own.add_step(&old, "", &[('a', 0.8)]);
+        if !is_drafted_for {
+            rig.own.score(&old, &tokens("a"));
+        }
+        (0..100).for_each(|_| rig.passes.end_round(&[with_peer(&old), need(&new)], &mut rig.own));
+        rig.passes.passes_of_use(&with_peer(&new))
+    };
+    assert_eq!(passes_after(false), 1.0);
+    assert!((50.0..70.0).contains(&passes_after(true)));
+}
+
+#[test]
+fn under_a_limit_the_neediest_stream_is_served_and_the_next_only_begins_to_be_read() {
+    let streams = [0, 1, 2].map(|id| stream(id, 80));
+    let needs =
+        [(0, 1.0), (1, 3.0), (2, 2.0)].map(|(at, weight)| Need { weight, ..need(&streams[at]) });
+    let mut rig = Rig::new();
+    // There is time for the pass, one prompt of 4 ms, and half of another.
+    let segments = rig.plan(&needs, Prices { limit: ms(8.2), ..PRICES });
+    assert_eq!(segments.iter().map(|it| it.paths.len()).collect::<Vec<_>>(), [1, 0]);
+    let read = streams.each_ref().map(|stream| rig.own.sequence(stream).map(|it| it.given));
+    assert!(matches!(read, [None, Some(80), Some(39..=41)]), "{read:?}");
+}
+
+#[test]
+fn only_the_first_draft_pass_after_a_pass_of_the_target_model_reads_new_text() {
+    let (old, new) = (stream(0, 20), stream(1, 20));
+    let mut rig = Rig::new();
+    rig.plan(&[need(&old)], PRICES);
+    rig.passes.learn(DraftWork { tokens: 20, paths: 1, context: 0 }, ms(3.0).duration());
+    assert_eq!(rig.plan(&[need(&old), need(&new)], PRICES).len(), 1);
+    let spent = std::mem::take(&mut rig.passes.spent);
+    assert_near(spent.total().0, 0.003);
+    assert_near(spent.prefill.0, 19.0 * 0.00005);
+    assert_eq!(rig.plan(&[need(&old), need(&new)], PRICES).len(), 2);
+}
+
+#[test]
+fn a_stream_waits_for_room_in_the_draft_models_cache() {
+    let streams = [0, 1, 2].map(|id| stream(id, 20));
+    let needs = streams.each_ref().map(need);
+    let mut rig = Rig { own: OwnDrafts::new(2 * streams[0].reservation()), ..Rig::new() };
+    assert_eq!(rig.plan(&needs, PRICES).len(), 2);
+    assert_eq!(rig.plan(&needs, PRICES).len(), 2, "those that have room keep it");
+    rig.own.stream_ended(&streams[0]);
+    assert_eq!(rig.plan(&needs[1..], PRICES).len(), 2);
+}

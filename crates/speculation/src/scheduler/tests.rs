@@ -1,0 +1,244 @@
+//! The scheduler as a whole: its two hard limits, and what it tells the peers and the ledger.
+//!
+//! A pass here costs 20 ms, and 1 ms for each token. Peers are never scored, so they are believed
+//! however often they are wrong, and only the limits can stop their drafts.
+
+use model::DraftWork;
+use protocol::{OwnedStream, Privacy};
+
+use super::*;
+use crate::fixtures::{assert_near, ms, owned, tokens};
+use crate::peers::scene::Scene;
+use crate::stream::Timing;
+use crate::tree::Tree;
+
+/// Offers from peers, each a path and the chance of its last token. Parents come first.
+pub(super) fn offers(paths: &[(&str, f32)]) -> Tree<offers::Offer> {
+    let mut tree = Tree::<offers::Offer>::default();
+    for &(path, chance) in paths {
+        let root = crate::tree::NodeId::ROOT;
+        let node = tokens(path).into_iter().fold(root, |node, token| tree.grow(node, token));
+        (tree[node].chance, tree[node].source) =
+            (chance, Some(protocol::serving::DraftSource::Peer));
+    }
+    tree
+}
+
+/// A cost model that has learned what a pass, a token and a token of context cost.
+pub(super) fn costs(pass: Seconds, token: Seconds, context_token: Seconds) -> CostModel {
+    let mut cost = CostModel::default();
+    for number in 0..200 {
+        let (tokens, context) = (1 + number * 37 % 300, number * 53 % 50 * 1_000);
+        let time = pass + token * tokens as f32 + context_token * context as f32;
+        cost.observe(PassShape { tokens, prefill: 0, context }, time);
+    }
+    cost
+}
+
+struct Anchor {
+    scheduler: Scheduler,
+    scene: Scene,
+}
+
+impl Anchor {
+    /// It has run one pass for so many streams, each of which has all the slack that drafts could want.
+    fn new(streams: u128) -> Self {
+        let cost = costs(ms(20.0), ms(1.0), ms(0.0));
+        let scheduler = Scheduler { cost, ..Scheduler::new(Policy::default()) };
+        let mut anchor = Self { scheduler, scene: Scene::new(streams) };
+        (0..streams).for_each(|stream| anchor.set_slack(stream, Seconds(1e4)));
+        anchor.pass(false);
+        anchor
+    }
+
+    /// Stream 0 has a peer, which always offers three likely tokens.
+    fn with_drafts(mut self) -> Self {
+        let peer = self.scene.hire(0);
+        self.scene.draft(peer, &[("", "a"), ("a", "b"), ("ab", "c")]);
+        self
+    }
+
+    /// The anchor has a draft model, whose passes take about 1 ms.
+    fn draft_model(&mut self) -> OwnDrafts {
+        let pass = |tokens| {
+            (DraftWork { tokens, paths: 1, context: 0 }, ms(1.0 + 0.01 * tokens as f32).duration())
+        };
+        self.scheduler
+            .draft_passes
+            .calibrate(&[1, 8, 64, 256].repeat(4).into_iter().map(pass).collect::<Vec<_>>());
+        OwnDrafts::new(1_000_000)
+    }
+
+    fn set_slack(&mut self, stream: u128, slack: Seconds) {
+        let timing = &mut self.scene.stream(stream).timing;
+        let tolerance = self.scheduler.policy.tolerance;
+        timing.taken += slack::left(timing, self.scheduler.usual.baseline, tolerance) - slack;
+    }
+
+    /// The stream has had only 10 tokens in the time in which others have had about 100.
+    fn fall_behind(&mut self, stream: u128) {
+        let first_token_at = Some(self.scene.now - Duration::from_secs(2));
+        let timing = &mut self.scene.stream(stream).timing;
+        *timing = Timing { first_token_at, tokens: 10, ..*timing };
+    }
+
+    fn plan(&self) -> PassPlan {
+        self.scheduler.plan(&self.scene.streams, &self.scene.peers, None, self.scene.now)
+    }
+
+    fn drafts(&self) -> usize {
+        self.plan().batch.iter().map(|segment| segment.drafts.len()).sum()
+    }
+
+    fn plans_own_drafts(&mut self, own: &mut OwnDrafts) -> bool {
+        let Scene { streams, peers, now, .. } = &self.scene;
+        self.scheduler.plan_drafts(streams, peers, own, *now).is_some()
+    }
+
+    /// Runs a pass whose draft tokens are all right or all wrong, and returns how many it had.
+    fn pass(&mut self, are_right: bool) -> usize {
+        let (decode, drafts) = (self.plan().batch.len(), self.drafts());
+        let draft_accepted = if are_right { drafts } else { 0 };
+        let draft_rejected = drafts - draft_accepted;
+        let counts = TokenCounts { decode, draft_accepted, draft_rejected, ..Default::default() };
+        let elapsed = ms(20.0 + (decode + drafts) as f32).duration();
+        self.scheduler.learn(&counts, counts.tokens_each(), elapsed);
+        self.scheduler.compare_streams(&Streams::new(), self.scene.now);
+        drafts
+    }
+
+    fn demands(&self, pass_left: Seconds) -> Vec<Option<Demand>> {
+        let Scene { streams, peers, now, .. } = &self.scene;
+        self.scheduler.demands(streams, peers, pass_left.duration(), *now)
+    }
+}
+
+#[test]
+fn the_waste_cap_stops_drafts_that_always_look_good_and_are_always_wrong() {
+    let mut anchor = Anchor::new(1).with_drafts();
+    assert_eq!(anchor.drafts(), 3, "they would add a seventh to every pass");
+    let wasted_ms: usize = (0..1_000).map(|_| anchor.pass(false)).sum();
+    assert!((300..600).contains(&wasted_ms), "{wasted_ms} ms lost in 21 s");
+}
+
+#[test]
+fn the_waste_cap_never_holds_back_drafts_that_are_right() {
+    let mut anchor = Anchor::new(1).with_drafts();
+    (0..100).for_each(|_| _ = anchor.pass(false));
+    (0..10).for_each(|_| _ = anchor.pass(true));
+    assert!((0..100).all(|_| anchor.pass(true) == 3));
+}
+
+#[test]
+fn the_waste_cap_stops_the_anchors_own_draft_model_too_until_it_has_refilled() {
+    let mut anchor = Anchor::new(1);
+    let mut own = anchor.draft_model();
+    assert!(anchor.plans_own_drafts(&mut own));
+    anchor.scheduler.draft_passes.learn(DraftWork::default(), ms(110.0).duration());
+    anchor.pass(false);
+    assert!(!anchor.plans_own_drafts(&mut OwnDrafts::new(1_000_000)));
+    (0..200).for_each(|_| _ = anchor.pass(false));
+    assert!(anchor.plans_own_drafts(&mut OwnDrafts::new(1_000_000)));
+}
+
+#[test]
+fn one_stream_with_no_slack_stops_the_drafts_of_all() {
+    let mut anchor = Anchor::new(2).with_drafts();
+    let mut own = anchor.draft_model();
+    anchor.set_slack(1, Seconds::ZERO);
+    assert_eq!((anchor.drafts(), anchor.plans_own_drafts(&mut own)), (0, false));
+}
+
+#[test]
+fn a_pass_risks_only_part_of_the_least_slack() {
+    let mut anchor = Anchor::new(2).with_drafts();
+    anchor.set_slack(1, ms(5.0));
+    assert!((1..=2).contains(&anchor.drafts()), "{}", anchor.drafts());
+}
+
+#[test]
+fn what_the_anchors_draft_model_has_taken_counts_against_both_limits() {
+    for (slack, taken) in [(ms(40.0), ms(39.0)), (Seconds(1e4), ms(200.0))] {
+        let mut anchor = Anchor::new(1).with_drafts();
+        anchor.set_slack(0, slack);
+        assert_eq!(anchor.drafts(), 3);
+        anchor.scheduler.draft_passes.learn(DraftWork::default(), taken.duration());
+        assert_eq!(anchor.drafts(), 0);
+    }
+}
+
+#[test]
+fn an_anchor_that_has_not_timed_its_model_verifies_no_drafts_and_reports_no_speed() {
+    let mut anchor = Anchor::new(1).with_drafts();
+    anchor.scheduler = Scheduler::new(Policy::default());
+    anchor.pass(false);
+    assert_eq!(anchor.drafts(), 0);
+    assert_eq!(anchor.scheduler.load(&anchor.scene.streams), LoadReport::default());
+
+    let sizes = (0..9).map(|power| 1 << power);
+    let passes: Vec<_> = sizes.map(|it| (it, ms(20.0 + it as f32).duration())).collect();
+    anchor.scheduler.calibrate(&passes);
+    assert_eq!(anchor.drafts(), 3);
+    assert_near(anchor.scheduler.shortest_pass().as_secs_f32(), 0.021);
+}
+
+#[test]
+fn a_stream_that_is_behind_makes_delay_dearer_only_if_drafts_could_help_it_catch_up() {
+    let delay_price = |anchor: &Anchor| {
+        let Scene { streams, peers, now, .. } = &anchor.scene;
+        anchor.scheduler.weight_of_all(streams, peers, *now)
+    };
+    let mut anchor = Anchor::new(1);
+    let new = delay_price(&anchor);
+    anchor.fall_behind(0);
+    assert_eq!(delay_price(&anchor), new);
+    assert!(delay_price(&anchor.with_drafts()) > 5.0 * new);
+
+    let mut anchor = Anchor::new(1);
+    anchor.fall_behind(0);
+    anchor.draft_model();
+    assert!(delay_price(&anchor) > 5.0 * new);
+}
+
+#[test]
+fn a_draft_token_must_be_likelier_on_a_busier_anchor_and_on_one_whose_drafts_are_good() {
+    // It must earn its 1 ms at the rate at which the pass yields tokens already.
+    assert_near(Anchor::new(1).scheduler.conditions().break_even, 1.0 / 21.0);
+    assert_near(Anchor::new(20).scheduler.conditions().break_even, 20.0 / 40.0);
+    let mut anchor = Anchor::new(1).with_drafts();
+    (0..300).for_each(|_| _ = anchor.pass(true));
+    assert_near(anchor.scheduler.conditions().break_even, 4.0 / 24.0);
+    assert_near(anchor.scheduler.conditions().pass.0, 0.024);
+}
+
+#[test]
+fn a_stream_that_is_behind_demands_more_of_the_peers_and_a_private_one_nothing() {
+    let mut anchor = Anchor::new(2);
+    anchor.draft_model();
+    assert_near(anchor.demands(Seconds::ZERO)[0].unwrap().weight, 0.5);
+    anchor.fall_behind(1);
+    anchor.scene.add_stream(OwnedStream { privacy: Privacy::Private, ..owned(2, 20) });
+    let [Some(new), Some(behind), None] = anchor.demands(Seconds::ZERO)[..] else { panic!() };
+    assert!(behind.weight > 2.0 * new.weight && behind.horizon > new.horizon);
+    assert!((0.2..2.0).contains(&new.horizon.0), "dozens of tokens of 22 ms: {new:?}");
+}
+
+#[test]
+fn peers_and_the_ledger_are_told_of_a_prompt_that_is_still_to_be_prefilled() {
+    let mut anchor = Anchor::new(1);
+    anchor.scene.add_stream(owned(1, 500));
+    let stream = anchor.scene.stream(1);
+    (stream.phase, stream.cached) = (Phase::Queued(stream.table().unwrap()), 200);
+    let [Some(running), Some(waiting)] = anchor.demands(ms(50.0))[..] else { panic!() };
+    assert_eq!(running.starts_in, Seconds::ZERO);
+    // The rest of this pass, and then a pass with 300 more tokens in it.
+    assert_near(waiting.starts_in.0, 0.050 + 0.021 + 0.300);
+
+    anchor.scheduler.cost = costs(ms(20.0), ms(1.0), ms(0.002));
+    let load = anchor.scheduler.load(&anchor.scene.streams);
+    assert_eq!(load.prefill_backlog_tokens, 300);
+    assert!((800.0..950.0).contains(&load.prefill_tokens_per_s), "decoding takes the rest");
+    // Both are in tokens of prefill.
+    assert_near(load.pass_cost, 21.0);
+    assert_near(load.context_token_cost, 0.002);
+}
