@@ -68,7 +68,8 @@ pub struct Settings {
     pub patrons: bool,
     /// Those settings of the chat page that are not in the ledger.
     pub page: PageOptions,
-    /// Names the streams that have no idempotency key. No two runs of any gateways may share one.
+    /// The seed from which ids are made for streams that have no idempotency key. It must differ
+    /// between gateways and between runs, or their ids would collide.
     pub seed: u64,
     /// The certificate to show to clients, if not the cluster's own.
     pub certificate: Option<Acceptor>,

@@ -156,8 +156,8 @@ impl Upstream {
         pay: impl FnOnce(Position) -> F + Send + 'static,
     ) -> Result<Result<Reply, E>, Refusal> {
         let (upstream, asked) = (self.clone(), Instant::now());
-        // In a task of its own, so that if the client leaves meanwhile there is still a `Reply`
-        // to drop, which cancels the stream.
+        // Run in a separate task, which finishes even if the client leaves meanwhile. Its `Reply`
+        // is then dropped, and that cancels the stream.
         let task = tokio::spawn(async move {
             let opened = upstream.start_or_find(&opening, reading).await?;
             let paid = pay(opened.committed).await;
@@ -174,7 +174,7 @@ impl Upstream {
         let request = |request_id| FromGateway::Open { request_id, opening: opening.clone() };
         let opened: Result<Opened, _> = retry::ask(self, request, self.round_robin()).await;
         if !repeatable && opened == Err(Refusal::Unavailable) {
-            // It may have been opened all the same.
+            // The ledger may have opened the stream although no answer came, so cancel it.
             self.router().cancel(opening.stream);
         }
         let opened = opened?;

@@ -31,7 +31,7 @@ pub(crate) struct Local {
     pub full: watch::Sender<bool>,
     pub grants: watch::Sender<Arc<Grants>>,
     pub page: watch::Sender<Arc<Page>>,
-    /// Changes when the streams that this anchor is to run may have.
+    /// Changes whenever the set of streams that this anchor should run may have changed.
     pub revision: watch::Sender<(Option<Session>, u64)>,
     /// Notified when a client is waiting for the leader to decide something.
     pub decision_needed: Notify,

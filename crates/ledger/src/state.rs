@@ -251,7 +251,7 @@ impl State {
         if let Some(model) = self.target.model.filter(|&model| join.model != Some(model)) {
             return Outcome::OtherModel(model);
         }
-        // It may have restarted before anyone missed it.
+        // If the anchor still has a session, it crashed and restarted before it was evicted.
         self.crash(join.anchor);
         for stream in self.running.values_mut().filter(|_| !join.kept_copies) {
             stream.earlier_copies.remove(&join.anchor);

@@ -1,7 +1,9 @@
-//! Messages over a connection: each is a length and that many bytes. An empty frame says "still here".
+//! Messages over a connection: each is a length and that many bytes. An empty frame is a
+//! keep-alive.
 //!
-//! Now and then a frame of padding fills a whole packet, as IS-IS pads its hellos. A path that drops
-//! only large packets then fails like any other, and does not seem to work between long messages.
+//! Now and then a link sends a frame of padding that fills a whole packet, as the IS-IS routing
+//! protocol does. On a path that drops only large packets the link then fails promptly. Otherwise
+//! it would seem to work until the next long message.
 
 use std::marker::PhantomData;
 use std::sync::Arc;
@@ -22,9 +24,9 @@ pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 
 const KEEP_ALIVE: Duration = Duration::from_millis(100);
 const PAD_EVERY: Duration = Duration::from_millis(250);
-/// More than fits in an Ethernet frame.
+/// The contents of a frame of padding: more than fits in one Ethernet frame.
 pub(crate) const PADDING: [u8; 2048] = [0; _];
-/// Set in the length of a frame of padding.
+/// The bit in a frame's length that marks it as padding.
 const IS_PADDING: u32 = 1 << 31;
 /// How long a link that no one wants any more may take to send what it was given.
 const LINGER: Duration = Duration::from_secs(1);
@@ -44,10 +46,11 @@ pub struct Link {
 impl Link {
     pub(crate) fn new(io: Box<dyn Io>, purpose: Purpose) -> Self {
         let silence_timeout = match purpose {
-            // Clients wait for as long as a gateway waits for a paused anchor.
+            // Short, because clients' replies stay paused for as long as their gateway waits for a
+            // silent anchor.
             Purpose::Gateway => Duration::from_millis(400),
-            // Raft notices a silent leader by itself. But one that is back at once may lead again,
-            // and until its old links are given up, the others' proposals go nowhere.
+            // Raft notices a silent leader by itself. But a leader that restarts at once may lead
+            // again, and the others' proposals are lost until they give up their old links to it.
             Purpose::Replication => Duration::from_millis(500),
             Purpose::Operator | Purpose::Maintenance | Purpose::KvTransfer => {
                 Duration::from_secs(1)
@@ -154,7 +157,8 @@ impl<In: DeserializeOwned> Receiver<In> {
         Ok(Some(if header & IS_PADDING == 0 { frame } else { BytesMut::new() }))
     }
 
-    /// Counts silence in bytes, not frames, so that a long message on a slow network is no failure.
+    /// Reads more bytes, or fails after too long a silence. Any byte counts as a sign of life, so a
+    /// long message on a slow network is not taken for a failure.
     async fn read_more(&mut self) -> Result<(), Error> {
         self.buffer.reserve(READ_BYTES);
         let reading =

@@ -1,4 +1,4 @@
-//! Revoking certificates with no list to hand out.
+//! Revokes old certificates without distributing a revocation list.
 //!
 //! A cluster's certificates are issued in numbered generations, and each names the oldest generation
 //! that is still good. Whoever has seen a certificate refuses any older than that. So a terminal
@@ -15,10 +15,11 @@ use tokio::io::{AsyncRead, ReadBuf};
 
 use crate::Io;
 
-/// Begins a serial number that holds a generation. It also keeps the number positive.
+/// The first byte of a serial number that holds a generation. It also keeps the number positive.
 const MARK: u8 = 1;
 
-/// What a certificate's serial number says. One that says nothing is of generation zero.
+/// A certificate's generation, as its serial number encodes it. A serial number in any other form
+/// means generation zero.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Generation {
     /// Counts the times that certificates have been issued.
@@ -28,7 +29,7 @@ pub struct Generation {
 }
 
 impl Generation {
-    /// A serial number that says this. No two certificates may share one, hence the `random` part.
+    /// A serial number that encodes this generation. The `random` part keeps serial numbers unique.
     pub fn serial_number(self, random: [u8; 8]) -> Vec<u8> {
         [&[MARK][..], &self.number.to_be_bytes(), &self.oldest_valid.to_be_bytes(), &random]
             .concat()
@@ -52,7 +53,8 @@ impl Generation {
 pub(crate) struct Floor(Arc<AtomicU32>);
 
 impl Floor {
-    /// Learns from a certificate that the authority has signed.
+    /// Raises the floor to what a certificate says is the oldest valid generation. The certificate
+    /// must have been verified.
     pub(crate) fn raise(&self, seen: Generation) {
         self.0.fetch_max(seen.oldest_valid, Relaxed);
     }

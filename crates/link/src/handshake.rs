@@ -1,4 +1,5 @@
-//! Each end proves that it is of the cluster, by TLS, and then says what it speaks.
+//! A link's handshake: each end proves by TLS that it belongs to the cluster, and then gives its
+//! protocol version.
 //!
 //! ```text
 //! dialler:  magic, version, purpose, padding
@@ -46,7 +47,7 @@ pub(crate) async fn as_listener(
     if version == VERSION {
         skip_padding(&mut *io).await?;
     }
-    // Even to another release, so that both ends can say what is wrong.
+    // Answer even if the versions differ, so that both ends can report the mismatch.
     greet(&mut *io, &[]).await?;
     same_version(version)?;
     Ok((purpose, Link::new(io, purpose)))

@@ -16,8 +16,8 @@ use crate::{
 };
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
-/// TCP waits a second before it repeats a lost request to connect. Asking afresh this often finds out
-/// at once that a partition has healed.
+/// How often a new attempt to connect is started. TCP waits a whole second before it repeats a lost
+/// SYN, so fresh attempts notice much sooner that a partition has healed.
 const CONNECT_EVERY: Duration = Duration::from_millis(100);
 const MAX_HANDSHAKES: usize = 512;
 /// Accepting fails when the process is out of file descriptors, which trying again at once won't cure.
@@ -44,7 +44,8 @@ impl Links {
         timeout(HANDSHAKE_TIMEOUT, dialling).await.map_err(|_| Error::Silent)?
     }
 
-    /// The outcome of whichever attempt ends first. Earlier ones go on, for the network may be slow.
+    /// Connects, with the outcome of whichever attempt ends first. Earlier attempts are not
+    /// cancelled when a new one starts, since the network may just be slow.
     async fn connect(&self, address: &Address) -> io::Result<Box<dyn Io>> {
         let mut attempts = FuturesUnordered::new();
         loop {

@@ -8,7 +8,8 @@ use protocol::Address;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
-/// Every peer of a dead anchor dials the survivors at once.
+/// The length of the queue of connections to accept. It is large because every peer of a dead
+/// anchor dials the survivors at once.
 const BACKLOG: u32 = 4096;
 
 /// A connection: ordered bytes, both ways.
@@ -32,7 +33,8 @@ pub trait Listener: Send + Sync {
     /// The next connection. Cancelling this loses none.
     async fn accept(&mut self) -> io::Result<Box<dyn Io>>;
 
-    /// The same, and where it comes from. A network that is not real is all one machine.
+    /// Like `accept`, but also returns the other end's address. On a simulated network that is
+    /// always loopback.
     async fn accept_from(&mut self) -> io::Result<(Box<dyn Io>, IpAddr)> {
         Ok((self.accept().await?, Ipv4Addr::LOCALHOST.into()))
     }

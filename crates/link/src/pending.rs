@@ -1,9 +1,9 @@
 //! Connections that have not yet authenticated, and a fair bound on their number.
 //!
-//! A full table still accepts, or whoever filled it would keep everyone else out. It evicts the
-//! oldest connection of the address that has most. So a flood from one address costs the others
-//! nothing. Even those behind the flooder's own router lose only if it can refill the table faster
-//! than they can authenticate.
+//! A full table still accepts new connections, or an attacker who filled it would keep everyone
+//! else out. It makes room by evicting the oldest connection of the address that has most, so a
+//! flood from one address costs other addresses nothing. Clients that share the attacker's address
+//! are evicted only if it can refill the table faster than they can authenticate.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv6Addr};
@@ -79,7 +79,7 @@ impl Table {
 }
 
 impl PendingConnection {
-    /// What `work` comes to, or `None` if the connection is evicted first.
+    /// Runs `work`. Returns `None` if the connection is evicted before it finishes.
     pub async fn during<T>(self, work: impl Future<Output = T>) -> Option<T> {
         self.evicted.run_until_cancelled(work).await
     }
@@ -91,7 +91,8 @@ impl Drop for PendingConnection {
     }
 }
 
-/// What stands for one household or building. Whoever has one IPv6 address has the 2^64 around it.
+/// The address under which connections are counted. For IPv6 that is the /64 network, since whoever
+/// has one address in it has them all.
 pub fn origin(address: IpAddr) -> IpAddr {
     match address.to_canonical() {
         IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),

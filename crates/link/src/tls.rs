@@ -1,4 +1,4 @@
-//! TLS: who a node is, and whom it believes.
+//! TLS: the certificate with which a node identifies itself, and which certificates it accepts.
 
 use std::sync::{Arc, RwLock};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -31,8 +31,9 @@ pub fn earliest_date() -> SystemTime {
     UNIX_EPOCH + Duration::from_secs(1_735_689_600)
 }
 
-/// The time at which certificates must be valid. A machine whose battery is flat boots in 1970,
-/// before any certificate begins, and must be able to serve all the same.
+/// The time at which certificates must be valid. A machine whose clock battery is flat boots in
+/// 1970, before any certificate is valid. It must still be able to serve, so the time is never
+/// taken to be earlier than [`earliest_date`].
 #[derive(Clone, Copy, Debug)]
 struct Clock(fn() -> SystemTime);
 
@@ -48,13 +49,13 @@ impl TimeProvider for Clock {
 /// Why a certificate or its key cannot be used.
 #[derive(Debug, thiserror::Error)]
 pub enum BadCertificate {
-    /// There is none.
+    /// The PEM text holds no certificate or no key.
     #[error("a certificate or a private key is missing, or is not in PEM ({0})")]
     Pem(#[from] pem::Error),
-    /// It is damaged, or is not the key's.
+    /// The certificate is damaged, or does not match the key.
     #[error(transparent)]
     Tls(#[from] rustls::Error),
-    /// It is no authority.
+    /// The authority's certificate cannot be used as one.
     #[error(transparent)]
     Authority(#[from] VerifierBuilderError),
 }
@@ -125,8 +126,8 @@ impl Identity {
         Ok(Generation::of(&certificate))
     }
 
-    /// Shows `node` from now on, as do all clones and their acceptors. Connections to nodes whose
-    /// certificates it revokes fail at their next read.
+    /// Uses the certificate in `node` from now on, as do all clones and their acceptors.
+    /// Connections to nodes whose certificates it revokes fail at their next read.
     pub fn replace(&self, node: &str) -> Result<(), BadCertificate> {
         let (Some(member), generation) = (&self.0, self.verify(node)?) else { return Ok(()) };
         let (mutual, public) =
@@ -153,7 +154,7 @@ impl Identity {
         Self(None)
     }
 
-    /// Shows its certificate to peers or clients, who have none of their own.
+    /// The TLS acceptor for peers and clients, who have no certificate of their own.
     pub fn acceptor(&self) -> Acceptor {
         Acceptor(self.0.as_ref().map(|member| member.public.clone()))
     }
@@ -188,7 +189,7 @@ impl Acceptor {
         Ok(Self(Some(Arc::new(RwLock::new(public_acceptor(pem)?)))))
     }
 
-    /// Shakes hands, for however long the other end takes.
+    /// Performs the TLS handshake, with no time limit.
     pub async fn accept(&self, io: impl Io) -> io::Result<Box<dyn Io>> {
         match &self.0 {
             Some(tls) => Ok(Box::new(read(tls).accept(io).await?)),
@@ -196,8 +197,9 @@ impl Acceptor {
         }
     }
 
-    /// The same if the other end begins with TLS, and says whether it did. With this one port
-    /// speaks both HTTPS and HTTP, and a client that forgot the `s` can be told so.
+    /// Performs the TLS handshake only if the other end begins one, and returns whether it did.
+    /// This lets one port speak both HTTPS and HTTP, so a client that uses `http://` by mistake can
+    /// be told so.
     pub async fn accept_if_offered(&self, io: impl Io) -> io::Result<(Box<dyn Io>, bool)> {
         let mut io = BufReader::with_capacity(1, io);
         match (io.fill_buf().await?, &self.0) {
@@ -291,7 +293,8 @@ fn anchor_name() -> ServerName<'static> {
 
 #[expect(deprecated, reason = "it has no post-quantum key exchange, but needs only a C compiler")]
 fn ciphers() -> Arc<CryptoProvider> {
-    // Without P-384, which is the default, and costs an anchor two milliseconds for each peer.
+    // Leave out P-384, which rustls offers by default, and which costs an anchor two milliseconds
+    // for each peer.
     let kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
     Arc::new(CryptoProvider { kx_groups, ..ring::default_provider() })
 }
@@ -321,7 +324,8 @@ fn chain_and_key(
     Ok((chain, PrivateKeyDer::from_pem_slice(pem.as_bytes())?))
 }
 
-/// Connections last, so none is resumed, and every one proves its certificate afresh.
+/// Turns off session resumption, so that every connection proves its certificate afresh.
+/// Connections are long-lived, so that costs little.
 fn connector(mut config: ClientConfig) -> TlsConnector {
     config.resumption = Resumption::disabled();
     Arc::new(config).into()

@@ -38,7 +38,7 @@ pub struct DraftWork {
     /// The tokens that it ran. A draft token that an earlier pass ran need not be run again, either
     /// as part of a longer path or when it becomes text.
     pub tokens: usize,
-    /// How many of them it drafted after.
+    /// How many of those tokens it computed candidates after.
     pub paths: usize,
     /// The tokens that were already cached for its sequences.
     pub context: usize,
@@ -50,14 +50,14 @@ pub trait BatchDraftModel: Send {
     /// Runs one pass.
     fn forward(&mut self, batch: &[DraftSegment]) -> DraftWork;
 
-    /// Up to four candidates, best first, for each path of the last pass's `segment`th segment. The
-    /// sampler has had that segment's text.
+    /// Up to four candidates, best first, for each path of the last pass's `segment`th segment.
+    /// `sampler` must already have been given that segment's text.
     fn candidates(&mut self, segment: usize, sampler: &mut Sampler) -> Vec<Vec<DraftToken>>;
 
     /// Waits until all the work that it was given has finished. Call it before reading the clock.
     fn synchronize(&mut self) {}
 
-    /// Erases a text, which it may not know.
+    /// Erases a text from the cache. An unknown id is ignored.
     fn free(&mut self, sequence: SequenceId);
 }
 

@@ -11,11 +11,12 @@ use crate::reply_format::begins_with;
 /// How a model spells calls: `open NAME middle ARGUMENTS (between NAME middle ARGUMENTS)* close`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CallFormat {
-    /// Begins with something other than white space.
+    /// The text before the first call's name. It must not begin with white space.
     pub open: String,
-    /// Begins with something that no name holds.
+    /// The text between a name and its arguments. It must begin with a character that cannot be in
+    /// a name.
     pub middle: String,
-    /// `None` if the model makes only one call in a reply.
+    /// The text between two calls. `None` if the model makes only one call in a reply.
     pub between: Option<String>,
     /// Follows the last call's arguments.
     pub close: String,
@@ -25,7 +26,8 @@ pub struct CallFormat {
     pub parameters: Option<ParameterTags>,
 }
 
-/// How a model spells a call's id: `open ID close`. The id is ignored, since calls get ours instead.
+/// How a model spells a call's id: `open ID close`. The id that the model writes is ignored, since
+/// the server gives each call an id of its own.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CallId {
     /// Such as `[CALL_ID]`.
@@ -40,14 +42,15 @@ pub struct CallId {
 /// `<parameter=KEY>\nVALUE\n</parameter>\n`. A string has no quotes, and any other value is JSON.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ParameterTags {
-    /// Comes before the key.
+    /// The text before the key.
     pub open: String,
     /// Comes between the key and the value.
     pub separator: String,
-    /// Ends the value, and has a line break in it.
+    /// The text that ends the value. It contains a line break.
     pub close: String,
-    /// The request's parameters that are strings. Only the schema can tell the number 12 from the
-    /// text "12", and whoever reads the reply does not have it.
+    /// The tools' parameters that are strings. They are listed here because only the schema can
+    /// tell the number 12 from the text "12", and the gateway that parses the reply does not have
+    /// the schema.
     pub texts: Vec<TextParameter>,
 }
 
@@ -102,12 +105,13 @@ impl ObjectScan {
 }
 
 impl CallId {
-    /// The letters and digits in an id that a model writes.
+    /// The number of letters and digits in an id that a model writes.
     pub const LENGTH: usize = 9;
 }
 
 impl CallFormat {
-    /// The Hermes format, which more models have seen than any other.
+    /// The format for a model whose template has none. It is the Hermes format, which more models
+    /// have been trained on than any other.
     pub fn fallback() -> Self {
         let (open, close) = ("<tool_call>\n{\"name\": \"", "}\n</tool_call>");
         let (middle, between) = ("\", \"arguments\": ".into(), Some(format!("{close}\n{open}")));
@@ -133,15 +137,15 @@ impl CallFormat {
         Some(format)
     }
 
-    /// The first word or tag of `open`. Once the model has written it, the grammar holds it to a
+    /// The first word or tag of `open`. Once the model has written it, the grammar allows only a
     /// valid call.
     pub fn trigger(&self) -> &str {
         let word = self.open.split_whitespace().next().unwrap_or_default();
         word.split_inclusive(['>', ']']).next().unwrap_or_default()
     }
 
-    /// Reads the call with which `text` begins, unless that is not whole yet. The text of a call that
-    /// is not the first begins where the arguments of the one before it ended.
+    /// Reads the call at the start of `text`. `None` if the call is not complete yet. For any call
+    /// but the first, `text` must begin where the previous call's arguments ended.
     pub(crate) fn read<'a>(
         &self,
         text: &'a str,
@@ -189,7 +193,8 @@ impl ParameterTags {
         ))
     }
 
-    /// Templates write booleans and null as Python does, so models may too.
+    /// Parses an argument's value. Python's `True`, `False` and `None` are accepted, since
+    /// templates write them that way and models may copy that.
     fn value(&self, tool: &str, key: &str, text: &str) -> Value {
         let declared = self.texts.iter().find(|it| it.tool == tool && it.key == key);
         match (declared, text) {

@@ -43,14 +43,15 @@ pub struct Chat {
     pub tools: Tools,
     /// See [`PromptOptions::reasoning_effort`].
     pub reasoning_effort: Option<String>,
-    /// Set by whoever turns the chat into tokens. It is never sent or stored, so a request that is
-    /// repeated after midnight is still the same request, and gets the prompt that was recorded first.
+    /// The date that the chat template may mention. It is set by whoever tokenizes the chat, and is
+    /// never sent or stored. So a request that is repeated after midnight is still the same
+    /// request, and gets the prompt that was recorded first.
     #[serde(skip)]
     pub date: PromptDate,
 }
 
 impl Chat {
-    /// `messages`, with every setting left as a caller who names none would have it.
+    /// A chat of `messages`, with every setting at its default.
     pub fn new(messages: Vec<Message>) -> Self {
         Self {
             messages,
@@ -72,7 +73,7 @@ impl Chat {
         }
     }
 
-    /// Turns the chat into tokens, settles everything that the caller left open, and tries its grammar.
+    /// Tokenizes the chat, fills in the settings that the caller left out, and tries its grammar.
     pub fn prepare(
         &self,
         tokenizer: &dyn Tokenizer,
@@ -163,7 +164,8 @@ impl Chat {
 
     fn reply_limit(&self, prompt_tokens: usize, context_tokens: usize) -> Result<u32, Unservable> {
         let room = u32::try_from(context_tokens.saturating_sub(prompt_tokens)).unwrap_or(u32::MAX);
-        // Client libraries recognise the error by its first words, which are OpenAI's.
+        // Begin the message with OpenAI's words, since client libraries recognise the error by
+        // them.
         let too_long = |field, advice: &str| {
             let message = format!(
                 "This model's maximum context length is {context_tokens} tokens, and the messages \
@@ -211,7 +213,7 @@ pub struct Request {
     pub seed: i64,
     /// How tokens are drawn.
     pub sampling: Sampling,
-    /// What changes the logits first.
+    /// The penalties, bias and grammar that are applied to the logits before each draw.
     pub processors: LogitProcessors,
     /// If set, each token comes with its log probability, and with this many of the likeliest.
     pub logprobs: Option<u8>,

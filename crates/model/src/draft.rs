@@ -5,8 +5,9 @@ use serde::{Deserialize, Serialize};
 use crate::{Logits, Sampler, Token, Vocabulary};
 
 const MAX_CANDIDATES: usize = 4;
-/// The gap between two scores that makes one `e` times as likely to be right. An anchor corrects
-/// each peer's confidence by its reputation, so this need only be near.
+/// Turns scores into confidences: a candidate whose score is higher by this much is taken to be `e`
+/// times as likely to be right. It need only be roughly right, since an anchor corrects each peer's
+/// confidence by its reputation.
 const CONFIDENCE_SCALE: f32 = 0.45;
 
 /// One candidate for the next token.
@@ -19,8 +20,8 @@ pub struct DraftToken {
 }
 
 impl DraftToken {
-    /// A real draft model's candidates, best first, for the token that follows `path`, and `index`
-    /// tokens in all.
+    /// A real draft model's candidates, best first, for the token that follows `path`. `index` is
+    /// the number of tokens before that one.
     pub fn candidates(
         logits: &Logits,
         sampler: &mut Sampler,
@@ -49,11 +50,13 @@ pub trait DraftModel: Send {
     /// Cuts the context to its first `keep` tokens, then prefills `tokens`.
     fn prefill(&mut self, keep: usize, tokens: &[Token]);
 
-    /// Passes over `tokens`, of which `window` more will follow before the first draft. They count for
-    /// the position whose noise is drawn, and for nothing else. Cutting the context to nothing undoes it.
+    /// Skips `tokens` without prefilling them, after which `window` more will be prefilled before
+    /// the first draft. Skipped tokens still count towards the position that keys the noise.
+    /// Cutting the context to nothing undoes this.
     fn skip(&mut self, tokens: &[Token], window: usize);
 
-    /// One step: for each path, up to four candidates for the token after the context and that path,
-    /// best first. The context is not empty; a path may be. The sampler has had the context.
+    /// One step: for each path, up to four candidates for the token after the context and that
+    /// path, best first. The context must not be empty, but a path may be. `sampler` must already
+    /// have been given the context.
     fn draft(&mut self, paths: &[Vec<Token>], sampler: &mut Sampler) -> Vec<Vec<DraftToken>>;
 }

@@ -13,8 +13,9 @@
 //!   [`queues`] its turn.
 //! - [`limits`] says what all of this may cost.
 //!
-//! An answer depends only on the grammar and the text. The limits decide only whether there is one.
-//! So a reply that fails has, up to that point, the same tokens on every anchor.
+//! An answer depends only on the grammar and the text. The limits decide only whether an answer is
+//! given. So a reply that fails for exceeding one has, up to that point, the same tokens on every
+//! anchor.
 
 mod limits;
 mod placement;
@@ -40,9 +41,11 @@ use crate::{Token, Vocabulary};
 /// Whose share of the workers a reply uses.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Tenant {
-    /// An account's grammars can delay one another, but seldom another account's.
+    /// The reply's account. One account's grammars can delay each other, but seldom another
+    /// account's.
     pub account: u64,
-    /// Accounts that anyone can have many of form one group, with one account's share between them.
+    /// The account's group. All patrons' accounts form one group, with one account's share between
+    /// them, since anyone can use many addresses.
     pub group: u64,
 }
 
@@ -53,7 +56,7 @@ pub struct Grammar {
 }
 
 impl Grammar {
-    /// Nothing is compiled until the first question.
+    /// A grammar at the start of a reply. It is not compiled until a mask is first needed.
     pub(crate) fn new(source: &str, vocabulary: &dyn Vocabulary) -> Self {
         let workers = GrammarWorkers::of(vocabulary).clone();
         Self { session: workers.open(source), workers }
@@ -66,8 +69,8 @@ impl Grammar {
             .with(self.session, |session| (session.tenant, session.waits) = (tenant, waits));
     }
 
-    /// Says that the masks after these paths will be needed, so that they are computed together, and
-    /// in the background if this grammar never waits.
+    /// Asks ahead for the masks after these paths. They are computed together, and in the
+    /// background if this grammar has been told never to wait.
     pub fn prefetch(&self, paths: impl IntoIterator<Item = Vec<Token>>) {
         self.workers.ask(self.session, paths);
     }
@@ -81,7 +84,7 @@ impl Grammar {
         }
     }
 
-    /// The grammar has proved too costly, and will answer no more questions.
+    /// Whether the grammar has proved too costly, and will give no more masks.
     pub fn has_failed(&self) -> bool {
         self.workers.with(self.session, |session| session.has_failed())
     }

@@ -45,8 +45,8 @@ pub use timing::time_passes;
 pub use tokenizer::{Fingerprint, PromptDate, PromptOptions, Token, Tokenizer, Vocabulary};
 pub use tools::{Tool, ToolChoice, Tools, tools_as_text};
 
-/// What clients call the model in this file, or the stand-in. A model that begins in
-/// `big-00001-of-00003.gguf` is called `big`.
+/// The name by which clients ask for the model in this file, or for the stand-in if there is no
+/// file. For example, a model whose first file is `big-00001-of-00003.gguf` is called `big`.
 pub fn name(file: Option<&std::path::Path>) -> String {
     let Some(stem) = file.and_then(|file| file.file_stem()) else { return "stand-in".into() };
     let stem = stem.to_string_lossy();

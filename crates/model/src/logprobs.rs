@@ -14,14 +14,14 @@ const FIXED_POINT: f32 = (1u64 << 40) as f32;
 /// How likely one token of a reply was.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Logprobs {
-    /// The token's own.
+    /// The log probability of the chosen token.
     pub logprob: f32,
     /// The likeliest tokens in its place, best first.
     pub top: Box<[(Token, f32)]>,
 }
 
 impl Logprobs {
-    /// For the `chosen` token and the likeliest `top`.
+    /// Computes the log probabilities of the `chosen` token and of the `top` likeliest.
     pub fn new(logits: &Logits, chosen: Token, top: u8) -> Self {
         let most = logits.iter().map(|&(_, logit)| logit).fold(f32::MIN, f32::max);
         let weights =

@@ -31,7 +31,7 @@ pub struct Message {
 /// The model's request that the application run a function.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ToolCall {
-    /// Pairs it with its result.
+    /// The id that pairs the call with its result.
     pub id: String,
     /// The function.
     pub name: String,

@@ -17,13 +17,13 @@ fn scramble(mut bits: u64) -> u64 {
 
 /// A standard Gumbel variate, always finite.
 pub fn gumbel(bits: u64) -> f32 {
-    // The half keeps this strictly between 0 and 1. Double precision matters only here: rare tokens
-    // win when it is very near 1.
+    // Adding a half keeps this strictly between 0 and 1. Double precision matters only here,
+    // because a rare token is drawn when this is very near 1.
     let uniform = ((bits >> 12) as f64 + 0.5) / (1u64 << 52) as f64;
     -libm::logf(-libm::log(uniform) as f32)
 }
 
-/// A number above [`gumbel`]`(bits)`, which takes no logarithm.
+/// An upper bound on [`gumbel`]`(bits)` that is cheap to compute, since it needs no logarithm.
 pub(crate) fn gumbel_bound(bits: u64) -> f32 {
     // The variate is at most -ln(1 - uniform), and each leading one halves 1 - uniform. The factor
     // is ln 2, with a margin for rounding.

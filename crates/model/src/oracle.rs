@@ -1,4 +1,5 @@
-//! The plainest way to run a model, with which every faster way must agree.
+//! The reference way to generate a reply, one token at a time. Every faster way must give the same
+//! tokens.
 
 use crate::{
     Chat, Ending, Fingerprint, Finish, LogitProcessors, Logits, Logprobs, Message, Model,
@@ -22,7 +23,8 @@ pub struct Reply {
     pub finish: Finish,
 }
 
-/// Answers one token at a time, with no batch and no drafts. Uses the first blocks, and frees them.
+/// Answers one token at a time, with no batch and no drafts. It uses the first blocks of the
+/// model's KV cache, and frees them afterwards.
 pub fn generate(model: &mut dyn Model, request: &Request) -> Reply {
     generate_watching(model, request, |_| {})
 }
@@ -30,7 +32,7 @@ pub fn generate(model: &mut dyn Model, request: &Request) -> Reply {
 /// A digest of the model's weights, and of its logits and tokens on fixed inputs.
 ///
 /// It covers what is computed rather than how, so two releases that compute alike may serve
-/// together. Uses the first blocks, and frees them.
+/// together. It uses the first blocks of the model's KV cache, and frees them afterwards.
 pub fn fingerprint(model: &mut dyn Model) -> Fingerprint {
     let tokenizer = model.tokenizer();
     let mut digest = blake3::Hasher::new();
@@ -58,7 +60,8 @@ fn digest_logits(digest: &mut blake3::Hasher, logits: &Logits) {
     }
 }
 
-/// Between them, these take every path through the template and the sampler.
+/// The chats whose replies go into the fingerprint. Between them, they take every path through the
+/// template and the sampler.
 fn fixed_chats() -> [Chat; 3] {
     let messages = [
         (Role::System, "You work at a library's help desk."),
@@ -77,7 +80,8 @@ fn fixed_chats() -> [Chat; 3] {
     })
 }
 
-/// The same chat through the logit processors. A vocabulary that cannot spell JSON refuses it.
+/// The same chat with a schema and other logit processors. A model whose vocabulary cannot spell
+/// JSON refuses it.
 fn constrained(chat: &Chat) -> Chat {
     let schema =
         r#"{"type": "object", "required": ["a"], "properties": {"a": {"type": "string"}}}"#;

@@ -10,7 +10,8 @@ use crate::{ParameterTags, Tool};
 const ANNOTATIONS: [&str; 7] =
     ["description", "title", "default", "examples", "$schema", "$defs", "definitions"];
 const DEFINITIONS: [&str; 2] = ["$defs", "definitions"];
-/// Copies of a schema's definitions beyond this could not fit in a grammar anyway.
+/// The most bytes of a schema's definitions that are copied for its parameters. More could not fit
+/// in a grammar anyway.
 const MAX_COPIED_BYTES: usize = 256 << 10;
 
 /// One property of a tool's schema.
@@ -29,7 +30,7 @@ pub(crate) enum Kind {
     OneOf(Vec<String>),
     /// As JSON's or Python's word for it.
     Boolean,
-    /// As JSON if the model likes, and otherwise as text.
+    /// As JSON or as plain text, whichever the model writes.
     Anything,
     /// As JSON that fits this schema. That includes a string with a pattern or a format, which has
     /// quotes because only JSON's grammar can enforce those.

@@ -27,7 +27,8 @@ pub struct Segment {
     pub tokens: Vec<Token>,
     /// A tree of draft tokens that may follow `tokens`, parents before children.
     pub drafts: Vec<DraftNode>,
-    /// False for a chunk of a prompt that has more to come, which needs no logits.
+    /// Whether the pass must compute logits for this segment. False for a chunk of a prompt that
+    /// has more to come.
     pub samples: bool,
 }
 
@@ -45,11 +46,11 @@ pub type Logits = Vec<(Token, f32)>;
 
 /// Whether no logit is NaN or infinite, as those of a damaged model can be.
 pub(crate) fn are_finite(logits: &Logits) -> bool {
-    // Without the early exit of `all`, the compiler can use SIMD instructions.
+    // `fold` and not `all`: with no early exit, the compiler can use SIMD instructions.
     logits.iter().fold(true, |so_far, (_, logit)| so_far & logit.is_finite())
 }
 
-/// Bytes that a model cannot take as a block.
+/// The error for importing bytes that are not the size of one of this model's blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the bytes are not a KV block of this model")]
 pub struct NotABlock;
@@ -96,8 +97,8 @@ pub trait Model: Send {
     fn import(&mut self, block: BlockId, bytes: &[u8]) -> Result<(), NotABlock>;
 }
 
-/// The `index`th of a row of block tables that each hold `tokens`, for running a model with no
-/// scheduler.
+/// A block table with room for `tokens`, for running a model with no scheduler. Tables with
+/// different values of `index` share no block.
 pub fn block_table(model: &dyn Model, index: usize, tokens: usize) -> Vec<BlockId> {
     let length = tokens.div_ceil(model.block_tokens());
     (index * length..(index + 1) * length).map(|block| BlockId(block as u32)).collect()

@@ -1,7 +1,7 @@
 //! The sampler of one reply: penalties, bias, grammar and `min_p`, and then the seeded draw.
 //!
-//! Its state is a function of the settings and the text, so a new owner, the oracle and a peer all
-//! rebuild the same one.
+//! The sampler's state depends only on the settings and the text so far. So a new owner, `draftmesh
+//! generate` and a peer all rebuild the same state.
 
 use std::borrow::Cow;
 use std::collections::HashSet;
@@ -18,7 +18,7 @@ const UNLISTED_LOGIT: f32 = -30.0;
 /// What changes the logits before the draw, in vLLM's order. The default changes nothing.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LogitProcessors {
-    /// Only tokens that continue this, in llguidance's Lark syntax, may be drawn.
+    /// A grammar in llguidance's Lark syntax. Only tokens that it allows may be drawn.
     pub grammar: Option<String>,
     /// Added to these tokens' logits.
     pub logit_bias: Vec<(Token, f32)>,
@@ -48,7 +48,8 @@ impl Default for LogitProcessors {
 /// Draws the tokens of one reply, for an anchor or the oracle, or ranks a peer's candidates.
 pub struct Sampler {
     sampling: Sampling,
-    /// `None` for a request with no processors, which then pays nothing for them.
+    /// The processors' state. `None` for a request that has no processors, so that it pays nothing
+    /// for them.
     state: Option<Box<State>>,
     end_of_reply: Token,
     health: Health,
@@ -58,7 +59,8 @@ pub struct Sampler {
 #[derive(Clone, Copy, PartialEq)]
 enum Health {
     Running,
-    /// The reply has ended by itself. A pass may sample beyond that, but nothing there counts.
+    /// The reply has ended normally. A pass may sample further tokens, but bad logits there are
+    /// ignored.
     Ended,
     InvalidLogits,
 }
@@ -67,7 +69,7 @@ struct State {
     settings: LogitProcessors,
     vocabulary_size: usize,
     grammar: Option<Grammar>,
-    /// By token. Empty if there is no bias and no penalty.
+    /// Each token's bias and counts, indexed by token. Empty if there is no bias and no penalty.
     tokens: Vec<TokenState>,
 }
 
@@ -78,7 +80,7 @@ struct TokenState {
     in_reply: u16,
 }
 
-/// For ranking a draft model's candidates, which needs no vocabulary.
+/// A sampler with no processors, for ranking a draft model's candidates.
 impl From<Sampling> for Sampler {
     fn from(sampling: Sampling) -> Self {
         Self { sampling, state: None, end_of_reply: Token(0), health: Health::Running }
@@ -86,7 +88,7 @@ impl From<Sampling> for Sampler {
 }
 
 impl Sampler {
-    /// For the token that follows `prompt` and `reply`.
+    /// A sampler for the token that follows `prompt` and `reply`.
     pub fn new(
         sampling: Sampling,
         processors: &LogitProcessors,
@@ -210,7 +212,7 @@ impl State {
         }
     }
 
-    /// Lets a large bias force a token that sparse logits leave out.
+    /// Adds biased tokens that sparse logits leave out, so that a large bias can still force them.
     fn list_biased(&self, logits: &mut Logits) {
         if logits.len() < self.vocabulary_size / 2 && !self.settings.logit_bias.is_empty() {
             let mut listed: HashSet<_> = logits.iter().map(|&(token, _)| token).collect();
@@ -222,8 +224,9 @@ impl State {
         }
     }
 
-    /// Leaves only what the grammar allows. If the model lists none of that, all of it is equally
-    /// likely, even at temperature zero. The end of a grammar ends a reply despite `ignore_eos`.
+    /// Removes the tokens that the grammar does not allow. If the model's sparse logits list none
+    /// of the allowed tokens, those are all equally likely, even at temperature zero. The end of a
+    /// grammar ends a reply even with `ignore_eos`.
     fn mask(&self, path: &[Token], logits: &mut Logits, sampling: Sampling, index: usize) {
         let Some(next) = self.grammar.as_ref().and_then(|grammar| grammar.next(path)) else {
             return;

@@ -37,7 +37,8 @@ impl Ending {
     }
 }
 
-/// Turns a reply's bytes into text that never has to be taken back.
+/// Turns a reply's bytes into text, holding back anything that might later have to be withdrawn:
+/// half a character, or the start of a stop string.
 ///
 /// The text does not depend on how the bytes were cut up. Bytes that are not UTF-8 become U+FFFD.
 #[derive(Clone, Debug)]

@@ -11,19 +11,21 @@ use crate::{CallFormat, ToolCall};
 pub const THINK_OPEN: &str = "<think>";
 /// Closes it.
 pub const THINK_CLOSE: &str = "</think>";
-/// Most control tokens have no text in a reply. Those that are spelt like this do, because they tell
-/// where reasoning or a tool call begins and ends.
+/// The control tokens whose text appears in a reply, because they mark where reasoning or a tool
+/// call begins and ends. Other control tokens have no text in a reply.
 pub const REPLY_MARKERS: [&str; 7] =
     [THINK_OPEN, THINK_CLOSE, "<tool_call>", "</tool_call>", "[TOOL_CALLS]", "[CALL_ID]", "[ARGS]"];
 
-/// What one reply may hold besides plain text. The chat template says, since it wrote the prompt.
+/// What one reply may hold besides plain text. It is determined by the chat template that wrote the
+/// prompt.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplyFormat {
     /// Whether it begins with reasoning.
     pub reasoning: Reasoning,
     /// Set if tools were offered.
     pub calls: Option<Box<CallFormat>>,
-    /// The answer is either calls or JSON, so what looks like a call inside it is not one.
+    /// Whether the answer must be either tool calls or JSON. If so, text inside the JSON that looks
+    /// like a call is not one.
     pub json: bool,
 }
 
@@ -39,7 +41,7 @@ pub enum Reasoning {
     Begun,
 }
 
-/// What some more text has settled.
+/// The parts of a reply that some newly arrived text has made certain.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ReplyParts {
     /// The model's thinking.
@@ -54,11 +56,12 @@ pub struct ReplyParts {
 pub struct ReplyParser {
     format: ReplyFormat,
     section: Section,
-    /// Text that cannot be placed yet.
+    /// Text that cannot be assigned to reasoning, content or a call until more arrives.
     held: String,
     /// Of the arguments of the call that is held.
     scan: ObjectScan,
-    /// Calls are named by a digest of the reply's seed, its prompt's length and the calls so far.
+    /// Makes calls' ids, from a digest of the reply's seed, its prompt's length and the calls so
+    /// far.
     ids: Option<Box<blake3::Hasher>>,
 }
 
@@ -133,7 +136,8 @@ impl ReplyParser {
         }
     }
 
-    /// Places what it can of the held text. If that ends the section, says which follows.
+    /// Moves as much of the held text as possible into `parts`. If that ends the present section,
+    /// returns the next.
     fn read_section(&mut self, parts: &mut ReplyParts) -> Option<Section> {
         let Self { format, held, scan, ids, .. } = self;
         let trigger = || format.calls.as_ref().map_or("", |calls| calls.trigger());
@@ -183,7 +187,7 @@ fn answer_section(format: &ReplyFormat) -> Section {
     }
 }
 
-/// `None` if it is too soon to say.
+/// Whether `text` begins with `marker`. `None` if `text` is too short to tell yet.
 pub(crate) fn begins_with(text: &str, marker: &str) -> Option<bool> {
     (text.len() >= marker.len() || !marker.starts_with(text)).then(|| text.starts_with(marker))
 }

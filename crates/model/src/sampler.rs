@@ -1,8 +1,8 @@
 //! The seeded sampler.
 //!
-//! Adding Gumbel noise to logits and taking the best draws from exactly their softmax. The noise is
-//! a hash of the key, the position and the token, so there is no generator whose state a batch, a
-//! draft or a failover could disturb.
+//! Adding Gumbel noise to the logits and taking the highest is exactly equivalent to sampling from
+//! their softmax. The noise is a hash of the key, the position and the token, so there is no random
+//! generator whose state a batch, a draft or a failover could disturb.
 
 mod pruned;
 
@@ -66,7 +66,8 @@ impl Sampling {
         self.narrow(&mut logits);
         let position = noise::hash(self.key, index as u64);
         for (token, score) in &mut logits {
-            // Ranks as `logit / temperature + noise` does, and needs no special case near zero.
+            // This gives the same order as `logit / temperature + noise`, and needs no special case
+            // for a temperature near zero.
             *score += self.temperature * noise::gumbel(noise::hash(position, token.0.into()));
         }
         logits

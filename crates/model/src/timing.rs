@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use crate::{Clock, DraftNode, Model, Segment, Token, block_table, noise};
 
-/// Wide enough to show where a dense model's cost turns upwards, and where that of a mixture of
-/// experts flattens.
+/// The sizes of pass to time, in tokens. The range is wide enough to show where a dense model's
+/// cost turns upwards, and where that of a mixture of experts flattens.
 const SIZES: [usize; 9] = [1, 2, 4, 8, 16, 32, 64, 128, 256];
 
 /// For each of several sizes, the time of a pass that computes logits for that many tokens, with an
@@ -13,7 +13,7 @@ const SIZES: [usize; 9] = [1, 2, 4, 8, 16, 32, 64, 128, 256];
 pub fn time_passes(model: &mut dyn Model, clock: &Clock) -> Vec<(usize, Duration)> {
     let blocks = block_table(model, 0, 2);
     let vocabulary_size = model.tokenizer().vocabulary_size();
-    // The tokens differ, so that they choose different experts.
+    // Use varied tokens, so that a mixture of experts routes them to different experts.
     let token = |index: usize| Token(noise::hash(0, index as u64) as u32 % vocabulary_size);
     let mut time = |size: usize| {
         let drafts =
@@ -23,7 +23,8 @@ pub fn time_passes(model: &mut dyn Model, clock: &Clock) -> Vec<(usize, Duration
         model.forward(&[Segment { blocks, cached: 0, tokens, drafts, samples: true }]);
         clock.now() - began
     };
-    // The first pass of a size also pays for its buffers, and any pass may be disturbed.
+    // Time each size twice and keep the quicker: the first pass of a size also allocates its
+    // buffers, and any pass may be disturbed.
     let first = SIZES.map(&mut time);
     let best = SIZES.into_iter().zip(first).map(|(size, first)| (size, first.min(time(size))));
     let times = best.collect();

@@ -1,4 +1,4 @@
-//! When a peer may work, and at what priority. The machine is there for patrons.
+//! When a peer may work, and at what priority. Patrons' use of the machine always comes first.
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -8,7 +8,8 @@ use tokio::time::sleep;
 
 use crate::{Hours, input};
 
-/// Polling works alike on every system, and follows a clock that is reset or a machine that slept.
+/// How often the reasons to pause are checked. Polling works the same on every system, and copes
+/// with a clock that is reset or a machine that has slept.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// When a peer must pause. By default it never does.
@@ -18,7 +19,8 @@ pub struct Availability {
     pub hours: Vec<Hours>,
     /// While this file exists, a patron has the machine.
     pub pause_file: Option<PathBuf>,
-    /// The folder in which input is recorded, and for how long after it a patron has the machine.
+    /// The folder in which `watch-input` records input, and how long after the last input the
+    /// machine counts as in use.
     pub activity: Option<(PathBuf, Duration)>,
 }
 
@@ -51,7 +53,7 @@ impl Availability {
             match input::was_recent(folder, *idle_after) {
                 Ok(false) => {}
                 Ok(true) => return Some("someone is using this machine".into()),
-                // On Linux the folder goes when the watcher stops.
+                // On Linux the folder is deleted when the watcher stops.
                 Err(error) => {
                     return Some(format!(
                         "cannot watch for input in {}: {error}",
@@ -69,8 +71,8 @@ impl Availability {
     }
 }
 
-/// Gives way to every other program. Call it before starting any thread: on Linux a priority
-/// belongs to a thread, and to those that it starts later.
+/// Gives this process the lowest CPU priority. Call it before starting any thread: on Linux a
+/// priority belongs to a thread, and to those that it starts later.
 #[cfg(unix)]
 pub fn lower_priority() -> std::io::Result<()> {
     const NICEST: i32 = 19;

@@ -16,7 +16,8 @@ use tokio_tungstenite::{WebSocketStream, client_async_with_config};
 
 /// An anchor pings every second, so one that is quiet for this long is dead, paused or cut off.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
-/// Leaves time for an anchor to let in all the peers of one that has just died.
+/// How long a peer waits for its welcome. It leaves time for an anchor to let in all the peers of
+/// another that has just died.
 pub(crate) const JOIN_TIMEOUT: Duration = Duration::from_secs(4);
 const BUFFER_BYTES: usize = 2 * 1024;
 /// Room for a job with a quarter of a million tokens.
@@ -51,7 +52,7 @@ pub enum Disconnect {
         /// Asking again will not help.
         lasting: bool,
     },
-    /// Jobs came faster than they could be taken.
+    /// Jobs came faster than the model could take them.
     #[error("the draft model has fallen too far behind")]
     Behind,
     /// The machine is wanted for something else.
@@ -63,7 +64,8 @@ pub enum Disconnect {
 }
 
 impl Disconnect {
-    /// What to check, where the words of the system or of a library do not say.
+    /// Advice to add to the error message, where the system's or the library's own message does not
+    /// say what to check.
     pub(crate) fn advice(&self) -> &'static str {
         const WRONG_PORT: &str = "; check that this is an anchor's --peer-listen port";
         match self {
@@ -102,7 +104,7 @@ pub struct Connection {
     pub(crate) anchor: Address,
     /// Every anchor, as this one last listed them.
     pub(crate) anchors: Vec<Address>,
-    /// Where the present job's stream goes on if this anchor fails.
+    /// The anchor that would take over the present job's stream, and the ticket for joining it.
     pub(crate) standby: Option<(Address, Ticket)>,
 }
 

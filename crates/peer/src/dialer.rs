@@ -15,7 +15,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::{Connection, Disconnect};
 
-/// A dead anchor's peers spread their return over this long. Each further failure doubles it.
+/// After a lost connection, a peer waits a random time of up to this long, so that a dead anchor's
+/// peers do not all return at once. Each further failure doubles it.
 const FIRST_JITTER: Duration = Duration::from_millis(500);
 const MAX_JITTER: Duration = Duration::from_secs(4);
 /// With more anchors than this to choose from, a peer tries this many at once and takes the
@@ -33,19 +34,19 @@ pub struct Refused {
     pub reason: String,
 }
 
-/// Finds a peer an anchor, again and again.
+/// Finds an anchor for a peer to join, each time that it needs one.
 pub struct Dialer {
     network: Arc<dyn Network>,
     pub(crate) hello: Hello,
-    /// The operator's addresses are never forgotten, whatever anchors say.
+    /// The addresses that the operator gave. They are never forgotten, whatever anchors say.
     given: Vec<Address>,
     learned: Vec<Address>,
-    /// `learned` is fresh, and may be just those anchors that need peers.
+    /// Whether `learned` has just been received. It may then list only the anchors that need peers.
     advised: bool,
     /// Where a Move pointed, or where the peer's stream has gone.
     redirect: Option<Address>,
     ticket: Option<Ticket>,
-    /// Passed over in the next choice, if there is any other.
+    /// The anchor that failed last. The next choice avoids it, if there is any other.
     failed: Option<Address>,
     jitter: Duration,
     random: SmallRng,
@@ -92,7 +93,8 @@ impl Dialer {
                 Ok(opened) => return Ok(opened),
                 Err(cause) => cause,
             };
-            // A night without anchors should not fill the machine's log.
+            // Log each reason only once for each anchor, so that a night without anchors does not
+            // fill the machine's log.
             let reason = format!("{cause}{}", cause.advice());
             if reasons.insert(anchor.clone(), reason.clone()).as_ref() != Some(&reason) {
                 tracing::warn!(%anchor, "cannot join: {reason}");
@@ -125,7 +127,8 @@ impl Dialer {
         self.ticket.is_some()
     }
 
-    /// Puts off the next try by a random while, since a whole branch opens at the same minute.
+    /// Delays the next attempt by a random time, since all of a branch's terminals may start in the
+    /// same minute.
     pub(crate) fn stagger(&mut self) {
         self.jitter = MAX_JITTER;
     }

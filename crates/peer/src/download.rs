@@ -32,12 +32,13 @@ pub enum DownloadError {
     Disk(#[from] io::Error),
 }
 
-/// Follows the draft model that the anchors offer.
+/// Keeps this peer's copy of the draft model the same as the one that the anchors offer.
 pub struct Downloader {
     dialer: Dialer,
     availability: Availability,
     cache: PathBuf,
-    /// Takes the place of a cache that cannot be written, until this process ends.
+    /// A temporary folder that is used if the cache cannot be written. It is deleted when this
+    /// process ends.
     scratch: Option<TempDir>,
     held: Option<Offer>,
 }
@@ -48,8 +49,9 @@ impl Downloader {
         Self { dialer, availability, cache, scratch: None, held: None }
     }
 
-    /// The file of the model on offer, unless there is none, or none later than the last that this
-    /// returned. A download stops while the machine is busy. Cancelling this loses none of it.
+    /// Downloads the model on offer, and returns its file. `None` if no model is offered, or none
+    /// newer than the last that this returned. A download pauses while the machine is busy, and
+    /// cancelling this loses no progress.
     pub async fn fetch(&mut self) -> Result<Option<PathBuf>, DownloadError> {
         let availability = self.availability.clone();
         loop {
@@ -130,7 +132,8 @@ async fn ask(
     timeout(JOIN_TIMEOUT, asking).await.map_err(|_| Disconnect::Unanswered)?
 }
 
-/// Adds to the file at `path` until it has `bytes` or the connection ends, and says which.
+/// Appends to the file at `path` until it is `bytes` long or the connection ends. Returns whether
+/// it is complete.
 async fn receive(mut socket: Socket, path: &Path, bytes: u64) -> io::Result<bool> {
     let mut file =
         tokio::fs::File::options().write(true).create(true).truncate(false).open(path).await?;
@@ -154,7 +157,8 @@ async fn has_digest(path: PathBuf, digest: [u8; 32]) -> bool {
     matches!(tokio::task::spawn_blocking(hash).await, Ok(Ok(found)) if found == digest)
 }
 
-/// One that is in use cannot be removed on Windows. It goes at the next start.
+/// Deletes every model except `kept`. Windows cannot delete one that is in use, so that is deleted
+/// at the next start.
 fn remove_other_models(kept: &Path) {
     let entries = kept.parent().and_then(|folder| folder.read_dir().ok()).into_iter().flatten();
     for path in entries.flatten().map(|entry| entry.path()).filter(|path| path != kept) {

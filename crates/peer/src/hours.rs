@@ -8,8 +8,8 @@ const DAYS: [&str; 7] = ["mon", "tue", "wed", "thu", "fri", "sat", "sun"];
 const DAY_MINUTES: i32 = 24 * 60;
 const WEEK_MINUTES: i32 = 7 * DAY_MINUTES;
 
-/// One stretch of some days, such as `mon-fri 09:00-20:00`. With no days it is every day, and if it
-/// closes before it opens, it runs into the next morning.
+/// A range of times on some days, such as `mon-fri 09:00-20:00`. With no days it applies to every
+/// day. A range that ends before it begins, such as `22:00-06:00`, runs into the next morning.
 #[derive(Clone, Debug)]
 pub struct Hours {
     /// Counted from Monday.
@@ -68,7 +68,7 @@ mod tests {
     use super::*;
 
     fn open(hours: &str, day_name: &str, hour: i8, minute: i8) -> bool {
-        // This year began on a Monday.
+        // 1 January 2024 was a Monday.
         let date = jiff::civil::date(2024, 1, 1 + day(day_name).unwrap() as i8);
         hours.parse::<Hours>().unwrap().contain(date.at(hour, minute, 0, 0))
     }

@@ -29,10 +29,11 @@ pub(crate) fn record(
 
 /// Whether any file in `folder` was touched within `period`.
 pub(crate) fn was_recent(folder: &Path, period: Duration) -> io::Result<bool> {
-    // On Windows a folder's listing can be out of date, so each file is asked for itself.
+    // Ask each file for its own time, since on Windows the times in a folder's listing can be out
+    // of date.
     let files = folder.read_dir()?.flatten().map(|entry| entry.path());
     let times = files.filter_map(|file| file.metadata().and_then(|it| it.modified()).ok());
-    // The clock may have been set back.
+    // A file's time may be in the future, if the clock has been set back.
     let mut ages = times.map(|time| time.elapsed().unwrap_or_else(|ahead| ahead.duration()));
     Ok(ages.any(|age| age < period))
 }
@@ -47,7 +48,7 @@ pub(crate) fn devices(folder: &Path) -> impl FnMut() -> bool {
 
     let mut open = BTreeMap::new();
     move || {
-        // A keyboard may be plugged in at any time.
+        // Look for new devices each time, since a keyboard may be plugged in at any moment.
         for entry in folder.read_dir().into_iter().flatten().flatten() {
             if entry.file_name().as_encoded_bytes().starts_with(b"event")
                 && !open.contains_key(&entry.path())

@@ -109,7 +109,8 @@ impl Flags {
     /// On one thread, at the lowest priority. The draft model adds its own threads.
     fn run(&self) -> Result<()> {
         crate::lower_priority().context("cannot lower this process's priority")?;
-        // One for the model, and one to look up an anchor's name or write a file meanwhile.
+        // Two blocking threads: one for the model, and one to look up an anchor's name or write a
+        // file meanwhile.
         let runtime =
             runtime::Builder::new_current_thread().max_blocking_threads(2).enable_all().build();
         runtime?.block_on(self.draft())
@@ -134,7 +135,8 @@ impl Flags {
         let metrics = Metrics::new(&mut registry);
         self.joining.serve_metrics(registry).await?;
 
-        // Asking for the model takes only the join token.
+        // The vocabulary is not known yet, and is not needed: downloading the model takes only the
+        // join token.
         let asking = dialer(Fingerprint([0; 16]));
         let mut downloader = Downloader::new(asking, availability.clone(), self.cache());
         let is_following = self.model.is_none();
@@ -180,7 +182,7 @@ impl Flags {
     }
 
     fn network(&self) -> Result<Arc<dyn Network>> {
-        // Both variables are as often spelt in lower case.
+        // These variables are often spelt in lower case, so try that too.
         let url = self.proxy.clone().or_else(|| env::var("https_proxy").ok());
         let Some(url) = url.filter(|url| !url.is_empty()) else {
             #[cfg(windows)]

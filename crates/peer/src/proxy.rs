@@ -23,7 +23,8 @@ impl Proxy {
     /// Goes through `url` to all but the `exceptions`, which are written as in `NO_PROXY`.
     pub fn new(url: &str, exceptions: &str) -> Result<Self, UnusableProxy> {
         let except = |hosts| Matcher::builder().https(url).no(hosts).build_strict().ok().map(Self);
-        // A matcher also takes schemes that are not spoken here, such as SOCKS.
+        // The matcher accepts schemes that this peer does not support, such as SOCKS, so check for
+        // those.
         let route = except("").and_then(|proxy| proxy.route("anchor:1"));
         let is_http = route.is_some_and(|proxy| proxy.uri().scheme_str() == Some("http"));
         except(exceptions).filter(|_| is_http).ok_or(UnusableProxy)

@@ -15,7 +15,7 @@ use windows_sys::Win32::System::Threading::{
 };
 use windows_sys::Win32::UI::Input::KeyboardAndMouse::{GetLastInputInfo, LASTINPUTINFO};
 
-/// Gives way to every other program.
+/// Gives this process the lowest CPU priority.
 pub fn lower_priority() -> io::Result<()> {
     // SAFETY: neither call takes a pointer, and a process's handle to itself is always valid.
     let lowered = unsafe { SetPriorityClass(GetCurrentProcess(), IDLE_PRIORITY_CLASS) };

@@ -1,4 +1,5 @@
-//! A draft model on a thread of its own, behind whichever connection the dialer has found.
+//! A peer's main loop: it runs the draft model on a thread of its own, and connects it to whichever
+//! anchor the dialer has found.
 
 use std::convert::Infallible;
 use std::sync::mpsc::{self as blocking, RecvTimeoutError};
@@ -16,7 +17,8 @@ use tokio::sync::mpsc;
 use crate::connection::JOIN_TIMEOUT;
 use crate::{Availability, Connection, Dialer, Disconnect, Refused};
 
-/// A slow model may take half a minute over a long text, while every pass renews the job.
+/// The most job messages that may wait for the model. A slow model may take half a minute to
+/// prefill a long text, and the anchor renews the job after every pass.
 const QUEUED_JOBS: usize = 4096;
 const QUEUED_DRAFTS: usize = 16;
 
@@ -69,7 +71,8 @@ pub(crate) async fn work(
             dialer.stagger();
         }
         let mut connection = {
-            // The text is kept only for as long as following its stream can take.
+            // Keep the job's text only for as long as it could take to follow its stream to another
+            // anchor.
             let forget = async {
                 tokio::time::sleep(JOIN_TIMEOUT).await;
                 drafting.forget();
@@ -105,7 +108,8 @@ pub(crate) async fn work(
     }
 }
 
-/// The socket's side, which stays free to answer pings however long a step takes.
+/// Passes jobs and drafts between the socket and the model's thread. It keeps answering pings
+/// however long a step takes.
 async fn relay(
     connection: &mut Connection,
     jobs: blocking::SyncSender<Job>,
@@ -127,7 +131,7 @@ async fn relay(
     }
 }
 
-/// The model's side. Hands `drafting` back, with no job, once the connection is over.
+/// The loop on the model's thread. Returns `drafting`, with no job, once the connection is over.
 fn draft(
     mut drafting: Drafter,
     jobs: &blocking::Receiver<Job>,
@@ -137,7 +141,8 @@ fn draft(
     loop {
         match jobs.recv_timeout(rest) {
             Ok(job) => {
-                // Takes all the news before the next step, lest it extend a text that has moved on.
+                // Handle every waiting message before the next step, so that the step does not
+                // extend a text that has since grown.
                 drafting.handle(job, Instant::now());
                 rest = Duration::ZERO;
                 continue;
@@ -151,7 +156,8 @@ fn draft(
             drafting.end_step();
         }
         let now = Instant::now();
-        // A draft that would fall due during the next step goes now: it will get no longer.
+        // If a draft would fall due during the next step, send it now: that step would not finish
+        // in time to be part of it.
         let draft = drafting.poll_draft(now + (now - began));
         if draft.is_some_and(|draft| drafts.blocking_send(draft).is_err()) {
             break;

@@ -21,7 +21,7 @@ pub enum Request {
     InstallCertificates {
         /// The authority's, which lists the gateways' names.
         authority: String,
-        /// The anchors'.
+        /// The certificate and key for anchors.
         anchor: String,
         /// The certificate and key for gateways.
         gateway: String,

@@ -1,4 +1,4 @@
-//! The machine as Raft sees it.
+//! Adapts a [`Machine`](crate::Machine) to openraft's interface for state machines.
 
 use std::io;
 use std::sync::{Arc, Mutex};
@@ -17,7 +17,7 @@ use crate::{Error, IoMode, lock};
 
 pub(crate) type Raft = openraft::Raft<Types, Applier>;
 
-/// The machine, and how far along the log it is. Clones share them.
+/// The state machine, and how far along the log it has been applied. Clones share both.
 #[derive(Clone)]
 pub(crate) struct Applier {
     applied: Arc<Mutex<Applied>>,
@@ -195,8 +195,8 @@ impl RaftStateMachine<Types> for Applier {
         self.store(meta, Box::new(move |sink| sink.write_all(&snapshot))).await
     }
 
-    /// The machine itself serves as the snapshot: it is newer than the stored one, needs no disk,
-    /// and holds nothing that has been erased.
+    /// Offers the live state machine as the snapshot to send to a follower. It is newer than the
+    /// stored snapshot, needs no disk, and holds nothing that has been erased.
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
         let meta = self.meta();
         Ok(meta.last_log_id.map(|_| Snapshot { meta, snapshot: SnapshotData::Live }))

@@ -1,13 +1,14 @@
 //! Checking that the replicas' machines are in the same state.
 //!
-//! Equal logs give equal states only while `apply` is deterministic, means the same in every
-//! release, and runs on sound memory. So every blank entry is a checkpoint: each replica digests
-//! its state there, off the path of commits, and compares. One that is outvoted stops with
-//! [`Error::Diverged`], and comes back on an empty disk to copy the others' state.
+//! Equal logs give equal states only if `apply` is deterministic, means the same in every release,
+//! and runs on memory that is not faulty. So the leader logs a blank entry now and then, as a
+//! *checkpoint*. Each replica computes a digest of its state at that entry, in the background, and
+//! compares it with the others'. A replica that differs from the majority stops with
+//! [`Error::Diverged`], and comes back on an empty disk to copy their state.
 //!
 //! Two voters that differ have no majority, and either may hold the only good copy. So neither
 //! discards anything. Each stops with [`Error::Disputed`] and replays its own disk, which cures a
-//! fault in memory. If they still differ after that, they only say so.
+//! fault in memory. If they still differ after that, they log that and keep serving.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -25,7 +26,8 @@ use crate::rpc::dispatch::ask_member;
 use crate::rpc::messages::{Digest, Reply, Request};
 
 const MIN_INTERVAL: Duration = Duration::from_secs(2);
-/// Checkpoints are this many times as far apart as a digest takes, so they cost 2% of a core.
+/// The time between checkpoints, as a multiple of the time that a digest takes. Digests then cost
+/// 2% of a core.
 const INTERVAL_PER_DIGEST: u32 = 50;
 /// How long to wait for a replica that has yet to reach a checkpoint.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -44,7 +46,8 @@ pub(crate) async fn log_checkpoints(node: &Node, raft: &Raft) -> Infallible {
 
 /// Digests and compares each checkpoint, until this replica is found to differ.
 pub(crate) async fn compare(node: &Node, raft: &Raft, began_empty: bool) -> Error {
-    // If it has differed ever since it replayed its disk, doing so again would only stop service.
+    // Replaying the disk is worth trying only if this replica has agreed with the others since it
+    // last did so. Otherwise it would interrupt service and change nothing.
     let mut may_replay = began_empty;
     loop {
         let (index, encode) = node.applier.next_checkpoint().await;
@@ -61,7 +64,7 @@ pub(crate) async fn compare(node: &Node, raft: &Raft, began_empty: bool) -> Erro
         let voters = Vec::from_iter(voters.voter_ids());
         let count =
             |digests: &BTreeMap<_, _>, one| digests.values().filter(|it| **it == one).count();
-        // Agreeing with the leader is enough, and takes no more links.
+        // Ask the leader first. Agreeing with it is enough, and needs no new links.
         if leader != node.settings.id && count(&ask(node, &[leader], index).await, digest) == 1 {
             may_replay = true;
             continue;

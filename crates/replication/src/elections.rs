@@ -1,8 +1,8 @@
-//! When a follower campaigns.
+//! Decides when a follower starts an election to replace the leader.
 //!
-//! Silence may be a stall, so it is given a whole lease. A refused connection is a dead process,
-//! which there is no need to wait for. Either way a pre-vote comes first, so a follower that is
-//! mistaken disturbs no one.
+//! A silent leader may only be stalled, so it is given a whole lease. A leader whose port refuses
+//! connections is dead, and is replaced at once. Either way a pre-vote comes first, so a follower
+//! that is mistaken does not disturb the cluster.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -18,17 +18,20 @@ use crate::applier::Raft;
 use crate::node::Node;
 use crate::raft::{HEARTBEAT, LEASE, TICK};
 
-/// A firewall too can refuse a connection, and the leader's heartbeats then still arrive.
+/// A refused connection counts as a crash only once a heartbeat has been missed too, since a
+/// firewall can refuse connections while the leader's heartbeats still arrive.
 const MISSED_HEARTBEAT: Duration = HEARTBEAT.saturating_add(TICK);
 
-/// Raft's own timer would wait up to a second lease, which only slows a failover. It does retries.
+/// Starts an election as soon as the leader is known to be dead. Raft's own timer would wait up to
+/// one more lease, so it is relied on only to retry a failed election.
 pub(crate) async fn replace_dead_leaders(
     node: &Node,
     raft: &Raft,
     mut random: SmallRng,
 ) -> Infallible {
     let metrics = raft.server_metrics();
-    // On its first attempt there is no leader to wait for; the others will refuse if they have one.
+    // On the first attempt there is no leader to wait for. If the others have one, they refuse the
+    // pre-vote.
     let mut tried = None;
     _ = raft.trigger().elect(true).await;
     let mut timeout = LEASE + random.random_range(TICK..6 * TICK);
@@ -41,9 +44,11 @@ pub(crate) async fn replace_dead_leaders(
         let silence = contact.map_or(Duration::ZERO, |at: Instant| at.elapsed());
         let leader = vote.leader_id.node_id;
         if silence > MISSED_HEARTBEAT && node.connections.has_crashed(leader) {
-            // A transfer to someone else is Raft's way to end a lease early. No read relies on it.
+            // Pretend that the leader has handed over to someone else, which is openraft's only way
+            // to end a lease early. That is safe, because no read relies on the lease.
             _ = raft.handle_transfer_leader(TransferLeaderRequest::new(vote, leader, None)).await;
-            // The others learn of the crash at the same moment, and should not all campaign at once.
+            // Wait a random moment. The others learn of the crash at the same time, and should not
+            // all campaign at once.
             sleep(random.random_range(Duration::ZERO..2 * TICK)).await;
             if metrics.borrow_watched().vote == vote {
                 _ = raft.trigger().elect(true).await;

@@ -1,4 +1,4 @@
-//! What can go wrong.
+//! The errors that stop a replica.
 
 use std::io;
 
@@ -17,7 +17,7 @@ pub enum Error {
     /// Another process has the disk.
     #[error("another anchor is using this --data folder; give each anchor its own")]
     DiskInUse,
-    /// The other anchors compute differently.
+    /// The other anchors run a model with a different fingerprint.
     #[error(
         "refused by the other anchors: this one has another model fingerprint; \
          give it the same model and --corpus as they have"
@@ -34,7 +34,7 @@ pub enum Error {
     /// A replica at another address has this one's id.
     #[error("the anchor at {0} has this --id already; choose another, or remove that anchor first")]
     Taken(Address),
-    /// The cluster lets no one in.
+    /// The cluster accepts no new replicas: it is a lone anchor, or has as many as it may.
     #[error(
         "the cluster takes no more anchors: it is a lone anchor that `draftmesh init` did not set up, or is at its largest"
     )]
@@ -61,7 +61,7 @@ pub enum Error {
         /// This release's.
         expected: u32,
     },
-    /// This replica's state is not the others'. Its disk has been emptied.
+    /// This replica's state differs from the others'. Its disk has been emptied.
     #[error(
         "this anchor's copy of the ledger differed from the other anchors' at entry {index}, so it \
          takes theirs; if this recurs, check its memory and its release"
@@ -79,13 +79,14 @@ pub enum Error {
         /// Where the digests were compared.
         index: u64,
     },
-    /// An operator has forced a recovery, which Raft must not be running for.
+    /// An operator has forced a recovery. The replica must restart, since the recovery cannot be
+    /// applied while Raft is running.
     #[error("an operator has forced the ledger to resume")]
     Recovering,
     /// The disk may have had entries that a forced recovery gave up. It has been emptied.
     #[error("the ledger was forced to resume without this anchor, whose own copy is discarded")]
     Forked,
-    /// A command or a snapshot is intact, and means nothing to this machine.
+    /// A command or a snapshot passed its checksum, but this release cannot decode it.
     #[error("the ledger holds records of another release ({0}); run the release that wrote them")]
     Unreadable(String),
     /// One of Raft's own invariants broke.
@@ -94,7 +95,8 @@ pub enum Error {
 }
 
 impl Error {
-    /// Whether starting again, with the same settings and nothing kept from this run, mends it.
+    /// Whether this error is cured by starting the replica again, with the same settings and no
+    /// state kept in memory.
     pub fn needs_restart(&self) -> bool {
         self.voids_disk() || matches!(self, Self::Recovering | Self::Disputed { .. })
     }
@@ -124,7 +126,7 @@ impl From<protocol::Malformed> for Error {
 pub(crate) struct FatalError(watch::Sender<Option<Error>>);
 
 impl FatalError {
-    /// Returns the error in the form that Raft takes.
+    /// Records a fatal error, and returns it as the `io::Error` that Raft expects.
     pub(crate) fn raise(&self, error: impl Into<Error>) -> io::Error {
         let error = error.into();
         self.0.send_modify(|first| _ = first.get_or_insert_with(|| error.clone()));

@@ -1,9 +1,10 @@
-//! When a replica serves, and when a leader gives way.
+//! Decides when a replica may serve, and when a leader that cannot commit steps down.
 //!
-//! Heartbeats alone prove little: they are small, they travel on links that the leader dialled, and
-//! they wait for no disk. So every replica also pings the leader, on the link that its proposals
-//! take. A leader answers only while its entries commit, and says how far it has applied. A replica
-//! serves only while it gets such answers, and soon applies that far too.
+//! Raft's heartbeats are not enough to show that the cluster works: they are small, they use only
+//! the links that the leader dialled, and they wait for no disk. So every replica also pings the
+//! leader, on the link that its proposals use. A leader answers only while its entries are being
+//! committed, and says how many it has applied. A replica serves only while it gets such answers,
+//! and soon applies as many itself.
 
 use std::convert::Infallible;
 use std::sync::atomic::Ordering;
@@ -23,13 +24,15 @@ use crate::rpc::messages::{Reply, Request};
 use crate::{Error, Status, lock};
 
 const PING_EVERY: Duration = Duration::from_millis(100);
-/// A replica serves for this long after it last had all that the leader had.
+/// A replica stops serving this long after it was last known to be as up to date as the leader.
 const MAX_STALENESS: Duration = Duration::from_secs(1);
 /// A leader that commits none of its entries for this long has stalled.
 const MAX_STALL: Duration = Duration::from_millis(1_500);
-/// A voter that answers heartbeats, and has made no call for this long, cannot reach the leader.
+/// If a voter answers heartbeats but has made no call to the leader for this long, the leader
+/// concludes that the voter cannot dial it.
 const UNREACHED_AFTER: Duration = LEASE.saturating_mul(2);
-/// Long enough for several elections among the others.
+/// How long a leader that steps down stays silent. It is long enough for several elections among
+/// the others.
 const STEP_ASIDE_FOR: Duration = Duration::from_secs(2);
 
 /// When the present leader was last known to lead: from its quorum, or from its own messages.
@@ -43,7 +46,8 @@ fn contact(metrics: &RaftMetrics<Types>) -> Option<Instant> {
     metrics.last_quorum_acked.map(|at| at.into_inner())
 }
 
-/// Keeps the status up to date, until Raft stops. It ends service, and never begins it.
+/// Keeps the status up to date, until Raft stops. This task only ever stops the replica serving;
+/// [`resume`] starts it again.
 pub(crate) async fn watch(node: &Node, raft: &Raft) -> Error {
     let within = |limit, at: Option<Instant>| at.is_some_and(|at| at.elapsed() < limit);
     let (metrics, mut heard, mut leadership) = (raft.metrics(), None, Leadership::new());
@@ -53,7 +57,8 @@ pub(crate) async fn watch(node: &Node, raft: &Raft) -> Error {
         if let Err(fatal) = &metrics.running_state {
             return Error::Stopped(fatal.to_string());
         }
-        // Judged before the latest contact is counted, so that a pause of this process shows.
+        // Check this before counting the latest contact, so that a pause of this process is
+        // noticed.
         let unbroken = within(LEASE, heard);
         heard = heard.max(contact(&metrics));
         let lagging =
@@ -80,7 +85,7 @@ pub(crate) async fn watch(node: &Node, raft: &Raft) -> Error {
     }
 }
 
-/// A leader's view of its own usefulness.
+/// What a leader tracks in order to tell whether it should step down.
 struct Leadership {
     since: Instant,
     committed: u64,
@@ -93,7 +98,8 @@ impl Leadership {
         Self { since: Instant::now(), committed: 0, progressed: Instant::now() }
     }
 
-    /// Steps aside if the others would do better without this leader. Says whether it has stalled.
+    /// Steps down if the others would do better without this leader. Returns whether it has
+    /// stalled.
     fn review(&mut self, node: &Node, metrics: &RaftMetrics<Types>, leads: bool) -> bool {
         if !leads {
             *self = Self::new();
@@ -122,7 +128,8 @@ impl Leadership {
     }
 }
 
-/// Pings whoever leads. It never waits for the machine, or a slow follower would seem cut off.
+/// Pings the leader regularly. It never waits for the local machine to apply entries, or a slow
+/// follower would look to the leader as if it were cut off.
 pub(crate) async fn ping(node: &Node) -> Infallible {
     let mut unreached: Option<(Instant, u64)> = None;
     loop {
@@ -163,7 +170,9 @@ pub(crate) async fn resume(node: &Node) -> Infallible {
     }
 }
 
-/// An operator who sees an anchor serve may go on to stop the next, which two voters cannot survive.
+/// Whether this replica is about to get a vote that the cluster needs. It does not serve until it
+/// has it: an operator who sees it serve may stop the next anchor, and two voters cannot survive
+/// that.
 fn is_needed_as_voter(node: &Node) -> bool {
     let (members, id) = (node.applier.members(), node.settings.id);
     let stays = members.get_node(&id).is_some_and(|member| !member.leaving);

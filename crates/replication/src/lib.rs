@@ -1,11 +1,12 @@
-//! A state machine kept alike on every anchor, by openraft over redb.
+//! A state machine that is replicated on every anchor, using openraft, with its log stored in redb.
 //!
 //! A [`Replica`] applies the same commands as all the others, in the same order, to a [`Machine`]
 //! that lives in memory. It knows nothing of what the commands mean.
 //!
 //! Its parts, from the bottom up:
 //!
-//! - `storage` holds the log and the snapshots. Raft never waits for a disk; its messages do.
+//! - `storage` holds the log and the snapshots. Raft itself never waits for the disk. Its outgoing
+//!   messages are held back until the disk has what they promise.
 //! - `rpc` carries Raft's messages, proposals and snapshots between replicas.
 //! - `membership` says who votes, and when a restarted replica may vote again.
 //! - `elections` replaces a dead leader, and `health` says whether this replica may serve.

@@ -106,7 +106,8 @@ async fn run(node: Arc<Node>, disk: Arc<dyn Disk>, writer: Writer, data: Option<
 async fn take_part(node: &Node, data: Option<StoredSnapshot>) -> Result<Infallible, Error> {
     let began_empty = node.log.last().is_none();
     rejoin::prepare(node).await?;
-    // Only now, so that the machine never holds the state of another cluster's disk.
+    // Restore the snapshot only after rejoining, so that the machine never holds the state of a
+    // disk from another cluster.
     if let Some((meta, data)) = data {
         node.applier.restore(meta, data.into()).await?;
     }
@@ -137,7 +138,8 @@ async fn take_part(node: &Node, data: Option<StoredSnapshot>) -> Result<Infallib
     }
 }
 
-/// A wait that outlasts an election is logged, and again now and then.
+/// Logs what the replica is waiting for, if the wait lasts longer than an election, and repeats
+/// that now and then.
 async fn log_waits(node: &Node) -> Infallible {
     let mut awaited = node.awaited.subscribe();
     loop {
@@ -157,8 +159,9 @@ async fn found_if_asked(node: &Node) -> Infallible {
     std::future::pending().await
 }
 
-/// The waits are random, so that the replicas do not all write their snapshots at once. The first
-/// is short, since the previous run may have left one overdue.
+/// Takes snapshots periodically, which compacts the log. The waits are random, so that the replicas
+/// do not all write their snapshots at once. The first is short, since a snapshot may be overdue
+/// from the previous run.
 async fn compact(node: &Node, raft: &Raft, mut random: SmallRng) -> Infallible {
     let mut share = 0.1..0.4;
     loop {

@@ -1,4 +1,4 @@
-//! What is replicated.
+//! The [`Machine`] trait, which the replicated state implements.
 
 use std::io::{self, BufWriter, Write};
 
@@ -18,7 +18,7 @@ impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> Portable for T {}
 /// A deterministic state machine. Every replica applies the same commands in the same order.
 pub trait Machine: Send + 'static {
     /// Raised whenever the meaning of a command or a snapshot changes. A ledger keeps the version
-    /// that it was founded with, and a replica of any other refuses it.
+    /// that it was founded with, and a replica that runs another version refuses to join it.
     const VERSION: u32 = 0;
 
     /// A change to the state.
@@ -31,7 +31,8 @@ pub trait Machine: Send + 'static {
     /// Applies a committed command.
     fn apply(&mut self, command: Self::Command) -> Self::Outcome;
 
-    /// The present state. Commands wait for this, so it must be cheap; it is encoded elsewhere.
+    /// The present state. No command is applied while this runs, so it must be cheap. The result is
+    /// encoded on another thread.
     fn snapshot(&self) -> Self::Snapshot;
 
     /// Replaces the whole state with a later one.
@@ -41,7 +42,8 @@ pub trait Machine: Send + 'static {
 /// Writes out a snapshot that was taken earlier, so that its bytes are never all in memory.
 pub(crate) type Encoder = Box<dyn FnOnce(&mut dyn Write) -> io::Result<()> + Send>;
 
-/// A machine seen as bytes, which is all that the rest of this crate needs to know of it.
+/// A [`Machine`] whose commands and snapshots are plain bytes, so that the rest of this crate need
+/// not be generic.
 pub(crate) trait ErasedMachine: Send {
     fn version(&self) -> u32;
     fn apply(&mut self, command: &[u8]) -> Result<Bytes, Malformed>;

@@ -1,7 +1,7 @@
 //! Who belongs to the cluster, who votes, and how a replica takes part again after a restart.
 //!
-//! `policy` says who should vote, and `controller` has the leader bring that about. `rejoin` is what
-//! Raft lacks: the rule by which a replica that cannot trust its disk may vote again. `bootstrap`
+//! `policy` says who should vote, and `controller` has the leader bring that about. `rejoin` adds a
+//! rule that Raft lacks, by which a replica that cannot trust its disk may vote again. `bootstrap`
 //! begins a ledger.
 
 pub(crate) mod bootstrap;

@@ -47,19 +47,19 @@ pub(crate) struct Node {
     pub(crate) status: watch::Sender<Status>,
     /// The latest time as of which this replica is known to have all that the leader had applied.
     pub(crate) confirmed: Mutex<Option<TokioInstant>>,
-    /// Whether this replica leads and cannot commit.
+    /// Whether this replica is the leader and has been unable to commit.
     pub(crate) stalled: AtomicBool,
     pub(crate) awaited: watch::Sender<Option<Awaited>>,
     pub(crate) crashed: watch::Sender<BTreeSet<AnchorId>>,
     pub(crate) checkpoint: watch::Sender<Option<Checkpoint>>,
     /// The membership as of the last entry in the log. Until Raft runs, as the others report it.
     pub(crate) members: watch::Sender<Membership<AnchorId, Member>>,
-    /// The same, for other crates.
+    /// The same membership, in the form that other crates use.
     pub(crate) listings: watch::Sender<BTreeMap<AnchorId, Listing>>,
     pub(crate) metrics: Metrics,
     /// Any part raises this to stop the replica.
     pub(crate) fatal: FatalError,
-    /// The same error, once the replica has stopped and has done with its disk.
+    /// The same error, set once the replica has stopped and has released its disk.
     pub(crate) failure: FatalError,
     pub(crate) stop: CancellationToken,
     pub(crate) applier: Applier,
@@ -78,7 +78,8 @@ impl Node {
         }
     }
 
-    /// Waits for this replica to reach a checkpoint. None if it has passed it.
+    /// This replica's digest at a checkpoint, once it has got there. `None` if it has already moved
+    /// on to a later one.
     pub(crate) async fn digest_at(&self, index: u64) -> Option<Digest> {
         let mut latest = self.checkpoint.subscribe();
         let reached = latest.wait_for(|latest| latest.is_some_and(|it| it.index >= index));
@@ -125,7 +126,8 @@ impl Node {
         _ = timeout(TRANSFER_TIMEOUT, self.status.subscribe().wait_for(succeeded)).await;
     }
 
-    /// Of the other voters that still answer, the one with the most entries that is not leaving.
+    /// The best voter to hand the leadership to: of those that answer and are not leaving, the one
+    /// with the most entries.
     fn successor(&self) -> Option<AnchorId> {
         let metrics = self.raft.get()?.metrics().borrow_watched().clone();
         let (matched, heard) = metrics.replication.zip(metrics.heartbeat)?;

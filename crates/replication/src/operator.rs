@@ -30,16 +30,16 @@ pub enum Refusal {
     /// One anchor would have no standby.
     #[error("a cluster needs at least two anchors; give the addresses of three")]
     TooFew,
-    /// The anchor has been told which cluster it belongs to.
+    /// The anchor already has a `cluster-id` file, so its cluster has been founded.
     #[error(
         "{0} belongs to cluster {1}, which has been founded already; to start afresh, delete \
          cluster-id from every secrets folder and restart every node"
     )]
     Founded(AnchorId, ClusterId),
-    /// There is nothing to recover from.
+    /// No anchor that answers has a ledger to recover from.
     #[error("no anchor that answers has a ledger; to start afresh, run `draftmesh anchors found`")]
     NoLedger,
-    /// There is nothing to recover.
+    /// An anchor is serving, so no recovery is needed.
     #[error("{0} is serving, so the cluster has a quorum; use `draftmesh anchors remove` instead")]
     Serving(AnchorId),
     /// The anchors have a ledger, and none serves yet.
@@ -47,8 +47,9 @@ pub enum Refusal {
     NotServing,
 }
 
-/// Founds a cluster of the anchors at `addresses` and all those that they were told of, unless they
-/// have one. Returns once it serves, or with the last obstacle after `wait`.
+/// Founds a cluster of the anchors at `addresses` and all those in their settings, unless they
+/// already have a ledger. Returns once the cluster serves. After `wait`, fails with the last reason
+/// why it could not.
 pub async fn found(
     links: &Links,
     addresses: &[Address],
@@ -85,8 +86,9 @@ async fn try_to_found(links: &Links, addresses: &[Address]) -> Result<ClusterId,
     }
     let members = founders(&anchors);
     require(members.voter_ids(), &answers)?;
-    // Always the same one, so that two operators at once found one cluster. An anchor with an odd
-    // model will be refused, and must not be the only one that has the first entry.
+    // Choose the founding anchor by a fixed rule, so that two operators who run this at once found
+    // one cluster. Avoid an anchor whose model differs from most others': it will be refused, and
+    // must not be the only one that has the first entry.
     let alike = |report: &Report| reports().filter(|other| other.model == report.model).count();
     let founder =
         answers.iter().max_by_key(|it| (alike(&it.report), std::cmp::Reverse(it.report.id)));
@@ -111,12 +113,13 @@ pub struct Recovery {
     ledger: LedgerId,
 }
 
-/// Looks at the anchors that answer, and changes nothing.
+/// Works out what a forced recovery would do, from the anchors that answer. Changes nothing.
 pub async fn plan_recovery(links: &Links, addresses: &[Address]) -> Result<Recovery, Refusal> {
     plan(&ask_everyone(links, addresses).await?).map(|(recovery, _)| recovery)
 }
 
-/// Carries out a plan, and returns once the cluster serves, or with the last obstacle after `wait`.
+/// Carries out a plan, and returns once the cluster serves. After `wait`, fails with the last
+/// reason why it could not.
 pub async fn recover(
     links: &Links,
     addresses: &[Address],
@@ -140,7 +143,8 @@ async fn try_to_recover(
 ) -> Result<(), Refusal> {
     let answers = ask_everyone(links, addresses).await?;
     let (now, source) = plan(&answers)?;
-    // The operator has agreed to the loss of the missing, and of no one else.
+    // Every planned survivor must still answer. The operator has agreed to lose only the anchors
+    // that were missing.
     require(agreed.survivors.iter().copied(), &answers)?;
     if now.ledger == agreed.ledger {
         let ballots = answers.iter().filter_map(|answer| answer.report.summary.ballot);
@@ -190,7 +194,8 @@ struct Answer {
     report: Report,
 }
 
-/// Asks at `addresses`, and then at those of every anchor that an answer names. One answer each.
+/// Asks for a report at `addresses`, and then from every anchor that an answer names. Returns one
+/// answer for each anchor.
 async fn ask_everyone(links: &Links, addresses: &[Address]) -> Result<Vec<Answer>, Refusal> {
     let (mut answers, mut asked) = (Vec::<Answer>::new(), BTreeSet::new());
     let mut silence = Refusal::TooFew;
@@ -221,7 +226,8 @@ fn require(needed: impl Iterator<Item = AnchorId>, answers: &[Answer]) -> Result
     if missing.is_empty() { Ok(()) } else { Err(Refusal::Missing(missing)) }
 }
 
-/// Whether it arrived shows in the next answers.
+/// Sends an anchor the order to begin a ledger. The caller learns whether it arrived from that
+/// anchor's next report.
 async fn order(links: &Links, to: &Answer, term: u64, members: Membership<AnchorId, Member>) {
     let (boot_id, parent) = (to.report.boot_id, to.report.summary.ledger());
     let order = Bootstrap { boot_id, parent, term, members };

@@ -13,11 +13,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::membership::policy::Member;
 
-/// How long a follower stays loyal to a silent leader, and a leader goes on without a quorum. It
-/// is the longest stall that causes no election.
+/// How long a follower waits for a silent leader, and how long a leader goes on without hearing
+/// from a quorum. A stall that is shorter than this causes no election.
 pub(crate) const LEASE: Duration = Duration::from_millis(300);
 pub(crate) const HEARTBEAT: Duration = Duration::from_millis(30);
-/// How often a lease is looked at, since nothing announces its end.
+/// How often leases are checked, since no event announces that one has run out.
 pub(crate) const TICK: Duration = Duration::from_millis(10);
 /// A replica further behind than this many entries is catching up, not following.
 pub(crate) const MAX_LAG: u64 = 2_000;
@@ -35,7 +35,8 @@ pub(crate) type Members = alias::StoredMembershipOf<Types>;
 pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 pub(crate) type Snapshot = alias::SnapshotOf<Types, SnapshotData>;
 pub(crate) type Vote = alias::VoteOf<Types>;
-/// A term and a candidate in it. Ballots are totally ordered, and a replica's only rises.
+/// A Raft term and the candidate voted for in it. Ballots are totally ordered, and a replica's
+/// ballot never goes down.
 pub(crate) type Ballot = alias::LeaderIdOf<Types>;
 
 /// An encoded command. It prints as its length, since logs must hold no text.
@@ -56,7 +57,7 @@ impl fmt::Debug for Command {
 
 /// The data of a snapshot, as it passes through Raft.
 pub(crate) enum SnapshotData {
-    /// To be taken from the machine, if and when someone is there to receive it.
+    /// The snapshot is to be taken from the live machine, once a follower is ready to receive it.
     Live,
     /// Sent by the leader.
     Received(Bytes),
@@ -85,9 +86,11 @@ pub(crate) fn config() -> Arc<Config> {
         // A follower may come back with less than it acknowledged; `rejoin` makes that safe.
         allow_log_reversion: Some(true),
         backoff: Some("10ms 20ms 40ms ...100ms".into()),
-        // Snapshots are taken by the clock. This bounds the log when commands come very fast.
+        // Snapshots are normally taken on a timer. This limit bounds the log when commands come
+        // very fast.
         snapshot_policy: SnapshotPolicy::LogsSinceLast(100_000),
-        // Old entries hold what the machine has since erased, and must not reach another disk.
+        // Keep no entries from before a snapshot. They hold text that has since been erased, which
+        // must not be sent to another replica's disk.
         max_in_snapshot_log_to_keep: 0,
         install_snapshot_timeout: 600_000,
         ..Config::default()

@@ -18,7 +18,8 @@ use crate::rpc::messages::{Reply, Request};
 use crate::rpc::server;
 use crate::{Disk, Error, Listing, Machine, Settings, Status, Unavailable, lifecycle};
 
-/// A longer command might be logged and then fit no message, which would stop all replication.
+/// The longest command. A longer one might be logged and then not fit in any message, which would
+/// stop all replication.
 const MAX_COMMAND_BYTES: usize = MAX_MESSAGE_BYTES / 2;
 
 /// A running replica of a machine. It stops when the last clone is dropped.
@@ -74,12 +75,12 @@ impl<M: Machine> Replica<M> {
         through_leader(&self.node, Request::ReadIndex).await.map(drop)
     }
 
-    /// Follows this replica's status.
+    /// Watches this replica's status.
     pub fn status(&self) -> watch::Receiver<Status> {
         self.node.status.subscribe()
     }
 
-    /// Follows what keeps this replica from serving, if anything does.
+    /// Watches what this replica is waiting for, if it cannot serve yet.
     pub fn awaited(&self) -> watch::Receiver<Option<Awaited>> {
         self.node.awaited.subscribe()
     }
@@ -89,8 +90,9 @@ impl<M: Machine> Replica<M> {
         self.node.log.ledger()
     }
 
-    /// Follows the replicas whose process is dead: their port refuses connections. Silence, which
-    /// may be a stall, never puts one here. The leader knows of all; a follower, of its leader.
+    /// Watches the set of replicas whose process is dead, as shown by their ports refusing
+    /// connections. A replica that is merely silent is not included, since it may only be stalled.
+    /// The leader knows this of every replica, and a follower only of its leader.
     pub fn crashed(&self) -> watch::Receiver<BTreeSet<AnchorId>> {
         self.node.crashed.subscribe()
     }
@@ -100,15 +102,15 @@ impl<M: Machine> Replica<M> {
         self.node.transfer_leadership().await;
     }
 
-    /// Follows the cluster's membership.
+    /// Watches the cluster's membership.
     pub fn listings(&self) -> watch::Receiver<BTreeMap<AnchorId, Listing>> {
         self.node.listings.subscribe()
     }
 
     /// Asks for a replica, alive or dead, to be removed; `false` if too few would be left.
     ///
-    /// The leader first gives its vote to another. It then drops out of the listings, and fails
-    /// with [`Error::Removed`].
+    /// The leader first gives its vote to another. The replica then drops out of the listings, and
+    /// fails with [`Error::Removed`].
     pub async fn remove(&self, id: AnchorId) -> Result<bool, Unavailable> {
         let leader = self.node.status.borrow().leader.ok_or(Unavailable)?;
         match ask_member(&self.node, leader, Request::Remove(id)).await {

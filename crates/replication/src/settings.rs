@@ -19,15 +19,17 @@ pub struct Settings {
     pub join: Vec<Address>,
     /// The cluster that this replica belongs to, if it has been told. It will be part of no other.
     pub cluster: Option<ClusterId>,
-    /// Plays the operator, and calls [`found`](crate::operator::found). For a test's first start.
+    /// Founds the cluster with no operator, by calling [`found`](crate::operator::found). It is
+    /// meant for a test's first start.
     pub found: bool,
     /// The disk is never an old copy, so after a restart any majority of the voters may resume.
     pub trust_disk: bool,
     /// A voter that is silent for this long loses its vote, until it has caught up again.
     pub replace_after: Duration,
-    /// Replicas serve together only if they agree on this.
+    /// The fingerprint of this anchor's model. Replicas serve together only if theirs are equal.
     pub model: Fingerprint,
-    /// What the machine has dropped is gone from the disk within twice this time.
+    /// How often the log is compacted. Data that the machine has dropped is gone from the disk
+    /// within twice this time.
     pub compact_every: Duration,
     /// The log is also compacted whenever it has grown by this much, since it is held in memory.
     pub compact_after_bytes: usize,

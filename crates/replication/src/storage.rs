@@ -2,7 +2,7 @@
 //!
 //! The log's file names the snapshot that it follows, so the rename of one file moves the disk from
 //! one consistent state to the next. Every snapshot starts a fresh log file, and the old files are
-//! deleted: that is how erased data leaves free pages too.
+//! deleted: that way erased data does not linger in a database's free pages.
 
 pub(crate) mod disk;
 mod log;
@@ -97,7 +97,8 @@ fn start_afresh(disk: &dyn Disk) -> io::Result<Found> {
     Ok((file, Contents::default(), None))
 }
 
-/// Leaves the log, its snapshot, and whatever an operator has put beside them.
+/// Deletes this crate's files except the log and its snapshot. Files that an operator has put in
+/// the folder are left alone.
 fn remove_all_but(snapshot: Option<&SnapshotFile>, disk: &dyn Disk) -> io::Result<()> {
     let kept = snapshot.map(SnapshotFile::name);
     for name in disk.list()? {
@@ -154,7 +155,8 @@ mod tests {
     use super::*;
     use crate::MemoryDisk;
 
-    /// A writer, a second into a commit in which each use of the disk takes `delay`.
+    /// Starts a writer, and returns when it is one second into a commit in which each use of the
+    /// disk takes `delay`.
     async fn in_mid_write(delay: Duration) -> JoinHandle<Error> {
         let disk = MemoryDisk::new();
         let Recovered { log, writer, .. } = recover(Arc::new(disk.clone())).await.unwrap();

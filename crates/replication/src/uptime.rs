@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 
-/// Gives `work` this many seconds. They pass one at a time, so an hour in which the process was
-/// stopped counts as one of them, and a pause is never mistaken for a failure.
+/// Runs `work` with a timeout of this many seconds. The seconds are counted one at a time, so an
+/// hour in which the process was stopped counts as one second, and a pause is never mistaken for a
+/// failure.
 pub async fn within_uptime<T>(seconds: u64, work: impl Future<Output = T>) -> Option<T> {
     let running_out = async {
         for _ in 0..seconds {

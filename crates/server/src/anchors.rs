@@ -14,7 +14,8 @@ use secrets::{Folder, Role};
 use tokio::time::{Instant, sleep};
 
 const BETWEEN_QUESTIONS: Duration = Duration::from_millis(100);
-/// Several elections' worth.
+/// How long the anchors may fail to answer before the command gives up. It covers several
+/// elections.
 const LONGEST_SILENCE: Duration = Duration::from_secs(10);
 
 /// The flags of `draftmesh anchors`.
@@ -54,7 +55,7 @@ enum Verb {
     },
 }
 
-/// Repeats the order until it has taken full effect, and prints the roll.
+/// Repeats the order until it has taken full effect, and prints the list of anchors.
 pub(crate) async fn run(flags: Flags) -> Result<()> {
     let anchors = &crate::maintenance::known_anchors(&flags.anchors, &flags.secrets)?;
     let secrets = Folder::at(&flags.secrets);
@@ -95,7 +96,8 @@ fn is_done(order: AdminRequest, roll: &[AnchorInfo]) -> bool {
 
 struct Caller {
     links: Links,
-    /// Grows with every roll, since the anchor that was given may be the one that leaves.
+    /// The addresses to try. Those in each answer are added, since the anchor that the operator
+    /// named may be the one that is leaving.
     anchors: Vec<Address>,
 }
 

@@ -152,7 +152,8 @@ fn check_models(
     findings: &mut Findings,
 ) {
     const COPY: &str = "copy it again from another server";
-    // A running anchor has tested its model, and there may be no memory for a second copy.
+    // Do not load the model if this server's anchor is running: the anchor has already tested it,
+    // and there may be no memory for a second copy.
     let loaded = match (running, &flags.choice.model) {
         (Some(_), Some(path)) if !path.is_file() => {
             Err(anyhow::anyhow!("{} is gone", path.display()))

@@ -1,4 +1,5 @@
-//! `draftmesh generate`: the oracle. One token at a time, with no batch, no peers and no cost.
+//! `draftmesh generate`: the reference that every cluster's replies must match. It generates one
+//! token at a time, with no batch, no peers and no simulated cost.
 
 use std::io::{self, BufRead, Write};
 

@@ -90,7 +90,7 @@ pub fn main() -> ExitCode {
         Command::DraftModel(flags) => Runtime::new()?.block_on(models::change_draft(flags)),
         Command::Generate(flags) => generate::run(flags),
         Command::Peer(_) => {
-            // That program has no subcommands.
+            // `draftmesh-peer` has no subcommands, so leave out the word `peer`.
             let mut arguments: Vec<_> = std::env::args_os().skip(1).collect();
             arguments.remove(arguments.iter().position(|word| word == "peer").unwrap_or(0));
             exec("draftmesh-peer", arguments)

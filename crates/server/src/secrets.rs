@@ -12,10 +12,11 @@ use protocol::Privacy;
 use secrets::{Folder, Grant, KeyLimits, Kind};
 use tokio::time::{Instant, sleep};
 
-/// Enough for one busy application, and an eighth of a gateway's connections.
+/// The default `--at-once`. It is enough for one busy application, and is an eighth of a gateway's
+/// connections.
 const AT_ONCE: u32 = 1024;
 const PER_MINUTE: u32 = 12_000;
-/// Several elections' worth.
+/// How long the command waits for a node to commit its change. It covers several elections.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The flags of `draftmesh secrets`.
@@ -99,7 +100,7 @@ pub(crate) async fn run(Flags { action }: Flags) -> Result<()> {
         Action::Add { dir, new } => {
             let (folder, (name, kind, limits)) = (Folder::at(dir), new.parts());
             println!("{}", folder.add(&name, kind, limits)?);
-            // The key exists either way, so this is no failure.
+            // Not an error: the key is in the folder, and a node will commit it later.
             if !until_committed(&folder).await? {
                 eprintln!("It works once a serving anchor or a gateway has read this folder.");
             }

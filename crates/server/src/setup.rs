@@ -131,7 +131,8 @@ pub(crate) async fn init(flags: Init) -> Result<()> {
 }
 
 impl Init {
-    /// Before anything is written, since a bad model would otherwise show only in the services' logs.
+    /// Checks the models before anything is written, since a bad model would otherwise show only in
+    /// the services' logs.
     fn check(&self) -> Result<()> {
         let mut names = self.servers.clone();
         names.sort();

@@ -21,7 +21,8 @@ const LONG_BYTES: usize = 32 << 10;
 /// each request in a flood of costly schemas has its answer within 2 s, even if a busy machine makes
 /// that trial take twice as long.
 const FULL_TRIAL_WAIT: Duration = Duration::from_millis(250);
-/// Keeps an answer well within what a link carries.
+/// The longest text that `/detokenize` returns, which keeps the answer well within a link's largest
+/// message.
 const MAX_DECODED_BYTES: usize = 2 << 20;
 
 /// Where chats are tokenized.
@@ -110,7 +111,7 @@ impl RequestTokenizer {
                 (opening.clone(), request.clone(), self.tokenizer.clone());
             self.perform(move || Ok(trial.run(&opening.chat, &request, &*tokenizer)))
         };
-        // Unlike `BUSY`, this is not retried on another anchor.
+        // Refuse with `Full`, which unlike `BUSY` is not retried on another anchor.
         let full = || Err(Refusal::Full { retry_after: Duration::from_secs(1) });
         let (account, arrived, mut queued) = (opening.account, Instant::now(), Duration::ZERO);
         let quick = self.quick_trials.run(account.group(), async {

@@ -24,7 +24,8 @@ pub(crate) const LARGEST_SHARE: usize =
 /// mostly cached.
 const TRAFFIC_BYTES_PER_S: f64 = (16 << 20) as f64;
 const TRAFFIC_BURST: Duration = Duration::from_secs(2);
-/// Smaller messages are bounded by the rate of requests alone, so no large one ever holds them up.
+/// Messages up to this size do not count towards an account's traffic, so they never wait because
+/// of its large ones. The limit on the rate of requests is enough to bound them.
 pub(super) const UNMETERED_TRAFFIC_BYTES: usize = 32 << 10;
 
 /// Text is held four times: as the body, as JSON values, as a chat, and on its way to an anchor.

@@ -60,7 +60,8 @@ fn add_system_prompt(chat: &mut Chat, prompt: &str) -> Result<(), ApiError> {
     Ok(())
 }
 
-/// Starts or finds a stream. An error names the field at fault as the client did, by `names`.
+/// Starts or finds a stream. `names` lets an error name the field at fault as the client's API
+/// spells it.
 /// A `turn` is kept until the ledger has answered, even if the client hangs up.
 pub(super) async fn open(
     gateway: &Gateway,

@@ -30,7 +30,8 @@ pub(super) struct AnchorConnection {
     pub(super) status: Option<Status>,
     /// The chat page's settings, as its anchor has them.
     pub(super) page: Arc<Page>,
-    /// Its anchor has been removed from the cluster, whatever it says itself.
+    /// Other anchors say that this one has been removed from the cluster. That holds even if it
+    /// says that it is serving.
     pub(super) is_removed: bool,
 }
 

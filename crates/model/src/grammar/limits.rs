@@ -12,7 +12,8 @@ use super::trial::TRIAL_MASKS;
 /// The worker processes that serve running replies.
 pub(super) const WORKERS: usize = 8;
 
-/// Building a worker's token trie. The vocabulary comes from the model file, whose size bounds it.
+/// The limits for building a worker's token trie. They are generous, since the vocabulary comes
+/// from the operator's model file, whose size bounds it.
 pub(super) const SETUP: Limits = Limits { cpu_time: Duration::from_secs(60), heap_bytes: 1 << 30 };
 
 #[derive(Clone, Copy)]
@@ -31,8 +32,8 @@ impl GrammarLimits {
         }
     }
 
-    /// Enough to compile and try nearly every real schema. An account whose running reply takes
-    /// longer over one call is kept apart from other accounts.
+    /// Enough time to compile and try nearly every real schema. If one call for a running reply
+    /// takes longer, that reply's account is moved away from other accounts' workers.
     pub(super) fn ordinary_time(self) -> Duration {
         Duration::from_millis(10) + self.mask_time * TRIAL_MASKS
     }
@@ -52,12 +53,14 @@ impl GrammarLimits {
         2 * self.full_trial().cpu_time
     }
 
-    /// A running reply's time is a token bucket. Each mask or token adds this much to it.
+    /// A running reply's CPU time is limited by a token bucket. Each mask or token adds this much
+    /// time to the bucket.
     pub(super) fn step_time(self) -> Duration {
         10 * self.mask_time
     }
 
-    /// What that bucket holds, which is also the longest that one reply can occupy its worker.
+    /// The size of that bucket, which is also the longest that one reply can occupy its worker at a
+    /// time.
     pub(super) fn burst_time(self) -> Duration {
         Duration::from_millis(100) + 64 * self.mask_time
     }

@@ -11,13 +11,13 @@ use super::Tenant;
 use super::limits::{GrammarLimits, WORKERS};
 use super::session::Session;
 
-/// For replies that may share none of the other workers.
+/// The worker that is reserved for replies that may not share any of the others.
 pub(super) const QUARANTINE: usize = WORKERS - 1;
 const REMEMBERED_SUSPECTS: usize = 1024;
 /// Replies with the same grammar are spread over more workers once this many share one.
 const CROWD: usize = 16;
 
-/// The most recent first.
+/// The accounts whose grammars have been costly, the most recent first.
 #[derive(Default)]
 pub(super) struct Suspects(VecDeque<Tenant>);
 
@@ -29,11 +29,12 @@ impl Suspects {
     }
 }
 
-/// One worker, as a reply that needs a place sees it.
+/// Who is using one worker, in relation to the reply that is being placed.
 #[derive(Clone, Copy, Default)]
 struct Occupants {
     replies: usize,
-    /// Those of the reply's group, those of its own account, and those that also have its grammar.
+    /// How many of its replies are of the same group, how many of the same account, and how many
+    /// also have the same grammar.
     of_group: usize,
     own: usize,
     same_grammar: usize,
@@ -52,7 +53,8 @@ pub(super) fn choose<'a>(
     for other in sessions {
         let Some(worker) = other.worker.and_then(|at| workers.get_mut(at)) else { continue };
         let is_own = other.tenant == reply.tenant;
-        // A suspect never shares these workers, so the first occupant speaks for all.
+        // A suspect never shares one of these workers with another account, so checking the first
+        // occupant is enough.
         worker.has_suspect |= worker.replies == 0 && suspects.0.contains(&other.tenant);
         worker.replies += 1;
         worker.of_group += usize::from(other.tenant.group == reply.tenant.group);
@@ -69,7 +71,8 @@ pub(super) fn choose<'a>(
     // A group may hold as many workers as it leaves idle: about half of them, if it is alone.
     let may_take_more = count(|it| it.of_group > 0) < count(|it| it.replies == 0);
     let may_share = |it: &Occupants| !it.has_suspect && !suspects.0.contains(&reply.tenant);
-    // Otherwise a group could reach every worker in turn, by sending one new account after another.
+    // Confine a group to its own workers once it has a suspect. Otherwise it could disturb every
+    // worker in turn, by sending one new account after another.
     let is_confined = reply.tenant.group != reply.tenant.account && count(|it| it.of_group > 0) > 0;
     let can_gather = |it: &Occupants| (1..CROWD).contains(&it.replies) && has_room(it);
     emptiest(&|it| it.same_grammar == it.replies && can_gather(it))

@@ -13,8 +13,9 @@ use super::session::{Call, Session, SessionId};
 
 /// A worker's replies fail once it could not be started this many times in a row.
 const START_ATTEMPTS: u32 = 50;
-/// A full worker drops its largest reply. That counts against the reply only if it has quickly come
-/// to hold more than this share of the worker's memory. Otherwise the worker was just crowded.
+/// A worker that is out of memory drops its largest reply's state. That counts as the reply
+/// exceeding a limit only if it has quickly grown past the worker's memory divided by this.
+/// Otherwise the worker was just crowded.
 const LARGE_SHARE: usize = 8;
 
 pub(super) struct Queues {
@@ -28,8 +29,9 @@ pub(super) struct Queues {
     last_id: u64,
 }
 
-/// Self-clocked fair queueing: a session's turn comes at the worker's clock plus the cost of its
-/// last call, so cheap replies go before costly ones and none starves.
+/// One worker's queue, which uses self-clocked fair queueing. A session's turn comes at the
+/// worker's clock plus the cost of its last call, so cheap replies go before costly ones and none
+/// starves.
 #[derive(Default)]
 pub(super) struct Queue {
     /// The CPU time that the worker has used.
@@ -37,9 +39,9 @@ pub(super) struct Queue {
     turns: BTreeMap<SessionId, Duration>,
     /// Cursors that are no longer needed, which hold text and memory until they are closed.
     to_close: Vec<CursorId>,
-    /// What all its cursors hold.
+    /// The memory that all its cursors hold.
     heap_bytes: usize,
-    /// Calls in a row for which there was no process.
+    /// How many calls in a row have failed because the process could not be started.
     failed_starts: u32,
     pub(super) has_thread: bool,
 }
@@ -83,7 +85,7 @@ impl Queues {
         self.sessions.iter().filter(move |(_, session)| session.worker == Some(worker))
     }
 
-    /// Gives a session that has questions a worker and a turn, unless it has them.
+    /// Queues a session that has unanswered questions, and assigns it a worker if it has none.
     pub(super) fn enqueue(&mut self, id: SessionId) {
         let session = &self.sessions[&id];
         if session.has_questions() {
@@ -170,7 +172,7 @@ impl Queues {
         }
     }
 
-    /// A worker's process has ended, and every cursor with it.
+    /// Handles the end of a worker's process, which loses all its cursors.
     fn lose_process(&mut self, worker: usize) {
         let queue = &mut self.of_workers[worker];
         (queue.heap_bytes, queue.to_close) = Default::default();
@@ -187,7 +189,8 @@ impl Queues {
         let size = |(&id, it): (&SessionId, &Session)| (it.heap_bytes(), it.has_questions(), id);
         let sizes: Vec<_> = self.sessions_of(worker).map(size).filter(|it| it.0 > 0).collect();
         let large = sizes.iter().max().filter(|it| it.0 > self.limits.worker_bytes() / LARGE_SHARE);
-        // Among ordinary replies, one that waits for an answer is spared, or it might never get it.
+        // Among ordinary replies, prefer to drop one that is not waiting for an answer. A waiting
+        // one could be dropped again and again, and never get it.
         let ordinary = || sizes.iter().max_by_key(|&&(bytes, is_busy, _)| (!is_busy, bytes));
         let Some(&(_, _, id)) = large.or_else(ordinary) else { return };
         if large.is_some() && !self.session(id).may_rebuild() {
@@ -203,7 +206,7 @@ impl Queues {
         self.has_moved_replies = true;
     }
 
-    /// For a session that has passed a limit.
+    /// Handles a session that has exceeded a limit.
     fn demote(&mut self, id: SessionId) {
         self.session(id).demote();
         self.unplace(id);

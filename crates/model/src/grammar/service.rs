@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::trial::TRIAL_MASKS;
 use crate::{Token, Vocabulary, noise};
 
-/// No pass or draft takes more forced tokens than this at once.
+/// The most forced tokens that are computed at once. No pass or draft could use more.
 const MAX_FORCED_TOKENS: usize = 64;
 /// Applications send the same few schemas again and again, so a worker keeps its latest compiled
 /// grammars: at most this many, and this much in all. Replies that copy one share most of its memory.
@@ -53,9 +53,10 @@ pub enum Request {
 #[derive(Serialize, Deserialize)]
 pub enum Response {
     Done,
-    /// To `Try`.
+    /// The answer to `Try`, if the grammar is unsupported.
     Unsupported(Unsupported),
-    /// To `Advance`. `None` for a path that breaks the grammar, or one of llguidance's own limits.
+    /// The answer to `Advance`: what may follow each path. `None` for a path that breaks the
+    /// grammar, or exceeds one of llguidance's own limits.
     Answers(Vec<Option<Next>>),
 }
 
@@ -82,7 +83,7 @@ struct Compiled {
     heap_bytes: isize,
 }
 
-/// A place in a grammar.
+/// One reply's state in a compiled grammar.
 #[derive(Clone)]
 struct Cursor {
     matcher: Matcher,
@@ -120,7 +121,7 @@ impl Spellings {
 
 impl sandbox::Service for GrammarService {
     const NAME: &str = "grammar";
-    /// Compiling recurses at every `$ref`.
+    /// A large stack, since compiling recurses at every `$ref`.
     const STACK_BYTES: usize = 8 << 20;
     type Setup = Spellings;
     type Request = Request;
@@ -132,11 +133,12 @@ impl sandbox::Service for GrammarService {
         let mut factory =
             ParserFactory::new_simple(&environment).expect("the default slices are valid");
         *factory.quiet().limits_mut() = ParserLimits {
-            // These two count work that depends on which masks were computed earlier, and so on
-            // peers' drafts. The sandbox's limits take their place.
+            // Turn off these two limits. The work that they count depends on which masks were
+            // computed earlier, and so on peers' drafts, which must not affect a reply. The
+            // sandbox's limits take their place.
             step_lexer_fuel: u64::from(u32::MAX),
             max_lexer_states: u32::MAX as usize,
-            // They would quote the reply.
+            // Verbose errors would quote the reply's text, which must not reach a log.
             verbose_errors: false,
             ..ParserLimits::default()
         };
@@ -178,7 +180,7 @@ impl sandbox::Service for GrammarService {
 }
 
 impl GrammarService {
-    /// The matcher keeps any error, from this step or a later one.
+    /// Compiles a grammar. Any error, now or in a later step, is kept in the matcher.
     fn compile(&self, source: &str) -> Matcher {
         Matcher::new(self.factory.create_parser(TopLevelGrammar::from_lark(source.into())))
     }
@@ -243,7 +245,8 @@ impl GrammarService {
     /// Compiles a grammar and follows it at random, twice. Returns llguidance's error, if it has one.
     fn try_out(&self, source: &str) -> Option<String> {
         let (start, trie) = (self.compile(source), self.factory.tok_env().tok_trie());
-        // Single bytes soon close a string and reach what follows it. Long tokens exercise patterns.
+        // Walk once by single bytes, which soon closes a string and reaches what follows it, and
+        // once by long tokens, which exercises patterns.
         [true, false].into_iter().find_map(|by_bytes| {
             let mut cursor = Cursor { matcher: start.clone(), has_ended: false };
             for step in 0..u64::from(TRIAL_MASKS / 2) {

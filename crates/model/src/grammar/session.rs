@@ -1,4 +1,5 @@
-//! One reply's dealings with its worker: its questions, the answers so far, and what they have cost.
+//! One reply's exchange with its grammar worker: the masks that it has asked for, the answers so
+//! far, and what they have cost.
 //!
 //! A session holds the grammar and the whole reply, so the worker's state is only a cache. If that
 //! is lost, the session compiles the grammar again and replays the reply.
@@ -30,16 +31,16 @@ pub(super) struct Session {
     /// Whether whoever asks a question blocks until it is answered.
     pub(super) waits: bool,
     pub(super) source: Arc<str>,
-    /// Chosen at the first question.
+    /// The worker that serves it, which is chosen at the first question.
     pub(super) worker: Option<usize>,
     /// Its state in that worker, if it has any.
     pub(super) cursor: Option<CursorState>,
-    /// The rest of a forced run, as an earlier answer gave it.
+    /// The remaining tokens that the grammar forces, as an earlier answer listed them.
     pub(super) forced: Vec<Token>,
     /// The CPU time of its last call, as an estimate of the next.
     pub(super) last_cost: Duration,
     reply: Vec<Token>,
-    /// By the path that follows the reply.
+    /// The answers so far, each under the path of draft tokens that it is for.
     answers: BTreeMap<Vec<Token>, Answer>,
     standing: Standing,
     waker: Option<Waker>,
@@ -52,8 +53,9 @@ enum Answer {
     Impossible,
 }
 
-/// A draft can lead into a costly part of a grammar that the reply itself never enters, and no peer
-/// may be able to end a stream. So a session that passes a limit is first tried again without drafts.
+/// Whether a session has exceeded a limit. A draft can lead into a costly part of a grammar that
+/// the reply itself never enters, and a peer must not be able to end a stream that way. So a
+/// session that exceeds a limit is first tried again without drafts.
 #[derive(Clone, Copy, PartialEq)]
 enum Standing {
     Good,
@@ -142,7 +144,8 @@ impl Session {
         self.answers.iter().filter(|(_, it)| matches!(it, Answer::Wanted)).map(|(path, _)| path)
     }
 
-    /// Whether its cursor is old enough to be rebuilt for being large, at no cost to its standing.
+    /// Whether its cursor is old enough that it may be compiled again to free memory, without that
+    /// counting as exceeding a limit.
     pub(super) fn may_rebuild(&self) -> bool {
         self.cursor.as_ref().is_some_and(|it| self.reply.len() >= it.opened_at + TOKENS_PER_REBUILD)
     }
@@ -213,11 +216,13 @@ impl Session {
             self.answers.insert(path.to_vec(), answer);
         }
         self.waker.take().inspect(|waker| waker.wake_by_ref());
-        // The worker checks the time only now and then, so a call can pass its limit and yet return.
+        // The worker checks the time only now and then, so a call can exceed its limit and still
+        // return.
         usage.cpu_time <= call.limits.cpu_time
     }
 
-    /// It has passed a limit. It goes on without drafts the first time, and fails the second.
+    /// Records that the session has exceeded a limit. The first time it goes on without drafts, and
+    /// the second time it fails.
     pub(super) fn demote(&mut self) {
         if self.standing != Standing::Good {
             return self.fail();

@@ -12,7 +12,8 @@ use crate::{
     Unservable,
 };
 
-/// A grammar is stored in the ledger and sent to every peer that drafts for its stream.
+/// The largest grammar. It is limited because a grammar is stored in the ledger and sent to every
+/// peer that drafts for its stream.
 const MAX_SOURCE_BYTES: usize = 64 << 10;
 /// llguidance holds numbers as doubles, which round any integer beyond this.
 const EXACT_IN_JSON: i64 = (1 << 53) - 1;
@@ -46,7 +47,7 @@ impl<'a> Schema<'a> {
         }
     }
 
-    /// Refuses what llguidance would accept and then get wrong.
+    /// Refuses schemas that llguidance would accept but enforce wrongly.
     fn check(&self) -> Result<(), Unservable> {
         let (text, is_arguments) = match self {
             Self::Answer(schema) => (*schema, false),
@@ -75,7 +76,8 @@ fn refusal(field: &'static str, subject: &str, reason: impl Display) -> Unservab
     Unservable::new(field, format!("{subject} is unsupported or too costly: {reason}"))
 }
 
-/// Looks at every object, since a `$ref` can make a schema of any of them.
+/// Whether the schema lists an integer that a double cannot hold exactly. It looks at every object,
+/// since a `$ref` can make a schema of any of them.
 fn lists_inexact_number(schema: &Value) -> bool {
     let listed = schema["enum"].as_array().into_iter().flatten().chain([&schema["const"]]);
     let members = schema.as_object().into_iter().flat_map(Map::values);
@@ -105,7 +107,8 @@ pub(crate) fn for_reply(
 fn write(json_schema: Option<&str>, tools: &Tools, format: &ReplyFormat) -> String {
     let (open, close) = (literal(THINK_OPEN), literal(THINK_CLOSE));
     let mut rules = vec![r"ANY: /(?s:.*)/".to_owned(), r"BREAK: /\n{1,2}/".to_owned()];
-    // Free text must not begin as reasoning does, or the lexer could take a call inside it for one.
+    // Free text must not begin with the tag that opens reasoning. Otherwise the lexer could mistake
+    // a call that is mentioned inside the reasoning for a real one.
     let (reasoning, thought, free) = match format.reasoning {
         Reasoning::None => ("", String::new(), "ANY".to_owned()),
         Reasoning::Possible => ("(thought BREAK?)?", open.clone(), format!("ANY & ~({open} ANY)")),
@@ -178,7 +181,7 @@ fn json_rule(schema: &str) -> String {
     schema_rule(serde_json::from_str(schema).unwrap_or_default())
 }
 
-/// Arguments are an object, whatever their schema leaves unsaid.
+/// The rule for a tool's arguments. They must be an object, even if their schema does not say so.
 fn arguments_rule(tool: &Tool) -> String {
     let mut schema: Map<_, _> = serde_json::from_str(&tool.parameters).unwrap_or_default();
     schema.insert("type".into(), "object".into());
@@ -188,7 +191,8 @@ fn arguments_rule(tool: &Tool) -> String {
     schema_rule(schema)
 }
 
-/// White space is fixed, so that a model cannot loop on it and more of the text is forced.
+/// The rule for a JSON schema. White space is fixed, so that a model cannot loop on it, and more of
+/// the text is forced.
 pub(super) fn schema_rule(mut schema: Map<String, Value>) -> String {
     close_objects(&mut schema);
     for_each_subschema(&mut schema, &mut narrow_huge_range);
@@ -199,7 +203,8 @@ pub(super) fn schema_rule(mut schema: Map<String, Value>) -> String {
     format!("%json {}", Value::Object(schema))
 }
 
-/// Schemas that are generated from 64-bit types have bounds on which llguidance overflows.
+/// Narrows numeric bounds on which llguidance would overflow. Schemas that are generated from
+/// 64-bit types often have them.
 fn narrow_huge_range(schema: &mut Map<String, Value>) {
     let bound = |keyword| schema.get(keyword).and_then(Value::as_f64);
     let (least, most, limit) = (bound("minimum"), bound("maximum"), EXACT_IN_JSON as f64);
@@ -211,7 +216,7 @@ fn narrow_huge_range(schema: &mut Map<String, Value>) {
     }
 }
 
-/// llguidance takes `-0` to be less than zero.
+/// Adjusts a bound so that the reply cannot be `-0`, which llguidance takes to be less than zero.
 fn exclude_negative_zero(schema: &mut Map<String, Value>) {
     let is_number = schema.get("type").is_some_and(|it| it == "number");
     if is_number && schema.get("exclusiveMaximum").and_then(Value::as_f64) == Some(0.0) {
@@ -219,9 +224,9 @@ fn exclude_negative_zero(schema: &mut Map<String, Value>) {
     }
 }
 
-/// JSON Schema allows properties that it does not list, but applications do not expect them. A
-/// schema that combines others is left as it is, since closing one part could contradict the next,
-/// or make two branches of a `oneOf` look disjoint.
+/// Forbids properties that an object's schema does not list. JSON Schema allows them by default,
+/// but applications do not expect them. A schema that combines others is left as it is, since
+/// closing one part could contradict the next, or make two branches of a `oneOf` look disjoint.
 fn close_objects(root: &mut Map<String, Value>) {
     let mut combines = false;
     for_each_subschema(root, &mut |schema| {

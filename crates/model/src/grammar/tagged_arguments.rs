@@ -27,7 +27,8 @@ fn value_rule(name: &str, kind: Kind, is_nullable: bool, close: &str) -> String 
         Kind::Anything | Kind::Text { least: 0, most: None } => {
             return format!("{name}[lazy]: ANY {}", literal(close));
         }
-        // The text must not hold the tag, or a reader would end it there and find it too short.
+        // The text must not contain the closing tag. The parser would end the value there, and it
+        // could then be shorter than its schema allows.
         Kind::Text { least, most } => {
             let most = most.map(|most| most.to_string()).unwrap_or_default();
             let (tag, nulls) = (literal(close.trim()), if is_nullable { "|null|None" } else { "" });

@@ -14,7 +14,8 @@ use crate::{Chat, Request, Unservable, Vocabulary};
 
 /// How many masks a trial computes.
 pub(super) const TRIAL_MASKS: u32 = 192;
-/// Applications send the same few schemas again and again.
+/// How many grammars' trial results are cached. Applications send the same few schemas again and
+/// again.
 const REMEMBERED_GRAMMARS: usize = 4096;
 
 /// How much time a grammar's trial gets. A server gives every grammar a quick trial first, so that
@@ -23,7 +24,7 @@ const REMEMBERED_GRAMMARS: usize = 4096;
 pub enum Trial {
     /// A few tens of milliseconds with a small vocabulary.
     Quick,
-    /// All that a grammar may have.
+    /// The most time that any grammar is allowed.
     Full,
 }
 
@@ -53,7 +54,7 @@ type Verdict = Result<Option<Unsupported>, Stopped>;
 pub(super) struct Trials {
     workers: Pool<GrammarService>,
     limits: GrammarLimits,
-    /// By the digest of the grammar.
+    /// The results of earlier trials, by the digest of the grammar.
     verdicts: Mutex<BTreeMap<[u8; 32], Verdict>>,
 }
 

@@ -1,7 +1,7 @@
 //! The worker processes that compute running replies' masks, and the threads that call them.
 //!
-//! Whoever waits for an answer makes the calls that it takes. For an anchor, which never waits, a
-//! thread makes each busy worker's calls in the background.
+//! A caller that waits for an answer makes the calls to the worker itself. An anchor never waits,
+//! so for it a background thread makes each busy worker's calls.
 
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
@@ -25,7 +25,7 @@ pub struct GrammarWorkers(OnceLock<Arc<Workers>>);
 pub(super) struct Workers {
     pub(super) trials: Trials,
     processes: [Mutex<Worker<GrammarService>>; WORKERS],
-    /// Never held during a call.
+    /// This lock is never held during a call to a worker.
     queues: Mutex<Queues>,
     /// One for each queue's thread.
     has_work: [Condvar; WORKERS],
@@ -55,7 +55,8 @@ impl Workers {
         act(self.queues().session(id))
     }
 
-    /// Queues the questions that are new. A session that waits has them answered when it next does so.
+    /// Queues those of the questions that have not been asked before. If the session is one that
+    /// waits, they are answered when it next waits.
     pub(super) fn ask(
         self: &Arc<Self>,
         id: SessionId,
@@ -98,7 +99,7 @@ impl Workers {
         worker.inspect(|&worker| self.drain(worker));
     }
 
-    /// Sees that every queue that has work has a thread that knows of it.
+    /// Starts or wakes the thread of each queue that has work.
     fn wake_threads(self: &Arc<Self>, queues: &mut Queues) {
         for (worker, queue) in queues.of_workers.iter_mut().enumerate().filter(|it| it.1.has_work())
         {

@@ -42,7 +42,8 @@ fn narrow(sampling: &Sampling, mut logits: Logits) -> Logits {
     logits
 }
 
-/// The `count` best by `score`, which may return `None` for a score below its third argument.
+/// The `count` tokens with the highest `score`. To save work, `score` may return `None` once it
+/// knows that the result is below its third argument.
 fn select(
     logits: impl Iterator<Item = (Token, f32)>,
     count: usize,
@@ -63,10 +64,12 @@ fn select(
     best
 }
 
-/// The tokens that `top_p` leaves, or `None` if the call is too close to make this way.
+/// The tokens that `top_p` leaves. `None` if the cut-off is too close for this approximate method
+/// to be sure of, in which case the caller must sort everything.
 ///
 /// Tokens that each have under `(1 - top_p) / vocabulary` of the best one's probability cannot be
-/// in the nucleus. So only the others are sorted, and these are added up approximately.
+/// in the nucleus. So only the others are sorted, and the total of the unlikely ones is
+/// approximated.
 fn nucleus(
     sampling: &Sampling,
     logits: impl Iterator<Item = (Token, f32)> + Clone,

@@ -15,10 +15,11 @@ use windows_sys::Win32::Networking::WinHttp::*;
 use crate::Proxy;
 use crate::proxy::from_windows_lists;
 
-/// Looking for a PAC file can take seconds.
+/// How long the proxy for an address is cached, since looking for a PAC file can take seconds.
 const KEPT_FOR: Duration = Duration::from_secs(300);
 
-/// Filled even if whoever asked has given up waiting, so that the next try is quick.
+/// The cache of proxies. A look-up fills it even if its caller has given up waiting, so that the
+/// next try is quick.
 static FOUND: Mutex<BTreeMap<Address, (Instant, Option<String>)>> = Mutex::new(BTreeMap::new());
 
 /// The real network, reached as the system's settings say.

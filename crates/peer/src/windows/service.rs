@@ -15,12 +15,13 @@ use windows_service::service_control_handler::{self, ServiceControlHandlerResult
 use windows_service::{define_windows_service, service_dispatcher};
 
 const NAME: &str = "draftmesh-peer";
-/// A peer ends only for a reason that takes a person to fix.
+/// How long the service waits before it runs the peer again. It is long, since a peer ends only for
+/// a reason that a person must fix.
 const RESTART_AFTER: Duration = Duration::from_secs(300);
 
 type Peer = Box<dyn Fn() -> Result<()> + Send + Sync>;
 
-/// Windows calls [`start`] with no argument of ours.
+/// The peer to run. It is a static because Windows gives no way to pass an argument to [`start`].
 static PEER: OnceLock<Peer> = OnceLock::new();
 
 define_windows_service!(entry_point, start);

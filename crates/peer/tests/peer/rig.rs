@@ -19,7 +19,7 @@ use tokio_tungstenite::{WebSocketStream, accept_async};
 
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Drafts the length of the text, once its gate lets it.
+/// A draft model whose draft token is the length of the text. It drafts only when the test lets it.
 #[derive(Default)]
 pub(crate) struct Counter {
     pub(crate) length: watch::Sender<usize>,

@@ -1,9 +1,9 @@
 //! How a ledger begins: at the founding, or again after a forced recovery.
 //!
-//! Neither is safe for the replicas to decide, since neither can ask a quorum. Empty disks may be
-//! those of retired machines, and a voter that does not answer may hold what the others lack. So an
-//! operator decides (see `crate::operator`), and has one replica write a membership entry under a
-//! new [`LedgerId`]. The others come across it as they rejoin.
+//! The replicas cannot safely decide either of these, because there is no quorum to ask. Empty
+//! disks may be those of retired machines, and a voter that does not answer may hold entries that
+//! the others lack. So an operator decides (see `crate::operator`), and has one replica write a
+//! membership entry under a new [`LedgerId`]. The others find that entry as they rejoin.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,7 +18,8 @@ use crate::raft::{Ballot, Entry, LogId};
 use crate::rpc::messages::Bootstrap;
 use crate::storage::{Lineage, LogSummary};
 
-/// A lone anchor founds again on every empty disk, and its gateways must not take it for a stranger.
+/// The cluster id of every lone anchor. It is fixed because a lone anchor founds a new ledger
+/// whenever its disk is empty, and its gateways must still accept it afterwards.
 const LONE_CLUSTER: ClusterId = ClusterId(0);
 
 /// The first members of a cluster. The three or five lowest ids vote.
@@ -40,13 +41,15 @@ pub(crate) fn accept(node: &Node, order: Bootstrap) {
     }
     match node.raft.get() {
         None => drop(node.bootstrap.send_replace(Some(order))),
-        // Raft's log cannot be changed under it. The operator repeats the order to the next run.
+        // The log cannot be changed while Raft is running, so restart. The operator's command
+        // repeats the order to the new run.
         Some(_) if own.is_some() => drop(node.fatal.raise(Error::Recovering)),
         Some(_) => {}
     }
 }
 
-/// Resolves once this replica has begun a ledger. It has then made no promise that it could forget.
+/// Resolves once this replica has begun a ledger on an operator's order. It may then vote at once,
+/// since it has promised nothing in that ledger.
 pub(crate) async fn wait_for_order(node: &Node) {
     let settings = &node.settings;
     let own = node.log.summary();
@@ -69,7 +72,8 @@ fn begin(node: &Node, new: ClusterId, term: u64, members: Membership<AnchorId, M
     let own = node.log.summary();
     let id = match own.ledger() {
         None => LedgerId { cluster: new, generation: 0 },
-        // The low half is random, so that two operators never begin the same generation.
+        // The low half of the generation is random, so that two operators who recover at once never
+        // begin the same generation.
         Some(LedgerId { cluster, generation }) => {
             let count = (generation >> 32) + 1;
             LedgerId { cluster, generation: count << 32 | u64::from(node.settings.seed as u32) }
@@ -82,10 +86,11 @@ fn begin(node: &Node, new: ClusterId, term: u64, members: Membership<AnchorId, M
     node.log.begin(lineage, Entry { log_id, payload: EntryPayload::Membership(members) });
 }
 
-/// Moves this replica to a later generation, if `best` is of one.
+/// Moves this replica to the generation of `best`, if a forced recovery has made that a later one.
 ///
-/// A log that was not ahead of the fork has nothing committed that the new generation lacks, by
-/// Raft's own argument for elections. Any other may have, and is thrown away.
+/// The *fork* is the last entry that the recovery kept. If this log was not ahead of it, Raft's own
+/// argument for elections shows that the log has no committed entry that the new generation lacks,
+/// so it is kept. Any other log is thrown away.
 pub(crate) fn follow_recovery(node: &Node, best: &LogSummary) -> Result<(), Error> {
     let own = node.log.summary();
     let Some((ledger, later)) = own.ledger().zip(best.lineage) else { return Ok(()) };

@@ -1,4 +1,5 @@
-//! The leader's care of the membership: it lets replicas in and out, and keeps three or five healthy voters.
+//! The leader's task that changes the membership: it adds and removes replicas, and keeps three or
+//! five healthy voters.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -17,10 +18,12 @@ use crate::raft::{LEASE, Members, Types, is_following};
 use crate::rpc::messages::{Registered, Registration};
 
 const BETWEEN_CHANGES: Duration = Duration::from_millis(100);
-/// Bounds every list of anchors. Far more than one leader can feed.
+/// The most replicas in a cluster, which bounds every list of anchors. It is far more than one
+/// leader could keep up to date.
 const MAX_REPLICAS: usize = 512;
 
-/// None if this replica does not lead, or the asker must ask again.
+/// Answers a replica that asks whether it is a learner, and adds it if it is new. `None` if this
+/// replica does not lead, or the asker must ask again.
 pub(crate) async fn register(node: &Node, raft: &Raft, asker: Registration) -> Option<Registered> {
     let read = raft.get_read_linearizer(ReadPolicy::ReadIndex).await.ok()?;
     let floor = *read.read_log_id().log_id();
@@ -44,7 +47,8 @@ pub(crate) async fn register(node: &Node, raft: &Raft, asker: Registration) -> O
     }
 }
 
-/// Marks a replica as leaving, and says whether it may: two must stay, to stand by for each other.
+/// Marks a replica as leaving. Returns false if that would leave fewer than two, since each anchor
+/// needs another as its standby.
 pub(crate) async fn remove(node: &Node, raft: &Raft, id: AnchorId) -> Option<bool> {
     let members = node.log.summary().members;
     let Some(member) = members.get_node(&id).filter(|member| !member.leaving) else {
@@ -74,7 +78,7 @@ pub(crate) async fn run(node: &Node, raft: &Raft) -> Infallible {
     }
 }
 
-/// None until this leader has had time to hear from everyone.
+/// The state of every member. `None` until this leader has had time to hear from them all.
 fn inspect(
     node: &Node,
     raft: &Raft,
@@ -100,7 +104,8 @@ fn inspect(
     Some((members, replicas))
 }
 
-/// Says whether the change was committed. Raft refuses it until the one before it has been.
+/// Proposes one change, and returns whether it was committed. Raft refuses a change until the one
+/// before it has been committed.
 async fn make(node: &Node, raft: &Raft, members: &Members, change: Change) -> bool {
     let mut nodes: BTreeMap<_, _> = members.nodes().map(|(id, it)| (*id, it.clone())).collect();
     let mut voters: BTreeSet<_> = members.voter_ids().collect();

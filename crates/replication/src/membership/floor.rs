@@ -1,4 +1,5 @@
-//! What a restarted voter asks of a log before it votes for it. `rejoin` says why.
+//! A restarted voter's floor: the log entry that a candidate must have reached to get its vote.
+//! `rejoin` explains why.
 
 use std::sync::Mutex;
 

@@ -1,8 +1,9 @@
 //! Who belongs to the cluster, and which one change to that should come next. No I/O.
 //!
 //! A voter that restarts must hear from everyone to whom it may have made a promise (see `rejoin`).
-//! So a replica is *consulted* from before it can campaign until after it no longer can: the mark
-//! is committed before its promotion, and taken off only once its demotion is committed.
+//! The replicas that it must hear from are marked *consulted*. A replica has that mark for the
+//! whole time in which it could campaign: the mark is committed before its promotion to voter, and
+//! removed only once its demotion is committed.
 
 use std::collections::BTreeMap;
 
@@ -34,7 +35,7 @@ pub(crate) struct Member {
 pub struct Listing {
     /// Where the others reach it.
     pub address: Address,
-    /// Whether it votes, or only learns.
+    /// Whether it votes, or only keeps a copy.
     pub voter: bool,
 }
 
@@ -49,7 +50,7 @@ pub(crate) enum Health {
     Leading,
 }
 
-/// All that the next change depends on, of one replica.
+/// What the choice of the next change needs to know about one replica.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct MemberState {
     pub(crate) voter: bool,
@@ -58,7 +59,7 @@ pub(crate) struct MemberState {
     pub(crate) health: Health,
 }
 
-/// One entry in the log, but for `TransferLeadership`.
+/// One change to the membership. Each is one entry in the log, except `TransferLeadership`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Change {
     Consult(AnchorId),
@@ -66,8 +67,9 @@ pub(crate) enum Change {
     Demote(AnchorId),
     StopConsulting(AnchorId),
     Remove(AnchorId),
-    /// The leader is itself to be demoted, which its successor must see to: a leader that was no
-    /// longer consulted could still be counting the acknowledgements of a voter that has restarted.
+    /// The leader is itself to be demoted, so it hands over and lets its successor do that. If it
+    /// demoted itself, it would no longer be consulted, yet could still count an old
+    /// acknowledgement from a voter that has since restarted.
     TransferLeadership,
 }
 
@@ -80,8 +82,8 @@ pub(crate) fn next_change(replicas: &BTreeMap<AnchorId, MemberState>) -> Option<
     let spare = spares().min_by_key(|(_, it)| !it.consulted);
     let wanted = voters_among(staying + spares().count());
 
-    // A voter that is gone only raises the quorum, and holds up every restart. So it goes first,
-    // whether or not there is a replacement.
+    // A voter that is gone makes a quorum harder to reach, and blocks every other voter's restart.
+    // So it is demoted first, whether or not there is a replacement.
     let absent = those(|it| it.voter && it.health < Health::Following)
         .find(|(_, it)| it.leaving || it.health == Health::Lost);
     let replacement = spare.filter(|_| staying < wanted);
@@ -117,7 +119,9 @@ mod tests {
     use super::Change::*;
     use super::*;
 
-    /// One word a replica: `L`eader, `V`oter or learner `-`; then `x` leaving, `?` behind, `!` lost.
+    /// The changes that are made to a cluster which is written with one word for each replica: `L`
+    /// for the leader, `V` for a voter or `-` for a learner, followed by `x` if it is leaving, `?`
+    /// if it is behind or `!` if it is lost.
     fn changes(cluster: &str) -> Vec<Change> {
         let state = |word: &str| {
             let voter = !word.starts_with('-');

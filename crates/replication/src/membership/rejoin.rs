@@ -1,20 +1,23 @@
 //! How a replica that cannot trust its disk takes part again.
 //!
-//! An old disk looks like any other, so every start is treated alike. Whatever a replica promised
-//! in an earlier run, it promised to another voter, which still holds that ballot or that entry or
-//! has no more use for the promise. So before it says anything to Raft, a voter:
+//! An old disk looks like any other, so every start is treated alike. Raft needs a replica to
+//! remember its votes and the entries that it acknowledged. Each of those promises was made to
+//! another voter, which either still holds that ballot or entry, or no longer needs the promise. So
+//! before it says anything to Raft, a voter:
 //!
-//! 1. hears from *all* the other voters, twice running with no restart between;
+//! 1. hears from *all* the other voters, in two rounds in a row during which none of them restarts;
 //! 2. raises its ballot to the highest of theirs;
 //! 3. takes the highest of their last entries as its *floor*. Until its own log reaches the floor
 //!    it does not campaign, and votes only for candidates whose logs do.
 //!
-//! "Voter" here takes in those about to be one and those who just were: see `policy`. Any other
-//! replica may still have voted long ago, so it takes its ballot and its floor from a leader that
-//! has a quorum and confirms that it is a learner. A new replica is registered by the same question.
+//! "Voter" here includes replicas that are about to become voters or have just stopped being
+//! voters: see `policy`. Any other replica may still have voted long ago. It takes its ballot and
+//! its floor from a leader that has a quorum and confirms that the replica is a learner. A new
+//! replica is registered by asking the leader the same question.
 //!
-//! With [`Settings::trust_disk`] there are no old disks, and one that has ever reached its floor
-//! holds all its promises. Such a voter stops waiting for the others, as in plain Raft.
+//! With [`Settings::trust_disk`], the operator promises that no disk is an old copy. A disk that
+//! has ever reached its floor then holds all its promises, so its voter does not wait for the
+//! others, as in plain Raft.
 //!
 //! The models in `tests/models` check the rule, and show that it fails with any part left out.
 
@@ -35,9 +38,11 @@ const BETWEEN_SURVEYS: Duration = Duration::from_millis(200);
 /// A replica with no leader for this long asks whether it still belongs.
 const LEADERLESS_FOR: Duration = Duration::from_millis(500);
 const REGISTRATION_TIMEOUT: Duration = Duration::from_millis(500);
-/// Even a trusted disk may have been removed or superseded meanwhile, so it asks for this long.
+/// How long a replica with a trusted disk still asks the others before it goes on, in case it has
+/// been removed or a recovery has been forced meanwhile.
 const TRUST_DISK_AFTER: Duration = Duration::from_secs(1);
-/// A refused replica goes on reporting for this long, since the others may be waiting to hear it.
+/// How long a replica that has been refused keeps answering surveys before it stops, since other
+/// voters may be waiting to hear from it.
 const LINGER: Duration = Duration::from_secs(2);
 
 /// Returns once Raft may be started on this replica's log.
@@ -69,8 +74,9 @@ pub(crate) async fn reach_floor(node: &Node) -> Result<(), Error> {
     Ok(())
 }
 
-/// The floor may be an entry that was never durable and is now lost everywhere, so that no one
-/// could ever be elected. Any survey is as good as the first, so the lowest result stands.
+/// Repeats the survey, and lowers the floor if a later one gives a lower result. Otherwise the
+/// floor could be an entry that was never synced and is now lost everywhere, and no one could ever
+/// be elected. This is safe because every survey's result is valid on its own.
 async fn lower_floor(node: &Node) -> Error {
     loop {
         sleep(BETWEEN_SURVEYS).await;
@@ -86,7 +92,8 @@ async fn lower_floor(node: &Node) -> Error {
     }
 }
 
-/// Resolves if this replica is removed or superseded. No leader says so; it only stops calling.
+/// Resolves if this replica is removed, or is left behind by a forced recovery. It has to ask,
+/// because the leader does not tell it but only stops calling.
 pub(crate) async fn await_removal(node: &Node) -> Error {
     let mut status = node.status.subscribe();
     loop {
@@ -141,7 +148,8 @@ async fn seek_admission(node: &Node) -> Result<Admission, Error> {
     }
 }
 
-/// Asks every voter, since any may lead. None if no leader answers.
+/// Asks the leader to confirm that this replica is a learner. Every voter is asked, since any may
+/// lead. `None` if no leader answers.
 async fn register(node: &Node, survey: &Survey<'_>, new: bool) -> Result<Option<Admission>, Error> {
     let Some(lineage) = survey.best().lineage else { return Ok(None) };
     node.log.join(lineage);
@@ -164,7 +172,8 @@ async fn register(node: &Node, survey: &Survey<'_>, new: bool) -> Result<Option<
     Ok(None)
 }
 
-/// Two replicas with one id would count as one that contradicts itself.
+/// Fails if a replica at another address has this one's id. Raft would take the two for one replica
+/// that contradicts itself.
 fn check_id_is_free(settings: &Settings, survey: &Survey) -> Result<(), Error> {
     let Some(member) = survey.best().members.get_node(&settings.id) else { return Ok(()) };
     let is_that_founder = member.founder && settings.join.is_empty();

@@ -1,4 +1,5 @@
-//! Asking the other replicas what they hold, and what follows from their answers. `rejoin` says why.
+//! The survey that a restarted replica makes of the others' logs and ballots, and what it concludes
+//! from them. `rejoin` explains why.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,7 +16,7 @@ use crate::rpc::channel::introduce;
 use crate::rpc::messages::{Reply, Report, Request};
 use crate::storage::{Lineage, LogSummary};
 
-/// The terms on which a replica may take part.
+/// The ballot and the floor with which a replica may take part.
 pub(super) struct Admission {
     pub(super) lineage: Lineage,
     pub(super) ballot: Option<Ballot>,
@@ -28,12 +29,12 @@ impl Admission {
     }
 }
 
-/// Rounds of reports.
+/// A survey in progress, which asks the other replicas for reports in rounds.
 pub(super) struct Survey<'a> {
     node: &'a Node,
     /// The newest log of this cluster that any round has come across.
     best: LogSummary,
-    /// From the other voters, in the latest round.
+    /// The other voters' reports in the latest round.
     reports: BTreeMap<AnchorId, Report>,
     /// Whether the same voters answered the round before, and none has restarted since.
     unchanged: bool,
@@ -52,7 +53,7 @@ impl<'a> Survey<'a> {
         &self.best
     }
 
-    /// Those who must be heard, as the newest log lists them.
+    /// The replicas that must be heard from, as the newest log lists them.
     pub(super) fn voters(&self) -> BTreeMap<AnchorId, Member> {
         let settings = &self.node.settings;
         let founding = founders(&settings.anchors);
@@ -61,8 +62,8 @@ impl<'a> Survey<'a> {
             None if settings.join.is_empty() => &founding,
             None => return BTreeMap::new(),
         };
-        // After a forced recovery one may vote alone. Its disk may be an old copy from that time,
-        // so it must still ask someone.
+        // After a forced recovery, a replica may be the only voter. Its disk could be an old copy
+        // from that time, so it must still ask some other replica.
         let is_alone = members.voter_ids().eq([settings.id]);
         let consulted = members.nodes().filter(|(_, member)| member.consulted || is_alone);
         consulted.map(|(id, member)| (*id, member.clone())).collect()
@@ -72,8 +73,9 @@ impl<'a> Survey<'a> {
         self.voters().contains_key(&self.node.settings.id)
     }
 
-    /// Asks the voters. If that has led nowhere, also asks at the addresses that the operator gave,
-    /// and whoever has called: the machines that this replica was told of may all have been retired.
+    /// Asks the voters for reports. If that gave no usable answer, also asks at the addresses that
+    /// the operator gave, and any replica that has called this one, since the voters that this
+    /// replica knows of may all have been retired.
     pub(super) async fn round(&mut self) -> Result<(), Error> {
         let (node, mut asked) = (self.node, self.voters());
         asked.remove(&node.settings.id);
@@ -130,7 +132,8 @@ impl<'a> Survey<'a> {
         self.voters().into_keys().filter(|id| !heard(id)).collect()
     }
 
-    /// It takes a majority to refuse a replica, so that a stranger cannot drive the others out.
+    /// The reason why this replica is refused, if a majority agrees on one. Requiring a majority
+    /// keeps one misconfigured anchor from driving the others out.
     pub(super) fn refusal(&self) -> Option<Error> {
         let most_voters = |are: &dyn Fn(&Report) -> bool| {
             self.reports.values().filter(|report| are(report)).count() > self.voters().len() / 2
@@ -141,7 +144,7 @@ impl<'a> Survey<'a> {
         most_voters(&|report| self.is_foreign(report)).then_some(Error::OtherCluster)
     }
 
-    /// For a voter. None if it must ask again.
+    /// The terms on which this voter may take part. `None` if it needs another round.
     pub(super) fn admission(&self) -> Option<Admission> {
         let lineage = self.best.lineage.filter(|_| self.unchanged && self.awaited().is_none())?;
         let summaries = || self.reports.values().map(|report| &report.summary);
@@ -158,7 +161,7 @@ impl<'a> Survey<'a> {
         Some(Admission { lineage, ballot, floor })
     }
 
-    /// None if another round may settle it.
+    /// What the survey is waiting for, to tell the operator. `None` if another round may be enough.
     pub(super) fn awaited(&self) -> Option<Awaited> {
         let (missing, own) = (self.missing(), self.node.log.summary());
         let was_founded = self.best.last.is_some() || self.node.settings.cluster.is_some();

@@ -40,7 +40,8 @@ pub(crate) async fn introduce(links: &Links, address: &Address) -> Result<Report
     }
 }
 
-/// Whether the other end's machine answered for a process that is gone.
+/// Whether the error means that the other machine is up but its process is gone, as when a
+/// connection is refused or reset.
 fn is_hang_up(error: &link::Error) -> bool {
     use ErrorKind::{BrokenPipe, ConnectionRefused, ConnectionReset};
     match error {
@@ -51,7 +52,7 @@ fn is_hang_up(error: &link::Error) -> bool {
     }
 }
 
-/// Who calls whom.
+/// The way from this replica to one other, and what has lately happened on it.
 #[derive(Clone)]
 pub(super) struct Route {
     pub(super) links: Links,
@@ -63,7 +64,8 @@ pub(super) struct Route {
     pub(super) heard: watch::Sender<Option<Instant>>,
     /// When its port last refused a connection, unless it has been reached since.
     pub(super) refused: Arc<Mutex<Option<Instant>>>,
-    /// What the log last said of this route. Its channels come and go, and must not each repeat it.
+    /// The last error that was logged for this route. It is kept here so that each new channel does
+    /// not log the same error again.
     pub(super) last_error: Arc<Mutex<String>>,
     pub(super) stop: CancellationToken,
 }
@@ -97,14 +99,15 @@ impl Route {
                     lock(&self.last_error).clear();
                     let Err(error) = self.exchange(link, first, &mut queued).await else { return };
                     if is_hang_up(&error) {
-                        // At once, and only to learn whether the process has died.
+                        // Dial again at once, only to learn whether the other process has died.
                         tokio::spawn(self.clone().probe());
                     }
                     error
                 }
                 Err(error) => error,
             };
-            // What was queued behind a lost request must not arrive as if nothing were missing.
+            // Drop the requests that were queued behind a lost one. They must not arrive as if
+            // nothing were missing before them.
             while queued.try_recv().is_ok() {}
             let mut last_error = lock(&self.last_error);
             if error.to_string() != *last_error {
@@ -117,7 +120,8 @@ impl Route {
     async fn dial(&self) -> Result<Link, link::Error> {
         let started = Instant::now();
         let dialled = self.links.dial(&self.address, Purpose::Replication).await;
-        // After a stall, a listener that is alive may hang up on a handshake for being slow.
+        // Only a prompt hang-up shows a dead process. After a stall, a live listener may also hang
+        // up on a handshake, for being too slow.
         let refused = dialled.as_ref().is_err_and(is_hang_up) && started.elapsed() < LEASE;
         *lock(&self.refused) = refused.then(Instant::now);
         dialled

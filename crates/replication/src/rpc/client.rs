@@ -26,11 +26,13 @@ use crate::membership::policy::Member;
 use crate::raft::{Entry, LEASE, Snapshot, SnapshotData, Types, Vote};
 use crate::{IoMode, Unavailable};
 
-/// A leader sends no entries to a follower that has answered nothing for this long. If it can be
-/// heard but cannot hear, its entries would otherwise put off its replacement by a whole lease.
+/// A leader stops sending entries to a follower that has answered nothing for this long. A leader
+/// that can send but not receive would otherwise keep renewing its lease with that follower, and
+/// delay its own replacement.
 const DEAF_AFTER: Duration = Duration::from_millis(100);
-/// What a leader pays for a follower is mostly its messages, not their size. So it sends each learner
-/// one in this time for every replica there is, which bounds their sum, and later entries ride along.
+/// Paces messages to learners. A leader's cost depends mostly on the number of messages and not on
+/// their size. So it sends each learner at most one message in this time multiplied by the number
+/// of replicas, which bounds the total rate. Entries that come meanwhile go in the next message.
 const PAUSE_PER_REPLICA: Duration = Duration::from_micros(300);
 const CHUNKS_IN_FLIGHT: usize = 8;
 
@@ -48,7 +50,7 @@ impl RaftNetworkFactory<Types> for Connections {
     }
 }
 
-/// The way to one replica, for one of Raft's tasks.
+/// Raft's network client for one other replica.
 pub(crate) struct Client {
     connection: Connection,
     connections: Connections,
@@ -65,15 +67,17 @@ impl Client {
         if self.connections.is_muted() { Err(unreachable().into()) } else { Ok(()) }
     }
 
-    /// The time to leave after a message of entries, if any. Commits wait for voters.
+    /// The pause after a message of entries to this replica. Voters get none, because commits wait
+    /// for them.
     fn pause(&self) -> Option<Duration> {
         let members = self.connections.members.borrow();
         let learns = members.non_write_voter_ids().any(|id| id == self.connection.route.to);
         (learns && !self.heartbeats).then(|| PAUSE_PER_REPLICA * members.nodes().count() as u32)
     }
 
-    /// A replica that is consulted and has no vote is sent only what is committed. Its log sets the
-    /// floor of voters that restart, and if it alone had an entry, no one could be elected.
+    /// Waits until `entries` are committed, if the receiver is consulted but has no vote. Its log
+    /// helps set the floor of voters that restart. If it alone had some entry, no candidate could
+    /// reach that floor.
     async fn withhold_uncommitted(&self, entries: &[Entry]) {
         let to = self.connection.route.to;
         let is_in_transition = |members: &Membership<AnchorId, Member>| {
@@ -90,7 +94,8 @@ impl Client {
             return;
         };
         if withholds(&members.borrow_and_update()) {
-            // Its promotion may need its own acknowledgement of these very entries.
+            // Also stop waiting if it becomes a voter: committing its promotion may need its own
+            // acknowledgement of these entries.
             tokio::select! {
                 biased;
                 () = self.connections.applier.reaches(last.log_id.index) => {}
@@ -124,8 +129,9 @@ impl Client {
 
     async fn request_vote(&self, request: Request) -> Called<VoteResponse<Types>> {
         self.may_speak()?;
-        // Raft lets a demoted voter campaign until it knows that its demotion is committed. By then
-        // it may no longer be consulted, and a restarted voter would not hear of its ballot.
+        // Do not ask for votes once demoted. Raft would let a demoted voter campaign until it knows
+        // that its demotion is committed. By then it may no longer be consulted, so a restarted
+        // voter would not hear of its ballot.
         let (id, log) = (self.connections.settings.id, &self.connections.log);
         if log.summary().members.voter_ids().all(|voter| voter != id) {
             return Err(unreachable().into());
@@ -143,10 +149,11 @@ impl Client {
         channel.call(Request::Chunk(Bytes::new())).await?;
         let (meta, snapshot) = self.connections.applier.snapshot();
         if meta.last_log_id.is_some_and(|last| last.leader_id > vote.leader_id) {
-            // This replica has been deposed meanwhile, and has applied its successor's entries.
+            // This replica has lost the leadership meanwhile, and its state includes its
+            // successor's entries, so it must not send that state.
             return Err(Unavailable);
         }
-        // An encoder with no thread of its own cannot wait for room.
+        // If the encoder runs inline, as in a simulation, it cannot wait for room in the queue.
         let room =
             if self.connections.io_mode == IoMode::Thread { 1 } else { Semaphore::MAX_PERMITS };
         let (sink, mut chunks) = mpsc::channel(room);
@@ -184,7 +191,8 @@ impl RaftNetworkV2<Types> for Client {
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
         let client = &*self;
-        // Raft fills a message when it is asked for it, so the pause must come before the asking.
+        // Pause before asking Raft for the next message and not after, so that the message includes
+        // the entries that came during the pause.
         let paced = stream::unfold((appends, None), move |(mut appends, pause)| async move {
             if let Some(pause) = pause {
                 sleep(pause).await;

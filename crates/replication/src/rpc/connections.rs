@@ -17,7 +17,8 @@ use crate::membership::policy::Member;
 use crate::storage::Log;
 use crate::{IoMode, Settings, lock};
 
-/// How long a refused connection counts. Whoever needs the replica dials it again well before.
+/// How long a refused connection counts as proof of a crash. A replica that is needed is dialled
+/// again well before then, which renews the proof.
 const REFUSAL_COUNTS_FOR: Duration = Duration::from_millis(250);
 
 /// Clones share their links.
@@ -43,8 +44,9 @@ pub(crate) struct Connection {
 }
 
 impl Connections {
-    /// A founder is dialled where the operator says, since the address in the log may be old or
-    /// another's way to it. Whoever has joined under its id since is at the address in the log.
+    /// The connection to a member. A founder is dialled at the address in this replica's settings,
+    /// since the address in the log may be old or may work only from another machine. A replica
+    /// that joined later, even under a founder's id, is dialled at the address in the log.
     pub(crate) fn get(&self, id: AnchorId, member: &Member) -> Connection {
         let given = self.settings.anchors.get(&id).filter(|_| member.founder);
         let address = given.unwrap_or(&member.address);
@@ -67,7 +69,8 @@ impl Connections {
         known.entry(id).insert_entry(Connection { control, bulk, route }).get().clone()
     }
 
-    /// The replicas that have just refused a connection. Unlike silence, a stall cannot cause that.
+    /// The replicas that have just refused a connection, and so have crashed. A stall can cause
+    /// silence, but not a refusal.
     pub(crate) fn crashed(&self) -> BTreeSet<AnchorId> {
         let known = lock(&self.known);
         let refused = known.iter().filter(|(_, connection)| {
@@ -80,7 +83,8 @@ impl Connections {
         self.crashed().contains(&id)
     }
 
-    /// Sends no entries or heartbeats, and asks for no votes, for a while.
+    /// Stops sending entries, heartbeats and requests for votes for a while, so that the others
+    /// elect a new leader.
     pub(crate) fn mute_for(&self, time: Duration) {
         *lock(&self.muted_until) = Some(Instant::now() + time);
     }

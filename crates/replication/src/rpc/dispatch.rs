@@ -17,9 +17,10 @@ use crate::{Status, Unavailable};
 
 /// A request made during an election waits this long for its result.
 const WAIT_FOR_LEADER: Duration = Duration::from_millis(250);
-/// Bounds a request whose leader is alive and cannot commit, as when most disks hang.
+/// How long a request waits for a leader that is alive but cannot commit, as when most disks hang.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
-/// A refusal can be instant, and callers retry in a loop.
+/// A pause after a request is refused. Refusals can be instant and callers retry in a loop, which
+/// would otherwise spin.
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(10);
 
 /// Has the leader commit a proposal or confirm a read, and waits for the local machine to get there.

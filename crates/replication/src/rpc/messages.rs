@@ -20,13 +20,14 @@ use crate::storage::LogSummary;
 /// The most calls that one link has unanswered. It covers seconds of a slow disk under full load.
 pub(crate) const MAX_CALLS: usize = 16_384;
 
-/// Of a machine's state.
+/// The digest of a machine's state.
 pub(crate) type Digest = [u8; 32];
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Call {
     pub(crate) number: u64,
-    /// Checked, so that two names for one address cannot make one replica count twice.
+    /// The replica that the call is meant for. The receiver checks it, so that two host names for
+    /// one address cannot make one replica count twice.
     pub(crate) to: AnchorId,
     pub(crate) model: Fingerprint,
     pub(crate) ledger: Option<LedgerId>,
@@ -35,7 +36,8 @@ pub(crate) struct Call {
     pub(crate) request: Request,
 }
 
-/// Answers come as they are ready, so that none waits behind one that needs the disk.
+/// The answer to one call. Answers are sent as they are ready, in any order, so that none waits
+/// behind one that needs the disk.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Answer {
     pub(crate) number: u64,
@@ -45,11 +47,12 @@ pub(crate) struct Answer {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
-    /// Answered whatever the caller's model and cluster.
+    /// Asks for a [`Report`]. It is answered even if the caller has another model or cluster.
     Report,
-    /// The same, from a caller that knows the address and not who is there.
+    /// Asks for a [`Report`], for a caller that knows the address but not which replica is there.
     Introduction,
-    /// From an operator, and so likewise answered.
+    /// An operator's order to begin a ledger. It too is answered whatever the caller's model and
+    /// cluster.
     Bootstrap(Box<Bootstrap>),
     Register(Registration),
     Remove(AnchorId),
@@ -94,11 +97,11 @@ pub(crate) enum Reply {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Report {
     pub(crate) id: AnchorId,
-    /// As in its settings.
+    /// The anchors that its settings list.
     pub(crate) anchors: BTreeMap<AnchorId, Address>,
     pub(crate) cluster: Option<ClusterId>,
     pub(crate) serving: bool,
-    /// Differs at every start.
+    /// A random number that differs at every start, by which others can tell that it has restarted.
     pub(crate) boot_id: u64,
     pub(crate) model: Fingerprint,
     pub(crate) summary: LogSummary,
@@ -107,16 +110,18 @@ pub(crate) struct Report {
 /// An operator's order to one replica, to begin a ledger.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Bootstrap {
-    /// The run of the replica that the operator looked at. Any other ignores the order.
+    /// The `boot_id` in the report that the operator saw. If the replica has restarted since, it
+    /// ignores the order.
     pub(crate) boot_id: u64,
     /// The ledger that it then had, if any.
     pub(crate) parent: Option<LedgerId>,
-    /// Above that of any ballot that the operator saw.
+    /// A term above that of any ballot that the operator saw.
     pub(crate) term: u64,
     pub(crate) members: Membership<AnchorId, Member>,
 }
 
-/// A replica that takes itself for a learner asks the leader whether it is one.
+/// The question with which a replica that believes that it is a learner asks the leader to confirm
+/// it.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Registration {
     pub(crate) id: AnchorId,
@@ -124,7 +129,7 @@ pub(crate) struct Registration {
     pub(crate) address: Option<Address>,
 }
 
-/// The leader's word on an [`Registration`].
+/// The leader's answer to a [`Registration`].
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum Registered {
     /// It has had no vote since the entry `floor` or earlier, and that entry is committed.

@@ -50,7 +50,8 @@ async fn take_calls<'a>(
         let number = call.number;
         let mut answer =
             reply(node, call, &mut snapshot).map(move |reply| Answer { number, reply }).boxed();
-        // The first poll hands the request to Raft, which must get them in the order they came.
+        // Poll the request once before reading the next. That hands it to Raft, which must get
+        // requests in the order in which they came.
         if let Some(at_once) = unconstrained(&mut answer).now_or_never() {
             answer = ready(at_once).boxed();
         }
@@ -63,7 +64,8 @@ async fn take_calls<'a>(
 struct SnapshotChunks(Option<Vec<u8>>);
 
 impl SnapshotChunks {
-    /// An empty piece begins a snapshot, so the end of one begun on a lost link is never taken whole.
+    /// Adds a piece to the snapshot. A snapshot must begin with an empty piece, so that the tail of
+    /// one that began on a lost link is never mistaken for a whole one.
     fn add(&mut self, piece: &[u8]) -> Option<Reply> {
         let mut snapshot = if piece.is_empty() { Vec::new() } else { self.0.take()? };
         snapshot.extend_from_slice(piece);

@@ -23,7 +23,7 @@ use super::snapshot_file::SnapshotFile;
 use crate::raft::{Ballot, Entry, LogId, Members, Types, Vote};
 use crate::{Unavailable, lock};
 
-/// A message of entries ends with the one that takes it past this size.
+/// The size of one message of entries. The last entry may take it past this size.
 const MESSAGE_BYTES: usize = 256 << 10;
 
 /// Which ledger a log belongs to, and how that began.
@@ -51,7 +51,7 @@ impl LogSummary {
         self.lineage.map(|lineage| lineage.id)
     }
 
-    /// Orders the logs of one cluster.
+    /// A key that orders the logs of one cluster from oldest to newest.
     pub(crate) fn recency(&self) -> (Option<u64>, Option<LogId>) {
         (self.ledger().map(|ledger| ledger.generation), self.last)
     }
@@ -69,13 +69,14 @@ struct Shared {
 
 struct Memory {
     header: Header,
-    /// The last entry before `entries`. It lags the snapshot while a follower needs older ones.
+    /// The id of the last entry before `entries`. It can be earlier than the snapshot, while a
+    /// follower still needs older entries.
     purged: Option<LogId>,
     entries: VecDeque<Entry>,
     unwritten: Unwritten,
     /// How many snapshots from a leader are being installed. See [`Log::installing`].
     installs: usize,
-    /// The index from which Raft has meanwhile asked for the log to be cleared.
+    /// The index from which Raft has asked for the log to be cleared during such an installation.
     truncate_from: Option<u64>,
 }
 
@@ -83,9 +84,10 @@ struct Memory {
 struct Unwritten {
     header: bool,
     entries_from: Option<u64>,
-    /// Only the last append need be reported: it stands for all before it.
+    /// The callback that tells Raft that the latest append is durable. Reporting that one covers
+    /// all earlier appends.
     flushed: Option<IOFlushed<Types>>,
-    /// A file to move to, and who disposes of the old one.
+    /// A new file for the writer to switch to, and where to send the old one to be deleted.
     fresh: Option<(LogFile, oneshot::Sender<LogFile>)>,
 }
 
@@ -199,7 +201,8 @@ impl Log {
         });
     }
 
-    /// Becomes durable no sooner than the entries that are now held.
+    /// Records that this log has reached its floor. The record becomes durable no sooner than the
+    /// entries that the log now holds.
     pub(crate) fn set_caught_up(&self) {
         self.change(|memory| {
             memory.unwritten.header |= !std::mem::replace(&mut memory.header.caught_up, true);
@@ -232,8 +235,9 @@ impl Log {
         durable.wait_for(|durable| *durable >= ballot).await.map(drop).map_err(|_| Unavailable)
     }
 
-    /// Whether an election is waiting for this disk. Such a replica neither sends nor grants a
-    /// pre-vote, which would start the next election just before this one could be won.
+    /// Whether a new ballot is still being written to disk. Meanwhile this replica neither sends
+    /// nor grants a pre-vote, since that could start another election just before the present one
+    /// is won.
     pub(crate) fn is_saving_ballot(&self) -> bool {
         let ballot = lock(&self.0.memory).header.ballot;
         ballot > *self.0.durable_ballot.borrow()
@@ -241,9 +245,10 @@ impl Log {
 
     /// Runs the installation of a leader's snapshot, which must not be cancelled.
     ///
-    /// If the log conflicts with it, Raft first clears all that it does not know to be committed,
-    /// and after a restart that includes entries that were acknowledged. So the log keeps them
-    /// until the snapshot takes their place, in one commit.
+    /// If the log conflicts with the snapshot, Raft first clears every entry that it does not know
+    /// to be committed. After a restart that includes entries that this replica has acknowledged,
+    /// and a crash at that moment would lose them. So the log keeps them until the snapshot
+    /// replaces them, in one commit.
     pub(crate) async fn installing<T>(self, install: impl Future<Output = T>) -> T {
         self.change(|memory| memory.installs += 1);
         let outcome = install.await;
@@ -256,7 +261,8 @@ impl Log {
         outcome
     }
 
-    /// Goes on in `fresh`, with only the entries after `snapshot`. Returns the file left behind.
+    /// Switches to the file `fresh`, keeping only the entries after `snapshot`. Returns the old
+    /// file.
     pub(super) async fn move_to(
         &self,
         fresh: LogFile,
@@ -308,7 +314,8 @@ impl RaftLogReader<Types> for Log {
         Ok(lock(&self.0.memory).between(start, end).take_while(fits).cloned().collect())
     }
 
-    /// Whether the ballot won is not kept, so no replica starts in the belief that it has a leader.
+    /// The stored ballot, always as one that has not won. So no replica starts up believing that it
+    /// has a leader.
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
         let ballot = lock(&self.0.memory).header.ballot;
         Ok(ballot.map(|ballot| Vote::new(ballot.term, ballot.node_id)))
@@ -323,8 +330,9 @@ impl RaftLogStorage<Types> for Log {
         Ok(LogState { last_purged_log_id: memory.purged, last_log_id: memory.last() })
     }
 
-    /// A membership is logged only once the one before it is committed. Raft takes that for granted
-    /// of the memberships, and would otherwise not know it of the entries before them.
+    /// Tells Raft that the log is committed up to the membership before the last. That must be so,
+    /// since a membership is logged only once the one before it is committed. Raft assumes it of
+    /// that membership, but would not otherwise know it of the entries before it.
     async fn read_committed(&mut self) -> io::Result<Option<LogId>> {
         let memory = lock(&self.0.memory);
         let is_membership = |entry: &&Entry| matches!(entry.payload, EntryPayload::Membership(_));

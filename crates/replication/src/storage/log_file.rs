@@ -20,7 +20,8 @@ pub(super) const NEXT_NAME: &str = "log.next";
 
 /// Raised whenever the meaning of any byte on the disk changes. A machine has its own version.
 const FORMAT: u32 = 5;
-/// Only the end of the log is ever touched, and the whole of it is in memory already.
+/// The size of redb's cache. It can be small, since only the end of the log is ever written, and
+/// the whole log is in memory already.
 const CACHE_BYTES: usize = 4 << 20;
 
 const HEADER: TableDefinition<(), (u32, &[u8])> = TableDefinition::new("header");
@@ -91,7 +92,7 @@ impl LogFile {
         Ok(Contents { header, entries })
     }
 
-    /// Makes both changes durable, or neither.
+    /// Writes the header and the new entries in one transaction.
     pub(super) fn commit(
         &mut self,
         disk: &dyn Disk,
@@ -128,7 +129,8 @@ impl LogFile {
     }
 }
 
-/// Checks every page's checksum first: redb trusts what it has not checked, and may panic on it.
+/// Opens the database, after checking every page's checksum. redb does not check by default, and
+/// may panic on a corrupt page.
 fn database(file: Box<dyn StorageBackend>) -> Result<Database, redb::DatabaseError> {
     Database::builder()
         .set_cache_size(CACHE_BYTES)

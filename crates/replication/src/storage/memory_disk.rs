@@ -1,4 +1,5 @@
-//! A disk in memory, to which a test can do all that happens to real ones.
+//! A disk in memory, on which a test can simulate power loss, corruption, slowness and other
+//! failures.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -24,7 +25,8 @@ pub struct DiskCopy(BTreeMap<String, Vec<u8>>);
 #[derive(Debug, Default)]
 struct Drive {
     files: BTreeMap<String, Arc<Mutex<File>>>,
-    /// Files opened before the last loss of power are of no more use.
+    /// How many times power has been lost. A file that was opened before the last loss can no
+    /// longer be used.
     power_losses: u64,
     delay: Duration,
     changes_until_failure: Option<u64>,
@@ -103,7 +105,7 @@ impl MemoryDisk {
         self.roll_back(&self.copy());
     }
 
-    /// Loses power and everything else.
+    /// Loses power and erases the disk.
     pub fn wipe(&self) {
         self.roll_back(&DiskCopy::default());
     }

@@ -27,7 +27,8 @@ impl DiskCopy {
             Unread::Failed(error) => error,
         })?;
         let Some((_file, contents, data)) = found else { return Ok(None) };
-        // Spares the database the work of closing cleanly.
+        // Make all further writes fail, which saves the time that the database would take to close
+        // cleanly.
         disk.fail_after(0);
         if let Some(data) = &data {
             ErasedMachine::restore(machine, data)?;

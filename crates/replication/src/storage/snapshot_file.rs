@@ -1,4 +1,4 @@
-//! A snapshot on disk, whose digest the log's file keeps.
+//! A snapshot's file on disk. The log's file holds its digest.
 
 use std::io::{self, Write};
 
@@ -13,7 +13,8 @@ use crate::raft::SnapshotMeta;
 
 pub(super) const PREFIX: &str = "snapshot-";
 
-/// One sync of a whole snapshot would hold up the log's syncs for as long as it took.
+/// A snapshot is synced in pieces of this size. One sync of the whole file would delay the log's
+/// own syncs for as long as it took.
 const SYNC_EVERY_BYTES: u64 = 2 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -55,7 +56,8 @@ struct Sink {
     file: Box<dyn StorageBackend>,
     hasher: blake3::Hasher,
     synced: u64,
-    /// The encoder replaces an error with one that says nothing, so the cause is kept here.
+    /// The first I/O error. It is kept here because the encoder replaces it with an error that does
+    /// not give the cause.
     error: Option<io::Error>,
 }
 

@@ -61,7 +61,8 @@ struct Replica {
     role: Role,
     unsynced: bool,
     floor: Entry,
-    /// Known to the checker and not to the replica.
+    /// The replica has lost something that it had synced. The checker knows this, but the replica
+    /// does not.
     damaged: bool,
 }
 
@@ -94,7 +95,8 @@ struct Rule {
     replicas: usize,
     /// The voters and the consulted of each membership in turn.
     stages: &'static [(Replicas, Replicas)],
-    /// Whether a learner needs a leader's word for it, or believes any report.
+    /// Whether a learner needs a leader to confirm that it is one, or believes any replica's
+    /// report.
     learners_register: bool,
     /// Whether a leader leaves its own demotion to a successor.
     leaders_resign: bool,
@@ -120,7 +122,8 @@ const DEMOTION: Rule =
 const THREE_TO_TWO: Rule =
     Rule { stages: &[(0b0111, 0b0111), (0b0011, 0b0111), (0b0011, 0b0011)], ..PROMOTION };
 
-/// Replica 2 is taken for dead and loses its vote. It may be nothing of the kind, and it returns.
+/// A sequence of memberships in which replica 2 is taken for dead and loses its vote, though it may
+/// be alive, and then gets it back.
 const DEAD_AND_BACK: Rule = Rule {
     stages: &[(0b111, 0b111), (0b011, 0b111), (0b011, 0b011), (0b011, 0b111), (0b111, 0b111)],
     replicas: 3,

@@ -101,7 +101,7 @@ enum Event {
 #[derive(Clone, Copy, PartialEq)]
 enum Trust {
     Never,
-    /// One that says that it has caught up since it was last empty.
+    /// Only a disk that says that it has caught up since it was last empty is trusted.
     CaughtUp,
     AnyWithALog,
 }

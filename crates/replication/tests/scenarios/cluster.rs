@@ -1,4 +1,5 @@
-//! Replicas on simulated hosts, each proposing a note every 20 ms, and the means to hurt them.
+//! A simulated cluster for the scenarios, with the faults that they can inject. Each replica
+//! proposes a note every 20 ms.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -77,7 +78,7 @@ fn now() -> Duration {
     turmoil::sim_elapsed().expect("this runs on a simulated host")
 }
 
-/// No fault but those that a test expects may make a replica restart or empty its disk.
+/// Fails the test if a replica has restarted or emptied its disk when the test did not expect it.
 impl Drop for Cluster {
     fn drop(&mut self) {
         assert!(std::thread::panicking() || self.take_restarts().is_empty());
@@ -229,7 +230,7 @@ impl Cluster {
         self.world.borrow().hosts[anchor].sockets.set_firewall(firewall);
     }
 
-    /// Changes one replica's state behind the log's back.
+    /// Changes one replica's state without going through the log.
     pub(crate) fn corrupt_state(&self, anchor: usize) {
         self.world.borrow().hosts[anchor].notes.state.lock().unwrap().kept.push("stray".into());
     }

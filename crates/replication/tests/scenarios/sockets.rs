@@ -1,8 +1,8 @@
 //! A host's sockets, with a firewall in front of them.
 //!
-//! When the host crashes they are closed in the order in which they were opened.
-//! tokio drops a crashed host's tasks in the order of their ids, which it shares with every other
-//! test in the process. Each close draws a latency, so without this a seed would not replay.
+//! When the host crashes, its sockets are closed in the order in which they were opened. tokio
+//! drops a crashed host's tasks in the order of their ids, which it shares with every other test in
+//! the process. Each close draws a latency, so without this a seed would not replay.
 
 use std::collections::BTreeMap;
 use std::io;

@@ -10,7 +10,7 @@ use protocol::cluster::names;
 use replication::operator::{self, Recovery, Refusal};
 use secrets::Folder;
 
-/// How long `found` waits before it says what for.
+/// How long `found` waits before it prints what it is waiting for.
 const QUIET_WAIT: Duration = Duration::from_secs(3);
 
 const MAY_BE_LOST: &str = "\

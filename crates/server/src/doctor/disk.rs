@@ -7,12 +7,14 @@ use std::time::{Duration, Instant};
 use super::Findings;
 
 const SYNCS: usize = 25;
-/// Every token waits for a sync. A solid-state disk takes a millisecond or two.
+/// A sync that takes longer than this is reported as slow. Every token waits for a sync, and a
+/// solid-state disk takes a millisecond or two.
 const SLOW_SYNC: Duration = Duration::from_millis(10);
 const MIN_FREE_BYTES: u64 = 1 << 30;
 
 pub(super) fn check(data: &Path, findings: &mut Findings) {
-    // The folder is made at the anchor's first start.
+    // The data folder does not exist until the anchor's first start, so test its nearest ancestor
+    // that does.
     let folder = data.ancestors().find(|folder| folder.exists()).unwrap_or(".".as_ref());
     let name = data.display();
     if let Ok(disk) = rustix::fs::statvfs(folder) {

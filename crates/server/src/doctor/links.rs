@@ -11,13 +11,17 @@ use super::Findings;
 use crate::maintenance::Session;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// Clocks decide nothing, but logs and the dates in replies should agree.
+/// The largest difference between two servers' clocks that is not reported. Correctness does not
+/// depend on clocks, but logs and the dates in replies should agree.
 const MAX_SKEW_S: f64 = 2.0;
-/// A commit takes a round trip or two, and each token waits for one.
+/// A round trip that is longer than this is reported as slow. A commit takes a round trip or two,
+/// and each token waits for a commit.
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(10);
-/// Somewhat less than Gigabit Ethernet carries. Below this, a failover rereads most streams.
+/// A link that is slower than this is reported. Below it, mirroring cannot keep up, and a failover
+/// prefills most streams again.
 const SLOW_MBIT_PER_S: f64 = 500.0;
-/// Short, and in small parts, so that the ledger's messages never queue for long behind it.
+/// How long a link's speed is measured. The test is short, and is sent in small parts, so that the
+/// ledger's messages never queue for long behind it.
 const PROBE_TIME: Duration = Duration::from_millis(500);
 const PROBE_BYTES: usize = 1 << 20;
 
@@ -91,7 +95,7 @@ async fn measure(session: &mut Session, link_gbit: f64, findings: &mut Findings)
         session.ask(&probe).await?;
         probes += 1;
     }
-    // Each probe waited for its answer, which is no part of the rate.
+    // Each part waited a round trip for its answer. Leave that time out of the rate.
     let sending = began.elapsed().saturating_sub(round_trip * probes).max(began.elapsed() / 4);
     let mbit_per_s = f64::from(probes) * (PROBE_BYTES * 8) as f64 / 1e6 / sending.as_secs_f64();
     let finding = format!("{address} takes at least {mbit_per_s:.0} Mbit/s");

@@ -13,7 +13,8 @@ use secrets::{Authority, Certificates, Folder};
 
 use crate::maintenance::{Session, known_anchors, links};
 
-/// Nodes read their folders five times a second.
+/// How long to wait for nodes to notice new certificates. They read their folders five times a
+/// second.
 const TIME_TO_NOTICE: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args, Default)]
@@ -49,7 +50,8 @@ pub(crate) async fn run(mut flags: Flags) -> Result<()> {
     flags.install(&authority, renewed).await?;
     authority.save(&key_file)?;
     if flags.revoke_old {
-        // In a second step, so that no node refuses another that has yet to get the new ones.
+        // Revoke the old certificates in a second step, so that no node refuses another that has
+        // yet to get the new ones.
         tokio::time::sleep(TIME_TO_NOTICE).await;
         let revoking = Generation { number: renewed.number + 1, oldest_valid: renewed.number };
         flags.install(&authority, revoking).await?;
@@ -69,7 +71,8 @@ pub(crate) async fn run(mut flags: Flags) -> Result<()> {
 impl Flags {
     async fn install(&self, authority: &Authority, generation: Generation) -> Result<()> {
         let certificates = authority.issue(generation)?;
-        // This folder first, so that running the command again after a failure makes a later generation.
+        // Write this folder first, so that if the command fails and is run again, it issues a later
+        // generation.
         Folder::at(&self.dir).install(&certificates)?;
         let Certificates { authority, anchor, gateway } = certificates;
         let request = Request::InstallCertificates { authority, anchor, gateway };

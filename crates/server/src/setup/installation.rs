@@ -90,7 +90,7 @@ impl Installation {
         if self.root.is_none() {
             let folders = [self.secrets_path(), self.path(MODELS)];
             run(Command::new("chown").args(["-R", "draftmesh:"]).args(folders))?;
-            // Whatever root's umask was.
+            // The services must be able to read these files, whatever root's umask was.
             run(Command::new("chmod").arg("a+rX").args([self.path(CONFIG), self.file(SETTINGS)]))?;
         }
         run(Command::new("systemctl").args(["enable", "--quiet"]).args(SERVICES))?;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use gateway::overview::{Anchor, Ledger, Overview, Peer, Role, Speed, State, Time, Traffic};
 
-/// The JSON has more, and `--peer` finds any.
+/// The most peers of each state that are printed. `--json` lists more, and `--peer` finds any.
 const LISTED_OF_EACH_STATE: usize = 8;
 
 type Row = Vec<String>;
@@ -124,7 +124,8 @@ fn peer_row(Peer { name, anchor, state, reason, stats }: &Peer) -> Row {
     ]
 }
 
-/// `columns` are parted by `|`, and one that starts with `>` is set to the right.
+/// Lays out a table. The headings in `columns` are separated by `|`, and a column whose heading
+/// starts with `>` is aligned to the right.
 fn table(columns: &str, rows: impl IntoIterator<Item = Row>) -> String {
     let to_right: Vec<bool> = columns.split('|').map(|name| name.starts_with('>')).collect();
     let headings = columns.split('|').map(|name| name.trim_start_matches('>').into()).collect();

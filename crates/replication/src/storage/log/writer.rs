@@ -1,4 +1,4 @@
-//! The one writer that keeps the log's file up with its memory, by group commit.
+//! The one task that writes the log's changes from memory to its file, by group commit.
 
 use std::io;
 use std::sync::Arc;
@@ -16,7 +16,8 @@ use crate::storage::log_file::{Header, LogFile, Tail};
 use crate::uptime::within_uptime;
 use crate::{Error, lock};
 
-/// A disk that takes longer has failed. Otherwise memory would fill with what it has not written.
+/// A commit that takes longer than this counts as a failed disk. Otherwise memory would fill with
+/// entries that have not been written.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(crate) struct Writer {
