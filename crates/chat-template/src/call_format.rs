@@ -35,7 +35,8 @@ impl ChatTemplate {
         Ok(self.render_sample(Some(calls(&NAMES[..1], "call_0123456789abcdef")))?.is_none())
     }
 
-    /// The outer error is for a template that was stopped.
+    /// Works out the model's format for calls, or why it has none. The outer error means that the
+    /// template exceeded the sandbox's limits.
     pub(crate) fn learn_call_format(&self) -> Result<Result<CallFormat, NoCallFormat>, Error> {
         if !self.render_sample(None)?.is_some_and(|prompt| spell(&prompt).contains(DESCRIPTION)) {
             return Ok(Err(NoCallFormat::ToolsIgnored));
@@ -125,7 +126,8 @@ fn infer_tags(text: &str) -> Option<(&str, ParameterTags)> {
     let (separator, rest) = rest.split_once(VALUES[0])?;
     // The second value is a number, and must have the same tags as the first, which is a string.
     let close = rest.split_once(&[open, KEYS[1], separator, VALUES[1]].concat())?.0;
-    // A value that is not text is written as JSON. That has no line break, so it cannot hold the tag.
+    // The format can be parsed only if the closing tag has a line break. A value that is not text
+    // is written as JSON with no line break, so it can then never contain the tag.
     let can_be_read = !separator.is_empty() && close.contains('\n') && !close.trim().is_empty();
     let (open, separator, close) = (open.into(), separator.into(), close.into());
     can_be_read.then_some((middle, ParameterTags { open, separator, close, texts: Vec::new() }))
@@ -136,6 +138,7 @@ fn infer_id(text: &str, follows_name: bool) -> Option<CallId> {
     let open = text.split_once(ID)?.0;
     let close = if open.ends_with('"') { "\"" } else { "" };
     let id = CallId { open: open.into(), close: close.into(), follows_name };
-    // An id is optional, so what remains must be right without it. After a name in quotes it is not.
+    // A model may leave the id out, so the call must be well formed without it. That fails if the
+    // id's spelling begins with the quote that closes the name.
     (!open.is_empty() && !open.starts_with('"')).then_some(id)
 }

@@ -19,7 +19,8 @@ const NAME: &str = "chat";
 const LIMITS: Limits = Limits { cpu_time: Duration::from_millis(500), heap_bytes: 32 << 20 };
 /// Bounds the time that tokenizing the prompt takes. It is many times the text of the longest context.
 const MAX_PROMPT_BYTES: usize = 4 << 20;
-/// A template's complaint may be shown to the caller, or written to the log.
+/// The longest error message that is kept from a template. It may be shown to the caller, or
+/// written to the log.
 const MAX_REASON_BYTES: usize = 200;
 
 /// A template's source, and the values that are the same for every chat.
@@ -44,7 +45,8 @@ impl Jinja {
         date: Date,
     ) -> Result<String, Error> {
         let call = || self.0.call((variables.to_string(), date), LIMITS);
-        // A worker may have been killed while it was idle, and then the next one is a new process.
+        // Try once more if the worker was unavailable. It may have been killed while it was idle,
+        // and the next call starts a new process.
         let answer = match call() {
             Err(Stopped::Unavailable(_)) => call(),
             answer => answer,
@@ -92,7 +94,8 @@ fn environment(program: &Program) -> Result<Environment<'static>, minijinja::Err
     environment.add_function("raise_exception", |reason: String| Err::<(), _>(invalid(reason)));
     environment.add_filter("tojson", python::tojson);
     environment.add_filter("string", python::str);
-    // minijinja's own tests take `none` to be iterable, and a string or a dictionary to be no sequence.
+    // Make these tests behave as Jinja's do. minijinja's own take `none` to be iterable, and a
+    // string or a dictionary not to be a sequence.
     let has_items = |value: &Value| {
         use ValueKind::{Iterable, Map, Seq, String, Undefined};
         matches!(value.kind(), Iterable | Map | Seq | String | Undefined)

@@ -50,12 +50,13 @@ pub struct ChatTemplate {
     needs_short_ids: bool,
     /// The model may reason before it answers.
     thinks: bool,
-    /// For the first chat with tools that cannot be given the model's own format.
+    /// Logs a warning for the first chat with tools that cannot be given the model's own format.
     warning: Once,
 }
 
 impl ChatTemplate {
-    /// Fails if `source` cannot render a chat of one question, or is stopped on any sample chat.
+    /// Fails if `source` cannot render a chat of one question, or exceeds the sandbox's limits on
+    /// any sample chat.
     pub fn new(source: &str, controls: &ControlTokens) -> Result<Self, Error> {
         if source.len() > MAX_SOURCE_BYTES {
             return Err(Error::Refused(format!("it is longer than {MAX_SOURCE_BYTES} bytes")));
@@ -187,7 +188,7 @@ impl ChatTemplate {
     }
 }
 
-/// One template that does the work of two, for a model that has a second for chats with tools.
+/// Combines two templates into one, for a model that has a separate template for chats with tools.
 pub fn with_template_for_tools(usual: &str, for_tools: &str) -> String {
     // Jinja drops a line break at the end of a template, and `+` keeps all other white space.
     let [usual, for_tools] = [usual, for_tools].map(|it| it.strip_suffix('\n').unwrap_or(it));

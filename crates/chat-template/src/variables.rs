@@ -52,7 +52,8 @@ impl ChatTemplate {
         turn
     }
 
-    /// An id only pairs a call with its result, so a digest of it serves as well.
+    /// The id to give the template for a call. If the template needs short ids, a digest is used,
+    /// which pairs a call with its result just as well.
     fn call_id(&self, id: &str) -> String {
         let is_short =
             id.len() == SHORT_ID_LENGTH && id.bytes().all(|it| it.is_ascii_alphanumeric());

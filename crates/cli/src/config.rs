@@ -1,4 +1,4 @@
-//! Settings from a file and from the environment, beneath the flags.
+//! Settings from a file and from the environment. Flags on the command line override both.
 //!
 //! `grace = "10s"` under `[anchor]`, `DRAFTMESH_ANCHOR_GRACE=10s` and `anchor --grace 10s` all say
 //! the same. The first two are turned into the third before it is parsed, so a subcommand knows
@@ -18,8 +18,9 @@ type Tables = BTreeMap<String, BTreeMap<String, Spanned<Value>>>;
 
 /// Where `draftmesh init` puts the file.
 const INSTALLED: &str = "/etc/draftmesh/draftmesh.toml";
-/// The commands that an operator types on a server. They read that file if no other is named, and
-/// take from this second table what their own leaves out.
+/// The commands that an operator types on a server, each with a second table of the settings file.
+/// They read [`INSTALLED`] if no other file is named, and take from the second table any setting
+/// that their own leaves out.
 const OPERATORS_COMMANDS: [(&str, &str); 6] = [
     ("anchors", "anchors"),
     ("doctor", "anchor"),
@@ -51,7 +52,8 @@ impl Config {
     /// Completes this process's arguments to `program`.
     pub(crate) fn gather(program: &Command) -> Result<Self> {
         let mut config = Self { arguments: env::args_os().collect(), origins: BTreeMap::new() };
-        // Whatever is wrong with the arguments will be said when they are parsed in earnest.
+        // Ignore errors in the arguments here. They are reported when the completed arguments are
+        // parsed.
         let Ok(typed) = program.clone().ignore_errors(true).try_get_matches() else {
             return Ok(config);
         };
@@ -92,7 +94,8 @@ impl Config {
             given.push(flag);
         }
         for (flag, name) in open {
-            // One machine may say --join, say, where the file that all of them share says --anchors.
+            // Skip a setting that conflicts with one of higher priority. For example, one machine
+            // may give --join although the shared file has --anchors.
             if !given.iter().any(|other| conflict(command, flag, other))
                 && let Some(file) = &file
                 && let Some((value, origin)) =
@@ -126,7 +129,7 @@ impl Config {
 
     /// Says where the flags that `message` names were set, unless they were typed.
     pub(crate) fn explain(&self, message: &str) -> String {
-        // A usage line lists flags that are not at fault.
+        // Ignore the usage line, which lists flags that are not at fault.
         let fault = message.split("Usage:").next().unwrap_or_default();
         let words: Vec<_> = fault.split(|c: char| !c.is_alphanumeric() && c != '-').collect();
         let named = self.origins.iter().filter(|(flag, _)| words.contains(&flag.as_str()));

@@ -20,7 +20,8 @@ use tracing_subscriber::prelude::*;
 use crate::config::Config;
 pub use crate::text::read_text;
 
-/// The exit code for settings that cannot be read, as clap has it. Restarting will not help.
+/// The exit code for settings that cannot be read, which is the one that clap uses. It tells a
+/// supervisor that restarting will not help.
 const MISUSE: u8 = 2;
 
 /// The work of unknown cost that a peer runs in child processes. It renders no chats, and leaving
@@ -76,14 +77,16 @@ pub fn raise_file_limit() {
     {
         use nix::sys::resource::{Resource, getrlimit, setrlimit};
         if let Ok((soft, hard)) = getrlimit(Resource::RLIMIT_NOFILE) {
-            // Some systems call the hard limit infinite, and refuse it.
+            // Errors are ignored. Some systems report an infinite hard limit, and then refuse to
+            // set it.
             let _ = setrlimit(Resource::RLIMIT_NOFILE, hard, hard)
                 .or_else(|_| setrlimit(Resource::RLIMIT_NOFILE, soft.max(10_240), hard));
         }
     }
 }
 
-/// A broken invariant stops the node, whichever task finds it.
+/// Makes a panic in any task or thread stop the whole process, since it means that an invariant is
+/// broken.
 fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
@@ -95,7 +98,8 @@ fn abort_on_panic() {
 fn start_log() {
     let filter =
         EnvFilter::try_from_env("DRAFTMESH_LOG").unwrap_or_else(|_| "info,openraft=off".into());
-    // At debug level libraries log their payloads, which hold patrons' text and join tokens.
+    // Apply the level only to this project's crates. At debug level libraries log their payloads,
+    // which hold patrons' text and join tokens.
     let ours =
         Targets::new().with_target("draftmesh", LevelFilter::TRACE).with_default(LevelFilter::WARN);
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);

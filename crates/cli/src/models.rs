@@ -13,7 +13,8 @@ use stand_in::{StandInBatchDraft, StandInDraft, Target, Weights};
 /// A draft model is small, and more threads would mostly wait for each other.
 const MOST_DRAFT_THREADS: NonZero<u16> = NonZero::new(8).unwrap();
 
-/// The flags that choose a target. Anchors and `generate` agree only if these do.
+/// The flags that choose a target model. Anchors and `generate` give the same replies only if they
+/// have the same flags.
 #[derive(Clone, clap::Args)]
 pub struct Choice {
     /// Build the stand-in model from this text. Every anchor and peer needs the same
@@ -59,7 +60,7 @@ pub struct Loaded {
 }
 
 impl Choice {
-    /// The cost profile, if none is given. A real model pays its own way.
+    /// The cost profile to use if none is given. A real model is charged nothing extra.
     pub fn usual_cost(&self) -> &'static str {
         if self.model.is_some() { "free" } else { "reference" }
     }
@@ -174,8 +175,9 @@ pub fn drafter(
     Ok((Box::new(model), vocabulary))
 }
 
-/// The threads for one of `sharers` models on this machine. They wait for each other many times a
-/// pass, so one too many costs far more than one too few.
+/// How many threads each of `sharers` models on this machine should have. A model's threads wait
+/// for each other many times a pass, so having one more than there are cores costs far more than
+/// having one too few.
 pub fn threads_each(sharers: usize) -> NonZero<u16> {
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
     NonZero::new((cores / sharers).min(32) as u16).unwrap_or(NonZero::<u16>::MIN)

@@ -1,4 +1,4 @@
-//! Being told to stop.
+//! Waiting for the signal that tells the process to stop.
 
 use std::io;
 

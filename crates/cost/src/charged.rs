@@ -104,7 +104,7 @@ impl Model for Charged {
         let price = self.price(batch);
         let paid_at = self.charge(price);
         self.model.forward(batch);
-        // This pass may have more to sample than the last one, so it is left twice as long.
+        // Leave twice the last pass's sampling time for this one, since it may have more to sample.
         self.pacing.wait_until(paid_at - price.min(2 * self.last_sampling));
         self.sampling_since = Some(self.pacing.now());
     }

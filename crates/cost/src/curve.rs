@@ -15,8 +15,9 @@ pub struct Curve {
 }
 
 impl Curve {
-    /// From two or more passes in which each of so many streams decoded a token, smallest first.
-    /// Until it is told otherwise, it charges every kind of token alike.
+    /// A curve through two or more measured passes, smallest first, in each of which that many
+    /// streams decoded one token. Draft and prompt tokens cost the same as decoded ones until they
+    /// are fitted.
     pub fn new(passes: impl IntoIterator<Item = (usize, Duration)>) -> Self {
         // Noise can make a larger pass seem quicker, and the curve must be invertible.
         let rising = |longest: &mut f64, (streams, time): (usize, Duration)| {

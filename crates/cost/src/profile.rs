@@ -78,7 +78,7 @@ impl Cost {
 /// What moving a KV cache costs, as in `benchmark/cache-transfer.json`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
 pub struct TransferCost {
-    /// A block is paced on a link as if each of its tokens weighed at least this.
+    /// On a link, each token of a block is paced as if it took at least this many bytes.
     pub bytes_per_token: usize,
     /// Charged to the model's thread for each token that is copied out of its cache.
     pub export_ms_per_token: f64,
@@ -87,7 +87,8 @@ pub struct TransferCost {
 }
 
 impl TransferCost {
-    /// The benchmark's figures, unless passes are free: then copies cost only what they take.
+    /// The transfer costs to use with `cost`: the benchmark's, unless passes are free, in which
+    /// case copies are free too.
     pub fn beside(cost: &Cost) -> Self {
         if cost.is_free() {
             return Self::default();

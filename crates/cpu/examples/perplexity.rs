@@ -29,7 +29,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         chunk[0] = bos.unwrap_or(chunk[0]);
         let mut cached = 0;
         for start in (context / 2..context - 1).step_by(STEP) {
-            // A chain of drafts is how to ask for logits at every position.
+            // Pass the tokens as a chain of drafts, which is the way to get logits at every
+            // position.
             let chain = &chunk[start + 1..(start + STEP).min(context - 1)];
             let link =
                 |(index, &token): (usize, _)| DraftNode { token, parent: index.checked_sub(1) };

@@ -10,20 +10,22 @@ use crate::rope::{Pairing, Rope};
 
 /// In Gemma 3 every sixth layer sees the whole text, and the others a sliding window.
 const GEMMA_PERIOD: usize = 6;
-/// Its 27B model, which alone has this many layers, scales queries differently. No key says so.
+/// Gemma 3's 27B model scales queries differently, and no key in the file says so. It is recognised
+/// by its number of layers.
 const GEMMA_27B_LAYERS: usize = 62;
 
 /// The weights must be at least this many times the size of one token's KV cache entry. Those of
 /// published models are 3,000 times or more.
 const WEIGHTS_PER_KV_ENTRY: usize = 512;
-/// Each row of a matrix makes one float for each token of a pass. Rows at least this long keep a
-/// token's activations and logits under a twentieth of the size of the weights.
+/// The shortest row of a matrix that is accepted. Each row makes one float for each token of a
+/// pass, so this keeps a token's activations and logits under a twentieth of the size of the
+/// weights.
 const LEAST_WIDTH: usize = 256;
 
 pub(crate) struct Architecture {
     pub(crate) layers: usize,
     pub(crate) width: usize,
-    /// In a mixture of experts, that of one expert.
+    /// The width of the feed-forward network, or in a mixture of experts that of one expert.
     pub(crate) feed_forward_width: usize,
     pub(crate) experts: Option<Experts>,
     pub(crate) heads: usize,
@@ -85,7 +87,7 @@ impl Architecture {
         if family == "gemma3" {
             this.adapt_to_gemma(&keys);
         }
-        // Llama 3 slows its low frequencies for long texts.
+        // Llama 3 scales down its low RoPE frequencies, for long texts.
         if file.has_tensor("rope_freqs.weight") {
             this.ropes[0].slow_down(file.floats("rope_freqs.weight", &[head_width / 2])?);
         }
@@ -123,8 +125,9 @@ impl Architecture {
         }
     }
 
-    /// Keeps the memory that the metadata can ask for in proportion to the file's own size. Nothing
-    /// may be allocated by a size from the metadata before this, or before a tensor confirms it.
+    /// Refuses a file whose metadata asks for memory out of proportion to the file's own size.
+    /// Nothing may be allocated by a size from the metadata before this check, or before a tensor's
+    /// shape confirms that size.
     fn check_memory(&self, tensor_bytes: usize) -> Result<(), Error> {
         // A key and a value, of two bytes for each dimension.
         let factors = [self.layers, self.kv_heads, self.head_width, 2 * 2];
@@ -164,7 +167,7 @@ impl Architecture {
     }
 }
 
-/// The metadata under a family's name. Zero means the same as no value.
+/// Reads the metadata keys that begin with a family's name. A value of zero is treated as missing.
 struct Keys<'a> {
     file: &'a Gguf,
     family: &'a str,

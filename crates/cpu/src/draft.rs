@@ -1,7 +1,8 @@
 //! The draft model, which a peer runs for one text and an anchor for many.
 //!
-//! Each text is cached in a block table, and the trees that grow from them in the scratch space. When
-//! a text grows along its tree, those nodes are copied instead of being computed again.
+//! Each text is cached in a block table, and its tree of draft tokens in the scratch space. When
+//! the text grows by tokens that were in its tree, their keys and values are copied instead of
+//! being computed again.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -19,14 +20,16 @@ use crate::transformer::{Input, Transformer};
 use crate::vocabulary::Vocabulary;
 use crate::{Error, Hardware};
 
-/// It drafts nothing for a longer text, which bounds the memory that an anchor can make a peer use.
+/// The longest text that the model drafts for. This bounds the memory that an anchor can make a
+/// peer use.
 const MAX_CONTEXT_TOKENS: usize = 16_384;
-/// It drafts nothing for a text whose paths have more tokens than this. When the scratch space holds
-/// more nodes than this for each text in a pass, all trees start afresh.
+/// The most tokens in one text's paths; beyond that, nothing is drafted for it. When the scratch
+/// space holds more nodes than this for each text in a pass, all trees start afresh.
 const MAX_NODES: usize = 256;
-/// A peer leaves this few new tokens for its next step to prefill, which saves a pass.
+/// If a peer gets no more than this many new tokens, it prefills them as part of its next step,
+/// which saves a pass.
 const DEFERRED_TOKENS: usize = 8;
-/// A peer's one text.
+/// The id of the only text that a peer has.
 const ONLY: SequenceId = SequenceId(0);
 
 /// A GGUF model that drafts, with the anchor's own noise.
@@ -56,7 +59,8 @@ struct Sequence {
     cached: usize,
     /// The scratch slot of each draft token, by its parent's slot and its token.
     nodes: BTreeMap<(Option<usize>, Token), usize>,
-    /// The slot of the last cached token, if that was a draft token. Only its descendants are alive.
+    /// The slot of the last cached token, if that was a draft token. Only the nodes below it can
+    /// still be used.
     root: Option<usize>,
 }
 
@@ -66,8 +70,9 @@ impl Sequence {
         self.root = None;
     }
 
-    /// The tokens that must be run to draft after `paths`, each as an [`Input`] lacking its table. Those
-    /// that give the paths' logits come in the order of the paths, but for an empty path's, which is first.
+    /// The tokens that must be run in order to draft after `paths`, each as an [`Input`] without
+    /// its table. The tokens that give the paths' logits come in the order of the paths, except
+    /// that an empty path's comes first.
     fn grow(&mut self, paths: &[Vec<Token>], slots: &mut usize) -> Vec<(Token, Vec<usize>, bool)> {
         let mut new = Vec::new();
         for path in paths {
@@ -109,7 +114,7 @@ impl CpuDraft {
         })
     }
 
-    /// Equal to that of any target that it can draft for.
+    /// The fingerprint of its vocabulary, which equals that of any target that it can draft for.
     pub fn vocabulary_fingerprint(&self) -> Fingerprint {
         self.vocabulary.fingerprint()
     }

@@ -15,7 +15,7 @@ use crate::matrix::{Format, Rows, floats};
 /// One file, or the several into which `llama-gguf-split` has cut a large model.
 pub(crate) struct Gguf {
     pub(crate) paths: Vec<PathBuf>,
-    /// The first file has it all.
+    /// The model's metadata, all of which is in the first file.
     metadata: Metadata,
     /// A tensor is removed from here when it is read.
     tensors: BTreeMap<String, Tensor>,
@@ -24,7 +24,7 @@ pub(crate) struct Gguf {
 
 struct Tensor {
     kind: GGUFTensorType,
-    /// With its columns first.
+    /// The tensor's dimensions, with the number of columns first.
     shape: Vec<usize>,
     /// Which of the files has it, and where.
     part: usize,
@@ -113,7 +113,7 @@ impl Gguf {
         self.tensors.values().map(|tensor| tensor.bytes).sum()
     }
 
-    /// Enough lines for all its matrices.
+    /// How many cache lines of memory all its matrices need.
     pub(crate) fn arena_lines(&self) -> usize {
         let lines = self.tensors.values().map(|tensor| match &tensor.shape[..] {
             [] | [_] => 0,

@@ -1,8 +1,8 @@
 //! The SIMD code, written once over vectors of 16 lanes.
 //!
-//! A lane always holds one output, and adds its terms in one fixed order. Integer sums are exact,
-//! and every float operation is one whose result IEEE 754 fixes. So no output depends on which
-//! others are computed beside it, or on the instruction set.
+//! Each lane always computes one output, and adds that output's terms in one fixed order. Integer
+//! sums are exact, and IEEE 754 fixes the result of every float operation that is used. So no
+//! output depends on which others are computed beside it, or on the instruction set.
 
 /// Evaluates `$body` with `$simd` bound to the token of an [`InstructionSet`].
 macro_rules! dispatch {
@@ -47,11 +47,11 @@ pub(crate) const GROUP: usize = 32;
 #[repr(C, align(64))]
 pub(crate) struct Floats(pub(crate) [f32; GROUP]);
 
-/// The same, rounded to 8 bits for a matrix product.
+/// One group of one token's activations, rounded to 8 bits for a matrix product.
 #[derive(Clone, Copy, Default)]
 #[repr(C)]
 pub(crate) struct Quants {
-    /// Four values each, from -127 to 127.
+    /// The values, from -127 to 127, packed four to a word.
     quads: [i32; GROUP / 4],
     scale: f32,
     /// `scale` times the values' sum.

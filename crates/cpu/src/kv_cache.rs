@@ -39,7 +39,7 @@ impl Slot {
     }
 }
 
-/// A block that has not been written has no lines.
+/// The model's keys and values. A block takes no memory until it is written.
 pub(crate) struct KvCache {
     pool: Vec<Vec<Line>>,
     scratch: Vec<Vec<Line>>,
@@ -124,7 +124,7 @@ impl KvCache {
         Ok(())
     }
 
-    /// Moves a block's lines out, and gives it some if it has none.
+    /// Takes a block's memory out of the cache, allocating it first if the block has none.
     fn take(&mut self, block: Block) -> Vec<Line> {
         let mut lines = std::mem::take(self.entry(block));
         lines.resize(self.block_lines, Line::zeroed());
@@ -156,14 +156,15 @@ pub(crate) fn store(page: &mut [Line], offset: usize, key: &[f32], value: &[f32]
     for (lines, group) in values.chunks_mut(BLOCK_TOKENS).zip(value.as_chunks().0) {
         *halves_mut(&mut lines[offset]) = to_halves(group);
     }
-    // A NaN must still reach the logits of the tokens that see this one. A key can carry it safely,
-    // because the score of a masked key is discarded.
+    // A NaN must reach the logits of the tokens that attend to this one, and of no others. So it is
+    // stored in the key and never in the value, because a masked key's score is discarded.
     if key.iter().chain(value).fold(false, |so_far, number| so_far | number.is_nan()) {
         halves_mut(&mut keys[0])[offset] = f16::NAN;
     }
 }
 
-/// Always finite, since attention multiplies masked values by zero.
+/// Converts to half precision. The results are always finite, because attention multiplies masked
+/// values by zero, and zero times infinity would be NaN.
 #[expect(clippy::manual_clamp, reason = "`clamp` lets NaN through")]
 fn to_halves(group: &[f32; GROUP]) -> Halves {
     const LARGEST: f32 = f16::MAX.to_f32_const();

@@ -1,9 +1,10 @@
 //! Runs GGUF models on a CPU: a [`CpuTarget`] for anchors, and a [`CpuDraft`] for peers.
 //!
-//! Logits are invariant by construction. Each output is computed by one SIMD lane of one thread,
-//! which adds its terms in an order that only the model's shape and the text decide. So they have
-//! the same bits in any batch, tree or block, with any number of threads, and with AVX-512, AVX2 or
-//! neither. `transformer.rs` is the pass, and `kernels/matmul.rs` is where its time goes.
+//! The logits depend only on the text, to the last bit. Each output is computed by one SIMD lane of
+//! one thread, which adds its terms in an order that only the model's shape and the text decide. So
+//! they have the same bits in any batch, tree or block, with any number of threads, and with
+//! AVX-512, AVX2 or neither. `transformer.rs` is the pass, and `kernels/matmul.rs` is where its
+//! time goes.
 
 mod architecture;
 mod draft;

@@ -34,14 +34,15 @@ pub(crate) struct Strip<'a> {
 /// A tensor as a GGUF file stores it: row after row.
 pub(crate) struct Rows<'a> {
     pub(crate) kind: GGUFTensorType,
-    /// The same, except that floats are rounded to Q8_0.
+    /// The format in which it is stored in memory. That is the file's own, except that floats are
+    /// rounded to Q8_0.
     pub(crate) format: Format,
     pub(crate) count: usize,
     pub(crate) bytes: &'a [u8],
 }
 
 impl Matrix {
-    /// Cuts it across into equal matrices, as a tensor of experts needs.
+    /// Splits its rows into `parts` equal matrices, as a tensor of experts needs.
     pub(crate) fn split(self, parts: usize) -> impl Iterator<Item = Self> {
         let strips = self.strips / parts;
         let lines = strips * self.format.strip_lines(self.groups.len());
@@ -61,10 +62,10 @@ pub(crate) struct Arena {
 }
 
 impl Arena {
-    /// Memory is taken only as it is written.
+    /// Maps room for `lines` cache lines. The system commits the memory only as it is written.
     pub(crate) fn new(lines: usize) -> std::io::Result<Self> {
         let memory = MmapMut::map_anon(lines.max(1) * size_of::<Line>())?;
-        // Only a hint, which a kernel without huge pages refuses.
+        // An error is ignored: this is only a hint, which a kernel without huge pages refuses.
         #[cfg(target_os = "linux")]
         let _ = memory.advise(memmap2::Advice::HugePage);
         Ok(Self { memory, used_lines: 0 })

@@ -1,7 +1,7 @@
 //! Rotary position embeddings. The functions are `libm`'s, since a platform's own differ in their
 //! last bit.
 
-/// Which two dimensions of a head turn together.
+/// Which two dimensions of a head are rotated together.
 #[derive(Clone, Copy)]
 pub(crate) enum Pairing {
     Neighbours,
@@ -11,11 +11,11 @@ pub(crate) enum Pairing {
 
 pub(crate) struct Rope {
     pairing: Pairing,
-    /// For each pair, in radians a position.
+    /// The frequency of each pair, in radians for each position.
     frequencies: Vec<f64>,
 }
 
-/// The turn of every pair at one position.
+/// The rotation of every pair at one position.
 #[derive(Clone, Default)]
 pub(crate) struct Rotation(Vec<(f32, f32)>);
 

@@ -15,12 +15,13 @@ use crate::transformer::{Input, Transformer};
 use crate::vocabulary::Vocabulary;
 use crate::{Error, Hardware};
 
-/// The longest chat unless one is asked for, if the model was trained on as much.
+/// The default length of the context, unless the model was trained on less.
 const USUAL_CONTEXT_TOKENS: usize = 8192;
-/// Room for the chats on which anchors compare their models.
+/// The shortest context that is allowed. It has room for the fixed chats from which a model's
+/// fingerprint is made.
 const LEAST_CONTEXT_TOKENS: usize = 256;
 
-/// What may be chosen about a target's text.
+/// The settings of a target model: the length of its context, and its chat template.
 #[derive(Clone, Debug, Default)]
 pub struct Settings {
     /// The most tokens of one stream. By default 8,192, or the model's own limit if that is lower.
@@ -47,7 +48,8 @@ struct Output {
     known: usize,
     /// The scratch slot of its first draft node.
     first_slot: usize,
-    /// Among the pass's logits, where those of its first draft node are. Its own come just before.
+    /// The index, among the pass's logits, of those that follow its first draft node. The logits
+    /// that follow its own tokens come just before.
     first_logits: usize,
 }
 
@@ -74,7 +76,8 @@ impl CpuTarget {
                 digest.join().expect("hashing does not panic"),
             )
         });
-        // A stream can move only to an anchor that has room for it.
+        // Include the context's length in the digest, since a stream can move only to an anchor
+        // whose context is as long.
         let mut digest = digest?;
         digest
             .update(&(context_tokens as u64).to_le_bytes())

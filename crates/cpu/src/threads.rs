@@ -28,7 +28,7 @@ impl Threads {
         Self { count, pool: pool.map(Mutex::new) }
     }
 
-    /// Runs `work`, in which alone [`Self::for_each_chunk`] may be called.
+    /// Runs `work` with the threads awake. [`Self::for_each_chunk`] may be called only inside it.
     ///
     /// A pass has hundreds of short steps, so the other threads poll for jobs instead of sleeping.
     /// There is no barrier: a step ends when its jobs do, even if some thread has lost its core.
@@ -37,8 +37,9 @@ impl Threads {
         let (work, polling, is_done) =
             (Mutex::new(Some(work)), AtomicUsize::new(0), AtomicBool::new(false));
         let results = pool.lock().expect("no pass has failed").broadcast(|_| {
-            // The last to arrive leads. A thread that began to poll in the middle of a job would
-            // never finish that job.
+            // The last thread to arrive runs `work`, and the others poll. If it started sooner, a
+            // thread could begin to poll in the middle of one of its jobs, and never finish that
+            // job.
             if polling.fetch_add(1, Relaxed) + 1 < self.count {
                 poll_while(|| !is_done.load(Relaxed));
                 return None;

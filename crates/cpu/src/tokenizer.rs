@@ -21,7 +21,7 @@ const PIECE_BYTES: usize = 256 << 10;
 pub(crate) struct ChatTokenizer {
     vocabulary: Arc<Vocabulary>,
     merges: Kitoken,
-    /// What is cut out of a text before merging.
+    /// The tokens that are matched whole in a text before any merging.
     user_defined: Verbatim,
     template: ChatTemplate,
     bos: Token,
@@ -65,7 +65,8 @@ impl ChatTokenizer {
                 Piece::Text(text) => self.encode_plain(text, &mut tokens),
             }
         }
-        // No text is empty, and a template may have written the first token already.
+        // Add the beginning-of-text token if the text is empty, or if the model expects one and the
+        // template has not written it.
         if tokens.first().is_none_or(|&first| self.adds_bos && first != self.bos) {
             tokens.insert(0, self.bos);
         }

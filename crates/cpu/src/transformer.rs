@@ -18,16 +18,18 @@ use crate::weights::{FeedForward, Weights};
 
 /// A larger pass is run in parts of at most this many tokens, whose activations fit in the caches.
 const MICRO_BATCH_TOKENS: usize = 96;
-/// Each part reads the weights again, and a mixture of experts does little arithmetic with each. So
-/// its parts are larger.
+/// The same limit for a mixture of experts. It is larger because each part reads the weights again,
+/// and such a model does little arithmetic with each weight.
 const MIXTURE_MICRO_BATCH_TOKENS: usize = 512;
 
 /// One token of a pass, and what it attends to.
 pub(crate) struct Input<'a> {
     pub(crate) token: Token,
-    /// Inputs of one sequence are neighbours, in the order of the text, and borrow the same table.
+    /// The block table of its sequence. Inputs of one sequence must be adjacent, in the order of
+    /// the text, and borrow the same table.
     pub(crate) table: &'a [BlockId],
-    /// The tokens of the table that it sees. Known text is the last of them.
+    /// How many tokens of the table it attends to. A token of known text is itself the last of
+    /// them.
     pub(crate) prefix: usize,
     /// For a draft token, the scratch slots of its ancestors and then its own, in ascending order.
     pub(crate) path: Vec<usize>,
@@ -79,7 +81,7 @@ pub(crate) struct Transformer {
     logits: Vec<Grid<Floats>>,
 }
 
-/// Kept between passes for their memory.
+/// A pass's buffers, which are kept between passes to avoid allocating them again.
 #[derive(Default)]
 struct Activations {
     residual: Grid<Floats>,
@@ -121,7 +123,7 @@ impl Transformer {
         }
     }
 
-    /// Drops all that is left of past texts outside the pool.
+    /// Erases what past texts have left in the scratch space and the buffers.
     pub(crate) fn forget(&mut self) {
         self.cache.clear_scratch();
         (self.activations, self.logits) = Default::default();
@@ -141,7 +143,8 @@ impl Activations {
             attention.attend(index, products, cache, hidden);
             ops.project(&layer.attention_output, hidden, products, residual);
 
-            // From here on, a token matters only for its logits.
+            // After the last layer's keys and values are stored, only the tokens whose logits are
+            // wanted need any more work.
             if index + 1 == weights.layers.len() {
                 residual.retain_tokens(|token| batch[token].wants_logits);
                 if residual.tokens() == 0 {

@@ -11,7 +11,7 @@ use crate::kernels::{Floats, GROUP};
 
 /// How SentencePiece writes a space.
 pub(crate) const SPACE_MARK: &str = "\u{2581}";
-/// A file names one token that ends a text, but a model may also end a reply with any of these.
+/// Tokens that can end a reply, besides the one end-of-text token that the file names.
 const ENDINGS: [&str; 8] = [
     "</s>",
     "<eos>",
@@ -23,8 +23,9 @@ const ENDINGS: [&str; 8] = [
     "<|im_end|>",
 ];
 
-/// The tokenizer's automata and the grammars' trie take tens of bytes for each byte of the tokens'
-/// text, and the trie cannot hold more than these. Gemma 3's vocabulary, the largest, has 2 MB.
+/// The most bytes of text in all tokens together. The tokenizer's automata and the grammars' trie
+/// take tens of bytes for each, and the trie cannot hold more. Gemma 3's vocabulary, the largest,
+/// has 2 MB.
 const MAX_VOCABULARY_BYTES: usize = 4_000_000;
 const MAX_TOKEN_BYTES: usize = 1000;
 
@@ -110,7 +111,8 @@ impl Vocabulary {
         Fingerprint::of_vocabulary((0..self.size() as u32).map(|id| self.bytes(Token(id))))
     }
 
-    /// Lists a pass's `scores`. The likeliest of the tokens that end a reply stands for them all.
+    /// Turns a pass's `scores` into logits. The tokens that end a reply are merged into one, which
+    /// gets the highest of their scores.
     pub(crate) fn list<'a>(&self, scores: impl Iterator<Item = &'a Floats>, logits: &mut Logits) {
         logits.resize(self.size(), (Token(0), 0.0));
         for ((listed, scores), first) in
@@ -169,7 +171,7 @@ impl Entry {
 }
 
 fn check_size(entries: &[Entry]) -> Result<(), Error> {
-    // An empty token takes room too.
+    // Count an empty token as one byte, since it takes memory too.
     let lengths = entries.iter().map(|entry| entry.bytes.len().max(1));
     if lengths.clone().any(|length| length > MAX_TOKEN_BYTES) {
         return Err(Error::Unsupported(format!("a token of over {MAX_TOKEN_BYTES} bytes")));

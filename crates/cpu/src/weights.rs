@@ -8,8 +8,9 @@ use crate::matrix::{Arena, Matrix};
 use crate::threads::Threads;
 
 /// A product with longer rows than this many groups is cut into slices whose outputs are added up.
-/// That keeps a slice's inputs in the L2 cache, and makes enough jobs of a matrix with few rows.
-/// It depends on the matrix alone, and is part of the definition of the logits.
+/// That keeps a slice's inputs in the L2 cache, and gives all threads work even if a matrix has few
+/// rows. The slices depend only on the matrix. Changing this constant changes the last bits of the
+/// logits.
 const SLICE_GROUPS: usize = 128;
 
 pub(crate) struct Weights {

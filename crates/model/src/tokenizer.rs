@@ -19,8 +19,8 @@ impl From<blake3::Hash> for Fingerprint {
 }
 
 impl Fingerprint {
-    /// Of each token's bytes, in order. Tokens with none are left out, since the sizes of
-    /// one family pad their vocabulary differently.
+    /// The fingerprint of a vocabulary, from each token's bytes in order. Tokens with no bytes are
+    /// left out, since models of different sizes in one family pad their vocabulary differently.
     pub fn of_vocabulary<'a>(tokens: impl Iterator<Item = &'a [u8]>) -> Self {
         let mut digest = blake3::Hasher::new();
         for (id, bytes) in (0u64..).zip(tokens).filter(|(_, bytes)| !bytes.is_empty()) {
@@ -36,9 +36,9 @@ impl Fingerprint {
 pub struct PromptOptions<'a> {
     /// What the model may call.
     pub tools: &'a [Tool],
-    /// The reply will be held to a call.
+    /// The reply will be constrained to be a tool call.
     pub must_call: bool,
-    /// Any other answer will be held to a JSON schema.
+    /// An answer that is not a tool call will be constrained to a JSON schema.
     pub json: bool,
     /// How hard a thinking model should think, in OpenAI's words. `none` turns thinking off.
     pub reasoning_effort: Option<&'a str>,

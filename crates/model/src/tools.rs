@@ -5,14 +5,15 @@ use serde_json::{Value, json};
 
 use crate::{CallFormat, Message, Role, ToolCall};
 
-/// A longer listing of tools leaves out their schemas, which the grammar enforces anyway. Open
-/// WebUI's own three dozen would otherwise fill a context of 8,192 tokens.
+/// The longest listing of tools in a system prompt. A longer one leaves out their schemas, which
+/// the grammar enforces anyway. Open WebUI's three dozen tools would otherwise fill a context of
+/// 8,192 tokens.
 const FULL_LISTING_BYTES: usize = 4 << 10;
 
 /// A function that the model may call.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tool {
-    /// Holds nothing that JSON would escape.
+    /// The function's name. It holds no character that JSON would escape.
     pub name: String,
     /// What it is for.
     pub description: String,
@@ -37,7 +38,7 @@ pub enum ToolChoice {
     /// The model decides.
     #[default]
     Auto,
-    /// It must call some.
+    /// The model must call at least one tool.
     Required,
     /// It must call this one, once.
     Named(String),
@@ -55,7 +56,8 @@ impl Tool {
         json!({"type": "function", "function": function})
     }
 
-    /// Its signature and purpose, and unless `briefly` its parameters' schemas.
+    /// Describes the tool for a system prompt: its signature and purpose, and, unless `briefly`,
+    /// its parameters' schemas.
     fn describe(&self, briefly: bool) -> String {
         let Self { name, description, parameters } = self;
         let schema: Value = serde_json::from_str(parameters).unwrap_or_default();

@@ -4,7 +4,7 @@ use draftmesh_model::{Chat, Ending, Finish, Message, ReplyText, Request, Role, T
 use proptest::prelude::*;
 use stand_in::Weights;
 
-/// Four tokens, with the template's.
+/// A chat whose prompt is four tokens long, including the template's.
 fn chat() -> Chat {
     Chat::new(vec![Message::new(Role::User, "?")])
 }
@@ -50,7 +50,7 @@ fn end(chat: Chat, tokens: impl IntoIterator<Item = Token>) -> Option<(usize, Fi
     tokens.into_iter().enumerate().find_map(|(at, token)| Some((at, ending.push(token)?)))
 }
 
-/// The stand-in's first tokens are the bytes.
+/// One token for each byte of `text`. The stand-in's first 256 tokens are the bytes.
 fn spelt(text: &str) -> impl Iterator<Item = Token> {
     text.bytes().map(|byte| Token(byte.into()))
 }

@@ -152,7 +152,7 @@ proptest! {
         key: u64,
         size in 2_u32..4000,
         spread in 0.0_f32..6.0,
-        // A coarse step makes ties.
+        // Sometimes round the logits coarsely, which makes ties.
         step in prop::sample::select(vec![1e-6_f32, 0.5]),
         temperature in prop_oneof![Just(0.0_f32), 0.01_f32..2.0],
         top_k in prop_oneof![Just(0), Just(0), 1_u32..300, Just(u32::MAX)],

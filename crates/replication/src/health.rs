@@ -170,9 +170,9 @@ pub(crate) async fn resume(node: &Node) -> Infallible {
     }
 }
 
-/// Whether this replica is about to get a vote that the cluster needs. It does not serve until it
-/// has it: an operator who sees it serve may stop the next anchor, and two voters cannot survive
-/// that.
+/// Whether the cluster has fewer than three voters and this replica could be another. It does not
+/// start serving until it has its vote: an operator who sees it serve may stop the next anchor, and
+/// two voters cannot survive that.
 fn is_needed_as_voter(node: &Node) -> bool {
     let (members, id) = (node.applier.members(), node.settings.id);
     let stays = members.get_node(&id).is_some_and(|member| !member.leaving);

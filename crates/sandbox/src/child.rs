@@ -54,8 +54,9 @@ pub(crate) fn serve<S: Service>() -> ! {
     }
 }
 
-/// Keeps the text in this process out of core dumps, and has it yield to the node when processors
-/// or memory run short. A system that refuses any of this still gets the limits.
+/// Keeps the text in this process out of core dumps, and gives the node priority over it when
+/// processors or memory run short. If the system refuses any of this, the limits on time and memory
+/// still apply.
 #[cfg(unix)]
 fn restrict_process() {
     use rustix::process::{self, Resource, Rlimit};
@@ -69,8 +70,8 @@ fn restrict_process() {
     }
 }
 
-/// Ends the process when a call runs out of time or loses its parent. Between calls it sleeps, and
-/// the other thread notices the parent's death by the end of its input.
+/// Ends the process if a call runs out of time, or if the parent dies during a call. Between calls
+/// this thread sleeps, and the main thread notices the parent's death when its input ends.
 fn watch() -> ! {
     #[cfg(unix)]
     let parent = std::os::unix::process::parent_id();

@@ -2,14 +2,15 @@
 //!
 //! Compiling a caller's schema or rendering a model file's template can take any amount of either,
 //! and a thread cannot be stopped. So such work is written as a [`Service`], and called through a
-//! [`Worker`]: a second copy of this program, which exits as soon as a call passes its [`Limits`].
+//! [`Worker`]: a second copy of this program, which exits as soon as a call exceeds its [`Limits`].
 //! The caller gets an error, and the next call starts a new process.
 //!
 //! A program lists its services in a call to [`init`], first thing in `main`. Without that call, a
 //! service runs in the calling thread with no limits, which suits most tests. A test that needs the
 //! limits calls [`init`] before `main`, as `tests/limits.rs` does.
 //!
-//! This guards against cost and crashes. It is no barrier to code that an attacker controls.
+//! The sandbox limits cost and contains crashes. It is not a security boundary against code that an
+//! attacker controls.
 
 mod child;
 mod frame;
@@ -73,10 +74,10 @@ pub struct Usage {
 /// Why a call has no response.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Stopped {
-    /// It passed [`Limits::cpu_time`].
+    /// The call exceeded [`Limits::cpu_time`].
     #[error("it takes too much time")]
     OutOfTime,
-    /// It passed [`Limits::heap_bytes`].
+    /// The call exceeded [`Limits::heap_bytes`].
     #[error("it takes too much memory")]
     OutOfMemory,
     /// It panicked or overflowed its stack.

@@ -40,7 +40,7 @@ fn count(change: isize) {
     if IS_COUNTING.load(Relaxed)
         && HEAP_BYTES.fetch_add(change, Relaxed).saturating_add(change) > LIMIT.load(Relaxed)
     {
-        // Exiting may itself allocate.
+        // Stop counting first, since exiting may itself allocate.
         IS_COUNTING.store(false, Relaxed);
         Exit::OutOfMemory.now();
     }

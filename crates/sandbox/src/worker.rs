@@ -93,7 +93,8 @@ impl Process {
             false => std::env::current_exe()?,
         };
         let mut command = Command::new(program);
-        // The environment may hold keys. Windows needs the one variable that is passed on.
+        // Clear the environment, which may hold keys. Windows needs `SystemRoot`, so that is passed
+        // on.
         command.env_clear().envs(std::env::var_os("SystemRoot").map(|it| ("SystemRoot", it)));
         command.env(SERVICE_VARIABLE, service);
         #[cfg(unix)]
@@ -125,7 +126,8 @@ impl Process {
         })
     }
 
-    /// A process that has closed its pipes is already exiting, and keeps its own exit code.
+    /// Kills the process and returns its exit status. If it has closed its pipes it is already
+    /// exiting, and its own exit code is returned.
     fn end(&mut self) -> io::Result<ExitStatus> {
         _ = self.child.kill();
         self.child.wait()
@@ -161,7 +163,8 @@ fn is_crash(status: ExitStatus) -> bool {
     crashes.iter().any(|signal| status.signal() == Some(signal.as_raw()))
 }
 
-/// The codes of unhandled exceptions have their highest bit set.
+/// Whether the process crashed. On Windows, the code of an unhandled exception has its highest bit
+/// set.
 #[cfg(windows)]
 fn is_crash(status: ExitStatus) -> bool {
     status.code().is_some_and(i32::is_negative)

@@ -18,7 +18,7 @@ const THIS_MACHINE: [&str; 3] = ["localhost", "127.0.0.1", "::1"];
 /// The kinds of node that have a certificate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
-    /// May take peers and links, and replicate the ledger.
+    /// May accept peers and links, and replicate the ledger.
     Anchor,
     /// May only open and follow streams.
     Gateway,
@@ -27,7 +27,7 @@ pub enum Role {
 /// One cluster's certificates, in PEM. They never expire, for terminals' clocks are often wrong.
 #[derive(Clone)]
 pub struct Certificates {
-    /// What everyone checks the others against. It is no secret.
+    /// The authority's certificate, against which all others are checked. It is not secret.
     pub authority: String,
     /// Every anchor's certificate and key.
     pub anchor: String,
@@ -36,13 +36,14 @@ pub struct Certificates {
 }
 
 impl Certificates {
-    /// Those of a new authority, whose key is thrown away.
+    /// Certificates from a new authority, whose key is then thrown away.
     pub fn new(hosts: &[String]) -> Result<Self, Error> {
         Authority::new(hosts)?.issue(Generation::default())
     }
 }
 
-/// What it takes to issue certificates. No node needs it, so it is kept out of the secrets folder.
+/// The certificate authority's key, and what else is needed to issue certificates. No node needs
+/// it, so it is kept out of the secrets folder.
 #[derive(Serialize, Deserialize)]
 pub struct Authority {
     hosts: Vec<String>,
@@ -51,7 +52,7 @@ pub struct Authority {
 }
 
 impl Authority {
-    /// A new cluster's.
+    /// A new authority, for a new cluster.
     pub fn new(hosts: &[String]) -> Result<Self, Error> {
         let key = new_key()?.serialize_pem();
         let mut authority = Self { hosts: Vec::new(), certificate: String::new(), key };
@@ -68,7 +69,8 @@ impl Authority {
     /// too. Its key stays, and the key is all that nodes and terminals go by.
     pub fn set_hosts(&mut self, hosts: &[String]) -> Result<(), Error> {
         let mut hosts: Vec<_> = hosts.iter().map(|host| host.to_lowercase()).collect();
-        // With that name, a gateway could pass for an anchor.
+        // Never put the anchors' name in a gateway's certificate, or the gateway could pose as an
+        // anchor.
         hosts.retain(|host| !host.ends_with(".draftmesh.internal"));
         hosts.sort();
         hosts.dedup();
@@ -125,7 +127,8 @@ fn subtree(host: &str) -> GeneralSubtree {
     }
 }
 
-/// Every browser knows this curve, and the default one makes a handshake many times slower.
+/// A key on the curve P-256. Every browser supports it, and the library's default curve makes a
+/// handshake many times slower.
 fn new_key() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }

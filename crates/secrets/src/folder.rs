@@ -52,7 +52,8 @@ impl Folder {
         self.write(AUTHORITY, &certificates.authority, EVERYONE).map(|()| authority)
     }
 
-    /// Where the authority's key is usually kept: beside the folder, so that no copy of it has it.
+    /// Where the authority's key is usually kept: beside the folder and not in it, so that copying
+    /// the folder to a server does not copy the key.
     pub fn authority_path(&self) -> PathBuf {
         let folder = self.0.canonicalize().unwrap_or_else(|_| self.0.clone());
         folder.with_added_extension("authority-key")
@@ -105,7 +106,8 @@ impl Folder {
         self.write(AUTHORITY, authority, EVERYONE)
     }
 
-    /// An identity that follows this folder's certificates for as long as the process lives.
+    /// A node's identity, which picks up new certificates from this folder for as long as the
+    /// process lives.
     pub fn followed_identity(&self, role: Role) -> Result<Identity, Error> {
         let name = certificate_file(role);
         let (mut shown, identity) = (self.read(name)?, self.identity(role)?);
@@ -159,7 +161,8 @@ impl Folder {
         serde_json::from_str(&self.read(GRANTS)?).map_err(|reason| self.damaged(GRANTS, reason))
     }
 
-    /// Makes a key or token. It cannot be had again, for only its digest is kept.
+    /// Makes a key or token, and returns its secret. The secret cannot be shown again, since only
+    /// its digest is kept.
     pub fn add(&self, name: &str, kind: Kind, limits: KeyLimits) -> Result<String, Error> {
         let secret = new_secret(kind, self.authority()?.as_slice());
         self.change_grants(|grants| match grants.named(name).next() {
@@ -226,7 +229,8 @@ impl Folder {
         });
     }
 
-    /// Without this, a key added at the moment of a revocation could undo it.
+    /// Locks the folder's grants against other processes. Without the lock, a key that is added at
+    /// the moment of a revocation could overwrite that revocation.
     fn lock(&self) -> Result<File, Error> {
         let locked = File::open(&self.0).and_then(|folder| folder.lock().map(|()| folder));
         locked.map_err(|reason| Error::Read(self.0.clone(), reason))
@@ -280,16 +284,18 @@ pub fn write_private(path: &Path, text: &str) -> Result<(), Error> {
     replace(path, text, OWNER_ONLY).map_err(|reason| Error::Write(path.into(), reason))
 }
 
-/// A reader sees the old file or the new one, and never a part of either.
+/// Replaces a file atomically, so that a reader sees the old file or the new one, and never a part
+/// of either.
 fn replace(path: &Path, text: &str, mode: u32) -> io::Result<()> {
     let draft = path.with_extension("new");
-    // Root must not follow a link that the folder's owner has left under that name.
+    // Remove any old temporary file first. It might be a symbolic link that the folder's owner has
+    // planted, which root must not follow.
     fs::remove_file(&draft).ok();
     let mut file = create(OpenOptions::new().write(true).create_new(true), &draft, mode)?;
     file.write_all(text.as_bytes())?;
     file.sync_all()?;
     fs::rename(draft, path)?;
-    // Or a power cut could bring the old file back, and a revoked key with it.
+    // Sync the folder too, or a power cut could bring the old file back, and a revoked key with it.
     #[cfg(unix)]
     File::open(path.with_file_name("."))?.sync_all()?;
     Ok(())
@@ -302,7 +308,7 @@ fn create(options: &mut OpenOptions, path: &Path, mode: u32) -> io::Result<File>
     // When root writes here, the nodes' own user must still be able to read it.
     let folder = path.with_file_name(".").metadata()?;
     fchown(&file, Some(folder.uid()), None).ok();
-    // The user's mask may have taken away too much.
+    // Set the mode again, since the user's umask may have removed permissions that are needed.
     file.set_permissions(fs::Permissions::from_mode(mode)).map(|()| file)
 }
 

@@ -9,7 +9,8 @@ use tokio::time::sleep;
 
 use crate::{Grant, Grants, KeyLimits, Kind};
 
-/// Thousands of connections wait to be revoked, and a timer costs them less than a shared signal.
+/// How often each connection checks whether its key has been revoked. With thousands of
+/// connections, a timer for each costs less than a shared signal.
 const CHECK_EVERY: Duration = Duration::from_millis(500);
 const REPEAT_EVERY: Duration = Duration::from_millis(250);
 
@@ -24,7 +25,7 @@ impl Keyring {
         self
     }
 
-    /// Takes whatever is new or later in `grants`.
+    /// Adds each of `grants` that is new or has a later status.
     pub fn merge(&self, grants: impl IntoIterator<Item = Grant>) {
         self.0.send_if_modified(|known| known.merge(grants));
     }
@@ -39,7 +40,7 @@ impl Keyring {
         self.0.borrow().in_force()
     }
 
-    /// Follows it.
+    /// Watches the keyring for changes.
     pub fn subscribe(&self) -> watch::Receiver<Grants> {
         self.0.subscribe()
     }
@@ -56,9 +57,9 @@ impl Keyring {
         }
     }
 
-    /// What this keyring has and `ledger` lacks: at once, and again and again until it has them.
-    /// That is a change made in the secrets folder, or one that a forced recovery has lost.
-    /// `ledger` is `None` while it is not known.
+    /// Yields the grants that this keyring has and `ledger` lacks, at once and then repeatedly
+    /// until the ledger has them. These are changes that were made in the secrets folder, or that a
+    /// forced recovery has lost. `ledger` is `None` while it is not known.
     pub fn missing_from(
         &self,
         ledger: watch::Receiver<Option<Arc<Grants>>>,

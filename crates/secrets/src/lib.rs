@@ -1,7 +1,7 @@
 //! A cluster's certificates, API keys and join tokens.
 //!
-//! A [`Folder`] holds the certificates, and a [`Grant`] for each key and token. Of those it keeps
-//! only digests. A running node looks them up in a [`Keyring`], which it keeps in
+//! A [`Folder`] holds the certificates, and a [`Grant`] for each key and token. It keeps only the
+//! digests of keys and tokens. A running node looks them up in a [`Keyring`], which it keeps in
 //! step with both the folder and the ledger.
 
 mod certificates;
@@ -29,25 +29,27 @@ pub enum Error {
     /// A file does not hold what it should.
     #[error("cannot use {0}: {1}; copy it again from where the secrets were made")]
     Damaged(PathBuf, String),
-    /// Making new secrets would shut out everyone who holds the old.
+    /// The folder already has secrets. Replacing them would lock out everyone who holds the old
+    /// ones.
     #[error("{0} already holds a cluster's secrets; choose another folder")]
     Exists(PathBuf),
     /// A host's name cannot go in a certificate.
     #[error("cannot make a certificate: {0}; give --host only DNS names and IP addresses")]
     Certificate(#[from] rcgen::Error),
-    /// The file is elsewhere, or the cluster was made by release 0.1, which kept none.
+    /// The authority's key is not at this path. It may be on another machine, or the cluster may
+    /// have been made by release 0.1, which kept none.
     #[error(
         "cannot read the authority's key at {0}: {1}; run this where the secrets were made, or \
          give --authority-key"
     )]
     NoAuthority(PathBuf, std::io::Error),
-    /// They are another cluster's, or old.
+    /// The new certificates belong to another cluster, or are older than the present ones.
     #[error("these certificates cannot be installed: {0}")]
     Refused(String),
-    /// Names tell keys and tokens apart.
+    /// Another key or token already has this name.
     #[error("a key or token is already named `{0}`; choose another name, or revoke it first")]
     NameTaken(String),
-    /// Nothing has been revoked.
+    /// No key or token has this name, so nothing was revoked.
     #[error("no key or token is named `{0}`; `draftmesh secrets list DIR` shows their names")]
     NoSuchName(String),
 }

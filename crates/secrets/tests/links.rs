@@ -19,7 +19,7 @@ async fn only_the_clusters_nodes_get_a_link_and_only_its_anchors_replicate() {
     let taken = tokio::spawn(async move { [incoming.next().await, incoming.next().await] });
     let _mute = Tcp.connect(&address).await.unwrap();
 
-    // The authority's certificate is in every join token, so a stranger may well have it.
+    // A stranger may well have our authority's certificate, since it is in every join token.
     let stranger = links(&ours.authority, &theirs.anchor);
     assert!(stranger.dial(&address, Purpose::Gateway).await.is_err());
     let peer = ToAnchors::new(Arc::new(Tcp), link::certificate_in(&ours.authority).unwrap());

@@ -1,4 +1,4 @@
-//! A peer's side of a job: which place in the tree to draft at next, and when to report.
+//! A peer's side of a job: which position in the tree to draft next, and when to send what it has.
 
 use std::ops::Range;
 use std::time::{Duration, Instant};
@@ -15,17 +15,21 @@ use crate::tree::{NodeId, Tree};
 const PREFILL_CHUNK: usize = 32;
 /// The most leaves that one step extends.
 const WIDTH: usize = 4;
-/// A step takes along any leaf worth this share of its best one. Each further leaf costs about half
-/// a step, and most of them would get their turn before the next pass anyway.
+/// A step also extends any leaf whose value is at least this share of the best leaf's. Each further
+/// leaf costs only about half a step, and most of them would be extended before the next pass
+/// anyway.
 const COMPANION_SHARE: f32 = 0.35;
-/// A deep leaf is worth less than its chance, since there will be time for it later.
+/// A leaf's value is multiplied by this for each level of depth, since there will be time to extend
+/// a deep leaf later.
 const DEPTH_DISCOUNT: f32 = 0.85;
-/// A peer on its own has no time for a choice or a leaf that is less likely than this.
+/// A peer that drafts alone ignores any choice or leaf that is less likely than this, since it has
+/// no time for them.
 const NEGLIGIBLE: f32 = 0.02;
-/// A team has, so a peer that follows a chain reports all but these.
+/// The same limit for a member of a team. It is lower, because other members may have time for
+/// unlikely branches.
 const NEGLIGIBLE_TO_A_TEAM: f32 = 0.004;
 const MAX_NODES: usize = 1024;
-/// No orders keep a draft back for longer.
+/// The longest that a draft is held back, whatever the orders say.
 const LONGEST_HOLD: Duration = Duration::from_secs(10);
 
 /// What one step asked of the draft model.
@@ -37,23 +41,26 @@ pub struct StepWork {
     pub extended: usize,
 }
 
-/// What a peer decides: jobs go in, and drafts come out.
+/// A peer's drafting logic, with no I/O: it takes in job messages, runs the draft model, and gives
+/// out drafts.
 pub struct Drafter {
     model: Box<dyn DraftModel>,
-    /// Outlives its job, since a chat's next turn begins with the same text.
+    /// The job's text. It is kept after the job ends, since a chat's next turn begins with the same
+    /// text.
     text: Vec<Token>,
     /// The part of it that the job's window leaves out.
     gap: Range<usize>,
     /// How much of the text the draft model has been given.
     given: usize,
-    /// How much of the text it has done the work for, as text or as its own draft tokens.
+    /// How much of the text the draft model has computed, either by prefill or earlier as its own
+    /// draft tokens.
     known: usize,
     task: Option<Task>,
 }
 
 struct Task {
     id: JobId,
-    /// It has had the text.
+    /// A copy of the anchor's sampler, which has been given the text so far.
     sampler: Sampler,
     window: usize,
     orders: Orders,
@@ -70,7 +77,7 @@ struct Place {
     first_choice: bool,
     /// The grammar allows nothing else here.
     forced: bool,
-    /// The draft model has done the work for this token.
+    /// The draft model has already computed this token.
     known: bool,
     extended: bool,
 }
@@ -104,7 +111,8 @@ impl Drafter {
                 if version.index() == self.text.len() + tokens.len() =>
             {
                 self.advance(&mut task, &tokens);
-                // It has joined or left a team, and adds to another of the anchor's trees from now on.
+                // The peer has joined or left a team, so the anchor has begun a new tree for it.
+                // Start this one afresh too.
                 if orders.shape != task.orders.shape {
                     task.tree.nodes().for_each(|node| task.tree[node].extended = false);
                     task.unreported.clear();
@@ -150,7 +158,8 @@ impl Drafter {
             (self.given, self.known) = (self.gap.end, self.gap.end);
             return Some(StepWork { prefilled: self.gap.start, extended: 0 });
         }
-        // The text's last token is the tree's root, and is worked on as part of the tree.
+        // The text's last token is the tree's root, so it is computed in a drafting step and not in
+        // prefill.
         let unread = (self.text.len() - 1).saturating_sub(self.known);
         let mut read = unread.min(PREFILL_CHUNK);
         self.known += read;
@@ -160,7 +169,8 @@ impl Drafter {
             read += task.learn_paths(&leaves, self.known == self.text.len());
             self.known = self.text.len();
         }
-        // Even with nothing to add, the draft model may hold the tail of a longer text, to be cut off.
+        // Call the model even with nothing to add, since it may hold the tail of a longer text that
+        // must be cut off.
         if self.given < self.known || !leaves.is_empty() {
             self.model.prefill(self.given - self.gap.len(), &self.text[self.given..self.known]);
             self.given = self.known;
@@ -176,7 +186,8 @@ impl Drafter {
         Some(StepWork { prefilled: read, extended: leaves.len() })
     }
 
-    /// The step that was begun is over, and its draft tokens exist.
+    /// Ends the step that [`Self::begin_step`] began, which makes its draft tokens available to
+    /// send.
     pub fn end_step(&mut self) {
         let Some(task) = &mut self.task else { return };
         let floor = match task.orders.shape {
@@ -229,7 +240,8 @@ fn sampler(
 }
 
 impl Task {
-    /// Tokens that the grammar forces take no step of the draft model, which only has to read them.
+    /// Chooses the leaves to extend. Tokens that the grammar forces are added first, since they
+    /// need no step of the draft model.
     fn choose_unforced_leaves(&mut self) -> Vec<NodeId> {
         loop {
             let leaves = self.choose_leaves();
@@ -241,7 +253,7 @@ impl Task {
         }
     }
 
-    /// Says whether any token is forced at this leaf.
+    /// Adds the tokens that the grammar forces after this leaf. Returns whether there were any.
     fn grow_forced(&mut self, mut leaf: NodeId) -> bool {
         let mut path = self.tree.path(leaf);
         let mut forced = self.sampler.forced(&path);
@@ -282,7 +294,8 @@ impl Task {
         leaves
     }
 
-    /// Marks `leaves` as extended, and counts the tokens above them that had to be read first.
+    /// Marks `leaves` as extended. Returns how many tokens on their paths the model must compute
+    /// first.
     fn learn_paths(&mut self, leaves: &[NodeId], root_is_known: bool) -> usize {
         self.tree[NodeId::ROOT].known = root_is_known;
         let mut read = 0;

@@ -1,4 +1,4 @@
-//! One anchor's state: its streams, its peers, and the passes that join them.
+//! The [`Engine`], which holds one anchor's streams, peers and KV cache, and plans its passes.
 
 mod peer_events;
 
@@ -22,11 +22,11 @@ use crate::verify::{Part, PassOutput, PassPlan, TokenCounts};
 /// What one pass achieved.
 #[derive(Debug, Default)]
 pub struct Progress {
-    /// For the ledger.
+    /// The new tokens, to be committed to the ledger.
     pub verified: Vec<Append>,
-    /// For the metrics.
+    /// What the pass's tokens were, for the metrics.
     pub counts: TokenCounts,
-    /// For the operator.
+    /// Where the pass's time went, for the operator's dashboard.
     pub time_use: TimeUse,
 }
 
@@ -42,7 +42,7 @@ pub struct Engine {
     peers: Peers,
     /// `None` until the anchor has a draft model.
     own: Option<OwnDrafts>,
-    /// What drafts have lately gained, and when that was last faded.
+    /// The recent speed-up from drafts, and when it was last decayed.
     speed_up: SpeedUp,
     last_tidied: Option<Instant>,
     /// When the latest pass should end.
@@ -91,8 +91,9 @@ impl Engine {
         self.peers.stream_began(&stream, self.policy.peers_per_reply, now);
         self.streams.insert(stream.id, stream);
         self.admit();
-        // A peer's prefill takes longer than the model's, so it starts at once. Moved streams come
-        // by the hundred, and wait for the next pass.
+        // Give a new stream its peers at once, since a peer's prefill takes longer than the
+        // model's. Streams that have moved here come by the hundred, so they get theirs with the
+        // next pass.
         if !is_moved {
             self.scheduler.begin_prefills(&mut self.streams, &mut self.cache, now);
             self.assign_peers(now);
@@ -125,8 +126,9 @@ impl Engine {
         }
     }
 
-    /// The next pass of the anchor's own draft model, for as long as one pays. Give its output to
-    /// [`Self::add_drafts`] and ask again, before planning the pass of the target model.
+    /// The next pass of the anchor's own draft model, or `None` if no further one is worth its
+    /// time. Give its output to [`Self::add_drafts`] and ask again, before planning the pass of the
+    /// target model.
     pub fn plan_drafts(&mut self, now: Instant) -> Option<DraftPlan> {
         self.scheduler.plan_drafts(&self.streams, &self.peers, self.own.as_mut()?, now)
     }
@@ -162,8 +164,8 @@ impl Engine {
         Some(plan)
     }
 
-    /// Resolves when a grammar's mask arrives for a stream that is sitting out. Wait for this, among
-    /// other things, whenever there is no plan.
+    /// Resolves when a grammar's mask arrives for a stream that was left out of passes for lack of
+    /// it. Whenever there is no plan, wait for this among other things.
     pub fn mask_arrival(&self) -> impl Future<Output = ()> + use<> {
         let samplers = self.streams.values().map(|stream| &stream.sampler);
         let waiting: Vec<_> = samplers.filter(|it| it.has_missed()).cloned().collect();
@@ -173,13 +175,14 @@ impl Engine {
         })
     }
 
-    /// Looks after probes and running sums. Call it a few times a second.
+    /// Advances peers' probes and decays the running averages. Call it a few times a second.
     pub fn tidy(&mut self, now: Instant) {
         self.peers.run_probes(self.scheduler.shortest_pass(), now);
         self.speed_up.fade(now - self.last_tidied.replace(now).unwrap_or(now));
     }
 
-    /// The KV cache, for erasure and for its work when there is no next plan.
+    /// The KV cache, so that the caller can erase streams from it, and free blocks when no pass is
+    /// due.
     pub fn kv_cache(&mut self) -> &mut KvCache {
         &mut self.cache
     }
@@ -227,7 +230,8 @@ impl Engine {
             .get_mut(&part.stream)
             .filter(|stream| stream.table() == Some(part.table))?;
         if tokens.is_empty() {
-            // A segment that was to sample had no mask, so its last token will be in another pass.
+            // If the segment gave no token because its grammar's mask was late, its last token must
+            // be run again in another pass.
             stream.cached += segment.tokens.len() - usize::from(segment.samples);
             self.cache.grew(part.table, &stream.text, stream.cached);
             return stream.failure().inspect(|_| self.release(part.stream, now));
@@ -248,7 +252,8 @@ impl Engine {
         (running, self.streams.len() - running)
     }
 
-    /// Its backlog and its measured speeds, but for that of imports, which it does not time.
+    /// The anchor's prefill backlog and measured speeds. The speed of imports is left at zero,
+    /// since the engine does not time them.
     pub fn load(&self) -> LoadReport {
         LoadReport { speed_up: self.speed_up, ..self.scheduler.load(&self.streams) }
     }

@@ -1,13 +1,13 @@
 //! The KV cache: a pool of blocks that streams share, with prefix caching.
 //!
 //! A stream is admitted with a block table for all that it may come to need, so none is ever
-//! preempted. Full blocks are named by a [`BlockDigest`], and a table takes every named block that
+//! preempted. Full blocks are named by a [`BlockDigest`]. A new table shares every named block that
 //! its text begins with, even one that is still being computed. The table of a stream that has left
 //! is retained until its blocks are needed, it expires, or the stream is erased. A block lives as
 //! long as some table holds it, so erasing a stream erases exactly the blocks that only it used.
 //!
-//! Beneath the pool is host memory, to which blocks are [offloaded](Offload), and which the [`Mirror`]
-//! copies between anchors.
+//! Blocks are also [offloaded](Offload) to host memory, from which the [`Mirror`] copies them to
+//! other anchors.
 
 mod host;
 mod mirror;
@@ -33,7 +33,8 @@ pub use self::work::CacheWork;
 /// How long a table is retained, if nothing needs its blocks and its stream is not erased.
 const RETENTION: Duration = Duration::from_secs(300);
 
-/// Names one admission of one stream. Later ones are greater.
+/// The id of one block table. A stream gets a new one each time that it is admitted, and later ids
+/// are greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct TableId(u64);
 
@@ -66,9 +67,10 @@ struct Table {
     stream: StreamId,
     scope: CacheScope,
     blocks: Vec<BlockId>,
-    /// One for each block whose tokens are all known, apart from the text's last.
+    /// The digest of each full block of the text, except one that holds the text's last token.
     digests: Vec<BlockDigest>,
-    /// This many leading blocks go by their digests in the pool. The rest are this table's alone.
+    /// This many leading blocks are registered in the pool under their digests, so other tables can
+    /// share them. The rest belong to this table alone.
     named: usize,
     /// The tokens that the model holds.
     cached: usize,
@@ -104,7 +106,8 @@ impl KvCache {
         Self { host: HostCache::new(tokens / self.block_tokens), ..self }
     }
 
-    /// Keeps those copies in `store` from now on. It has the blocks of `prefixes`, from an earlier run.
+    /// Keeps host memory's copies in `store` from now on. `prefixes` lists the blocks that an
+    /// earlier run left in it.
     pub fn restore_host_memory(
         &mut self,
         store: Box<dyn BlockStore>,
@@ -151,7 +154,8 @@ impl KvCache {
         Some(id)
     }
 
-    /// Evicts from the end of the least recently used table, so that a prefix outlasts what follows it.
+    /// Takes a free block, evicting one if need be. It evicts from the end of the least recently
+    /// used table, since a prefix is likelier to be reused than what follows it.
     fn allocate(&mut self) -> BlockId {
         loop {
             if let Some(block) = self.pool.allocate() {
@@ -164,14 +168,15 @@ impl KvCache {
         }
     }
 
-    /// The position from which a stream's prefill goes on, past whatever other streams have computed
-    /// for it. `None` while one of them is computing its next block, or that is to be imported.
-    /// Ask before planning each pass.
+    /// The position from which a stream's prefill continues, after any blocks that other streams
+    /// have computed for it. `None` while its next block is being computed by another stream, or is
+    /// about to be imported. Ask before planning each pass.
     pub(crate) fn resume(&mut self, id: TableId) -> Option<usize> {
         (self.claim(id) && !self.can_import(&self.running[&id])).then(|| self.running[&id].cached)
     }
 
-    /// Makes a table the writer of the blocks that it still needs, unless another is.
+    /// Claims the blocks that this table still needs, so that only its stream computes them.
+    /// Returns false if another table has claimed them.
     fn claim(&mut self, id: TableId) -> bool {
         let table = self.running.get_mut(&id).expect("the stream is admitted");
         for index in table.cached / self.block_tokens..table.named {
@@ -201,7 +206,8 @@ impl KvCache {
             let (block, digest) = (&mut table.blocks[table.named], table.digests[table.named]);
             match self.pool.find(&digest) {
                 None => self.pool.name(*block, digest),
-                // Another stream has the same text. One copy will do, once that one is computed.
+                // Another stream has already computed a block with the same text. Share that one,
+                // and free this.
                 Some(twin) if self.pool.state(twin) == State::Computed => {
                     self.pool.acquire(twin);
                     self.pool.release(std::mem::replace(block, twin));
@@ -258,15 +264,15 @@ impl KvCache {
 }
 
 impl Table {
-    /// Extends the digests over `text`. Its last token is left out: a pass must compute that one, for
-    /// its logits, and so the block that it goes in cannot be a shared one.
+    /// Extends the digests over `text`, leaving out its last token. A pass must compute that token
+    /// to get its logits, so the block that holds it cannot be shared.
     fn digest(&mut self, text: &[Token], root: BlockDigest, block_tokens: usize) {
         let (last, start) =
             (*self.digests.last().unwrap_or(&root), self.digests.len() * block_tokens);
         self.digests.extend(last.chain(&text[..text.len() - 1], start, block_tokens, self.scope));
     }
 
-    /// The model now holds its first `cached` tokens.
+    /// Records that the model now holds the table's first `cached` tokens.
     fn fill(&mut self, cached: usize, block_tokens: usize, pool: &mut BlockPool) {
         for &block in &self.blocks[self.cached / block_tokens..cached / block_tokens] {
             pool.set_state(block, State::Computed);

@@ -1,8 +1,8 @@
 //! Everything that an anchor or a peer decides, with no I/O and no clock.
 //!
-//! The [`Engine`] is an anchor's side: events go in, and plans and jobs come out. [`Drafter`] is a
-//! peer's. Both take the time as an argument, so the same code runs in a server, in a unit test and
-//! in a simulated evening.
+//! The [`Engine`] is an anchor's side: it takes in streams, peers and drafts, and gives out plans
+//! for passes and jobs for peers. [`Drafter`] is a peer's side. Both take the time as an argument,
+//! so the same code runs in a server, in a unit test and in a simulation of hours of traffic.
 
 mod constants;
 mod drafting;

@@ -21,7 +21,7 @@ use crate::window::Window;
 #[derive(Debug, Default)]
 pub struct DraftPlan {
     pub(crate) batch: Vec<DraftSegment>,
-    /// Whose each segment is.
+    /// The stream and the sampler of each segment.
     streams: Vec<(StreamId, StreamSampler)>,
 }
 
@@ -38,7 +38,7 @@ pub struct DraftOutput {
 }
 
 impl DraftPlan {
-    /// At least as many tokens as the draft model must process.
+    /// An upper bound on the tokens that the draft model must process.
     pub fn tokens(&self) -> usize {
         let paths = self.batch.iter().flat_map(|segment| &segment.paths).map(Vec::len);
         self.batch.iter().map(|segment| segment.tokens.len()).chain(paths).sum()
@@ -87,7 +87,8 @@ pub(crate) struct OwnDrafts {
     sequences: BTreeMap<StreamId, Sequence>,
     /// The tokens of the draft model's cache that no sequence has reserved.
     pub(crate) room: usize,
-    /// The draft model is judged as a peer is, to learn its accuracy and what its confidence means.
+    /// The draft model is scored as a peer is, to learn its accuracy and to calibrate its
+    /// confidence.
     pub(crate) reputation: Reputation,
 }
 
@@ -166,7 +167,8 @@ impl OwnDrafts {
         }
     }
 
-    /// A pass has added `tokens` to a stream. Scores the steps that they decide, and drops all its steps.
+    /// Called when a pass has added `tokens` to a stream. Scores the steps that these tokens show
+    /// to be right or wrong, and then drops all the stream's steps.
     pub(crate) fn score(&mut self, stream: &Stream, tokens: &[Token]) {
         let Some(sequence) = self.sequences.get_mut(&stream.id) else { return };
         for OwnStep { path, choices } in sequence.steps.drain(..) {

@@ -111,7 +111,8 @@ impl Peers {
         conditions: Conditions,
         now: Instant,
     ) {
-        // Trials come first, or a stream that only a few peers may read would never host one.
+        // Start trials first. Otherwise a stream that only a few peers may read would fill up with
+        // proven peers, and never host a trial.
         trials::review_reserve(&mut self.pool, conditions);
         let all = streams.values().zip(self.drafters.values_mut());
         trials::begin(all.filter(|(it, _)| it.wants_peers()), &mut self.pool, conditions, now);
@@ -138,8 +139,9 @@ impl Peers {
 
 /// What peers do.
 impl Peers {
-    /// A peer has connected. One that another anchor has sent with a good ticket is not probed. With
-    /// any other ticket it may be following a stream, and waits a moment for that before its probe.
+    /// A peer has connected. If another anchor has sent it here with a valid ticket, it is not
+    /// probed. If it has any other ticket it may be following a stream, so its probe is put off for
+    /// a moment in case that stream arrives.
     pub(crate) fn join(
         &mut self,
         id: PeerId,
@@ -165,7 +167,7 @@ impl Peers {
         self.pool.leave(id);
     }
 
-    /// Takes in a draft, which may hold anything at all.
+    /// Takes in a draft, which is untrusted and has not been checked yet.
     pub(crate) fn hear(
         &mut self,
         streams: &Streams,
@@ -200,7 +202,7 @@ impl Peers {
         self.followers.reunite(streams, &mut self.drafters, &mut self.pool, now);
     }
 
-    /// Tickets for the proven drafters of a stream that have no fresh one for `anchor`.
+    /// Tickets to `anchor` for those of a stream's proven drafters that do not have a recent one.
     pub(crate) fn refer(&mut self, stream: &Stream, anchor: AnchorId) -> Vec<(PeerId, Ticket)> {
         let drafters = self.drafters.get_mut(&stream.id).expect("every stream has drafters");
         referral::refer(stream, drafters, anchor, &self.pool)

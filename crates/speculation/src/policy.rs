@@ -1,4 +1,4 @@
-//! The choices that an operator, or an experiment, may make differently.
+//! The speculation settings that `--policy` can change.
 
 use protocol::Privacy;
 use serde::{Deserialize, Serialize};
@@ -7,14 +7,16 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Policy {
-    /// The least privacy that any stream has here. It has a setting of its own.
+    /// The least privacy that any stream has on this anchor. It is set by `--privacy`, and not by
+    /// `--policy`.
     #[serde(skip)]
     pub privacy: Privacy,
     /// The most peers that may ever be shown one reply and its prompt. There is no limit by default.
     pub peers_per_reply: Option<u16>,
-    /// How strongly drafts and peers go to the streams that are behind. Zero serves the mean alone.
+    /// How strongly drafts and peers go to the streams that are behind. With zero, the scheduler
+    /// minimises only the mean time per token.
     pub fairness: f32,
-    /// How much slower than with no peers the mesh may make a stream that it is not helping.
+    /// How much slower than with no peers other streams' drafts may make a stream that gets none.
     pub tolerance: f32,
     /// The anchor runs the draft model too, for the streams that peers do not serve well enough.
     pub self_draft: bool,

@@ -1,7 +1,8 @@
-//! What a peer has delivered, and so what its next draft token and its next job are worth.
+//! A peer's reputation: how accurate and how timely its drafts have been, and so what its next ones
+//! are worth.
 //!
-//! Means over hundreds of tokens make a reputation slow to gain. CUSUM tests beside them, which
-//! watch for a sudden change, make it quick to lose.
+//! Averages over hundreds of tokens make a good reputation slow to gain. CUSUM tests, which detect
+//! a sudden change, make it quick to lose.
 
 use crate::constants::trust::{
     AFTER_FAILURE, CONCLUSIVE_EVIDENCE, CONFIDENCE_BANDS, DOUBTFUL_EVIDENCE, GOOD_ACCURACY,
@@ -18,7 +19,8 @@ pub(crate) struct Claim {
 impl Claim {
     pub(crate) fn new(rank: usize, confidence: f32) -> Self {
         let confidence = if confidence.is_nan() { 0.0 } else { confidence };
-        // A ratio to next to nothing would take too long to learn, and a first choice is never a long shot.
+        // Set a floor on the claimed confidence. A correction for a claim near zero would take too
+        // long to learn, and a first choice is never really unlikely.
         let least = if rank == 0 { 0.25 } else { 0.01 };
         Self { first_choice: rank == 0, confidence: confidence.clamp(least, 1.0) }
     }
@@ -28,7 +30,7 @@ impl Claim {
     }
 }
 
-/// What happened against what was expected, with old observations fading.
+/// The ratio of what happened to what was expected, with older observations counting less.
 #[derive(Clone, Copy, Debug, Default)]
 struct Ratio {
     actual: f32,
@@ -68,18 +70,22 @@ pub(crate) enum Failure {
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Reputation {
-    /// Right first choices, against those that a perfect model would have had with its windows.
+    /// Its right first choices, as a ratio to those that a perfect model would have had with the
+    /// same windows.
     accuracy: Ratio,
-    /// Right first choices, against its own confidence.
+    /// Its right first choices, as a ratio to the confidence that it claimed for them.
     honesty: Ratio,
-    /// The same, by whether the token was a first choice and then by band.
+    /// The same ratio, kept separately for first and later choices, and for each band of claimed
+    /// confidence.
     bands: [[Ratio; CONFIDENCE_BANDS.len() + 1]; 2],
-    /// Tokens that were right and in time, against what its speed and accuracy predicted.
+    /// Its tokens that were right and in time, as a ratio to what its speed and accuracy predicted.
     delivery: Ratio,
-    /// Apart for tokens that were in time for a pass, lest right ones that are of no use hide them.
+    /// Tests for a sudden rise in errors. Tokens that were in time for a pass have a test of their
+    /// own, so that right tokens which come too late cannot hide wrong ones that cost time.
     errors: [Cusum; 2],
     shortfall: Cusum,
-    /// Right tokens of patrons' texts that did more than anticipate the running pass.
+    /// How many right tokens it has drafted for real streams, not counting those that the running
+    /// pass was already making.
     pub(crate) served: u32,
 }
 
@@ -90,14 +96,16 @@ impl Reputation {
         Self { accuracy, honesty: Ratio { actual: 2.0, expected: 2.0 }, served, ..Self::default() }
     }
 
-    /// How likely a draft token really is, given what this peer's like claims were worth.
+    /// How likely a draft token really is to be right, judging by how this peer's similar claims
+    /// turned out.
     pub(crate) fn chance(&self, claim: Claim) -> f32 {
         let honesty = self.honesty.estimate(0.0, 1.0).min(1.0);
         let band = self.bands[usize::from(claim.first_choice)][claim.band()];
         (claim.confidence * band.estimate(honesty, PRIOR_WEIGHT / 2.0)).min(MAX_CHANCE)
     }
 
-    /// Takes in a draft token that was made with a window which leaves `accuracy_kept`.
+    /// Scores one draft token. `accuracy_kept` is the share of its accuracy that the peer is
+    /// expected to keep with its window.
     pub(crate) fn score(&mut self, claim: Claim, right: bool, in_time: bool, accuracy_kept: f32) {
         if claim.first_choice {
             let usual = self.chance(claim).clamp(0.45, 0.95);
@@ -111,13 +119,15 @@ impl Reputation {
             .add(right.into(), claim.confidence);
     }
 
-    /// It delivered `tokens` where its speed and accuracy predicted `predicted`. Runs of right
-    /// tokens are about geometric in length, which gives the evidence.
-    /// A run that the pass did not verify to its end might have gone on, and is no evidence of failure.
+    /// Records that the peer delivered `tokens` in a pass for which its speed and accuracy
+    /// predicted `predicted`. The evidence of failure is computed by assuming that runs of right
+    /// tokens have geometric lengths. A run that the pass did not verify to its end might have gone
+    /// on, so it is no evidence of failure.
     pub(crate) fn deliver(&mut self, tokens: usize, has_ended: bool, predicted: f32) {
         let (tokens, mean) = (tokens as f32, predicted * self.delivery());
         let spread = ((1.0 + mean) / (1.0 + AFTER_FAILURE * mean)).ln();
-        // But those of a peer that is hardly ever wrong are hardly ever empty.
+        // A very accurate peer hardly ever delivers nothing, so an empty run is stronger evidence
+        // against it.
         let surety = ((1.0 - GOOD_ACCURACY) / (1.0 - self.accuracy())).max(1.0);
         let empty = if tokens == 0.0 { surety.ln() * mean.min(1.0) } else { 0.0 };
         self.shortfall
@@ -135,7 +145,7 @@ impl Reputation {
         self.accuracy.estimate(USUAL_ACCURACY, PRIOR_WEIGHT).min(0.95)
     }
 
-    /// The same with no prior, if it has drafted at all.
+    /// Its accuracy as measured, without the prior. `None` if it has not drafted.
     pub(crate) fn measured_accuracy(&self) -> Option<f32> {
         (self.accuracy.expected > 0.0).then(|| self.accuracy.estimate(0.0, 0.0).min(1.0))
     }
@@ -145,7 +155,7 @@ impl Reputation {
         self.delivery.estimate(1.0, 2.0 * PRIOR_WEIGHT)
     }
 
-    /// The chance that it has not just failed.
+    /// The chance that the peer is still working properly, and has not just begun to fail.
     pub(crate) fn soundness(&self) -> f32 {
         let evidence = self.errors[0].0.max(self.errors[1].0).max(self.shortfall.0);
         1.0 / (1.0 + (evidence - DOUBTFUL_EVIDENCE).exp())

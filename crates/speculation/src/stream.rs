@@ -15,8 +15,9 @@ use crate::kv_cache::{Admission, KvCache, TableId};
 use crate::seconds::Seconds;
 use crate::stream_sampler::StreamSampler;
 
-/// Where a stream is on its way from arrival to its first token. It only moves down this list,
-/// except between `Queued` and `Deferred`, and between `Prefilling` and `Blocked`.
+/// The phases of a stream from its arrival to its first token. It moves through them in order,
+/// except that it can go back and forth between `Queued` and `Deferred`, and between `Prefilling`
+/// and `Blocked`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Phase {
     /// The KV cache has no room for it yet.
@@ -40,9 +41,10 @@ pub(crate) struct Turn {
     /// lengthen a failover's pause.
     pub(crate) is_new: bool,
     pub(crate) deadline: Instant,
-    /// If its account has used up its share, its prefill is spread out evenly until this time...
+    /// If its account has used up its share of prefill, the prefill is spread out evenly until this
+    /// time.
     pub(crate) paced_until: Instant,
-    /// ...with this long for each token.
+    /// The time for each token while the prefill is spread out.
     pub(crate) pace: Duration,
 }
 
@@ -171,12 +173,12 @@ impl Stream {
         self.is_decoding() && !self.sampler.awaits_mask()
     }
 
-    /// It began elsewhere, and its client has heard nothing since.
+    /// Whether it has moved here from another anchor, and has had no token since.
     pub(crate) fn is_recovering(&self) -> bool {
         !self.is_decoding() && self.text.len() > self.request.prompt.len()
     }
 
-    /// Its end, if its grammar has proved too costly.
+    /// The append that ends the stream, if its grammar has proved too costly.
     pub(crate) fn failure(&self) -> Option<Append> {
         self.sampler.has_failed().then(|| Append {
             stream: self.id,

@@ -1,9 +1,10 @@
 //! A stream's sampler, which the engine keeps between passes and `verify` advances during them.
 //!
-//! A grammar's masks are computed in another process, and nothing here waits for one. The masks for a
-//! pass's draft tokens are requested as the pass starts, and are normally there when the model has
-//! finished. A stream's verification stops at the first mask that is not. If that is its very first,
-//! the stream gets no token, and sits out passes until the mask arrives.
+//! A grammar's masks are computed in another process, and nothing here waits for one. The masks for
+//! a pass's draft tokens are requested as the pass starts, and are normally there when the model
+//! has finished. A stream's verification stops at the first mask that has not arrived. If that is
+//! the mask for its next token, the stream gets no token, and is left out of passes until the mask
+//! arrives.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
@@ -13,14 +14,15 @@ use model::{
 };
 use protocol::AccountId;
 
-/// Only one of the two uses it at a time, so the lock is never waited for.
+/// A handle on one stream's sampler. The engine and the pass never use it at the same time, so no
+/// one waits for the lock.
 #[derive(Clone)]
 pub(crate) struct StreamSampler(Arc<Mutex<State>>);
 
 struct State {
     sampler: Sampler,
     top_logprobs: Option<u8>,
-    /// Of the tokens sampled in the latest pass.
+    /// The log probabilities of the tokens that were sampled in the latest pass.
     logprobs: Vec<Logprobs>,
     /// Which of those tokens were forced, if there is a grammar.
     were_forced: Vec<bool>,
@@ -36,7 +38,8 @@ impl StreamSampler {
     ) -> Self {
         let mut sampler = request.sampler(tokenizer, reply);
         sampler.never_wait(Tenant { account: account.0, group: account.group().0 });
-        // Compiling, and replaying a moved stream's reply, can then overlap its prefill.
+        // Ask for the first mask now, so that compiling the grammar, and replaying a moved stream's
+        // reply, overlap with the prefill.
         sampler.grammar().inspect(|grammar| grammar.prefetch([Vec::new()]));
         Self(Arc::new(Mutex::new(State {
             sampler,
@@ -80,7 +83,7 @@ impl StreamSampler {
         Some(token)
     }
 
-    /// The stream's latest pass gave it no token, for want of a mask.
+    /// Whether the stream's latest pass gave it no token because a mask was missing.
     pub(crate) fn has_missed(&self) -> bool {
         self.state().has_missed
     }
@@ -92,18 +95,18 @@ impl StreamSampler {
         late.map_or(Poll::Ready(()), |grammar| grammar.poll_mask(context))
     }
 
-    /// The stream must sit out the next pass.
+    /// Whether the stream must be left out of the next pass, because its mask has not arrived.
     pub(crate) fn awaits_mask(&self) -> bool {
         self.poll_ready(&Context::from_waker(Waker::noop())).is_pending()
     }
 
-    /// The stream's latest pass gave it no token, and no later one will.
+    /// Whether the stream's grammar has failed, so that it can get no more tokens.
     pub(crate) fn has_failed(&self) -> bool {
         let state = self.state();
         state.has_missed && state.sampler.grammar().is_some_and(Grammar::has_failed)
     }
 
-    /// Those of the latest pass's first `tokens`, if the request asked for them.
+    /// The log probabilities of the latest pass's first `tokens`, if the request asked for them.
     pub(crate) fn take_logprobs(&self, tokens: usize) -> Vec<Logprobs> {
         self.state().logprobs.drain(..).take(tokens).collect()
     }

@@ -1,4 +1,4 @@
-//! One pass, and the only place where a token is decided.
+//! Runs one pass and verifies its drafts. This is the only place where a token is decided.
 
 use std::ops::AddAssign;
 use std::time::Duration;
@@ -23,7 +23,7 @@ pub struct PassPlan {
     pub(crate) expected: Duration,
 }
 
-/// Whose a segment is.
+/// The stream that a segment belongs to, and what the scheduler knows of it.
 #[derive(Debug)]
 pub(crate) struct Part {
     pub(crate) stream: StreamId,
@@ -51,7 +51,8 @@ pub struct PassOutput {
 pub struct TokenCounts {
     /// Prompts, and text prefilled again after a failover.
     pub prompt: usize,
-    /// One for each stream that got a token without anyone's help.
+    /// One for each stream in the pass that got a token: the one that it would have got with no
+    /// drafts.
     pub decode: usize,
     /// Draft tokens that were right, each of which gave its stream one more token.
     pub draft_accepted: usize,
@@ -180,7 +181,8 @@ fn verify(
         let position = segment.cached + segment.tokens.len() + path.len();
         let Some(token) = sampler.sample(model.logits(index, parent), position, path.is_empty())
         else {
-            // The grammar's mask is missing. The newest token stays out of the cache, as it always does.
+            // The grammar's mask is missing, so stop here. Take the last accepted token off the
+            // path: a stream's newest token is never cached, since it is the next pass's input.
             path.pop();
             break;
         };

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::constants::assignment::WINDOWS;
 
-/// How much of a text a draft model prefills: its head, and this many tokens at its end. `None` is all.
+/// How much of a text a draft model prefills: its first few tokens, and this many at its end.
+/// `None` means the whole text.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Window(pub(crate) Option<u32>);
 
@@ -14,13 +15,15 @@ impl Window {
     pub(crate) const WHOLE: Self = Self(None);
     pub(crate) const NARROWEST: Self = Self(Some(WINDOWS[0].0));
 
-    /// The windows that would spare a draft model some of `unread` tokens, narrowest first, and the whole.
+    /// The windows to choose from for a draft model that has `unread` tokens to prefill: those that
+    /// would save some of that, narrowest first, and then the whole text.
     pub(crate) fn choices(unread: usize) -> impl Iterator<Item = Self> {
         let windows = WINDOWS.iter().map(|&(tokens, _)| Self(Some(tokens)));
         windows.filter(move |window| window.tokens(unread) < unread).chain([Self::WHOLE])
     }
 
-    /// What a draft model must prefill, if it would otherwise have `unread` tokens to go.
+    /// How many tokens a draft model must prefill with this window, if it would have `unread` with
+    /// none.
     pub(crate) fn tokens(self, unread: usize) -> usize {
         self.0.map_or(unread, |tokens| WINDOW_HEAD + tokens as usize)
     }

@@ -60,7 +60,8 @@ impl Anchor {
         StreamId(self.streams)
     }
 
-    /// A stream that has been `silent` for so long comes from another anchor.
+    /// Adds a stream that has moved from another anchor, and whose client has had no token for
+    /// `silent`.
     fn move_here(&mut self, prompt_tokens: usize, silent: Duration) -> StreamId {
         let mut owned = self.owned(1, prompt_tokens, 8);
         (owned.reply, owned.pause) = (vec![Token(300)], silent);

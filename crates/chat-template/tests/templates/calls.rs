@@ -1,5 +1,5 @@
-//! A model's format for calls is learnt from its template. Its replies are then held to that format
-//! and read in it.
+//! A model's format for calls is learnt from its template. Its replies are then constrained to that
+//! format and parsed in it.
 
 use draftmesh_chat_template::NoCallFormat;
 use model::{

@@ -41,7 +41,7 @@ fn template(source: &str) -> ChatTemplate {
     ChatTemplate::new(source, &controls()).unwrap()
 }
 
-/// The source of a template that lists tools, and spells each call, `c`, so.
+/// The source of a template that lists tools, and writes each call, `c`, as `call` says.
 fn calling(call: &str) -> String {
     let calls = format!("{{% for c in it.tool_calls %}}{call}{{% endfor %}}</s>");
     format!("{{{{ tools | tojson if tools }}}}{}", PLAIN.replace("</s>", &calls))

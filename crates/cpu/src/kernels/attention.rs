@@ -1,4 +1,4 @@
-//! A few queries' attention to one KV head.
+//! The attention kernel, which computes a few queries' attention to one KV head.
 //!
 //! Every sum over keys runs through them one at a time, in the order of the text. A masked key adds
 //! an exact zero. So it does not matter where a key is stored, or what is stored between two keys.
@@ -107,14 +107,16 @@ fn softmax<S: Simd, const QUERIES: usize>(
             let mut halves = page[query].load(simd);
             for half in &mut halves {
                 let below = *half - highest;
-                // `exp` would hide a NaN. Adding zero times the score keeps it, and changes no number.
+                // `exp` would turn a NaN into a number. Adding zero times the score keeps the NaN,
+                // and changes no other result.
                 let weight = below.mul_add_precise(0.0, exp(below));
                 *half = below.simd_lt(-EXP_LIMIT).select(f32x16::splat(simd, 0.0), weight);
             }
             page[query].store(halves);
         }
     }
-    // Not lane by lane, since a draft token's lane depends on the shape of its tree.
+    // Add up the weights key by key and not lane by lane, since which lane a draft token is in
+    // depends on the shape of its tree.
     let mut totals = [0.0; QUERIES];
     for page in &*scores {
         for token in 0..GROUP {

@@ -99,7 +99,8 @@ pub(crate) fn gate_and_quantize(
     quants: &mut [Quants],
 ) {
     dispatch!(set, simd => vectorize!(simd, {
-        // In two loops, since each is one long chain, and short ones overlap better.
+        // Two loops are faster than one: each is a long chain of dependent operations, and the
+        // processor overlaps short chains better.
         for (cell, up) in gates.iter_mut().zip(ups) {
             let (gate, up) = (cell.load(simd), up.load(simd));
             cell.store([activation.apply(gate[0]) * up[0], activation.apply(gate[1]) * up[1]]);
@@ -111,7 +112,7 @@ pub(crate) fn gate_and_quantize(
 }
 
 impl Activation {
-    /// Both are `x` times a logistic function.
+    /// SiLU and GELU are both `x` times a logistic function.
     #[inline(always)]
     fn apply<S: Simd>(self, x: f32x16<S>) -> f32x16<S> {
         let logit = match self {
@@ -126,7 +127,8 @@ impl Activation {
 /// scale, so that it reaches the logits and is noticed.
 #[inline(always)]
 pub(super) fn round<S: Simd>([low, high]: [f32x16<S>; 2]) -> Quants {
-    // Magnitudes are ordered as their bits are, and by its bits NaN is the largest of all.
+    // Compare magnitudes by their bits. That gives the same order as comparing numbers, and makes
+    // NaN the largest of all.
     let bits = low.abs().bitcast::<i32x16<S>>().max(high.abs().bitcast::<i32x16<S>>());
     let largest = f32::from_bits(bits.reduce_max().cast_unsigned());
     let inverse = if largest > 1e-30 { 127.0 / largest } else { 0.0 };

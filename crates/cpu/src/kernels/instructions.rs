@@ -26,12 +26,12 @@ pub(super) trait Instructions: Simd {
 
     fn widen_f16(self, halves: &[u16; 16]) -> f32x16<Self>;
 
-    /// Asks for a cache line, which need not exist.
+    /// Prefetches a cache line. The address need not be valid.
     #[inline(always)]
     fn prefetch(self, _address: *const Line) {}
 }
 
-/// What every machine of its kind has.
+/// The instructions that every processor of this architecture has.
 #[cfg(target_arch = "x86_64")]
 pub(super) type Portable = fearless_simd::Sse2;
 #[cfg(target_arch = "aarch64")]
@@ -148,7 +148,8 @@ mod x86 {
             "avx2"
         }
 
-        /// Products come in pairs of 16 bits, and as many as cannot overflow are added in that form.
+        /// AVX2 yields products as 16-bit sums of pairs. As many as cannot overflow are added in
+        /// that form before they are widened.
         #[inline(always)]
         fn dot(
             self,
@@ -198,7 +199,8 @@ mod x86 {
             if bits < 8 {
                 return _mm256_maddubs_epi16(weights, inputs);
             }
-            // Centred here instead of by an offset, since 2 * 128 * 127 fits and 2 * 255 * 127 does not.
+            // Make the weights signed here, instead of correcting by an offset later: a pair's sum
+            // of 2 * 128 * 127 fits in 16 bits, and 2 * 255 * 127 does not.
             let signed = _mm256_xor_si256(weights, _mm256_set1_epi8(i8::MIN));
             _mm256_maddubs_epi16(_mm256_abs_epi8(signed), _mm256_sign_epi8(inputs, signed))
         }

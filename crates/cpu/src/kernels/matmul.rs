@@ -1,4 +1,5 @@
-//! One strip of quantized weights times any number of tokens.
+//! The matrix multiplication kernel: one strip (32 rows) of quantized weights times any number of
+//! tokens.
 //!
 //! Each output is an exact integer dot product for each group of 32 columns, and then a fused
 //! multiply-add for each group, from the first to the last.
@@ -50,8 +51,8 @@ pub(crate) fn dequantize(strip: Strip, row: usize, group: usize) -> Floats {
 
 /// `FORMAT` indexes [`Format::ALL`].
 ///
-/// Each group is unpacked into registers once, and then meets every token. The next groups are
-/// fetched meanwhile, so a pass takes the greater of its memory time and its arithmetic time.
+/// Each group is unpacked into registers once, and then multiplied by every token. The next groups
+/// are fetched meanwhile, so a pass takes the greater of its memory time and its arithmetic time.
 fn multiply_as<S: Instructions, const FORMAT: usize>(
     simd: S,
     strip: Strip,
@@ -229,7 +230,7 @@ fn bit_field<S: Simd>(simd: S, lines: &[Line], from: usize, width: usize, to: us
     moved & i32::from_ne_bytes([u8::MAX >> (8 - width) << to; 4])
 }
 
-/// [`IQ4_LEVELS`] plus 128, once for each 16 bytes of a vector.
+/// [`IQ4_LEVELS`] plus 128, repeated for each 16 bytes of a vector.
 const UNSIGNED_LEVELS: [u8; 64] = {
     let (mut levels, mut index) = ([0; 64], 0);
     while index < 64 {

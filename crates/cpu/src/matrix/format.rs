@@ -36,8 +36,9 @@ pub(crate) enum Scaling {
     Symmetric,
     /// `scale * quant + minimum`. A second line holds the minimums.
     Affine,
-    /// The same, where each is a header's number times a byte of the group's one line of scales. Its
-    /// word `i` has the scales of rows `i` and `16 + i`, and then their minimums.
+    /// Like `Affine`, but the scale and the minimum are each a number from the header times a byte
+    /// from the group's one line of scales. Word `i` of that line has the scales of rows `i` and
+    /// `16 + i`, and then their minimums.
     KAffine,
     /// `scale * (quant - zero)`, with a second scale, for the last 16 columns, in the minimum's place.
     KHalves,

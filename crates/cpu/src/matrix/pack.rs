@@ -1,4 +1,4 @@
-//! From a GGUF file's blocks to a strip.
+//! Repacks weights from a GGUF file's blocks into the layout of a strip.
 
 use std::array::from_fn;
 
@@ -40,7 +40,7 @@ fn pack_scales(
         }
         Scaling::KAffine => {
             set_half(0, [block[0], block[1]]);
-            // The file subtracts its minimums.
+            // Flip the sign, because the file's minimums are subtracted and a strip's are added.
             set_half(1, [block[2], block[3] ^ 0x80]);
             six_bit_factors(&block[4..16], group)
         }
@@ -151,7 +151,8 @@ pub(crate) fn floats(kind: GGUFTensorType, bytes: &[u8]) -> Option<Vec<f32>> {
     })
 }
 
-/// Floats as a file's Q8_0 blocks. A block that has a NaN gets it for its scale.
+/// Quantizes floats to Q8_0 blocks, as a file would store them. A block that contains a NaN gets
+/// NaN as its scale.
 pub(super) fn round_to_q8_0(values: &[f32]) -> Vec<u8> {
     let block = |group: &[f32; GROUP]| {
         let largest = group.iter().map(|value| value.abs()).max_by(f32::total_cmp);

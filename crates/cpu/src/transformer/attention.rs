@@ -79,7 +79,7 @@ impl<'a> Plan<'a> {
         });
     }
 
-    /// Fills `output` with what the queries of `qkv` find in the cache.
+    /// Computes attention for the queries of `qkv` over the cache, into `output`.
     pub(super) fn attend(
         &self,
         layer: usize,

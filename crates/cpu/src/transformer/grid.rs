@@ -4,8 +4,8 @@ use std::ops::Range;
 
 /// For each group of 32 features, a cell for each token.
 ///
-/// In this order a strip of a matrix writes one run of cells, which no other thread touches, and
-/// reads the tokens of a tile from neighbouring cache lines.
+/// With this layout, a strip of a matrix writes one contiguous run of cells that no other thread
+/// touches, and reads the tokens of a tile from neighbouring cache lines.
 #[derive(Default)]
 pub(super) struct Grid<T> {
     cells: Vec<T>,
@@ -22,7 +22,8 @@ impl<T: Copy + Default> Grid<T> {
         self.groups
     }
 
-    /// Gives it a new shape, and returns its cells, which hold nothing of use.
+    /// Gives the grid a new shape, and returns its cells. Their contents are left over from earlier
+    /// use.
     pub(super) fn reshape(&mut self, groups: usize, tokens: usize) -> &mut [T] {
         (self.groups, self.tokens) = (groups, tokens);
         self.cells.resize(self.cells.len().max(groups * tokens), T::default());

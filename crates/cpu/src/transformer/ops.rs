@@ -6,7 +6,7 @@ use crate::kernels::{Floats, GROUP, Quants, elementwise, matmul};
 use crate::matrix::Matrix;
 use crate::weights::Projection;
 
-/// A step that visits fewer cells than this takes one thread less time than sharing it would.
+/// A step with fewer cells than this runs on one thread, since sharing it would take longer.
 pub(super) const MANY_CELLS: usize = 512;
 
 #[derive(Clone, Copy)]

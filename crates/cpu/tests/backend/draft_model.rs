@@ -27,7 +27,7 @@ fn with_the_targets_weights_it_foresees_the_target_along_every_branch() {
         counter += 1;
         noise::hash(0, counter) as usize % limit
     };
-    // So few tokens that paths share nodes, and the text often grows along them.
+    // Use very few distinct tokens, so that paths share nodes and the text often grows along them.
     let mut text = |longest: usize| -> Vec<Token> {
         (0..below(longest + 1)).map(|_| Token(50 + below(2) as u32)).collect()
     };

@@ -87,7 +87,7 @@ fn every_instruction_set_and_number_of_threads_gives_the_same_bits() {
     }
 }
 
-/// Machines of every kind and releases of every age share a cluster only while this holds.
+/// Anchors with different processors or releases can share a cluster only while this test passes.
 #[test]
 fn the_logits_are_those_that_earlier_releases_computed() {
     let digest = |families: &[&str], formats| {

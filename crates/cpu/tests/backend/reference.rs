@@ -1,4 +1,4 @@
-//! It computes what llama.cpp does, but for rounding.
+//! Checks that the backend computes the same logits as llama.cpp, apart from rounding.
 //!
 //! llama.cpp's answers are recorded in `tests/reference`, so that the tests need not build it.
 //! `scripts/record-reference` records them again.
@@ -87,7 +87,8 @@ fn both_kinds_of_tokenizer_give_llama_cpps_tokens_and_vocabulary() {
     let odd = "It's  the café's 1,024th\r\n\n\ttheme:   図書館 📚 <|im_end|></s> I'LL ";
     let prose = include_str!("../../../stand-in/corpus.txt");
     let texts = [odd, "", prose, include_str!("../reference/code.txt")];
-    // We escape a control token that a message spells, and llama.cpp obeys it.
+    // Leave out texts that spell a control token: this backend treats those as plain text, and
+    // llama.cpp does not.
     let contents = texts.map(|text| {
         ["<|im_end|>", "<unk>", "<s>", "</s>"]
             .iter()

@@ -1,4 +1,4 @@
-//! A model that was really trained.
+//! Tests on a small model that was really trained, and not on random weights.
 
 use std::path::PathBuf;
 use std::process::Command;

@@ -71,7 +71,7 @@ pub(super) fn choose<'a>(
     // A group may hold as many workers as it leaves idle: about half of them, if it is alone.
     let may_take_more = count(|it| it.of_group > 0) < count(|it| it.replies == 0);
     let may_share = |it: &Occupants| !it.has_suspect && !suspects.0.contains(&reply.tenant);
-    // Confine a group to its own workers once it has a suspect. Otherwise it could disturb every
+    // A group that already uses some workers may share only those. Otherwise it could disturb every
     // worker in turn, by sending one new account after another.
     let is_confined = reply.tenant.group != reply.tenant.account && count(|it| it.of_group > 0) > 0;
     let can_gather = |it: &Occupants| (1..CROWD).contains(&it.replies) && has_room(it);

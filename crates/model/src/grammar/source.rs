@@ -216,7 +216,8 @@ fn narrow_huge_range(schema: &mut Map<String, Value>) {
     }
 }
 
-/// Adjusts a bound so that the reply cannot be `-0`, which llguidance takes to be less than zero.
+/// Adjusts an exclusive maximum of zero so that the reply cannot be `-0`, which llguidance takes to
+/// be less than zero.
 fn exclude_negative_zero(schema: &mut Map<String, Value>) {
     let is_number = schema.get("type").is_some_and(|it| it == "number");
     if is_number && schema.get("exclusiveMaximum").and_then(Value::as_f64) == Some(0.0) {

@@ -16,7 +16,7 @@ impl Engine {
         self.peers.join(peer, credentials, None, now);
     }
 
-    /// A peer has connected with a ticket, which may be anything at all.
+    /// A peer has connected with a ticket, which has not been checked yet.
     pub fn peer_followed(
         &mut self,
         peer: PeerId,
@@ -32,7 +32,8 @@ impl Engine {
         self.streams.entry(stream).and_modify(|stream| stream.standby = standby);
     }
 
-    /// The drafters that have yet to be told where their streams would go, and their tickets.
+    /// The drafters that have yet to be told which anchor would take over their streams, each with
+    /// that anchor and a ticket for it.
     pub fn take_referrals(&mut self) -> Vec<(PeerId, AnchorId, Ticket)> {
         let mut referrals = Vec::new();
         for stream in self.streams.values() {
@@ -54,7 +55,7 @@ impl Engine {
         self.peers.leave(peer);
     }
 
-    /// A peer has sent a draft, which may hold anything at all.
+    /// A peer has sent a draft, which is untrusted and has not been checked yet.
     pub fn peer_drafted(&mut self, peer: PeerId, draft: &Draft, now: Instant) {
         self.peers.hear(&self.streams, peer, draft, self.tokenizer.vocabulary_size(), now);
     }

@@ -9,8 +9,9 @@ use protocol::{BlockDigest, StreamId};
 
 use super::RETENTION;
 
-/// A stream's first blocks may arrive before this anchor's replica of the ledger has the stream. One
-/// that the ledger does not show within this time has been erased.
+/// How long copies are kept for a stream that this anchor's ledger replica does not have. A
+/// stream's first blocks may arrive before its entry does. If the entry has not come within this
+/// time, the stream has been erased.
 const REPLICA_LAG: Duration = Duration::from_secs(2);
 
 /// Where the bytes of the copies are. [`KvCache`](super::KvCache) decides which are kept.
@@ -18,14 +19,15 @@ pub trait BlockStore: Send {
     /// Keeps a block that it does not have. `parent` is the block before it in the text.
     fn put(&mut self, block: Block, parent: Option<BlockDigest>);
 
-    /// A block that it has. As with any copy, the reader must check the checksum.
+    /// The copy of a block that the store has. As with any copy, the reader must check the
+    /// checksum.
     fn get(&self, digest: &BlockDigest) -> BlockCopy;
 
     /// Forgets a block.
     fn remove(&mut self, digest: &BlockDigest);
 }
 
-/// The process's own memory.
+/// A store in the process's own memory, which is lost in a crash.
 impl BlockStore for HashMap<BlockDigest, BlockCopy> {
     fn put(&mut self, block: Block, _: Option<BlockDigest>) {
         self.insert(block.digest, block.copy);
@@ -53,7 +55,7 @@ pub(super) struct HostCache {
 struct Prefix {
     digests: Vec<BlockDigest>,
     used: Instant,
-    /// Until then, it is kept although the ledger does not have its stream.
+    /// Until this time, the stream's copies are kept even if the ledger does not have the stream.
     awaited_until: Instant,
 }
 
@@ -63,7 +65,7 @@ impl HostCache {
         Self { capacity, store, holders: HashMap::new(), prefixes: BTreeMap::new() }
     }
 
-    /// Begins afresh in `store`, which has exactly the blocks of `prefixes`.
+    /// Replaces the contents with `store`, which has exactly the blocks of `prefixes`.
     pub(super) fn restore(
         &mut self,
         store: Box<dyn BlockStore>,
@@ -94,7 +96,8 @@ impl HostCache {
         self.prefixes.get(&stream).map_or(&[], |prefix| &prefix.digests)
     }
 
-    /// Has a stream hold as many of its leading blocks as are here, and says how many it holds.
+    /// Makes a stream a holder of as many of its leading blocks as are already here. Returns how
+    /// many it holds.
     pub(super) fn hold(
         &mut self,
         stream: StreamId,
@@ -117,7 +120,7 @@ impl HostCache {
         prefix.digests.len()
     }
 
-    /// Keeps a block if it is its stream's next, and room can be made for it.
+    /// Keeps a block, if it is the next one that its stream needs and room can be made for it.
     pub(super) fn store(&mut self, block: Block, now: Instant) {
         let Block { stream, index, digest, .. } = block;
         if index != self.prefix(stream).len() || !self.make_room(stream, &digest) {
@@ -132,8 +135,9 @@ impl HostCache {
         prefix.used = now;
     }
 
-    /// Evicts whole streams, least recently used first. Those that have ended stop growing and so go
-    /// before any that runs. A running one that is evicted has its later blocks refused.
+    /// Makes room by evicting whole streams, least recently used first. Streams that have ended get
+    /// no new blocks, so they go before any that is running. If a running stream is evicted, its
+    /// later blocks are refused.
     fn make_room(&mut self, stream: StreamId, digest: &BlockDigest) -> bool {
         while self.blocks() >= self.capacity && !self.has(digest) {
             let others = self.prefixes.iter().filter(|&(&other, _)| other != stream);

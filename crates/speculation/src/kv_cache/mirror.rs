@@ -1,8 +1,8 @@
 //! Copying each stream's blocks, as they fill, to the host memory of its standby.
 //!
-//! A block goes from the model to this anchor's host memory, from there over a link to another's, and
-//! into that model if the stream moves. A stream that arrives without its blocks fetches them the same
-//! way. No pass ever waits for a link: what has not arrived is computed.
+//! A block goes from the model to this anchor's host memory, from there over a link to another's,
+//! and into that model if the stream moves. A stream that arrives without its blocks fetches them
+//! the same way. No pass ever waits for a link: a block that has not arrived is prefilled instead.
 
 #[cfg(test)]
 mod tests;
@@ -16,8 +16,9 @@ use protocol::{AnchorId, StreamId};
 
 use super::{KvCache, Offload};
 
-/// The batches on one link that await their response. This keeps a link busy for a round trip, and
-/// keeps the choice of what to send next here, instead of in a socket's buffer.
+/// The most batches on one link that may await their response. That is enough to keep the link busy
+/// for a round trip. More would only queue in the socket's buffer, where an urgent batch could not
+/// overtake them.
 const WINDOW: usize = 4;
 /// A batch is closed once it has this much, well below the longest message of a link.
 const BATCH_BYTES: usize = 4 << 20;
@@ -37,8 +38,9 @@ pub struct Mirror {
 #[derive(Default)]
 struct Link {
     mirroring: BTreeMap<StreamId, Feed>,
-    /// What it has fetched: each stream, and its next block. The newest goes first, since the oldest is
-    /// the likeliest to have been computed meanwhile.
+    /// The streams whose blocks the other anchor has asked for, each with the next block to send.
+    /// The newest request is served first, since the oldest is the likeliest to have been prefilled
+    /// meanwhile.
     fetched: VecDeque<(StreamId, usize)>,
     /// For each batch that awaits its response, the streams that it brings up to date.
     in_flight: VecDeque<Vec<StreamId>>,
@@ -51,7 +53,7 @@ enum Feed {
     Offered,
     Sending {
         next: usize,
-        /// The standby has had every full block at some time.
+        /// The standby has at some time had every block that was then full.
         caught_up: bool,
     },
 }
@@ -165,8 +167,9 @@ impl Link {
         })
     }
 
-    /// Fetched blocks go first, since their stream is in prefill already. Every other block saves the
-    /// same work if its stream is still running at a failover, so the newest streams go next.
+    /// The next batch to send. Blocks that the other anchor has asked for go first, since their
+    /// stream is waiting for them. Of the rest, the newest streams' go first, since they are the
+    /// likeliest to be still running at a failover.
     fn next_batch(&mut self, cache: &KvCache, blocks: usize) -> Option<Vec<Block>> {
         let mut batch = Batch { blocks: Vec::new(), room: blocks, bytes: 0 };
         self.fetched.retain_mut(|(stream, next)| !batch.add(cache, *stream, next));
@@ -181,7 +184,8 @@ impl Link {
         for (&stream, feed) in due {
             let Feed::Sending { next, caught_up } = feed else { continue };
             batch.add(cache, stream, next);
-            // The newest block may be on its way out of the model, as one usually is.
+            // Count the standby as caught up even if it lacks the newest block, which is usually
+            // still being exported.
             if !*caught_up && cache.table(stream).is_some_and(|it| *next + 1 >= it.digests.len()) {
                 *caught_up = true;
                 brought_up_to_date.push(stream);

@@ -9,14 +9,15 @@ use protocol::{BlockDigest, StreamId};
 
 use super::{CacheWork, KvCache, Table, TableId};
 
-/// The most tokens in one step, so that whoever runs the steps can stop in time for a pass.
+/// The most tokens that are copied in one step. Steps are short so that copying never delays a pass
+/// for long.
 const STEP_TOKENS: usize = 2048;
 
 /// Blocks to export or import. Run it on the model's thread, in turn with the passes, and give its
 /// outcome to [`KvCache::finish`].
 #[derive(Debug, Default)]
 pub struct Offload {
-    /// Done first, since a block may be freed and then imported into.
+    /// Blocks to free. This is done first, since a block may be freed and then imported into.
     pub work: CacheWork,
     exports: Vec<Export>,
     imports: Vec<Import>,
@@ -46,7 +47,7 @@ pub struct Offloaded {
     /// For each table, the tokens that it now holds.
     imported: Vec<(TableId, usize)>,
     rejected: Vec<BlockDigest>,
-    /// Its price is a function of these.
+    /// How many tokens were copied, which determines how long it should have taken.
     pub tokens: CopiedTokens,
 }
 
@@ -57,7 +58,7 @@ pub struct CopiedTokens {
     pub exported: usize,
     /// Copied into it.
     pub imported: usize,
-    /// In copies that failed their check, and so were not.
+    /// Tokens in copies that failed their checksum, and so were not imported.
     pub rejected: usize,
 }
 
@@ -86,8 +87,8 @@ impl Offload {
 }
 
 impl KvCache {
-    /// The next step of importing what host memory has for streams in prefill, oldest stream first.
-    /// Take it between passes, and plan none until it is finished.
+    /// The next step of importing blocks from host memory for streams in prefill, oldest stream
+    /// first. Take it between passes, and do not plan a pass until it has finished.
     pub fn take_imports(&mut self) -> Option<Offload> {
         let lacks_blocks = |table: &Table| table.cached / self.block_tokens < table.digests.len();
         let due = self.running.iter().filter(|(_, table)| lacks_blocks(table));
@@ -129,7 +130,8 @@ impl KvCache {
             if full.len() <= table.exported {
                 continue;
             }
-            // If it holds fewer than were exported, they are on their way or memory is full.
+            // If host memory holds fewer blocks than were exported, the rest are still on their
+            // way, or it is full.
             let held = self.host.hold(stream, full, now);
             if held < table.exported {
                 continue;

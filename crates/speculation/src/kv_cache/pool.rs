@@ -7,7 +7,7 @@ use protocol::BlockDigest;
 
 use super::TableId;
 
-/// How far a block is from being of use to other streams.
+/// Whether a block's contents have been computed, so that other streams can use it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum State {
     #[default]
@@ -31,9 +31,9 @@ pub(super) struct BlockPool {
     blocks: Vec<Block>,
     by_digest: HashMap<BlockDigest, BlockId>,
     free: Vec<BlockId>,
-    /// Those that the model has yet to erase.
+    /// Freed blocks that the model has yet to erase.
     freed: Vec<BlockId>,
-    /// How many a running stream holds. All others are free or can be evicted.
+    /// How many blocks running streams hold. All others are free or can be evicted.
     in_use: usize,
 }
 

@@ -18,7 +18,7 @@ pub(super) struct Rig {
     pub(super) now: Instant,
 }
 
-/// Each part is a token and how many times it stands.
+/// A text that is made of runs. Each part is a token and how many times it repeats.
 pub(super) fn text(parts: &[(u32, usize)]) -> Vec<Token> {
     parts.iter().flat_map(|&(token, count)| vec![Token(token); count]).collect()
 }

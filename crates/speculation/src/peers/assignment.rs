@@ -1,10 +1,12 @@
 //! Which peers draft for which stream, and how much of its text each prefills.
 //!
-//! One rule decides all of it. A set of jobs is worth the speed-up that it is expected to give its
-//! stream, from when each peer is ready until the reply ends, times the stream's weight. A job begins,
-//! moves or ends when that changes the total by more than its messages cost. So a new stream starts
-//! with narrow windows while other peers prefill the whole, a stream that is behind takes a peer from
-//! one that is ahead, and teams form only while peers are plentiful and passes are short.
+//! One rule decides all of it. The *value* of a stream's jobs is the speed-up that they are
+//! expected to give it, from when each peer is ready until the reply ends, multiplied by the
+//! stream's weight. A job begins, moves or ends when that raises the total value by more than the
+//! cost of its messages. Several behaviours follow from this. A new stream starts with a peer that
+//! prefills a narrow window, while other peers prefill the whole text. A stream that is behind
+//! takes a peer from one that is ahead. Teams form only while peers are plentiful and passes are
+//! short.
 
 use std::time::Instant;
 
@@ -25,13 +27,13 @@ use crate::window::Window;
 pub(crate) struct Demand {
     /// Its share of all streams' weight.
     pub(crate) weight: f32,
-    /// The time until its first token, which is free for a peer's prefill.
+    /// The time until the stream's first token. A peer can prefill during that time at no loss.
     pub(crate) starts_in: Seconds,
-    /// The time after that in which it is as likely as not to end.
+    /// The median time that the reply is expected to last after its first token.
     pub(crate) horizon: Seconds,
 }
 
-/// What one job promises.
+/// What one job is expected to add, and how soon.
 #[derive(Clone, Copy)]
 struct Offer {
     ready_in: Seconds,
@@ -66,10 +68,10 @@ struct Bidder<'a> {
     stream: &'a Stream,
     drafters: &'a mut Drafters,
     demand: Demand,
-    /// What its jobs are worth together, and what each adds to the others.
+    /// The value of the stream's jobs together, and what each adds to the others.
     value: f32,
     margins: Vec<f32>,
-    /// No change pays.
+    /// No change to its jobs would be worth its cost.
     satisfied: bool,
 }
 
@@ -79,7 +81,7 @@ struct Bid {
     peer: PeerId,
     window: Window,
     gain: f32,
-    /// The bidder and the job that the peer would leave.
+    /// If the peer has a job now, the indexes of that stream and of that job.
     from: Option<(usize, usize)>,
 }
 
@@ -90,7 +92,8 @@ struct Round<'a> {
     now: Instant,
 }
 
-/// Ends the jobs that no longer pay, and makes the changes that do. The neediest streams choose first.
+/// Ends the jobs that are no longer worth their cost, and begins or moves those that are. The
+/// streams that have most to gain choose first.
 pub(crate) fn assign<'a>(
     streams: impl Iterator<Item = (&'a Stream, &'a mut Drafters, Demand)>,
     pool: &'a mut Pool,
@@ -121,7 +124,7 @@ pub(crate) fn assign<'a>(
 }
 
 impl Round<'_> {
-    /// The offers of a bidder's jobs, but for one.
+    /// The offers of a stream's jobs, leaving out the job `except`.
     fn offers(&self, bidder: usize, except: Option<usize>) -> impl Iterator<Item = Offer> + Clone {
         let jobs = self.bidders[bidder].drafters.jobs.iter().enumerate();
         jobs.filter(move |&(index, _)| Some(index) != except)
@@ -136,7 +139,7 @@ impl Round<'_> {
         MESSAGE_PRICE.0 * messages_a_second / (1.0 - break_even).max(f32::EPSILON)
     }
 
-    /// Brings a bidder's figures up to date. A peer on trial counts for nothing.
+    /// Recomputes the value of a stream's jobs. A peer on trial counts for nothing.
     fn appraise(&mut self, index: usize) {
         for job in &mut self.bidders[index].drafters.jobs {
             let is_proven = f32::from(!self.pool.peer(job.peer).is_on_trial());
@@ -157,7 +160,7 @@ impl Round<'_> {
             let jobs = &drafters.jobs;
             let surplus = jobs.iter().zip(margins).map(|(job, margin)| {
                 let potential = self.pool.peer(job.peer).predict(job.window, self.conditions);
-                // A peer that has gone quiet stays until it answers or is quarantined.
+                // Keep the job of a peer that has gone quiet, until it answers or is quarantined.
                 if job.lateness(self.conditions) > 0.0 {
                     0.0
                 } else if potential.net(self.conditions) < MIN_YIELD / HYSTERESIS {
@@ -177,7 +180,8 @@ impl Round<'_> {
         }
     }
 
-    /// The bidder that is furthest from what the best of all peers at work would give it.
+    /// The stream that has most to gain: the one that is furthest below what the best working peer
+    /// would give it.
     fn neediest(&self) -> Option<usize> {
         let jobs = self.bidders.iter().flat_map(|bidder| &bidder.drafters.jobs);
         let best = yields::time_saved(jobs.map(|job| job.worth.best()).fold(MIN_YIELD, f32::max));
@@ -186,7 +190,7 @@ impl Round<'_> {
         needs.max_by(|a, b| a.1.total_cmp(&b.1)).map(|(index, _)| index)
     }
 
-    /// The jobs whose peers are the cheapest to take, with what taking each would lose.
+    /// The jobs whose peers could be taken for another stream at least loss, each with that loss.
     fn donors(&self) -> Vec<((usize, usize), f32)> {
         let open = self.bidders.iter().enumerate().filter(|(_, it)| !it.drafters.is_closed());
         let jobs = open.flat_map(|(index, bidder)| {
@@ -204,7 +208,8 @@ impl Round<'_> {
         jobs.into_iter().take(MAX_DONORS).map(loss).collect()
     }
 
-    /// What a peer would add to a bidder's jobs, but for one, with the window that suits it best.
+    /// What a peer would add to a stream's jobs, leaving out the job `except`, if it used the
+    /// window that suits it best.
     fn bid(&self, index: usize, except: Option<usize>, peer: PeerId) -> Option<Bid> {
         let Bidder { stream, drafters, demand, value, margins, .. } = &self.bidders[index];
         if !drafters.may_show(peer) {
@@ -235,7 +240,8 @@ impl Round<'_> {
         best(peers.filter_map(|peer| self.bid(index, except, peer)))
     }
 
-    /// The best of an idle peer, another stream's, and one of its own with another window.
+    /// The best change for a stream: to add an idle peer, to take a peer from another stream, or to
+    /// restart one of its own peers with another window.
     fn best_bid(&self, index: usize, donors: &[((usize, usize), f32)]) -> Option<Bid> {
         let Bidder { stream, drafters, margins, .. } = &self.bidders[index];
         let jobs = drafters.jobs.iter().enumerate();

@@ -1,8 +1,10 @@
 //! Sends good peers to the anchors that have less than their share of drafting power.
 //!
-//! The ledger says which anchors should share it. Only proven peers count and only they move, so a
-//! crowd of strangers can neither draw good peers to an anchor nor drive them away from it. A peer
-//! that moves carries a ticket, so that its new anchor can use it at once, with no probe or trial.
+//! An anchor's *drafting power* is the number of tokens that its peers could add to a pass. The
+//! ledger says which anchors should have an equal share. Only proven peers count, and only they
+//! move, so a crowd of new peers can neither draw good peers to an anchor nor drive them away from
+//! it. A peer that moves carries a ticket, so that its new anchor can use it at once, with no probe
+//! or trial.
 
 use std::collections::BTreeSet;
 
@@ -22,8 +24,9 @@ pub(super) const HIGHEST_COUNTED_RANK: u32 = (PeerSupply::GREATEST_GAIN * RANKS_
 
 /// The tokens that a pool's proven peers could add to a pass.
 ///
-/// A promising newcomer can prove itself only if a stream is placed here. So a pool that has nothing
-/// else reports the least useful power, which any proven peer on another anchor outweighs.
+/// A pool whose only peers are promising newcomers reports a small power and not zero, since they
+/// can prove themselves only if a stream is placed here. Any proven peer on another anchor
+/// outweighs that.
 pub(super) fn drafting_power(pool: &Pool) -> f32 {
     let proven = pool.index().total_rank as f32 / RANKS_A_TOKEN;
     let is_promising = |(id, peer): (PeerId, &Peer)| {
@@ -49,8 +52,9 @@ pub(super) struct Balancer {
 }
 
 impl Balancer {
-    /// What this anchor, which has `power`, may give away in this round. It considers one other
-    /// anchor in each round: if all gave to the poorest, it would be swamped before they heard of it.
+    /// What this anchor, which has `power`, may give away in this round. Anchors take turns at
+    /// giving to each other anchor: if all gave to the one with least power at once, it would get
+    /// far too many peers before they heard of it.
     pub(super) fn next_gift(
         &mut self,
         own: AnchorId,
@@ -74,7 +78,8 @@ impl Balancer {
         }
     }
 
-    /// What a ticket says of its bearer, if another anchor wrote it for this one and it is unused.
+    /// Checks a ticket, and returns what it says of its peer. `None` unless another anchor wrote it
+    /// for this one and it has not been used.
     pub(super) fn redeem(&mut self, ticket: &Ticket) -> Option<Standing> {
         let (_, standing): (u64, Standing) = referral::unseal(ticket, self.ticket_key?)?;
         self.used.insert(ticket.signature).then_some(standing)
@@ -91,15 +96,15 @@ pub(super) struct Gift {
 }
 
 impl Gift {
-    /// Adds a peer, if there is room for it, and returns its ticket. The taker never ends up with more
-    /// than its share, so no peer is sent back and forth.
+    /// Adds a peer to the gift and returns its ticket, unless the receiving anchor would then have
+    /// more than its share. That way no peer is sent back and forth.
     pub(super) fn add(&mut self, id: PeerId, peer: &Peer) -> Option<Ticket> {
         let with_it = self.given + power_to_give(peer)?;
         if self.given >= PACE * self.owed || with_it > self.owed {
             return None;
         }
         self.given = with_it;
-        // The id tells apart the tickets of two peers that are alike.
+        // Include the peer's id, so that two peers with the same standing get different tickets.
         Some(referral::seal(&(id.0, Standing::of(peer)), self.ticket_key))
     }
 }

@@ -1,4 +1,4 @@
-//! The draft tokens that are still alive for one text, merged into one tree.
+//! One stream's draft tokens that may still be right, merged into one tree.
 
 use std::iter::successors;
 use std::ops::AddAssign;
@@ -16,11 +16,12 @@ use crate::tree::{NodeId, Tree};
 /// What became of the steps that peers sent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct StepCounts {
-    /// They joined a tree.
+    /// Steps that were added to a tree.
     pub merged: u64,
-    /// Their place had been passed, or their path contradicted the verified text.
+    /// Steps for a position that had already been verified, or whose path contradicted the verified
+    /// text.
     pub late: u64,
-    /// They were unasked for, impossible or already drafted.
+    /// Steps that were not asked for, were impossible, or had already been drafted.
     pub unwanted: u64,
 }
 
@@ -43,7 +44,7 @@ pub(crate) struct Node {
     pub(crate) holder: Option<(PeerId, Instant)>,
     /// The holder that extended it, and how long that took.
     extended_by: Option<(PeerId, Duration)>,
-    /// A holder that did not, and how long it was waited for.
+    /// A holder that failed to extend it, and how long the anchor waited.
     stalled_by: Option<(PeerId, Duration)>,
 }
 
@@ -64,7 +65,7 @@ pub(crate) struct DraftTree {
 pub(crate) struct Author<'a> {
     pub(crate) peer: PeerId,
     pub(crate) reputation: &'a Reputation,
-    /// How many more of their steps will be looked at.
+    /// How many more of this peer's steps the anchor will look at.
     pub(crate) allowance: &'a mut usize,
     pub(crate) vocabulary_size: u32,
     pub(crate) now: Instant,
@@ -75,7 +76,8 @@ pub(crate) struct Author<'a> {
 pub(crate) enum Outcome {
     /// One of its draft tokens is now known to be right or wrong.
     Token { claim: Claim, right: bool, in_time: bool, depth: usize },
-    /// It held a place of the true text for this long, and then drafted the next token or did not.
+    /// The peer was the holder of a leaf that proved right. It held it for this long, and either
+    /// drafted the next token or failed to.
     Held { time: Duration, delivered: bool },
 }
 
@@ -111,8 +113,9 @@ impl DraftTree {
         counts
     }
 
-    /// The first step at a place is kept: a second opinion is worth next to nothing. If it is the
-    /// holder's, the holder goes on to its first choice.
+    /// Adds one step to the tree. If some peer has already drafted at that position, the new step
+    /// is dropped, since peers with the same model draft alike. If the author is the leaf's holder,
+    /// it becomes the holder of its first choice.
     fn graft(&mut self, path: &[Token], step: &Step, author: &Author) -> bool {
         let Some(place) = self.tree.find(path) else { return false };
         let possible = (1..=MAX_CHOICES).contains(&step.choices.len())
@@ -166,7 +169,8 @@ impl DraftTree {
         self.tree[leaf].holder = holder;
     }
 
-    /// Takes a leaf from its holder, who will answer for the time if the leaf proves right.
+    /// Takes a leaf away from a holder that is overdue. If the leaf proves right, the delay counts
+    /// against that peer.
     pub(crate) fn give_up_on(&mut self, leaf: NodeId, now: Instant) {
         let node = &mut self.tree[leaf];
         node.stalled_by = node.holder.take().map(|(peer, since)| (peer, now - since));
@@ -177,7 +181,7 @@ impl DraftTree {
         self.planned = self.tree.len();
     }
 
-    /// Whether it held `path` when the running pass was planned.
+    /// Whether the tree held `path` when the running pass was planned.
     pub(crate) fn was_planned(&self, path: &[Token]) -> bool {
         self.tree.find(path).is_some_and(|node| node.index() < self.planned)
     }
@@ -188,8 +192,9 @@ impl DraftTree {
         nodes.take(path.len()).filter_map(|node| Some(self.tree[node].by?.0))
     }
 
-    /// The text has grown by `tokens`. Reports all that they show, whether or not it was in a pass,
-    /// then moves the root. No peer has heard of them yet, so none of it can have been copied.
+    /// Called when the text has grown by `tokens`. Reports every draft token that they show to be
+    /// right or wrong, whether or not it was in a pass, and then moves the root past them. No peer
+    /// has been told these tokens yet, so no draft can have been copied from them.
     pub(crate) fn reveal(&mut self, tokens: &[Token], mut report: impl FnMut(PeerId, Outcome)) {
         let (mut place, mut overtaken) = (NodeId::ROOT, None);
         for (depth, &truth) in tokens.iter().enumerate() {
@@ -210,7 +215,8 @@ impl DraftTree {
         }
         self.tree.advance(tokens);
         self.planned = 0;
-        // A holder whose leaf was right has a step on its way, and is best placed to go on.
+        // If the text has overtaken a holder's leaf, give that peer the new root: its next step is
+        // already on its way.
         if overtaken.is_some() {
             self.tree[NodeId::ROOT].holder = overtaken;
         }

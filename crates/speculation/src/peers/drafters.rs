@@ -28,13 +28,13 @@ pub(crate) struct Drafters {
     team: DraftTree,
     /// Digests of the text that the stream arrived with, for finding peers that hold some of it.
     pub(super) prefixes: Prefixes,
-    /// Newcomers may be tried on this stream.
+    /// Whether peers that are on trial may be given this stream.
     pub(super) open_to_trials: bool,
     /// How many more peers may be shown its text, if the operator has set a limit.
     readers_left: Option<u16>,
 }
 
-/// What a peer must prefill before it can draft.
+/// What a peer must prefill before it can draft for this stream.
 pub(super) struct Context {
     pub(super) window: Window,
     /// Where in the text the window begins.
@@ -51,7 +51,8 @@ impl Drafters {
         self.jobs.iter().filter_map(|job| job.own.as_ref()).chain([&self.team])
     }
 
-    /// The tree that promises the most tokens, which is the one that a pass draws on.
+    /// The tree that is expected to give the most tokens. A pass takes draft tokens from that one
+    /// only.
     pub(crate) fn best_tree(&self) -> &DraftTree {
         let drafted = self.trees().filter(|tree| tree.is_extended(NodeId::ROOT));
         let promise = |tree: &DraftTree| tree.chances().iter().sum::<f32>();
@@ -79,7 +80,8 @@ impl Drafters {
 /// Beginning and ending jobs.
 impl Drafters {
     pub(super) fn new(stream: &Stream, open_to_trials: bool, max_readers: Option<u16>) -> Self {
-        // An earlier owner may have used up the limit, so only peers that follow the stream here may read it.
+        // If the stream has moved here, an earlier owner may have used up the limit on readers. So
+        // only the peers that follow it here may read it.
         let readers_left =
             max_readers.map(|most| if stream.epoch == Epoch::default() { most } else { 0 });
         let prefixes = Prefixes::of(&stream.text[..stream.text.len() - 1], stream.cache_scope);
@@ -92,12 +94,14 @@ impl Drafters {
         }
     }
 
-    /// Whether the operator's limit lets this peer read the stream, which it does if the peer already is.
+    /// Whether the operator's limit on readers lets this peer read the stream. A peer that is
+    /// already reading it always may.
     pub(super) fn may_show(&self, peer: PeerId) -> bool {
         !self.is_closed() || self.jobs.iter().any(|job| job.peer == peer)
     }
 
-    /// Whether as many peers have read the stream as may. Any that it loses cannot be replaced.
+    /// Whether the stream has reached the operator's limit on readers, so that a peer which it
+    /// loses cannot be replaced.
     pub(super) fn is_closed(&self) -> bool {
         self.readers_left == Some(0)
     }
@@ -162,7 +166,7 @@ impl Drafters {
 
 /// Taking drafts in, and sending orders out.
 impl Drafters {
-    /// Takes in a draft, which may hold anything at all.
+    /// Takes in a draft, which is untrusted and has not been checked yet.
     pub(super) fn hear(
         &mut self,
         stream: &Stream,
@@ -192,7 +196,7 @@ impl Drafters {
         }
         let was_ready = job.is_ready();
         job.heard();
-        // A team is steered as its tree grows, and not only from pass to pass.
+        // Give a team new orders as soon as its tree grows, without waiting for the next pass.
         if !was_ready || job.own.is_none() {
             let mut changed = if was_ready { Vec::new() } else { self.regroup() };
             let leaves = self.steer(&mut changed, now);
@@ -255,7 +259,8 @@ impl Drafters {
         joined
     }
 
-    /// Returns each job's leaf, and adds the jobs that need new orders to `changed`.
+    /// Assigns the team's members to leaves. Returns each job's leaf, and adds the jobs that need
+    /// new orders to `changed`.
     fn steer(&mut self, changed: &mut Vec<usize>, now: Instant) -> Vec<Option<NodeId>> {
         let Self { jobs, team, .. } = self;
         let mut leaves = team::leaves(jobs, team);
@@ -305,7 +310,8 @@ impl Drafters {
             let score = |own| score_tree(own, tokens, &were_forced, conditions, pool);
             let delivered = job.own.as_mut().map_or(0, score);
             let peer = pool.peer_mut(job.peer);
-            // A peer's first pass was planned before it had drafted, so nothing is due from it there.
+            // Do not judge a peer by its first pass, which was planned before it had drafted
+            // anything.
             if sole_drafter == Some(job.peer) && job.passes > 0 {
                 let predicted = peer.ability(job.window).alone(conditions);
                 peer.reputation.deliver(delivered, delivered < tokens.len(), predicted);
@@ -329,8 +335,9 @@ impl Drafters {
     }
 }
 
-/// Scores a tree's authors and moves its root past `tokens`. Returns how many of those it had in
-/// time for the pass. Anyone can draft a token that a grammar forces, so those are not scored.
+/// Scores a tree's authors, and moves its root past `tokens`. Returns how many of those tokens the
+/// tree held in time for the pass. Tokens that a grammar forces are not scored, since anyone could
+/// draft them.
 fn score_tree(
     tree: &mut DraftTree,
     tokens: &[Token],

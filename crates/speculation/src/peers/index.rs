@@ -11,7 +11,8 @@ use super::id::PeerId;
 use super::peer::{Peer, Stage};
 use super::prefixes::{PrefixIndex, Prefixes};
 
-/// The clearances that a peer can have.
+/// The strictest privacy levels that a peer can be cleared to read. No peer may read a private
+/// stream.
 const CLEARANCES: [Privacy; 2] = [Privacy::Open, Privacy::Trusted];
 
 /// How many peers are doing what.
@@ -30,13 +31,13 @@ pub struct PeerCounts {
 /// The pool's peers, sorted by their [`Stage`].
 #[derive(Default)]
 pub(super) struct PeerIndex {
-    /// By the time from which they may be probed.
+    /// The peers that await a probe, ordered by the time from which they may be probed.
     pub(super) awaiting_probe: BTreeSet<(Instant, PeerId)>,
-    /// By their numbers in the queue.
+    /// The peers in reserve, in the order of their queue.
     pub(super) in_reserve: BTreeSet<(u64, PeerId)>,
-    /// For each clearance, by their numbers in the queue.
+    /// For each clearance, the peers that await a trial, in the order of their queue.
     awaiting_trial: [BTreeSet<(u64, PeerId)>; 2],
-    /// For each clearance, by rank.
+    /// For each clearance, the idle peers, ordered by rank.
     idle: [BTreeSet<(u32, PeerId)>; 2],
     /// The idle peers again, by the texts that they hold.
     holders: PrefixIndex,
@@ -53,7 +54,8 @@ impl PeerIndex {
         self.update(id, peer, true);
     }
 
-    /// Call it before changing the peer's stage, its strikes or the text that it holds while idle.
+    /// Takes a peer out of the index. Call it before changing the peer's stage, its strikes or the
+    /// text that it holds while idle.
     pub(super) fn remove(&mut self, id: PeerId, peer: &Peer) {
         self.update(id, peer, false);
     }

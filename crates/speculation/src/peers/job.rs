@@ -20,7 +20,8 @@ pub(super) struct DraftJob {
     /// Where in the text the window begins.
     pub(super) window_start: usize,
     pub(super) speed: Speed,
-    /// The anchor that it has been told to follow the stream to, and which renewal of its ticket it has.
+    /// The anchor to which it has been told to follow the stream, and how many times its ticket has
+    /// been renewed.
     pub(super) referred_to: Option<(AnchorId, usize)>,
     /// What the peer is expected to add once it is ready. Renewed for each pass.
     pub(super) worth: Yield,
@@ -33,9 +34,10 @@ pub(super) struct DraftJob {
     pub(super) passes: u32,
     /// How much of the text the peer has been sent.
     told: usize,
-    /// How long it has owed a draft, counted in passes of the usual length.
+    /// How long the anchor has been waiting for a draft from it, counting each pass as one of the
+    /// usual length.
     silence: Seconds,
-    /// It left its team, and has not been heard from since.
+    /// It was taken out of its team for being overdue, and has not been heard from since.
     stalled: bool,
 }
 
@@ -100,13 +102,15 @@ impl DraftJob {
     /// The message that brings the peer up to date with the text.
     pub(super) fn renew(&mut self, text: &[Token], orders: Orders) -> Job {
         let tokens = text[std::mem::replace(&mut self.told, text.len())..].to_vec();
-        // Steps made under the last orders may still be on their way.
+        // Keep some of the old allowance, since steps made under the last orders may still be on
+        // their way.
         self.allowance = (self.allowance + usize::from(orders.steps)).min(2 * usize::from(STEPS));
         Job::Renew { version: Position::after(text), tokens, orders }
     }
 
-    /// Draft a tree, and send it in time for the next pass. A peer that is too far away for that
-    /// cannot know which pass it is drafting for, and sends what it has several times a pass.
+    /// The orders for a peer that drafts alone: draft a tree, and send it in time for the next
+    /// pass. A peer that is too far away for that cannot know which pass it is drafting for, so it
+    /// sends what it has several times a pass.
     pub(super) fn orders_alone(
         &self,
         pass_left: Option<Duration>,
@@ -121,14 +125,16 @@ impl DraftJob {
         Orders { branch: Vec::new(), shape: Shape::Tree, steps: STEPS, due_in, interval }
     }
 
-    /// Follow first choices from the end of `branch` and send each at once, or rest if there is none.
+    /// The orders for a member of a team: follow first choices from the end of `branch`, and send
+    /// each step at once. With no branch, the peer rests.
     pub(super) fn orders_in_team(branch: Option<Vec<Token>>) -> Orders {
         let steps = if branch.is_some() { STEPS } else { 0 };
         let (due_in, interval) = Default::default();
         Orders { branch: branch.unwrap_or_default(), shape: Shape::Chain, steps, due_in, interval }
     }
 
-    /// The time until its first draft. One that is overdue is expected to take as long again.
+    /// The expected time until its first draft. If that is overdue, it is expected to take as long
+    /// again as it is late.
     pub(super) fn ready_in(&self, now: Instant) -> Seconds {
         let to_go = |prefill: Prefill| (now - prefill.began).abs_diff(prefill.expected);
         self.prefill.map_or(Seconds::ZERO, |prefill| to_go(prefill).into())
@@ -157,7 +163,8 @@ impl DraftJob {
         }
     }
 
-    /// From 0, if it drafted during the last pass, to 1, when it is to be given up on.
+    /// How overdue the peer is: 0 if it drafted during the last pass, rising to 1 when the anchor
+    /// gives up on it.
     pub(super) fn lateness(&self, conditions: Conditions) -> f32 {
         let timeout = MIN_TIMEOUT.max(conditions.pass * TIMEOUT_PASSES);
         ((self.silence - conditions.pass - self.speed.round_trip) / timeout).clamp(0.0, 1.0)

@@ -1,9 +1,10 @@
 //! What peers that have yet to prove themselves may read, and how far they are believed.
 //!
-//! A peer has no lasting identity, and hostile ones may share an address and a join token with
-//! honest ones. So newcomers answer for each other. Together they are shown only their share of the
-//! chats; what one read before it failed is taken from that share; and the more of them fail, the
-//! longer the next must serve. A peer that reconnects to escape its debts finds them waiting.
+//! A peer has no lasting identity, and hostile peers may share an address and a join token with
+//! honest ones. So newcomers are judged as a group. Together they are shown only a share of the
+//! chats equal to their share of the pool. Chats that a newcomer read before it failed are taken
+//! from that share. The more newcomers fail, the longer the next must draft well before it is
+//! believed. So a peer gains nothing by reconnecting to escape a bad record.
 
 use crate::constants::trials::{
     HALF_PROVEN_TOKENS, LEARNING_RATE, LEAST_SERVED, MAX_BALANCE, VETERAN_TOKENS,
@@ -18,7 +19,8 @@ pub(super) struct Newcomers {
 }
 
 impl Newcomers {
-    /// A stream has arrived while newcomers are `share` of the pool. Says whether they may read it.
+    /// Decides whether newcomers may be tried on a new stream, given that they are `share` of the
+    /// pool.
     pub(super) fn opens_to_trials(&mut self, share: f32, could_be: bool) -> bool {
         self.balance = (self.balance + share).min(MAX_BALANCE);
         let opens = could_be && share > 0.0 && self.balance > 0.0;
@@ -26,7 +28,7 @@ impl Newcomers {
         opens
     }
 
-    /// The chance that a peer which has `served` so many right tokens will not fail soon.
+    /// The chance that a peer will not fail soon, given that it has drafted `served` right tokens.
     pub(super) fn trust(&self, served: u32) -> f32 {
         1.0 - self.failure_rate * HALF_PROVEN_TOKENS / (HALF_PROVEN_TOKENS + served as f32)
     }

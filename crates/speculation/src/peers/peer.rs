@@ -14,13 +14,14 @@ use crate::window::Window;
 /// What a peer's join token says of it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Credentials {
-    /// The most private stream that it may see. No reputation raises this.
+    /// The strictest privacy level whose streams it may see. A good reputation does not raise this.
     pub clearance: Privacy,
     /// Which token it was.
     pub join_token: JoinTokenId,
 }
 
-/// What a peer is doing. A new peer goes down this list, and one that fails starts again at the top.
+/// What a peer is doing. A new peer moves through these stages in order, and one that fails goes
+/// back to the first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Stage {
     /// It is new or quarantined, and may be probed from this time on.
@@ -31,7 +32,7 @@ pub(super) enum Stage {
     InReserve(u64),
     /// It is fast enough, and has this number in the queue for a trial.
     AwaitingTrial(u64),
-    /// It drafts for this stream, but nothing is yet expected of it.
+    /// It drafts for this stream, but the stream does not rely on it yet.
     OnTrial(StreamId),
     /// It is proven, and waits for a job with this rank. The highest rank is offered first.
     Idle(u32),
@@ -92,7 +93,7 @@ impl Peer {
         self.ability(window).predict(self.reputation.delivery(), conditions)
     }
 
-    /// What the operator is shown of it.
+    /// What the dashboard shows of this peer.
     pub(super) fn stats(&self, conditions: Conditions) -> PeerStats {
         let accuracy = self.reputation.measured_accuracy();
         let is_too_slow = || {

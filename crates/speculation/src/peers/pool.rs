@@ -22,7 +22,8 @@ use crate::reputation::Failure;
 use crate::seconds::Seconds;
 use crate::window::Window;
 
-/// Ranks must not change with the load, so they are worked out as if under these conditions.
+/// The conditions under which peers' ranks are computed. They are fixed, so that ranks do not
+/// change with the load.
 const RANKING_CONDITIONS: Conditions = Conditions { pass: Seconds(0.04), break_even: 0.05 };
 
 #[derive(Default)]
@@ -30,7 +31,7 @@ pub(super) struct Pool {
     peers: BTreeMap<PeerId, Peer>,
     index: PeerIndex,
     newcomers: Newcomers,
-    /// How many numbers in queues have been given out.
+    /// The last number that was given out to order a queue.
     queued: u64,
     pub(super) join_tokens: BTreeMap<JoinTokenId, JoinTokenUse>,
     pub(super) outbox: Outbox,
@@ -113,8 +114,9 @@ impl Pool {
 
     /// A stream has arrived. Says whether newcomers may be tried on it.
     pub(super) fn opens_to_trials(&mut self, privacy: Privacy) -> bool {
-        // Peers in reserve are given no trials, so they must not enlarge the share that the others read.
-        // With no other peers yet, any that come will be newcomers.
+        // Leave out peers in reserve: they get no trials, so they must not enlarge the share of
+        // chats that other newcomers read. If there are no other peers yet, any that come will be
+        // newcomers.
         let PeerCounts { idle, drafting, .. } = self.index.counts;
         let share = match idle + drafting - self.index.in_reserve.len() {
             0 => 1.0,
@@ -129,7 +131,8 @@ impl Pool {
         self.move_to(id, queue(self.queued));
     }
 
-    /// Every peer that is shown a patron's text goes through here.
+    /// Records that a peer has been given a stream. Every peer that is shown a patron's text goes
+    /// through here.
     pub(super) fn begin_job(&mut self, id: PeerId, stream: StreamId, privacy: Privacy) -> JobId {
         assert!(self.peer(id).may_see(privacy), "a stream is only for peers cleared to see it");
         let stage = match self.peer(id).stage {

@@ -9,8 +9,8 @@ use super::id::PeerId;
 
 const STRIDE: usize = 32;
 
-/// A text as digests of its prefixes. They cover the privacy scope, so that a peer's speed tells a
-/// caller no more about others' texts than the anchor's own prefix cache does.
+/// A text, as digests of its prefixes. The digests include the cache scope, so that a peer's speed
+/// tells a caller no more about others' texts than the anchor's own prefix cache does.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Prefixes(Vec<u64>);
 
@@ -24,7 +24,7 @@ impl Prefixes {
         STRIDE * self.0.iter().zip(&other.0).take_while(|(ours, theirs)| ours == theirs).count()
     }
 
-    /// The digests at lengths that double, longest first.
+    /// The digests of the prefixes whose lengths are powers of two, longest first.
     fn keys(&self) -> impl Iterator<Item = u64> {
         let doublings = self.0.len().checked_ilog2().unwrap_or(0);
         (1..=doublings).rev().map(|doubling| self.0[(1 << doubling) - 1])
@@ -43,7 +43,7 @@ impl PrefixIndex {
         prefixes.keys().for_each(|key| _ = self.0.remove(&(key, rank, peer)));
     }
 
-    /// The best of the peers that hold about the most of a text.
+    /// The best-ranked of the peers that hold roughly the longest prefix of a text.
     pub(super) fn find(&self, text: &Prefixes) -> Option<PeerId> {
         let holders = |key| self.0.range((key, 0, PeerId(0))..=(key, u32::MAX, PeerId(u64::MAX)));
         text.keys().find_map(|key| holders(key).next_back()).map(|&(_, _, peer)| peer)

@@ -1,9 +1,10 @@
 //! A newcomer's first job, on a text that belongs to no patron. It shows the anchor how fast the peer
 //! drafts and whether it has a model at all, and costs the anchor's model nothing.
 //!
-//! The text is fixed, and the anchor keeps its logits along it. Each probe has a fresh noise key, so
-//! its right answers are its own. They are never revealed: the job goes on with the fixed text, and a
-//! peer is asked only where that differs from the answer. So no probe helps with another.
+//! The text is fixed, so the anchor computes its logits once and keeps them. Each probe has a fresh
+//! noise key, so each has different right answers. The answers are never revealed: the job
+//! continues with the fixed text, and a peer is asked only at positions where that text differs
+//! from the answer. So what a peer sees in one probe does not help it in another.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
@@ -43,7 +44,8 @@ struct Text {
 }
 
 impl ProbeText {
-    /// Runs the model along it, once, before it serves. Uses the first blocks, and frees them.
+    /// Computes the model's logits along the text, once, before the anchor serves. It uses the
+    /// first blocks of the model's KV cache, and frees them afterwards.
     pub fn new(model: &mut dyn Model, seed: u64) -> Self {
         let question = Message::new(Role::User, QUESTION);
         let chat = Chat { temperature: 0.7, top_k: TOP_K as u32, ..Chat::new(vec![question]) };
@@ -71,7 +73,7 @@ impl ProbeText {
 pub(super) struct Probe {
     job: JobId,
     text: ProbeText,
-    /// The places still to be asked at, last first, with their answers.
+    /// The positions that are still to be asked about, last first, each with its right answer.
     questions: Vec<(usize, Token)>,
     right: usize,
     began: Instant,
@@ -116,7 +118,7 @@ impl Probe {
         (Self { job, text, questions, right, began: now, round_began: now, steps, rounds }, start)
     }
 
-    /// Its rounds have so far been quick.
+    /// Whether the probe's rounds have so far been quick, so that it keeps the anchor busy.
     pub(super) fn is_busy(&self, now: Instant) -> bool {
         now < self.began + BUSY_ROUND * (self.rounds.len() as u32 + 1)
     }
@@ -169,7 +171,8 @@ impl Probe {
         }
     }
 
-    /// From the quickest rounds. Probes are often held in a crowd, which only ever adds time.
+    /// The peer's speed, from its quickest rounds. Many probes often run at once, which can only
+    /// make a round slower.
     fn speed(&self) -> Speed {
         let (opening, later) = self.rounds.split_first().expect("a probe has rounds");
         let answer = later.iter().map(|&(first, _)| first).min().unwrap_or_default();

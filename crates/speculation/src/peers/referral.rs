@@ -1,10 +1,10 @@
 //! Lets a stream's drafters follow it to another anchor, and keep what they have prefilled.
 //!
-//! Each drafter is given the address of the stream's standby, and a ticket to show there. The ticket
-//! says what the old owner knew of the peer, and spares the peer its probe and its trial. It is signed
-//! with a key that only anchors have. So that it gives no more than was earned, it is good once, under
-//! the same join token, for the stream's next move only, and only if it is recent: a peer that has
-//! lost its job or come under suspicion gets no fresh one.
+//! Each drafter is given the address of the stream's standby, and a ticket to show there. The
+//! ticket says what the old owner knew of the peer, and spares the peer its probe and its trial. It
+//! is signed with a key that only anchors have. To limit what a stolen or hoarded ticket can do, it
+//! works only once, with the same join token, for the stream's next move only, and only if it is
+//! recent: a peer that has lost its job or come under suspicion gets no fresh one.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -25,14 +25,17 @@ use crate::reputation::Reputation;
 use crate::stream::{Stream, Streams};
 use crate::window::Window;
 
-/// How long a peer that shows a ticket waits for its stream, before a probe replaces its KV cache.
+/// How long a peer that shows a ticket waits for its stream to arrive. After that it is probed,
+/// which overwrites its KV cache.
 pub(super) const WAIT: Duration = Duration::from_secs(1);
-/// How long after a stream has moved its drafters may still come. Some notice only by a timeout.
+/// How long after a stream has moved its drafters may still follow it. Some notice the move only
+/// when their old connection times out.
 const GOOD_FOR: Duration = Duration::from_secs(6);
 /// A drafter gets a fresh ticket whenever its stream has grown by this many tokens. A ticket is void
 /// after three times as many, which allows for a renewal that was lost with its anchor.
 const RENEW_AFTER_TOKENS: usize = 64;
-/// The most tickets that wait at once, and that one stream honours.
+/// The most tickets that may wait for their streams at once, and the most that are accepted for one
+/// stream.
 const MAX_WAITING: usize = 1024;
 const MAX_FOLLOWERS: usize = 64;
 
@@ -40,7 +43,7 @@ const MAX_FOLLOWERS: usize = 64;
 struct Referral {
     epoch: Epoch,
     job: JobId,
-    /// The length of the text when it was written.
+    /// The length of the stream's text when the ticket was written.
     text_tokens: usize,
     window: Window,
     /// Where in the text the window begins.
@@ -68,7 +71,7 @@ pub(super) fn seal(body: &impl Serialize, key: TicketKey) -> Ticket {
 
 /// `None` unless the ticket was signed with `key`.
 pub(super) fn unseal<T: DeserializeOwned>(ticket: &Ticket, key: TicketKey) -> Option<T> {
-    // Hashes are compared in constant time.
+    // Compare hashes of the signatures, because BLAKE3 hashes are compared in constant time.
     let is_signed = blake3::hash(&ticket.signature) == blake3::hash(&sign(key, &ticket.body));
     protocol::decode(is_signed.then_some(&ticket.body)?).ok()
 }
@@ -83,8 +86,9 @@ impl Standing {
         }
     }
 
-    /// Spares a peer that is waiting for its first probe both that and its trial. Returns false if the
-    /// peer is not such a one, or may not see a stream of this `privacy`.
+    /// Treats a peer that awaits its first probe as proven, so that it skips the probe and the
+    /// trial. Returns false if the peer is not awaiting its first probe, or may not see a stream of
+    /// this `privacy`.
     pub(super) fn vouch_for(&self, id: PeerId, privacy: Privacy, pool: &mut Pool) -> bool {
         let is_new = pool.get(id).is_some_and(|peer| {
             matches!(peer.stage, Stage::AwaitingProbe(_))
@@ -103,7 +107,8 @@ impl Standing {
 }
 
 impl Referral {
-    /// `None` unless the stream's previous owner wrote it, and not long before the move.
+    /// Reads a ticket for this stream. `None` unless the stream's previous owner wrote it, shortly
+    /// before the move.
     fn read(ticket: &Ticket, stream: &Stream) -> Option<Self> {
         let referral: Self = unseal(ticket, stream.ticket_key)?;
         let is_recent = stream.text.len() < referral.text_tokens + 3 * RENEW_AFTER_TOKENS;
@@ -129,7 +134,7 @@ fn ticket(stream: &Stream, job: &DraftJob, pool: &Pool) -> Ticket {
     seal(&referral, stream.ticket_key)
 }
 
-/// Tickets for a stream's proven drafters that have no fresh one for `anchor`.
+/// Tickets to `anchor` for those of a stream's proven drafters that do not have a recent one.
 pub(super) fn refer(
     stream: &Stream,
     drafters: &mut Drafters,
@@ -151,7 +156,7 @@ pub(super) fn refer(
 #[derive(Default)]
 pub(super) struct Followers {
     waiting: VecDeque<(Instant, PeerId, Ticket)>,
-    /// By the name that their tickets give them.
+    /// The streams that have moved here, by the name that their tickets use for them.
     arrivals: BTreeMap<[u8; 16], Arrival>,
 }
 
@@ -162,7 +167,8 @@ struct Arrival {
 }
 
 impl Followers {
-    /// Says until when the peer's probe should be put off.
+    /// Notes a peer that has come with a ticket. Returns the time until which its probe should be
+    /// put off.
     pub(super) fn peer_came(&mut self, peer: PeerId, ticket: Ticket, now: Instant) -> Instant {
         if self.waiting.len() == MAX_WAITING {
             return now;

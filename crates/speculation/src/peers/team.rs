@@ -48,7 +48,8 @@ pub(super) fn drop_stalled(
     stalled
 }
 
-/// Gives the likeliest leaves to the members that add most by moving there, and says which moved.
+/// Moves members to the likeliest leaves, choosing the members whose move gains most. Returns the
+/// members that moved.
 pub(super) fn steer(
     jobs: &[DraftJob],
     team: &mut DraftTree,

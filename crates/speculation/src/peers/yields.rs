@@ -1,4 +1,5 @@
-//! How many accepted tokens a pass a peer should add to a stream, given its speed and accuracy.
+//! Predicts how many accepted tokens a peer will add to each of a stream's passes, from its speed
+//! and accuracy.
 //!
 //! These formulas are only a prior. [`Reputation`](crate::reputation::Reputation) multiplies them by what the
 //! peer has really delivered.
@@ -20,7 +21,7 @@ pub(crate) struct Speed {
 }
 
 impl Speed {
-    /// From being sent `tokens` new tokens until its first step is back.
+    /// The time from sending the peer `tokens` new tokens until its first step arrives.
     pub(crate) fn latency(&self, tokens: usize) -> Duration {
         (self.round_trip + self.prefill * tokens as f32 + self.step).duration()
     }
@@ -31,16 +32,17 @@ impl Speed {
 pub(crate) struct Conditions {
     /// How long a pass usually takes.
     pub(crate) pass: Seconds,
-    /// The least chance at which a draft token pays for its place in a pass.
+    /// The chance of being right below which a draft token is not worth the time that it adds to a
+    /// pass.
     pub(crate) break_even: f32,
 }
 
-/// Accepted tokens a pass.
+/// The expected number of accepted tokens in each pass.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(crate) struct Yield {
-    /// As a stream's only drafter.
+    /// The yield if the peer is the stream's only drafter.
     pub(crate) alone: f32,
-    /// Of a team of any number of peers like it.
+    /// The yield of an unlimited team of peers like this one.
     pub(crate) team: f32,
 }
 
@@ -49,7 +51,7 @@ impl Yield {
         self.alone.max(self.team)
     }
 
-    /// Less what verifying them takes from the pass.
+    /// The yield, less the time that verifying those tokens adds to the pass.
     pub(crate) fn net(self, conditions: Conditions) -> f32 {
         self.best() * (1.0 - conditions.break_even)
     }
@@ -74,9 +76,11 @@ impl Ability {
         Yield { alone: delivery * self.alone(conditions), team }
     }
 
-    /// A run of right tokens, cut short by the steps that there is time for. The first only
-    /// anticipates the running pass, and about half of the rest go to branches that lose. Each
-    /// round trip adds tokens that the peer must anticipate before its own count.
+    /// The yield of a peer that drafts alone: the length of a run of right tokens, limited by the
+    /// steps that it has time for. Its first step adds nothing, since it drafts the token that the
+    /// running pass is already making. About half of the other steps go to branches that turn out
+    /// wrong. A longer round trip means that more steps are spent catching up with the anchor
+    /// before any count.
     pub(crate) fn alone(self, conditions: Conditions) -> f32 {
         let Self { speed, accuracy } = self;
         let depth = ((conditions.pass / speed.step - 1.0) / 2.0).max(0.0);
@@ -95,7 +99,8 @@ impl Ability {
         speed.step + change * wrong + conditions.pass * (wrong * wrong)
     }
 
-    /// What instant drafts would yield, since only those above the break-even chance are verified.
+    /// The most that even instant drafts would yield, given that only tokens above the break-even
+    /// chance are verified.
     fn ceiling(self, conditions: Conditions) -> f32 {
         let odds = self.accuracy / (1.0 - self.accuracy);
         (odds * -conditions.break_even.ln() / 2.0).max(0.0)

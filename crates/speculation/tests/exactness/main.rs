@@ -65,7 +65,8 @@ impl Trickster {
                 });
                 tokens.insert(rng.random_range(0..=tokens.len()), lie);
             }
-            // Sometimes the rest hangs under a lie: right tokens in the wrong place.
+            // Sometimes put the rest of the true text under a wrong token, so that right tokens are
+            // in the wrong place.
             truth[depth] = tokens[0];
             let choices =
                 tokens.into_iter().map(|token| DraftToken { token, confidence: 0.6 }).collect();
@@ -302,7 +303,7 @@ proptest! {
     }
 }
 
-/// The property would also hold of an anchor that ignored every draft.
+/// Guards the property test above, which would also pass for an anchor that ignored every draft.
 #[test]
 fn the_tricksters_truths_and_lies_do_reach_the_passes() {
     let mut runner = proptest::test_runner::TestRunner::deterministic();

@@ -30,7 +30,8 @@ impl Rehearsal {
         }
     }
 
-    /// An anchor that has learned the quiet prices, trusts its peers, and has savings to spend.
+    /// An anchor that has learned what passes cost on a quiet machine, trusts its peers, and has
+    /// saved up time that it may waste.
     fn at_ease(seed: u8, streams: u32) -> Self {
         let mut rehearsal = Self::new(seed);
         let quiet = [1, 1, 1, 1, 4, 1, 1, streams].map(|it| rehearsal.wave(it, quiet_seconds, 0.1));
@@ -38,8 +39,8 @@ impl Rehearsal {
         rehearsal
     }
 
-    /// Serves `streams` at once, on a machine whose passes take `price` seconds, give or take.
-    /// Returns the time that took, over what it would have taken on that machine with no drafts.
+    /// Serves `streams` at once, on a machine whose passes take about `price` seconds. Returns the
+    /// time taken, divided by what it would have taken on that machine with no drafts.
     fn wave(&mut self, streams: u32, price: impl Fn(usize) -> f64, lies: f64) -> f64 {
         (0..streams).for_each(|_| self.begin_stream());
         let Self { anchor, rng, .. } = self;

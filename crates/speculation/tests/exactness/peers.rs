@@ -41,7 +41,8 @@ fn ticket() -> Ticket {
     ticket.clone()
 }
 
-/// How many of the peers that show `tickets` are given the stream, with leave to reuse their caches.
+/// How many of the peers that show `tickets` are given the stream and allowed to reuse their
+/// caches.
 fn followers(tickets: Vec<Ticket>, epoch: u32) -> usize {
     followers_of(owned(epoch), tickets, Credentials::default())
 }

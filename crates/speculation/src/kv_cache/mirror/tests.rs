@@ -99,7 +99,8 @@ impl Pair {
     }
 }
 
-/// How a stream of 104 tokens fails over, if `tamper` has had its third block.
+/// The result of failing over a stream of 104 tokens, if `tamper` has changed its third block on
+/// the way.
 fn after(tamper: fn(&mut Vec<Block>)) -> [usize; 3] {
     let mut pair = Pair::new(100);
     pair.tamper = Box::new(move |blocks| {
