@@ -1,67 +1,80 @@
 # The journal
 
-Why things are as they are: each problem, what was tried, the numbers, and the wrong guesses. A figure belongs to the
-commit and the machine named beside it. The current ones are in [results.md](results.md).
+Each entry records one design decision: the problem, the options that were tried, their measurements, and the guesses
+that proved wrong. An entry describes the code as it was when it was written, and its figures apply only to the commit
+and the machine that it names. The current figures are in [results.md](results.md). Older entries use names that have
+since changed; [a table below](#old-words) translates them.
 
 ## Measuring
-- [benchmark.md](benchmark.md): the job, why its number is a p99, and how it is kept honest.
-- [baseline.md](baseline.md): the first whole version, which later ones are measured against.
-- [results.md](results.md): every scenario, on the finished code.
-- [stand-in.md](stand-in.md): small models that guess, and err, as real ones do.
-- [charging.md](charging.md): charging a model a cost from outside the anchor.
-- [simulated-peers.md](simulated-peers.md): making thousands of peers pay a desktop's price.
+- [benchmark.md](benchmark.md): what the benchmark measures, why its headline is a p99, and the rules that keep it fair.
+- [baseline.md](baseline.md): the speed of the first complete version, which later ones are compared with.
+- [results.md](results.md): the results of every benchmark scenario.
+- [stand-in.md](stand-in.md): the small test models, and how their drafts were made to be right as often as a real
+  model's.
+- [charging.md](charging.md): how the benchmark slows a small model to a large one's speed, without the anchor knowing.
+- [simulated-peers.md](simulated-peers.md): how thousands of simulated peers each take as long as a real desktop would.
 
 ## Speculating
-- [sampler.md](sampler.md): shared noise, so that a peer can guess a token and never change it.
+- [sampler.md](sampler.md): why peers share the anchor's sampling noise, so that they can predict a token but never
+  change it.
 - [scheduler.md](scheduler.md): one weight for each stream, in place of a rule for each case.
 - [windows.md](windows.md): starting a peer from part of a long prompt, and choosing peers by value.
-- [peer-worth.md](peer-worth.md): judging peers by what they deliver, and why reconnecting wins nothing.
-- [trees.md](trees.md): chains, trees and crews, and why a quiet anchor stops short of three times faster.
-- [fairness.md](fairness.md): giving up some of the median for the slowest streams.
-- [constrained.md](constrained.md): schemas, tools and penalties that stay exact and still gain from peers.
+- [peer-worth.md](peer-worth.md): judging peers by the accepted tokens that they deliver, and why a bad peer gains
+  nothing by reconnecting.
+- [trees.md](trees.md): drafting chains, trees, or with teams of peers, and why the speed-up on a quiet anchor stays
+  under three.
+- [fairness.md](fairness.md): accepting a slightly slower median in order to speed up the slowest streams.
+- [constrained.md](constrained.md): supporting schemas, tools and penalties without losing exactness or the gain from
+  peers.
 - [grammar-sandbox.md](grammar-sandbox.md): running grammars in child processes, so that no schema can stall or kill a node.
 - [templates.md](templates.md): following a model's chat template, and keeping callers from forging control tokens.
 - [waiting.md](waiting.md): why a pass never waits for a draft.
-- [prompts.md](prompts.md): the order in which prompts are read, and reusing a chat's history.
-- [trust.md](trust.md): auditions and the bench, and the cost of turning each defence off.
+- [prompts.md](prompts.md): the order in which prompts are prefilled, and reusing a chat's earlier turns.
+- [trust.md](trust.md): probing and quarantining peers, and what it costs to turn each defence off.
 - [peer-sockets.md](peer-sockets.md): the most that a hostile peer can cost an anchor.
-- [real-model.md](real-model.md): staying exact on llama.cpp, and where peers help a CPU.
-- [cpu-backend.md](cpu-backend.md): our own invariant kernels, and the libraries that fell short.
+- [real-model.md](real-model.md): the llama.cpp backend, since removed, and when peers help an anchor that runs on a
+  CPU.
+- [cpu-backend.md](cpu-backend.md): why we wrote CPU kernels whose results do not depend on the batch, and how existing
+  libraries compared.
 
-## Surviving
-- [ledger.md](ledger.md): Raft inside the anchors, leases and admission.
+## Surviving failures
+- [ledger.md](ledger.md): why Raft runs inside the anchors, and the first design of leases and admission.
 - [placement.md](placement.md): why the leader decides and logs; standbys, noticing a death, and fairness between callers.
 - [metering.md](metering.md): charging bytes to accounts, bounding the backlog, and telling a deadly stream from bad luck.
-- [replication.md](replication.md): keeping slow disks and elections out of a token's way.
-- [rejoining.md](rejoining.md): the rule for a replica that cannot trust its disk.
-- [membership.md](membership.md): changing the voters under that rule.
-- [dead-voters.md](dead-voters.md): taking a dead voter's vote, so that the others can restart.
+- [replication.md](replication.md): keeping slow disks and elections from delaying tokens.
+- [rejoining.md](rejoining.md): how a replica whose disk may be empty or old can safely vote again.
+- [membership.md](membership.md): adding and removing voters without breaking that rule.
+- [dead-voters.md](dead-voters.md): why a dead voter loses its vote, so that the other anchors can restart.
 - [founding.md](founding.md): founding a cluster once, and forcing a recovery.
-- [health.md](health.md): half-broken anchors, fast elections, and comparing digests.
-- [failover.md](failover.md): reading moved streams again, against keeping a standby warm.
+- [health.md](health.md): detecting anchors that have only partly failed, replacing a dead leader quickly, and detecting
+  replicas whose states differ.
+- [failover.md](failover.md): after a failover, prefilling streams again compared with having a standby compute them in
+  advance.
 - [mirroring.md](mirroring.md): sharing KV blocks, and copying them to a standby as they fill.
 - [crashes-in-turn.md](crashes-in-turn.md): keeping those copies in shared memory, so that they outlive a crash.
-- [resuming.md](resuming.md): one event for each token, so that any gateway can carry on.
+- [resuming.md](resuming.md): why each token is one event, so that any gateway can resume a reply.
 - [responses.md](responses.md): the Responses API, with nothing kept in a gateway.
 
 ## Operating
-- [operating.md](operating.md): settings, and a peer that gives way to patrons.
+- [operating.md](operating.md): how settings are read, and how a peer stops when a patron uses its machine.
 - [rollout.md](rollout.md): three programs, packages, keys in the ledger, revoking certificates, and the draft model's download.
 - [cluster-settings.md](cluster-settings.md): changing the model and the chat page's settings once, for every server.
 - [demo.md](demo.md): what the demo page races against, how it knows who drafted a token, and how its buttons are guarded.
 - [pages.md](pages.md): the chat page and its Markdown, where the dashboard's history lives, and whether its speed-up is true.
 - [attacks.md](attacks.md): what the lab's hostile peers and callers did to the first scheduler.
 - [security.md](security.md): what TLS costs, and how secrets and floods are handled.
-- [scaling.md](scaling.md): what gave way on the road to 30 anchors.
+- [scaling.md](scaling.md): the bottlenecks that appeared when the cluster grew to 30 anchors.
 
 ## Checking
-- [chaos.md](chaos.md): faults done to real processes, and what their clients saw.
-- [simulation.md](simulation.md): a whole cluster on one thread, from a seed.
+- [chaos.md](chaos.md): faults injected into real processes, and what their clients saw.
+- [simulation.md](simulation.md): simulating a whole cluster on one thread, so that a seed replays any failure.
 - [fault-coverage.md](fault-coverage.md): partial failures, dead anchors, retired machines and mixed versions.
-- [one-checker.md](one-checker.md): one client, history, checker and list of faults under both.
-- [planted-bugs.md](planted-bugs.md): seventeen bugs put in to see the simulation catch them.
-- [fuzzing.md](fuzzing.md): arbitrary bytes from clients, peers and anchors.
-- [outside-tools.md](outside-tools.md): what llm-comply and aiperf made of the API.
+- [one-checker.md](one-checker.md): sharing one client, checker and list of faults between the simulation and the tests
+  on real processes.
+- [planted-bugs.md](planted-bugs.md): seventeen bugs that were added on purpose, to check that the simulation catches
+  them.
+- [fuzzing.md](fuzzing.md): fuzzing the code that parses what clients, peers and anchors send.
+- [outside-tools.md](outside-tools.md): testing the API with llm-comply and aiperf.
 - [bugs.md](bugs.md): the real bugs, and what found each.
 
 ## Old words
@@ -112,5 +125,6 @@ Entries written for 0.1 keep its vocabulary. The code and the other documents us
 | `Standing` (replication), image, resign | `Status`, snapshot, transfer leadership |
 | `Ask` (workload) | `SampleRequest` |
 
-The renamings changed no behaviour. Simulation seeds 0 to 23 gave identical totals before and after the first six, once a search and replace that had
-turned "books" into "status" in the probe's text was undone. The later ones were not compared.
+The renamings were meant to change no behaviour. The first six were checked: simulation seeds 0 to 23 gave identical
+totals before and after them, once an accidental change to the probe's text had been undone. The later ones were not
+compared.

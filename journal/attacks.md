@@ -1,9 +1,10 @@
 # What the attacks did to the first scheduler
 
-Version 0.1 was tested only against hostile peers that follow a script. Peers written from the protocol by an independent check
-did much more harm, so their attacks were put in the lab ([docs/attacks.md](../docs/attacks.md)) before the scheduler was
-replaced. These runs, of one seed each, show that the lab's versions hurt as the originals did. They used 0.1's scheduler and
-peer selection, beside the new KV cache and ledger. *Sockets* is a real cluster on one 8-core VM.
+Version 0.1 was tested only against hostile peers that follow a fixed script. An independent check wrote its own peers
+from the protocol, and they did much more harm. So their attacks were added to the lab
+([docs/attacks.md](../docs/attacks.md)) before the scheduler was replaced. These runs, of one seed each, show that the
+lab's versions do as much harm as the originals did. They used 0.1's scheduler and peer selection, beside the new KV
+cache and ledger. *Sockets* is a real cluster on one 8-core VM.
 
 | attack | against | rehearsed, p50 / p99 | sockets | first reported |
 |---|---|---|---|---|

@@ -1,7 +1,7 @@
 # The baseline
 
-Commit `a3610f1`, tagged `baseline`, is the first whole version. Later ones are measured against it.
-It gives each stream one peer, which drafts a small tree, and spends each pass for the best mean.
+Commit `a3610f1`, tagged `baseline`, is the first complete version. Later ones are measured against it. It gives each
+stream one peer, which drafts a small tree, and fills each pass with the draft tokens that most improve the mean speed.
 
 Three runs of each scenario on fresh seeds, each on an 8-core VM of its own, at the reference cost.
 No output differed in any of them.

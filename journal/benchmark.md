@@ -1,13 +1,13 @@
 # The job, the number, and how it is measured
 
 ## The job
-A library's evening: patrons chat, and replies stream back. That is the one thing that the anchors do all
-day, and the only thing that a patron notices, so it is what we time: over real HTTP, at the client, with
-the ledger's syncs included.
+The benchmark imitates a library's evening, in which patrons chat and replies stream back. Streaming replies is the one
+thing that the anchors do all day, and the only thing that a patron notices, so it is what we time: over real HTTP, at
+the client, with the ledger's syncs included.
 
-"400 chats at peak" can mean 400 open conversations or 400 replies being written at once. We took the second,
-which is the harder one for speculation, since a full pass has less slack to give to drafts. The day's average
-is nearer a dozen, so `quiet` is reported too.
+"400 chats at peak" can mean 400 open conversations or 400 replies being written at once. We took the second, which is
+the harder one for speculation, since a full pass has less spare time for verifying drafts. The day's average is nearer
+a dozen, so `quiet` is reported too.
 
 ## The number
 The p99 over streams of time per token, as a speed-up over the same anchors with no peers.

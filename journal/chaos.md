@@ -1,6 +1,7 @@
 # Checking the promises from outside
 
-[checks.md](../docs/checks.md) lists the rules. This is why they have that shape, and what the runs showed.
+[checks.md](../docs/checks.md) lists the rules that the fault tests apply. This entry explains why the rules are as they
+are, and records what the runs showed.
 
 ## The oracle cannot show durability
 A lost token is made again from the seed, so a cluster that never synced anything would still match

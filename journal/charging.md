@@ -4,10 +4,10 @@
 production server held three price lists, and the size of a real model's KV cache was stored in one of them. A reader of the pass
 loop could not tell what was the product and what was the benchmark.
 
-**The design.** `cost::Charged` wraps any `Model`. The anchor times whatever model it is given, by a `model::Clock`. In a simulation
-that clock moves only when the wrapper moves it, and the anchor then sleeps for as long on the simulation's own clock. The
-cache's size, the host memory and the link's rate are plain settings of the anchor. The link's rate is in tokens a second, so
-the benchmark's 131 kB a token is one division in the program's flags.
+**The design.** `cost::Charged` wraps any `Model`. The anchor times whatever model it is given, by a `model::Clock`. In
+a simulation that clock moves only when the wrapper moves it, and the anchor then sleeps for as long on the simulation's
+own clock. The cache's size, the host memory and the link's rate are plain settings of the anchor. The link's rate is in
+tokens a second, so the benchmark's 131 kB a token appears only where the program converts its flags.
 
 **When the wrapper waits.** A pass's price has always included the sampling of its logits. There were three ways to keep it so.
 

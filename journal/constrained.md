@@ -1,7 +1,8 @@
 # Schemas, tools and penalties
 
-**The problem.** Plain chat worked in every SDK, and little else did. Tools, JSON and penalties all change the draw, so each
-could break exactness, and each could leave peers drafting for a text that the anchor will not write.
+**The problem.** Plain chat worked in every SDK, but tools, JSON output and penalties were not supported. All three
+change how a token is drawn, so each could break exactness, and each could leave peers drafting for a text that the
+anchor will not write.
 
 ## One sampler
 `Sampler` is built from the request's settings and the text so far, and nothing else. The oracle, the owner, a new owner and

@@ -1,8 +1,9 @@
 # A CPU backend
 
-**The problem.** Through llama.cpp, 0.1 refused Q4_K_M files as not invariant, took only chains of drafts, could not share or
-copy blocks, and gained nothing from peers at four streams. Each further token in a pass cost about 10 ms on 16 cores, where 70
-lines of C did 8 tokens in the time of one. Speculation needs that flat stretch.
+**The problem.** Version 0.1 ran real models through llama.cpp. It had to refuse Q4_K_M files, because their logits
+depended on the batch. It could verify only chains of drafts, could not share or copy KV blocks, and gained nothing from
+peers at four streams. Each further token in a pass cost about 10 ms on 16 cores, although 70 lines of our own C
+computed 8 tokens in the time of one. Speculation pays only if a few more tokens add little to a pass.
 
 ## Could a library do it?
 Milliseconds a pass for 7.5B weights, on VMs with 8 cores of a Zen 5, all built for that machine. One run each. The VMs share

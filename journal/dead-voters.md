@@ -1,8 +1,9 @@
 # A dead voter loses its vote
 
 ## The problem
-A voter that restarts must hear from every other ([rejoining.md](rejoining.md)). So one dead anchor and one restart was an outage
-without end, with three anchors, and with four or five unless a spare had taken over after a minute.
+A voter that restarts must hear from every other ([rejoining.md](rejoining.md)). So if one anchor was dead and another
+restarted, the cluster stopped serving until the dead one returned. That always happened with three anchors. With four
+or five it happened too, unless a spare anchor had taken over the dead one's vote, which took a minute.
 
 ## Options
 | | verdict |

@@ -1,8 +1,8 @@
 # After a failover: read again, or keep a standby warm
 
-**The problem.** When an anchor dies at `peak`, its 133 streams' caches die with it. Each survivor must
-read some 36,000 tokens, which is 2.3 s of passes. At the baseline that was done 768 tokens a pass, in
-a queue with new prompts, and the longest gap was 5.9 to 6.8 s.
+**The problem.** When an anchor dies at `peak`, its 133 streams' caches die with it. Each survivor must prefill some
+36,000 tokens, which is 2.3 s of passes. At the baseline that was done 768 tokens a pass, in a queue with new prompts,
+and the longest gap was 5.9 to 6.8 s.
 
 The rival designs were built in `977b92a` and removed in `212fecc`.
 

@@ -1,9 +1,8 @@
 # The best median, or the best p99
 
-**The problem.** At the [baseline](baseline.md), `peak` had a median speed-up of 1.62 and a p99 of
-0.86 to 1.06. Drafts lengthen the pass for all 133 streams and repay only those that have a good peer.
-An anchor has about 140 good peers, so a few streams always had a poor one or none, for their whole
-lives.
+**The problem.** At the [baseline](baseline.md), `peak` had a median speed-up of 1.62 and a p99 of 0.86 to 1.06. Drafts
+lengthen the pass for all of an anchor's 133 streams, but speed up only those that have a good peer. An anchor has about
+140 good peers, so a few streams always had a poor one or none, for their whole lives.
 
 Figures are speed-ups at p50 / p99; "real" and "rehearsed" are as in [trees.md](trees.md).
 

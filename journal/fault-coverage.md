@@ -1,7 +1,8 @@
 # Faults that 0.1's own tests lacked
 
-An outside check of 0.1 found four holes that 10,000 seeds and 45 runs of `chaos` had all missed. Every fault in those runs took a
-whole anchor or a whole link, was undone within seconds, and met one release and one membership.
+An independent check of 0.1 found four failures that 10,000 seeds and 45 runs of `chaos` had all missed. Every fault in
+those runs took a whole anchor or a whole link, was undone within seconds, and struck a cluster with a single release
+and a fixed set of anchors.
 
 ## What was added
 | kind | what it does | its limit |

@@ -1,9 +1,10 @@
 # Founding once, and forcing a recovery
 
 ## The problem
-In 0.1 the lowest id founded a cluster whenever every voter's disk was empty. An independent check replaced anchors 0 to 2 by
-3 to 5, erased the old machines and let them boot. They founded a second ledger, and running gateways took it: live streams were
-told that they had been erased, and erased ones came back. Empty disks cannot tell a new cluster from a retired one.
+In 0.1 the anchor with the lowest id founded a cluster whenever every voter's disk was empty. An independent check
+replaced anchors 0 to 2 by 3 to 5, erased the old machines and let them boot. They founded a second ledger, and running
+gateways switched to it: live streams were told that they had been erased, and erased ones came back. Anchors with empty
+disks cannot tell whether they are a new cluster or the retired machines of an old one.
 
 ## Options
 | | verdict |

@@ -1,4 +1,4 @@
-# Half-broken anchors, dead leaders and states that differ
+# Partly failed anchors, dead leaders, and replicas that differ
 
 ## Heartbeats prove little
 An independent check blocked the leader's inbound port, or dropped only its packets over 1,400 bytes. Its heartbeats still arrived, so it was

@@ -1,7 +1,8 @@
 # The ledger
 
-A token may reach a client only when it would survive its anchor's death, and a client may see at most a
-second's pause when that happens at light load. The ledger has to give both, with nothing else to install.
+A token may reach a client only when it would survive its anchor's death, and a client may see at most a second's pause
+when that happens at light load. The ledger has to provide both, without a separate database for the operator to
+install.
 
 Figures are from one 32-core machine that was busy with other work (load average 30 to 55), with three anchor
 processes and a gateway on loopback, the reference cost and no peers. They are upper bounds more than timings.

@@ -1,8 +1,8 @@
 # Membership: changing the voters under a rule that distrusts disks
 
 A voter that restarts hears from all the other voters before it takes part ([rejoining.md](rejoining.md)). That rule
-took the list of voters as fixed. Once it can change, "all the others" and "am I a voter?" both need an answer that an
-empty or old disk cannot get wrong.
+assumed that the list of voters never changes. Once it can, a restarted anchor must find out who the other voters are,
+and whether it is one itself, without trusting a disk that may be empty or old.
 
 ## Whom a voter must hear
 | | verdict |

@@ -1,9 +1,9 @@
 # Mirroring the KV cache
 
-**The problem.** When an anchor died at `peak`, its clients waited 3 to 3.5 s while each survivor prefilled 36,000 tokens.
-A standby that computed every token twice had lost ([failover.md](failover.md)). Copying a token costs an eighth of
-computing it. Separately, only the same chat could reuse a cache, so a shared system prompt was prefilled for every request.
-[docs/kv-cache.md](../docs/kv-cache.md) says what was built.
+**The problem.** When an anchor died at `peak`, its clients waited 3 to 3.5 s while each survivor prefilled 36,000
+tokens. Having the standby compute every token as well had already proved too costly ([failover.md](failover.md)).
+Copying a token costs an eighth of computing it. Separately, only the same chat could reuse a cache, so a shared system
+prompt was prefilled for every request. [docs/kv-cache.md](../docs/kv-cache.md) says what was built.
 
 ## The figures
 At `815066c`: `bench failover --arm mesh --streams 300`, seeds 1 to 5, each row on its own 8-core VM. The longest gap in each run, in ms.

@@ -1,10 +1,11 @@
-# Settings, and the peer as a guest
+# Settings, and how a peer yields to patrons
 
 ## The file becomes flags
-Flags were still being added by the dozen, so a struct of settings beside them would have drifted at once. The
-first plan was to have the file supply clap's defaults. But a default does not satisfy `required` or `requires`,
-and takes no part in conflicts. So the file and the environment are turned into arguments instead, and no command
-knows of either. Errors already named flags; a note is added for each named flag that was not typed.
+Every flag can also be set in a file or in the environment. Flags were still being added by the dozen, so a separate
+struct of settings would soon have disagreed with them. The first plan was to have the file supply clap's defaults. But
+a default does not satisfy `required` or `requires`, and takes no part in conflicts. So the file and the environment are
+turned into arguments instead, and no command knows of either. Errors already named flags; a note is added for each
+named flag that was not typed.
 
 Variables carry the command's name (`DRAFTMESH_ANCHOR_LISTEN`), since an anchor and a gateway on one server both
 have `--listen`. No file is read unless one is named, so that a trial on a server cannot pick up its real settings.

@@ -1,8 +1,8 @@
 # Tools that we did not write
 
-Our own clients share our own misreadings of the API. So two outside tools were run against `up`, unmodified:
-llm-comply 0.5.0 and aiperf 0.13.0, each from `pip install`. They are not in the test command; the two openai SDKs are
-(Python 3.77.0, and Node 6.49.0, since version 7 needs Node 22).
+If we have misread the OpenAI API, our own test clients share the mistake and cannot find it. So two outside tools were
+run against `up`, unmodified: llm-comply 0.5.0 and aiperf 0.13.0, each from `pip install`. They are not in the test
+command; the two openai SDKs are (Python 3.77.0, and Node 6.49.0, since version 7 needs Node 22).
 
     url=$(jq -r .url draftmesh-data/cluster.json) key=$(jq -r .api_key draftmesh-data/cluster.json)
 

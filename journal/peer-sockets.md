@@ -1,8 +1,8 @@
 # What a peer can cost an anchor
 
 ## The problem
-Peers are untrusted and there are thousands. Their sockets share a runtime with the ledger's heartbeats, so CPU
-that a peer can waste is as dangerous as memory that it can fill.
+Peers are untrusted and there are thousands. Their sockets share a runtime with the ledger's heartbeats, so a peer that
+wastes an anchor's CPU time could get it evicted. That is as dangerous as filling its memory.
 
 ## The choices
 - **Throttle by not reading.** Messages, reads and bytes each have a price in time, and a peer may owe a quarter

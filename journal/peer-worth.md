@@ -1,8 +1,9 @@
 # What a peer is worth
 
-**The problem.** Version 0.1 judged a peer by its accuracy and by its speed in one probe, and fixed that figure for the length of a job.
-Peers that drafted only the token that the running pass was making were perfectly accurate, and of no use. [attacks.md](attacks.md) has what
-each attack did then. Each had one of four causes.
+**The problem.** Version 0.1 judged a peer by its accuracy and by its speed in one probe, and kept that judgement for
+the whole of a job. Peers that drafted only the token that the running pass was making were perfectly accurate, and of
+no use. [attacks.md](attacks.md) records what each attack did to that version. Every attack exploited one of four
+weaknesses.
 
 **1. Worth was not delivery.** A peer is now credited with right tokens that were in the tree when their pass was planned. In a team it is
 charged the time for which it held a place *of the true text*, since a peer that knows the answers could otherwise stall only there. Its worth is

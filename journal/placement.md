@@ -1,8 +1,9 @@
 # Placement: the leader decides, and the log holds the decision
 
-Unless they say otherwise, figures are from `crates/lab/examples/placement.rs`, which is kept at commit 9f69e83. It ran whole anchors and a gateway
-under the benchmark's load, in simulated time, with no peers, at `9a3c6ee` or shortly before. Only passes and copies
-take time there, and a message takes up to 1 ms. Each figure is one run. [The rules](../docs/placement.md) are written up apart.
+Unless they say otherwise, figures are from `crates/lab/examples/placement.rs`, which is kept at commit 9f69e83. It ran
+whole anchors and a gateway under the benchmark's load, in simulated time, with no peers, at `9a3c6ee` or shortly
+before. Only passes and copies take time there, and a message takes up to 1 ms. Each figure is one run. [The
+rules](../docs/placement.md) are described in the documentation.
 
 ## Why applying an entry no longer decides anything
 In 0.1 every replica worked out owners and epochs inside `apply`. An independent check rolled a loaded cluster between

@@ -1,8 +1,8 @@
 # Bugs planted to see the simulation fail
 
-A check that has never failed has shown nothing. Each of these was written into a scratch copy of the code, behind a
-switch of its own, and seeds 0 to 99 were run with one switch on at a time. None was merged. With no switch on, all
-the seeds pass. [simulation.md](simulation.md) says what each check is; [chaos.md](chaos.md) has the bugs that were
+A check that has never failed may be unable to fail. So each of these bugs was written into a scratch copy of the code,
+behind a switch of its own, and seeds 0 to 99 were run with one switch on at a time. None was merged. With no switch on,
+all the seeds pass. [simulation.md](simulation.md) says what each check is; [chaos.md](chaos.md) has the bugs that were
 planted in real processes.
 
 | planted | the change | first caught at seed | of 100 | by |

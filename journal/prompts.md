@@ -1,8 +1,8 @@
 # Prompts, and a chat's history
 
-**The problem.** Reading prompts is a seventh of an anchor's time at `peak`, and no peer can help with
-it. A long prompt read in one pass stalls every other stream; read in arrival order, it holds up every
-short one behind it.
+**The problem.** Prefilling prompts takes a seventh of an anchor's time at `peak`, and no peer can help with it. If a
+long prompt is prefilled in one pass, it stalls every other stream. If prompts are prefilled in order of arrival, it
+delays every short one behind it.
 
 A pass reads up to 768 prompt tokens, shortest prompt first, and a waiting prompt counts as 2,000 tokens
 shorter each second. At `peak` the wait for a first token is 140 ms at p50 and 350 to 450 ms at p99,

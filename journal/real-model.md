@@ -1,11 +1,11 @@
 # A real model
 
-**This backend has been removed.** Commit 9f69e83 is the last release candidate that has it. Its logits were independent of the
-batch only by luck, it could not copy KV blocks, so failovers paused replies for up to 17 s, and the scheduler needed special
-rules for it. [Our own CPU backend](cpu-backend.md) replaced it.
+**This backend has been removed.** Commit 9f69e83 is the last release candidate that has it. It had three faults. Its
+logits were independent of the batch only by luck. It could not copy KV blocks, so failovers paused replies for up to 17
+s. And the scheduler needed special rules for it. [Our own CPU backend](cpu-backend.md) replaced it.
 
-**The problem.** The design needs logits that do not depend on the batch, and a pass whose cost is a
-straight line. llama.cpp on a CPU promises neither.
+**The problem.** The design needs logits that do not depend on the batch, and a pass whose cost grows linearly with its
+tokens. llama.cpp on a CPU promises neither.
 
 ## Decisions
 

@@ -1,4 +1,4 @@
-# Replication: keeping disks and elections out of a token's way
+# Replication: keeping disks and elections from delaying tokens
 
 A token reaches its client only after a quorum has synced it, and a quiet cluster may pause for at most a
 second when an anchor dies. So a commit has to take a few milliseconds whatever one disk is doing, and a

@@ -1,7 +1,7 @@
 # Responses, with nothing kept in a gateway
 
-A response must be found again by its id, on any gateway, by its own API key alone, and be told with the same event
-numbers. A gateway keeps nothing, and the ledger knew only streams.
+A client must be able to find a response again by its id, on any gateway, but only with the API key that made it. Its
+events must have the same numbers at every reading. Yet a gateway stores nothing, and the ledger knew only of streams.
 
 **Whose it is.** The first plan stored the caller with each finished stream, and had the ledger compare. Instead the
 stream's id is a hash of the caller and the response's id, as it already was for an idempotency key. Under another key

@@ -1,8 +1,8 @@
 # Three programs, and rolling them out
 
-Tried as a new user would, 0.1's guide took 35 commands and ended with the stand-in. Revoking a key meant copying a file
-to every server, a stolen certificate meant a new token on every terminal, and nothing got the peer or its model onto a
-terminal.
+We followed 0.1's guide as a new user would. It took 35 commands, and the result ran only the stand-in model. Revoking a
+key meant copying a file to every server, a stolen certificate meant a new token on every terminal, and there was no way
+to install the peer or its model on a terminal.
 
 ## Three programs in one package
 0.1's one binary was 107 MB. Stripped, `draftmesh` is 28.5 MB, `draftmesh-lab` 14.0 and `draftmesh-peer` 8.3. For Windows

@@ -1,6 +1,7 @@
 # Scaling to 30 anchors
 
-One Raft group, with five voters and a whole replica on every anchor, was kept. The question was what would give way.
+We kept one Raft group, with five voters and a full replica on every anchor, and grew the cluster to find out which
+limit it would reach first.
 
 Figures are from 44 VMs: 30 anchors of 4 cores spinning through the reference cost, three gateways and one load generator
 of 8, and ten of 6 for the peers, which were all simulated. Half the peers were a real 20 ms away, on top of their class's

@@ -1,7 +1,8 @@
-# TLS, secrets and crowds
+# TLS, secrets and floods of connections
 
-Before this, nodes proved a shared secret and then spoke in the clear, peers sent their token to whoever answered,
-and keys lay on disk as they were typed. [SECURITY.md](../SECURITY.md) says what holds now; this says why.
+Before this change, nodes proved that they knew a shared secret and then talked without encryption, peers sent their
+token to any server that answered, and keys were stored on disk in the clear. [SECURITY.md](../SECURITY.md) says what
+holds now; this entry says why.
 
 ## What TLS costs
 

@@ -1,9 +1,9 @@
 # Simulated peers
 
 ## The problem
-Every speed-up that we report rests on simulated peers paying what their fleet file says. A good peer's step takes
-5 ms and its one-way delay 1 ms, while tokio's timers round up to the next millisecond. Sleeping through each
-step in turn would slow every step, and rounding down would give away time that no peer has.
+Every speed-up that we report assumes that simulated peers take as long as their fleet file says. A good peer's step
+takes 5 ms and its one-way delay 1 ms, while tokio's timers round up to the next millisecond. Sleeping through each step
+in turn would slow every step, and rounding down would make peers faster than any real one.
 
 ## The choice
 A `SimulatedPeer` has no I/O and keeps its own clock. Arrivals, the ends of steps and deadlines happen on that

@@ -1,8 +1,9 @@
 # Simulating the whole system
 
-Real processes meet a fault at whatever instant the machine gives them, a few dozen times in a run, and a failure
-does not come back on request. A killed process also keeps its unsynced writes, so no run of them can show a missing
-sync. `lab::simulation` runs the real anchors and gateways, HTTP clients and peers on one thread, from a seed.
+Fault tests on real processes have three limits. A run meets only a few dozen faults, at instants that we cannot choose.
+A failure cannot be reproduced on request. And a killed process's unsynced writes still reach the disk, so no such run
+can show a missing sync. `lab::simulation` runs the real anchors and gateways, HTTP clients and peers on one thread,
+from a seed.
 
 This entry describes 0.1. [one-checker.md](one-checker.md) and [fault-coverage.md](fault-coverage.md) say what has changed.
 

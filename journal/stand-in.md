@@ -1,8 +1,8 @@
 # The stand-in models
 
 ## The problem
-Every speed-up in the benchmark depends on how often drafts are right, and on how much a drafter's confidence and
-later choices reveal. A stand-in that is kinder than a real model would flatter every figure. It must also be
+Every speed-up in the benchmark depends on how often drafts are right, and on how much a drafter's confidence and later
+choices reveal. A stand-in that is easier to draft for than a real model would inflate every figure. It must also be
 nearly free, since its time is charged by formula and a fleet makes some 300,000 guesses a second.
 
 ## The tokenizer

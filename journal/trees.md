@@ -1,8 +1,8 @@
 # What peers draft: chains, trees and crews
 
-**The problem.** A pass starts the moment the last one ends, from the token that the anchor has just
-chosen for itself. A draft is of use only if the peer had already guessed *that* token, and gone on
-beyond it. With one chain, every wrong guess is therefore followed by a pass with no draft at all.
+**The problem.** A pass starts the moment that the last one ends, from the token that the anchor has just chosen. A
+draft is of use only if the peer had already predicted *that* token, and drafted beyond it. With one chain, every wrong
+guess is therefore followed by a pass with no draft at all.
 
 Figures are speed-ups at p50 / p99. "Real" is one `bench` run on an 8-core VM, with the same seed for
 each design. "Rehearsed" is the mean of three or four seeds of `draftmesh rehearse`, which runs the real

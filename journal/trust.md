@@ -1,7 +1,7 @@
 # Trust, and the three failures that the design prevents
 
-**The problem.** A fifth of the pool is poor or hostile, a tenth leaves every minute, and none of it
-says which it is.
+**The problem.** A fifth of the pool is poor or hostile, a tenth leaves every minute, and the anchor is not told which
+peers are which.
 
 ## What an anchor does
 

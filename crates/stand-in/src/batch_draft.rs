@@ -75,7 +75,7 @@ impl BatchDraftModel for StandInBatchDraft {
             });
             work.context += sequence.length;
             work.tokens += sequence.read(segment);
-            // The last token of new text has just been run, and so has its logits.
+            // The logits for an empty path are free, since the text's last token has just been run.
             let to_run =
                 segment.paths.iter().filter(|it| !it.is_empty() || segment.tokens.is_empty());
             work.tokens += to_run.map(|path| sequence.run(path)).sum::<usize>();

@@ -1,7 +1,8 @@
 //! The stand-in's KV blocks.
 //!
-//! A transformer attends to every block, and one that is stale, misplaced or damaged silently changes
-//! its text. The stand-in needs only the latest entry, so it checks all the others instead.
+//! A real transformer attends to every block, so a stale, misplaced or damaged block silently
+//! changes its text. The stand-in's logits need only the latest entry. So that such bugs still
+//! show, it checks all the other entries instead.
 
 use model::{BlockId, NotABlock, noise};
 
@@ -9,7 +10,7 @@ use crate::weights::Entry;
 
 pub(crate) const BLOCK_TOKENS: usize = 16;
 
-/// What a block follows, its entries, and a hash of both.
+/// The size of an exported block: the digest that precedes it, its entries, and a hash of both.
 pub(crate) const EXPORTED_BYTES: usize = 8 + BLOCK_TOKENS * Entry::BYTES + 8;
 
 #[derive(Default)]
@@ -67,7 +68,8 @@ impl Blocks {
         bytes
     }
 
-    /// Takes damaged bytes without complaint, as a real model would.
+    /// Imports a block. Damaged bytes are accepted without an error, as a real model would accept
+    /// them.
     pub(crate) fn import(&mut self, id: BlockId, bytes: &[u8]) -> Result<(), NotABlock> {
         let bytes = (bytes.len() == EXPORTED_BYTES).then_some(bytes).ok_or(NotABlock)?;
         let (contents, their_hash) = bytes.split_last_chunk().ok_or(NotABlock)?;

@@ -7,12 +7,12 @@ use model::{Logits, Token, noise};
 
 /// Agreement is defined at this temperature.
 pub(crate) const TEMPERATURE: f32 = 0.7;
-/// Enough to put an agreement within about 0.01.
+/// How many positions are sampled. It is enough to set an agreement to within about 0.01.
 const POSITIONS: usize = 12_000;
 
-/// The weakest real draft model that was measured. More blur than its own would leave the answer
-/// among the runners-up far more often than a weak draft model does, so below this a draft model is instead
-/// lost at the hardest positions.
+/// The agreement of the weakest real draft model that was measured. Below this, more blur would
+/// leave the right token among the runners-up far more often than in a real weak model. So a weaker
+/// stand-in instead drafts unrelated text at the hardest positions.
 pub(crate) const WEAKEST_BLURRED: f32 = 0.64;
 
 /// The weights of the error that all draft models share and of a model's own. Their squares sum to 1.
@@ -22,16 +22,16 @@ const OWN_ERROR: f32 = 0.6;
 /// logarithm. A draft model cannot see this, which is why a wide margin sometimes misleads it.
 const UNEVENNESS: f32 = 0.5;
 
-/// What sets a draft model apart from the target.
+/// The errors that make a draft model differ from the target.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Handicap {
     /// The typical size of the error in a logit.
     pub(crate) blur: f32,
-    /// The model is lost wherever the target's choice wins by less than this.
+    /// The model drafts unrelated text wherever the target's choice wins by less than this margin.
     pub(crate) least_margin: f32,
 }
 
-/// A sample of the positions in the target's text, the most forgiving first.
+/// A sample of positions in the target's text, those that tolerate most blur first.
 pub(crate) struct Calibration(Vec<Position>);
 
 struct Position {
@@ -77,7 +77,7 @@ pub(crate) struct Errors {
 
 impl Errors {
     pub(crate) fn new(prefix_digest: u64, draft_model: u32) -> Self {
-        // Counters above any token's, so that these keys are no entry's digest.
+        // Use counters above any token's id, so that these keys cannot equal any entry's digest.
         let shared = noise::hash(prefix_digest, 1 << 32);
         let own = noise::hash(prefix_digest, (2 << 32) + u64::from(draft_model));
         Self { shared, own, size: libm::expf(UNEVENNESS * noise::bell(shared)) }
@@ -89,7 +89,8 @@ impl Errors {
     }
 }
 
-/// Stands for "no rival comes close", and keeps the arithmetic finite.
+/// The margin that is used when no other token comes close. It is finite, to keep the arithmetic
+/// finite.
 const UNRIVALLED: f32 = 100.0;
 
 /// How far the best score is ahead of the next.

@@ -12,10 +12,12 @@ const MAX_CANDIDATES: usize = 4;
 
 /// The gap between two scores, in units of blur, that makes one `e` times as likely to be right.
 const CONFIDENCE_SCALE: f32 = 0.88;
-/// The odds of each choice after the second, against the one before, for each unit of disagreement.
+/// How the odds of each choice after the second compare with those of the one before, for each unit
+/// of disagreement.
 const FALLOFF: f32 = 1.6;
 
-/// The least that a window may be, and what the benchmark multiplies agreement by for each.
+/// Sizes of window, each with the factor by which the benchmark reduces agreement for a window of
+/// at least that size.
 const WINDOWS: [(usize, f32); 4] = [(512, 0.94), (256, 0.90), (128, 0.88), (64, 0.84)];
 
 /// A draft model: the target's logits with errors added, put through the target's sampler.
@@ -61,7 +63,7 @@ impl StandInDraft {
         let mut entry = path.iter().fold(root, |entry, &token| self.weights.advance(entry, token));
         self.weights.logits(entry, &mut self.logits);
         if self.is_lost(sampler, path, index) {
-            // It drafts for another place in another text, as sure of itself as ever.
+            // At such a position the model drafts for an unrelated text, with no less confidence.
             (entry, index) = (self.weights.elsewhere(entry), !index);
             self.weights.logits(entry, &mut self.logits);
         }

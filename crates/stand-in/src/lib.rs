@@ -1,4 +1,5 @@
-//! Small deterministic models that behave, where speculation can tell, as real ones do.
+//! Small deterministic models for tests and benchmarks. Their drafts are right about as often as
+//! real models' are.
 //!
 //! [`Weights`] are learnt from a corpus at start-up. [`Target`] runs them for an anchor, and
 //! [`StandInDraft`] runs a blurred copy of them for a peer. Both run as fast as they can. The `cost`

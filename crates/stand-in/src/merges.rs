@@ -13,8 +13,8 @@ pub(crate) type Pair = (Token, Token);
 pub(crate) struct Trainer {
     words: Vec<Word>,
     pairs: BTreeMap<Pair, Occurrences>,
-    /// Among equally common pairs the oldest tokens come first: they are the shortest, and so the
-    /// likeliest to be of use in words that the corpus lacks.
+    /// The pairs, commonest first. Among equally common pairs the oldest tokens come first, since
+    /// they are the shortest, and so the likeliest to be useful in words that the corpus lacks.
     ranking: BTreeSet<(Reverse<u64>, Pair)>,
 }
 
@@ -45,7 +45,7 @@ impl Trainer {
         trainer
     }
 
-    /// Takes the commonest pair out of the running, and returns it with its count.
+    /// Removes the commonest pair from the ranking, and returns it with its count.
     pub(crate) fn pop_commonest(&mut self) -> Option<(Pair, u64)> {
         self.ranking.pop_first().map(|(Reverse(count), pair)| (pair, count))
     }

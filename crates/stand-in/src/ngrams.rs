@@ -28,13 +28,15 @@ pub(crate) struct Ngrams {
 #[derive(Default)]
 struct Followers {
     logits: Logits,
-    /// The word may be unfinished, and a looser choice could misspell it.
+    /// Whether the token may be in the middle of a word. If so, only followers from the corpus are
+    /// offered, since others could misspell it.
     inside_word: bool,
     takes_connectives: bool,
 }
 
 impl Ngrams {
-    /// Reads `text` as a ring, so that every token in it has a follower.
+    /// Counts the n-grams of `text`. Its end wraps around to its start, so that every token has a
+    /// follower.
     pub(crate) fn count(text: &[Token], subwords: &Subwords) -> Self {
         let ring: Vec<Token> = text.iter().cycle().take(text.len() + 2).copied().collect();
         let runs = || ring.array_windows::<3>();

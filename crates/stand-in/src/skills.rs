@@ -6,9 +6,10 @@ use model::{Logits, Message, Role, Token, Tool};
 
 use crate::subwords::{CALL_OPEN, END, THINK_CLOSE, THINK_OPEN, WANTS_CALL, WANTS_JSON};
 
-/// Far above any word's logit.
+/// The logit of a token that must be drawn. It is far above any word's.
 const CERTAIN: f32 = 30.0;
-/// Far below any word's: such a token is drawn only where a grammar allows no word.
+/// The logit of JSON's syntax. It is far below any word's, so such a token is drawn only where a
+/// grammar allows no word.
 const SYNTAX: f32 = -24.0;
 /// The logit of closing a string, or the reasoning, after a sentence.
 const CLOSING: f32 = 8.0;

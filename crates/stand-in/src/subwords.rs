@@ -60,8 +60,9 @@ impl Subwords {
             && let Some((pair, count)) = trainer.pop_commonest()
         {
             let spelling = [pair.0, pair.1].map(|part| &spellings[part.0 as usize][..]).concat();
-            // A small corpus holds most ordinary words only once, so once is enough. Rare characters
-            // stay in pieces, as in a real vocabulary, so that replies do split them over tokens.
+            // Merge even a pair that occurs once, since a small corpus holds most ordinary words
+            // only once. Rare non-ASCII characters stay in pieces, as in a real vocabulary, so that
+            // replies do split characters between tokens.
             if count > 1 || spelling.is_ascii() {
                 let joined = Token(spellings.len() as u32);
                 trainer.merge(pair, joined);

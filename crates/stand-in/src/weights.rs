@@ -14,9 +14,9 @@ const PARAGRAPH_BREAK: &str = "\n\n";
 /// How far the whole prefix moves each logit. This is what keeps even a greedy reply from looping.
 const PREFIX_SWAY: f32 = 1.0;
 
-/// After a sentence, the logit of ending is zero at this length of reply...
+/// After a sentence, the logit of ending the reply is zero once the reply has this many tokens.
 const ENDING_ONSET_TOKENS: f32 = 40.0;
-/// ...and rises by one for each further stretch of this length.
+/// That logit rises by one for each further stretch of this many tokens.
 const ENDING_RAMP_TOKENS: f32 = 12.0;
 /// A reply this long may end in mid-sentence: a corpus need not have any full stops.
 const OVERLONG_TOKENS: u32 = 600;
@@ -187,7 +187,8 @@ impl Weights {
         Entry { digest, recent: [self.text[at], self.text[at + 1]], reply_tokens: 0, ..entry }
     }
 
-    /// Replaces `logits` with those that follow `entry`. They always hold more than the ending.
+    /// Replaces `logits` with those that follow `entry`. They always include some token other than
+    /// the one that ends a reply.
     pub(crate) fn logits(&self, entry: Entry, logits: &mut Logits) {
         self.ngrams.followers(entry.recent, entry.digest, logits);
         let after_sentence =
@@ -197,7 +198,8 @@ impl Weights {
             logits.push((END, (length - ENDING_ONSET_TOKENS) / ENDING_RAMP_TOKENS));
         }
         entry.mode.adjust(after_sentence || entry.reply_tokens >= OVERLONG_TOKENS, logits);
-        // Not the digest itself, whose hash with a token is the next entry's digest.
+        // Invert the digest, because the hash of the digest itself with a token is the next entry's
+        // digest.
         let sway = !entry.digest;
         for (token, logit) in logits {
             *logit += PREFIX_SWAY * noise::bell(noise::hash(sway, token.0.into()));

@@ -87,8 +87,8 @@ fn both_kinds_of_tokenizer_give_llama_cpps_tokens_and_vocabulary() {
     let odd = "It's  the café's 1,024th\r\n\n\ttheme:   図書館 📚 <|im_end|></s> I'LL ";
     let prose = include_str!("../../../stand-in/corpus.txt");
     let texts = [odd, "", prose, include_str!("../reference/code.txt")];
-    // Leave out texts that spell a control token: this backend treats those as plain text, and
-    // llama.cpp does not.
+    // Remove the spellings of control tokens from the chats: this backend treats those as plain
+    // text, and llama.cpp does not.
     let contents = texts.map(|text| {
         ["<|im_end|>", "<unk>", "<s>", "</s>"]
             .iter()

@@ -52,9 +52,9 @@ pub(super) struct Balancer {
 }
 
 impl Balancer {
-    /// What this anchor, which has `power`, may give away in this round. Anchors take turns at
-    /// giving to each other anchor: if all gave to the one with least power at once, it would get
-    /// far too many peers before they heard of it.
+    /// What this anchor, which has `power`, may give away in this round. Each round considers a
+    /// different one of the other anchors. If all gave to the anchor with least power at once, it
+    /// would get far too many peers before they heard of it.
     pub(super) fn next_gift(
         &mut self,
         own: AnchorId,
