@@ -11,6 +11,7 @@ mod failure_detection;
 mod histories;
 mod operator;
 mod recorded_log;
+mod records;
 mod routing;
 mod storage;
 mod suspects;

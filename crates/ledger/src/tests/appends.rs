@@ -1,3 +1,6 @@
+use model::Logprobs;
+use protocol::serving::{DraftSource, Origin};
+
 use super::*;
 
 fn with_five_tokens() -> Cluster {
@@ -27,6 +30,7 @@ fn an_append_that_cannot_be_right_raises_an_alarm_and_restarts_its_owner() {
         (ending(Finish::Length, append(1, 0, 5..6)), Alarm::WrongEnd),
         (ending(Finish::Stop, append(1, 0, 5..MAX_TOKENS + 1)), Alarm::WrongEnd),
         (ending(Finish::Stop, append(1, 0, 4..5)), Alarm::WrongEnd),
+        (ending(Finish::GrammarLimit, append(1, 0, 5..MAX_TOKENS)), Alarm::WrongEnd),
     ] {
         let mut cluster = with_five_tokens();
         cluster.append(wrong);
@@ -71,4 +75,31 @@ fn a_cancelled_or_unknown_stream_takes_no_tokens() {
     cluster.append(append(2, 0, 0..1));
     assert_eq!(cluster.progress(1), Some((5, Some(End::Cancelled))));
     assert_eq!(cluster.progress(2), None);
+}
+
+#[test]
+fn a_stream_whose_grammar_has_failed_ends_with_no_further_token() {
+    let mut cluster = with_five_tokens();
+    cluster.append(ending(Finish::GrammarLimit, append(1, 0, 5..5)));
+    assert_eq!(cluster.progress(1), Some((5, finished(Finish::GrammarLimit))));
+}
+
+#[test]
+fn each_token_has_one_log_probability_and_one_origin_even_if_appends_overlap() {
+    let logprobs = |position: u32| Logprobs { logprob: -(position as f32), top: [].into() };
+    let source = |position: u32| position.is_multiple_of(2).then_some(DraftSource::Peer);
+    let detailed = |positions: Range<u32>| Append {
+        logprobs: positions.clone().map(logprobs).collect(),
+        drafted_by: positions.clone().map(source).collect(),
+        ..append(1, 0, positions)
+    };
+    let mut cluster = Cluster::new();
+    cluster.open(&opening(1)).unwrap();
+    cluster.append(detailed(0..5));
+    for (next, length) in [(detailed(2..8), 8), (ending(Finish::Stop, detailed(7..9)), 9)] {
+        cluster.append(next);
+        let origin = |position| Origin { anchor: AnchorId(0), drafted_by: source(position) };
+        assert_eq!(cluster.state.origins(StreamId(1)), Vec::from_iter((0..length).map(origin)));
+        assert_eq!(cluster.state.logprobs(StreamId(1)), Some(&(0..length).map(logprobs).collect()));
+    }
 }

@@ -67,3 +67,15 @@ fn a_follower_voids_the_abandonment_that_it_overtakes() {
     cluster.apply(abandonment);
     assert_eq!(cluster.progress(1), Some((0, None)));
 }
+
+#[test]
+fn a_stream_whose_chosen_standby_has_left_starts_without_one() {
+    let mut cluster = Cluster::new();
+    cluster.apply(submit(request(&opening(1))));
+    let round = cluster.plan(TICK);
+    [1, 2]
+        .into_iter()
+        .for_each(|anchor| drop(cluster.send(anchor, |it| it.intent = Intent::Leave)));
+    cluster.apply(round);
+    assert_eq!((cluster.owner(1), cluster.running(1).placement.standby), (0, None));
+}

@@ -83,7 +83,7 @@ fn a_machine_that_slows_down_does_not_make_drafts_look_cheap() {
 }
 
 #[test]
-fn the_waste_cap_holds_when_drafts_cost_far_more_than_was_learned() {
+fn no_reply_is_a_fifth_slower_when_drafts_cost_far_more_than_was_learned() {
     let worst = worst_wave(1, |tokens| quiet_seconds(tokens) + 0.046 * (tokens - 1) as f64);
     assert!(worst < 1.2, "{worst} times as long as with no peers");
 }
