@@ -31,7 +31,7 @@ use self::pass_time::PassTime;
 use self::prefill::PrefillQueue;
 use self::waste_cap::WasteCap;
 use crate::constants::assignment::TENURE;
-use crate::constants::passes::{MAX_COST_ERROR, PROMISED_TOLERANCE};
+use crate::constants::passes::{MAX_COST_ERROR, MAX_WEIGHT, PROMISED_TOLERANCE};
 use crate::kv_cache::KvCache;
 use crate::own_drafts::{DraftPlan, OwnDrafts};
 use crate::peers::{Conditions, Demand, Peers};
@@ -142,8 +142,13 @@ impl Scheduler {
         prefill::share(waiting, tokens)
     }
 
-    /// What a token is worth to a stream.
+    /// What a token is worth to a stream. One that is nearly out of slack limits every stream's drafts,
+    /// so nothing is worth more than a token of its.
     fn weight(&self, stream: &Stream, now: Instant) -> f32 {
+        let slack = slack::left(&stream.timing, self.usual.baseline, self.policy.tolerance);
+        if slack < self.usual.baseline {
+            return MAX_WEIGHT;
+        }
         fairness::weight(&stream.timing, self.typical_tpot, self.policy.fairness, now)
     }
 
