@@ -146,7 +146,7 @@ impl Scheduler {
     /// so nothing is worth more than a token of its.
     fn weight(&self, stream: &Stream, now: Instant) -> f32 {
         let slack = slack::left(&stream.timing, self.usual.baseline, self.policy.tolerance);
-        if slack < self.usual.baseline {
+        if slack < self.usual.pass {
             return MAX_WEIGHT;
         }
         fairness::weight(&stream.timing, self.typical_tpot, self.policy.fairness, now)

@@ -30,6 +30,8 @@ pub(crate) struct Drafters {
     pub(super) prefixes: Prefixes,
     /// Whether peers that are on trial may be given this stream.
     pub(super) open_to_trials: bool,
+    /// Its grammar forced some tokens of the last pass.
+    was_forced: bool,
     /// How many more peers may be shown its text, if the operator has set a limit.
     readers_left: Option<u16>,
 }
@@ -90,6 +92,7 @@ impl Drafters {
             team: DraftTree::default(),
             prefixes,
             open_to_trials,
+            was_forced: false,
             readers_left,
         }
     }
@@ -298,12 +301,15 @@ impl Drafters {
         pool: &mut Pool,
         now: Instant,
     ) {
-        let sole_drafter = self.sole_drafter();
+        // Forced tokens take a text further than any peer could have drafted. If peers were judged on the
+        // passes that follow them, a caller could ruin their reputations with a schema.
+        let were_forced = stream.sampler.take_were_forced();
+        let was_forced = std::mem::replace(&mut self.was_forced, were_forced.contains(&true));
+        let sole_drafter = self.sole_drafter().filter(|_| !was_forced && !self.was_forced);
         let accepted = &tokens[..tokens.len() - 1];
         let drafted = self.trees().find(|tree| tree.was_planned(accepted));
         let authors = drafted.into_iter().flat_map(|tree| tree.authors(accepted));
         authors.for_each(|peer| pool.count_accepted(peer));
-        let were_forced = stream.sampler.take_were_forced();
         let Self { jobs, team, .. } = self;
         score_tree(team, tokens, &were_forced, conditions, pool);
         jobs.retain_mut(|job| {

@@ -72,7 +72,8 @@ impl Pool {
         let start = self.peer(id).speed.latency(Window::NARROWEST.tokens(usize::MAX));
         let running = RANKING_REPLY.div_duration_f32(RANKING_REPLY + start);
         let worth = self.worth(id, Window::WHOLE, RANKING_CONDITIONS).best();
-        (250.0 * running * time_saved(worth)) as u32
+        let saved = running * time_saved(worth);
+        (100.0 * saved / (1.0 - saved)) as u32
     }
 }
 
