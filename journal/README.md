@@ -18,6 +18,7 @@ since changed; [a table below](#old-words) translates them.
 - [sampler.md](sampler.md): why peers share the anchor's sampling noise, so that they can predict a token but never
   change it.
 - [scheduler.md](scheduler.md): one weight for each stream, in place of a rule for each case.
+- [own-drafts.md](own-drafts.md): the anchor's own draft model, as one more source of drafts for the same scheduler.
 - [windows.md](windows.md): starting a peer from part of a long prompt, and choosing peers by value.
 - [peer-worth.md](peer-worth.md): judging peers by the accepted tokens that they deliver, and why a bad peer gains
   nothing by reconnecting.

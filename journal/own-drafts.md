@@ -1,0 +1,89 @@
+# The anchor's own drafter
+
+An anchor now runs the cluster's draft model itself, and the scheduler prices that as it prices peers' drafts. Private streams get drafts,
+a stream has drafts while its peer is still prefilling, and an anchor with no useful peers is still faster than one with no drafts. The hard
+part was not the pricing. It was three ways in which the two hard limits kept the drafter from ever getting started.
+
+**The problem.** The p99 belongs to the streams that get no drafts. With 2% of chats private, the p99 at the peak was 53 ms, against 47.5
+with no peers. An anchor that drafted for itself had no such streams. But that drafter was a comparison arm that only the stand-in could run.
+It drafted a fixed chain for every stream, and beside peers it made the peak slower (1.37 / 1.30, against 1.43 / 1.33 for peers alone).
+
+Figures are milliseconds a token at p50 / p99. They are rehearsed in virtual time, as means of two or three seeds, unless they say otherwise.
+Rehearsals now charge for exports and for the time between passes, and agree with real runs to within about 2%. With no drafts, `peak` takes
+46.7 / 49.3. [The results](../docs/results.md) have the real runs.
+
+## The design
+One pass of the draft model adds one level to the trees of the streams in it. Before each pass of the target model, every decoding stream
+*bids*: for each open place in its tree, the chance of reaching it, times the chance that no peer's token is right there, times the draft
+model's accuracy, times the stream's weight. The costs of verifying, drafting and prefill are subtracted, at the weighted tokens that all
+streams lose for each second. A draft pass runs if the bids cover its fixed cost. This repeats until no pass pays.
+
+Nothing in that rule mentions privacy, a poor pool or a slow peer. Those cases differ only in what the tree already holds. The draft model
+has a cost model and a reputation of its own, which are the same types that the target model and the peers have.
+
+- **Prefill** is spread over the passes for which the stream is expected to need the anchor: all of them if it has no peer, and otherwise
+  those until its peer is ready. The window is chosen by the same sum.
+- **A team of peers is told what the anchor has drafted**, and goes on from there. That took a quiet hour from 8.46 / 9.42 to 8.17 / 9.10.
+- **Beside a ready peer, only a share of the gain counts.** At full price the anchor drafts a token, the text moves on, and the peer's next
+  draft arrives too late, so the two take turns at doing the same work. See the last table.
+
+## Getting started under the hard limits
+Each of these looked like a wrong price at first, and was found by printing the limits pass by pass.
+
+| version | anchor alone, `peak` | what was wrong |
+|---|---|---|
+| each draft pass limited to a tenth of the least slack, as verifying is (537340c) | 45.7 / 53.7 | A draft pass has a fixed cost of 3 ms. A tenth of a new stream's slack barely covers it, so no stream got drafts, so none earned slack. With a draft model that costs over 14% of the target, it never ran at all. |
+| half of the least slack | 41.5 / 53.5 | Verifying was still held to a tenth, so most of what was drafted was thrown away. |
+| the tenth taken of the slack to promise 4 (1.2), and not to the tolerance (1.14) | 36.1 / 41.4 | It worked at `peak`, but not with long prompts: 93 / 118 at `trace-peak`, which is no gain. |
+| no draft pass until the waste cap is half full | 43.9 / 48.9 | Prefilling 130 streams costs more than the cap can hold. The drafter stopped halfway, and the streams that it had read were gone before the cap had refilled. |
+| the draft model's prefill not charged to the cap; a round begins only with one pass's worth of credit | 37.9 / 46.7 | One stream at zero slack held every pass to 4 ms of drafts, for half a minute. It had begun when the anchor was quiet, so by the clock it was not behind, and its weight was low. |
+| a stream that is out of slack gets the greatest weight | 36.5 / 40.5 | This is the design. `trace-peak` takes 76 / 92, against 94 / 114 with no drafts. |
+
+The old drafter, which obeyed neither limit, took 35.4 / 37.7 on real processes. So the hard limits and the
+general rule cost an anchor that has no peers about 3% at p50 and 7% at p99 at `peak`.
+
+Prefill may stay outside the waste cap because it cannot be repeated: each text is read once, whatever the drafts turn out to be worth. It
+is still charged to every stream's slack.
+
+## Weights
+The old weight was the sixth power of a stream's TPOT against the mean. It let a long reply drift 15% behind before it noticed, so private
+streams were served only when they were already in the tail. The new one adds a term that grows e-fold with every ten *tokens* by which a
+stream trails one that is 10% slower than typical.
+
+| | old weights | new weights |
+|---|---|---|
+| `peak`, peers alone | 31.3 / 35.6 | 31.6 / 35.4 |
+| `trace-peak`, peers alone | 72.3 / 92.0 | 69.3 / 85.2 |
+| `private` at 2%, both, before placement knew of it | p99 47.9 | 34.6 / 37.5 |
+
+Without the allowance of 10%, half of all streams count as urgent, and `trace-peak` falls to 76.3 / 97.8. With three tokens in place of ten,
+noise decides the weights, and it was worse everywhere. The typical TPOT is the median over accounts, since 24 streams of forced tokens from
+one key had made every other stream seem far behind.
+
+The price of a delay had been counted from the mean tokens a pass, while gains were counted by weight. The two disagreed whenever a few
+fast streams raised the mean, and the anchor alone fell to 37.1 / 51.2. Both are now weighted.
+
+## Choosing peers
+Two ideas came from experiments on the last version, in another form.
+
+- A peer's value to a stream is the share of its *time* that it saves, `t / (1 + t)` for `t` tokens a pass, and no longer the logarithm of its
+  speed-up. The first token a pass matters most, so peers are spread more evenly. This alone took `peak` from 31.9 / 36.2 to 31.2 / 35.2. It also
+  ended the harm from 150 peers that start late (p99 40.9 to 36.4) or draft for three chats in four (39.2 to 36.5), with no rule about either.
+- A peer is expected to stay for 0.4 of the rest of a reply, and not for all of it. That favours small windows, which start sooner.
+
+Asking more of each draft token than break-even, and more hysteresis in moving peers, gained nothing.
+
+## Three kinds of unfairness
+- **Forced tokens.** I expected the harm to be the length of the passes, and planned to divide each pass's drafts between accounts. But the
+  weights already gave the attacker's streams a hundredth of the usual weight, and the harm *grew* for as long as the attack lasted. The cause was
+  that peers were judged on those streams. No peer can keep up with 32 forced tokens a pass, so one after another lost its reputation. Peers are
+  now not judged on a pass that has or follows forced tokens.
+- **Long prompts.** An account's share of prefill was right on average, but came as a 0.5 s pause every 2 s, which a short reply felt in full.
+  Prefill beyond the account's burst is now spread evenly over the passes.
+- **Readers beside peers that are too slow.** Peers that could never be tried still counted towards the share of chats that newcomers may read.
+  They now wait in a reserve that does not count.
+
+## Untangling first
+Before any of this, the scheduler was restructured with no change of behaviour (1c35644): a stream's phase became one enum, the pool was split
+into peers, an index, probes, trials and each stream's drafters, seconds got a type, and the constants were gathered in one file. Rehearsals of
+every arm gave identical output before and after.
