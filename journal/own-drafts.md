@@ -24,8 +24,10 @@ has a cost model and a reputation of its own, which are the same types that the 
 - **Prefill** is spread over the passes for which the stream is expected to need the anchor: all of them if it has no peer, and otherwise
   those until its peer is ready. The window is chosen by the same sum.
 - **A team of peers is told what the anchor has drafted**, and goes on from there. That took a quiet hour from 8.46 / 9.42 to 8.17 / 9.10.
-- **Beside a ready peer, only a share of the gain counts.** At full price the anchor drafts a token, the text moves on, and the peer's next
-  draft arrives too late, so the two take turns at doing the same work. See the last table.
+- **Beside a ready peer, the anchor's gain is not discounted.** With the old weights and placement the two took turns at doing the same work, and
+  `trace` at 14 a second went from 18.2 / 32.0 to 21.7 / 41.1. Counting only 0.6 of the anchor's gain cured that (aae71af), but at the fast cost it
+  kept the anchor from taking over when it should: 14.0 / 16.0, against 13.4 / 15.2 for the anchor alone. With the final weights no discount is
+  needed: 18.1 / 28.8 on the trace, and 13.1 / 14.7 at the fast cost.
 
 ## Getting started under the hard limits
 Each of these looked like a wrong price at first, and was found by printing the limits pass by pass.

@@ -46,9 +46,6 @@ pub(crate) mod passes {
     /// Chosen. A pause in the middle of a reply counts this many times as much as the same wait for
     /// a first token.
     pub(crate) const MOVED_STREAM_WEIGHT: f32 = 4.0;
-    /// Chosen. Where a stream has a peer, this share of what the anchor drafts for it counts as a gain.
-    /// The peer would have drafted the rest in time for a later pass.
-    pub(crate) const GAIN_BESIDE_A_PEER: f32 = 0.6;
 }
 
 /// Which peer drafts for which stream.

@@ -15,7 +15,7 @@ use protocol::drafting::{MAX_CHOICES, MAX_DEPTH};
 use super::cost::{CostModel, PassShape};
 use super::fairness;
 use super::offers::Offer;
-use crate::constants::passes::{GAIN_BESIDE_A_PEER, SMOOTHING};
+use crate::constants::passes::SMOOTHING;
 use crate::own_drafts::{DraftPlan, OwnDrafts};
 use crate::seconds::Seconds;
 use crate::stream::Stream;
@@ -225,12 +225,11 @@ impl Need<'_> {
     /// The places in the stream's tree at which drafting pays, each with what it would gain.
     fn places(&self, token: Seconds, prices: &Prices, accuracy: f32) -> Vec<(NodeId, f32)> {
         let tree = &self.offers;
-        let weight = self.weight * if self.has_peer() { GAIN_BESIDE_A_PEER } else { 1.0 };
         let chances = tree.products(NodeId::ROOT, |offer| offer.chance);
         let open = tree.nodes().filter(|&node| !tree[node].is_extended_by_anchor);
         let gains = open.map(|node| {
             let covered: f32 = tree.children(node).map(|(child, _)| tree[child].chance).sum();
-            let value = weight * chances[node.index()] * (1.0 - covered);
+            let value = self.weight * chances[node.index()] * (1.0 - covered);
             // Each choice is right as often as the first, in the cases that the better ones leave.
             let choices = successors(Some(accuracy), |chance| Some(chance * (1.0 - accuracy)));
             let net = choices

@@ -43,8 +43,11 @@ fn private_streams_are_drafted_for_by_the_anchor_and_by_no_peer() {
 
 #[test]
 fn the_anchor_stands_aside_for_peers_that_do_better() {
-    let (counts, _) = serve_at_once(anchor(8).with_draft_model(0.6), 4, Privacy::Open);
-    assert!(counts.own_accepted * 5 < counts.draft_accepted, "{counts:?}");
+    let own_tokens = |peers| {
+        serve_at_once(anchor(peers).with_draft_model(0.8), 40, Privacy::Open).0.own_accepted
+    };
+    let (alone, beside_peers) = (own_tokens(0), own_tokens(80));
+    assert!(beside_peers * 4 < alone, "it drafted {beside_peers} tokens, and {alone} when alone");
 }
 
 #[test]

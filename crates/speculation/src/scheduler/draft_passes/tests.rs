@@ -70,12 +70,11 @@ fn streams_share_a_draft_passes_fixed_cost() {
 }
 
 #[test]
-fn drafting_is_worth_more_for_a_stream_that_is_behind_and_less_beside_a_peer() {
+fn drafting_is_worth_more_for_a_stream_that_is_behind() {
     let stream = stream(0, 2);
     let usual = highest_rate_for(&[need(&stream)]);
     let behind = highest_rate_for(&[Need { weight: 3.0, ..need(&stream) }]);
-    let beside = highest_rate_for(&[Need { passes_until_peer: Some(0.0), ..need(&stream) }]);
-    assert!((2.8..3.2).contains(&(behind / usual)) && beside < 0.9 * usual);
+    assert!((2.8..3.2).contains(&(behind / usual)));
 }
 
 #[test]
