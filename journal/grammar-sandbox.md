@@ -58,6 +58,9 @@ So isolation is not complete. Patrons share workers with one another, as keys do
 shared worker once before it is moved away. The workers of three anchors also competed for this one machine's processors. Under the attack from 40 addresses, TPOT with
 no schema rose from 16.5 to 28.6 ms. The likely cause is that simulated peers share threads and workers, which real peers do not, but that was not confirmed.
 
+Later an independent attack cut the time for which a grammar may queue before its full trial from 1 s to 0.25 s. With no peers on the machine, 30 costly schemas at once
+then had their 400s within 0.8 s. Beside the 600 simulated peers, the median fell from 2.1 to 1.5 s, but the slowest still took 2.5 s.
+
 ## Speed
 `bench peak --arm mesh --constrained 0.5`, on VMs with 8 cores, with one build in which the sandbox could be switched off. No difference shows beyond that between runs.
 

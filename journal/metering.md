@@ -55,6 +55,31 @@ streams beside it all finished. With 40 random kills in 24 s and no deadly reque
 - The backlog was first sized by its first token's number of alternatives. The stand-in gives some tokens fewer than were asked for,
   and anchors ran a quarter further ahead than intended.
 
+## An independent attack
+Someone who wrote none of this attacked `draftmesh up` as one key or one address, in a release build on an 8-core VM with no peers. Other callers sent ten requests
+a second, half of them patrons with a schema. Each figure is the worst of one run of 12 s. With no attack, TTFT and gaps were both under 0.1 s.
+
+| attack | cause | TTFT before, s | after | gap before, s | after |
+|---|---|---|---|---|---|
+| 1,500 clients read one stored response of 1 MB | it was charged only after it had crossed the link | 5.4 | 0.07 | 4.6 | 0.06 |
+| 1,000 clients ask for `n: 16` and one token | 16,000 streams were asked of the ledger at once | 2.5 | 0.8 | 1.8 | 0.14 |
+| 1,500 clients repeat such a request | the same | 0.9 | 0.14 | 0.4 | 0.07 |
+| 800 clients resume at the last token of replies with log probabilities | all the earlier tokens were fetched again, uncharged | 0.7 | 0.15 | 0.4 | 0.11 |
+
+Three pieces of work were quadratic, and are now linear. Parsing a long tool call at each token took 2.2 of a gateway's cores, and matching `allowed_tools` took
+3.1. A `logit_bias` of 1,024 tokens on 400 streams raised everyone's TPOT from 35 to 47 ms. One address could also fill the patrons' storage with streams that were too young to
+drop. A test shows that refusing other patrons, though on the running cluster their short requests still fitted.
+
+These stopped no node and failed no other caller's request: 3,000 random combinations of extreme settings with resumes and erasures; floods of erasures, new schemas, background responses
+and `/tokenize`; hanging up while choices open; long stop strings; forced replies; and runs of 500 KB of one character, under three real pre-tokenizers. The largest node took 915 MiB.
+
 ## What is left
+A flood of long prompts on anchors that had just started kept other callers' first tokens waiting for up to 5.2 s, for its first 7 s. After a dozen long prompts had
+been served, the same flood cost them 0.3 s. The likely cause is that a new anchor underestimates what prefill costs, and so gives the flood early deadlines.
+
+A key that fills the anchors with 1,000 short streams raises everyone's TPOT to about 70 ms, since nothing but the KV cache limits the size of a batch.
+A key that resumes dozens of completions with `n: 16` and log probabilities at once gets 503 for all of them, because each pays for only some of its choices in time.
+A call whose arguments are written between tags is still parsed again at each token.
+
 A key that sends large requests far above its traffic limit gets almost none through, because a body is charged when it is read and
 the request can still be refused when it is sent on. It harms only itself.
