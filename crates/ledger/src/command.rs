@@ -4,18 +4,19 @@
 //! If a proposer hears no answer, its command may still be applied, either late or in addition to
 //! its retry. Every command is designed to be harmless when that happens.
 
+use std::collections::BTreeMap;
+
 use model::Fingerprint;
 use protocol::keys::{Grant, KeyChange, KeyRefusal};
 use protocol::maintenance::ModelChange;
 use protocol::operating::AdminError;
 use protocol::page::{PageChange, PageRefusal};
 use protocol::serving::{Opened, Refusal, StreamAction};
-use protocol::{Address, AnchorId, Append, LoadReport, PeerSupply, StreamId};
+use protocol::{Address, AnchorId, Append, JoinTokenId, LoadReport, PeerSupply, StreamId};
 use serde::{Deserialize, Serialize};
 
 use crate::StreamRequest;
 use crate::decision::Decisions;
-use crate::state::{TerminalClaim, TerminalCounts};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
@@ -127,3 +128,17 @@ pub(crate) enum Intent {
     /// This is its last heartbeat.
     Leave,
 }
+
+/// The places that one anchor wants for one token's peers, those that it holds included.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TerminalClaim {
+    /// The token.
+    pub token: JoinTokenId,
+    /// How many places.
+    pub wanted: u32,
+    /// The most that all anchors together may hold.
+    pub limit: u32,
+}
+
+/// The places that one anchor holds. A token with none is left out.
+pub type TerminalCounts = BTreeMap<JoinTokenId, u32>;

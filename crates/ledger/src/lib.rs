@@ -31,6 +31,7 @@ mod state;
 mod tests;
 mod unreplicated;
 
+pub use command::{TerminalClaim, TerminalCounts};
 pub use follower::{Committed, Follower, Updates};
 pub use handle::Ledger;
 #[cfg(feature = "simulation")]
@@ -39,7 +40,7 @@ pub use ownership_changes::{OwnershipChange, OwnershipChanges};
 pub use placement::Policy;
 pub use request::{StreamRequest, fallback_seed};
 pub use settings::Settings;
-pub use state::{Member, Placement, TerminalClaim, TerminalCounts};
+pub use state::{Member, Placement};
 pub use unreplicated::Unreplicated;
 
 /// The version of the commands, of the state, and of what each command does to the state. Replicas

@@ -23,6 +23,7 @@ use std::time::Duration;
 use protocol::serving::Refusal;
 use protocol::{AnchorId, PeerShare};
 
+use self::estimate::Gains;
 use self::failure_detector::FailureDetector;
 use self::loads::Loads;
 pub(crate) use self::migration::is_handing_over;
@@ -117,6 +118,7 @@ struct Plan<'a> {
     prefixes: &'a mut PrefixIndex,
     departures: &'a mut Departures,
     loads: Loads,
+    gains: Gains,
     storage: Storage<'a>,
     decisions: Vec<Decision>,
 }
@@ -220,6 +222,7 @@ impl Planner {
             state,
             prefixes: &mut self.prefixes,
             departures: &mut self.departures,
+            gains: Gains::fit(loads.available().map(|(_, anchor)| anchor)),
             loads,
             storage: Storage::of(state, &self.settings),
             decisions: Vec::new(),

@@ -33,7 +33,6 @@ pub(crate) use self::stream::{Alarm, Running};
 use self::stream::{Ended, Rejection};
 use self::target::Target;
 use self::terminals::TerminalTable;
-pub use self::terminals::{TerminalClaim, TerminalCounts};
 use crate::StreamRequest;
 use crate::command::{Command, Heartbeat, Intent, Join, Outcome};
 use crate::decision::Records;

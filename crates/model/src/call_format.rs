@@ -6,7 +6,6 @@ use serde_json::{Map, Value};
 
 use crate::PromptOptions;
 use crate::parameters::{Kind, Parameter};
-use crate::reply_format::begins_with;
 
 /// How a model spells calls: `open NAME middle ARGUMENTS (between NAME middle ARGUMENTS)* close`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -212,4 +211,9 @@ fn read_object(text: &str) -> Option<(String, &str)> {
     values.next()?.ok()?;
     let (object, rest) = text.split_at(values.byte_offset());
     Some((object.into(), rest))
+}
+
+/// Whether `text` begins with `marker`. `None` if `text` is too short to tell yet.
+pub(crate) fn begins_with(text: &str, marker: &str) -> Option<bool> {
+    (text.len() >= marker.len() || !marker.starts_with(text)).then(|| text.starts_with(marker))
 }

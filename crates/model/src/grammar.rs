@@ -3,8 +3,8 @@
 //! A small schema can make llguidance take minutes and gigabytes, at once or in the middle of a
 //! reply, so it runs only in the sandbox's worker processes.
 //!
-//! - [`source`] writes a request's schemas and tools as one grammar, with [`tagged_arguments`]
-//!   for a model that does not write a call's arguments as JSON.
+//! - [`source`] writes a request's schemas and tools as one grammar, with [`json_schema`] for each
+//!   schema, and [`tagged_arguments`] for a model that does not write a call's arguments as JSON.
 //! - [`trial`] compiles a new grammar and follows it for a while, so that most costly ones are
 //!   refused before a stream begins.
 //! - A reply then holds a [`Grammar`], and asks it what may follow its text, or its text and a draft.
@@ -17,6 +17,7 @@
 //! given. So a reply that fails for exceeding one has, up to that point, the same tokens on every
 //! anchor.
 
+mod json_schema;
 mod limits;
 mod placement;
 mod queues;
@@ -25,6 +26,7 @@ mod session;
 pub(crate) mod source;
 mod tagged_arguments;
 mod trial;
+mod trial_workers;
 mod workers;
 
 use std::sync::Arc;

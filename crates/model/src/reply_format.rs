@@ -4,7 +4,7 @@ use std::mem;
 
 use serde::{Deserialize, Serialize};
 
-use crate::call_format::{ObjectScan, ReadCall};
+use crate::call_format::{ObjectScan, ReadCall, begins_with};
 use crate::{CallFormat, ToolCall};
 
 /// Opens a thinking model's reasoning.
@@ -185,11 +185,6 @@ fn answer_section(format: &ReplyFormat) -> Section {
         (Some(_), true) => Section::MaybeCalls,
         (Some(_), false) => Section::ContentOrCalls,
     }
-}
-
-/// Whether `text` begins with `marker`. `None` if `text` is too short to tell yet.
-pub(crate) fn begins_with(text: &str, marker: &str) -> Option<bool> {
-    (text.len() >= marker.len() || !marker.starts_with(text)).then(|| text.starts_with(marker))
 }
 
 /// Moves to `settled` what comes before `marker`, or before what may turn out to be it. Says

@@ -13,6 +13,7 @@ use cpu_time::ProcessTime;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::exit::Exit;
 use crate::{Limits, Service, Usage, frame, memory};
 
 /// How often a running call is checked, and so how far it can overrun.
@@ -20,23 +21,6 @@ const CHECK_PERIOD: Duration = Duration::from_millis(10);
 
 /// The process's CPU time at which the running call is stopped. `None` between calls.
 static DEADLINE: Mutex<Option<Duration>> = Mutex::new(None);
-
-/// The exit codes by which a worker tells its parent what happened.
-#[derive(Clone, Copy)]
-pub(crate) enum Exit {
-    ParentGone = 0,
-    OutOfTime = 90,
-    OutOfMemory = 91,
-    Panicked = 92,
-    UnknownService = 93,
-    NoThread = 94,
-}
-
-impl Exit {
-    pub(crate) fn now(self) -> ! {
-        std::process::exit(self as i32)
-    }
-}
 
 pub(crate) fn serve<S: Service>() -> ! {
     #[cfg(unix)]

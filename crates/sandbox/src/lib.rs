@@ -13,6 +13,7 @@
 //! attacker controls.
 
 mod child;
+mod exit;
 mod frame;
 mod memory;
 mod worker;
@@ -107,7 +108,7 @@ pub fn init(services: &[Entry]) {
     if let Some(name) = std::env::var_os(SERVICE_VARIABLE) {
         match services.iter().find(|entry| name == entry.name) {
             Some(entry) => (entry.serve)(),
-            None => child::Exit::UnknownService.now(),
+            None => exit::Exit::UnknownService.now(),
         }
     }
     IS_ENABLED.store(true, Ordering::Relaxed);

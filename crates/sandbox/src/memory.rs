@@ -9,7 +9,7 @@ use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicIsize};
 
-use crate::child::Exit;
+use crate::exit::Exit;
 
 /// Roughly what the system's allocator adds to each block. Without it, many tiny blocks could take
 /// several times the limit.

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::child::Exit;
+use crate::exit::Exit;
 use crate::{Limits, SERVICE_VARIABLE, Service, Stopped, Usage, frame};
 
 /// One instance of a service. It starts at the first call, and again after a call that was stopped.

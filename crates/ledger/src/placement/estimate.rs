@@ -23,7 +23,7 @@ const ASSUMED_STREAMS: f64 = 8.0;
 ///
 /// The line is fitted to what all the anchors have measured. One anchor's own measurement would not
 /// do: it is noisy, and an anchor that is given no streams measures nothing.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub(super) struct Gains {
     /// The gain with no peers at all, which comes from the anchors' own draft models.
     own: f64,
@@ -77,8 +77,7 @@ impl Plan<'_> {
     /// The TPOT of an anchor's slowest streams, if it ran `holding` and had `prefill` tokens to prefill.
     pub(super) fn tpot(&self, anchor: &AnchorLoad, holding: Holding, prefill: f64) -> f64 {
         let supply = if holding.private_streams > 0 { 0.0 } else { peer_supply(anchor, holding) };
-        (self.loads.speeds.pass_cost + self.work(holding, prefill))
-            / self.loads.gains.speed_up(supply)
+        (self.loads.speeds.pass_cost + self.work(holding, prefill)) / self.gains.speed_up(supply)
     }
 
     /// The cost that these streams and this prefill add to each pass, with no drafts.

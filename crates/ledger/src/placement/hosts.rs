@@ -84,8 +84,8 @@ impl Plan<'_> {
             pass_cost: self.loads.speeds.pass_cost,
             work,
             private_work: work * self.work(all.private(), 0.0) / self.work(all, 0.0).max(1.0),
-            on_hosts: self.loads.gains.speed_up(0.0),
-            on_others: self.loads.gains.speed_up(supply),
+            on_hosts: self.gains.speed_up(0.0),
+            on_others: self.gains.speed_up(supply),
         }
     }
 }

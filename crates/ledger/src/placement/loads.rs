@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 
 use protocol::{AccountId, AnchorId, LoadReport, PeerSupply, Privacy};
 
-use super::estimate::Gains;
 use super::prefix_index::PrefixIndex;
 use crate::StreamRequest;
 use crate::decision::Destination;
@@ -27,7 +26,6 @@ pub(super) struct Loads {
     pub capacity: u64,
     /// The median of the speeds that the anchors have reported.
     pub speeds: Speeds,
-    pub gains: Gains,
     pub block_tokens: u64,
     /// The most private text that any peer of the cluster may see.
     clearance: Privacy,
@@ -104,19 +102,10 @@ impl Loads {
         };
         let anchors = state.anchors().iter().map(|it| (it.member.id, empty(it))).collect();
         let (accounts, capacity, speeds) = (BTreeMap::new(), capacity(state), Speeds::of(state));
-        let gains = Gains::default();
         let alive = state.anchors().iter().filter(|anchor| anchor.member.alive);
         let clearance = alive.map(|anchor| anchor.peers.clearance).max().unwrap_or_default();
-        let mut loads = Self {
-            anchors,
-            accounts,
-            capacity,
-            speeds,
-            gains,
-            block_tokens,
-            clearance,
-            largest: 0,
-        };
+        let mut loads =
+            Self { anchors, accounts, capacity, speeds, block_tokens, clearance, largest: 0 };
         for stream in state.running().values() {
             let holding = loads.holding(stream);
             loads.largest = loads.largest.max(holding.reserved);
@@ -134,7 +123,6 @@ impl Loads {
                 anchor.demands.entry(arrival.account).or_default().arrived += arrival.tokens;
             }
         }
-        loads.gains = Gains::fit(loads.available().map(|(_, anchor)| anchor));
         loads
     }
 

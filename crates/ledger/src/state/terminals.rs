@@ -6,19 +6,7 @@ use std::collections::BTreeMap;
 use protocol::{AnchorId, JoinTokenId};
 use serde::{Deserialize, Serialize};
 
-/// The places that one anchor wants for one token's peers, those that it holds included.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct TerminalClaim {
-    /// The token.
-    pub token: JoinTokenId,
-    /// How many places.
-    pub wanted: u32,
-    /// The most that all anchors together may hold.
-    pub limit: u32,
-}
-
-/// The places that one anchor holds. A token with none is left out.
-pub type TerminalCounts = BTreeMap<JoinTokenId, u32>;
+use crate::command::{TerminalClaim, TerminalCounts};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct TerminalTable(BTreeMap<AnchorId, TerminalCounts>);

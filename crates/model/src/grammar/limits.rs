@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use sandbox::Limits;
 
-use super::trial::TRIAL_MASKS;
-
+/// How many masks a trial computes.
+pub(super) const TRIAL_MASKS: u32 = 192;
 /// The worker processes that serve running replies.
 pub(super) const WORKERS: usize = 8;
 

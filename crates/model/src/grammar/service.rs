@@ -8,7 +8,7 @@ use llguidance::toktrie::{TokEnv, TokRxInfo, TokTrie, TokenId, TokenizerEnv};
 use llguidance::{Matcher, ParserFactory};
 use serde::{Deserialize, Serialize};
 
-use super::trial::TRIAL_MASKS;
+use super::limits::TRIAL_MASKS;
 use crate::{Token, Vocabulary, noise};
 
 /// The most forced tokens that are computed at once. No pass or draft could use more.

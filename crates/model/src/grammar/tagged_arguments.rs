@@ -1,6 +1,6 @@
 //! The grammar of a call's arguments, for a model that writes each between tags and not as JSON.
 
-use super::source::{literal, schema_rule};
+use super::json_schema::{literal, schema_rule};
 use crate::parameters::{Kind, Parameter};
 use crate::{ParameterTags, Tool};
 

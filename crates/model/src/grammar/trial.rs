@@ -1,19 +1,15 @@
 //! Trying a new grammar in the sandbox, so that a request that cannot be served is refused at once.
 
-use std::collections::BTreeMap;
 use std::fmt::Display;
-use std::sync::{Arc, Mutex, MutexGuard};
 
-use sandbox::{Pool, Stopped};
+use sandbox::Stopped;
 
-use super::limits::{GrammarLimits, SETUP};
-use super::service::{self, GrammarService, Response, Spellings, Unsupported};
+use super::service::{self, Response, Unsupported};
 use super::source::{self, Schema};
+use super::trial_workers::{Trials, Verdict};
 use super::workers::GrammarWorkers;
 use crate::{Chat, Request, Unservable, Vocabulary};
 
-/// How many masks a trial computes.
-pub(super) const TRIAL_MASKS: u32 = 192;
 /// How many grammars' trial results are cached. Applications send the same few schemas again and
 /// again.
 const REMEMBERED_GRAMMARS: usize = 4096;
@@ -44,27 +40,6 @@ impl From<TrialError> for Unservable {
         let (TrialError::Refused(it) | TrialError::OutOfTime(it) | TrialError::Unavailable(it)) =
             error;
         it
-    }
-}
-
-/// What a worker answered, or why it was stopped.
-type Verdict = Result<Option<Unsupported>, Stopped>;
-
-/// Trials have workers of their own, so that stopping one disturbs no running reply.
-pub(super) struct Trials {
-    workers: Pool<GrammarService>,
-    limits: GrammarLimits,
-    /// The results of earlier trials, by the digest of the grammar.
-    verdicts: Mutex<BTreeMap<[u8; 32], Verdict>>,
-}
-
-impl Trials {
-    pub(super) fn new(spellings: Arc<Spellings>, limits: GrammarLimits) -> Self {
-        Self { workers: Pool::new(spellings, SETUP), limits, verdicts: Mutex::default() }
-    }
-
-    fn verdicts(&self) -> MutexGuard<'_, BTreeMap<[u8; 32], Verdict>> {
-        self.verdicts.lock().expect("no holder panics")
     }
 }
 

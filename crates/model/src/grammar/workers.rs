@@ -12,7 +12,7 @@ use super::limits::{GrammarLimits, SETUP, WORKERS};
 use super::queues::Queues;
 use super::service::{GrammarService, Next, Spellings};
 use super::session::{Session, SessionId};
-use super::trial::Trials;
+use super::trial_workers::Trials;
 use crate::{Token, Vocabulary};
 
 /// The pause before a worker that could not be started is tried again.
