@@ -42,7 +42,7 @@ traffic, and the log is compacted by size.
 ## Telling a deadly stream from bad luck
 Ending a stream after N crashes of its owners also ends ordinary streams when anchors crash in quick succession, and ends those that
 moved with the deadly one. A note written by the dying anchor would miss the case in which the kernel kills it for its
-memory. So the leader runs an experiment (`placement/suspects.rs`), and pays for it with six crashes.
+memory. So the leader runs an experiment (`placement/crashing_streams.rs`), and pays for it with six crashes.
 
 With anchors patched to abort on one seed, and restarted after 0.3 s, that request got its error 5.6 s after the first crash. The 200
 streams beside it all finished. With 40 random kills in 24 s and no deadly request, all 200 finished too.

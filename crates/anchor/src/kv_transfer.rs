@@ -3,9 +3,9 @@
 //! An anchor dials each one that it has something for, and keeps that link. Everything that happens
 //! on a link comes to the pass loop as an [`Event`], since the loop owns the KV cache.
 
-mod host_file;
 mod links;
 mod metrics;
+mod shared_memory;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,10 +22,10 @@ use speculation::{KvCache, Mirror, Offload, Offloaded};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
-pub(crate) use self::host_file::HostFile;
 pub(crate) use self::links::Receiving;
 use self::links::{Outbox, Pacer};
 use self::metrics::TransferMetrics;
+pub(crate) use self::shared_memory::HostFile;
 use crate::now;
 
 /// The longest that one message may occupy a link. An urgent fetch waits no longer than this behind

@@ -1,12 +1,12 @@
 //! OpenAI's APIs on the wire: requests, replies, server-sent events and errors.
 
 pub(crate) mod chat;
-mod cost;
 mod draft_metrics;
 pub(crate) mod error;
 pub(crate) mod headers;
 pub(crate) mod json;
 pub(crate) mod logprobs;
+mod memory_estimate;
 mod message;
 pub(crate) mod models;
 mod open;

@@ -4,18 +4,18 @@
 //! any of it can change between releases without a new [`VERSION`](crate::VERSION).
 
 mod admission;
-mod estimate;
+mod crashing_streams;
 pub(crate) mod expiry;
 pub(crate) mod failure_detector;
-mod fallback;
-mod hosts;
 mod loads;
 mod migration;
 mod model_change;
+mod policy_panics;
 mod prefix_index;
+mod private_streams;
 mod standbys;
-mod storage;
-mod suspects;
+mod storage_quota;
+mod tpot_estimate;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -23,14 +23,14 @@ use std::time::Duration;
 use protocol::serving::Refusal;
 use protocol::{AnchorId, PeerShare};
 
-use self::estimate::Gains;
 use self::failure_detector::FailureDetector;
 use self::loads::Loads;
 pub(crate) use self::migration::is_handing_over;
 use self::migration::{Departures, Drains};
 use self::model_change::ModelChangeTimer;
 use self::prefix_index::PrefixIndex;
-use self::storage::Storage;
+use self::storage_quota::Storage;
+use self::tpot_estimate::Gains;
 use crate::decision::{Decision, Decisions};
 use crate::state::State;
 use crate::{Settings, StreamRequest};
@@ -150,7 +150,7 @@ impl Planner {
         // eviction, so the anchor's streams are moved only once it has been applied.
         if decisions.is_empty() {
             let planned = self.run_policy(state, |planner| planner.place(state, upkeep));
-            decisions = planned.unwrap_or_else(|| fallback::decisions(state));
+            decisions = planned.unwrap_or_else(|| policy_panics::decisions(state));
         }
         if upkeep {
             self.last_upkeep = now;
@@ -171,7 +171,7 @@ impl Planner {
             let plan = planner.begin(state);
             plan.consider(request).and_then(|_| plan.storage.check(request)).map(drop)
         };
-        self.run_policy(state, check).unwrap_or(Err(fallback::REFUSAL))
+        self.run_policy(state, check).unwrap_or(Err(policy_panics::REFUSAL))
     }
 
     pub(crate) fn usage(&mut self, state: &State) -> Usage {
@@ -187,7 +187,7 @@ impl Planner {
     /// planner's hints from the state.
     fn run_policy<T>(&mut self, state: &State, policy: impl FnOnce(&mut Self) -> T) -> Option<T> {
         self.detector.observe(state);
-        let result = fallback::catch_panic(|| policy(self));
+        let result = policy_panics::catch_panic(|| policy(self));
         if result.is_none() {
             let detector = std::mem::take(&mut self.detector);
             *self = Self { detector, ..Self::new(&self.settings) };

@@ -2,6 +2,7 @@
 
 mod admission;
 mod appends;
+mod crashing_streams;
 mod decisions;
 mod drafts;
 mod draining;
@@ -14,7 +15,6 @@ mod recorded_log;
 mod records;
 mod routing;
 mod storage;
-mod suspects;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

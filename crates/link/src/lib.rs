@@ -5,24 +5,24 @@
 //! second that the other has gone.
 
 mod frames;
-mod generation;
 mod handshake;
 mod links;
 mod network;
-mod pending;
+mod pending_connections;
 mod purpose;
 mod rate_limiter;
+mod revocation;
 #[cfg(feature = "simulation")]
 mod simulation;
 mod tls;
 
 pub use frames::{Link, MAX_MESSAGE_BYTES, Receiver, Sender};
-pub use generation::Generation;
 pub use links::{Incoming, Links};
 pub use network::{Io, Listener, Network, Tcp};
-pub use pending::{PendingConnection, PendingConnections, origin};
+pub use pending_connections::{PendingConnection, PendingConnections, origin};
 pub use purpose::Purpose;
 pub use rate_limiter::RateLimiter;
+pub use revocation::Generation;
 #[cfg(feature = "simulation")]
 pub use simulation::Simulated;
 pub use tls::{

@@ -18,7 +18,7 @@ use rustls::{ClientConfig, CommonState, ConfigBuilder, RootCertStore, ServerConf
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::generation::Floor;
+use crate::revocation::Floor;
 use crate::{Generation, Io, Listener, Network};
 
 /// The name in every anchor's certificate, whatever its address. No gateway's has it.

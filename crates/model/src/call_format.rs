@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
 use crate::PromptOptions;
-use crate::parameters::{Kind, Parameter};
+use crate::tool_parameters::{Kind, Parameter};
 
 /// How a model spells calls: `open NAME middle ARGUMENTS (between NAME middle ARGUMENTS)* close`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

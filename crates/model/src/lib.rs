@@ -4,44 +4,44 @@
 //! [`PromptDate::today`] read the time.
 
 mod batch_draft;
+mod calibration;
 mod call_format;
 mod chat;
 mod clock;
 mod draft;
 mod grammar;
+mod logit_processors;
 mod logprobs;
 mod message;
 pub mod noise;
 mod oracle;
-mod parameters;
 mod pass;
-mod processors;
-mod reply;
 mod reply_format;
 mod sampler;
-mod timing;
+mod stop_strings;
 mod tokenizer;
+mod tool_parameters;
 mod tools;
 
 pub use batch_draft::{
     BatchDraftModel, DraftSegment, DraftWork, Gap, SequenceId, time_draft_passes,
 };
+pub use calibration::time_passes;
 pub use call_format::{CallFormat, CallId, ParameterTags, TextParameter};
 pub use chat::{Chat, DEFAULT_MAX_TOKENS, Finish, Request, Unservable};
 pub use clock::{Clock, SimulatedClock};
 pub use draft::{DraftModel, DraftToken};
 pub use grammar::{Grammar, GrammarService, GrammarWorkers, Tenant, Trial, TrialError};
+pub use logit_processors::{LogitProcessors, Sampler};
 pub use logprobs::{Logprobs, MAX_TOP_LOGPROBS};
 pub use message::{Message, Role, ToolCall};
 pub use oracle::{Reply, fingerprint, generate};
 pub use pass::{BlockId, DraftNode, Logits, Model, NotABlock, Segment, block_table};
-pub use processors::{LogitProcessors, Sampler};
-pub use reply::{Ending, ReplyText};
 pub use reply_format::{
     REPLY_MARKERS, Reasoning, ReplyFormat, ReplyParser, ReplyParts, THINK_CLOSE, THINK_OPEN,
 };
 pub use sampler::{Sampling, best_first, keep_best};
-pub use timing::time_passes;
+pub use stop_strings::{Ending, ReplyText};
 pub use tokenizer::{Fingerprint, PromptDate, PromptOptions, Token, Tokenizer, Vocabulary};
 pub use tools::{Tool, ToolChoice, Tools, tools_as_text};
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use jiff::ZonedDateTime;
 use tokio::time::sleep;
 
-use crate::{Hours, input};
+use crate::{Hours, user_activity};
 
 /// How often the reasons to pause are checked. Polling works the same on every system, and copes
 /// with a clock that is reset or a machine that has slept.
@@ -50,7 +50,7 @@ impl Availability {
             }
         }
         if let Some((folder, idle_after)) = &self.activity {
-            match input::was_recent(folder, *idle_after) {
+            match user_activity::was_recent(folder, *idle_after) {
                 Ok(false) => {}
                 Ok(true) => return Some("someone is using this machine".into()),
                 // On Linux the folder is deleted when the watcher stops.

@@ -10,12 +10,12 @@ mod connection;
 mod dialer;
 mod download;
 mod hours;
-mod input;
+mod main_loop;
 mod program;
 mod proxy;
+mod user_activity;
 #[cfg(windows)]
 mod windows;
-mod work;
 
 pub use availability::Availability;
 #[cfg(unix)]
@@ -24,8 +24,8 @@ pub use connection::{Connection, Disconnect};
 pub use dialer::{Dialer, Refused};
 pub use download::{DownloadError, Downloader};
 pub use hours::Hours;
+pub use main_loop::run;
 pub use program::{JoinFlags, main};
 pub use proxy::{Proxy, UnusableProxy};
 #[cfg(windows)]
 pub use windows::lower_priority;
-pub use work::run;

@@ -18,8 +18,8 @@ use tokio::runtime;
 use tokio::time::sleep;
 
 pub use self::join_flags::JoinFlags;
-use crate::work::{Metrics, work};
-use crate::{Availability, Dialer, DownloadError, Downloader, Hours, Proxy, input};
+use crate::main_loop::{Metrics, work};
+use crate::{Availability, Dialer, DownloadError, Downloader, Hours, Proxy, user_activity};
 
 /// Draft tokens for a draftmesh cluster while this machine is free.
 #[derive(clap::Parser)]
@@ -89,7 +89,9 @@ enum Command {
 pub fn main() -> ExitCode {
     cli::main(cli::PEER_SERVICES, |flags: Flags| match &flags.command {
         #[cfg(unix)]
-        Some(Command::WatchInput { activity, devices }) => watch(activity, input::devices(devices)),
+        Some(Command::WatchInput { activity, devices }) => {
+            watch(activity, user_activity::devices(devices))
+        }
         #[cfg(windows)]
         Some(Command::WatchInput { activity }) => watch(activity, crate::windows::session_input()),
         #[cfg(windows)]
@@ -101,7 +103,7 @@ pub fn main() -> ExitCode {
 }
 
 fn watch(activity: &Path, has_new_input: impl FnMut() -> bool) -> Result<()> {
-    let Err(error) = input::record(activity, has_new_input);
+    let Err(error) = user_activity::record(activity, has_new_input);
     Err(error).with_context(|| format!("cannot write in {}", activity.display()))
 }
 

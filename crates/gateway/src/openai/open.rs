@@ -5,7 +5,7 @@ use protocol::serving::{OpenStream, Refusal};
 use protocol::{Position, StreamId};
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::cost::ReplySize;
+use super::memory_estimate::ReplySize;
 use super::request::{ChatRequest, FieldNames};
 use crate::ApiError;
 use crate::auth::Caller;

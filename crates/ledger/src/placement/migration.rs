@@ -13,8 +13,8 @@ use protocol::serving::End;
 use protocol::{AnchorId, StreamId};
 
 use super::Plan;
+use super::crashing_streams::is_deadly;
 use super::loads::resuming_tokens;
-use super::suspects::is_deadly;
 use crate::Placement;
 use crate::decision::Decision;
 use crate::state::{Running, State};

@@ -1,7 +1,7 @@
 //! The grammar of a call's arguments, for a model that writes each between tags and not as JSON.
 
 use super::json_schema::{literal, schema_rule};
-use crate::parameters::{Kind, Parameter};
+use crate::tool_parameters::{Kind, Parameter};
 use crate::{ParameterTags, Tool};
 
 /// The body of a rule for the arguments of `tool`. The rules that it refers to are added to `rules`.

@@ -7,8 +7,8 @@ use protocol::{Position, StreamId};
 
 use crate::ApiError;
 use crate::auth::Caller;
-use crate::openai::cost::pay_for;
 use crate::openai::headers::LAST_EVENT_ID;
+use crate::openai::memory_estimate::pay_for;
 use crate::openai::open::{open, opening};
 use crate::openai::request::ChatRequest;
 use crate::state::Gateway;

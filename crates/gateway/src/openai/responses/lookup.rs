@@ -18,8 +18,8 @@ use crate::ApiError;
 use crate::auth::Caller;
 use crate::limits::memory;
 use crate::limits::quotas::Permit;
-use crate::openai::cost::{self, ReplySize};
 use crate::openai::headers::stream_headers;
+use crate::openai::memory_estimate::{self, ReplySize};
 use crate::openai::sse::EventSource;
 use crate::state::Gateway;
 use crate::upstream::{Reply, StreamError};
@@ -80,8 +80,9 @@ impl StoredResponse {
     async fn head(&self, action: StreamAction) -> Result<Option<ResponseHead>, ApiError> {
         let Some(opened) = self.fetch(action).await? else { return Ok(None) };
         let Ok(label) = protocol::decode::<StoredSettings>(&opened.label) else { return Ok(None) };
-        self.permit
-            .reserve_memory(memory::for_json(&opened.label) + cost::overhead(&label.input))?;
+        self.permit.reserve_memory(
+            memory::for_json(&opened.label) + memory_estimate::overhead(&label.input),
+        )?;
         let model = self.gateway.model(None).await?;
         Ok(Some(ResponseHead { name: self.name, model, label, opened }))
     }

@@ -11,8 +11,8 @@ use utoipa::ToSchema;
 
 use super::stored::StoredSettings;
 use crate::ApiError;
-use crate::openai::cost::ReplySize;
 use crate::openai::json::{self, TextOr, missing, must_be, within};
+use crate::openai::memory_estimate::ReplySize;
 use crate::openai::message::{InputRole, TextPart};
 use crate::openai::request::{ChatRequest, CommonParams, FieldNames, ReasoningEffort, refuse};
 use crate::openai::spec::all_of;

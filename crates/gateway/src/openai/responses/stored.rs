@@ -4,7 +4,7 @@ use model::Message;
 use protocol::Privacy;
 use serde::{Deserialize, Serialize};
 
-use crate::openai::cost::ReplySize;
+use crate::openai::memory_estimate::ReplySize;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct StoredSettings {

@@ -3,14 +3,14 @@
 //! An anchor with a private stream must keep its passes short, so it can run fewer streams. That
 //! cost is about the same for one private stream as for fifty, so it pays to gather them on a few
 //! anchors, the *hosts*. Placing streams one at a time would never gather them, since moving any
-//! single private stream does not free its anchor of that cost. So the [estimate](super::estimate)
+//! single private stream does not free its anchor of that cost. So the [estimate](super::tpot_estimate)
 //! is also applied to the whole cluster, once for each possible number of hosts.
 
 use protocol::{AnchorId, PeerShare};
 
 use super::Plan;
-use super::estimate::peer_supply;
 use super::loads::Holding;
+use super::tpot_estimate::peer_supply;
 
 /// The whole cluster's load, as if it could be divided freely.
 #[derive(Clone, Copy)]

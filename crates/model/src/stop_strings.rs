@@ -1,4 +1,5 @@
-//! Where a reply ends, and what it says.
+//! Where a reply ends: at a stop string, the end token or `max_tokens`. Text that may be the start of
+//! a stop string is held back until that is known.
 
 use std::mem;
 use std::sync::Arc;
