@@ -41,6 +41,7 @@ since changed; [a table below](#old-words) translates them.
 ## Surviving failures
 - [ledger.md](ledger.md): why Raft runs inside the anchors, and the first design of leases and admission.
 - [placement.md](placement.md): why the leader decides and logs; standbys, noticing a death, and fairness between callers.
+- [placing-by-tpot.md](placing-by-tpot.md): one estimate for where streams and good peers go; private chats, restarted anchors and a first terminal.
 - [metering.md](metering.md): charging bytes to accounts, bounding the backlog, and telling a deadly stream from bad luck.
 - [replication.md](replication.md): keeping slow disks and elections from delaying tokens.
 - [rejoining.md](rejoining.md): how a replica whose disk may be empty or old can safely vote again.
