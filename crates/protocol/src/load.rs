@@ -59,19 +59,12 @@ impl SpeedUp {
 pub struct PeerSupply {
     /// How many peers are connected, useful or not.
     pub connected: u32,
-    /// The tokens that they could add to a pass, if each had a stream to itself.
+    /// About how many tokens they could add to a pass, if each had a stream to itself.
     pub drafting_power: f32,
     /// The most private text that any of them may see.
     pub clearance: Privacy,
     /// The key with which other anchors sign the tickets of the peers that they send here.
     pub ticket_key: Option<TicketKey>,
-}
-
-impl PeerSupply {
-    /// The most tokens that peers are assumed to add to each of a stream's passes. In measurements,
-    /// no number of real peers added much more. It also caps what one peer can count for, however
-    /// good it makes itself look.
-    pub const GREATEST_GAIN: f32 = 2.0;
 }
 
 /// An available anchor's peers, and whether it should get a share of the cluster's good ones.

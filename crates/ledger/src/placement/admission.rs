@@ -52,7 +52,9 @@ impl Plan<'_> {
             let fits = anchor.has_room(room) && free >= room + needed_free;
             let prefill = request.prompt_tokens() - self.prefixes.cached_tokens(id, &prompt);
             let all_prefill = anchor.recent_prefill() + prefill as f64;
-            let cost = self.tpot(anchor, anchor.holding.with(stream), all_prefill);
+            // A host's other streams will make way for a private one, so they are not counted.
+            let others = if hosts.is_some() { anchor.holding.private() } else { anchor.holding };
+            let cost = self.tpot(anchor, others.with(stream), all_prefill);
             let is_avoided = hosts.as_ref().is_some_and(|hosts| !hosts.contains(&id));
             (fits && self.starts_in_time(anchor, request.account))
                 .then_some((is_avoided, cost, id, prefill))

@@ -7,8 +7,6 @@
 //!
 //! Times are in units of what one new token adds to a pass.
 
-use protocol::PeerSupply;
-
 use super::Plan;
 use super::loads::{AnchorLoad, Holding};
 
@@ -18,6 +16,8 @@ const UNLUCKY_SHARE: f64 = 0.7;
 /// An anchor with no peers is assumed to gain nothing from drafts. That assumption counts as much as
 /// a measurement of this many streams, so it is soon outweighed if such an anchor drafts for itself.
 const ASSUMED_STREAMS: f64 = 8.0;
+/// No number of peers was measured to add much more than this to a stream's speed-up.
+const GREATEST_GAIN: f64 = 2.0;
 
 /// A model of how much drafts add to a stream's speed-up: a linear function of [`peer_supply`].
 ///
@@ -41,8 +41,10 @@ impl Gains {
         let (mut streams, mut supply, mut gain, mut squares, mut products) =
             (0.0, 0.0, 0.0, 0.0, 0.0);
         for anchor in anchors {
-            let (measured, supplied) =
-                (anchor.report.speed_up, peer_supply(anchor, anchor.holding));
+            let (measured, holding) = (anchor.report.speed_up, anchor.holding);
+            // The measurement is of all its streams, and the private ones had no peers.
+            let private = f64::from(holding.private_streams) / f64::from(holding.streams.max(1));
+            let supplied = (1.0 - private) * peer_supply(anchor, holding);
             let (weight, gained) =
                 (f64::from(measured.taken), f64::from(measured.without_drafts - measured.taken));
             streams += weight;
@@ -70,7 +72,7 @@ impl Gains {
 pub(super) fn peer_supply(anchor: &AnchorLoad, holding: Holding) -> f64 {
     let power = f64::from(anchor.peers.drafting_power);
     let streams = f64::from((holding.streams - holding.private_streams).max(1));
-    f64::from(PeerSupply::GREATEST_GAIN) * power / (power + streams)
+    GREATEST_GAIN * power / (power + streams)
 }
 
 impl Plan<'_> {

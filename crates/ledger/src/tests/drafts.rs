@@ -35,6 +35,13 @@ impl Cluster {
         counts
     }
 
+    fn let_streams_migrate(&mut self) {
+        for _ in 0..40 {
+            self.advance(true);
+            self.run(TICK, &[0, 1, 2]);
+        }
+    }
+
     fn wants_peers(&mut self) -> Vec<bool> {
         self.planner.peer_shares(&self.state).iter().map(|share| share.wants_peers).collect()
     }
@@ -48,11 +55,16 @@ fn well_supplied(anchors: u32) -> Cluster {
     cluster
 }
 
-/// A cluster at peak load, run until every stream that it began with has been replaced.
+/// A cluster at peak load, run until every stream that it began with has been replaced, and peers
+/// have gone where they are wanted.
 fn peak_with_private(anchors: u32, one_in: u128) -> Cluster {
     let (mut cluster, streams) = (well_supplied(anchors), 133 * u128::from(anchors));
     cluster.open_mixed(0..streams, one_in);
     for first in (0..streams).step_by(streams as usize / 7) {
+        for (anchor, wants_peers) in (0..).zip(cluster.wants_peers()) {
+            let (power, speed_up) = if wants_peers { (MANY_PEERS, 1.45) } else { (0.0, 1.0) };
+            cluster.report(anchor, power, (133.0, speed_up));
+        }
         cluster.advance(false);
         cluster.run(SECOND, &cluster.alive());
         (first..first + streams / 7).for_each(|stream| cluster.finish(stream));
@@ -100,9 +112,10 @@ fn an_anchor_with_no_peers_runs_fewer_streams_at_the_peak_and_none_when_it_is_qu
 #[test]
 fn an_anchor_with_no_peers_runs_nearly_its_share_once_it_is_seen_to_draft_for_itself() {
     let mut cluster = well_supplied(3);
-    cluster.report(2, 0.0, (120.0, 1.35));
+    (0..2).for_each(|anchor| cluster.report(anchor, MANY_PEERS, (133.0, 2.3)));
+    cluster.report(2, 0.0, (120.0, 2.0));
     cluster.open_many(0, 0..400);
-    assert!((115..133).contains(&cluster.loads()[2]), "{:?}", cluster.loads());
+    assert!((122..133).contains(&cluster.loads()[2]), "{:?}", cluster.loads());
 }
 
 #[test]
@@ -132,10 +145,55 @@ fn one_lucky_stream_does_not_draw_all_the_others_to_its_anchor() {
 }
 
 #[test]
+fn a_newcomer_is_not_credited_with_the_luck_of_its_anchors_own_drafts() {
+    let mut cluster = Cluster::measured();
+    for (anchor, power, speed_up) in [(0, 0.1, 1.5), (1, 0.0, 1.3), (2, 0.0, 1.3)] {
+        cluster.report(anchor, power, (133.0, speed_up));
+    }
+    cluster.open_many(0, 0..300);
+    assert!(spread(&cluster.loads()) <= 2, "{:?}", cluster.loads());
+}
+
+#[test]
+fn an_anchor_with_no_peers_is_never_expected_to_be_slower_than_with_no_drafts() {
+    let mut cluster = Cluster::measured();
+    // The line through these two would give the third anchor a speed-up near 0.
+    cluster.report(0, MANY_PEERS, (2000.0, 2.0));
+    cluster.report(1, 3.0, (2000.0, 0.9));
+    cluster.open_many(0, 0..150);
+    assert!(cluster.loads()[2] > 20, "{:?}", cluster.loads());
+}
+
+#[test]
+fn peers_are_not_blamed_for_the_speed_of_streams_that_they_may_not_see() {
+    let mut cluster = well_supplied(3);
+    cluster.open_mixed(0..1, 1);
+    let host = cluster.owner(0);
+    cluster.report(host, MANY_PEERS, (133.0, 1.0));
+    cluster.open_many(0, 1..400);
+    assert!(cluster.loads()[host as usize] < 120, "{:?}", cluster.loads());
+}
+
+#[test]
+fn a_request_avoids_an_anchor_that_has_just_been_given_a_long_prompt() {
+    let mut cluster = Cluster::measured();
+    let busy = cluster.submit(request_with(&opening(999), vec![Token(0); 4000])).unwrap().owner;
+    cluster.open_many(0, 0..16);
+    assert_eq!(cluster.loads()[busy.0 as usize], 1);
+}
+
+#[test]
 fn private_streams_gather_on_as_few_anchors_as_can_run_them_as_fast_as_the_rest() {
-    for (anchors, one_in, hosts) in
-        [(3, 300, 1), (3, 50, 1), (3, 10, 1), (3, 2, 2), (3, 1, 3), (12, 50, 1), (12, 8, 2)]
-    {
+    for (anchors, one_in, hosts) in [
+        (3, 300, 1),
+        (3, 50, 1),
+        (3, 10, 1),
+        (3, 2, 2),
+        (3, 1, 3),
+        (12, 50, 1),
+        (12, 8, 3),
+        (12, 3, 6),
+    ] {
         let loads = peak_with_private(anchors, one_in).private_loads();
         let used = loads.iter().filter(|&&streams| streams > loads[0] / 2).count();
         assert_eq!((used, loads.get(used).unwrap_or(&0)), (hosts, &0), "1 in {one_in}: {loads:?}");
@@ -146,7 +204,7 @@ fn private_streams_gather_on_as_few_anchors_as_can_run_them_as_fast_as_the_rest(
 fn the_anchor_with_the_private_streams_runs_fewer_streams_and_gives_up_its_peers() {
     let mut cluster = peak_with_private(3, 10);
     let loads = cluster.loads();
-    assert!((95..115).contains(&loads[0]) && loads[1].abs_diff(loads[2]) < 5, "{loads:?}");
+    assert!((85..100).contains(&loads[0]) && loads[1].abs_diff(loads[2]) < 5, "{loads:?}");
     assert_eq!(cluster.wants_peers(), [false, true, true]);
     assert_eq!(peak_with_private(3, 1).wants_peers(), [true; 3], "no anchor is a better place");
 }
@@ -157,8 +215,24 @@ fn a_few_private_streams_at_a_quiet_hour_share_the_anchor_that_has_fewest_peers(
     for (anchor, peers) in [(0, 12.0), (1, 11.0), (2, 12.0)] {
         cluster.report(anchor, peers * ONE_PEER, (4.0, 2.3));
     }
-    cluster.open_mixed(0..12, 4);
-    assert_eq!((cluster.loads()[1], cluster.private_loads()), (3, vec![3, 0, 0]));
+    cluster.open_many(0, 100..110);
+    for stream in 0..3 {
+        cluster.advance(false);
+        cluster.run(5 * SECOND, &[0, 1, 2]);
+        cluster.open_mixed(stream..stream + 1, 1);
+        assert_eq!(cluster.owner(stream), 1);
+    }
+}
+
+#[test]
+fn many_private_streams_at_a_quiet_hour_leave_one_anchor_to_the_others() {
+    let mut cluster = well_supplied(3);
+    cluster.open_mixed(0..12, 1);
+    assert_eq!(cluster.private_loads(), [4, 4, 4], "there are no others yet");
+    let mut cluster = well_supplied(3);
+    cluster.open_many(0, 100..106);
+    cluster.open_mixed(0..12, 1);
+    assert_eq!(cluster.private_loads()[2], 0);
 }
 
 #[test]
@@ -213,9 +287,27 @@ fn running_streams_leave_an_anchor_that_has_lost_its_peers_but_a_private_one_sta
     cluster.open_many(0, 1..13);
     cluster.report(0, 0.0, (0.0, 0.0));
     cluster.open_mixed(0..1, 1);
-    for _ in 0..10 {
-        cluster.advance(true);
-        cluster.run(TICK, &[0, 1, 2]);
-    }
+    cluster.let_streams_migrate();
     assert_eq!((cluster.loads()[0], cluster.running(0).epoch), (1, Epoch(0)));
+}
+
+#[test]
+fn no_stream_migrates_for_a_small_gain() {
+    let mut cluster = well_supplied(3);
+    cluster.open_many(0, 0..400);
+    let some: Vec<_> = cluster.state.streams_of(AnchorId(2)).take(20).map(|(id, _)| id.0).collect();
+    some.into_iter().for_each(|stream| cluster.finish(stream));
+    let before = cluster.loads();
+    cluster.let_streams_migrate();
+    assert_eq!(cluster.loads(), before);
+}
+
+#[test]
+fn an_anchor_that_comes_back_takes_as_many_streams_as_it_has_room_for_and_no_private_one() {
+    let mut cluster = peak_with_private(3, 10);
+    cluster.advance(true);
+    cluster.crash(2);
+    cluster.apply(Command::Join(Join { cache_tokens: 21_000, ..join(2) }));
+    cluster.let_streams_migrate();
+    assert_eq!((cluster.loads()[2], &cluster.private_loads()[1..]), (30, &[0, 0][..]));
 }

@@ -9,7 +9,7 @@
 use std::collections::BTreeSet;
 
 use protocol::drafting::{Ticket, TicketKey};
-use protocol::{AnchorId, PeerShare, PeerSupply};
+use protocol::{AnchorId, PeerShare};
 
 use super::id::PeerId;
 use super::peer::{Peer, Stage};
@@ -20,7 +20,6 @@ use crate::constants::balancing::{DEAD_BAND, PACE};
 
 /// A peer's rank is its drafting power in hundredths.
 const RANKS_A_TOKEN: f32 = 100.0;
-pub(super) const HIGHEST_COUNTED_RANK: u32 = (PeerSupply::GREATEST_GAIN * RANKS_A_TOKEN) as u32;
 
 /// The tokens that a pool's proven peers could add to a pass.
 ///
@@ -38,7 +37,7 @@ pub(super) fn drafting_power(pool: &Pool) -> f32 {
 /// A peer's drafting power, if it is proven, under no suspicion, and good enough to be of use.
 pub(super) fn power_to_give(peer: &Peer) -> Option<f32> {
     let (Stage::Idle(rank) | Stage::Drafting(_, rank)) = peer.stage else { return None };
-    let power = rank.min(HIGHEST_COUNTED_RANK) as f32 / RANKS_A_TOKEN;
+    let power = rank as f32 / RANKS_A_TOKEN;
     (power >= MIN_YIELD && peer.reputation.soundness() > 0.5).then_some(power)
 }
 

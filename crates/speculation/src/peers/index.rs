@@ -6,7 +6,6 @@ use std::time::Instant;
 
 use protocol::Privacy;
 
-use super::balancing::HIGHEST_COUNTED_RANK;
 use super::id::PeerId;
 use super::peer::{Peer, Stage};
 use super::prefixes::{PrefixIndex, Prefixes};
@@ -45,7 +44,7 @@ pub(super) struct PeerIndex {
     pub(super) on_trial: usize,
     /// How many peers have a trusted join token.
     pub(super) trusted: usize,
-    /// The ranks of all proven peers, each limited to [`HIGHEST_COUNTED_RANK`], added up.
+    /// The ranks of all proven peers, added up.
     pub(super) total_rank: u64,
 }
 
@@ -82,9 +81,7 @@ impl PeerIndex {
             Stage::Probing | Stage::Drafting(..) => {}
         }
         if let Stage::Idle(rank) | Stage::Drafting(_, rank) = peer.stage {
-            self.total_rank = self
-                .total_rank
-                .strict_add_signed(change as i64 * i64::from(rank.min(HIGHEST_COUNTED_RANK)));
+            self.total_rank = self.total_rank.strict_add_signed(change as i64 * i64::from(rank));
         }
         let count = match peer.stage {
             Stage::InReserve(_) | Stage::AwaitingTrial(_) | Stage::Idle(_) => &mut self.counts.idle,

@@ -67,7 +67,8 @@ impl Pool {
         peer.predict(window, conditions).times(trust)
     }
 
-    /// A peer's worth in hundredths of a token a pass, reduced for the time that it takes to start.
+    /// The share of a stream's time that a peer would save, reduced for the time that it takes to start.
+    /// It is scaled so that an ordinary peer's is near the hundredths of a token that it adds to a pass.
     pub(super) fn rank(&self, id: PeerId) -> u32 {
         let start = self.peer(id).speed.latency(Window::NARROWEST.tokens(usize::MAX));
         let running = RANKING_REPLY.div_duration_f32(RANKING_REPLY + start);
