@@ -16,12 +16,32 @@ independent check found three consequences:
 ## What was chosen
 One estimate, of the TPOT of each anchor's slowest streams, now decides all three. It landed in `9977ad0`.
 
-RESULTS
+These are medians of three runs, with the pass scheduler as it was before the anchor had its own drafter.
+
+| | before | after |
+|---|---|---|
+| `private`, 2% | 37.0 / 53, from the independent check | 35.2 / 39.1 |
+| `private`, 10% | 37.2 / 55, from the same | 35.2 / 39.8 |
+| `sparse` | 10.0 / 18.2 | 10.0 / 11.7 |
+| `pilot` | | 11.4 / 15.0 |
+| `peak` | 32.3 / 36.1 | 32.3 / 36.0 |
+| `full-pool`, six pairs on the same VMs | 31.4 / 34.9 | 30.8 / 34.0 |
+| `chat`, six pairs on the same VMs | 38.4 / 44.7 | 37.7 / 43.5 |
+| `trace-peak` | 76.1 / 96.3 | 77.3 / 96.2 |
+| `quiet` | 8.7 / 10.4 | 8.6 / 9.9 |
+| `trace`, 5 a second | 10.5 / 15.6 | 10.3 / 15.9 |
+| `trace`, 14 a second | 19.3 / 31.9 | 19.5 / 31.8 |
+| `shared` | 40.7 / 46.5 | 40.7 / 46.3 |
+| `far-peers` | 33.9 / 38.8 | 34.1 / 39.4 |
+| `failover`, five runs | 37.3 / 44.6 | 37.2 / 44.9 |
+| `peak` with no peers | 46.1 / 48.1 | 46.0 / 47.5 |
+
+Placement gains nothing at `peak` or `trace-peak`, where the anchors were already alike.
 
 ## What was tried
 Only the last of these designs was committed. Each row has two runs unless it says otherwise.
 
-**What should the estimate aim at?** A stream's own TPOT sends every drafted stream to the anchor with the private ones, because
+**What should the estimate aim at?** A stream's own TPOT would send every drafted stream to the anchor with the private ones, because
 it is the emptiest. The mean of its own and the slowest stream's left private streams at 41.8 / 44.0 and the others at 32.8 / 37.3,
 in a rehearsal. The slowest stream's alone works, if it allows for luck: drafted streams spread more widely than private ones. Taking
 the unlucky stream's gain as 0.5 of the mean, where 0.7 was measured, raised the p99 from 41.3 to 42.2.
@@ -72,6 +92,8 @@ minute, and an anchor's pass cost has a default until it has been measured.
   makes a difference, so the number of hosts is worked out for the whole cluster.
 - *That good peers should go to the slowest anchor.* Streams leave a slow anchor until it is as fast as the rest, and then no peer
   has a reason to move. So an anchor's claim on peers does not depend on the streams that it has.
+- *That a private stream should go to the fastest host.* An anchor that has just been made a host is still full of other streams,
+  so it was never the fastest, and never got its first private stream. Only the hosts' private streams are now compared.
 - *That one factor could calibrate the prediction.* It put the speed-up of an anchor with no peers at 0.6, which then got too few
   streams. A line has an intercept as well, and that turned out to be the gain from an anchor's own drafts.
 

@@ -106,23 +106,23 @@ fn an_anchor_that_wants_no_peers_gives_up_all_its_good_ones_and_is_sent_none() {
 fn a_peer_that_looks_perfect_counts_for_less_than_two_good_ones() {
     let mut cluster = Cluster::new(&[0, 2]);
     cluster.add(0, 1, speed(2000.0), 200);
-    let power = |anchor: usize| cluster.anchors[anchor].supply().drafting_power;
+    let power = |anchor: usize| cluster.anchors[anchor].peers.supply().drafting_power;
     assert!(power(0) < power(1), "{} {}", power(0), power(1));
 }
 
 #[test]
 fn a_peer_that_is_of_no_use_or_under_suspicion_is_not_passed_on() {
-    let mut cluster = Cluster::new(&[1, 0]);
+    let mut cluster = Cluster::new(&[0, 0]);
     cluster.add(0, 5, TOO_SLOW, 200);
     cluster.wants_peers[0] = false;
-    let reputation = &mut cluster.anchors[0].pool.peer_mut(PeerId(1)).reputation;
+    let giver = &mut cluster.anchors[0];
+    giver.add_stream(owned(0, 20));
+    let [suspect, _sound] = [giver.hire(0), giver.hire(0)];
+    let reputation = &mut giver.peers.pool.peer_mut(suspect).reputation;
     while reputation.soundness() > 0.5 {
         reputation.score(Claim::new(0, 0.9), false, true, 1.0);
     }
-    assert_eq!(cluster.run(10), 0);
-    cluster.anchors[0].leave(PeerId(1));
-    cluster.add(0, 1, FAST, 200);
-    assert_eq!(cluster.run(10), 1);
+    assert_eq!((cluster.run(10), cluster.anchors[0].drafters(0)), (1, vec![suspect]));
 }
 
 #[test]
@@ -173,8 +173,10 @@ fn a_promising_newcomer_is_reported_as_less_than_any_proven_peer_and_a_slow_or_f
     cluster.add(2, 500, TOO_SLOW, 0);
     let power: Vec<_> = cluster.shares().iter().map(|it| it.supply.drafting_power).collect();
     assert!(power[0] > power[1] && power[1] > 0.0 && power[2] == 0.0, "{power:?}");
-    cluster.anchors[0].pool.quarantine(PeerId(1), Failure::Inaccurate, Instant::now());
-    assert_eq!(cluster.anchors[0].supply().drafting_power, 0.0);
+    let Scene { peers, now, .. } = &mut cluster.anchors[0];
+    let (proven, _) = peers.pool.peers().next().unwrap();
+    peers.pool.quarantine(proven, Failure::Inaccurate, *now);
+    assert_eq!(cluster.anchors[0].peers.supply().drafting_power, 0.0);
 }
 
 #[test]
