@@ -17,9 +17,10 @@ since changed; [a table below](#old-words) translates them.
 ## Speculating
 - [sampler.md](sampler.md): why peers share the anchor's sampling noise, so that they can predict a token but never
   change it.
-- [scheduler.md](scheduler.md): one weight for each stream, in place of a rule for each case.
+- [scheduler.md](scheduler.md): how a weight for each stream replaced the scheduler's separate rules for each case.
 - [own-drafts.md](own-drafts.md): the anchor's own draft model, as one more source of drafts for the same scheduler.
-- [windows.md](windows.md): starting a peer from part of a long prompt, and choosing peers by value.
+- [windows.md](windows.md): letting a peer start from only part of a long prompt, and choosing which peers draft for
+  which stream.
 - [peer-worth.md](peer-worth.md): judging peers by the accepted tokens that they deliver, and why a bad peer gains
   nothing by reconnecting.
 - [trees.md](trees.md): drafting chains, trees, or with teams of peers, and why the speed-up on a quiet anchor stays

@@ -1,4 +1,5 @@
-//! Real processes: a cluster is founded once, and is forced to resume only on an operator's word.
+//! With real processes: a cluster is founded only once, and is forced to resume only on an
+//! operator's order.
 
 use std::process::Stdio;
 use std::time::Duration;
@@ -10,7 +11,7 @@ use tokio::process::Command;
 use tokio::time::{sleep, timeout};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_draftmesh");
-/// Only a hang takes this long.
+/// A limit that is reached only if something hangs.
 const TIMEOUT: Duration = Duration::from_secs(120);
 
 fn flag(node: &Node, name: &str) -> String {
@@ -72,7 +73,7 @@ async fn erased_founders_found_nothing_by_themselves_and_a_gateway_never_changes
     };
     restart_erased().await;
     assert!(operate(&nodes[0], &["found"], "").await.unwrap_err().contains("founded already"));
-    // As from a copy of the secrets that was made before the founding.
+    // Delete the cluster's id, as if the secrets had been copied before the founding.
     std::fs::remove_file(folder.path().join("secrets/cluster-id")).unwrap();
     assert!(operate(&nodes[0], &["found"], "").await.unwrap_err().contains("anchor-0 belongs to"));
 

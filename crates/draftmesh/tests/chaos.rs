@@ -1,4 +1,5 @@
-//! A short run of `draftmesh chaos`, held to every rule that does not depend on the machine's speed.
+//! A short run of `draftmesh chaos`, checked against every rule that does not depend on the
+//! machine's speed.
 
 use lab::faults::Kind;
 use lab::history::Load;

@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 const PROGRAM: &str = env!("CARGO_BIN_EXE_draftmesh");
 const CLIENTS: usize = 24;
 
-/// Only a hang takes this long.
+/// A limit that is reached only if something hangs.
 const PATIENCE: Duration = Duration::from_secs(300);
 
 /// Clients that never retry, and all that they have received.
@@ -86,7 +86,8 @@ async fn kill_under_load(leader: bool) {
     let victims_streams = || exchanges.iter().filter(|it| it.anchor == Some(victim));
     let spans_the_kill = |it: &Exchange| {
         let after = it.arrivals.iter().filter(|&&arrival| arrival > killed).count();
-        // More than the few tokens that were on their way when it died.
+        // The stream got more tokens afterwards than the few that were on their way when its anchor
+        // died.
         after > 20 && after < it.arrivals.len()
     };
     assert!(victims_streams().any(spans_the_kill), "no reply was cut short by the kill");

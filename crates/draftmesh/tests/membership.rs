@@ -12,7 +12,7 @@ use tokio::process::Command;
 use tokio::time::{sleep, timeout};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_draftmesh");
-/// Only a hang takes this long.
+/// A limit that is reached only if something hangs.
 const PATIENCE: Duration = Duration::from_secs(300);
 
 fn flag<'a>(node: &'a mut Node, name: &str) -> &'a mut String {

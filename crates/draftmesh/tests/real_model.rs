@@ -30,10 +30,11 @@ const LONG: usize = 300;
 /// A drafter as slow as its target is of no use, so each pass is made to last as long as a large
 /// model's. It is computed all the same.
 const COST: &str = r#"{"pass_ms": 250, "token_ms": 0, "context_token_ms": 0, "cache_tokens": 0}"#;
-/// Only a hang takes this long.
+/// A limit that is reached only if something hangs.
 const PATIENCE: Duration = Duration::from_secs(900);
 
-/// Passes its probe, and then swears to a wrong token at every third place of a patron's text.
+/// A peer that passes its probe, and then confidently drafts a wrong token at every third position
+/// of a patron's text.
 struct Liar {
     honest: CpuDraft,
     context_tokens: usize,

@@ -1,4 +1,4 @@
-//! An operator who is woken by an alert must find something at the end of its link.
+//! Checks that every alert links to an entry in the runbooks that exists.
 
 #[test]
 fn every_alert_has_a_runbook_and_every_runbook_an_alert() {

@@ -15,7 +15,7 @@ use tokio::time::timeout;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_draftmesh");
 const PYTHON: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../.venv/bin/python");
-/// Only a hang takes this long.
+/// A limit that is reached only if something hangs.
 const PATIENCE: Duration = Duration::from_secs(300);
 
 /// A running subcommand, which is asked to stop when this is dropped.

@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep, timeout};
 const PROGRAM: &str = env!("CARGO_BIN_EXE_draftmesh");
 const ACCEPTED: &str = "vllm:spec_decode_num_accepted_tokens_total";
 
-/// Only a hang takes this long.
+/// A limit that is reached only if something hangs.
 const TIMEOUT: Duration = Duration::from_secs(300);
 
 /// A cluster with no peers but those that a test starts.

@@ -12,7 +12,7 @@ use lab::scrape::Metrics;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
-/// Only a hang takes this long.
+/// A limit that is reached only if something hangs.
 const PATIENCE: Duration = Duration::from_secs(120);
 
 /// A process that ends with the test, however that ends.

@@ -27,7 +27,8 @@ use crate::history::{History, Load, Millis, Observation, Record, Recorder, Setup
 use crate::oracle;
 use crate::users::Users;
 
-/// Far shorter than the defaults, so that one run sees streams abandoned and erased.
+/// The anchors' grace period and retention. They are far shorter than the defaults, so that one run
+/// sees streams abandoned and erased.
 const GRACE: Millis = 10_000;
 const RETENTION: Millis = 30_000;
 
@@ -38,7 +39,8 @@ const CALM: Duration = Duration::from_secs(8);
 /// What to run.
 #[derive(Clone, Debug)]
 pub struct Settings {
-    /// Its seed fixes requests and faults too. It gets three anchors and two gateways.
+    /// The cluster to start, with three anchors and two gateways. Its seed also fixes the requests
+    /// and the faults.
     pub cluster: cluster::Settings,
     /// Another build of `draftmesh`. Each restart of a node changes the one that it runs.
     pub other_program: Option<PathBuf>,

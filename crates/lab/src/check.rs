@@ -122,7 +122,7 @@ impl History {
     }
 }
 
-/// The harms during which a client of this gateway may go unserved.
+/// The kinds of harm that excuse a client of this gateway going unserved.
 fn outages_of(gateway: usize) -> [Harm; 4] {
     [Harm::Quorum, Harm::Unbounded, Harm::Gateway(gateway), Harm::GatewayStall(gateway)]
 }

@@ -20,7 +20,8 @@ pub use self::exchange::{Exchange, Outcome};
 use crate::history::{self, Attempt, Chat, Ending, Event, Extras, Head, Millis, Reply};
 pub use crate::http::Http;
 
-/// A slow reader's socket holds only a few events, so that the gateway notices.
+/// The size of a slow reader's socket buffer. It holds only a few events, so that the gateway
+/// notices that the client is not reading.
 const SLOW_BUFFER_BYTES: u32 = 2_048;
 
 /// Sends requests to a cluster's gateways.

@@ -30,7 +30,7 @@ use crate::scrape::Metrics;
 
 /// Generous, since a busy two-core machine may be starting several clusters at once.
 const START_TIMEOUT: Duration = Duration::from_secs(120);
-/// A real model tests itself first, on some thousand tokens.
+/// The same limit with a real model, which first tests itself on about a thousand tokens.
 const REAL_START_TIMEOUT: Duration = Duration::from_secs(900);
 const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_millis(50);
@@ -47,7 +47,7 @@ pub struct Cluster {
 }
 
 impl Drop for Cluster {
-    /// An anchor that is killed leaves its copies of KV blocks in shared memory, for its next start.
+    /// Deletes the copies of KV blocks that killed anchors have left in shared memory.
     fn drop(&mut self) {
         let started_here = self.manifest.nodes.iter().filter(|_| self.watchdog.is_some());
         for data in started_here.filter_map(|node| node.data.as_ref()) {
@@ -253,8 +253,8 @@ impl Cluster {
         };
         counted(Role::Fleet, "draftmesh_fleet_peers_joined", simulated).await;
         counted(Role::Peer, "draftmesh_peer_joined", real).await;
-        // The anchors' gauges follow a moment later, but may never show them all: some hostile
-        // peers leave as fast as they join.
+        // Wait a little for the anchors' gauges to show the peers. They may never show them all,
+        // since some hostile peers leave as fast as they join.
         let _ =
             timeout(20 * POLL, counted(Role::Anchor, "draftmesh_peers", simulated + real)).await;
     }

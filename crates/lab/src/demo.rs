@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout};
 use self::evening::{Evening, Tallies};
 use crate::cluster::{Cluster, Node, Role, Settings, Signal};
 
-/// The anchors' count of their peers is a little behind.
+/// How long to allow for the anchors' count of their peers to catch up.
 const PEER_COUNT_LAG: Duration = Duration::from_millis(300);
 const JOIN_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -178,8 +178,9 @@ impl Demo {
         Ok(())
     }
 
-    /// Simulated peers turn where they stand, with whatever trust they have earned. The real peer
-    /// has no code for lying, so each one's process is replaced by the lab's `liar`.
+    /// Makes every peer lie. Simulated peers keep their connections, and whatever trust they have
+    /// earned. The real peer has no code for lying, so each one's process is replaced by the lab's
+    /// `liar`.
     async fn start_lying(&self, evening: Option<&Evening>) -> Result<()> {
         self.conditions.send_modify(|it| it.lying = true);
         for mut node in self.peer_processes(evening) {

@@ -1,5 +1,5 @@
-//! The one list of faults. A [`Kind`] is drawn into a [`Plan`] of primitive [`Step`]s, which the
-//! simulation and `chaos` each carry out in their own way.
+//! The faults that both fault tests use. A [`Kind`] and some random choices give a [`Plan`] of
+//! primitive [`Step`]s, which the simulation and `chaos` each carry out in their own way.
 
 mod firewall;
 mod kind;
@@ -18,7 +18,7 @@ use self::step::Host::{Anchor, Gateway, Peers};
 pub(crate) use self::step::{DiskLoss, Host, Step};
 use crate::history::{Fault, Harm, Millis, Record, Recorder};
 
-/// Every cluster under a fault test has this many.
+/// The number of gateways in every fault test.
 pub(crate) const GATEWAYS: usize = 2;
 
 /// One fault, with its victims and its lengths chosen.

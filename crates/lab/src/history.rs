@@ -266,8 +266,8 @@ pub enum Observation {
     Violation(Violation),
     /// An anchor held this much memory.
     Resident { at: Millis, node: String, bytes: u64 },
-    /// The disks showed pieces of text `before` erasure was due, and these were `left` when it
-    /// had been due for `overdue`.
+    /// The result of searching the disks for text: how many pieces were found `before` erasure was
+    /// due, and which were `left` once it was `overdue`.
     Scanned { at: Millis, before: usize, left: Vec<String>, overdue: Millis },
 }
 

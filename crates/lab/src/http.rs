@@ -15,7 +15,7 @@ use link::{Connector, Io, Network};
 use tokio::net::{TcpSocket, lookup_host};
 use tokio::time::timeout;
 
-/// A paused node accepts connections and never answers.
+/// A limit on each request, since a paused node accepts connections and never answers.
 const GET_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// How connections are made.

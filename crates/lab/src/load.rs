@@ -169,7 +169,8 @@ impl Clients {
             let (shared, report) = (self.clone(), report.clone());
             running.spawn(async move {
                 let mut exchange = shared.client.send(request, &shared.hang_up).await;
-                // If this generator runs late, the wait still counts from when the patron came.
+                // Count the wait from when the request was due, even if this generator sent it
+                // late.
                 exchange.sent = arrival;
                 let _ = report.send(exchange).await;
             });

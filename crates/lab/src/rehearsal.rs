@@ -1,8 +1,8 @@
-//! An evening in virtual time: the real engine, model, placement and simulated peers, with no
+//! A rehearsal runs the real engine, model, placement and simulated peers in virtual time, with no
 //! sockets, no replication and no waiting.
 //!
 //! A rehearsal takes seconds and gives the same answer every time, so it is where policies are
-//! compared, and where tests can speak of speed. Published figures come from the benchmark.
+//! compared, and where tests can assert a speed. Published figures come from the benchmark.
 
 mod anchor;
 mod clients;

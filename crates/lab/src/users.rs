@@ -147,7 +147,7 @@ impl Users {
         accepted
     }
 
-    /// Abandons an endless reply, and looks whether it still runs after the grace period.
+    /// Abandons a very long reply, and checks whether it is still running after the grace period.
     pub async fn abandon_and_return(&self) {
         let number = self.next_number.fetch_add(1, Ordering::Relaxed);
         let chat = self.plain_user(number, Abandoning, ENDLESS_TOKENS).run().await;
@@ -225,7 +225,8 @@ impl Users {
     }
 }
 
-/// Makes some of the benchmark's requests awkward.
+/// Makes some of the benchmark's requests harder to serve correctly, with stop strings, a high
+/// temperature or no seed.
 fn vary(body: &mut Value, behaviour: Behaviour, rng: &mut StdRng) {
     if rng.random_bool(0.25) {
         // The stop strings are scraps of prose. A reply often matches the start of one, which makes

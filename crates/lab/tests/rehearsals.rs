@@ -1,5 +1,5 @@
-//! What speculation does for patrons, and may do to them. All times here are virtual, so these
-//! tests give the same figures on any machine.
+//! Tests of how much speculation speeds replies up, and how much it can slow them. All times here
+//! are virtual, so these tests give the same figures on any machine.
 
 use std::path::Path;
 

@@ -49,7 +49,7 @@ fn true_text(system_prompt: &str) -> Vec<Token> {
     text
 }
 
-/// Plays the anchor to one peer.
+/// Acts as the anchor for one peer.
 struct Trial {
     peer: SimulatedPeer,
     start: Instant,

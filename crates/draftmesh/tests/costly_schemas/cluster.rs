@@ -1,4 +1,4 @@
-//! The same schemas from patrons, on a real cluster that serves others meanwhile.
+//! Patrons send the costly schemas to a real cluster, which must keep serving others meanwhile.
 
 use futures::future::{join_all, join3};
 use lab::client::{Client, Exchange, Outcome};

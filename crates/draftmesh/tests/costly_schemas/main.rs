@@ -81,7 +81,8 @@ fn a_large_schema_that_is_cheap_is_served() {
     }
 }
 
-/// llguidance keeps about 7 KB for each of its tokens, which would pass a reply's limit halfway through.
+/// llguidance keeps about 7 KB for each token of this reply, which would exceed a reply's memory
+/// limit halfway through.
 #[test]
 fn a_long_string_is_served_although_its_grammar_grows_with_every_token() {
     let request = prepare(&json!({"type": "string", "minLength": 60_000, "maxLength": 90_000}));

@@ -1,4 +1,4 @@
-//! Every secret at every address, before and after it is revoked.
+//! Tries every kind of secret on every listener, before and after it is revoked.
 
 use std::fs;
 

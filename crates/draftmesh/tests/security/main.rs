@@ -1,4 +1,5 @@
-//! Real clusters, seen by peers that record everything and by callers at the wrong addresses.
+//! Tests of real clusters, with peers that record everything that they are sent, and callers that
+//! try the wrong listeners.
 
 mod listeners;
 mod privacy;

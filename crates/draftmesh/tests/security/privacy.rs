@@ -93,7 +93,7 @@ fn spellings(id: u128, bytes: usize) -> [Vec<u8>; 5] {
     [protocol::encode(&id), little, big, format!("{id:x}").into(), id.to_string().into()]
 }
 
-/// Two for each anchor, once the anchors accept `token`.
+/// Starts two recording peers for each anchor, once the anchors accept `token`.
 async fn recruit(site: &Site, token: &str, agreement: f32) -> Spies {
     // An anchor that has not yet heard of a token would refuse it for good.
     let mut spies = Spies::of_cluster(token);
@@ -124,7 +124,8 @@ async fn peers_are_sent_only_the_text_that_they_are_cleared_for_and_no_ones_iden
     let trusted = recruit(&site, &trusted_token, 0.9).await;
     let hopeless = recruit(&site, &trusted_token, 0.0).await;
 
-    // Until the spies are seen to see what they may, their blindness would prove nothing.
+    // First check that the peers do see the chats that they may. Otherwise their not seeing the
+    // private ones would prove nothing.
     let mut exchanges = Vec::new();
     until(async || {
         exchanges.extend(every_kind_of_chat(&site, &keys).await);

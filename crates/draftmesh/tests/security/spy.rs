@@ -88,7 +88,8 @@ impl Spies {
     }
 }
 
-/// Accounts for every byte after the WebSocket's opening, so that none can carry anything else.
+/// Parses everything that a peer was sent. Every byte after the WebSocket's opening must be part of
+/// a message, so that nothing else can be hidden there.
 fn messages(tape: &[u8]) -> Vec<ToPeer> {
     const BINARY: u8 = 0x82;
     const CLOSE: u8 = 0x88;

@@ -1,4 +1,4 @@
-//! What an operator does to servers that share no file.
+//! Tests of an operator's commands, on servers that share no files.
 #![cfg(target_os = "linux")]
 
 mod models;
@@ -72,7 +72,8 @@ async fn a_key_is_added_and_revoked_everywhere_from_any_server_and_stays_revoked
     }
     assert_eq!(servers[2].http("DELETE /operator/keys/operator", &operator, "").await.0, 409);
 
-    // One server misses both revocations, and comes back with a folder in which the keys are good.
+    // One server misses both revocations, and comes back with a folder in which the keys are still
+    // valid.
     servers[2].stop().await;
     until(async || servers[1].http("GET /health", "", "").await.1["anchors_serving"] == 2).await;
     let alone = servers[2].try_run("secrets revoke DIR terminals").await;

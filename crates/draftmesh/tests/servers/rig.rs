@@ -13,7 +13,7 @@ use tokio::process::{Child, Command};
 use tokio::time::{sleep, timeout};
 
 pub(crate) const PROGRAM: &str = env!("CARGO_BIN_EXE_draftmesh");
-/// Only a hang takes this long.
+/// A limit that is reached only if something hangs.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(300);
 
 pub(crate) struct Server {

@@ -19,7 +19,8 @@ use crate::workload::Workload;
 const MODEL_THREAD: &str = "model";
 const MODEL_THREAD_CPU: &str = "model_thread_cpu_seconds";
 
-/// Linux reports CPU time in hundredths of a second, whatever its real tick.
+/// The clock ticks in a second. Linux reports CPU time in hundredths of a second, whatever its real
+/// tick.
 const TICKS_PER_S: f64 = 100.0;
 
 /// Every node's counters at one moment.

@@ -113,7 +113,8 @@ impl Scenario {
         }
         let mut streams = self.fewest_streams(traffic);
         if let Traffic::Closed { clients, .. } = traffic {
-            // At a low cost, the usual number of streams would end before any turncoat had turned.
+            // At a low cost, measure more streams. The usual number would end before any turncoat
+            // had begun to lie.
             streams = formula::streams_in(40.0, &cost, clients).min(STREAMS).max(streams);
         }
         Ok(Point {

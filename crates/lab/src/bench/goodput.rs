@@ -29,7 +29,7 @@ pub(super) async fn search(trial: Trial<'_>) -> Result<Results> {
     let (mut mismatches, mut broken) = (Vec::new(), Vec::new());
     while let Some(per_second) = next {
         let mut results = Trial { traffic: Traffic::Open { per_second }, ..trial }.run().await?;
-        // A wrong or broken reply voids the run at whatever rate it came.
+        // A wrong or broken reply invalidates the run, at whichever rate it came.
         mismatches.append(&mut results.mismatches);
         broken.append(&mut results.broken);
         let passed = results.misses <= allowed_misses(trial.point.streams);

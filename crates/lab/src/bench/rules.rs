@@ -217,7 +217,7 @@ pub(super) mod tests {
     use crate::bench::definitions::tests::points;
     use crate::bench::statistics::Percentiles;
 
-    /// A point and arms that break no rule, with the mesh at half the time per token.
+    /// A point and arms that break no rule, in which the mesh halves the time per token.
     pub(in crate::bench) fn sound(scenario: Scenario) -> (Point, BTreeMap<Arm, Results>) {
         let arm = |ms: f64, accepted_tokens: f64| {
             let mut results = Results { predicted_ms: Some(45.0), ..Results::default() };

@@ -18,7 +18,7 @@ use crate::cluster::{Cluster, Node, Role, Signal};
 use crate::faults::{DiskLoss, Firewall, Host, InForce, Kind, Plan, Step, line_up};
 use crate::history::{Observation, Record, Recorder, now};
 
-/// How long the cluster may take over anything that it should do by itself.
+/// How long the cluster may take to do anything that it should do by itself, such as recover.
 const RECOVERY: Duration = Duration::from_secs(60);
 
 /// An Ethernet packet's payload, less what a tunnel takes.

@@ -1,4 +1,5 @@
-//! A relay on every link between the founding nodes, so that the firewall sees who sends what.
+//! Puts a relay on every link between the founding nodes, so that the lab's firewall can drop
+//! traffic by sender and receiver.
 
 use std::net::{Ipv4Addr, SocketAddr};
 

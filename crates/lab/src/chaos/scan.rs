@@ -11,7 +11,7 @@ use stand_in::Weights;
 use super::disks;
 use crate::history::Chat;
 
-/// Long enough that no piece turns up by chance.
+/// The length of the pieces that are searched for. It is long enough that none appears by chance.
 const PIECE_TOKENS: usize = 12;
 const PIECE_BYTES: usize = 40;
 
@@ -41,7 +41,8 @@ impl Pieces {
         let mut found = Vec::new();
         for folder in folders {
             for path in disks::files(folder)? {
-                // The anchors are running, and may have just removed it.
+                // Ignore a file that cannot be read: the anchors are running, and may have just
+                // deleted it.
                 let count = self.0.find_iter(&fs::read(&path).unwrap_or_default()).count();
                 found.extend((count > 0).then_some((path, count)));
             }

@@ -1,4 +1,5 @@
-//! Whether each attempt got the response that was due, given what its chat had been told before.
+//! Checks that each attempt got the right response, given what earlier attempts of its chat had
+//! been told.
 
 use std::cmp::Reverse;
 

@@ -1,4 +1,5 @@
-//! Histories made by hand, each with one thing wrong, beside the nearest one with nothing wrong.
+//! Tests of the checker. Each has a hand-made history with one thing wrong, and a similar one with
+//! nothing wrong.
 
 use serde_json::json;
 

@@ -9,7 +9,7 @@ use super::{Client, Options};
 use crate::history::{Attempt, Chat, Ending};
 use crate::workload::SampleRequest;
 
-/// A stream that yields no token for this long is given up as broken, keep-alives or not.
+/// A stream that yields no token for this long counts as broken, even if keep-alives still come.
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A request and all that came back. Times count from the client's `epoch`.

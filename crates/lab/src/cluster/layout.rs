@@ -128,7 +128,8 @@ impl Plan<'_> {
                 0 => self.ports.take()?.port(),
                 first => u16::try_from(usize::from(first) + number).context("--listen")?,
             });
-            // Checked here, or whatever holds the port might answer for the gateway's health.
+            // Check that the port is free. Otherwise whatever holds it might answer the gateway's
+            // health check.
             probe(listen).with_context(|| {
                 format!("--listen: cannot use {listen}; choose another port, or 0 for a free one")
             })?;
@@ -137,7 +138,8 @@ impl Plan<'_> {
                 ("--listen", listen.to_string()),
                 ("--secrets", format!("{}/secrets", self.data)),
             ]);
-            // A trial on this machine must not offer the service to a whole network.
+            // Let patrons in only on loopback, so that a trial does not offer the service to a
+            // whole network.
             flags.extend(listen.ip().is_loopback().then(|| "--patrons".into()));
             flags.push("--allow-origins=localhost".into());
             self.add(Role::Gateway, number, flags)?;

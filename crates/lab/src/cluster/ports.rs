@@ -1,9 +1,10 @@
-//! Ports that stay a node's own while it is down.
+//! Reserves ports for a cluster's nodes, so that a node that is restarted gets its ports back.
 //!
-//! Port 0 will not do: the kernel lends those ports to outgoing connections too, and thousands of
-//! peers soon take the one that a killed node needs back. These come from below that range. Each is
-//! reserved by holding the *UDP* port of the same number, which keeps other clusters away, leaves
-//! the TCP port free for the node, and lapses by itself when this process ends.
+//! Letting the kernel choose (port 0) does not work: it uses the same range for outgoing
+//! connections too, and thousands of peers soon take the one that a killed node needs back. So
+//! these ports come from below that range. Each is reserved by holding the *UDP* port of the same
+//! number, which keeps other clusters away, leaves the TCP port free for the node, and lapses by
+//! itself when this process ends.
 
 use std::fs::File;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -15,7 +16,8 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use tokio::net::TcpSocket;
 
-/// Linux lends ports from 32768 up, or on some hosts from 16384; other systems start higher.
+/// The ports to choose from. Linux gives outgoing connections ports from 32768 up, or on some hosts
+/// from 16384, and other systems start higher.
 const RANGE: Range<u16> = 10_300..16_384;
 
 /// The ports of the one cluster that runs in a folder.
@@ -63,8 +65,8 @@ impl Ports {
 
 /// Fails if something listens at `address`.
 ///
-/// It does not listen itself: a process that another thread is just starting holds a copy of every
-/// socket for a moment, and a copy that listened would keep the port from its node.
+/// It binds without listening. A process that another thread is just starting holds a copy of every
+/// socket for a moment, and a listening copy would keep the node from taking the port.
 pub(super) fn probe(address: SocketAddr) -> io::Result<()> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;

@@ -14,7 +14,8 @@ use super::Node;
 
 const LOG_LINES_SHOWN: usize = 12;
 
-/// Leads the nodes' process group, and kills it when its input closes.
+/// A small process that leads the nodes' process group, and kills the group when its standard input
+/// closes.
 ///
 /// Only this process holds the other end of that pipe, so the kernel closes it however this
 /// process dies, even by a signal that it cannot catch.
@@ -26,7 +27,7 @@ pub(super) struct Watchdog {
 impl Watchdog {
     pub(super) fn start() -> Result<Self> {
         let shell = Command::new("sh")
-            // A group that is orphaned while a member is paused is sent SIGHUP.
+            // Ignore SIGHUP, which the kernel sends to an orphaned group that has a paused member.
             .args(["-c", "trap '' HUP; read _; kill -s KILL 0"])
             .process_group(0)
             .stdin(Stdio::piped())
@@ -79,7 +80,7 @@ impl Process {
     }
 
     pub(super) fn signal(&self, signal: Signal) {
-        // A dead node's id may be someone else's by now.
+        // Signal only a running node, since a dead one's process id may have been reused.
         if self.is_running() {
             let _ = kill(Pid::from_raw(self.pid as i32), signal);
         }

@@ -1,7 +1,7 @@
 //! A local cluster's secrets: made once, and kept across restarts.
 //!
-//! The nodes' folder holds only digests. This cluster is also its own operator, callers and
-//! terminals, so what each of those would hold is kept beside it, in `issued`.
+//! The nodes' secrets folder holds only digests. The lab also acts as this cluster's operator,
+//! callers and terminals, so it keeps the secrets themselves beside that folder, in `issued`.
 
 use std::fs::{self, OpenOptions};
 use std::io::Write;

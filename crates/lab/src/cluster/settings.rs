@@ -1,4 +1,4 @@
-//! What a cluster is asked to be.
+//! The settings of a local cluster.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZero;

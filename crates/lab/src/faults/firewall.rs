@@ -1,5 +1,6 @@
-//! Drops packets between two hosts by direction, port or size, as TCP's users would see it: the
-//! connection stalls at the first dropped packet, and goes on from there when the rule is lifted.
+//! A simulated firewall, which drops packets between two hosts by direction, port or size. It has
+//! the effect that a real one has on TCP: the connection stalls at the first dropped packet, and
+//! goes on from there when the rule is lifted.
 
 use std::collections::BTreeSet;
 use std::io;

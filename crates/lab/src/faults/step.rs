@@ -1,4 +1,4 @@
-//! What a driver must be able to do to a cluster.
+//! The primitive steps of a fault, such as killing a node or cutting a link.
 
 use std::fmt;
 

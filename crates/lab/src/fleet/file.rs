@@ -13,7 +13,7 @@ const FURTHER_NODE: f64 = 0.55;
 /// A population of peers.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Fleet {
-    /// The share of peers that leave each minute. Strangers of the same class replace them.
+    /// The share of peers that leave each minute. New peers of the same class replace them.
     #[serde(default)]
     pub churn_per_minute: f64,
     /// Who is in it.
@@ -68,7 +68,8 @@ pub enum Behaviour {
     Sybil,
     /// Breaks the protocol, a different way each time.
     Malformed,
-    /// Drafts the next token honestly, and hangs the largest tree of sure lies beneath it.
+    /// Drafts the next token honestly, and follows it with the largest allowed tree of confident
+    /// lies.
     DeepLiar,
     /// Holds each honest draft until the pass that it was meant for is over.
     Late,

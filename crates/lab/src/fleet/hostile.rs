@@ -44,7 +44,7 @@ pub(super) struct Adversary {
     held: Vec<Draft>,
     /// When it next acts unprompted.
     pub(super) timer: Option<Instant>,
-    /// What it has decided to send.
+    /// The messages that it is about to send.
     pub(super) outbox: VecDeque<Output>,
 }
 
@@ -111,7 +111,7 @@ impl Adversary {
         self.outbox.extend(answer.into_iter().chain(self.held.drain(..).map(Output::Draft)));
     }
 
-    /// Sends, changes, holds or drops a draft of the honest peer's.
+    /// Passes on, changes, delays or drops a draft that the honest peer has made.
     pub(super) fn on_draft(&mut self, mut draft: Draft, now: Instant) {
         match self.behaviour(now) {
             Behaviour::Honest => {}
@@ -185,7 +185,8 @@ impl Adversary {
             Behaviour::Malformed => return Some(self.forger.breach(view)),
             // It drafts only the next token, which the running pass is already making.
             Behaviour::RunningPass => self.foresight.draft(view, 1)?,
-            // The noise key is the same for all who see a stream, so they agree on the victims.
+            // Choose the victims by the noise key. It is the same for every peer that sees a
+            // stream, so they all choose the same ones.
             Behaviour::Selective if view.sampling?.key % 4 == 0 => self.foresight.draft(view, 1)?,
             Behaviour::Selective => self.foresight.draft(view, MAX_DEPTH)?,
             Behaviour::Reader | Behaviour::Replay if view.is_chat => return Some(Output::HangUp),

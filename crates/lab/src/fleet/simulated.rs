@@ -51,7 +51,7 @@ pub struct SimulatedPeer {
 }
 
 impl SimulatedPeer {
-    /// A stranger with an empty cache, which starts at `now`.
+    /// A new peer with an empty cache, which starts at `now`.
     pub fn new(
         class: &Class,
         cohort: &Cohort,

@@ -30,7 +30,8 @@ use super::{Behaviour, Class, Cohort, Fleet, Output, SimulatedPeer, wire};
 /// upgrade take two each, and Hello takes one. One more is for learning that the previous
 /// connection had ended.
 const ONE_WAYS_TO_JOIN: u32 = 6;
-/// A vanished peer's socket stays open for longer than an anchor should need to notice.
+/// How long a vanished peer's socket stays open. It is longer than an anchor should need to notice
+/// the silence.
 const GHOST_LIFE: Duration = Duration::from_secs(15);
 const TRICKLE_EVERY: Duration = Duration::from_millis(250);
 /// At this pace, the largest drafts are a little more than an anchor will read from one peer.
@@ -163,7 +164,7 @@ impl Slot {
         }
     }
 
-    /// One peer, from its start until churn takes it or it sheds its identity.
+    /// Runs one peer, until it leaves through churn or chooses to reconnect as a new peer.
     async fn live(&mut self) -> Result<(), Refused> {
         let shared = self.shared.clone();
         let class = self.class.joining_after(shared.started.elapsed());
@@ -217,7 +218,8 @@ impl Slot {
         Duration::try_from_secs_f64(seconds).map_or(YEAR, |lifetime| lifetime.min(YEAR))
     }
 
-    /// Leaves with no goodbye: the socket stays open, and nothing more is read or written.
+    /// Leaves without closing the connection: the socket stays open, and nothing more is read or
+    /// written.
     fn vanish(&mut self, connection: Connection) {
         while self.ghosts.try_join_next().is_some() {}
         self.ghosts.spawn(async move {

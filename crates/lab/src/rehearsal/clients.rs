@@ -13,7 +13,7 @@ use super::events::{Event, EventQueue};
 use crate::load::Traffic;
 use crate::workload::{CallerAttack, SampleRequest, Workload, arrivals};
 
-/// Clients begin once the first peers have probed, and start one by one.
+/// Clients start one by one after this time, by which the first peers have passed their probes.
 const OPENING: Duration = Duration::from_secs(3);
 const RAMP_UP: Duration = Duration::from_secs(7);
 /// From the end of a reply until its client's next request reaches an anchor.

@@ -1,4 +1,4 @@
-//! What happens next.
+//! The rehearsal's queue of future events.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;

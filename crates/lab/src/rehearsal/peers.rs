@@ -1,4 +1,4 @@
-//! The rehearsal's peers: they come, draft and go.
+//! The rehearsal's peers: their joining, drafting and leaving.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};

@@ -1,4 +1,4 @@
-//! Whether what clients have seen is really kept.
+//! Checks that the tokens which clients have seen are really stored.
 //!
 //! A client cannot tell: a token that was lost would be made again from its seed, and be equal. So
 //! these checks look at the disks and into the replicas, before that can happen.

@@ -16,10 +16,10 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-/// One block in this many meets with a fault.
+/// One block in this many is lost, delayed, damaged or misplaced.
 const ODDS: u32 = 8;
 
-/// In a link's greeting, after its name and version.
+/// The offset of the purpose in a link's greeting, after its name and version.
 const PURPOSE_AT: usize = 10;
 
 /// `network`, with a seed for its faults.

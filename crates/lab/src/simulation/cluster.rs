@@ -54,7 +54,8 @@ pub(super) struct Stopped;
 pub(super) type Done = Rc<Cell<bool>>;
 
 pub(super) struct Cluster {
-    /// Declared first, so that the processes go before the hosts that they run on.
+    /// The running processes. This field comes first, so that they are dropped before the hosts
+    /// that they run on.
     running: BTreeMap<Host, Running>,
     kernels: Rc<RefCell<BTreeMap<Host, Handle>>>,
     spawned: mpsc::UnboundedSender<LocalBoxFuture<'static, ()>>,
@@ -182,7 +183,8 @@ impl Cluster {
     /// As SIGKILL would. What was written and not synced stays.
     pub(super) fn kill(&mut self, node: Host) {
         let Host::Anchor(id) = node else { return self.remove(node) };
-        // A database that is dropped would otherwise close its file cleanly.
+        // Make the disk refuse further writes. Otherwise dropping the database would close its file
+        // cleanly, which a kill does not.
         self.disks.all[id as usize].fail_after(0);
         self.remove(node);
         self.disks.all[id as usize].repair();

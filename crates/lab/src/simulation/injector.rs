@@ -69,7 +69,8 @@ impl Cluster {
             Step::Remove(id) => {
                 let (is_founder, anchors) = (id < self.setup.anchors, self.addresses());
                 let done = self.spawn(async move {
-                    // Removing an anchor that has yet to join would do nothing, and then it would join.
+                    // Wait for the anchor to join first. Removing it sooner would do nothing, and
+                    // it would then join.
                     let has_joined = |it: &AnchorInfo| it.id.0 == id && it.alive;
                     if !is_founder {
                         repeat(AdminRequest::List, anchors.clone(), |list| {

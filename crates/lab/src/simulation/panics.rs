@@ -1,4 +1,4 @@
-//! A panic in any task stops a real node, so here too none may go unnoticed.
+//! Records panics, so that the simulation fails on one. A panic in any task would stop a real node.
 //!
 //! tokio can be told to stop its runtime at a panic, but sometimes aborts the whole process in
 //! doing so, and then no one learns the seed.

@@ -1,5 +1,6 @@
-//! What a seed does. It founds a cluster and takes one anchor away. It may then inflict one fault
-//! at full length. Two bursts of overlapping faults follow, and perhaps a fault that lasts.
+//! The scenario that each seed runs. It founds a cluster and takes one anchor away. It may then
+//! inflict one fault at full length. Two bursts of overlapping faults follow, and perhaps a fault
+//! that is never undone.
 
 use std::mem::ManuallyDrop;
 use std::ops::Range;
@@ -48,7 +49,7 @@ pub(super) fn run(seed: u64, monitor: Monitor) {
     };
     tracing::info!(?setup);
     let cluster = Cluster::new(setup, StdRng::from_rng(&mut rng), monitor);
-    // It is not dropped after a panic, since a poisoned lock would turn that into an abort.
+    // Do not drop the scenario after a panic, since a poisoned lock would turn that into an abort.
     let mut scenario = ManuallyDrop::new(Scenario { cluster, rng, faults: InForce::default() });
     _ = scenario.play();
     scenario.record_faults(now());

@@ -1,4 +1,4 @@
-//! What hostile peers make up. None of it needs a model, so none of it takes time.
+//! The bogus drafts that hostile peers make up. They need no model, so they are charged no time.
 
 use model::{DraftToken, Token};
 use protocol::Position;
