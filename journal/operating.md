@@ -39,4 +39,4 @@ the audition and gets guesses accepted, which `crates/draftmesh/tests/terminals.
 With TLS, a peer that was pointed at the wrong port said only "received corrupt message of type
 InvalidContentType". It now says which port to check. Following the guide showed that `anchors resume` returns
 while a restarted anchor is still down, which invites restarting the next too soon; it now says to wait.
-
+[rollout.md](rollout.md#what-was-tried) lists the rest of what was tried.

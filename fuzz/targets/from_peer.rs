@@ -1,7 +1,8 @@
-//! An anchor's engine, whose peers are honest for just as long as it suits them.
+//! Fuzzes an anchor's engine with peers that mix honest drafts with arbitrary messages.
 //!
-//! Nothing may panic, and every token must be the oracle's. The checks at the anchor's door are
-//! left out, so the engine meets more than a real peer could get to it.
+//! Nothing may panic, and every token must be the oracle's. The checks that an anchor's peer server
+//! makes on each message are left out, so the engine is tested on more than a real peer could get
+//! through to it.
 
 #![no_main]
 
@@ -45,7 +46,8 @@ enum Event {
         peer: u8,
         steps: u8,
     },
-    /// Any message at all. Few would name the peer's job and version, unless `aimed` at them.
+    /// An arbitrary message. If `aimed`, it is given the peer's job and version, which random bytes
+    /// would seldom name.
     Bytes {
         peer: u8,
         bytes: Vec<u8>,

@@ -74,7 +74,8 @@ async fn converse(request: &[u8]) {
     assert_eq!(rig.get("/health").await.status, 200);
 }
 
-/// Every id stands for the latest stream, since no fuzzer could guess one.
+/// Acts as the anchors. Every id is taken to mean the latest stream, since no fuzzer could guess
+/// one.
 async fn play_anchors(rig: &mut Rig) {
     let (mut reply, mut end, mut latest) = (Vec::new(), FINISHED, Err(Refusal::Erased));
     loop {

@@ -1,6 +1,7 @@
-//! A peer's mind and its draft model, under an anchor that may say anything at any moment.
+//! Fuzzes a peer's drafting logic and its draft model, with an anchor that may say anything at any
+//! moment.
 //!
-//! Nothing may panic, and every draft must be one that an anchor's door would let in.
+//! Nothing may panic, and every draft must pass the checks that an anchor's peer server makes.
 
 #![no_main]
 
@@ -20,7 +21,7 @@ use stand_in::{StandInDraft, Weights};
 enum Event {
     /// Any message at all.
     Bytes(Vec<u8>),
-    /// A sound job, for later messages to upset.
+    /// A valid job, which later messages can then disturb.
     Start {
         text: Vec<u8>,
         reuse: u8,

@@ -12,11 +12,12 @@ use tokio::time::sleep;
 
 const CHECK_EVERY: Duration = Duration::from_millis(200);
 
-/// Runs for ever.
+/// Rewrites the list whenever the cluster's anchors change. Never returns.
 pub(crate) async fn record(folder: Folder, ledger: Ledger) {
     let mut recorded = Vec::new();
     loop {
-        // Only those that have joined, since that shows that they have a copy of the ledger.
+        // List only anchors that have joined, since only those are known to have a copy of the
+        // ledger.
         let (listings, members) = (ledger.listings().borrow().clone(), ledger.members());
         let listed = members.iter().filter_map(|member| listings.get(&member.id));
         let anchors: Vec<_> = listed.map(|listing| listing.address.clone()).collect();

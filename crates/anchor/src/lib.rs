@@ -119,7 +119,8 @@ pub enum Error {
     /// Its replica of the ledger has stopped.
     #[error(transparent)]
     Ledger(#[from] replication::Error),
-    /// The cluster has changed its model, or this anchor's is not the one that it began with.
+    /// This anchor's model is not the one that the cluster serves: either the cluster has changed
+    /// its model, or this anchor's file has changed.
     #[error(
         "the cluster serves a model with another fingerprint; restore any setting of the model that \
          you changed here, or run `draftmesh invite` for this server on another"
@@ -273,7 +274,8 @@ impl Anchor {
                 return Ok(());
             }
             model = self.ledger.other_model() => {
-                // The others may not have heard yet that the change is committed.
+                // Wait before restarting, since the other anchors may not have heard yet that the
+                // change is committed.
                 sleep(SHUTDOWN_DELAY).await;
                 return Err(Error::OtherModel(model));
             }

@@ -42,7 +42,7 @@ pub(crate) struct Maintenance {
     pub model_changes: Option<ModelChanges>,
 }
 
-/// What has come in on one link. Dropping this deletes it.
+/// The files that have been uploaded on one link. Dropping this deletes them.
 #[derive(Default)]
 struct Upload {
     file: Option<(NamedTempFile, blake3::Hasher)>,
@@ -154,7 +154,8 @@ impl Maintenance {
         Ok(self.model_changes.as_ref().ok_or(advice)?)
     }
 
-    /// In another process, so that a model that crashes or exhausts the memory harms no stream.
+    /// Loads the uploaded model, and returns its fingerprints. That happens in another process, so
+    /// that a model that crashes or exhausts the memory harms no stream.
     fn try_model(&self, staged: TempDir) -> Outcome<(Fingerprint, Fingerprint)> {
         let ModelChanges { folder, trial } = self.model_changes()?;
         let tried = Command::new(&trial[0]).args(&trial[1..]).arg(staged.path()).output()?;

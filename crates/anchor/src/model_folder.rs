@@ -17,7 +17,7 @@ use tempfile::TempDir;
 
 /// The name of the draft model's file.
 pub const DRAFT_MODEL: &str = "draft.gguf";
-/// Begins the name of a file or a folder that is on its way in.
+/// The prefix of the name of a file or a folder that is still being uploaded.
 pub(crate) const STAGED: &str = "model-";
 const CURRENT: &str = "current";
 
@@ -44,7 +44,7 @@ impl ModelFolder {
         Ok(Self::files(folder)?.into_iter().find(|file| !file.ends_with(DRAFT_MODEL)))
     }
 
-    /// An empty folder for files that are on their way in. Dropping it deletes them.
+    /// An empty folder for files that are being uploaded. Dropping it deletes them.
     pub fn stage(&self) -> io::Result<TempDir> {
         tempfile::Builder::new().prefix(STAGED).tempdir_in(&self.0)
     }

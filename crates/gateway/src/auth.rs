@@ -25,7 +25,8 @@ pub(crate) struct Caller {
     /// The lowest privacy level that its streams get.
     pub(crate) privacy: Privacy,
     pub(crate) permit: Arc<Permit>,
-    /// Its chats open with this page's system prompt: a patron's always, a key's if it asks.
+    /// Set if the operator's system prompt, from these settings, is put before its chats. That is
+    /// always so for a patron, and for an API key if the request asks for it.
     pub(crate) page: Option<Arc<Page>>,
 }
 

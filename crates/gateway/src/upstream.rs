@@ -134,7 +134,8 @@ impl Upstream {
         }
     }
 
-    /// The same without waiting, and the built-in settings if no anchor has ever served.
+    /// The chat page's settings, without waiting. They are the built-in ones if no anchor has ever
+    /// served.
     pub(crate) fn known_page(&self) -> Arc<Page> {
         self.router().page().borrow().clone().unwrap_or_default()
     }

@@ -146,7 +146,8 @@ impl Follower {
     fn read(&mut self) -> Updates {
         let (mut updates, mut tokens_read, mut in_doubt) = (Updates::default(), 0, false);
         let state = self.local.state();
-        // This anchor is about to restart, and its tokenizer could misspell the new model's tokens.
+        // After a change of model, deliver nothing more. This anchor is about to restart, and its
+        // old tokenizer would decode the new model's tokens wrongly.
         if state.target.model != self.local.model {
             return updates;
         }

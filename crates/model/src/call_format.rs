@@ -83,7 +83,8 @@ pub(crate) struct ObjectScan {
 }
 
 impl ObjectScan {
-    /// Whether `text`, which begins with the text that it was last given, is an object that has yet to close.
+    /// Whether `text` is a JSON object that has not closed yet. It must begin with the text of the
+    /// previous call.
     fn is_unclosed(&mut self, text: &str) -> bool {
         for &byte in &text.as_bytes()[self.scanned_bytes..] {
             if self.depth == 0 && (self.scanned_bytes > 0 || byte != b'{') {

@@ -58,7 +58,7 @@ pub struct ReplyParser {
     section: Section,
     /// Text that cannot be assigned to reasoning, content or a call until more arrives.
     held: String,
-    /// Of the arguments of the call that is held.
+    /// Tracks the braces in the arguments of the call that is held.
     scan: ObjectScan,
     /// Makes calls' ids, from a digest of the reply's seed, its prompt's length and the calls so
     /// far.

@@ -61,7 +61,7 @@ pub struct PeerSupply {
     pub connected: u32,
     /// About how many tokens they could add to a pass, if each had a stream to itself.
     pub drafting_power: f32,
-    /// The most private text that any of them may see.
+    /// The strictest privacy level that any of them is cleared to read.
     pub clearance: Privacy,
     /// The key with which other anchors sign the tickets of the peers that they send here.
     pub ticket_key: Option<TicketKey>,

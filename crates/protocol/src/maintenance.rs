@@ -19,7 +19,7 @@ pub enum Request {
     RecordCluster(ClusterId),
     /// Put these certificates and keys, in PEM, in the secrets folder.
     InstallCertificates {
-        /// The authority's, which lists the gateways' names.
+        /// The authority's certificate, which lists the gateways' names.
         authority: String,
         /// The certificate and key for anchors.
         anchor: String,
@@ -46,7 +46,8 @@ pub struct ModelChange {
     pub from: Fingerprint,
     /// The new model.
     pub to: Fingerprint,
-    /// Finished streams are kept only if so, since their tokens would otherwise spell another text.
+    /// Whether the two models have the same vocabulary. If not, finished streams are erased, since
+    /// their tokens would decode to a different text.
     pub same_vocabulary: bool,
 }
 

@@ -1,4 +1,5 @@
-//! What the operator makes of the chat page. The ledger holds it, so every gateway shows the same.
+//! The operator's settings for the chat page. The ledger holds them, so every gateway shows the
+//! same page.
 
 use std::collections::BTreeMap;
 
@@ -30,7 +31,7 @@ pub struct Page {
     pub logo: Bytes,
     /// Opens every patron's chat.
     pub system_prompt: String,
-    /// What the page asks for.
+    /// The sampling settings that the page puts in its requests.
     pub sampling: Sampling,
 }
 
@@ -51,15 +52,15 @@ pub struct Sampling {
 pub struct PageChange {
     /// The operator key that the request showed.
     pub operator: CallerId,
-    /// The new settings. Their revision must follow the ledger's, so that neither a late copy of an
-    /// earlier change nor a form that was opened long ago can undo another.
+    /// The new settings. Their revision must be the next after the ledger's, so that neither a late
+    /// copy of an earlier change nor a form that was opened long ago can undo a newer change.
     pub page: Page,
 }
 
 /// Why a [`PageChange`] was not made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PageRefusal {
-    /// Whoever asks has no operator key that is in force.
+    /// The request's operator key is unknown or has been revoked.
     NotAnOperator,
     /// Another change was made first.
     Stale,

@@ -219,8 +219,8 @@ pub enum ToGateway {
         /// What the ledger said, if it could be reached.
         outcome: Result<Result<(), KeyRefusal>, Refusal>,
     },
-    /// The chat page's settings, if they were ever changed: before it says that it serves, and again
-    /// after each change.
+    /// The chat page's settings, if they were ever changed. Sent before the anchor first says that
+    /// it is serving, and again after each change.
     Page(Page),
     /// The answer to a `ChangePage`.
     PageChanged {

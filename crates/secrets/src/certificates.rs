@@ -64,9 +64,10 @@ impl Authority {
         &self.hosts
     }
 
-    /// Changes those names. The authority's own certificate lists them as its name constraints, so
-    /// that its key cannot pose as any other site to a browser. That certificate therefore changes
-    /// too. Its key stays, and the key is all that nodes and terminals go by.
+    /// Changes the gateways' names. The authority's own certificate lists them as its name
+    /// constraints, so that its key cannot be used to pose as any other site to a browser. That
+    /// certificate therefore changes too. Its key stays the same, and the key is all that nodes and
+    /// terminals check.
     pub fn set_hosts(&mut self, hosts: &[String]) -> Result<(), Error> {
         let mut hosts: Vec<_> = hosts.iter().map(|host| host.to_lowercase()).collect();
         // Never put the anchors' name in a gateway's certificate, or the gateway could pose as an
@@ -82,7 +83,8 @@ impl Authority {
         let mut root = Self::parameters()?;
         root.name_constraints =
             Some(NameConstraints { permitted_subtrees, excluded_subtrees: Vec::new() });
-        // Firefox refuses a second certificate that has the issuer and the number of one it knows.
+        // Use a new serial number, since Firefox refuses a second certificate that has the issuer
+        // and the number of one that it knows.
         root.serial_number = Some(rand::random::<u64>().into());
         self.certificate = root.self_signed(&KeyPair::from_pem(&self.key)?)?.pem();
         self.hosts = hosts;
@@ -116,7 +118,7 @@ impl Authority {
     }
 }
 
-/// One address, or one name and those beneath it.
+/// The name constraint for a host: one IP address, or one name and its subdomains.
 fn subtree(host: &str) -> GeneralSubtree {
     match host.parse::<IpAddr>() {
         Ok(address) => {

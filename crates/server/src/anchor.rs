@@ -130,8 +130,9 @@ pub(crate) struct Flags {
     model_folder: Option<ModelFolder>,
 }
 
-/// Runs an anchor to its end. If its ledger asks for a restart, or the cluster changes its model, the
-/// process starts over under the same id, so that nothing made from the old state survives.
+/// Runs an anchor until it stops. If its ledger asks for a restart, or the cluster changes its
+/// model, the program is executed again under the same process id, so that nothing derived from the
+/// old state survives.
 pub(crate) fn main(mut flags: Flags) -> Result<()> {
     flags.find_models()?;
     if flags.try_model.is_some() {
@@ -298,8 +299,9 @@ impl Flags {
         ensure!(self.retention >= Duration::from_secs(1), "--retention must be at least 1s");
         ensure!(self.grace >= Duration::from_secs(1), "--grace must be at least 1s");
 
-        // An anchor that began alone must not serve alone, from an old or empty disk, once others
-        // have joined it. One that joined may outlive all those that --join names.
+        // Also use the anchors that the secrets folder lists. An anchor that began alone must not
+        // serve alone, from an old or empty disk, once others have joined it. And one that joined
+        // may outlive all those that --join names.
         let (secrets, mut join) = (secrets::Folder::at(&self.secrets), self.join.clone());
         let cluster = secrets.cluster().context("cannot use --secrets")?;
         let recorded = secrets.anchors();

@@ -95,7 +95,8 @@ pub(crate) async fn run(Flags { gateway_port, host, anchor: mut flags }: Flags) 
     Ok(())
 }
 
-/// Those that the ledger lists, or if no anchor has a ledger, those that this server last knew of.
+/// Connects to the anchors that the ledger lists, or, if no anchor has a ledger, to those that this
+/// server last knew of.
 async fn reach_anchors(flags: &anchor::Flags, findings: &mut Findings) -> Result<Vec<Session>> {
     let links = maintenance::links(&flags.secrets)?;
     let open = async |addresses: &[Address]| {
@@ -220,8 +221,8 @@ fn check_models(
     }
 }
 
-/// This command runs as root, and the anchor as the user who owns its `secrets`. An anchor that is
-/// running has read the file already, and would fail only at its next start.
+/// Checks that the anchor's user, who owns `secrets`, can read `file`. This command runs as root
+/// and so would not notice otherwise, and a running anchor would fail only at its next start.
 fn check_service_can_read(file: &Path, secrets: &Path, findings: &mut Findings) {
     let Ok(owner) = secrets.metadata() else { return };
     let mut test = Command::new("/bin/sh");

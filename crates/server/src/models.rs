@@ -74,8 +74,9 @@ pub(crate) async fn change_draft(DraftFlags { file, cluster }: DraftFlags) -> Re
     Ok(())
 }
 
-/// The service is untouched until every anchor has loaded the model once. From the order onward
-/// the cluster carries out the change by itself, and this command only watches.
+/// Changes the target model. The service is not disturbed until every anchor has loaded the new
+/// model once. After the order has been given, the cluster carries out the change by itself, and
+/// this command only watches.
 pub(crate) async fn change_target(flags: TargetFlags) -> Result<()> {
     let mut sessions = flags.cluster.open().await?;
     let change = flags.prepare(&mut sessions).await.context("the model was not changed")?;
@@ -122,7 +123,7 @@ impl TargetFlags {
     }
 }
 
-/// Any anchor can take the order, and a repeat of it is harmless.
+/// Orders the change. Any anchor can take the order, and repeating it is harmless.
 async fn order(sessions: &mut [Session], change: ModelChange) -> Result<()> {
     let mut outcome = Ok(None);
     for session in sessions {

@@ -221,7 +221,8 @@ pub(crate) async fn invite(Invite { server, inviting }: Invite) -> Result<()> {
     let mut rotation = rotate::Flags::default();
     (rotation.dir, rotation.host) = (here.secrets_path(), vec![server.clone()]);
     let advice = format!("draftmesh secrets rotate {} --host {server}", rotation.dir.display());
-    // This needs the authority's key. Without it the server works, but browsers refuse its name.
+    // Adding the name to the certificates needs the authority's key. Without that the server works,
+    // but browsers refuse its name.
     let needs_name = known.is_none() && !installation::has_patrons_names(&own);
     let lacks_name = needs_name && rotate::run(rotation).await.is_err();
     invitation::hand_out(&here, inviting.listen, &name, vec![Invitation { server, settings }])

@@ -17,9 +17,9 @@ use super::fair_queue::FairQueue;
 
 /// A request longer than this waits in a queue of its own. Nearly every real one is shorter.
 const LONG_BYTES: usize = 32 << 10;
-/// A grammar that has queued for this long in all is turned away instead of having its full trial. So
-/// each request in a flood of costly schemas has its answer within 2 s, even if a busy machine makes
-/// that trial take twice as long.
+/// The longest that a grammar may have queued, in all, and still get its full trial. After that its
+/// request is refused. So each request in a flood of costly schemas has its answer within 2 s, even
+/// if a busy machine makes the trial take twice as long.
 const FULL_TRIAL_WAIT: Duration = Duration::from_millis(250);
 /// The longest text that `/detokenize` returns, which keeps the answer well within a link's largest
 /// message.
@@ -125,7 +125,8 @@ impl RequestTokenizer {
         let mut verdict = quick.unwrap_or_else(full)?;
         if let Err(TrialError::OutOfTime(_)) = verdict {
             let rejoined = Instant::now();
-            // The trial that it waited for may have passed this very grammar.
+            // While it waited, another request's trial may have passed the same grammar, in which
+            // case it is not late.
             let is_late = || {
                 queued + rejoined.elapsed() > FULL_TRIAL_WAIT
                     && Trial::is_needed(request, &*self.tokenizer)

@@ -29,8 +29,9 @@ const READERS_PER_STREAM: NonZeroU32 = NonZeroU32::new(2).unwrap();
 /// poll a response and to resume over a bad network.
 const MIN_READERS: NonZeroU32 = NonZeroU32::new(16).unwrap();
 const MIN_READS_PER_MINUTE: NonZeroU32 = NonZeroU32::new(600).unwrap();
-/// How many of an account's costlier questions the ledger is asked at once. Every account's messages
-/// share the links to the anchors, so this bounds what can stand before another's tokens.
+/// How many costly requests to the ledger one account may have in flight. All accounts share the
+/// links to the anchors, so this bounds how much of one account's traffic can be queued ahead of
+/// another's tokens.
 const LEDGER_TURNS: usize = 16;
 /// How long a request waits behind its own account's other uses of the ledger.
 const LEDGER_WAIT: Duration = Duration::from_secs(10);
@@ -223,8 +224,9 @@ impl Permit {
         })
     }
 
-    /// Waits until the account's traffic has room for `bytes` that come from the ledger. A short request
-    /// can read many streams, so it is their sum that may be too small to count.
+    /// Waits until the account's traffic allowance has room for `bytes` that are read from the
+    /// ledger. Small reads are free only until a request's total passes the threshold, since one
+    /// short request can read many streams.
     pub(crate) async fn pay_for_read(&self, bytes: usize) -> Result<(), ApiError> {
         if self.read_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes <= UNMETERED_TRAFFIC_BYTES {
             return Ok(());
@@ -237,8 +239,9 @@ impl Permit {
         timeout(LEDGER_WAIT, paid).await.map_err(|_| asking_too_much())
     }
 
-    /// Waits for a turn to ask the ledger for more than counting requests can bound: a stored response,
-    /// whose size is not known until it has come, or a completion's second or later choice.
+    /// Waits for a turn to make a costly request to the ledger: reading a stored response, whose
+    /// size is not known until it has come, or opening a completion's second or later choice. The
+    /// limit on a key's requests does not bound these, since one request can make many.
     pub(crate) async fn turn_at_ledger(&self) -> Result<OwnedSemaphorePermit, ApiError> {
         let ledger_turns = self.quotas.table().account(self).ledger_turns.clone();
         let turn = timeout(LEDGER_WAIT, ledger_turns.acquire_owned()).await;

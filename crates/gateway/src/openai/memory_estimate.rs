@@ -37,8 +37,8 @@ impl ReplySize {
         Self { tokens, logprobs: chat.logprobs.map_or(0, |top| top + 1) }
     }
 
-    /// The traffic of reading its first `committed` tokens again. A gateway needs all of them to make
-    /// sense of the next, even for a client that wants only the last.
+    /// The traffic of reading the reply's first `committed` tokens again. A gateway needs all of
+    /// them to decode the next, even for a client that wants only the last.
     pub(super) fn replay_traffic(self, committed: Position) -> usize {
         committed.index() * (1 + usize::from(self.logprobs)) * TRAFFIC_BYTES_PER_ENTRY
     }

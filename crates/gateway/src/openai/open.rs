@@ -47,7 +47,8 @@ pub(super) fn opening(
     })
 }
 
-/// Puts the operator's system prompt before `chat`, which may have no other.
+/// Puts the operator's system prompt before `chat`. Fails if the chat has a system message or tools
+/// of its own, which could override it.
 fn add_system_prompt(chat: &mut Chat, prompt: &str) -> Result<(), ApiError> {
     // A chat template writes the tools' descriptions into the system message.
     let has_system_text = chat.messages.iter().any(|message| message.role == Role::System)
@@ -74,7 +75,8 @@ pub(super) async fn open(
     let (payer, size) = (permit.clone(), ReplySize::of(&opening.chat));
     let pay = move |committed| async move {
         drop(turn);
-        // A stream that cannot be repeated is read only once, as it is made.
+        // Only a repeat pays for reading earlier tokens. Any other stream is read once, as it is
+        // generated.
         payer
             .pay_for_read(if reading.repeatable { size.replay_traffic(committed) } else { 0 })
             .await

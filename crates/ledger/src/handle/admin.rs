@@ -58,7 +58,7 @@ impl Ledger {
         timeout(OPEN_TIMEOUT, answer).await.unwrap_or(Err(AdminError::Unavailable))
     }
 
-    /// Closes admission, so that the model changes once the running streams have ended. Says
+    /// Stops admitting streams, so that the model changes once the running ones have ended. Returns
     /// `false` if another change has been ordered first.
     pub async fn change_model(&self, change: ModelChange) -> Result<bool, AdminError> {
         match timeout(OPEN_TIMEOUT, self.replica.propose(Command::ChangeModel(change))).await {
@@ -67,12 +67,13 @@ impl Ledger {
         }
     }
 
-    /// Follows the chat page's settings.
+    /// Watches the chat page's settings.
     pub fn page(&self) -> watch::Receiver<Arc<Page>> {
         self.local.page.subscribe()
     }
 
-    /// Replaces them, if the operator's key is in force when the change is applied.
+    /// Replaces the chat page's settings, if the operator's key is in force when the change is
+    /// applied.
     pub async fn change_page(
         &self,
         change: PageChange,

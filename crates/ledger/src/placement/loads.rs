@@ -27,7 +27,7 @@ pub(super) struct Loads {
     /// The median of the speeds that the anchors have reported.
     pub speeds: Speeds,
     pub block_tokens: u64,
-    /// The most private text that any peer of the cluster may see.
+    /// The strictest privacy level that some peer of the cluster is cleared to read.
     clearance: Privacy,
     /// The largest reservation of any running stream.
     largest: u64,

@@ -7,7 +7,8 @@ use crate::state::State;
 
 /// After the last stream ends, gateways have this long to fetch its last tokens.
 const DELIVERY_TIME: Duration = Duration::from_secs(2);
-/// A voter that restarts waits for every other voter. After this time a dead anchor is not one.
+/// How long the change waits after an anchor has died. A voter that restarts waits for every other
+/// voter, and after this time a dead anchor is no longer one.
 const DEMOTION_TIME: Duration = Duration::from_secs(15);
 
 #[derive(Default)]

@@ -1,8 +1,8 @@
 //! Which target model the cluster serves, and the change to another.
 //!
-//! A change has two steps. The operator's order closes admission. Once no stream is running, the
-//! leader completes the change, which ends every anchor's session. An anchor then joins again only
-//! with the new model, so no stream is ever run by two.
+//! A change has two steps. First the operator's order stops new streams being admitted. Once no
+//! stream is running, the leader completes the change, which ends every anchor's session. An anchor
+//! then joins again only with the new model, so no stream is ever run by two different models.
 
 use model::Fingerprint;
 use protocol::maintenance::ModelChange;
@@ -20,7 +20,8 @@ pub(crate) struct Target {
 }
 
 impl Target {
-    /// Says whether the cluster serves `change.to`, or is now on its way to it.
+    /// Records an order to change the model. Returns whether the cluster serves `change.to`, or is
+    /// now changing to it.
     pub(super) fn order(&mut self, change: ModelChange) -> bool {
         if self.model == Some(change.from) && change.to != change.from {
             self.change.get_or_insert(change);
@@ -30,7 +31,8 @@ impl Target {
 }
 
 impl State {
-    /// `None` if that change has not been ordered, or a stream still needs the old model.
+    /// Completes the change. `None` if that change has not been ordered, or a stream still needs
+    /// the old model.
     pub(super) fn complete_change(&mut self, to: Fingerprint) -> Option<()> {
         let is_idle = self.running.is_empty() && self.pending.is_empty();
         let change = self.target.change.take_if(|change| change.to == to && is_idle)?;

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use protocol::{AnchorId, JoinTokenId};
+use protocol::AnchorId;
 use serde::{Deserialize, Serialize};
 
 use crate::command::{TerminalClaim, TerminalCounts};

@@ -30,7 +30,7 @@ impl Cluster {
     }
 }
 
-/// It serves `OLD`, and runs stream 0.
+/// A cluster that serves the model `OLD`, and runs stream 0.
 fn serving() -> Cluster {
     let mut cluster = Cluster::with(|cluster| cluster.settings.grace = 100 * SECOND);
     (0..3).for_each(|anchor| drop(cluster.join_with(anchor, OLD)));

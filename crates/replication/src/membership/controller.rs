@@ -31,7 +31,8 @@ pub(crate) async fn register(node: &Node, raft: &Raft, asker: Registration) -> O
     if *members.log_id() > Some(floor) {
         return None;
     }
-    // Without a recorded cluster, a lone replica cannot be told from any other that was ever lone.
+    // A lone replica accepts newcomers only if its cluster has an id of its own. Otherwise it has
+    // the id that all lone replicas share, and could be confused with any of them.
     let cannot_grow = node.settings.is_lone() && node.settings.cluster.is_none();
     let closed = cannot_grow || members.nodes().count() >= MAX_REPLICAS;
     match (members.get_node(&asker.id), asker.address) {

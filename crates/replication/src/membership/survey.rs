@@ -168,7 +168,8 @@ impl<'a> Survey<'a> {
         let summaries = self.reports.values().map(|report| &report.summary).chain([&own]);
         let has_ledger = |it: &LogSummary| it.last.is_some() && it.ledger() == self.best.ledger();
         let some_voter_has_it = summaries.into_iter().any(has_ledger);
-        // It began alone, and its settings name others. So its disk is from before they joined.
+        // The log lists only this replica, but its settings name others. So its disk is an old
+        // copy, from before they joined.
         let ids = self.best.members.nodes().map(|(id, _)| *id);
         let is_outgrown = ids.eq([self.node.settings.id]) && !self.node.settings.join.is_empty();
         match () {

@@ -13,7 +13,8 @@ use tokio::time::{Instant, sleep};
 use super::Findings;
 use crate::https;
 
-/// A large model on a busy server may take this long over the system prompt.
+/// How long to wait for a reply. A large model on a busy server may take this long to prefill the
+/// system prompt.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(120);
 /// A new key reaches every gateway well within this time.
 const KEY_TIMEOUT: Duration = Duration::from_secs(5);

@@ -301,8 +301,9 @@ impl Drafters {
         pool: &mut Pool,
         now: Instant,
     ) {
-        // Forced tokens take a text further than any peer could have drafted. If peers were judged on the
-        // passes that follow them, a caller could ruin their reputations with a schema.
+        // Forced tokens advance a text further than any peer could have drafted, so peers are not
+        // judged on the passes that follow them. Otherwise a caller could ruin their reputations
+        // with a schema.
         let were_forced = stream.sampler.take_were_forced();
         let was_forced = std::mem::replace(&mut self.was_forced, were_forced.contains(&true));
         let sole_drafter = self.sole_drafter().filter(|_| !was_forced && !self.was_forced);

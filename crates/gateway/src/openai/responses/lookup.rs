@@ -87,7 +87,8 @@ impl StoredResponse {
         Ok(Some(ResponseHead { name: self.name, model, label, opened }))
     }
 
-    /// In a task of its own, so that a client that hangs up still pays for what the anchor sends.
+    /// Fetches the stored response in a task of its own, so that a client that hangs up is still
+    /// charged for what the anchor sends.
     async fn fetch(&self, action: StreamAction) -> Result<Option<Opened>, ApiError> {
         let turn = self.permit.turn_at_ledger().await?;
         let (gateway, permit, stream) = (self.gateway.clone(), self.permit.clone(), self.stream);
