@@ -60,12 +60,13 @@ const EXPERIMENTS = {
       report("Every peer is lying…");
       await act("start_lying");
       const result = await runRace();
-      return `With every peer lying, ${speeds(result)}.`;
+      const own = result.mesh.draftedBy("anchor") ? " The anchor drafted for itself." : "";
+      return `With every peer lying, ${speeds(result)}.${own}`;
     },
     end: () => act("end_lying"),
     live() {
       if (!demo.conditions.lying) return "";
-      return ` ${overview.peer_counts.quarantined} have been given work and caught so far.`;
+      return ` Liars caught so far: ${overview.peer_counts.quarantined}.`;
     },
   },
 

@@ -14,6 +14,9 @@ use super::agreement::draft_after;
 const ROUNDS: usize = 12;
 /// The draft tokens that each stream has when their cost is measured.
 const DRAFTS: usize = 3;
+/// The most streams whose KV caches are filled, which bounds the time and memory of measuring. The
+/// times of larger passes are extrapolated.
+const MOST_STREAMS: usize = 64;
 const SAMPLING: Sampling =
     Sampling { key: 0, temperature: 0.7, top_k: 0, top_p: 1.0, banned: None };
 
@@ -35,6 +38,7 @@ impl Shape {
 
 /// Leaves the model's cache full of nonsense.
 pub(crate) fn time_target(model: &mut dyn Model, shape: Shape) -> Curve {
+    let shape = Shape { streams: shape.streams.min(MOST_STREAMS), ..shape };
     let full_blocks = shape.context_tokens().div_ceil(model.block_tokens());
     let cached = full_blocks * model.block_tokens();
     let largest = (shape.streams.max(8) * (1 + DRAFTS)).next_power_of_two();
@@ -91,7 +95,7 @@ fn run(model: &mut dyn Model, batch: &[Segment]) -> Duration {
 
 /// Leaves the model's cache empty.
 pub(crate) fn time_draft_model(model: &mut dyn BatchDraftModel, shape: Shape) -> Curve {
-    let largest = shape.streams.max(4).next_power_of_two();
+    let largest = shape.streams.clamp(4, MOST_STREAMS).next_power_of_two();
     let mut pass = |sequences: Range<usize>, tokens: usize| {
         let segment = |id| draft_after(id as u64, &text(id..id + tokens));
         let (batch, began) = (sequences.map(segment).collect::<Vec<_>>(), Instant::now());
