@@ -63,6 +63,7 @@ since changed; [a table below](#old-words) translates them.
 - [rollout.md](rollout.md): three programs, packages, keys in the ledger, revoking certificates, and the draft model's download.
 - [cluster-settings.md](cluster-settings.md): changing the model and the chat page's settings once, for every server.
 - [demo.md](demo.md): what the demo page races against, how it knows who drafted a token, and how its buttons are guarded.
+- [predicting.md](predicting.md): how `predict` works, and every comparison of it with a real run.
 - [pages.md](pages.md): the chat page and its Markdown, where the dashboard's history lives, and whether its speed-up is true.
 - [attacks.md](attacks.md): what the lab's hostile peers and callers did to the first scheduler.
 - [security.md](security.md): what TLS costs, and how secrets and floods are handled.

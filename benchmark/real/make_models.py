@@ -9,7 +9,7 @@ a large model's. They still write English, so a draft model can predict them, bu
 vocabulary stay small. The rows of gate and up are repeated, and down is padded with zeros. `dense`
 has 7.8B weights. `experts` has 128 equal experts a layer, chosen by a random router: 30.7B weights,
 of which 3.4B serve each token, as in Qwen3-30B-A3B. The small model itself, which is rounded
-differently, drafts for both. The example `agreement`, in crates/cpu, says how often it is right.
+differently, drafts for both. `draftmesh predict` says how often it is right.
 With a TIMES of 1 the layers are not widened, which makes a quicker oracle that says the same.
 
 `llama-8b` and `qwen3-30b-a3b` have those models' true shapes and Q4_K_M types, with random weights.

@@ -7,15 +7,12 @@ import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { Cluster, inRepository, launch } from "./rig.js";
+import { Cluster, inRepository, launch, smallModel } from "./rig.js";
 
 /** Long enough to read a result. */
 const PAUSE_MS = 2500;
 const FILTERS =
   "fps=10,split[a][b];[a]palettegen=max_colors=96[p];[b][p]paletteuse=dither=none:diff_mode=rectangle";
-
-const smallModel = (...flags) =>
-  execFileSync(inRepository("scripts/small-model"), flags, { encoding: "utf8" }).trim();
 
 // These are the flags of `scripts/run --real`.
 const cluster = await Cluster.start(

@@ -5,7 +5,7 @@ import { existsSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 
-import { Cluster, assertAccessible, launch, newPage, oracle, until } from "./rig.js";
+import { Cluster, assertAccessible, launch, newPage, oracle, smallModel, until } from "./rig.js";
 
 let cluster, browser;
 before(async () => ([cluster, browser] = await Promise.all([Cluster.start(), launch()])));
@@ -88,4 +88,20 @@ test("the race and each button act on the real cluster, and the text never chang
   await page.setViewportSize({ width: 360, height: 640 });
   const overhang = () => document.documentElement.scrollWidth - innerWidth;
   assert((await page.evaluate(overhang)) <= 0);
+});
+
+test("a pair of real models gets a real peer, which is quarantined once it lies", async (t) => {
+  const model = smallModel();
+  const real = await Cluster.start("--anchors=1", `--model=${model}`, `--draft-model=${model}`);
+  t.after(() => real.stop());
+  assert.equal(real.node("peer-0").command[1], "peer");
+  const headers = {
+    authorization: `Bearer ${new URL(real.demo).hash.slice(1)}`,
+    "content-type": "application/json",
+  };
+  const call = (path, request) => fetch(new URL(`api/${path}`, real.demo), { headers, ...request });
+  assert.equal((await (await call("demo")).json()).charged, null);
+  await call("actions", { method: "POST", body: '"start_lying"' });
+  const isCaught = ({ reason }) => reason.includes("wrong draft tokens");
+  await until("the liar is caught", async () => (await real.overview()).peers.some(isCaught));
 });

@@ -21,6 +21,10 @@ const PATIENCE_MS = 90_000;
 export const inRepository = (path) =>
   fileURLToPath(new URL(`../../../../${path}`, import.meta.url));
 
+/** The path of the small real model, or with `--draft`, of its coarser copy. */
+export const smallModel = (...flags) =>
+  execFileSync(inRepository("scripts/small-model"), flags, { encoding: "utf8" }).trim();
+
 export async function until(what, condition) {
   for (const deadline = Date.now() + PATIENCE_MS; Date.now() < deadline; await sleep(50)) {
     const result = await condition();
