@@ -17,13 +17,13 @@ pub(crate) use self::passes::{Shape, time_draft_model, time_target};
 use crate::bench::Arm;
 use crate::fleet::{Class, Fleet};
 use crate::load::Traffic;
-use crate::rehearsal::{ANCHORS, Measured, Rehearsal};
+use crate::rehearsal::{Measured, Rehearsal};
 use crate::workload::{Dataset, Requests};
 
-/// The median of this many replies varies by about 2% from one seed to another.
+/// Enough replies for a steady median.
 const MEASURED_STREAMS: usize = 90;
 
-/// The median time per output token, in ms, when each anchor has `streams` running and, if the arm
+/// The median time per output token, in ms, when one anchor has `streams` running and, if the arm
 /// has peers, `peers` of them.
 pub(crate) fn tpot_ms(
     measured: &Arc<Measured>,
@@ -32,13 +32,13 @@ pub(crate) fn tpot_ms(
     arm: Arm,
     peers: &Class,
 ) -> f64 {
-    let clients = ANCHORS * streams;
-    let peers = vec![Class { count: ANCHORS * peers.count, ..peers.clone() }];
+    let peers = vec![peers.clone()];
     let dataset = Dataset::Around { prompt: shape.prompt_tokens, reply: shape.reply_tokens };
     let rehearsal = Rehearsal {
-        traffic: Traffic::Closed { clients, turns: 1 },
+        anchors: 1,
+        traffic: Traffic::Closed { clients: streams, turns: 1 },
         requests: Requests { dataset: Some(dataset), ..Requests::default() },
-        streams: MEASURED_STREAMS.max(2 * clients),
+        streams: MEASURED_STREAMS.max(2 * streams),
         fleet: arm.has_peers().then_some(Fleet { churn_per_minute: 0.0, peers }),
         cost: Cost { cache_tokens: 4 * streams * shape.context_tokens() + 65_536, ..Cost::FREE },
         measured: Some(measured.clone()),

@@ -30,12 +30,13 @@ use crate::fleet::Fleet;
 use crate::load::Traffic;
 use crate::workload::{Requests, Workload};
 
-pub(crate) const ANCHORS: usize = 3;
 const MAINTENANCE_PERIOD: Duration = Duration::from_millis(100);
 
 /// What to rehearse.
 #[derive(Clone, Debug)]
 pub struct Rehearsal {
+    /// How many anchors there are.
+    pub anchors: usize,
     /// When requests are sent. None is refused, however many are running.
     pub traffic: Traffic,
     /// What they are like.
@@ -94,9 +95,9 @@ impl Rehearsal {
         let workload = Workload::new(Weights::built_in(), self.seed).with(self.requests);
         let block_tokens = Target::new(Weights::built_in()).block_tokens() as u64;
         let mut run = Run {
-            ledger: Unreplicated::new(ANCHORS as u32, block_tokens),
+            ledger: Unreplicated::new(self.anchors as u32, block_tokens),
             last_round: start,
-            anchors: (0..ANCHORS).map(|index| self.anchor(index)).collect(),
+            anchors: (0..self.anchors).map(|index| self.anchor(index)).collect(),
             clients: Clients::new(self, workload, start, &mut events),
             peers: Peers::new(self.fleet.as_ref(), self.seed, start, &mut events),
             events,
@@ -109,7 +110,7 @@ impl Rehearsal {
             run.happen(event, now);
         }
         let messages_per_second =
-            run.peers.messages as f64 / ANCHORS as f64 / (now - start).as_secs_f64();
+            run.peers.messages as f64 / self.anchors as f64 / (now - start).as_secs_f64();
         let chats = run.clients.chats_begun;
         let chats_read = run.peers.cohorts.iter().map(|it| it.chats_read.get()).collect();
         let (timings, windows) = run.clients.into_results();

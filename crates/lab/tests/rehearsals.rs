@@ -14,7 +14,17 @@ fn alone(clients: usize, streams: usize) -> Rehearsal {
     let cost = Cost::named("reference").unwrap();
     let policy = Policy { self_draft: false, ..Policy::default() };
     let (traffic, requests) = (Traffic::Closed { clients, turns: 1 }, Requests::default());
-    Rehearsal { traffic, requests, streams, fleet: None, cost, measured: None, policy, seed: 1 }
+    Rehearsal {
+        anchors: 3,
+        traffic,
+        requests,
+        streams,
+        fleet: None,
+        cost,
+        measured: None,
+        policy,
+        seed: 1,
+    }
 }
 
 fn fleet(name: &str) -> Fleet {

@@ -177,7 +177,7 @@ fn describe(measured: &Measured, peer: &Class, shape: Shape) {
         );
     }
     println!(
-        "Assumed: three anchors like this machine; prompts of about {prompt_tokens} tokens and replies of {reply_tokens};\n\
+        "Assumed: anchors like this machine; prompts of about {prompt_tokens} tokens and replies of {reply_tokens};\n\
          honest peers that draft {:.0} tokens a second, prefill {:.0} a second, and are {} ms away.",
         peer.tokens_per_s, peer.prefill_tokens_per_s, peer.round_trip_ms
     );

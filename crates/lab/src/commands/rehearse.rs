@@ -63,6 +63,7 @@ pub(crate) fn run(flags: Flags) -> Result<()> {
         requests: flags.requests,
         streams: flags.streams,
         fleet: None,
+        anchors: 3,
         measured: None,
         cost: Cost::load(&flags.cost)?,
         policy: Policy { self_draft: false, ..Policy::default() },

@@ -10,7 +10,6 @@ use rand::{RngExt, SeedableRng};
 use speculation::{Credentials, PeerId};
 use stand_in::Weights;
 
-use super::ANCHORS;
 use super::anchor::Anchor;
 use super::events::{Event, EventQueue, PeerEvent};
 use crate::fleet::{Class, Cohort, Fleet, Output, SimulatedPeer};
@@ -78,7 +77,7 @@ impl Peers {
                     self.rng.random(),
                     now,
                 );
-                let anchor = self.rng.random_range(0..ANCHORS);
+                let anchor = self.rng.random_range(0..anchors.len());
                 self.connect(
                     Member { peer, class, anchor, wakes: None },
                     None,
