@@ -114,11 +114,6 @@ export function drawCluster({ anchors, peer_counts, summary }, racingOn) {
     `${summary} They are running ${counted(streams, "stream")}.`,
   );
   const entry = (state) =>
-    element(
-      "li",
-      state,
-      element("b", "", `${peer_counts[state]}`),
-      `${state === STATES[0] ? " peers" : ""} ${state}`,
-    );
+    element("li", state, element("b", "", `${peer_counts[state]}`), ` ${state}`);
   patch(byId("legend"), STATES.map(entry));
 }
