@@ -88,8 +88,7 @@ try {
   cluster.restart("anchor-1");
   await sleep(30_000);
   await dashboard.emulateMedia({ colorScheme: "dark" });
-  await dashboard.getByRole("radio", { name: /Drafting/ }).check();
-  await shoot(dashboard, "dashboard-failover", { fullPage: true });
+  await shoot(dashboard, "dashboard-failover");
   stop();
 } finally {
   await Promise.all([browser.close(), cluster.stop()]);

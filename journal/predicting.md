@@ -1,0 +1,51 @@
+# Predicting what a pair of models will gain
+
+**The problem.** Whether the mesh helps depends on two models, a server and a load, and an operator could find out only by
+installing it.
+
+## The design
+
+A formula for speculative decoding needs only the agreement and the cost of a pass. But it leaves out prefill, draft trees, peers
+that are late, and the scheduler's limits. A rehearsal has all of those, because it runs the real scheduler. So `predict` measures
+the pair, and rehearses with the stand-in charged those times and given that agreement.
+
+That choice paid at once. An early version of the anchor's own drafter never started when one of its passes cost 17% of the target's.
+A formula would have promised a gain of nearly two. The rehearsal predicted none, and the real run showed none.
+
+A cost profile is a straight line, and a CPU's costs are not: a pass of 4 tokens took 8% longer than a pass of 1, and a pass of 16
+took 57% longer. So the measured times are kept as a curve, with one weight for draft tokens and one for prompt tokens.
+
+## Against real runs
+
+The target was SmolLM2-135M widened 24 times, and the draft model agreed 80% of the time. One anchor served clients who each asked
+again as a reply ended, with prompts of about 50 tokens and replies of 64 to 192. Their questions were not those that `predict`
+uses. Each real figure is the median of 6 to 24 replies, in ms a token, and each prediction was made just before its runs.
+
+In set-up A the anchor had six threads, and one peer had two threads on another VM. In B the anchor had four threads, and one peer
+had one thread on the same VM.
+
+| drafts | streams | A, predicted | A, real | A, error | B, predicted | B, real | B, error |
+|---|---|---|---|---|---|---|---|
+| none | 1 | 32.1 | 28.0 | +15% | 44.3 | 38.0 | **+17%** |
+| none | 4 | 33.7 | 30.2 | +12% | 49.8 | 44.4 | +12% |
+| none | 16 | 44.2 | 46.2 | -4% | 84.5 | 83.9 | +1% |
+| the anchor's own | 1 | 11.8 | 11.3 | +4% | 17.5 | 15.7 | +11% |
+| the anchor's own | 4 | 19.7 | 19.7 | 0% | 32.7 | 35.1 | -7% |
+| the anchor's own | 16 | 46.0 | 50.8 | -9% | 85.9 | 93.3 | -8% |
+| peers alone | 1 | 11.9 | 10.2 | **+17%** | 18.8 | 18.0 | +4% |
+| peers alone | 4 | 25.3 | 22.8 | +11% | 39.8 | 41.5 | -4% |
+| peers alone | 16 | 42.7 | 47.7 | -10% | 84.1 | 95.7 | -12% |
+| both | 1 | 11.2 | 11.6 | -3% | 17.3 | 17.8 | -3% |
+| both | 4 | 19.3 | 19.9 | -3% | 32.4 | 32.4 | 0% |
+| both | 16 | 43.5 | 48.1 | -10% | 82.2 | 93.7 | -12% |
+
+The VMs were noisy. Three runs of `predict` on A gave 23.9, 32.1 and 26.2 ms for one stream with no drafts.
+
+## What was wrong at first
+
+| version | what missed | why |
+|---|---|---|
+| the median of 7 timings of each pass | no drafts, 6 to 12% too low, and in a later run 26% | A reply waits for the slow passes too, so the mean is the right figure. |
+| four peers on one VM, at the speed measured for one | peers alone at one stream: 9.0 predicted, 13.3 real | Together they drafted 125 tokens a second each, and not 235. Given 140, it predicted 11.0. |
+| two or three peers on the anchor's VM | peers alone at one stream: 15.2 and 16.0 predicted, 24.5 and 22.7 real | The peers slowed the anchor's passes to 60 ms, from about 40. `predict` still assumes that they do not. |
+| a rehearsal of three anchors | both at one stream: 15.2 predicted, 10.4 real | The real run had one anchor. With one in the rehearsal too the gap closed. Why three anchors did worse, with one stream and one peer for each, was not investigated. |
