@@ -61,8 +61,6 @@ pub(crate) mod assignment {
     pub(crate) const HYSTERESIS: f32 = 1.25;
     /// Chosen. A peer that would add fewer tokens a pass than this is not shown a patron's text.
     pub(crate) const MIN_YIELD: f32 = 0.1;
-    /// Chosen. Peers form a team when it promises this many times what the best of them yields alone.
-    pub(crate) const TEAM_PREMIUM: f32 = 1.1;
     /// Bound. The most changes that one round of assignment considers.
     pub(crate) const MAX_BIDS: usize = 64;
     /// Bound. The most peers that a stream considers taking from other streams.
@@ -105,8 +103,6 @@ pub(crate) mod jobs {
     pub(crate) const TIMEOUT_PASSES: f32 = 4.0;
     /// Chosen. It is long enough that a brief stall of the network does not quarantine every peer.
     pub(crate) const MIN_TIMEOUT: Seconds = Seconds(0.25);
-    /// Chosen. A prefill of fewer tokens than this says too little about a peer's speed to be timed.
-    pub(crate) const TIMED_PREFILL_TOKENS: usize = 64;
     /// Chosen. No member of a team is sent to a leaf whose chance of being right is less than this.
     pub(crate) const MIN_LEAF_CHANCE: f32 = 0.003;
     /// Chosen. Moving to another leaf costs a member about one step, so the new leaf must be this
@@ -132,8 +128,6 @@ pub(crate) mod trust {
     pub(crate) const USUAL_ACCURACY: f32 = 0.65;
     /// Measured. How often a good draft model's first choice is right.
     pub(crate) const GOOD_ACCURACY: f32 = 0.8;
-    /// Chosen. No draft token is believed to be likelier than this.
-    pub(crate) const MAX_CHANCE: f32 = 0.99;
     /// Chosen. The tests for failure suppose that a failed peer delivers this share of what it did.
     pub(crate) const AFTER_FAILURE: f32 = 0.1;
     /// Derived. The evidence, in nats, on which a peer is quarantined. An honest peer amasses this

@@ -5,8 +5,8 @@
 //! a sudden change, make it quick to lose.
 
 use crate::constants::trust::{
-    AFTER_FAILURE, CONCLUSIVE_EVIDENCE, CONFIDENCE_BANDS, DOUBTFUL_EVIDENCE, GOOD_ACCURACY,
-    MAX_CHANCE, MEMORY, PRIOR_WEIGHT, USUAL_ACCURACY,
+    AFTER_FAILURE, CONCLUSIVE_EVIDENCE, CONFIDENCE_BANDS, DOUBTFUL_EVIDENCE, GOOD_ACCURACY, MEMORY,
+    PRIOR_WEIGHT, USUAL_ACCURACY,
 };
 
 /// What a peer said of one draft token.
@@ -101,7 +101,7 @@ impl Reputation {
     pub(crate) fn chance(&self, claim: Claim) -> f32 {
         let honesty = self.honesty.estimate(0.0, 1.0).min(1.0);
         let band = self.bands[usize::from(claim.first_choice)][claim.band()];
-        (claim.confidence * band.estimate(honesty, PRIOR_WEIGHT / 2.0)).min(MAX_CHANCE)
+        (claim.confidence * band.estimate(honesty, PRIOR_WEIGHT / 2.0)).min(1.0)
     }
 
     /// Scores one draft token. `accuracy_kept` is the share of its accuracy that the peer is

@@ -65,7 +65,7 @@ impl Scheduler {
         cache: &mut KvCache,
         now: Instant,
     ) {
-        self.prefill.begin(streams, cache, self.cost.prefill_token(), now);
+        self.prefill.begin(streams, cache, &self.cost, now);
     }
 
     /// The next pass of the anchor's draft model, if one pays before the next pass of the target model.
@@ -90,7 +90,7 @@ impl Scheduler {
         });
         let needs: Vec<_> = needs.collect();
         let prices = Prices {
-            rate: self.weight_of_all(streams, peers, now) * weighted_tokens / decoding.0,
+            rate: self.weight_of_all(streams, now) * weighted_tokens / decoding.0,
             verifying: self.cost.further_token(tokens_in_all as usize),
             tokens_a_pass: weighted_tokens,
             limit: self.time_to_spare(streams).min(decoding),
@@ -116,7 +116,7 @@ impl Scheduler {
         if self.cost.is_settled() {
             let budget = DraftBudget {
                 cost: &self.cost,
-                weight: self.weight_of_all(streams, peers, now),
+                weight: self.weight_of_all(streams, now),
                 spent: self.draft_passes.spent.total(),
                 limit: self.limit_on_drafts(streams),
             };
@@ -152,17 +152,10 @@ impl Scheduler {
         fairness::weight(&stream.timing, self.typical_tpot, self.policy.fairness, now)
     }
 
-    /// What a delay costs all the streams together, whether or not they are in the pass. A stream that
-    /// gets no drafts falls behind whatever the scheduler does, and its growing weight would stop
-    /// everyone's drafts for nothing. So it counts as a new stream does, and its slack protects it.
-    fn weight_of_all(&self, streams: &Streams, peers: &Peers, now: Instant) -> f32 {
+    /// What a delay costs all the streams together, whether or not they are in the pass.
+    fn weight_of_all(&self, streams: &Streams, now: Instant) -> f32 {
         let delayed = streams.values().filter(|it| !matches!(it.phase, Phase::Deferred(_)));
-        let weight = |stream| {
-            let weight = self.weight(stream, now);
-            let gets_drafts = self.draft_passes.has_model() || peers.of(stream).has_prospects();
-            if gets_drafts { weight } else { weight.min(1.0) }
-        };
-        delayed.map(weight).sum()
+        delayed.map(|stream| self.weight(stream, now)).sum()
     }
 
     /// The least slack that any stream has left, after the draft passes since the last pass.
@@ -255,11 +248,10 @@ impl Scheduler {
     pub(crate) fn demands(
         &self,
         streams: &Streams,
-        peers: &Peers,
         pass_left: Duration,
         now: Instant,
     ) -> Vec<Option<Demand>> {
-        let total = self.weight_of_all(streams, peers, now);
+        let total = self.weight_of_all(streams, now);
         let demand = |stream: &Stream| {
             let prefill = self.cost.prefill_token() * stream.unread().len() as f32;
             let first_token = Seconds::from(pass_left) + self.usual.decoding + prefill;

@@ -199,6 +199,15 @@ fn a_stream_that_is_moved_twice_keeps_its_place() {
 }
 
 #[test]
+fn long_prompts_that_reach_a_cold_anchor_keep_no_other_caller_waiting() {
+    let mut anchor = Anchor::cold(2_000_000);
+    (0..20).for_each(|_| _ = anchor.start(1, 8_000, 1));
+    anchor.run_for(SECOND);
+    let other = anchor.start(2, 500, 1);
+    assert!(anchor.time_to_first_token(other) < SECOND);
+}
+
+#[test]
 fn a_cold_anchor_begins_with_short_passes() {
     let mut anchor = Anchor::cold(400_000);
     anchor.start(0, 8_000, 8);

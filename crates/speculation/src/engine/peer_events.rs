@@ -75,7 +75,7 @@ impl Engine {
     }
 
     pub(super) fn assign_peers(&mut self, now: Instant) {
-        let demands = self.scheduler.demands(&self.streams, &self.peers, self.pass_left(now), now);
+        let demands = self.scheduler.demands(&self.streams, self.pass_left(now), now);
         self.peers.assign(&self.streams, demands, self.scheduler.conditions(), now);
     }
 

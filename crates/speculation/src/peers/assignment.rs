@@ -14,9 +14,7 @@ use super::drafters::Drafters;
 use super::id::PeerId;
 use super::pool::Pool;
 use super::yields::{self, Conditions, Yield};
-use crate::constants::assignment::{
-    HYSTERESIS, MAX_BIDS, MAX_DONORS, MESSAGE_PRICE, MIN_YIELD, TEAM_PREMIUM,
-};
+use crate::constants::assignment::{HYSTERESIS, MAX_BIDS, MAX_DONORS, MESSAGE_PRICE, MIN_YIELD};
 use crate::constants::trials;
 use crate::seconds::Seconds;
 use crate::stream::Stream;
@@ -53,7 +51,7 @@ impl Demand {
         let (mut value, mut earlier, mut time) = (0.0, 0.0, self.starts_in);
         while time < Seconds::FOREVER {
             let ready = || offers.iter().filter(|it| it.ready_in <= time).map(|it| it.tokens);
-            let team = yields::of_team(ready().map(|tokens| tokens.team)) / TEAM_PREMIUM;
+            let team = yields::of_team(ready().map(|tokens| tokens.team));
             let speed_up =
                 yields::time_saved(ready().map(|tokens| tokens.alone).fold(team, f32::max));
             value += (speed_up - std::mem::replace(&mut earlier, speed_up)) * self.outlasts(time);

@@ -13,8 +13,6 @@ use super::pool::Pool;
 use super::prefixes::Prefixes;
 use super::team;
 use super::yields::{self, Conditions};
-use crate::constants::assignment::TEAM_PREMIUM;
-use crate::constants::jobs::TIMED_PREFILL_TOKENS;
 use crate::own_drafts::OwnDrafts;
 use crate::reputation::Failure;
 use crate::seconds::Seconds;
@@ -59,11 +57,6 @@ impl Drafters {
         let drafted = self.trees().filter(|tree| tree.is_extended(NodeId::ROOT));
         let promise = |tree: &DraftTree| tree.chances().iter().sum::<f32>();
         drafted.max_by(|a, b| promise(a).total_cmp(&promise(b))).unwrap_or(&self.team)
-    }
-
-    /// Whether some peer is expected to draft for the stream, now or soon.
-    pub(crate) fn has_prospects(&self) -> bool {
-        self.jobs.iter().any(|job| job.worth.best() > 0.0)
     }
 
     /// The time until the first of its proven peers can draft, if it has any.
@@ -192,7 +185,8 @@ impl Drafters {
         if let Some(Prefill { began, spared, .. }) = job.prefill {
             let tokens = stream.text.len() - spared;
             let time = Seconds::from((now - began).saturating_sub(job.speed.latency(0)));
-            if tokens >= TIMED_PREFILL_TOKENS {
+            // A prefill that is shorter than any window says too little about the peer's speed.
+            if tokens >= Window::NARROWEST.tokens(usize::MAX) {
                 let speed = &mut pool.peer_mut(peer).speed;
                 speed.prefill = (speed.prefill + time / tokens as f32) / 2.0;
             }
@@ -245,9 +239,8 @@ impl Drafters {
         let mut members: Vec<f32> = fit().map(|job| job.worth.team).collect();
         members.sort_by(|a, b| b.total_cmp(a));
         let alone = self.jobs.iter().filter(|job| job.is_ready()).map(|job| job.worth.alone);
-        let premium = if self.has_team() { 1.0 } else { TEAM_PREMIUM };
-        let as_team = members.len() > 1
-            && yields::of_team(members.into_iter()) > premium * alone.fold(0.0, f32::max);
+        let as_team =
+            members.len() > 1 && yields::of_team(members.into_iter()) > alone.fold(0.0, f32::max);
         let mut joined = Vec::new();
         for (index, job) in self.jobs.iter_mut().enumerate() {
             if !as_team || !is_fit(job) {

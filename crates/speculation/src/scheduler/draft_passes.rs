@@ -26,7 +26,6 @@ use crate::window::Window;
 #[derive(Debug, Default)]
 pub(crate) struct DraftPasses {
     cost: CostModel,
-    has_model: bool,
     /// What they have taken since the last pass of the target model.
     pub(super) spent: Spent,
     /// How often the anchor has lately gone on drafting for a stream whose peer was ready.
@@ -85,7 +84,7 @@ struct Bid<'a> {
 impl DraftPasses {
     /// Starts afresh with a new draft model, whose first `passes` were timed for the purpose.
     pub(crate) fn calibrate(&mut self, passes: &[(DraftWork, Duration)]) {
-        (self.cost, self.has_model) = (CostModel::default(), true);
+        self.cost = CostModel::default();
         for &(work, elapsed) in passes {
             self.cost.observe(PassShape::drafted(work), elapsed.into());
         }
@@ -98,10 +97,6 @@ impl DraftPasses {
         let prefill = (self.cost.prefill_token() * shape.prefill as f32).min(elapsed);
         self.spent.prefill += prefill;
         self.spent.drafting += elapsed - prefill;
-    }
-
-    pub(super) fn has_model(&self) -> bool {
-        self.has_model
     }
 
     /// The next draft pass, if there is one that pays.

@@ -5,11 +5,12 @@
 //! real one. Prompts that have begun are served by earliest deadline, which puts short ones first and
 //! lets no long one starve. Streams that have moved here come before them all.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use protocol::{AccountId, LoadReport};
 
+use super::cost::CostModel;
 use crate::constants::passes::{LONGEST_PREFILL, MOVED_STREAM_WEIGHT, PREFILL_BURST_TOKENS};
 use crate::kv_cache::KvCache;
 use crate::seconds::Seconds;
@@ -29,21 +30,30 @@ impl PrefillQueue {
         &mut self,
         streams: &mut Streams,
         cache: &mut KvCache,
-        token: Seconds,
+        cost: &CostModel,
         now: Instant,
     ) {
+        let token = cost.prefill_token();
         self.clocks.retain(|_, clock| *clock > now);
         let admitted = streams.values_mut().filter_map(|stream| Some((stream.table()?, stream)));
         let (mut waiting, begun): (Vec<_>, Vec<_>) =
             admitted.partition(|(_, it)| matches!(it.phase, Phase::Queued(_) | Phase::Deferred(_)));
         waiting.sort_by_key(|(_, stream)| stream.arrived);
         let mut is_idle = begun.is_empty();
-        let decoding: Vec<_> = begun.into_iter().filter(|(_, it)| it.is_decoding()).collect();
+        let (decoding, prefilling): (Vec<_>, Vec<_>) =
+            begun.into_iter().partition(|(_, it)| it.is_decoding());
+        let mut prefilling: BTreeSet<_> = prefilling.iter().map(|(_, it)| it.account).collect();
         let burst = (token * PREFILL_BURST_TOKENS / SHARE).duration();
         for (table, stream) in waiting {
             let clock = self.clocks.get(&stream.account).copied().unwrap_or(now);
             let is_free = is_idle || stream.is_recovering();
-            if !is_free && clock > now + burst {
+            // A new anchor cannot yet tell what a prompt will cost, so each account has one at a time.
+            let is_within_share = if cost.is_settled() {
+                clock <= now + burst
+            } else {
+                !prefilling.contains(&stream.account)
+            };
+            if !is_free && !is_within_share {
                 stream.phase = Phase::Deferred(table);
                 continue;
             }
@@ -54,17 +64,18 @@ impl PrefillQueue {
             // An account may take any amount of time from its own streams.
             let own = decoding.iter().filter(|(_, other)| other.account == stream.account).count();
             let share = SHARE + (1.0 - SHARE) * own as f32 / decoding.len().max(1) as f32;
-            let cost = (token * stream.unread().len() as f32).duration();
+            let time = (token * stream.unread().len() as f32).duration();
             let is_new = !stream.is_recovering();
-            let deadline = if is_new { now + cost.div_f32(SHARE) } else { stream.arrived };
+            let deadline = if is_new { now + time.div_f32(SHARE) } else { stream.arrived };
             let mut turn =
                 Turn { is_new, deadline, paced_until: now, pace: (token / share).duration() };
             if !is_free {
-                let clock = clock + cost.div_f32(share);
+                let clock = clock + time.div_f32(share);
                 self.clocks.insert(stream.account, clock);
                 turn.paced_until += clock.saturating_duration_since(now + burst);
             }
             stream.phase = Phase::Prefilling(table, turn);
+            prefilling.insert(stream.account);
             is_idle = false;
         }
     }

@@ -108,8 +108,8 @@ impl Anchor {
     }
 
     fn demands(&self, pass_left: Seconds) -> Vec<Option<Demand>> {
-        let Scene { streams, peers, now, .. } = &self.scene;
-        self.scheduler.demands(streams, peers, pass_left.duration(), *now)
+        let Scene { streams, now, .. } = &self.scene;
+        self.scheduler.demands(streams, pass_left.duration(), *now)
     }
 }
 
@@ -183,21 +183,13 @@ fn an_anchor_that_has_not_timed_its_model_verifies_no_drafts_and_reports_no_spee
 }
 
 #[test]
-fn a_stream_that_is_behind_makes_delay_dearer_only_if_drafts_could_help_it_catch_up() {
-    let delay_price = |anchor: &Anchor| {
-        let Scene { streams, peers, now, .. } = &anchor.scene;
-        anchor.scheduler.weight_of_all(streams, peers, *now)
-    };
+fn a_stream_that_is_behind_makes_delay_dearer() {
+    let delay_price =
+        |anchor: &Anchor| anchor.scheduler.weight_of_all(&anchor.scene.streams, anchor.scene.now);
     let mut anchor = Anchor::new(1);
     let new = delay_price(&anchor);
     anchor.fall_behind(0);
-    assert_eq!(delay_price(&anchor), new);
-    assert!(delay_price(&anchor.with_drafts()) > 5.0 * new);
-
-    let mut anchor = Anchor::new(1);
-    anchor.fall_behind(0);
-    anchor.draft_model();
-    assert!(delay_price(&anchor) > 5.0 * new);
+    assert!(delay_price(&anchor) > 3.0 * new);
 }
 
 #[test]

@@ -81,7 +81,7 @@ fn a_peer_is_not_silent_while_it_prefills_unless_that_takes_far_longer_than_it_s
     (0..50).for_each(|_| scene.pass(0, "a"));
     assert_near(ready_in(&mut scene).0, 1.0);
     (0..10).for_each(|_| scene.pass(0, "a"));
-    assert!(!drafters(&mut scene).has_prospects());
+    assert!(drafters(&mut scene).jobs.is_empty());
 }
 
 #[test]
