@@ -37,12 +37,23 @@ pub(crate) fn owned(id: u128, prompt_tokens: usize) -> OwnedStream {
     OwnedStream::new(StreamId(id), Request { prompt, max_tokens: 2_000, ..request })
 }
 
-/// The stream as it is once the model has prefilled its text.
-pub(crate) fn decoding(owned: OwnedStream, now: Instant) -> Stream {
+pub(crate) fn cache() -> KvCache {
     static MODEL: LazyLock<Fingerprint> =
         LazyLock::new(|| Target::new(Weights::built_in()).weights_fingerprint());
+    KvCache::new(*MODEL, 256, 65_536)
+}
+
+/// The stream as it is once the cache has admitted it.
+pub(crate) fn queued(owned: OwnedStream, cache: &mut KvCache, now: Instant) -> Stream {
     let mut stream = Stream::new(owned, Weights::built_in().tokenizer(), now);
-    let table = KvCache::new(*MODEL, 256, 65_536).admit(stream.admission()).unwrap();
-    (stream.phase, stream.cached) = (Phase::Decoding(table), stream.text.len() - 1);
+    stream.phase = Phase::Queued(cache.admit(stream.admission()).unwrap());
+    stream
+}
+
+/// The stream as it is once the model has prefilled its text.
+pub(crate) fn decoding(owned: OwnedStream, now: Instant) -> Stream {
+    let mut stream = queued(owned, &mut cache(), now);
+    (stream.phase, stream.cached) =
+        (Phase::Decoding(stream.table().unwrap()), stream.text.len() - 1);
     stream
 }

@@ -229,4 +229,49 @@ mod tests {
         (0..15).for_each(|_| reputation.deliver(0, true, 1.5));
         assert_eq!(reputation.failure(), Some(Failure::Unresponsive));
     }
+
+    #[test]
+    fn each_degree_of_confidence_is_judged_by_its_own_record() {
+        let (mut reputation, [sure, unsure]) =
+            (Reputation::default(), [0.9, 0.3].map(|it| Claim::new(0, it)));
+        for token in 0..1_000 {
+            reputation.score(sure, token % 2 == 0, true, 1.0);
+            reputation.score(unsure, token % 2 == 1, true, 1.0);
+        }
+        assert!([sure, unsure].iter().all(|&it| (reputation.chance(it) - 0.5).abs() < 0.03));
+    }
+
+    #[test]
+    fn a_peer_fails_if_it_is_right_a_tenth_of_the_time_but_not_if_a_quarter() {
+        let fails = |one_in| {
+            let mut reputation = Reputation::default();
+            (0..1_000).any(|token| {
+                reputation.score(Claim::new(0, 0.3), token % one_in == 0, true, 1.0);
+                reputation.failure().is_some()
+            })
+        };
+        assert_eq!([10, 4].map(fails), [true, false]);
+    }
+
+    #[test]
+    fn the_more_was_expected_of_a_peer_the_sooner_it_fails_for_delivering_nothing() {
+        let empty_passes = |right_in_ten, predicted| {
+            let mut reputation = after(1_000, 0.8, right_in_ten);
+            let fails = |_: &usize| {
+                reputation.deliver(0, true, predicted);
+                reputation.failure().is_some()
+            };
+            (1..1_000).find(fails).unwrap()
+        };
+        let passes = [(7, 0.5), (7, 2.0), (10, 2.0)].map(|(right, it)| empty_passes(right, it));
+        assert!(matches!(passes, [32..=44, 12..=16, 4..=6]), "{passes:?}");
+    }
+
+    #[test]
+    fn a_bad_record_fades_so_that_an_idle_draft_model_is_tried_again() {
+        let mut reputation = after(1_000, 0.5, 1);
+        assert!(reputation.accuracy() < 0.2);
+        (0..2_000).for_each(|_| reputation.fade());
+        assert!(reputation.accuracy() > 0.6);
+    }
 }

@@ -235,7 +235,7 @@ mod tests {
     use protocol::{JobId, Position};
 
     use super::*;
-    use crate::fixtures::{spell, tokens};
+    use crate::fixtures::{assert_near, spell, tokens};
 
     /// Merges steps, each a path and its draft tokens, that were made when the text was `version` long.
     fn merge(
@@ -258,7 +258,7 @@ mod tests {
         };
         let author = Author {
             peer: PeerId(0),
-            reputation: &Reputation::default(),
+            reputation: &Reputation::referred(0.8, 0),
             now: Instant::now(),
             allowance: &mut 8,
             vocabulary_size: 123,
@@ -326,7 +326,7 @@ mod tests {
         let mut drafts = DraftTree::default();
         assert_eq!(merge(&mut drafts, "ab", 3, &[("", "c")]).unwanted, 1);
         assert_eq!(
-            merge(&mut drafts, "ab", 2, &[("", "~"), ("", ""), ("", "cdefg"), ("q", "r")]).unwanted,
+            merge(&mut drafts, "ab", 2, &[("", "{"), ("", ""), ("", "cdefg"), ("q", "r")]).unwanted,
             4
         );
         let chain: Vec<_> = (0..12).map(|depth| (&"aaaaaaaaaaaa"[..depth], "a")).collect();
@@ -334,5 +334,30 @@ mod tests {
             merge(&mut drafts, "ab", 2, &chain),
             StepCounts { merged: 8, late: 0, unwanted: 4 }
         );
+    }
+
+    #[test]
+    fn a_peer_cannot_grow_a_tree_beyond_its_bounds() {
+        let (mut deep, mut wide) = (DraftTree::default(), DraftTree::default());
+        (0..2 * MAX_DEPTH)
+            .for_each(|depth| _ = merge(&mut deep, "", 0, &[(&"a".repeat(depth), "a")]));
+        assert_eq!(paths(&deep).len(), MAX_DEPTH + 1);
+        let mut next = 0;
+        while let Some(node) = wide.tree.nodes().nth(next).filter(|_| next < 2 * MAX_TREE_NODES) {
+            let path = spell(&wide.tree.path(node));
+            match next % 2 {
+                0 => _ = merge(&mut wide, "", 0, &[(&path, "abcd")]),
+                _ => wide.add_own_step(&tokens(&path), tokens("abcd").into_iter().zip([0.2; 4])),
+            }
+            next += 1;
+        }
+        assert!((MAX_TREE_NODES - MAX_CHOICES..=MAX_TREE_NODES).contains(&wide.tree.len()));
+    }
+
+    #[test]
+    fn a_peer_cannot_claim_more_than_certainty_for_one_steps_choices_together() {
+        let mut drafts = DraftTree::default();
+        merge(&mut drafts, "", 0, &[("", "abcd")]);
+        assert_near(drafts.chances()[1..].iter().sum(), 1.0);
     }
 }

@@ -84,4 +84,26 @@ mod tests {
         (0..100).for_each(|_| newcomers.failed(1_000, 50));
         assert_eq!((newcomers.trust(0), opened(&mut newcomers, 0.5, 10)), (1.0, 5));
     }
+
+    #[test]
+    fn newcomers_regain_trust_only_as_some_of_them_become_veterans() {
+        let mut newcomers = Newcomers::default();
+        (0..100).for_each(|_| newcomers.failed(0, 1));
+        (1..VETERAN_TOKENS as u32).for_each(|nth| newcomers.served(nth));
+        assert!((0.0..0.05).contains(&newcomers.trust(0)));
+        (0..14).for_each(|_| newcomers.served(VETERAN_TOKENS as u32));
+        assert!((0.4..0.6).contains(&newcomers.trust(0)));
+    }
+
+    #[test]
+    fn a_failure_counts_for_less_the_longer_the_peer_served_and_not_at_all_if_it_read_nothing() {
+        let losses = |served, chats| {
+            let mut newcomers = Newcomers::default();
+            newcomers.failed(served, chats);
+            (1.0 - newcomers.trust(0), 50 - opened(&mut newcomers, 0.5, 100))
+        };
+        let (young, older) = (losses(0, 8), losses(VETERAN_TOKENS as u32 / 2, 8));
+        assert!(young.0 > 1.9 * older.0 && older.0 > 0.0);
+        assert_eq!((young.1, older.1, losses(0, 0)), (8, 4, (0.0, 0)));
+    }
 }

@@ -208,3 +208,60 @@ impl Followers {
         });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use protocol::OwnedStream;
+
+    use super::*;
+    use crate::fixtures::owned;
+    use crate::peers::scene::{FAST, Scene};
+    use crate::reputation::Claim;
+
+    /// The stream's owner has a drafter, which is returned, and three others that have not earned a ticket.
+    fn owner() -> (Scene, PeerId) {
+        let mut scene = Scene::new(1);
+        let on_trial = scene.add_newcomer(FAST);
+        scene.assign(&[1.0]);
+        let [good, suspect, _still_prefilling] = [(); 3].map(|()| scene.hire(0));
+        [on_trial, good, suspect].iter().for_each(|&peer| scene.draft(peer, &[("", "a")]));
+        let reputation = &mut scene.peers.pool.peer_mut(suspect).reputation;
+        (0..15).for_each(|_| reputation.score(Claim::new(0, 0.8), false, true, 1.0));
+        (scene, good)
+    }
+
+    /// Whether a drafter gets its job back, if it and its stream reach the new owner at these times.
+    fn is_reunited(peer_comes: Duration, stream_comes: Duration) -> bool {
+        let (Scene { mut peers, streams, .. }, _) = owner();
+        let (_, ticket) = peers.refer(&streams[&StreamId(0)], AnchorId(1)).remove(0);
+        let mut scene = Scene::new(0);
+        let (peer, began) = (scene.next_id(), scene.now);
+        for time in (0..100).map(|tick| tick * Duration::from_millis(100)) {
+            scene.now = began + time;
+            if time == stream_comes {
+                scene.add_stream(OwnedStream { epoch: Epoch(1), ..owned(0, 20) });
+            }
+            if time == peer_comes {
+                scene.peers.join(peer, Default::default(), Some(ticket.clone()), scene.now);
+            }
+            scene.peers.reunite_followers(&scene.streams, scene.now);
+        }
+        scene.drafters(0) == [peer]
+    }
+
+    #[test]
+    fn only_proven_drafters_that_are_under_no_suspicion_are_sent_after_their_stream() {
+        let (mut scene, good) = owner();
+        let sent = scene.peers.send_drafters(&scene.streams[&StreamId(0)], AnchorId(1));
+        assert_eq!(sent.iter().map(|&(peer, _)| peer).collect::<Vec<_>>(), [good]);
+        assert!(scene.peers.pool.get(good).is_none() && scene.drafters(0).len() == 3);
+    }
+
+    #[test]
+    fn a_drafter_may_come_a_little_before_its_stream_or_some_seconds_after() {
+        let after = |delay| is_reunited(delay, Duration::ZERO);
+        let before = |delay| is_reunited(Duration::ZERO, delay);
+        assert_eq!([GOOD_FOR / 2, GOOD_FOR + WAIT].map(after), [true, false]);
+        assert_eq!([WAIT / 2, WAIT * 2].map(before), [true, false]);
+    }
+}

@@ -33,6 +33,12 @@ pub(super) const fn speed(steps_per_s: f32) -> Speed {
     Speed { round_trip: ms(2.0), step: Seconds(step), prefill: Seconds(step / 6.5) }
 }
 
+pub(super) fn probe_text() -> ProbeText {
+    static TEXT: LazyLock<ProbeText> =
+        LazyLock::new(|| ProbeText::new(&mut Target::new(Weights::built_in()), 0));
+    TEXT.clone()
+}
+
 pub(crate) struct Scene {
     pub(crate) peers: Peers,
     pub(crate) streams: Streams,
@@ -43,9 +49,7 @@ pub(crate) struct Scene {
 impl Scene {
     /// With so many decoding streams, numbered from 0, whose prompts are too short for a window.
     pub(crate) fn new(streams: u128) -> Self {
-        static TEXT: LazyLock<ProbeText> =
-            LazyLock::new(|| ProbeText::new(&mut Target::new(Weights::built_in()), 0));
-        let (peers, now) = (Peers::new(TEXT.clone()), Instant::now() + Duration::from_secs(3600));
+        let (peers, now) = (Peers::new(probe_text()), Instant::now() + Duration::from_secs(3600));
         let mut scene = Self { peers, streams: Streams::new(), conditions: USUAL, now };
         (0..streams).for_each(|id| scene.add_stream(owned(id, 20)));
         scene
@@ -141,6 +145,11 @@ impl Scene {
     /// A pass is planned, and adds `text` to a stream. The drafters are scored and get new orders.
     pub(super) fn pass(&mut self, stream: u128, text: &str) {
         self.peers.mark_planned();
+        self.end_pass(stream, text);
+    }
+
+    /// The same, for a pass that has been planned already.
+    pub(super) fn end_pass(&mut self, stream: u128, text: &str) {
         self.wait(self.conditions.pass);
         let stream = self.streams.get_mut(&StreamId(stream)).unwrap();
         stream.extend(tokens(text), 0, &[]);

@@ -141,4 +141,14 @@ mod tests {
         assert_eq!((0..100).filter(|_| pool.opens_to_trials(Privacy::Open)).count(), 25);
         assert!((0..100).all(|_| !pool.opens_to_trials(Privacy::Private)));
     }
+
+    #[test]
+    fn newcomers_are_tried_in_the_order_in_which_they_passed_their_probes() {
+        let mut scene = Scene::new(1);
+        let [again, first] = [(); 2].map(|()| scene.add_newcomer(FAST));
+        scene.peers.pool.end_job(again, Default::default());
+        scene.assign(&[1.0]);
+        assert_eq!(scene.drafters(0), [first, again]);
+        assert_eq!(scene.peers.pool.index().newcomers(), 2);
+    }
 }

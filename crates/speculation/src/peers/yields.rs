@@ -117,3 +117,47 @@ pub(crate) fn of_team(members: impl Iterator<Item = f32>) -> f32 {
 pub(crate) fn time_saved(tokens: f32) -> f32 {
     tokens / (1.0 + tokens)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{assert_near, ms};
+    use crate::peers::scene::{FAST, TOO_SLOW, USUAL};
+
+    const INSTANT: Speed = Speed { round_trip: ms(0.0), step: ms(0.001), prefill: ms(0.0) };
+
+    fn predict(speed: Speed, break_even: f32) -> Yield {
+        Ability { speed, accuracy: 0.75 }.predict(1.0, Conditions { break_even, ..USUAL })
+    }
+
+    #[test]
+    fn a_lone_peer_yields_nothing_at_a_step_a_pass_and_at_best_a_run_of_right_tokens() {
+        assert_near(predict(TOO_SLOW, 0.05).alone, 0.0);
+        // Runs are three tokens long, and there is none unless it has anticipated the running pass.
+        assert_near(predict(INSTANT, 0.05).alone, 0.75 * 3.0);
+        assert!((1.2..1.6).contains(&predict(FAST, 0.05).alone));
+    }
+
+    #[test]
+    fn a_peer_that_is_a_pass_away_still_yields_most_of_what_it_would_nearby() {
+        let far = predict(Speed { round_trip: USUAL.pass, ..FAST }, 0.05);
+        assert!((0.7..0.8).contains(&(far.alone / predict(FAST, 0.05).alone)));
+        assert!(
+            far.team < 0.5 * predict(FAST, 0.05).team,
+            "each change of branch takes a round trip"
+        );
+    }
+
+    #[test]
+    fn no_speed_yields_much_on_an_anchor_that_can_afford_only_likely_tokens() {
+        let busy = predict(INSTANT, 0.5);
+        assert_near(busy.best(), 1.04);
+        assert_near(busy.net(Conditions { break_even: 0.5, ..USUAL }), 0.52);
+    }
+
+    #[test]
+    fn each_further_member_adds_less_to_a_team() {
+        let team = |members| of_team(std::iter::repeat_n(4.0, members));
+        [(1, 2.0), (3, 3.0), (100, 4.0)].into_iter().for_each(|(n, it)| assert_near(team(n), it));
+    }
+}

@@ -180,6 +180,7 @@ impl CostModel {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::fixtures::assert_near;
 
     fn fitted(shapes: impl Fn(usize) -> PassShape, truth: impl Fn(PassShape) -> f32) -> CostModel {
         let mut cost = CostModel::default();
@@ -225,5 +226,25 @@ mod tests {
         }
         assert!(cost.further_token(2).0 > 0.015 && cost.further_token(100).0 < 0.002);
         assert!((cost.overhead().0 / 0.32 - 1.0).abs() < 0.2, "{:?}", cost.overhead());
+    }
+
+    #[test]
+    fn a_prompts_tokens_are_priced_apart_from_those_that_need_logits() {
+        let truth = |it: PassShape| 0.02 + 3e-4 * it.tokens as f32 - 2e-4 * it.prefill as f32;
+        let shape = |pass| {
+            let prefill = pass * 37 % 500;
+            PassShape { tokens: 300 + pass * 53 % 200 + prefill, prefill, context: 0 }
+        };
+        let cost = fitted(shape, truth);
+        assert_near(cost.prefill_token().0, 1e-4);
+        assert!((cost.further_token(400).0 / 3e-4 - 1.0).abs() < 0.05);
+    }
+
+    #[test]
+    fn a_pass_that_is_larger_than_any_before_is_believed_however_long_it_took() {
+        let mut cost = fitted(|_| PassShape::ONE_TOKEN, |_| 0.02);
+        let large = PassShape { tokens: cost.largest_safe_pass(), ..PassShape::ONE_TOKEN };
+        cost.observe(large, Seconds(5.0));
+        assert!(cost.time(large) > Seconds(3.0) && cost.largest_safe_pass() == 4 * large.tokens);
     }
 }

@@ -129,3 +129,80 @@ pub(super) fn share(waiting: Vec<(&Stream, usize)>, mut tokens: usize) -> Vec<(&
     });
     shares.collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use model::Token;
+    use protocol::{CacheScope, OwnedStream, StreamId};
+
+    use super::*;
+    use crate::fixtures::{assert_near, cache, decoding, ms, owned, queued};
+    use crate::scheduler::tests::costs;
+
+    const TOKEN: Seconds = ms(1.0);
+    /// Far more than an account may have at once.
+    const HUGE: usize = 5 * PREFILL_BURST_TOKENS as usize;
+
+    fn of(account: u64, id: u128, tokens: usize) -> OwnedStream {
+        OwnedStream {
+            account: AccountId(account),
+            cache_scope: CacheScope::new(id),
+            ..owned(id, tokens)
+        }
+    }
+
+    fn moved(owned: OwnedStream) -> OwnedStream {
+        OwnedStream { reply: vec![Token(300)], ..owned }
+    }
+
+    /// These accounts each have a stream that is decoding when the prompts come.
+    fn begin(accounts: &[u64], prompts: Vec<OwnedStream>, now: Instant) -> Streams {
+        let mut cache = cache();
+        let running =
+            (100..).zip(accounts).map(|(id, &account)| decoding(of(account, id, 20), now));
+        let prompts = prompts.into_iter().map(|owned| queued(owned, &mut cache, now));
+        let mut streams = running.chain(prompts).map(|stream| (stream.id, stream)).collect();
+        PrefillQueue::default().begin(
+            &mut streams,
+            &mut cache,
+            &costs(ms(20.0), TOKEN, ms(0.0)),
+            now,
+        );
+        streams
+    }
+
+    #[test]
+    fn a_huge_prompt_is_paced_to_its_accounts_share_which_includes_its_own_streams_time() {
+        let tokens_a_second = |accounts: &[u64]| {
+            let now = Instant::now();
+            let streams = begin(accounts, vec![of(1, 0, HUGE)], now);
+            let allowed =
+                |seconds| in_turn(&streams, now + Seconds(seconds).duration())[0].1 as f32;
+            assert!(allowed(0.0) >= PREFILL_BURST_TOKENS - 1.0);
+            allowed(1.0) - allowed(0.0)
+        };
+        assert_near(tokens_a_second(&[2, 3]), 1e3 * SHARE);
+        assert_near(tokens_a_second(&[1, 2]), 1e3 * (SHARE + 1.0) / 2.0);
+    }
+
+    #[test]
+    fn an_account_that_has_had_its_share_must_wait_but_not_with_a_stream_that_has_moved_here() {
+        let prompts = vec![of(1, 0, HUGE), of(1, 1, 20), moved(of(1, 2, 20)), of(2, 3, 20)];
+        let streams = begin(&[3], prompts, Instant::now());
+        let is_deferred = |id| matches!(streams[&StreamId(id)].phase, Phase::Deferred(_));
+        assert_eq!([0, 1, 2, 3].map(is_deferred), [false, true, false, false]);
+    }
+
+    #[test]
+    fn chunks_grow_slowly_with_the_backlog_and_are_larger_for_streams_that_have_moved_here() {
+        let [new, moved] =
+            [of(1, 0, 20), moved(of(1, 1, 20))].map(|it| queued(it, &mut cache(), Instant::now()));
+        assert_eq!(
+            [10, 400, 1_600].map(|backlog| chunk(&[(&new, backlog)], 100.0)),
+            [100, 200, 400]
+        );
+        assert!(chunk(&[(&moved, 400)], 100.0) > 300);
+        assert_near(longest(&[(&moved, 21), (&new, 20)], TOKEN).0, 0.021);
+        assert!(longest(&[(&moved, 21)], Seconds(1.0)) > longest(&[(&new, 20)], Seconds(1.0)));
+    }
+}

@@ -234,3 +234,41 @@ fn peers_and_the_ledger_are_told_of_a_prompt_that_is_still_to_be_prefilled() {
     assert_near(load.pass_cost, 21.0);
     assert_near(load.context_token_cost, 0.002);
 }
+
+#[test]
+fn the_anchor_leaves_its_draft_model_idle_when_a_draft_token_costs_what_it_gains() {
+    let drafts_for = |streams| {
+        let mut anchor = Anchor::new(streams);
+        let mut own = anchor.draft_model();
+        anchor.plans_own_drafts(&mut own)
+    };
+    // With 200 streams, nine tenths of a pass goes to its tokens.
+    assert_eq!([10, 200].map(drafts_for), [true, false]);
+}
+
+#[test]
+fn a_pass_that_only_prefills_says_nothing_about_the_usual_pass() {
+    let mut anchor = Anchor::new(1);
+    anchor.scheduler.learn(
+        &TokenCounts { prompt: 200, ..Default::default() },
+        0.0,
+        ms(220.0).duration(),
+    );
+    assert_near(anchor.scheduler.conditions().pass.0, 0.021);
+}
+
+#[test]
+fn a_stream_that_is_about_to_run_out_of_slack_comes_before_all_others() {
+    let mut anchor = Anchor::new(2);
+    anchor.set_slack(1, ms(5.0));
+    let weights: Vec<_> = anchor.plan().parts.iter().map(|part| part.weight).collect();
+    assert!(weights[0] < MAX_WEIGHT && weights[1] == MAX_WEIGHT, "{weights:?}");
+}
+
+#[test]
+fn drafts_that_took_ten_times_as_long_as_expected_would_still_keep_promise_4() {
+    let mut anchor = Anchor::new(1).with_drafts();
+    anchor.scheduler.policy.tolerance = PROMISED_TOLERANCE;
+    anchor.set_slack(0, ms(22.0));
+    assert_eq!(anchor.drafts(), 2);
+}

@@ -1,13 +1,14 @@
 use protocol::drafting::Job;
-use protocol::{CacheScope, OwnedStream, Privacy};
+use protocol::{CacheScope, OwnedStream, Privacy, StreamId};
 
 use super::*;
 use crate::fixtures::{ms, owned};
-use crate::peers::scene::{FAST, MIDDLING, Scene, TOO_SLOW};
+use crate::peers::scene::{FAST, MIDDLING, Scene, TOO_SLOW, speed};
 
 /// A peer that has drafted for the stream through one pass, and so can be taken from it.
 fn settled(scene: &mut Scene, stream: u128) -> PeerId {
     let peer = scene.hire(stream);
+    scene.now += scene.job(peer).prefill.unwrap().expected;
     scene.draft(peer, &[("", "a")]);
     scene.pass(stream, "ab");
     peer
@@ -147,12 +148,16 @@ fn a_chats_next_turn_goes_to_the_peer_that_holds_its_history_but_not_in_another_
         scene.add_stream(OwnedStream { cache_scope: CacheScope::new(1), ..owned(0, 2_048) });
         let holder = settled(&mut scene, 0);
         scene.end_stream(0);
-        (0..3).for_each(|_| _ = scene.add_proven(FAST));
+        (0..3).for_each(|_| _ = scene.add_proven(speed(220.0)));
         scene.add_stream(OwnedStream { cache_scope: CacheScope::new(scope), ..owned(1, 2_100) });
         scene.assign(&[1e-6]);
         let [peer] = scene.drafters(1)[..] else { panic!() };
         let Some(Job::Start { reuse, .. }) = scene.last_message(peer) else { panic!() };
-        assert!(reuse == 0 || peer == holder);
+        assert_eq!(reuse > 0, peer == holder);
+        assert_ne!(
+            scene.peers.pool.index().holder(&scene.peers.of(&scene.streams[&StreamId(1)]).prefixes),
+            Some(peer)
+        );
         reuse
     };
     assert_eq!([1, 2].map(reuse), [2_048, 0]);
@@ -168,4 +173,44 @@ fn a_stream_whose_peer_has_gone_quiet_gets_another_before_the_first_is_given_up_
     (0..5).for_each(|_| scene.pass(0, "x"));
     (0..2).for_each(|_| scene.assign(&[0.001]));
     assert_eq!(scene.drafters(0), [quiet, spare]);
+}
+
+#[test]
+fn a_peer_that_is_only_just_worth_a_job_keeps_it_when_passes_get_a_little_shorter() {
+    let mut scene = Scene::new(1);
+    let peer = scene.add_proven(TOO_SLOW);
+    while scene.drafters(0).is_empty() {
+        scene.conditions.pass += ms(0.2);
+        scene.assign(&[1.0]);
+    }
+    scene.conditions.pass = scene.conditions.pass - ms(1.0);
+    scene.assign(&[1.0]);
+    assert_eq!(scene.drafters(0), [peer]);
+    scene.conditions.pass = scene.conditions.pass - ms(8.0);
+    scene.assign(&[1.0]);
+    assert_eq!(scene.drafters(0), []);
+}
+
+#[test]
+fn a_newcomer_on_trial_neither_serves_a_stream_nor_displaces_its_only_proven_peer() {
+    let mut scene = Scene::new(1);
+    scene.add_newcomer(FAST);
+    scene.assign(&[1e-6]);
+    let drafters = scene.peers.of(&scene.streams[&StreamId(0)]);
+    assert!(drafters.ready_in(scene.now).is_none());
+    let proven = scene.hire(0);
+    scene.assign(&[1e-6]);
+    assert!(scene.drafters(0).contains(&proven));
+}
+
+#[test]
+fn a_stream_that_no_more_peers_may_read_neither_gains_one_nor_loses_one_to_another_stream() {
+    let mut scene = Scene::new(2);
+    scene.peers.stream_began(&scene.streams[&StreamId(0)], Some(1), scene.now);
+    let reader = settled(&mut scene, 0);
+    scene.assign(&[0.01, 0.99]);
+    scene.add_proven(FAST);
+    scene.assign(&[0.99, 0.01]);
+    assert_eq!(scene.drafters(0), [reader]);
+    assert!(scene.peers.of(&scene.streams[&StreamId(0)]).may_show(reader), "for a wider window");
 }

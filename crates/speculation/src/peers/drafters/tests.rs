@@ -120,6 +120,10 @@ fn a_peer_cannot_save_up_steps_to_flood_the_anchor_with() {
     let peer = scene.hire(0);
     (0..5).for_each(|_| scene.pass(0, "a"));
     assert_eq!(scene.job(peer).allowance, 2 * usize::from(STEPS));
+    scene.draft(peer, &[("", "a"); 200]);
+    assert_eq!(scene.job(peer).allowance, 0);
+    scene.pass(0, "a");
+    assert_eq!(scene.job(peer).allowance, usize::from(STEPS));
 }
 
 #[test]
@@ -213,4 +217,93 @@ fn a_quarantined_members_tokens_leave_the_teams_tree() {
     (0..50).for_each(|_| reputation.score(crate::reputation::Claim::new(0, 1.0), false, true, 1.0));
     scene.pass(0, "b");
     assert_eq!(drafters(&mut scene).team.tree().len(), 1);
+}
+
+#[test]
+fn a_stalled_member_answers_for_the_delay_if_its_leaf_was_right() {
+    let delivery_after = |text| {
+        let mut scene = team();
+        let (stalled, second) = (holder(&mut scene, "a"), holder(&mut scene, "b"));
+        scene.wait(ms(40.0));
+        scene.draft(second, &[("b", "c")]);
+        scene.pass(0, text);
+        scene.peer(stalled).reputation.delivery()
+    };
+    // It cost the stream two passes, in which such a team would have drafted eight tokens.
+    assert!((0.8..0.87).contains(&delivery_after("ax")) && delivery_after("bx") == 1.0);
+}
+
+#[test]
+fn a_peer_joins_a_team_only_once_it_has_prefilled() {
+    let mut scene = team();
+    let peer = scene.hire(0);
+    scene.pass(0, "a");
+    assert!(scene.job(peer).own.is_some());
+}
+
+#[test]
+fn a_peer_that_is_always_right_and_always_late_fails_if_the_stream_depends_on_it() {
+    let mut scene = Scene::new(1);
+    let [best, spare] = [(); 2].map(|()| scene.hire(0));
+    drafters(&mut scene).jobs.iter_mut().for_each(|job| job.worth.team = 0.0);
+    drafters(&mut scene).jobs[1].worth.alone /= 2.0;
+    let mut deliveries = Vec::new();
+    while scene.peer(best).failure.is_none() && deliveries.len() < 30 {
+        scene.peers.mark_planned();
+        [best, spare].iter().for_each(|&peer| scene.draft(peer, &[("", "a")]));
+        scene.end_pass(0, "ab");
+        deliveries.push(scene.peer(best).reputation.delivery());
+    }
+    assert!(deliveries[0] == 1.0 && deliveries[1] < 1.0, "nothing is due in its first pass");
+    assert!(matches!(scene.peer(best).failure, Some((PeerState::Unresponsive, _))));
+    assert_eq!(scene.peer(spare).reputation.delivery(), 1.0);
+    assert!(scene.peers.join_tokens().values().all(|it| it.accepted_tokens == 0));
+}
+
+#[test]
+fn a_peer_is_not_blamed_when_passes_verify_less_than_it_drafted() {
+    let mut scene = Scene::new(1);
+    scene.conditions.pass = ms(400.0);
+    let peer = scene.hire(0);
+    for _ in 0..100 {
+        scene.draft(peer, &[("", "a")]);
+        scene.pass(0, "a");
+        assert!(scene.peer(peer).reputation.soundness() > 0.99);
+    }
+}
+
+#[test]
+fn a_peer_is_told_its_window_and_is_not_taken_to_hold_more_than_it_has_read() {
+    let mut scene = Scene::new(0);
+    scene.add_stream(owned(0, 4_000));
+    let narrow = scene.add_proven(FAST);
+    scene.assign(&[1e-6]);
+    let Some(Job::Start { window, .. }) = scene.last_message(narrow) else { panic!() };
+    assert_eq!(window, scene.job(narrow).window.0);
+    scene.now += FAST.latency(Window(window).tokens(4_000));
+    scene.draft(narrow, &[("", "a")]);
+    assert_near(scene.peer(narrow).speed.prefill.0, FAST.prefill.0);
+
+    let (unready, text) = (scene.hire(0), drafters(&mut scene).prefixes.clone());
+    scene.end_stream(0);
+    assert_eq!([narrow, unready].map(|it| scene.peer(it).cached.shared_with(&text)), [0, 0]);
+}
+
+#[test]
+fn a_caller_cannot_help_or_harm_a_peers_reputation_with_tokens_that_a_grammar_forces() {
+    let mut scene = Scene::new(1);
+    let peer = scene.hire(0);
+    scene.draft(peer, &[("", "a"), ("a", "b")]);
+    let mut tree = scene.job(peer).own.clone().unwrap();
+    tree.mark_planned();
+    assert_eq!(
+        score_tree(&mut tree, &tokens("ab"), &[true, false], USUAL, &mut scene.peers.pool),
+        1
+    );
+
+    for _ in 0..3 {
+        drafters(&mut scene).was_forced = true;
+        scene.pass(0, "x");
+    }
+    assert_eq!(scene.peer(peer).reputation.delivery(), 1.0);
 }

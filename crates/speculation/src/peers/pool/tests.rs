@@ -163,6 +163,10 @@ fn the_operator_sees_each_peers_state_and_speed() {
     assert_near(stats[0].steps_per_second.unwrap(), 200.0);
     assert_near(stats[0].round_trip_ms.unwrap(), 2.0);
     assert_eq!([4, 5].map(|at| stats[at].accuracy), [Some(0.8), None]);
+    assert_eq!(
+        scene.peers.counts(),
+        PeerCounts { probing: 1, quarantined: 1, idle: 2, drafting: 2 }
+    );
     assert_eq!(scene.peers.supply().connected, 6);
     // An anchor that has run no pass cannot tell who is too slow.
     assert!(scene.peers.stats(Conditions::default()).all(|(_, it)| it.status != TooSlow));

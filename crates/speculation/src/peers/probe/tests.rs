@@ -5,13 +5,14 @@ use super::*;
 use crate::constants::probes::MAX_BUSY;
 use crate::fixtures::{assert_near, ms};
 use crate::peers::PeerId;
-use crate::peers::scene::Scene;
+use crate::peers::scene::{Scene, probe_text};
 
 /// Takes a probe on a machine of this speed, and answers rightly in the rounds that `knows` accepts.
 fn take(speed: Speed, knows: impl Fn(usize) -> bool) -> (Option<Speed>, Reputation) {
-    let text = ProbeText::new(&mut stand_in::Target::new(stand_in::Weights::built_in()), 0);
     let (mut now, mut reputation) = (Instant::now(), Reputation::default());
-    let (mut probe, Job::Start { text, .. }) = Probe::begin(JobId(1), text, now) else { panic!() };
+    let (mut probe, Job::Start { text, .. }) = Probe::begin(JobId(1), probe_text(), now) else {
+        panic!()
+    };
     now += (speed.prefill * text.len() as f32).duration();
     loop {
         let (round, &(place, answer)) = (probe.rounds.len(), probe.questions.last().unwrap());
@@ -93,4 +94,26 @@ fn a_quarantined_peer_is_probed_again_only_when_its_time_is_up() {
     assert_eq!(starts(&mut scene), 0);
     scene.now += crate::constants::trust::FIRST_QUARANTINE;
     assert_eq!(starts(&mut scene), 1);
+}
+
+#[test]
+fn a_peer_that_leaves_during_its_probe_is_forgotten() {
+    let mut scene = Scene::new(0);
+    let peer = join(&mut scene);
+    scene.peers.leave(peer);
+    scene.peers.run_probes(QUICK_PASS, scene.now + TOTAL_TIMEOUT);
+    assert_eq!(scene.peers.counts(), Default::default());
+}
+
+#[test]
+fn no_two_probes_have_the_same_answers() {
+    let questions = |job| Probe::begin(JobId(job), probe_text(), Instant::now()).0.questions;
+    assert_ne!(questions(1), questions(2));
+}
+
+#[test]
+fn a_peer_cannot_hold_its_place_by_answering_each_round_just_in_time() {
+    let (mut probe, _) = Probe::begin(JobId(1), probe_text(), Instant::now());
+    probe.round_began += TOTAL_TIMEOUT;
+    assert!(probe.is_overdue(QUICK_PASS, probe.round_began + ROUND_TIMEOUT / 2));
 }

@@ -10,6 +10,7 @@ use crate::scheduler::tests::{costs, offers};
 const SURE: [(&str, f32); 4] = [("a", 1.0), ("ab", 1.0), ("abc", 1.0), ("abcd", 1.0)];
 
 struct Pass {
+    cost: CostModel,
     plan: PassPlan,
     trees: Vec<Tree<Offer>>,
     spent: Seconds,
@@ -19,7 +20,13 @@ struct Pass {
 impl Pass {
     fn new() -> Self {
         let (plan, trees, spent) = Default::default();
-        Self { plan, trees, spent, limit: Seconds::FOREVER }
+        Self {
+            cost: costs(ms(19.0), ms(1.0), ms(0.0)),
+            plan,
+            trees,
+            spent,
+            limit: Seconds::FOREVER,
+        }
     }
 
     fn decoding(mut self, weight: f32, paths: &[(&str, f32)]) -> Self {
@@ -41,7 +48,7 @@ impl Pass {
     fn bought(mut self) -> Vec<Vec<String>> {
         let Self { spent, limit, .. } = self;
         let weight = self.plan.parts.iter().map(|part| part.weight).sum();
-        let cost = &costs(ms(19.0), ms(1.0), ms(0.0));
+        let cost = &self.cost;
         DraftBudget { cost, weight, spent, limit }.spend(&mut self.plan, &self.trees);
         let paths = |drafts: &[DraftNode]| {
             let path = |last: &DraftNode| {
@@ -112,4 +119,15 @@ fn drafts_never_reach_beyond_the_cache_that_their_stream_has_reserved() {
     let mut pass = Pass::new().decoding(1.0, &SURE);
     pass.plan.parts[0].room = 2;
     assert_eq!(pass.bought(), [["a", "ab"]]);
+}
+
+#[test]
+fn a_pass_takes_long_shots_while_further_tokens_are_free_and_stops_where_they_are_not() {
+    // As on a CPU, the first eight tokens take the time of one.
+    let mut cost = CostModel::default();
+    let pass = |tokens: usize| (tokens, ms(5.0 * tokens.max(8) as f32).duration());
+    cost.calibrate(&(0..9).map(|power| pass(1 << power)).collect::<Vec<_>>());
+    let letters: Vec<_> = ('a'..='z').map(String::from).collect();
+    let long_shots: Vec<_> = letters.iter().map(|it| (it.as_str(), 0.035)).collect();
+    assert_eq!(Pass { cost, ..Pass::new() }.decoding(1.0, &long_shots).bought()[0].len(), 7);
 }
