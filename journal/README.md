@@ -41,9 +41,11 @@ since changed; [a table below](#old-words) translates them.
 
 ## Surviving failures
 - [ledger.md](ledger.md): why Raft runs inside the anchors, and the first design of leases and admission.
-- [placement.md](placement.md): why the leader decides and logs; standbys, noticing a death, and fairness between callers.
+- [placement.md](placement.md): why only the leader decides where streams run; choosing standbys, detecting a dead
+  anchor, and fairness between callers.
 - [placing-by-tpot.md](placing-by-tpot.md): one estimate for where streams and good peers go; private chats, restarted anchors and a first terminal.
-- [metering.md](metering.md): charging bytes to accounts, bounding the backlog, and telling a deadly stream from bad luck.
+- [metering.md](metering.md): limiting the bytes that each account can store, bounding uncommitted tokens, and finding a
+  stream that crashes its anchors.
 - [replication.md](replication.md): keeping slow disks and elections from delaying tokens.
 - [rejoining.md](rejoining.md): how a replica whose disk may be empty or old can safely vote again.
 - [membership.md](membership.md): adding and removing voters without breaking that rule.

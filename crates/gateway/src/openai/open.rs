@@ -75,8 +75,8 @@ pub(super) async fn open(
     let (payer, size) = (permit.clone(), ReplySize::of(&opening.chat));
     let pay = move |committed| async move {
         drop(turn);
-        // Only a repeat pays for reading earlier tokens. Any other stream is read once, as it is
-        // generated.
+        // Only a request with an idempotency key can find earlier tokens to read again. Any other
+        // stream is read once, as it is generated.
         payer
             .pay_for_read(if reading.repeatable { size.replay_traffic(committed) } else { 0 })
             .await
