@@ -40,7 +40,8 @@ function drawControls() {
   const hadFocus = [byId("send"), byId("stop")].includes(document.activeElement);
   byId("send").hidden = isWriting;
   byId("stop").hidden = !isWriting;
-  // Not to Stop, where a second press of Enter would end the reply.
+  // Move the focus to the conversation and not to Stop, where a second press of Enter would end the
+  // reply.
   if (hadFocus) byId("scroller").focus({ preventScroll: true });
 
   const [lead, why] = whoCanRead();
@@ -111,7 +112,8 @@ function finish(turn, end) {
     drawTurns(chat.turns, edited);
     drawControls();
   });
-  // Whole, and once: a screen reader that was told of every token would only stutter.
+  // Give a screen reader the whole reply, once. If it were told of every token it would only
+  // stutter.
   setText(spoken, [end === "stopped" ? "" : lastReply().innerText, noteOn(turn)].join(" ").trim());
 }
 
@@ -190,7 +192,8 @@ async function endChat() {
   chat.end();
   edited = null;
   const next = (chat = new Conversation());
-  // A new box, since the old one's undo history would bring back what the patron typed.
+  // Replace the input box with a new one, since the old one's undo history would bring back what
+  // the patron typed.
   question.value = "";
   question.replaceWith((question = question.cloneNode()));
   if (hasCopied)

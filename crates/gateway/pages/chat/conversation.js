@@ -1,4 +1,5 @@
-// What this tab remembers. The terminal is shared, so all of it is in sessionStorage and no more.
+// The conversation that this tab remembers. The terminal is shared, so it is kept only in
+// sessionStorage.
 
 import { sleep } from "../dom.js";
 import { erase } from "./service.js";

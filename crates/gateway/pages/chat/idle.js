@@ -19,7 +19,8 @@ export function watchForIdleness({ deadline, onActivity, erase }) {
     setText(byId("idle-warning"), say("idle_warning", { seconds }));
     if (!dialog.open) dialog.showModal();
   };
-  // Whoever touches the page after the deadline may be someone else, so that is checked first.
+  // Check the deadline before counting this as activity: whoever touches the page after it may be
+  // another patron.
   const notice = () => {
     check();
     if (!dialog.open) onActivity();

@@ -1,5 +1,5 @@
-// A reply's Markdown, as elements. A model can be made to write anything, so marked's output is
-// sanitised by DOMPurify, and nothing in it can make the browser fetch.
+// Renders a reply's Markdown. A model can be made to write anything, so marked's output is
+// sanitised by DOMPurify, and nothing in it can make the browser fetch a URL.
 
 import * as dompurify from "../dompurify.js";
 import * as marked from "../marked.js";
@@ -42,7 +42,7 @@ export function render(markdown) {
     for (const link of fragment.querySelectorAll("a[href]")) {
       Object.assign(link, { target: "_blank", rel: "noopener noreferrer", title: link.href });
     }
-    // These scroll sideways, which a keyboard must be able to do too.
+    // Code blocks and tables scroll sideways, so make them focusable for people who use a keyboard.
     for (const wide of fragment.querySelectorAll("pre, table")) wide.tabIndex = 0;
     return [...fragment.children];
   } catch {

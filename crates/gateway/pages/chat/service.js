@@ -46,7 +46,8 @@ export async function* follow({ credential, body, key, seen, shown, newKey, onTr
         onTrouble(null);
         resumeAfter = token.id;
         if (token.id <= seen) {
-          // If the operator has changed the model or the system prompt, this is another reply.
+          // Collect the repeated text, to compare it with what is shown. It differs if the operator
+          // has changed the model or the system prompt.
           repeated += token.text;
           if (!shown().startsWith(repeated)) throw new Refusal(409, {});
           continue;
@@ -93,7 +94,8 @@ async function* attempt({ credential, body, key, resumeAfter, signal }) {
       "Content-Type": "application/json",
       "Idempotency-Key": key,
       "Last-Event-ID": resumeAfter,
-      // With an API key too, the chat is to open with the operator's system prompt.
+      // Ask for the operator's system prompt, which a request with an API key would otherwise not
+      // get.
       "X-Draftmesh-Assistant": "1",
     };
     const request = {

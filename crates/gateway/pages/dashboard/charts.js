@@ -80,7 +80,7 @@ function makeChart(target, lines) {
       height: HEIGHT,
       padding: [8, 12, 0, 0],
       cursor: { y: false, drag: { x: false }, sync: { key: "history" } },
-      // From zero, so that a wobble does not look like an event.
+      // Start the axis at zero, so that a small variation does not look like an event.
       scales: {
         x: {
           range: () => [

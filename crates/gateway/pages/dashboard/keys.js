@@ -30,7 +30,7 @@ function describeLimits({ kind, limits: { privacy, at_once, per_minute, trusted,
 }
 
 export function drawKeys({ keys }) {
-  // By name, since the busiest first would move a Revoke button from under the pointer.
+  // Sort by name. Sorting by use could move a Revoke button from under the pointer.
   keys.sort(
     (a, b) =>
       Boolean(a.kind) - Boolean(b.kind) || a.name.localeCompare(b.name, "en", { numeric: true }),

@@ -74,7 +74,7 @@ export function drawPeers({ peer_counts, peers }) {
     setText(choice.nextElementSibling, count(total(choice.value)));
   const state = byId("states").querySelector(":checked").value;
   const shown = peers.filter((peer) => !state || peer.state === state);
-  // By name, so that a row stays where it is when its peer takes or leaves a job.
+  // Sort by name, so that a row stays where it is when its peer takes or leaves a job.
   shown.sort((a, b) => a.name.localeCompare(b.name, "en", { numeric: true }));
   patch(
     byId("peers"),

@@ -29,7 +29,8 @@ function fromLines(lines) {
 async function chosenLogo() {
   const [file] = fields.logo.files;
   if (!file) return fields.no_logo.checked ? "" : opened.logo;
-  // One byte more than a logo may have is enough for the gateway to say that it is too large.
+  // Read at most one byte more than a logo may have, which is enough for the gateway to say that it
+  // is too large.
   const bytes = new Uint8Array(await file.slice(0, 128 * 1024 + 1).arrayBuffer());
   return btoa(Array.from(bytes, (byte) => String.fromCharCode(byte)).join(""));
 }
