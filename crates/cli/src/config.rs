@@ -156,7 +156,8 @@ impl File {
         for (role, settings) in &file.tables {
             let own = Some(program).filter(|_| own_table(program) == Some(role));
             let Some(command) = own.or(program.find_subcommand(role)) else {
-                // Only the main program knows the name of every command.
+                // Check the table's name only in `draftmesh` itself, since the other programs do
+                // not know every command.
                 if program.get_name() != "draftmesh" {
                     continue;
                 }

@@ -27,7 +27,8 @@ const MISUSE: u8 = 2;
 /// The work of unknown cost that a peer runs in child processes. It renders no chats, and leaving
 /// that service out keeps Jinja out of its program.
 pub const PEER_SERVICES: &[Entry] = &[Entry::of::<model::GrammarService>()];
-/// The same for a program that can load a target model.
+/// The work of unknown cost that a program which loads a target model runs in child processes:
+/// grammars and chat templates.
 pub const SERVER_SERVICES: &[Entry] =
     &[Entry::of::<model::GrammarService>(), Entry::of::<chat_template::Renderer>()];
 

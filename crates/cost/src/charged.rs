@@ -78,7 +78,8 @@ impl Charged {
         }
     }
 
-    /// The same, but with its passes priced by a real model's measured times, if those are given.
+    /// Prices its passes by a real model's measured times, if those are given, instead of by the
+    /// cost profile.
     pub fn following(self, curve: Option<Curve>) -> Self {
         Self { curve, ..self }
     }

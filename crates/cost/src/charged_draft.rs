@@ -23,12 +23,13 @@ pub struct ChargedDraft {
 }
 
 impl ChargedDraft {
-    /// For a draft model beside a target that is charged `cost`.
+    /// Wraps the draft model that runs beside a target which is charged `cost`.
     pub fn new(model: Box<dyn BatchDraftModel>, cost: Cost, pacing: Pacing) -> Self {
         Self { model, cost, curve: None, pacing, paid_at: None }
     }
 
-    /// The same, but with its passes priced by a real model's measured times, if those are given.
+    /// Prices its passes by a real model's measured times, if those are given, instead of by the
+    /// cost profile.
     pub fn following(self, curve: Option<Curve>) -> Self {
         Self { curve, ..self }
     }

@@ -33,7 +33,7 @@ struct Tensor {
 }
 
 impl Gguf {
-    /// For a model in several files, `path` is the first.
+    /// Opens a model's file. If the model is in several files, `path` must be the first.
     pub(crate) fn open(path: &Path) -> Result<Self, Error> {
         let (metadata, tensors) = (Metadata::new(), BTreeMap::new());
         let mut this = Self { paths: Vec::new(), metadata, tensors, buffer: Vec::new() };

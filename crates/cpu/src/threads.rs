@@ -63,7 +63,8 @@ impl Threads {
         self.for_each_chunk_if(true, items, size, work);
     }
 
-    /// The same, but on this thread alone unless the work `is_large` enough to be worth sharing.
+    /// Like `for_each_chunk`, but runs on this thread alone unless the work `is_large` enough to be
+    /// worth sharing.
     pub(crate) fn for_each_chunk_if<T: Send>(
         &self,
         is_large: bool,

@@ -18,8 +18,9 @@ use crate::weights::{FeedForward, Weights};
 
 /// A larger pass is run in parts of at most this many tokens, whose activations fit in the caches.
 const MICRO_BATCH_TOKENS: usize = 96;
-/// The same limit for a mixture of experts. It is larger because each part reads the weights again,
-/// and such a model does little arithmetic with each weight.
+/// The most tokens in one part of a pass, for a mixture of experts. It is larger than for a dense
+/// model because each part reads the weights again, and a mixture does little arithmetic with each
+/// weight.
 const MIXTURE_MICRO_BATCH_TOKENS: usize = 512;
 
 /// One token of a pass, and what it attends to.

@@ -102,7 +102,7 @@ impl Identity {
         Self::with_clock(authority, node, SystemTime::now)
     }
 
-    /// The same, on a machine whose clock says `now`.
+    /// Like `new`, but checks certificates against the clock `now`.
     pub fn with_clock(
         authority: &str,
         node: &str,

@@ -45,7 +45,7 @@ pub enum ToolChoice {
 }
 
 impl Tool {
-    /// As OpenAI's API and chat templates spell it.
+    /// The tool as JSON, in the form that OpenAI's API and chat templates use.
     pub fn to_json(&self) -> Value {
         let parameters: Value = serde_json::from_str(&self.parameters).unwrap_or_default();
         let mut function = json!({"name": self.name});

@@ -32,7 +32,8 @@ pub(crate) fn run(flags: Flags) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// With `n`, the line is the first choice's, and `choices` lists them all.
+/// Answers one request. If it asks for `n` choices, the answer's own fields are the first choice's,
+/// and `choices` lists them all.
 fn answer(model: &mut dyn Model, body: &[u8], date: PromptDate) -> Result<Value, ApiError> {
     let (chat, names) = parse_chat(body)?;
     let seed = chat.seed.unwrap_or_else(|| rand::random::<u32>().into());

@@ -50,7 +50,7 @@ impl Flags {
     }
 }
 
-/// Without the byte order mark that Windows editors add.
+/// Reads a text file, without the byte order mark that Windows editors add.
 fn read_text(path: &Path) -> Result<String> {
     let text = fs::read_to_string(path)
         .with_context(|| format!("cannot read {} as UTF-8", path.display()))?;

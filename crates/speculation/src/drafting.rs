@@ -25,8 +25,8 @@ const DEPTH_DISCOUNT: f32 = 0.85;
 /// A peer that drafts alone ignores any choice or leaf that is less likely than this, since it has
 /// no time for them.
 const NEGLIGIBLE: f32 = 0.02;
-/// The same limit for a member of a team. It is lower, because other members may have time for
-/// unlikely branches.
+/// A member of a team ignores any choice that is less likely than this. It is lower than for a lone
+/// peer, because other members may have time for unlikely branches.
 const NEGLIGIBLE_TO_A_TEAM: f32 = 0.004;
 const MAX_NODES: usize = 1024;
 /// The longest that a draft is held back, whatever the orders say.

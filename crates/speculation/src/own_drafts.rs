@@ -93,7 +93,7 @@ pub(crate) struct OwnDrafts {
 }
 
 impl OwnDrafts {
-    /// For a draft model that may cache up to `room` tokens.
+    /// No drafts yet, for a draft model that may cache up to `room` tokens.
     pub(crate) fn new(room: usize) -> Self {
         Self {
             sequences: BTreeMap::new(),

@@ -90,7 +90,8 @@ pub(crate) struct Reputation {
 }
 
 impl Reputation {
-    /// For a peer that another anchor has found to have this accuracy, over `served` right tokens.
+    /// The starting reputation of a peer that another anchor has found to have this accuracy, over
+    /// `served` right tokens.
     pub(crate) fn referred(accuracy: f32, served: u32) -> Self {
         let accuracy = Ratio { actual: accuracy * PRIOR_WEIGHT, expected: PRIOR_WEIGHT };
         Self { accuracy, honesty: Ratio { actual: 2.0, expected: 2.0 }, served, ..Self::default() }

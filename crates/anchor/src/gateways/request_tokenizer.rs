@@ -51,7 +51,7 @@ pub struct RequestTokenizer {
 }
 
 impl RequestTokenizer {
-    /// For a model with this tokenizer and this long a context.
+    /// A tokenizer service for a model that has this tokenizer and a context of this length.
     pub fn new(
         tokenizer: Arc<dyn Tokenizer>,
         context_tokens: usize,

@@ -95,7 +95,8 @@ fn judge(
     first: &[u8],
     rules: &JoinRules,
 ) -> Result<Result<(Hello, Arc<Grant>), String>, CloseReason> {
-    // Only a Hello's tag and version are sure to be the same in every release.
+    // Decode only the tag and the version first. They are the only parts of a Hello that are sure
+    // to be the same in every release.
     let Ok((0, version)) = protocol::decode::<(u32, u32)>(first) else {
         return Err(CloseReason::Malformed);
     };

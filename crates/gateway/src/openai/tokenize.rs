@@ -47,7 +47,8 @@ pub(crate) struct DetokenizeRequest {
     tokens: Vec<Token>,
 }
 
-/// The same text under both names. Control tokens have none.
+/// The answer of `/detokenize`. It gives the same text under vLLM's name and llama.cpp's. Control
+/// tokens add no text.
 #[derive(Serialize, ToSchema)]
 pub(crate) struct Text {
     prompt: String,

@@ -144,7 +144,7 @@ impl DraftJob {
         (self.silence, self.prefill, self.stalled) = (Seconds::ZERO, None, false);
     }
 
-    /// It has prefilled the text, and keeps up with it.
+    /// Whether the peer has prefilled the text, and keeps up with it.
     pub(super) fn is_ready(&self) -> bool {
         self.prefill.is_none() && !self.stalled
     }

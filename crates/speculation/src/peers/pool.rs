@@ -43,7 +43,7 @@ impl Pool {
         self.peers.get(&id)
     }
 
-    /// For a peer that is known to be here, such as one that has a job.
+    /// Looks up a peer that is known to be in the pool, such as one that has a job.
     pub(super) fn peer(&self, id: PeerId) -> &Peer {
         &self.peers[&id]
     }

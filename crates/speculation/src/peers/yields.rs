@@ -69,7 +69,8 @@ pub(crate) struct Ability {
 }
 
 impl Ability {
-    /// For a peer that delivers `delivery` times what is predicted.
+    /// The yield of a peer with this ability that delivers `delivery` times what the formulas
+    /// predict.
     pub(crate) fn predict(self, delivery: f32, conditions: Conditions) -> Yield {
         let in_team = conditions.pass / self.time_in_team(conditions);
         let team = (delivery * in_team - 1.0).clamp(0.0, delivery * self.ceiling(conditions));

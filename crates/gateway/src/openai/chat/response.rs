@@ -59,7 +59,7 @@ pub(super) struct Completion<'a> {
     metrics: Option<ReplyMetrics>,
 }
 
-/// It has one of `text`, `message` and `delta`.
+/// One choice of a completion. It has exactly one of `text`, `message` and `delta`.
 #[skip_serializing_none]
 #[derive(Default, Serialize, ToSchema)]
 struct Choice<'a> {
