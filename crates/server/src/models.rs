@@ -15,7 +15,9 @@ use protocol::maintenance::{Inspection, ModelChange, Request};
 use tokio::time::{Instant, sleep};
 
 use crate::maintenance::{Session, known_anchors, links};
-use crate::setup::START_TIMEOUT;
+
+/// How long an anchor may take to start. A large model takes minutes to load and to test itself.
+pub(crate) const START_TIMEOUT: Duration = Duration::from_secs(1800);
 
 const PART_BYTES: u64 = 1 << 20;
 const BETWEEN_QUESTIONS: Duration = Duration::from_millis(500);

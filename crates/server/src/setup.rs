@@ -6,7 +6,6 @@ mod invitation;
 use std::fs;
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use link::Generation;
@@ -20,9 +19,6 @@ use self::invitation::Invitation;
 use crate::maintenance::{Session, links};
 use crate::models;
 use crate::secrets::rotate;
-
-/// A large model takes minutes to load and to test itself.
-pub(crate) const START_TIMEOUT: Duration = Duration::from_secs(1800);
 
 /// What an operator must know before running a pilot on one server.
 pub(crate) const NO_STANDBY: &str = "one server has no standby: while it is down nothing is served, \
@@ -123,7 +119,7 @@ pub(crate) async fn init(flags: Init) -> Result<()> {
         "Waiting for the anchors to load the model. `journalctl -u draftmesh-anchor` shows how far they are."
     );
     let links = links(&here.secrets_path())?;
-    let cluster = replication::operator::found(&links, &anchors, START_TIMEOUT).await?;
+    let cluster = replication::operator::found(&links, &anchors, models::START_TIMEOUT).await?;
     for anchor in &anchors {
         Session::open(&links, anchor).await?.ask(&Request::RecordCluster(cluster)).await?;
     }

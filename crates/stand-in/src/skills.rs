@@ -2,7 +2,7 @@
 //!
 //! Its chat template asks for each with a control token, so a plain chat's logits are untouched.
 
-use model::{Logits, Message, Role, Token, Tool};
+use model::{Logits, Token};
 
 use crate::subwords::{CALL_OPEN, END, THINK_CLOSE, THINK_OPEN, WANTS_CALL, WANTS_JSON};
 
@@ -13,8 +13,6 @@ const CERTAIN: f32 = 30.0;
 const SYNTAX: f32 = -24.0;
 /// The logit of closing a string, or the reasoning, after a sentence.
 const CLOSING: f32 = 8.0;
-/// The most tools that are matched by name. With more, everyday words would match too often.
-const FEW_TOOLS: usize = 8;
 const QUOTE: Token = Token(b'"' as u32);
 
 /// What the prompt has asked of the reply, and is still to come.
@@ -79,20 +77,4 @@ fn syntax_logit(byte: u8, after_sentence: bool) -> f32 {
         b'e' | b'E' => 2.0 * SYNTAX,
         _ => SYNTAX,
     }
-}
-
-/// Whether the user has just spoken of a tool: by a word of its name, or as "tool".
-pub(crate) fn mentions_a_tool(messages: &[Message], tools: &[Tool]) -> bool {
-    let words = |text: &str| -> Vec<String> {
-        let words = text.split(|it: char| !it.is_alphanumeric()).map(str::to_lowercase);
-        words.filter(|word| word.len() > 2 && word != "get").collect()
-    };
-    let question = messages.last().filter(|last| last.role == Role::User && !tools.is_empty());
-    let names: Vec<_> = tools
-        .iter()
-        .filter(|_| tools.len() <= FEW_TOOLS)
-        .flat_map(|tool| words(&tool.name))
-        .collect();
-    let asked = question.map_or_else(Vec::new, |question| words(&question.content));
-    asked.iter().any(|word| word == "tool" || names.contains(word))
 }

@@ -7,10 +7,9 @@
 use std::collections::HashMap;
 
 use crate::merges::{Pair, Trainer, spell};
-use crate::skills::mentions_a_tool;
 use model::{
     CallFormat, Fingerprint, GrammarWorkers, Message, PromptOptions, Reasoning, ReplyFormat, Role,
-    Token, Tokenizer, Unservable, Vocabulary, tools_as_text,
+    Token, Tokenizer, Tool, Unservable, Vocabulary, tools_as_text,
 };
 
 /// Closes every message, and so ends a reply.
@@ -37,6 +36,8 @@ const MAX_VOCABULARY: usize = 32_768;
 /// Longer words are cut up. Merging is quadratic in a word's length, so this keeps it linear in
 /// the text's.
 const MAX_WORD_BYTES: usize = 32;
+/// The most tools that are matched by name. With more, everyday words would match too often.
+const FEW_TOOLS: usize = 8;
 
 /// A vocabulary learnt from a corpus.
 pub(crate) struct Subwords {
@@ -180,4 +181,20 @@ fn same_word(left: u8, right: u8) -> bool {
         (b' ', _) => !right.is_ascii_whitespace(),
         _ => is_letter(left) && is_letter(right),
     }
+}
+
+/// Whether the user has just spoken of a tool: by a word of its name, or as "tool".
+fn mentions_a_tool(messages: &[Message], tools: &[Tool]) -> bool {
+    let words = |text: &str| -> Vec<String> {
+        let words = text.split(|it: char| !it.is_alphanumeric()).map(str::to_lowercase);
+        words.filter(|word| word.len() > 2 && word != "get").collect()
+    };
+    let question = messages.last().filter(|last| last.role == Role::User && !tools.is_empty());
+    let names: Vec<_> = tools
+        .iter()
+        .filter(|_| tools.len() <= FEW_TOOLS)
+        .flat_map(|tool| words(&tool.name))
+        .collect();
+    let asked = question.map_or_else(Vec::new, |question| words(&question.content));
+    asked.iter().any(|word| word == "tool" || names.contains(word))
 }
