@@ -64,9 +64,11 @@ since changed; [a table below](#old-words) translates them.
 - [operating.md](operating.md): how settings are read, and how a peer stops when a patron uses its machine.
 - [rollout.md](rollout.md): three programs, packages, keys in the ledger, revoking certificates, and the draft model's download.
 - [cluster-settings.md](cluster-settings.md): changing the model and the chat page's settings once, for every server.
-- [demo.md](demo.md): what the demo page races against, how it knows who drafted a token, and how its buttons are guarded.
+- [demo.md](demo.md): what the demo page compares the mesh with, how it knows who drafted a token, and who may use its
+  buttons.
 - [predicting.md](predicting.md): how `predict` works, and every comparison of it with a real run.
-- [pages.md](pages.md): the chat page and its Markdown, where the dashboard's history lives, and whether its speed-up is true.
+- [pages.md](pages.md): the chat page and its Markdown, where the dashboard's history is kept, and how accurate its
+  speed-up is.
 - [attacks.md](attacks.md): what the lab's hostile peers and callers did to the first scheduler.
 - [security.md](security.md): what TLS costs, and how secrets and floods are handled.
 - [scaling.md](scaling.md): the bottlenecks that appeared when the cluster grew to 30 anchors.
