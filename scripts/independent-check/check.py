@@ -1,6 +1,8 @@
 """Compares one cluster's records with `draftmesh generate`, and gathers the times for report.py.
 
-check.py DATA LOGS     reads DATA/record*.jsonl, and writes LOGS/checked.json.gz
+check.py DATA LOGS [FLAG..]
+
+It reads DATA/*.jsonl, and writes LOGS/checked.json.gz. The flags are for `generate`.
 """
 
 import gzip
@@ -11,6 +13,7 @@ import sys
 from collections import Counter
 from pathlib import Path
 
+import features
 from exchange import Event
 from machine import PROGRAM
 from rules import judge, plant_errors
@@ -43,14 +46,15 @@ def choices_of(record):
 
 def generate(bodies):
     lines = "".join(json.dumps(body) + "\n" for body in bodies).encode()
-    done = subprocess.run([PROGRAM, "generate"], input=lines, capture_output=True, check=True)
+    command = [PROGRAM, "generate", *sys.argv[3:]]
+    done = subprocess.run(command, input=lines, capture_output=True, check=True)
     return map(json.loads, done.stdout.splitlines())
 
 
 def check_file(path):
     with open(path) as file:
         lines = [json.loads(line) for line in file]
-    records = [line for line in lines if "body" in line]
+    records = [line for line in lines if "attempts" in line]
     found = empty_findings()
     found["stalls"] = [line["stall"] for line in lines if "stall" in line]
     if not lines[-1].get("complete"):
@@ -68,7 +72,17 @@ def check_file(path):
             found["counts"]["planted"] = plant_errors(record, replies)
         count(record, found["counts"])
         gather_times(record, found)
+    check_features([line for line in lines if "feature" in line], found)
     return found
+
+
+def check_features(records, found):
+    for record, reply in zip(records, generate(it["body"] for it in records), strict=True):
+        for rule, detail in features.violations(record, reply, found["counts"]):
+            client = f"{record['feature']} {record['key']}"
+            found["bad"].append([rule, record["calls"][0]["sent"], detail, client])
+            if len(found["evidence"]) < 4:
+                found["evidence"].append([[rule], record])
 
 
 def count(record, counts):
@@ -104,8 +118,8 @@ def gather_times(record, found):
 
 def main(data, logs):
     total = empty_findings()
-    with multiprocessing.Pool(4) as pool:
-        for found in pool.map(check_file, sorted(Path(data).glob("record*.jsonl"))):
+    with multiprocessing.Pool(5) as pool:
+        for found in pool.map(check_file, sorted(Path(data).glob("*.jsonl"))):
             for name in total:
                 total[name] += found[name]
     if not total["counts"]:
@@ -116,4 +130,4 @@ def main(data, logs):
 
 
 if __name__ == "__main__":
-    main(*sys.argv[1:])
+    main(*sys.argv[1:3])

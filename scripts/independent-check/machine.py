@@ -15,9 +15,13 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 PROGRAM = HERE / "prog/draftmesh"
+OLDER_PROGRAM = HERE / "prog/older/draftmesh"
+MODEL, DRAFT_MODEL = HERE / "prog/model.gguf", HERE / "prog/draft.gguf"
 # On a single machine, FC_LOCAL names the scenarios to run. Its disk and clock are then left alone.
 LOCAL = os.environ.get("FC_LOCAL")
-SCENARIOS = (LOCAL or "kills,turns,half,dead,disks,odd,odder,retire,split,power").split(",")
+SCENARIOS = (
+    LOCAL or "kills,turns,half,dead,disks,odd,odder,retire,split,power,upgrade,hostile,real"
+).split(",")
 # Each cluster has one machine for its gateways, peers and clients. The others are its anchors.
 CLIENT = "client"
 FOUNDERS = (0, 1, 2)
@@ -43,6 +47,7 @@ class Machine:
                 self.scenario = scenario
                 self.me = CLIENT if number == client else anchors.index(number)
                 self.hosts = [f"machine{anchor}" for anchor in anchors]
+        self.program = OLDER_PROGRAM if self.scenario == "upgrade" else PROGRAM
         self.secrets = self.logs / "secrets"
         self.disk, self.backup = self.data / "a", self.data / "a.old"
         self.clock_offset = time.time() - time.monotonic()
@@ -61,7 +66,7 @@ class Machine:
     def spawn(self, name, *arguments):
         with open(self.logs / f"{name}.log", "a") as log:
             process = subprocess.Popen(
-                [PROGRAM, *arguments],
+                [self.program, *arguments],
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=subprocess.STDOUT,
@@ -69,6 +74,10 @@ class Machine:
                 env={**os.environ, "NO_COLOR": "1"},
             )
         (self.logs / f"{name}.pid").write_text(str(process.pid))
+
+    def change_release(self):
+        """What is started from now on comes from the other of the two builds."""
+        self.program = PROGRAM if self.program == OLDER_PROGRAM else OLDER_PROGRAM
 
     def running_pid(self, name="anchor"):
         """The id of a process that `spawn` started, or None once all its threads have ended."""
@@ -127,6 +136,7 @@ class Machine:
             members = ["--join", self.addresses(join), "--address", f"{self.hosts[self.me]}:{port}"]
         else:
             members = ["--anchors", ",".join(f"{it}={self.addresses([it])}" for it in FOUNDERS)]
+        models = ["--model", MODEL, "--draft-model", DRAFT_MODEL] if self.scenario == "real" else []
         self.spawn(
             "clone" if clone else "anchor",
             *("anchor", "--id", str(self.me if id is None else id), *members),
@@ -136,6 +146,7 @@ class Machine:
             *("--data", self.backup if clone else self.disk),
             *("--secrets", self.secrets),
             *("--pacing", "sleep" if LOCAL else "spin"),
+            *models,
         )
 
     def start_gateway(self, number):

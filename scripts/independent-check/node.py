@@ -12,13 +12,13 @@ import subprocess
 import sys
 
 import scenarios
-from machine import CLIENT, FOUNDERS, HERE, LOCAL
+from machine import CLIENT, FOUNDERS, HERE, LOCAL, MODEL
 from timetable import Timetable
 
 LENGTH_S = 205
 RECORDERS = 4
-# These run 400 clients, and the other scenarios 280.
-AT_PEAK = ("kills", "turns", "half", "dead", "power", "split")
+# These run 400 clients, and the other scenarios 280. A real model has 4.
+AT_PEAK = ("kills", "turns", "half", "dead", "power", "split", "upgrade")
 
 
 def follow_scenario(run, start_time):
@@ -42,27 +42,43 @@ def start_service(run):
     run.start_gateway(0)
     run.start_gateway(1)
     run.admin("found")
-    fleet = "small" if LOCAL else "nasty" if run.scenario == "odder" else "600"
+    start_peers(run)
+    clients = 20 if LOCAL else 100 if run.scenario in AT_PEAK else 70
+    clients, others = (1, 2) if run.scenario == "real" else (clients, 12)
+    scripts = [("record", number, clients) for number in range(RECORDERS)]
+    recorders = []
+    for script, number, count in [*scripts, ("features", 0, others)]:
+        output, seed = run.data / f"{script}{number}.jsonl", f"{run.scenario}{number}"
+        times = [run.start_time, run.start_time + LENGTH_S]
+        recorders.append(python(f"{script}.py", output, seed, count, *times, HERE / "keys.txt"))
+    if run.scenario == "hostile":
+        recorders.append(python("hostile.py", run.start_time + LENGTH_S, HERE / "hostile-key.txt"))
+    run.log(t0=run.start_time, clients=RECORDERS * clients + others)
+    return recorders
+
+
+def start_peers(run):
+    """Starts a fleet of simulated peers, or one real peer for the real model."""
+    if run.scenario == "real":
+        command = ["peer", "--cache", run.data / "cache", "--threads", "2"]
+    else:
+        fleet = "small" if LOCAL else "nasty" if run.scenario in ("odder", "hostile") else "600"
+        command = ["fleet", "--fleet", HERE / f"prog/fleet-{fleet}.json"]
     run.spawn(
         "fleet",
-        *("fleet", "--fleet", HERE / f"prog/fleet-{fleet}.json"),
+        *command,
         *("--join", ",".join(f"{host}:7401" for host in run.hosts[:3])),
         *("--join-token-file", HERE / "token.txt"),
     )
-    clients = 20 if LOCAL else 100 if run.scenario in AT_PEAK else 70
-    recorders = []
-    for number in range(RECORDERS):
-        output, seed = run.data / f"record{number}.jsonl", f"{run.scenario}{number}"
-        times = [run.start_time, run.start_time + LENGTH_S]
-        arguments = [HERE / "record.py", output, seed, clients, *times, HERE / "keys.txt"]
-        recorders.append(subprocess.Popen([sys.executable, *map(str, arguments)]))
-    run.log(t0=run.start_time, clients=RECORDERS * clients)
-    return recorders
+
+
+def python(script, *arguments):
+    return subprocess.Popen([sys.executable, HERE / script, *map(str, arguments)])
 
 
 def finish(run, recorders):
     run.health('^200 .*"anchors_serving":3')
-    wanted = re.compile("kv_tokens|ledger_(alarms|term|evic)|pass_tokens")
+    wanted = re.compile("kv_tokens|ledger_(alarms|term|evic)|pass_tokens|.*draft")
     for anchor in range(len(run.hosts)):
         metrics = run.metrics(anchor)
         run.log(anchor=anchor, metrics={it: metrics[it] for it in metrics if wanted.match(it)})
@@ -70,7 +86,8 @@ def finish(run, recorders):
         recorder.wait()
     for name in ("gateway0", "gateway1", "fleet"):
         run.kill(name)
-    subprocess.run([sys.executable, HERE / "check.py", run.data, run.logs])
+    model = ["--model", MODEL, "--threads", 2] if run.scenario == "real" else []
+    python("check.py", run.data, run.logs, *model).wait()
     (run.logs / "done").touch()
 
 

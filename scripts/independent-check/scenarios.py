@@ -378,6 +378,41 @@ def retire(run):
     run.await_serving(4, within=20)
 
 
+def upgrade(run):
+    """The cluster starts on an older build, is upgraded, and is then rolled back. Each time, the
+    leader is killed while the builds are mixed, and the gateways change last."""
+    for start in (20, 110):
+        anchors = run.roles_at(start)
+        for turn, anchor in enumerate(anchors):
+            run.at(start + 25 * turn)
+            run.fault("an anchor changes its release", limit=1)
+            run.on(anchor).terminate()
+            run.on(anchor).change_release()
+            run.on(anchor).start()
+            if turn < 2:
+                leader = run.roles_at(start + 25 * turn + 12)[LEADER]
+                run.fault("kill leader, among two releases", limit=1)
+                run.on(leader).kill()
+                run.on(leader).start()
+
+        run.on(CLIENT).change_release()
+        for gateway in (0, 1):
+            run.at(start + 65 + 8 * gateway)
+            run.fault("a gateway changes its release", limit=1)
+            run.on(CLIENT).kill(f"gateway{gateway}")
+            run.on(CLIENT).start_gateway(gateway)
+
+
+def hostile(run):
+    """The faults of `kills`, among hostile peers and beside a hostile caller."""
+    kills(run)
+
+
+def real(run):
+    """The faults of `kills`, with a real model, a real draft model and a real peer."""
+    kills(run)
+
+
 def split(run):
     """Partitions, which are made from outside. README.md has their timetable."""
 
