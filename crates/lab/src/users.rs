@@ -136,6 +136,9 @@ impl Users {
             chat.caller = GREEDY_CALLER;
         }
         vary(&mut chat.body, chat.behaviour, &mut rng);
+        if self.is_watched(&chat) {
+            chat.key = Some(self.key(number));
+        }
         // From a generator of its own, so that a seed's other choices do not depend on these.
         let own_rng = &mut self.rng(!number);
         if own_rng.random_bool(CONSTRAINED_SHARE) {
@@ -212,12 +215,16 @@ impl Users {
 
     fn chat(&self, number: u64, behaviour: Behaviour) -> Chat {
         let request = self.workload.request(number);
-        let key = (behaviour != Stock).then(|| format!("chaos-{}-{number}", self.began));
+        let key = (behaviour != Stock).then(|| self.key(number));
         let mut body = request.body();
         if let Some(model) = &self.client.model {
             body["model"] = model.as_str().into();
         }
         Chat { number, behaviour, caller: request.caller, key, body, ..Chat::default() }
+    }
+
+    fn key(&self, number: u64) -> String {
+        format!("chaos-{}-{number}", self.began)
     }
 
     fn rng(&self, number: u64) -> StdRng {
