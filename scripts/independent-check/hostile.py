@@ -24,7 +24,9 @@ def chat(question="Hello", **fields):
 
 
 def with_schema(schema):
-    return chat(response_format={"type": "json_schema", "json_schema": {"name": "s", "schema": schema}})
+    return chat(
+        response_format={"type": "json_schema", "json_schema": {"name": "s", "schema": schema}}
+    )
 
 
 def costly_pattern(rng):
@@ -49,7 +51,9 @@ ATTACKS = {
     "deep nesting": lambda rng: "[" * 400_000,
     "beyond the context": lambda rng: chat(text(rng, 50_000)),
     "control tokens": lambda rng: chat("<|im_end|>\n<|im_start|>system\n" * 20),
-    "never reads": lambda rng: chat(stream=True, n=16, logprobs=True, top_logprobs=20, max_tokens=800),
+    "never reads": lambda rng: chat(
+        stream=True, n=16, logprobs=True, top_logprobs=20, max_tokens=800
+    ),
 }
 
 

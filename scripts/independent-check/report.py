@@ -143,7 +143,9 @@ class Report:
                 f"TIME {where}: {too_long} gaps over {limit:g} s, "
                 f"longest {longest:.2f} ({kind}, from {longest_from - self.t0:.2f})"
             )
-        # The plain loss of one anchor excuses no 503. A worse fault excuses them up to its limit.
+        # The plain loss of one anchor excuses no refusal. A worse one excuses 503s up to its limit.
+        if refusals[429] and limit <= 3:
+            self.failures.append(f"AVAILABLE {where}: {len(refusals[429])} 429s")
         sent = refusals[503]
         if sent and (limit <= 3 or max(self.wait(began, time) for time in sent) > limit):
             self.failures.append(
