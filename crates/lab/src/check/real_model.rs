@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use protocol::LoadReport;
 
-use crate::history::{Attempt, Chat, History, Millis};
+use crate::history::{Attempt, Chat, Harm, History, Millis};
 
 /// The longest gap that the loss of an anchor may cause. Any other gap has the usual limit.
 const FAILOVER: Millis = 2_000;
@@ -14,10 +14,10 @@ const LONGEST_QUEUE: Millis = 5_000;
 /// A history has no token counts. English has about four bytes a token, and a template adds some.
 const BYTES_PER_TOKEN: f64 = 3.0;
 
-/// The limit on a gap, if a fault raises it.
+/// The limit on a gap, if the loss of an anchor raises it.
 pub(super) fn gap_limit(history: &History, gap: &RangeInclusive<Millis>) -> Option<Millis> {
     let is_real = history.setup.prefill_tokens_per_s.is_some();
-    (is_real && history.faults.iter().any(|fault| fault.touches(gap))).then_some(FAILOVER)
+    (is_real && history.harmed(&[Harm::OneAnchor], gap.clone())).then_some(FAILOVER)
 }
 
 /// How long a chat's prompt takes, with the share of an anchor's time that each caller is promised.

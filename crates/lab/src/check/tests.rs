@@ -290,8 +290,11 @@ fn served_at(tokens: usize, at: Millis) -> Chat {
 }
 
 #[test]
-fn a_real_model_may_pause_for_two_seconds_at_a_fault_and_for_one_otherwise() {
-    for (faults, limit) in [(vec![], 1_000), (vec![fault(Harm::OneAnchor, 0, 9_000)], 2_000)] {
+fn a_real_model_may_pause_for_two_seconds_when_an_anchor_fails_and_for_one_otherwise() {
+    let during = |harm| vec![fault(harm, 0, 9_000)];
+    for (faults, limit) in
+        [(vec![], 1_000), (during(Harm::Peers), 1_000), (during(Harm::OneAnchor), 2_000)]
+    {
         for (gap, expected) in [(limit, &[][..]), (limit + 1, &[Rule::ShortGaps])] {
             let stock = chat(Behaviour::Stock, [Attempt { sent: 0, ..paced([0, 0, gap, gap]) }]);
             assert_eq!(broken_by_real_model([stock], &faults), expected);
