@@ -1,6 +1,8 @@
 //! Which anchor to try next, and when.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,6 +25,8 @@ const MAX_JITTER: Duration = Duration::from_secs(4);
 /// quickest to answer. Drawing them at random keeps it from always picking the same one.
 const CANDIDATES: usize = 3;
 const RACE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The most addresses that are kept on disk.
+const MAX_REMEMBERED: usize = 16;
 
 /// Every known anchor has refused this peer, for a reason that only the operator can remove.
 #[derive(Debug, thiserror::Error)]
@@ -41,6 +45,8 @@ pub struct Dialer {
     /// The addresses that the operator gave. They are never forgotten, whatever anchors say.
     given: Vec<Address>,
     learned: Vec<Address>,
+    /// A file in which learned addresses outlive this process.
+    memory: Option<PathBuf>,
     /// Whether `learned` has just been received. It may then list only the anchors that need peers.
     advised: bool,
     /// Where a Move pointed, or where the peer's stream has gone.
@@ -61,6 +67,7 @@ impl Dialer {
             hello,
             given: anchors,
             learned: Vec::new(),
+            memory: None,
             advised: false,
             redirect: None,
             ticket: None,
@@ -70,10 +77,33 @@ impl Dialer {
         }
     }
 
+    /// Keeps the addresses that it learns in `file`, if its folder exists. After a restart it can then find the cluster
+    /// even if the anchors that it was given are down, or have been replaced.
+    pub fn remembering_in(self, file: PathBuf) -> Self {
+        Self { memory: Some(file), ..self }
+    }
+
     /// Tries anchors until one welcomes this peer.
     pub async fn join(&mut self) -> Result<Connection, Refused> {
         let hello = Hello { ticket: self.ticket.take(), ..self.hello.clone() };
-        self.dial(|network, anchor| Connection::open(network, anchor, hello.clone())).await
+        let open = |network, anchor| Connection::open(network, anchor, hello.clone());
+        self.dial(open).await.inspect(|connection| self.remember(&connection.anchors))
+    }
+
+    fn remembered(&self) -> Vec<Address> {
+        let text = self.memory.as_ref().and_then(|file| fs::read_to_string(file).ok());
+        text.unwrap_or_default().lines().take(MAX_REMEMBERED).map(Into::into).collect()
+    }
+
+    /// An anchor may name only some of the others, so earlier addresses are kept, after the new ones.
+    fn remember(&self, anchors: &[Address]) {
+        let (Some(file), mut earlier) = (&self.memory, self.remembered()) else { return };
+        if anchors.iter().any(|anchor| !earlier.contains(anchor)) {
+            earlier.retain(|anchor| !anchors.contains(anchor));
+            let mut all = [anchors, &earlier].concat();
+            all.truncate(MAX_REMEMBERED);
+            fs::write(file, all.join("\n")).ok();
+        }
     }
 
     /// Tries `open` at one anchor after another, until it succeeds.
@@ -105,6 +135,8 @@ impl Dialer {
                 if self.known().all(|known| refusers.contains(known)) {
                     return Err(Refused { anchor, reason });
                 }
+            } else if self.learned.is_empty() {
+                self.learned = self.remembered();
             }
         }
     }

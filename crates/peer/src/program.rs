@@ -127,6 +127,7 @@ impl Flags {
             let (join_token, name) = (join_token.clone(), name.clone());
             let hello = Hello { version: VERSION, join_token, vocabulary, name, ticket: None };
             Dialer::new(network.clone(), self.joining.join.clone(), hello, rand::random())
+                .remembering_in(self.cache().join("anchors"))
         };
         let availability = Availability {
             hours: self.hours.clone(),

@@ -37,7 +37,8 @@ async fn bare_servers_give_real_answers_and_terminals_follow_the_draft_model() {
     let _terminal = servers[2].terminal(&token, "--threads 1 --check-every 1s");
     until(async || sum(&servers, PEERS).await == 1.0).await;
     let cached = || -> Vec<_> {
-        servers[2].path("/cache").read_dir().unwrap().map(|file| file.unwrap().path()).collect()
+        let files = servers[2].path("/cache").read_dir().unwrap().map(|file| file.unwrap().path());
+        files.filter(|file| !file.ends_with("anchors")).collect()
     };
     let first = cached();
 
