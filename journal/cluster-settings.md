@@ -37,3 +37,7 @@ disk cannot make it serve alone again.
 ## Name constraints
 The root certificate now lists the gateways' names as its constraints, so adding a name means a new root. Its key stays the same, and nodes and
 terminals go by the key, so only browsers need the new file.
+
+The first version kept all names in one gateway certificate. On three VMs, inviting a second server then locked out every client of the first: a
+certificate is refused if *any* of its names is outside the root's constraints. Each name now has its own certificate, chosen by SNI. The same trial
+showed that two `invite`s in a row gave two servers one number, since the first had not yet loaded its model, and that `doctor` did not notice.

@@ -18,6 +18,7 @@ use rustls::{ClientConfig, CommonState, ConfigBuilder, RootCertStore, ServerConf
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use crate::by_name::ByName;
 use crate::revocation::Floor;
 use crate::{Generation, Io, Listener, Network};
 
@@ -83,9 +84,10 @@ fn mutual(
     node: &str,
     clock: Clock,
 ) -> Result<(TlsConnector, TlsAcceptor), BadCertificate> {
-    let (chain, key) = chain_and_key(node)?;
+    let (mut chain, key) = chain_and_key(node)?;
+    chain.truncate(1);
     let client = client(roots(authority.into())?, clock)?.with_client_auth_cert(chain, key)?;
-    Ok((connector(client), acceptor(node, verifier(authority)?, clock)?))
+    Ok((connector(client), acceptor(ByName::of_node(node)?, verifier(authority)?, clock)?))
 }
 
 fn verifier(authority: &[u8]) -> Result<Arc<dyn ClientCertVerifier>, BadCertificate> {
@@ -110,7 +112,7 @@ impl Identity {
     ) -> Result<Self, BadCertificate> {
         let (authority, clock, floor) = (certificate_in(authority)?, Clock(now), Floor::default());
         let mutual = RwLock::new(mutual(&authority, node, clock)?);
-        let public = Arc::new(RwLock::new(public_acceptor(node)?));
+        let public = Arc::new(RwLock::new(public_acceptor(ByName::of_node(node)?)?));
         floor.raise(Generation::of(&certificate_in(node)?));
         Ok(Self(Some(Arc::new(Member { authority, clock, floor, mutual, public }))))
     }
@@ -121,7 +123,7 @@ impl Identity {
         if let Some(member) = &self.0 {
             let now = member.clock.current_time().unwrap_or_else(UnixTime::now);
             verifier(&member.authority)?.verify_client_cert(&certificate, &[], now)?;
-            public_acceptor(node)?;
+            public_acceptor(ByName::of_node(node)?)?;
         }
         Ok(Generation::of(&certificate))
     }
@@ -130,8 +132,10 @@ impl Identity {
     /// Connections to nodes whose certificates it revokes fail at their next read.
     pub fn replace(&self, node: &str) -> Result<(), BadCertificate> {
         let (Some(member), generation) = (&self.0, self.verify(node)?) else { return Ok(()) };
-        let (mutual, public) =
-            (mutual(&member.authority, node, member.clock)?, public_acceptor(node)?);
+        let (mutual, public) = (
+            mutual(&member.authority, node, member.clock)?,
+            public_acceptor(ByName::of_node(node)?)?,
+        );
         *member.mutual.write().expect("no holder panics") = mutual;
         *member.public.write().expect("no holder panics") = public;
         member.floor.raise(generation);
@@ -186,7 +190,7 @@ pub struct Acceptor(Option<Arc<RwLock<TlsAcceptor>>>);
 impl Acceptor {
     /// Shows the chain of certificates in `pem`, which also holds their key.
     pub fn new(pem: &str) -> Result<Self, BadCertificate> {
-        Ok(Self(Some(Arc::new(RwLock::new(public_acceptor(pem)?)))))
+        Ok(Self(Some(Arc::new(RwLock::new(public_acceptor(ByName::of_chain(pem)?)?)))))
     }
 
     /// Performs the TLS handshake, with no time limit.
@@ -283,8 +287,8 @@ fn shown(connection: &CommonState) -> Generation {
     certificate.map(|certificate| Generation::of(certificate)).unwrap_or_default()
 }
 
-fn public_acceptor(pem: &str) -> Result<TlsAcceptor, BadCertificate> {
-    acceptor(pem, WebPkiClientVerifier::no_client_auth(), SYSTEM_CLOCK)
+fn public_acceptor(certificates: ByName) -> Result<TlsAcceptor, BadCertificate> {
+    acceptor(certificates, WebPkiClientVerifier::no_client_auth(), SYSTEM_CLOCK)
 }
 
 fn anchor_name() -> ServerName<'static> {
@@ -292,7 +296,7 @@ fn anchor_name() -> ServerName<'static> {
 }
 
 #[expect(deprecated, reason = "it has no post-quantum key exchange, but needs only a C compiler")]
-fn ciphers() -> Arc<CryptoProvider> {
+pub(crate) fn ciphers() -> Arc<CryptoProvider> {
     // Leave out P-384, which rustls offers by default, and which costs an anchor two milliseconds
     // for each peer.
     let kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
@@ -317,7 +321,7 @@ fn roots(authority: Vec<u8>) -> Result<Arc<RootCertStore>, BadCertificate> {
     Ok(Arc::new(roots))
 }
 
-fn chain_and_key(
+pub(crate) fn chain_and_key(
     pem: &str,
 ) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>), BadCertificate> {
     let chain = CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<_, _>>()?;
@@ -332,14 +336,14 @@ fn connector(mut config: ClientConfig) -> TlsConnector {
 }
 
 fn acceptor(
-    pem: &str,
+    certificates: ByName,
     clients: Arc<dyn ClientCertVerifier>,
     clock: Clock,
 ) -> Result<TlsAcceptor, BadCertificate> {
-    let (chain, key) = chain_and_key(pem)?;
     let server = ServerConfig::builder_with_details(ciphers(), Arc::new(clock))
         .with_safe_default_protocol_versions()?;
-    let mut config = server.with_client_cert_verifier(clients).with_single_cert(chain, key)?;
+    let mut config =
+        server.with_client_cert_verifier(clients).with_cert_resolver(Arc::new(certificates));
     config.send_tls13_tickets = 0;
     Ok(Arc::new(config).into())
 }

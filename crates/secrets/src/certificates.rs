@@ -94,18 +94,29 @@ impl Authority {
     /// New certificates, with new keys.
     pub fn issue(&self, generation: Generation) -> Result<Certificates, Error> {
         let issuer = Issuer::new(Self::parameters()?, KeyPair::from_pem(&self.key)?);
-        let sign = |mut node: CertificateParams| -> Result<String, Error> {
-            node.serial_number = Some(generation.serial_number(rand::random()).into());
-            node.use_authority_key_identifier_extension = true;
-            node.key_usages = vec![DigitalSignature];
-            node.extended_key_usages = vec![ServerAuth, ClientAuth];
-            let key = new_key()?;
-            Ok(node.signed_by(&key, &issuer)?.pem() + &key.serialize_pem())
+        // One certificate for each list of names, and then the key that they share.
+        let sign = |role: &str, lists: Vec<Vec<String>>| -> Result<String, Error> {
+            let (key, mut pem) = (new_key()?, String::new());
+            for hosts in lists {
+                let mut node = named(role, hosts)?;
+                node.serial_number = Some(generation.serial_number(rand::random()).into());
+                node.use_authority_key_identifier_extension = true;
+                node.key_usages = vec![DigitalSignature];
+                node.extended_key_usages = vec![ServerAuth, ClientAuth];
+                pem += &node.signed_by(&key, &issuer)?.pem();
+            }
+            Ok(pem + &key.serialize_pem())
         };
-        let hosts = self.hosts.iter().map(String::as_str).chain(THIS_MACHINE);
+        // A browser refuses a certificate if any name in it is outside its root's constraints. So each
+        // name has its own, and adding one does not break the others for those who have the old root.
+        // Addresses share the first, since a client does not say which address it has dialled.
+        let (mut addresses, names): (Vec<_>, Vec<_>) =
+            self.hosts.iter().cloned().partition(|host| host.parse::<IpAddr>().is_ok());
+        addresses.extend(THIS_MACHINE.map(String::from));
+        let lists = [addresses].into_iter().chain(names.into_iter().map(|name| vec![name]));
         Ok(Certificates {
-            anchor: sign(named("draftmesh anchor", vec![ANCHOR_NAME.into()])?)?,
-            gateway: sign(named("draftmesh gateway", hosts.map(Into::into).collect())?)?,
+            anchor: sign("draftmesh anchor", vec![vec![ANCHOR_NAME.into()]])?,
+            gateway: sign("draftmesh gateway", lists.collect())?,
             authority: self.certificate.clone(),
         })
     }

@@ -70,14 +70,23 @@ pub(crate) async fn run(Flags { gateway_port, host, anchor: mut flags }: Flags) 
         );
     }
     let mut sessions = reach_anchors(&flags, &mut findings).await?;
-    let id = AnchorId(flags.id);
-    let own = sessions.iter().find(|session| session.found.id == id).map(|it| it.found.clone());
+    let is_own = |id: &AnchorId, address: &Address| {
+        id.0 == flags.id && flags.address.as_ref().is_none_or(|own| own == address)
+    };
+    let own =
+        sessions.iter().find(|it| is_own(&it.found.id, &it.address)).map(|it| it.found.clone());
+    let lists_own = |session: &Session| session.found.anchors.iter().any(|(id, at)| is_own(id, at));
+    if sessions.iter().any(|session| session.found.serving && !lists_own(session)) {
+        let fix =
+            "read `journalctl -u draftmesh-anchor`; `draftmesh invite` on another server adds it";
+        findings.fail("anchor", "this server's anchor is not in the cluster", fix);
+    }
     if own.is_none() {
         check_ports_are_free(&flags, &mut findings);
     }
     for session in &mut sessions {
-        links::check(session, session.found.id == id, gateway_port, flags.link_gbit, &mut findings)
-            .await;
+        let is_own = is_own(&session.found.id, &session.address);
+        links::check(session, is_own, gateway_port, flags.link_gbit, &mut findings).await;
     }
     disk::check(&flags.data, &mut findings);
     let running = own.map(|own| (own.model, own.vocabulary));

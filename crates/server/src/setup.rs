@@ -4,14 +4,16 @@ mod installation;
 mod invitation;
 
 use std::fs;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use link::Generation;
 use protocol::maintenance::Request;
 use protocol::{Address, AnchorId, ClusterId};
 use secrets::{Authority, KeyLimits, Kind, write_private};
+use tokio::time::{Instant, sleep};
 
 pub(crate) use self::installation::GATEWAY_PORT;
 use self::installation::{Installation, JOIN_TOKEN, LINK_PORT, OPERATOR_KEY, PEER_PORT, addresses};
@@ -100,12 +102,13 @@ pub(crate) async fn init(flags: Init) -> Result<()> {
     let anchors = addresses(servers, LINK_PORT);
     secrets.set_anchors(&anchors)?;
     let settings = installation::first_settings(servers, &flags.host, !flags.no_patrons);
-    here.write_settings(&settings)?;
     if flags.no_standby {
         println!("Warning: {NO_STANDBY}.\n");
         // A lone anchor founds its cluster by itself, and lets others join only if that has an id.
         secrets.set_cluster(ClusterId(rand::random()))?;
     }
+    // Last, since a container that is waiting for its settings starts as soon as they are there.
+    here.write_settings(&settings)?;
     here.start()?;
     let others = (1..).zip(&servers[1..]).map(|(id, server)| {
         let settings = installation::settings_for(&settings, server, AnchorId(id), &anchors);
@@ -205,11 +208,11 @@ pub(crate) async fn invite(Invite { server, inviting }: Invite) -> Result<()> {
     let here = inviting.installation;
     let own = here.read_settings()?;
     let name = installation::own_name(&own).context("the settings do not name this server")?;
-    let session =
-        Session::open(&links(&here.secrets_path())?, &format!("{name}:{LINK_PORT}")).await;
-    let listed = session?.found.anchors;
+    let open = async |address| Session::open(&links(&here.secrets_path())?, &address).await;
+    let address = format!("{server}:{LINK_PORT}");
+    let listed = open(format!("{name}:{LINK_PORT}")).await?.found.anchors;
     ensure!(!listed.is_empty(), "this anchor has no ledger yet; run this on another server");
-    let known = listed.iter().find(|(_, address)| **address == format!("{server}:{LINK_PORT}"));
+    let known = listed.iter().find(|(_, listed)| **listed == address);
     let fresh = || AnchorId(listed.keys().last().map_or(0, |last| last.0 + 1));
     let id = known.map_or_else(fresh, |(id, _)| *id);
     let anchors = Vec::from_iter(listed.values().cloned());
@@ -220,12 +223,21 @@ pub(crate) async fn invite(Invite { server, inviting }: Invite) -> Result<()> {
     // Adding the name to the certificates needs the authority's key. Without that the server works,
     // but browsers refuse its name.
     let needs_name = known.is_none() && !installation::has_patrons_names(&own);
-    let lacks_name = needs_name && rotate::run(rotation).await.is_err();
+    // Adding an IP address would lock out the browsers that use the others, so that is not done unasked.
+    let is_address = server.parse::<IpAddr>().is_ok();
+    let lacks_name = needs_name && (is_address || rotate::run(rotation).await.is_err());
     invitation::hand_out(&here, inviting.listen, &name, vec![Invitation { server, settings }])
         .await?;
+    // Until the cluster lists it, another `invite` would give its number to a second server.
     println!(
-        "It is {id}. `draftmesh anchors list` shows it as serving once it has loaded the model."
+        "Waiting for it to load the model. `journalctl -u draftmesh-anchor` there shows how far it is."
     );
+    let deadline = Instant::now() + models::START_TIMEOUT;
+    while !open(address.clone()).await.is_ok_and(|it| it.found.peer_address.is_some()) {
+        ensure!(Instant::now() < deadline, "it has not started; run `draftmesh doctor` there");
+        sleep(Duration::from_millis(200)).await;
+    }
+    println!("It is {id} of the cluster.");
     if lacks_name {
         println!("So that browsers accept its name, now run: {advice} --authority-key FILE");
     }

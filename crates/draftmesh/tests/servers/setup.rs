@@ -3,18 +3,18 @@
 use std::fs;
 use std::net::TcpListener;
 use std::os::unix::fs::{PermissionsExt, chown};
+use std::path::Path;
 use std::process::{Command, Stdio};
 
 use lab::client::{Client, Outcome};
 use lab::load::{Load, Traffic};
 use lab::oracle;
 use lab::workload::Workload;
-use secrets::Authority;
 use serde_json::json;
 use stand_in::Weights;
 use tokio::io::{AsyncBufReadExt, BufReader};
 
-use crate::rig::{PROGRAM, Server, cluster, until};
+use crate::rig::{PROGRAM, Server, cluster, sum, until};
 
 /// Asserts that `doctor` fails, and that it names each fault with its fix.
 async fn assert_faults(server: &Server, flags: &str, faults: &[(&str, &str)]) {
@@ -84,26 +84,30 @@ async fn begin_init(server: &Server, arguments: &str) -> (tokio::process::Child,
 
 #[tokio::test]
 async fn init_again_corrects_the_names_and_the_root_is_good_for_no_other() {
-    let server = Server::bare();
+    let mut server = Server::bare();
     for host in ["chta.example", "chat.example"] {
         let (mut init, _) = begin_init(&server, &format!("mesh1 --stand-in --host {host}")).await;
         init.kill().await.unwrap();
     }
+    server.start();
     let secrets = server.path("/etc/draftmesh/secrets");
-    let is_believed = |certificate: &str, name| {
-        let mut verify = Command::new("openssl");
-        verify.args(["verify", "-CAfile", "authority.pem", "-verify_hostname", name, certificate]);
-        verify.current_dir(&secrets).output().unwrap().status.success()
+    let first_root = server.path("/first.pem");
+    fs::copy(secrets.join("authority.pem"), &first_root).unwrap();
+    let is_believed = |name: &str, root: &Path| {
+        let mut curl = Command::new("curl");
+        curl.args(["-s", "--noproxy", "*", "--connect-to", &format!("::{}:", server.name)]);
+        curl.arg(format!("https://{name}:8443/")).arg("--cacert").arg(root);
+        curl.output().unwrap().status.success()
     };
-    assert!(
-        is_believed("gateway.pem", "chat.example") && !is_believed("gateway.pem", "chta.example")
-    );
+    until(async || is_believed("chat.example", &first_root)).await;
+    assert!(!is_believed("chta.example", &first_root));
 
-    let mut stolen = Authority::load(&secrets.with_added_extension("authority-key")).unwrap();
-    stolen.set_hosts(&["bank.example".into()]).unwrap();
-    fs::write(secrets.join("forged.pem"), stolen.issue(Default::default()).unwrap().gateway)
-        .unwrap();
-    assert!(!is_believed("forged.pem", "bank.example"));
+    // Whoever has the authority's key can do this, and a browser that has the first root is not fooled.
+    fs::remove_file(secrets.join("anchors")).unwrap();
+    server.run("secrets rotate DIR --host bank.example").await;
+    until(async || is_believed("bank.example", &secrets.join("authority.pem"))).await;
+    assert!(!is_believed("bank.example", &first_root));
+    assert!(is_believed("chat.example", &first_root), "a new name must not break an old one");
 }
 
 #[tokio::test]
@@ -140,13 +144,19 @@ async fn a_pilot_grows_to_three_under_load_and_outlives_its_first_server() {
     let mut exchanges = vec![load.next().await];
     for other in &mut others[..2] {
         pilot.invite(&format!("invite {}", other.name), std::slice::from_mut(other)).await;
-        until(async || {
-            other.answers(&key).await == 200 && other.metric("draftmesh_serving").await == 1.0
-        })
-        .await;
+        assert!(pilot.run("anchors list").await.contains(&other.name), "its number is still free");
+        pilot.run(&format!("secrets rotate DIR --host {}", other.name)).await;
+        until(async || other.answers(&key).await == 200).await;
     }
     until(async || !pilot.run("anchors list").await.contains("learner")).await;
     assert_eq!(others[1].run("doctor").await.matches(":8443 answers, in").count(), 3);
+
+    let token = pilot.read("join-token");
+    fs::create_dir(pilot.path("/cache")).unwrap();
+    let terminal = pilot.terminal(&token, "");
+    let remembered = || fs::read_to_string(pilot.path("/cache/anchors")).unwrap_or_default();
+    until(async || remembered().contains(&others[0].name)).await;
+    drop(terminal);
 
     // With an empty disk it must copy the others' ledger, and not begin one of its own.
     pilot.anchor.take().unwrap().kill().await.unwrap();
@@ -170,10 +180,13 @@ async fn a_pilot_grows_to_three_under_load_and_outlives_its_first_server() {
     fourth.run("anchors remove 0").await;
     until(async || !second.read("secrets/anchors").contains(&pilot.name)).await;
     pilot.stop().await;
+    assert_faults(pilot, "", &[("is not in the cluster", "invite")]).await;
     second.stop().await;
     second.start();
     let name =
         async || second.http("GET /assets/settings.json", "", "").await.1["name"][""].clone();
     until(async || name().await == "Ask Tallwater").await;
     assert_eq!(second.run("anchors list").await.lines().count(), 4);
+    let _terminal = pilot.terminal(&token, "");
+    until(async || sum(&servers[1..], "draftmesh_peers").await == 1.0).await;
 }

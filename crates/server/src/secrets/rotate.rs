@@ -59,7 +59,10 @@ pub(crate) async fn run(mut flags: Flags) -> Result<()> {
     }
     println!("The gateways' certificate names: {}", authority.hosts().join(", "));
     if authority.hosts() != earlier_hosts {
-        println!("For the new names, browsers must be given authority.pem again.");
+        println!(
+            "Browsers need the new authority.pem to use a new name. If you added an IP address, they \
+             need it to use any IP address."
+        );
     }
     match flags.anchors.len() {
         0 => println!("Copy the three .pem files to every other node's secrets folder."),
