@@ -234,7 +234,7 @@ mod tests {
     #[test]
     fn each_degree_of_confidence_is_judged_by_its_own_record() {
         let (mut reputation, [sure, unsure]) =
-            (Reputation::default(), [0.9, 0.3].map(|it| Claim::new(0, it)));
+            (Reputation::default(), [0.9, 0.5].map(|it| Claim::new(0, it)));
         for token in 0..1_000 {
             reputation.score(sure, token % 2 == 0, true, 1.0);
             reputation.score(unsure, token % 2 == 1, true, 1.0);

@@ -6,6 +6,7 @@ use protocol::maintenance::ModelChange;
 use protocol::page::{Page, PageChange, PageRefusal};
 
 use super::*;
+use crate::decision::{Decision, Decisions};
 
 pub(super) const OLD: Fingerprint = Fingerprint([1; 16]);
 pub(super) const NEW: Fingerprint = Fingerprint([2; 16]);
@@ -124,4 +125,23 @@ fn a_new_system_prompt_stops_no_resume_and_makes_no_private_chat_open() {
     cluster.open(&under("Closed.", OpenStream { resuming: true, ..private })).unwrap();
     cluster.open(&under("Closed.", next_turn(0, 1))).unwrap();
     assert_eq!(cluster.running(1).request.privacy, Privacy::Private);
+}
+
+#[test]
+fn a_late_decision_changes_no_model_under_a_stream_and_none_that_was_not_ordered() {
+    let mut cluster = serving();
+    cluster.order(OLD, NEW, true);
+    let complete = |cluster: &mut Cluster, to| {
+        let decisions = vec![Decision::CompleteModelChange { to }];
+        cluster.apply(Command::Decide(Decisions {
+            term: cluster.term,
+            decisions,
+            ..Default::default()
+        }));
+        cluster.state.target.model.unwrap()
+    };
+    assert_eq!(complete(&mut cluster, NEW), OLD);
+    cluster.finish(0);
+    assert_eq!(complete(&mut cluster, Fingerprint([3; 16])), OLD);
+    assert_eq!(complete(&mut cluster, NEW), NEW);
 }

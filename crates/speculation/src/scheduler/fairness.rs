@@ -98,8 +98,15 @@ mod tests {
     fn one_account_with_many_fast_streams_does_not_set_the_typical_pace() {
         let now = Instant::now() + Seconds(3600.0).duration();
         let fast = [(0, 50, 0.2); 10].into_iter();
-        let others =
-            [(1, 50, 0.5), (1, 50, 1.5), (2, 50, 1.3), (3, 50, 0.8), (4, 50, 2.0), (5, 0, 0.0)];
+        let others = [
+            (1, 50, 0.5),
+            (1, 50, 1.5),
+            (2, 50, 1.3),
+            (3, 50, 0.8),
+            (4, 50, 2.0),
+            (5, 0, 0.0),
+            (6, 0, 0.0),
+        ];
         let streams = (0..).zip(fast.chain(others)).map(|(id, (account, tokens, pace))| {
             let mut stream =
                 decoding(OwnedStream { account: AccountId(account), ..owned(id, 20) }, now);

@@ -272,3 +272,12 @@ fn drafts_that_took_ten_times_as_long_as_expected_would_still_keep_promise_4() {
     anchor.set_slack(0, ms(22.0));
     assert_eq!(anchor.drafts(), 2);
 }
+
+#[test]
+fn when_drafts_multiply_the_tokens_of_a_pass_peers_are_worth_more_and_a_delay_costs_more() {
+    let mut anchor = Anchor::new(1);
+    let mut own = anchor.draft_model();
+    anchor.scheduler.usual.weighted_tokens = 100.0;
+    assert_near(anchor.demands(Seconds::ZERO)[0].unwrap().weight, 100.0);
+    assert!(!anchor.plans_own_drafts(&mut own));
+}

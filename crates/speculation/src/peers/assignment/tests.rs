@@ -179,10 +179,12 @@ fn a_stream_whose_peer_has_gone_quiet_gets_another_before_the_first_is_given_up_
 fn a_peer_that_is_only_just_worth_a_job_keeps_it_when_passes_get_a_little_shorter() {
     let mut scene = Scene::new(1);
     let peer = scene.add_proven(TOO_SLOW);
-    while scene.drafters(0).is_empty() {
+    let is_hired = (0..1_000).any(|_| {
         scene.conditions.pass += ms(0.2);
         scene.assign(&[1.0]);
-    }
+        scene.drafters(0) == [peer]
+    });
+    assert!(is_hired);
     scene.conditions.pass = scene.conditions.pass - ms(1.0);
     scene.assign(&[1.0]);
     assert_eq!(scene.drafters(0), [peer]);
@@ -213,4 +215,47 @@ fn a_stream_that_no_more_peers_may_read_neither_gains_one_nor_loses_one_to_anoth
     scene.assign(&[0.99, 0.01]);
     assert_eq!(scene.drafters(0), [reader]);
     assert!(scene.peers.of(&scene.streams[&StreamId(0)]).may_show(reader), "for a wider window");
+}
+
+#[test]
+fn a_stream_with_no_peer_chooses_before_one_of_greater_weight_that_has_a_peer() {
+    for weights in [[0.3, 0.2], [3.0, 2.0]] {
+        let mut scene = Scene::new(2);
+        scene.hire(0);
+        let idle = scene.add_proven(FAST);
+        scene.assign(&weights);
+        assert_eq!(scene.drafters(1), [idle]);
+    }
+}
+
+#[test]
+fn a_stream_gives_up_its_peer_more_readily_if_it_can_have_another_instead() {
+    let moves = |has_spare| {
+        let mut scene = Scene::new(1);
+        let trusted = scene.add_peer(FAST, 200, Privacy::Trusted);
+        scene.assign(&[0.001]);
+        scene.draft(trusted, &[("", "a")]);
+        scene.pass(0, "ab");
+        if has_spare {
+            scene.add_proven(FAST);
+        }
+        scene.add_stream(OwnedStream { privacy: Privacy::Trusted, ..owned(1, 20) });
+        scene.assign(&[0.001, 0.001]);
+        scene.drafters(1) == [trusted]
+    };
+    assert_eq!([false, true].map(moves), [false, true]);
+}
+
+#[test]
+fn a_member_keeps_its_window_if_reading_the_whole_text_would_take_most_of_the_reply() {
+    let mut scene = Scene::new(0);
+    scene.add_stream(owned(0, 20_000));
+    let peers = [(); 2].map(|()| scene.add_proven(FAST));
+    scene.assign(&[1.0]);
+    scene.wait(ms(400.0));
+    peers.iter().for_each(|&peer| scene.draft(peer, &[("", "a")]));
+    scene.pass(0, "ab");
+    let jobs = peers.map(|peer| scene.job(peer).id);
+    scene.assign(&[1.0]);
+    assert_eq!(peers.map(|peer| scene.job(peer).id), jobs);
 }

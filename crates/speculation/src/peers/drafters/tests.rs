@@ -1,8 +1,8 @@
 //! What a stream's peers are told to do, alone and in a team, and how they are judged.
 
-use protocol::StreamId;
-use protocol::drafting::{Job, Orders, Shape};
+use protocol::drafting::{Job, Orders, Shape, Step};
 use protocol::report::PeerState;
+use protocol::{JobId, Position, StreamId};
 
 use super::*;
 use crate::constants::jobs::{MIN_TIMEOUT, SEND_AHEAD, STEPS};
@@ -127,14 +127,23 @@ fn a_peer_cannot_save_up_steps_to_flood_the_anchor_with() {
 }
 
 #[test]
-fn a_draft_for_an_earlier_job_is_ignored() {
+fn a_late_draft_shows_that_its_peer_is_alive_and_one_for_an_earlier_job_does_not() {
     let mut scene = Scene::new(1);
     let peer = scene.hire(0);
-    let choices = vec![model::DraftToken { token: Token(1), confidence: 0.5 }];
-    let steps = vec![protocol::drafting::Step { path: Vec::new(), choices }];
-    let draft = Draft { job: protocol::JobId(0), version: protocol::Position(20), steps };
-    scene.peers.hear(&scene.streams, peer, &draft, 1_000, scene.now);
-    assert_eq!(scene.peers.take_step_counts(), StepCounts { unwanted: 1, ..Default::default() });
+    scene.pass(0, "a");
+    let mut send = |job: Option<JobId>| {
+        let choices = vec![model::DraftToken { token: Token(1), confidence: 0.5 }];
+        let steps = ["", "a"].map(|path| Step { path: tokens(path), choices: choices.clone() });
+        let draft = Draft {
+            job: job.unwrap_or(scene.job(peer).id),
+            version: Position(20),
+            steps: steps.into(),
+        };
+        scene.peers.hear(&scene.streams, peer, &draft, 1_000, scene.now);
+        (scene.peers.take_step_counts(), scene.job(peer).is_ready())
+    };
+    assert_eq!(send(Some(JobId(0))), (StepCounts { merged: 0, late: 0, unwanted: 2 }, false));
+    assert_eq!(send(None), (StepCounts { merged: 1, late: 1, unwanted: 0 }, true));
 }
 
 #[test]
@@ -306,4 +315,12 @@ fn a_caller_cannot_help_or_harm_a_peers_reputation_with_tokens_that_a_grammar_fo
         scene.pass(0, "x");
     }
     assert_eq!(scene.peer(peer).reputation.delivery(), 1.0);
+}
+
+#[test]
+fn a_member_of_a_team_is_not_judged_as_if_the_stream_depended_on_it_alone() {
+    let mut scene = team();
+    scene.conditions.pass = ms(15.0);
+    (0..2).for_each(|_| scene.pass(0, "x"));
+    assert!(scene.drafters(0).iter().all(|&it| scene.peer(it).reputation.delivery() == 1.0));
 }

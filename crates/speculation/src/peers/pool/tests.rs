@@ -131,6 +131,11 @@ fn idle_peers_rank_by_their_speed_and_by_how_soon_they_can_start() {
     let peers = [TOO_SLOW, MIDDLING, slow_to_start, FAST].map(|speed| scene.add_proven(speed));
     let ranks = peers.map(|peer| scene.peers.pool.rank(peer));
     assert!(ranks[0] == 0 && ranks.is_sorted_by(|a, b| a < b) && ranks[3] < 200, "{ranks:?}");
+
+    // With no delay at the start, a rank is the peer's worth in hundredths of a token.
+    let peer = scene.add_proven(Speed { prefill: ms(0.0), ..MIDDLING });
+    let worth = scene.peers.pool.worth(peer, Window::WHOLE, RANKING_CONDITIONS).best();
+    assert!((0.9..=1.0).contains(&(scene.peers.pool.rank(peer) as f32 / 100.0 / worth)));
 }
 
 #[test]

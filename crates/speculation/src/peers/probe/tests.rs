@@ -3,7 +3,7 @@ use protocol::report::PeerState;
 
 use super::*;
 use crate::constants::probes::MAX_BUSY;
-use crate::fixtures::{assert_near, ms};
+use crate::fixtures::{assert_near, ms, tokens};
 use crate::peers::PeerId;
 use crate::peers::scene::{Scene, probe_text};
 
@@ -58,7 +58,9 @@ fn a_peer_that_is_right_half_the_time_passes_even_after_a_bad_start_and_a_worse_
     let (speed, reputation) = take(Speed::default(), |round| round >= ROUNDS / 2);
     assert_eq!(speed.unwrap().step, SHORTEST_STEP.into());
     assert_near(reputation.measured_accuracy().unwrap(), 0.51);
-    assert_eq!(take(Speed::default(), |round| round < ROUNDS / 3).0, None);
+    let too_few = (PASS_MARK * ROUNDS as f32).ceil() as usize - 1;
+    assert_eq!(take(Speed::default(), |round| round < too_few).0, None);
+    assert_eq!(take(Speed::default(), |round| round >= ROUNDS - too_few).0, None);
 }
 
 #[test]
@@ -116,4 +118,22 @@ fn a_peer_cannot_hold_its_place_by_answering_each_round_just_in_time() {
     let (mut probe, _) = Probe::begin(JobId(1), probe_text(), Instant::now());
     probe.round_began += TOTAL_TIMEOUT;
     assert!(probe.is_overdue(QUICK_PASS, probe.round_began + ROUND_TIMEOUT / 2));
+}
+
+#[test]
+fn the_right_token_counts_only_as_the_answer_to_the_question_that_was_asked() {
+    let is_right = |versions_back: usize, path: &str| {
+        let (mut probe, _) = Probe::begin(JobId(1), probe_text(), Instant::now());
+        let &(place, token) = probe.questions.last().unwrap();
+        let choices = vec![model::DraftToken { token, confidence: 0.5 }];
+        let (version, steps) =
+            (Position((place - versions_back) as u32), vec![Step { path: tokens(path), choices }]);
+        probe.hear(
+            &Draft { job: JobId(1), version, steps },
+            &mut Reputation::default(),
+            Instant::now(),
+        );
+        probe.right == 1
+    };
+    assert_eq!([is_right(0, ""), is_right(1, ""), is_right(0, "a")], [true, false, false]);
 }

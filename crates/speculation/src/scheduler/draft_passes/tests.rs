@@ -165,6 +165,7 @@ fn only_the_first_draft_pass_after_a_pass_of_the_target_model_reads_new_text() {
     rig.plan(&[need(&old)], PRICES);
     rig.passes.learn(DraftWork { tokens: 20, paths: 1, context: 0 }, ms(3.0).duration());
     assert_eq!(rig.plan(&[need(&old), need(&new)], PRICES).len(), 1);
+    assert!(rig.own.sequence(&new).is_none());
     let spent = std::mem::take(&mut rig.passes.spent);
     assert_near(spent.total().0, 0.003);
     assert_near(spent.prefill.0, 19.0 * 0.00005);
@@ -180,4 +181,16 @@ fn a_stream_waits_for_room_in_the_draft_models_cache() {
     assert_eq!(rig.plan(&needs, PRICES).len(), 2, "those that have room keep it");
     rig.own.stream_ended(&streams[0]);
     assert_eq!(rig.plan(&needs[1..], PRICES).len(), 2);
+}
+
+#[test]
+fn a_draft_pass_is_left_out_if_attending_and_drafting_would_take_it_over_the_limit() {
+    let stream = stream(0, 4_000);
+    let mut rig = Rig::new();
+    rig.plan(&[need(&stream)], Prices { rate: 1.0, ..PRICES });
+    rig.passes.cost = costs(ms(2.0), ms(1.0), ms(0.0005));
+    // The pass itself takes 3 ms, each of its three paths 1 ms, and attending to the text 2 ms.
+    let needs = [Need { offers: offers(&[("a", 0.4), ("b", 0.3)]), ..need(&stream) }];
+    let runs = |limit| !rig.plan(&needs, Prices { limit, rate: 10.0, ..PRICES }).is_empty();
+    assert_eq!([ms(7.7), ms(8.3)].map(runs), [false, true]);
 }
