@@ -26,6 +26,10 @@ Three things were found only by asking what else could see both models:
 - A finished stream's tokens would be spelt by the new tokenizer. Those streams are erased unless the vocabulary is the same.
 - Restarting all anchors just after one has died would leave them waiting for it. The leader now waits until it has lost its vote.
 
+On three 4-core VMs, with a 135M model and four clients, a change took 13 s, and no request was admitted for about 7 s of them. Each of the 966 replies
+had the text that its seed gives under one model. Four that had waited through the restart carried the old model's name over the new one's text, so a gateway now
+reads the name after the stream has opened.
+
 ## The page's settings
 They are one value in the ledger, replaced whole, and only from the revision before. Once the system prompt could change at any time, it had to
 leave two digests: the one that recognizes a resumed request, and the one that remembers a private chat. SVG logos were dropped rather than sanitized.

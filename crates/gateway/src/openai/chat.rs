@@ -83,6 +83,8 @@ async fn answer(
     let replies = choices::open_all(gateway, &caller, request, stream, reading).await?;
 
     let stream_headers = headers::stream_headers(&replies[0].opened);
+    // The model may have changed while the request waited for an anchor.
+    let model = gateway.upstream.known_model().unwrap_or(model);
     let encoder = CompletionEncoder::new(endpoint, stream, &replies[0].opened, model, output);
     if streamed {
         let events = CompletionEvents(encoder, Choices::new(replies, seen));

@@ -61,6 +61,8 @@ pub(crate) async fn create(
             add_conversation(&mut request, &mut label, messages, privacy)?;
             let reply = start(&gateway, &caller, request, &label, name, key.is_some()).await?;
             let opened = reply.opened.clone();
+            // The model may have changed while the request waited for an anchor.
+            let model = gateway.upstream.known_model().unwrap_or(model);
             (reply, ResponseHead { name, model, label, opened })
         }
         // The request refers to a response that is gone. If it is a repeat, that response may have

@@ -30,6 +30,24 @@ async fn a_follow_moves_within_400_ms_when_its_anchor_dies_or_hangs() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_request_that_waits_through_a_change_of_model_names_the_new_one() {
+    let mut rig = Rig::start().await;
+    (0..3).for_each(|anchor| rig.set_serving(anchor, false));
+    settle().await;
+    let response = rig.ask(&[], json!({"stream": false}));
+    settle().await;
+    let (anchor, model, ledger) =
+        (AnchorId(OWNER as u32), "newer".into(), Some(LedgerId::default()));
+    let status = Status { anchor, model, serving: true, full: false, ledger, awaited: None };
+    rig.say(OWNER, ToGateway::Status(status));
+    let (_, FromGateway::Open { request_id, opening }) = rig.hear().await else { panic!() };
+    rig.say(OWNER, ToGateway::Answer { request_id, outcome: Ok(opened()) });
+    rig.hear().await;
+    rig.deliver(OWNER, opening.stream, 0, &["Hello"], FINISHED);
+    assert_eq!(response.await.unwrap().json().await["model"], "newer");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_follow_leaves_an_anchor_that_stops_serving_and_no_longer_believes_it() {
     let mut rig = Rig::start().await;
     let (stream, mut response) = rig.stream(&[]).await;
