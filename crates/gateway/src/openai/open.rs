@@ -61,25 +61,51 @@ fn add_system_prompt(chat: &mut Chat, prompt: &str) -> Result<(), ApiError> {
     Ok(())
 }
 
+/// Which of a completion's choices a stream is. When they are read again, the first pays for all
+/// of them, as if all were as long as itself. If each paid only for itself, a crowd of resumes would
+/// each pay for some of their choices in time, and none for all.
+pub(super) enum WhichChoice {
+    First {
+        of: u8,
+    },
+    /// The `turn` is kept until the ledger has answered, even if the client hangs up.
+    Later {
+        turn: OwnedSemaphorePermit,
+        prepaid: Position,
+    },
+}
+
+impl WhichChoice {
+    pub(super) const ONLY: Self = Self::First { of: 1 };
+
+    /// How many tokens are to be paid for, if the stream already has `committed`.
+    fn unpaid(self, committed: Position) -> Position {
+        match self {
+            Self::First { of } => Position(committed.0.saturating_mul(of.into())),
+            Self::Later { turn, prepaid } => {
+                drop(turn);
+                Position(committed.0.saturating_sub(prepaid.0))
+            }
+        }
+    }
+}
+
 /// Starts or finds a stream. `names` lets an error name the field at fault as the client's API
 /// spells it.
-/// A `turn` is kept until the ledger has answered, even if the client hangs up.
 pub(super) async fn open(
     gateway: &Gateway,
     Caller { permit, .. }: &Caller,
     opening: OpenStream,
     names: FieldNames,
     reading: Reading,
-    turn: Option<OwnedSemaphorePermit>,
+    choice: WhichChoice,
 ) -> Result<Reply, ApiError> {
     let (payer, size) = (permit.clone(), ReplySize::of(&opening.chat));
     let pay = move |committed| async move {
-        drop(turn);
+        let unpaid = choice.unpaid(committed);
         // Only a request with an idempotency key can find earlier tokens to read again. Any other
         // stream is read once, as it is generated.
-        payer
-            .pay_for_read(if reading.repeatable { size.replay_traffic(committed) } else { 0 })
-            .await
+        payer.pay_for_read(if reading.repeatable { size.replay_traffic(unpaid) } else { 0 }).await
     };
     let reply = gateway.upstream.open(opening, reading, pay).await;
     let reply = reply.map_err(|refusal| match refusal {

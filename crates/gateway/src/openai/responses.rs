@@ -33,7 +33,7 @@ use crate::limits::body;
 use crate::openai::headers::{ResumeHeaders, idempotency_key, stream_headers};
 use crate::openai::json;
 use crate::openai::memory_estimate::pay_for;
-use crate::openai::open::{model_for, open, opening};
+use crate::openai::open::{WhichChoice, model_for, open, opening};
 use crate::openai::request::ChatRequest;
 use crate::openai::sse;
 use crate::state::Gateway;
@@ -101,7 +101,7 @@ async fn start(
     };
     pay_for(&caller.permit, &opening, 1, whole_copies)?;
     let reading = Reading { repeatable, unstored: !label.store, ..Reading::default() };
-    open(gateway, caller, opening, names, reading, None).await
+    open(gateway, caller, opening, names, reading, WhichChoice::ONLY).await
 }
 
 /// The query of a retrieval.

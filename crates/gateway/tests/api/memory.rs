@@ -135,6 +135,25 @@ async fn resuming_near_the_end_of_a_long_reply_is_charged_for_all_that_is_read_a
 }
 
 #[tokio::test(start_paused = true)]
+async fn of_a_crowd_that_resumes_many_long_choices_at_once_some_are_served() {
+    let (mut ledger, mut rig) = (Ledger::new(&["a"; 1000], FINISHED), Rig::start().await);
+    ledger.batch = 1000;
+    let fields = json!({"n": 16, "max_tokens": 1000, "logprobs": true, "top_logprobs": 20});
+    let (key, near_the_end) = (("idempotency-key", "long"), ("last-event-id", "15999"));
+    assert_eq!(ledger.call(&mut rig, CHAT, &[key], &chat(fields.clone())).await.status, 200);
+    let crowd = (0..48).map(|_| rig.ask(&[key, near_the_end], fields.clone()));
+    let mut answers = std::pin::pin!(futures::future::join_all(crowd));
+    let answers = loop {
+        tokio::select! {
+            answers = &mut answers => break answers,
+            (anchor, message) = rig.hear() => ledger.handle(&rig, anchor, message),
+        }
+    };
+    let served = answers.into_iter().flatten().filter(|answer| answer.status == 200).count();
+    assert!((8..16).contains(&served), "{served} were served");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_keys_further_choices_take_turns_at_the_ledger() {
     let (mut ledger, mut rig) = (Ledger::new(&["a"], FINISHED), Rig::start().await);
     let clients: Vec<_> = (0..20).map(|_| rig.ask(&[], json!({"n": 16}))).collect();

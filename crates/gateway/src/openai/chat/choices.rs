@@ -9,7 +9,7 @@ use crate::ApiError;
 use crate::auth::Caller;
 use crate::openai::headers::LAST_EVENT_ID;
 use crate::openai::memory_estimate::pay_for;
-use crate::openai::open::{open, opening};
+use crate::openai::open::{WhichChoice, open, opening};
 use crate::openai::request::ChatRequest;
 use crate::state::Gateway;
 use crate::upstream::{Finished, Reading, Reply, Step, StreamError};
@@ -67,7 +67,7 @@ pub(super) async fn open_all(
     opening.resuming |= seen > Position(0);
     pay_for(&caller.permit, &opening, choices, whole_copies)?;
     if choices == 1 {
-        return Ok(vec![open(gateway, caller, opening, names, reading, None).await?]);
+        return Ok(vec![open(gateway, caller, opening, names, reading, WhichChoice::ONLY).await?]);
     }
     // Store `n` in the label, so that a repeat with a different `n` is seen to be a different
     // request.
@@ -75,13 +75,15 @@ pub(super) async fn open_all(
     // The client's `seen` counts the tokens of all choices together, so read each choice from its
     // start, and skip events later.
     let reading = Reading { seen: Position(0), ..reading };
-    let first = open(gateway, caller, opening.clone(), names, reading, None).await?;
-    let (opening, seed) = (&opening, first.opened.seed);
+    let first =
+        open(gateway, caller, opening.clone(), names, reading, WhichChoice::First { of: choices })
+            .await?;
+    let (opening, seed, prepaid) = (&opening, first.opened.seed, first.opened.committed);
     let others = (1..choices).map(|index| async move {
         let turn = caller.permit.turn_at_ledger().await?;
         let mut other = OpenStream { stream: stream.choice(index), ..opening.clone() };
         other.chat.seed = Some(seed.wrapping_add(index.into()));
-        open(gateway, caller, other, names, reading, Some(turn)).await
+        open(gateway, caller, other, names, reading, WhichChoice::Later { turn, prepaid }).await
     });
     let others = futures::future::try_join_all(others).await?;
     let replies: Vec<_> = [first].into_iter().chain(others).collect();
