@@ -32,8 +32,8 @@ impl GrammarLimits {
         }
     }
 
-    /// Enough time to compile and try nearly every real schema. If one call for a running reply
-    /// takes longer, that reply's account is moved away from other accounts' workers.
+    /// Enough time to compile and try nearly every real schema. A call for a running reply gets no
+    /// more than this until its account has been moved away from other accounts' workers.
     pub(super) fn ordinary_time(self) -> Duration {
         Duration::from_millis(10) + self.mask_time * TRIAL_MASKS
     }

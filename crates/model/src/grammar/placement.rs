@@ -16,6 +16,9 @@ pub(super) const QUARANTINE: usize = WORKERS - 1;
 const REMEMBERED_SUSPECTS: usize = 1024;
 /// Replies with the same grammar are spread over more workers once this many share one.
 const CROWD: usize = 16;
+/// The patrons at one address may use half of the workers that all patrons may. So if the address
+/// becomes a suspect, the other patrons still have workers of their own.
+const WORKERS_PER_ADDRESS: usize = WORKERS / 4;
 
 /// The accounts whose grammars have been costly, the most recent first.
 #[derive(Default)]
@@ -26,6 +29,10 @@ impl Suspects {
         self.0.retain(|&known| known != tenant);
         self.0.push_front(tenant);
         self.0.truncate(REMEMBERED_SUSPECTS);
+    }
+
+    pub(super) fn contains(&self, tenant: Tenant) -> bool {
+        self.0.contains(&tenant)
     }
 }
 
@@ -55,7 +62,7 @@ pub(super) fn choose<'a>(
         let is_own = other.tenant == reply.tenant;
         // A suspect never shares one of these workers with another account, so checking the first
         // occupant is enough.
-        worker.has_suspect |= worker.replies == 0 && suspects.0.contains(&other.tenant);
+        worker.has_suspect |= worker.replies == 0 && suspects.contains(other.tenant);
         worker.replies += 1;
         worker.of_group += usize::from(other.tenant.group == reply.tenant.group);
         worker.own += usize::from(is_own);
@@ -64,16 +71,19 @@ pub(super) fn choose<'a>(
     }
     let has_room = |it: &Occupants| it.heap_bytes < limits.worker_bytes() / 2;
     let count = |is: fn(&Occupants) -> bool| workers.iter().filter(|it| is(it)).count();
+    let is_address = reply.tenant.group != reply.tenant.account;
+    let may_spread = !is_address || count(|it| it.own > 0) < WORKERS_PER_ADDRESS;
     let emptiest = |is: &dyn Fn(&Occupants) -> bool| {
         let load = |&at: &usize| (!has_room(&workers[at]), workers[at].replies);
-        (0..QUARANTINE).filter(|&at| is(&workers[at])).min_by_key(load)
+        let allowed = (0..QUARANTINE).filter(|&at| may_spread || workers[at].own > 0);
+        allowed.filter(|&at| is(&workers[at])).min_by_key(load)
     };
     // A group may hold as many workers as it leaves idle: about half of them, if it is alone.
     let may_take_more = count(|it| it.of_group > 0) < count(|it| it.replies == 0);
-    let may_share = |it: &Occupants| !it.has_suspect && !suspects.0.contains(&reply.tenant);
+    let may_share = |it: &Occupants| !it.has_suspect && !suspects.contains(reply.tenant);
     // A group that already uses some workers may share only those. Otherwise it could disturb every
     // worker in turn, by sending one new account after another.
-    let is_confined = reply.tenant.group != reply.tenant.account && count(|it| it.of_group > 0) > 0;
+    let is_confined = is_address && count(|it| it.of_group > 0) > 0;
     let can_gather = |it: &Occupants| (1..CROWD).contains(&it.replies) && has_room(it);
     emptiest(&|it| it.same_grammar == it.replies && can_gather(it))
         .or_else(|| emptiest(&|it| it.replies == 0 && may_take_more))
@@ -133,6 +143,16 @@ mod tests {
             assert!(rig.place(patron, 1).is_disjoint(&of_key));
             rig.suspects.add(patron);
         }
+    }
+
+    #[test]
+    fn one_address_cannot_drive_other_patrons_into_quarantine() {
+        let (mut rig, hostile) = (Rig::default(), Tenant { account: 1, group: 0 });
+        let taken = rig.place(hostile, 100);
+        rig.suspects.add(hostile);
+        let others = (100..200).flat_map(|account| rig.place(Tenant { account, group: 0 }, 1));
+        let others: BTreeSet<_> = others.collect();
+        assert!(others.is_disjoint(&taken) && !others.contains(&QUARANTINE));
     }
 
     #[test]

@@ -123,11 +123,31 @@ impl Queues {
         let (&id, _) = queue.turns.iter().min_by_key(|&(_, turn)| turn)?;
         queue.turns.remove(&id);
         let (fresh, limits) = (self.fresh_id(), self.limits);
-        let (request, call) = self.session(id).next_call(fresh, limits);
+        let (request, mut call) = self.session(id).next_call(fresh, limits);
+        if !self.suspects.contains(call.tenant) {
+            call.cut_to(limits.ordinary_time());
+        }
         Some((request, Some((id, call))))
     }
 
     pub(super) fn settle(
+        &mut self,
+        worker: usize,
+        call: Option<(SessionId, Call)>,
+        outcome: Result<(Response, Usage), Stopped>,
+    ) {
+        let is_costly = match &outcome {
+            Ok((_, usage)) => usage.cpu_time > self.limits.ordinary_time(),
+            Err(stopped) => !matches!(stopped, Stopped::Unavailable(_)),
+        };
+        // The account answers for the call even if the reply has ended meanwhile. Otherwise it
+        // could stop a shared worker again and again, with replies that end just in time.
+        let suspect = call.as_ref().filter(|_| is_costly).map(|(_, call)| call.tenant);
+        self.settle_reply(worker, call, outcome);
+        suspect.inspect(|&tenant| self.isolate(tenant));
+    }
+
+    fn settle_reply(
         &mut self,
         worker: usize,
         call: Option<(SessionId, Call)>,
@@ -147,7 +167,6 @@ impl Queues {
             Err(_) => self.lose_process(worker),
         }
         let Some((id, call)) = call else { return };
-        let is_slow = outcome.as_ref().is_ok_and(|it| it.1.cpu_time > self.limits.ordinary_time());
         let is_within_limits = match outcome {
             Ok((response, usage)) => self.session(id).settle(call, response, usage),
             Err(Stopped::Unavailable(_)) => {
@@ -157,11 +176,10 @@ impl Queues {
                 }
                 true
             }
+            // The call is made again with its whole limit, once its account has been moved.
+            Err(Stopped::OutOfTime) if call.time_slice.is_some() => true,
             Err(Stopped::OutOfTime | Stopped::OutOfMemory | Stopped::Crashed) => false,
         };
-        if is_slow {
-            self.isolate(self.sessions[&id].tenant);
-        }
         let session = &self.sessions[&id];
         if !is_within_limits {
             self.demote(id);
@@ -228,5 +246,58 @@ impl Queues {
         moving.iter().for_each(|&id| self.unplace(id));
         moving.iter().for_each(|&id| self.enqueue(id));
         self.has_moved_replies = true;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOSTILE: Tenant = Tenant { account: 100, group: 0 };
+
+    fn limits() -> GrammarLimits {
+        GrammarLimits::new(1000)
+    }
+
+    /// Opens a reply that asks for its first mask, and returns it with its worker.
+    fn ask(queues: &mut Queues, tenant: Tenant) -> (SessionId, usize) {
+        let id = queues.open("");
+        queues.session(id).tenant = tenant;
+        queues.session(id).ask(Vec::new());
+        queues.enqueue(id);
+        (id, queues.session(id).worker.unwrap())
+    }
+
+    /// The hostile account has a reply, and then many other patrons come to share its worker.
+    fn crowded() -> (Queues, SessionId, usize) {
+        let mut queues = Queues::new(limits());
+        let (id, worker) = ask(&mut queues, HOSTILE);
+        (200..220).for_each(|account| _ = ask(&mut queues, Tenant { account, group: 0 }));
+        assert!(queues.sessions_of(worker).count() > 1);
+        (queues, id, worker)
+    }
+
+    #[test]
+    fn a_slow_call_is_stopped_early_and_made_again_in_full_where_no_one_waits_behind_it() {
+        let (mut queues, id, shared) = crowded();
+        let (_, call) = queues.next_call(shared).unwrap();
+        assert_eq!(call.as_ref().unwrap().1.enforced_limits().cpu_time, limits().ordinary_time());
+        queues.settle(shared, call, Err(Stopped::OutOfTime));
+
+        let own = queues.session(id).worker.unwrap();
+        assert_eq!(queues.sessions_of(own).count(), 1);
+        let (_, call) = queues.next_call(own).unwrap().1.unwrap();
+        assert_eq!(call.enforced_limits().cpu_time, limits().compile_time());
+        assert!(queues.session(id).ask(vec![crate::Token(1)]), "it may still have drafts");
+    }
+
+    #[test]
+    fn an_account_whose_reply_ends_during_its_costly_call_stops_sharing_workers_all_the_same() {
+        let (mut queues, id, shared) = crowded();
+        let (_, call) = queues.next_call(shared).unwrap();
+        queues.close(id);
+        queues.settle(shared, call, Err(Stopped::OutOfMemory));
+        let (_, next) = ask(&mut queues, HOSTILE);
+        assert_eq!(queues.sessions_of(next).count(), 1);
     }
 }

@@ -77,10 +77,26 @@ pub(super) struct CursorState {
 /// What a session must remember of a call to make sense of its response.
 pub(super) struct Call {
     pub(super) cursor: CursorId,
-    pub(super) limits: Limits,
+    pub(super) tenant: Tenant,
+    /// What the reply may spend on the call.
+    limits: Limits,
+    /// Set if the call is to be stopped sooner, because other accounts may be waiting behind it.
+    pub(super) time_slice: Option<Duration>,
     /// The length of the reply that the paths follow.
     position: usize,
     paths: Vec<Vec<Token>>,
+}
+
+impl Call {
+    /// Has the call stopped after `time`, if its limit is longer.
+    pub(super) fn cut_to(&mut self, time: Duration) {
+        self.time_slice = Some(time).filter(|&time| time < self.limits.cpu_time);
+    }
+
+    /// The limits at which the worker is stopped.
+    pub(super) fn enforced_limits(&self) -> Limits {
+        Limits { cpu_time: self.time_slice.unwrap_or(self.limits.cpu_time), ..self.limits }
+    }
 }
 
 impl Session {
@@ -168,7 +184,15 @@ impl Session {
 
     /// The next step toward its answers: compiling, replaying some of the reply, or computing masks.
     pub(super) fn next_call(&mut self, fresh: CursorId, limits: GrammarLimits) -> (Request, Call) {
-        let position = self.reply.len();
+        let (position, tenant) = (self.reply.len(), self.tenant);
+        let call = |cursor, limits, paths| Call {
+            cursor,
+            tenant,
+            limits,
+            time_slice: None,
+            position,
+            paths,
+        };
         let Some(cursor) = &self.cursor else {
             let credit = limits.burst_time();
             self.cursor = Some(CursorState {
@@ -180,7 +204,7 @@ impl Session {
             });
             let limits = Limits { cpu_time: limits.compile_time(), heap_bytes: limits.reply_bytes };
             let request = Request::Open { cursor: fresh, source: self.source.clone() };
-            return (request, Call { cursor: fresh, limits, position, paths: Vec::new() });
+            return (request, call(fresh, limits, Vec::new()));
         };
         let consumed = position.min(cursor.consumed + STEPS_PER_CALL);
         let tokens = self.reply[cursor.consumed..consumed].to_vec();
@@ -194,7 +218,7 @@ impl Session {
         let heap_bytes = limits.reply_bytes.saturating_sub(cursor.heap_bytes);
         let limits = Limits { cpu_time: cursor.credit, heap_bytes };
         let request = Request::Advance { cursor: cursor.id, tokens, paths: paths.clone() };
-        (request, Call { cursor: cursor.id, limits, position, paths })
+        (request, call(cursor.id, limits, paths))
     }
 
     /// Takes in the response to its latest call, and says whether the grammar is within its limits.

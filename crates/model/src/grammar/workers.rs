@@ -135,7 +135,7 @@ impl Workers {
     /// Makes a worker's next call, and says whether there was one.
     fn make_call(self: &Arc<Self>, worker: usize, process: &mut Worker<GrammarService>) -> bool {
         let Some((request, call)) = self.queues().next_call(worker) else { return false };
-        let limits = call.as_ref().map_or(SETUP, |(_, call)| call.limits);
+        let limits = call.as_ref().map_or(SETUP, |(_, call)| call.enforced_limits());
         let outcome = process.call(request, limits);
         if let Err(Stopped::Unavailable(_)) = outcome {
             std::thread::sleep(START_PAUSE);
