@@ -72,17 +72,27 @@ pub(crate) struct ReadCall<'a> {
     pub(crate) rest: &'a str,
 }
 
-/// Follows a JSON object's braces as its text grows. Parsing a call's arguments again at every token
-/// would take time in proportion to the square of their length.
+/// Follows a call's arguments as their text grows, to tell when they are whole. Parsing them again at
+/// every token would take time in proportion to the square of their length.
 #[derive(Default)]
-pub(crate) struct ObjectScan {
+pub(crate) struct ArgumentScan {
     scanned_bytes: usize,
     depth: usize,
     in_string: bool,
     after_backslash: bool,
+    /// Which part of an argument between tags it has reached.
+    tagged: TaggedPart,
 }
 
-impl ObjectScan {
+#[derive(Clone, Copy, Default)]
+enum TaggedPart {
+    #[default]
+    Start,
+    Key,
+    Value,
+}
+
+impl ArgumentScan {
     /// Whether `text` is a JSON object that has not closed yet. It must begin with the text of the
     /// previous call.
     fn is_unclosed(&mut self, text: &str) -> bool {
@@ -101,6 +111,28 @@ impl ObjectScan {
             }
         }
         self.depth > 0
+    }
+
+    /// The same for arguments between `tags`.
+    fn has_more_tags(&mut self, text: &str, tags: &ParameterTags) -> bool {
+        loop {
+            let rest = &text[self.scanned_bytes..];
+            let (marker, next) = match self.tagged {
+                TaggedPart::Start => match begins_with(rest, &tags.open) {
+                    Some(true) => (&tags.open, TaggedPart::Key),
+                    known => return known.is_none(),
+                },
+                TaggedPart::Key => (&tags.separator, TaggedPart::Value),
+                TaggedPart::Value => (&tags.close, TaggedPart::Start),
+            };
+            let Some(at) = rest.find(marker.as_str()) else {
+                // The last few bytes may be the start of the marker.
+                self.scanned_bytes +=
+                    rest.floor_char_boundary(rest.len().saturating_sub(marker.len()));
+                return true;
+            };
+            (self.scanned_bytes, self.tagged) = (self.scanned_bytes + at + marker.len(), next);
+        }
     }
 }
 
@@ -150,7 +182,7 @@ impl CallFormat {
         &self,
         text: &'a str,
         is_first: bool,
-        scan: &mut ObjectScan,
+        scan: &mut ArgumentScan,
     ) -> Option<ReadCall<'a>> {
         let text = match is_first {
             true => text.strip_prefix(&self.open)?,
@@ -159,6 +191,7 @@ impl CallFormat {
         let (name, rest) = text.split_once(&self.middle)?;
         let name = self.id.as_ref().and_then(|id| name.split(&id.open).next()).unwrap_or(name);
         let (arguments, rest) = match &self.parameters {
+            Some(tags) if scan.has_more_tags(rest, tags) => return None,
             Some(tags) => tags.read(name, rest)?,
             None if scan.is_unclosed(rest) => return None,
             None => read_object(rest)?,

@@ -4,7 +4,7 @@ use std::mem;
 
 use serde::{Deserialize, Serialize};
 
-use crate::call_format::{ObjectScan, ReadCall, begins_with};
+use crate::call_format::{ArgumentScan, ReadCall, begins_with};
 use crate::{CallFormat, ToolCall};
 
 /// Opens a thinking model's reasoning.
@@ -58,8 +58,8 @@ pub struct ReplyParser {
     section: Section,
     /// Text that cannot be assigned to reasoning, content or a call until more arrives.
     held: String,
-    /// Tracks the braces in the arguments of the call that is held.
-    scan: ObjectScan,
+    /// Follows the arguments of the call that is held.
+    scan: ArgumentScan,
     /// Makes calls' ids, from a digest of the reply's seed, its prompt's length and the calls so
     /// far.
     ids: Option<Box<blake3::Hasher>>,
@@ -105,7 +105,7 @@ impl ReplyParser {
         if let Some(ids) = &mut ids {
             ids.update(&seed.to_le_bytes()).update(&prompt_tokens.to_le_bytes());
         }
-        Self { format, section, held: String::new(), scan: ObjectScan::default(), ids }
+        Self { format, section, held: String::new(), scan: ArgumentScan::default(), ids }
     }
 
     /// Whether the next token is part of the reasoning.
@@ -172,7 +172,7 @@ impl ReplyParser {
                     ids.as_mut()?.update(name.as_bytes()).update(arguments.as_bytes()).finalize();
                 let id = format!("call_{}", &digest.to_hex()[..24]);
                 parts.calls.push(ToolCall { id, name: name.into(), arguments });
-                (*held, *scan) = (rest.to_owned(), ObjectScan::default());
+                (*held, *scan) = (rest.to_owned(), ArgumentScan::default());
                 Some(Section::LaterCall)
             }
         }
@@ -213,5 +213,23 @@ mod tests {
         pieces.clone().for_each(|piece| parts.extend(&parser.push(piece.into())));
         assert_eq!(parts.calls.len(), 1);
         assert!(parts.calls[0].arguments == pieces.collect::<String>());
+    }
+
+    #[test]
+    fn so_is_a_long_call_whose_arguments_are_between_tags() {
+        let (open, separator, close) = ("<p=".into(), ">\n".into(), "\n</p>\n".into());
+        let tags = crate::ParameterTags { open, separator, close, texts: Vec::new() };
+        let calls = CallFormat { parameters: Some(tags), ..CallFormat::fallback() };
+        let head = format!("{}f{}<p=a>\n", calls.open, calls.middle);
+        let format = ReplyFormat { calls: Some(Box::new(calls)), ..ReplyFormat::default() };
+        let mut parser = ReplyParser::new(format, 0, 0);
+        let value = std::iter::repeat_n("é\n</p é\n</p é ", 250_000);
+        let others = ["\n</", "p>\n<p", "=b>", "\n1"].into_iter().cycle().take(100_000);
+        let mut parts = parser.push(head);
+        for piece in value.clone().chain(others).chain(["\n</p>\n", "}"]) {
+            parts.extend(&parser.push(piece.into()));
+        }
+        let expected = serde_json::json!({"a": value.collect::<String>(), "b": 1}).to_string();
+        assert!(parts.calls.len() == 1 && parts.calls[0].arguments == expected);
     }
 }
