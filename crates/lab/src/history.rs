@@ -59,7 +59,7 @@ pub struct Setup {
     pub grace: Millis,
     /// The anchors' `--retention`.
     pub retention: Millis,
-    /// For a real model, how fast one anchor prefills. It changes three of the limits on time.
+    /// For a real model, how fast one anchor prefills. It changes four of the limits on time.
     #[serde(default)]
     pub prefill_tokens_per_s: Option<NonZero<u32>>,
 }

@@ -12,6 +12,9 @@ use crate::history::{Attempt, Behaviour, Chat, Ending, Load};
 
 /// How long any user goes without a token before it gives up for good.
 const GIVE_UP: Duration = Duration::from_secs(90);
+/// The same for a real model's reply that is not streamed. It arrives only when it is whole, and a
+/// CPU takes about five times as long over each token as the stand-in does.
+const GIVE_UP_ON_A_CPU: Duration = GIVE_UP.saturating_mul(5);
 
 /// By this time a request has been accepted or refused, so a repeat of it cannot start its stream.
 const WATCH_AFTER: Duration = Duration::from_secs(10);
@@ -90,7 +93,9 @@ impl User<'_> {
         let briefly =
             Options { leave_after: Some(self.rng.random_range(1..12)), ..options.clone() };
         match self.chat.behaviour {
-            Behaviour::Stock => _ = self.attempt(Options { timeout: GIVE_UP, ..options }).await,
+            Behaviour::Stock => {
+                _ = self.attempt(Options { timeout: GIVE_UP.max(options.timeout), ..options }).await
+            }
             Behaviour::Abandoning => _ = self.attempt(briefly).await,
             Behaviour::Erasing => self.erase(briefly).await,
             Behaviour::Reconnecting => self.read_to_the_end(0).await,
@@ -218,7 +223,11 @@ impl User<'_> {
     fn options(&mut self) -> Options {
         let gateway = self.rng.random_range(0..self.users.client.gateways());
         let streamed = self.chat.body["stream"] == true;
-        let timeout = if streamed { self.users.timing().reconnect } else { GIVE_UP };
+        let timeout = match self.users.setup.prefill_tokens_per_s {
+            _ if streamed => self.users.timing().reconnect,
+            Some(_) => GIVE_UP_ON_A_CPU,
+            None => GIVE_UP,
+        };
         Options { gateway, timeout, ..Options::default() }
     }
 
