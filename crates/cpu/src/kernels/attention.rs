@@ -73,9 +73,13 @@ fn score<S: Instructions, const QUERIES: usize>(
         .map(|dimension| std::array::from_fn(|query| queries[query][dimension]))
         .collect();
     let mut scores = vec![[Floats::default(); QUERIES]; pages.len()];
-    for (page, scores) in pages.iter().zip(&mut scores) {
+    for (index, (page, scores)) in pages.iter().zip(&mut scores).enumerate() {
         let mut sums = [[f32x16::splat(simd, 0.0); 2]; QUERIES];
-        for (keys, &factors) in page.keys.iter().zip(&by_dimension) {
+        let next = pages.get(index + 1).unwrap_or(page);
+        for (line, (keys, &factors)) in page.keys.iter().zip(&by_dimension).enumerate() {
+            // Pages lie far apart, so the processor cannot foresee which is read next.
+            simd.prefetch(next.keys.as_ptr().wrapping_add(line));
+            simd.prefetch(page.values.as_ptr().wrapping_add(line));
             add_scaled(simd, keys, factors, &mut sums);
         }
         for query in 0..QUERIES {
