@@ -7,6 +7,9 @@ lengths and are not timed, so that the clients fall out of step. Prints a line o
 
 The arms `mesh` and `both` wait for peers, which should run on other cores or machines. They join
 port 7200 with the token in SECRETS.keys; see the example `paced_peers`, in crates/draftmesh.
+
+A shared machine's speed drifts from minute to minute. So `mesh` is also given each load as private
+requests, which get no drafts, just before or after. Those lines have the arm `mesh-private`.
 """
 
 import argparse
@@ -163,17 +166,20 @@ def ask(flags, request, should_stop=lambda: False):
     return text, arrivals
 
 
-def measure(flags, round_, load):
+def measure(flags, round_, load, extras):
     turns, timed = -(-LEAST_REPLIES // load), {}
 
+    def send(client, turn, tokens, should_stop=lambda: False):
+        return ask(flags, body(flags, round_, client, turn, tokens) | extras, should_stop)
+
     def fill_cache(client):
-        ask(flags, body(flags, round_, client, "cache", 1))
+        send(client, "cache", 1)
 
     def run(client):
-        ask(flags, body(flags, round_, client, "first", 8 + client * REPLY_TOKENS // (2 * load)))
+        send(client, "first", 8 + client * REPLY_TOKENS // (2 * load))
         for turn in itertools.takewhile(lambda _: not is_over(), itertools.count()):
             sent = time.monotonic()
-            text, arrivals = ask(flags, body(flags, round_, client, turn, REPLY_TOKENS), is_over)
+            text, arrivals = send(client, turn, REPLY_TOKENS, is_over)
             if turn < turns:
                 tpot = (arrivals[-1] - arrivals[0]) / (REPLY_TOKENS - 1)
                 timed[client, turn] = text, 1e3 * tpot, 1e3 * (arrivals[0] - sent)
@@ -194,21 +200,30 @@ def measure(flags, round_, load):
     }
 
 
+def in_turn(items, round_):
+    return items[:: -1 if round_ % 2 else 1]
+
+
 def run_arm(flags, arm, round_):
+    variants = [(arm, {})]
+    if arm == "mesh":
+        # The salt keeps each from finding the other's prompts in the cache.
+        variants.append(("mesh-private", {"private": True, "cache_salt": "private"}))
     counters = COUNTERS if arm in OUR_ARMS else {}
     with ExitStack() as stack:
         (start_draftmesh if arm in OUR_ARMS else start_server)(flags, stack, arm)
-        for load in flags.loads:
-            before = {key: metric(name) for key, name in counters.items()}
-            figures = {"arm": arm, "round": round_, "load": load} | measure(flags, round_, load)
-            figures |= {key: round(metric(name) - before[key]) for key, name in counters.items()}
+        for load, (name, extras) in itertools.product(flags.loads, in_turn(variants, round_)):
+            before = {key: metric(counter) for key, counter in counters.items()}
+            figures = {"arm": name, "round": round_, "load": load}
+            figures |= measure(flags, round_, load, extras)
+            figures |= {key: round(metric(it) - before[key]) for key, it in counters.items()}
             print(json.dumps(figures), flush=True)
 
 
 def main():
     flags = parse_flags()
     for round_ in flags.rounds:
-        for arm in flags.arms.split(",")[:: -1 if round_ % 2 else 1]:
+        for arm in in_turn(flags.arms.split(","), round_):
             run_arm(flags, arm, round_)
 
 
