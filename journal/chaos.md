@@ -275,3 +275,30 @@ An anchor was slow to return from a partition because TCP waits a second before 
 waited out its own second. A link now asks afresh every 100 ms. In seven cuts made with nftables under the same load, three anchors served 0.69 to 0.95 s after the
 heal before that change, and 0.09 to 0.36 s after it. (The first series ran on one VM, and the second on four.) `split` was then run once at `067fc37` in its first
 form, with real partitions between four VMs. It passed: the question came 1.0 s after the last heal, and three anchors had been serving for 0.8 s.
+
+## The independent check of release 0.2
+Someone who had written none of the system listed what the documents promise, and found that the scripts left out several things.
+They now also cover tools, reasoning, unstreamed replies, Completions, Responses, who drafted a private chat's tokens, an upgrade
+between two builds, a hostile caller and a real model. The earlier clients, faults and limits are unchanged, except that a 429 after the plain
+loss of one anchor now fails the check.
+
+### Tests that had been replaced
+| test | verdict |
+|---|---|
+| the rewritten `scripts/independent-check` | As strict. The old and new checkers were read side by side, and have the same rules and limits |
+| `scripts/kernel-faults`, which now drops packets only on the anchors' port | As strict. No peer joins in that script, so no other port carried traffic |
+| `bench failover --fault drain` | As strict. It gives the same command to all anchors' addresses, and measures the same gaps |
+| three limits of `chaos check` for a real model | Two are right: no document promises that a CPU prefills a long prompt in a second, or admits a caller whose own prompts fill the queue. **The third was looser**: it allowed a gap of 2 s at any fault, even the loss of peers. Now only the loss of an anchor does. That is still more than the 1 s that the stand-in must keep |
+| `noise.rs` and `dear_tokens.rs`, with trees for chains | The same limits and seeds. One assertion is slightly easier, since it counts a tree's tokens where it counted a chain's depth. The test of llama.cpp's slots went with that backend |
+| the simulation, in which four anchors in seven now draft for themselves | Stricter. No rule changed, and anchors of both kinds mix |
+| the two tests of two voters that differ | Stricter for the cure: either voter may be the corrupt one, in a cluster of two or three. They no longer count exactly one restart. When the leader's disk is corrupt too, they accept two voters that differ, where the old rule would have spread the damage |
+| `storage.rs`, for the test of one global limit | Stricter. It bounds the encoded state itself, and shows that one key cannot push out another's streams |
+| `structured.rs`, which lost its costly schemas | As strict for what is now promised. `costly_schemas` refuses a larger form of each kind, and checks the cut on a new owner. Smaller forms are now served on purpose |
+| `sdk.rs`, with the anchors' own drafts turned off | As strict as before they existed. The independent check reads responses across kills with them on |
+| two expectations in the drain tests (8182924) | Right. A stream now moves only after a pass, in batches half as large, and the counts are still exact |
+| admission counts that fell by one (1a0a3d3) | Right. Room is now kept for fragmentation, and a stronger test of that came with them |
+| the flood of unwanted drafts, restated in bytes (6478518) | **Looser**: 116 kB, where twelve messages were about 42 kB. It is what SECURITY.md allows a peer (20 s worth at once, then 4 kB a second), and the old bound was below that. It stays |
+
+**The limit of 90 s on an unstreamed reply was wrong.** Under overload no speed is promised, and a streamed reply was allowed 90 s for each token. Now, under
+overload only, a second connection streams the same request, and the client waits beyond 90 s only while that gets tokens. With the anchors frozen
+for 100 s, all 26 such requests still timed out at 90 s. With shorter freezes, six that took 107 to 117 s finished.

@@ -83,6 +83,7 @@ def check_features(records, found):
             found["bad"].append([rule, record["calls"][0]["sent"], detail, client])
             if len(found["evidence"]) < 4:
                 found["evidence"].append([[rule], record])
+        features.plant_errors(record, reply)
 
 
 def count(record, counts):

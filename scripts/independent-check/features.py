@@ -12,6 +12,7 @@ import random
 import sys
 import time
 import uuid
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -210,6 +211,17 @@ def violations(record, expected, counts):
                 yield "exact", f"{field}: {seen!r}, not {expected[field]!r}"
     counts[record["feature"]] += 1
     counts["tool calls"] += len(calls)
+
+
+def plant_errors(record, expected):
+    """Spoils a record, or the reply that it is compared with. `violations` must notice."""
+    events = record["events"]
+    cases = [(record, {**expected, "text": expected["text"] + "x"})]
+    if len(events) > 4:
+        cases.append(({**record, "events": events[:2] + events[3:]}, expected))
+        cases.append(({**record, "events": events[:3] + events[2:]}, expected))
+    for case in cases:
+        assert any(violations(*case, Counter())), "the checker missed an error"
 
 
 def from_choices(choices):
