@@ -61,6 +61,18 @@ no schema rose from 16.5 to 28.6 ms. The likely cause is that simulated peers sh
 Later an independent attack cut the time for which a grammar may queue before its full trial from 1 s to 0.25 s. With no peers on the machine, 30 costly schemas at once
 then had their 400s within 0.8 s. Beside the 600 simulated peers, the median fell from 2.1 to 1.5 s, but the slowest still took 2.5 s.
 
+## A second attack
+Reading the source showed three ways for one account to pause the replies that share its worker.
+- An account was not blamed for a costly call if its reply had ended during that call. So replies that ended just in time could stop a shared worker again and again.
+- A call could hold a shared worker for its whole limit, which is 1.2 s for compiling. Now it is stopped after 40 ms, and made again once its account has been moved.
+- One address could take all the patrons' workers and then become a suspect, which sent the other patrons into quarantine. Now an address uses two workers at most.
+
+Each has a test. The pause is not gone, since nothing shows beforehand which mask will be costly, and stopping it ends the worker. Only a process for each account would cure that.
+The attack "costly late" was run on the old and new code alternately, on one VM with 600 simulated peers. The longest gap for patrons at other addresses was 340, 134 and 175 ms
+before, and 140, 215, 121 and 127 ms after, while replies with no schema had gaps of 74 to 106 ms. Those runs are too few and too varied to prove a gain. With no peers it was 102 ms before and 114 after.
+
+The slowest 400 was unchanged: 1.6 s with no peers, and 2.3 s beside the simulated peers. A trial is limited in CPU time, so it takes longer on an overloaded machine.
+
 ## Speed
 `bench peak --arm mesh --constrained 0.5`, on VMs with 8 cores, with one build in which the sandbox could be switched off. No difference shows beyond that between runs.
 

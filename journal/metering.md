@@ -73,13 +73,34 @@ drop. A test shows that refusing other patrons, though on the running cluster th
 These stopped no node and failed no other caller's request: 3,000 random combinations of extreme settings with resumes and erasures; floods of erasures, new schemas, background responses
 and `/tokenize`; hanging up while choices open; long stop strings; forced replies; and runs of 500 KB of one character, under three real pre-tokenizers. The largest node took 915 MiB.
 
+## A second independent attack
+It first cured two things that the first had left. A key that resumed 48 completions with `n: 16` and log probabilities at once got 503 for all of them, because each paid for only
+some of its choices in time. Now the first choice pays for all. And a tool call whose arguments are between tags is now parsed in linear time. It also
+[narrowed what a costly grammar can do](grammar-sandbox.md#a-second-attack).
+
+These then ran against `draftmesh up`. No node crashed, no request hung, and every reply had the tokens of `draftmesh generate`. The machine was too busy for any timing to count.
+
+| attack | result |
+|---|---|
+| the anchors' own drafter: prompts from one character to the whole context, around each window's length, with `max_tokens` from 1, `n: 16`, schemas, erasures and killed anchors | 1,658 exact replies with the stand-in, and 287 with SmolLM2. No KV cache was left reserved |
+| peers that behave until they are given chats, and then send NaN confidences, impossible tokens and versions, floods, 16 MB messages or endless fragments, or stop reading | no anchor passed 40 MiB. No peer was sent a private or a trusted stream, and `peers_per_reply: 2` held through failovers |
+| tickets for following a stream or changing anchor, with a bit flipped, with another join token, at another anchor, or copied | only true tickets were honoured, and none twice |
+| two operator keys revoke each other through two gateways, 25 times | one survived each time |
+| a revoked operator key asks for 240 changes through a gateway that was paused during the revocation | all got 401 |
+| whichever anchor runs one stream is killed before its first token | it got its error after six crashes, in 6.7 s |
+| the anchors are killed in turn, 24 times, about a second apart, under 12 long replies | none was blamed, and all finished |
+| 1,067 copies of SmolLM2's file, each with four bytes of its metadata or tensor table overwritten, given to `draftmesh generate` | each was refused or ran, in 152 MiB at most |
+
+The hostile peers drafted poorly on their probes, so they were given few chats: 15 in the run with `peers_per_reply`. Little of what they sent was ever verified in a pass.
+
 ## What is left
 A flood of long prompts on anchors that had just started kept other callers' first tokens waiting for up to 5.2 s, for its first 7 s. After a dozen long prompts had
 been served, the same flood cost them 0.3 s. The likely cause is that a new anchor underestimates what prefill costs, and so gives the flood early deadlines.
 
 A key that fills the anchors with 1,000 short streams raises everyone's TPOT to about 70 ms, since nothing but the KV cache limits the size of a batch.
-A key that resumes dozens of completions with `n: 16` and log probabilities at once gets 503 for all of them, because each pays for only some of its choices in time.
-A call whose arguments are written between tags is still parsed again at each token.
+
+The sampler's time is not charged to an account. On made-up logits for 151,936 tokens, a token took 0.6 ms by default, 1.8 ms with `top_p: 0.9`, and 16 ms with that at
+temperature 2, which sorts nearly the whole vocabulary. Log probabilities took 2.7 ms. Sorting by integer keys saved only a fifth of the sort, so it was not adopted.
 
 A key that sends large requests far above its traffic limit gets almost none through, because a body is charged when it is read and
 the request can still be refused when it is sent on. It harms only itself.
