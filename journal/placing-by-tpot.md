@@ -38,9 +38,6 @@ These are medians of three runs, with the pass scheduler as it was before the an
 
 Placement gains nothing at `peak` or `trace-peak`, where the anchors were already alike.
 
-With the later scheduler, `private` takes 35.8 / 39.2 at 2% and 35.7 / 40.0 at 10%, and `sparse` 10.7 / 12.2. When the anchors
-draft too, `private` at 10% takes 33.2 / 38.1, as the median of six runs from 37.2 to 39.2 at p99.
-
 ## What was tried
 Only the last of these designs was committed. Each row has two runs unless it says otherwise.
 
@@ -63,17 +60,6 @@ the unlucky stream's gain as 0.5 of the mean, where 0.7 was measured, raised the
 Peers on that anchor lengthen its passes by as much as the scheduler allows, and the other two anchors need them more. Giving them
 all up is also the simpler rule. The pass scheduler needed no change.
 
-At first only the hosts gave up their peers. But near a share at which one more host is needed, the number of hosts goes up and
-down, and an anchor got its peers back while it still ran private streams. Now any anchor with a private stream gives them up.
-
-| p99 of each run | only hosts | **any such anchor** |
-|---|---|---|
-| three anchors, 30% private | 47.8 | 43.6, 45.0, 45.5 |
-| six anchors that sleep through their passes on one VM, 10% private | 43.6, 46.4, 47.4 | 42.0, 43.1, 44.8 |
-| `failover`, 10% private | 60.2 | 66.9 |
-
-Before this work, the last two rows gave 61.2 and 68.1. With no private streams, those six anchors gave 39.7.
-
 **Whose measurement should an anchor's speed-up come from?** At first each anchor's own decided, as soon as it had more than 16
 streams. That is noisy when long prompts come and go, and the noise then outweighed the prefill that an anchor had waiting.
 
@@ -94,7 +80,7 @@ peers away. With a ticket, only proven peers need count. The version without tic
 |---|---|---|
 | where a stream goes and moves | 2 rules: the cheapest passes; leave the fullest anchor | 3: the lowest estimate; leave for a lower one; private streams go to hosts |
 | its constants | 4: `prefill_passes`, `imbalance`, `PREFILL_MEMORY_S`, `NEGLIGIBLE_COST` | 6: `prefill_passes`, `imbalance`, `MEMORY`, `UNLUCKY_SHARE`, `ASSUMED_STREAMS`, `GREATEST_GAIN` |
-| where peers go | 6 rules: smoothed demand; unjudged peers count as middling; idle proven peers move; unproven ones move by number; a cap on moves; a crowded anchor redirects | 4: proven peers are shared evenly, away from private streams; they carry tickets; a lone newcomer draws a stream; a crowded anchor redirects |
+| where peers go | 6 rules: smoothed demand; unjudged peers count as middling; idle proven peers move; unproven ones move by number; a cap on moves; a crowded anchor redirects | 4: proven peers are shared evenly off the hosts; they carry tickets; a lone newcomer draws a stream; a crowded anchor redirects |
 | their constants | 8: `SMOOTHING`, `STEADYING_STREAMS`, `DEAD_BAND`, `MIDDLING_POWER`, `MOST_UNJUDGED`, `CROWDED`, `FEW_PEERS`, `MOVES_AT_ONCE` | 3: `DEAD_BAND`, `PACE`, `CROWDED_BY` |
 | in all | 8 rules, 12 constants | 7 rules, 9 constants |
 
@@ -115,6 +101,4 @@ minute, and an anchor's pass cost has a default until it has been measured.
 - One private chat costs everyone else about a tenth at the peak, with peers alone, since it makes a host of its anchor. That is
   the price of a low p99 for it, and any patron can cause it.
 - When four chats in five are private, every anchor is a host, and the mesh is 2% slower than no peers.
-- Near a share at which one more host is needed, the p99 gains only about 6%. With three anchors that is 30%.
-- After a failover every survivor has private streams, and they stay slow until they end or move.
 - Anchors are taken to be equally fast.

@@ -38,7 +38,11 @@ impl Clients {
                     let options = Options { timeout: HANG_UP_EVERY, ..Options::default() };
                     timeout(HANG_UP_EVERY, self.client.attempt(&chat, &options, |_| ())).await.ok();
                     sleep_until(next).await;
-                } else if !self.client.send(request, &self.hang_up).await.is_finished() {
+                    continue;
+                }
+                // A refused request is sent again. Writing a new long prompt for each refusal would
+                // take most of a small machine's cores away from the anchors that are being measured.
+                while !self.client.send(request.clone(), &self.hang_up).await.is_finished() {
                     sleep(PAUSE_AFTER_FAILURE).await;
                 }
             }

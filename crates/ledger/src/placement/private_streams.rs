@@ -55,14 +55,16 @@ impl Plan<'_> {
         anchors.iter().take(best.unwrap_or(0)).map(|&(id, _)| id).collect()
     }
 
-    /// Says which anchors should have the good peers. Peers cannot help a private stream and only
-    /// lengthen its passes, so they belong on the anchors that run none, if there are any. Those all
+    /// Says which anchors should have the good peers. On a host, peers cannot help the private
+    /// streams and only lengthen their passes, so the peers belong on the other anchors. Those all
     /// get an equal share, however many streams they run now. Otherwise an anchor that has just
     /// returned would get no peers for lack of streams, and no streams for lack of peers.
     pub(super) fn peer_shares(&self) -> Vec<PeerShare> {
-        let all_have_one = self.loads.available().all(|(_, it)| it.holding.private_streams > 0);
+        let mut hosts = self.private_hosts();
+        hosts.retain(|host| self.loads.anchors[host].holding.private_streams > 0);
+        let are_all_hosts = hosts.len() == self.loads.available().count();
         let shares = self.loads.available().map(|(anchor, load)| {
-            let wants_peers = all_have_one || load.holding.private_streams == 0;
+            let wants_peers = are_all_hosts || !hosts.contains(&anchor);
             PeerShare { anchor, supply: load.peers, wants_peers }
         });
         shares.collect()
