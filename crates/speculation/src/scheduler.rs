@@ -77,8 +77,8 @@ impl Scheduler {
         now: Instant,
     ) -> Option<DraftPlan> {
         let Averages { pass, decoding, weighted_tokens, tokens_in_all, .. } = self.usual;
-        // A draft pass has a fixed cost. If it spent each bit of credit as that came, it would always be
-        // too small to repay it, and the cap would never fill.
+        // Wait until the waste cap has enough credit for a full draft pass. A pass that the cap had cut
+        // short would not repay its fixed cost, so the credit would never build up.
         if self.allowance() < self.waste_cap.one_pass() || decoding == Seconds::ZERO {
             return None;
         }
@@ -142,8 +142,8 @@ impl Scheduler {
         prefill::share(waiting, tokens)
     }
 
-    /// What a token is worth to a stream. One that is nearly out of slack limits every stream's drafts,
-    /// so nothing is worth more than a token of its.
+    /// What one more token is worth to a stream. A stream that is nearly out of slack limits the drafts of
+    /// every other stream, so it gets the greatest weight until it has earned some back.
     fn weight(&self, stream: &Stream, now: Instant) -> f32 {
         let slack = slack::left(&stream.timing, self.usual.baseline, self.policy.tolerance);
         if slack < self.usual.pass {

@@ -309,6 +309,7 @@ impl Drafters {
         jobs.retain_mut(|job| {
             let score = |own| score_tree(own, tokens, &were_forced, conditions, pool);
             let delivered = job.own.as_mut().map_or(0, score);
+            job.has_delivered |= delivered > 0;
             let peer = pool.peer_mut(job.peer);
             // Do not judge a peer by its first pass, which was planned before it had drafted
             // anything.
@@ -317,7 +318,13 @@ impl Drafters {
                 peer.reputation.deliver(delivered, delivered < tokens.len(), predicted);
             }
             job.count_pass(conditions, now);
-            let is_silent = job.lateness(conditions) >= 1.0;
+            // A doubted peer is about to be replaced, before the evidence against it is conclusive. If it
+            // has given this stream nothing, it must not be free to do the same to the next.
+            let is_withholding = sole_drafter == Some(job.peer)
+                && job.passes > 1
+                && !job.has_delivered
+                && peer.reputation.soundness() < 0.5;
+            let is_silent = is_withholding || job.lateness(conditions) >= 1.0;
             let failure = peer.reputation.failure().or(is_silent.then_some(Failure::Unresponsive));
             let Some(failure) = failure else { return true };
             team.forget(job.peer);

@@ -32,6 +32,8 @@ pub(super) struct DraftJob {
     /// How many more of its steps will be looked at before the next pass.
     pub(super) allowance: usize,
     pub(super) passes: u32,
+    /// Some token of its own tree has been both right and in time.
+    pub(super) has_delivered: bool,
     /// How much of the text the peer has been sent.
     told: usize,
     /// How long the anchor has been waiting for a draft from it, counting each pass as one of the
@@ -72,6 +74,7 @@ impl DraftJob {
             prefill,
             allowance,
             passes,
+            has_delivered: false,
             told,
             silence,
             stalled,
