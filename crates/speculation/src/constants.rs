@@ -77,11 +77,11 @@ pub(crate) mod assignment {
 
 /// How good peers are spread over the anchors.
 pub(crate) mod balancing {
-    /// Chosen. An anchor gives another no peers unless it owes it this share of its drafting power.
-    /// A peer's worth is measured again with every job, so the totals are never quite still.
+    /// Chosen. An anchor sends peers to another only if evening them out would move more than this share
+    /// of its drafting power. Peers are measured again with every job, so the totals always vary a little.
     pub(crate) const DEAD_BAND: f32 = 0.03;
-    /// Chosen. The share of what it owes that it sends in one round. It hears that the peers have
-    /// arrived only a few rounds later, and other anchors may be giving too.
+    /// Chosen. In one round an anchor sends only this share of the power that has to move. It hears that
+    /// the peers have arrived only a few rounds later, and other anchors may be sending some too.
     pub(crate) const PACE: f32 = 0.1;
 }
 

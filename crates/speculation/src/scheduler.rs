@@ -219,7 +219,8 @@ impl Scheduler {
         let waiting = streams.values().filter(|stream| !stream.is_decoding());
         let backlog: usize = waiting.map(|stream| stream.unread().len()).sum();
         let (token, known) = (self.cost.prefill_token(), f32::from(self.cost.is_settled()));
-        // The share of the anchor's time that goes to prefill, once a second's worth is waiting.
+        // Prefill shares each pass with decoding. This is the share of the time that `prefill::chunk`
+        // gives it when the waiting prompts would take one second by themselves.
         let share = 1.0 / (1.0 + self.usual.decoding.0.sqrt());
         LoadReport {
             prefill_backlog_tokens: backlog as u32,

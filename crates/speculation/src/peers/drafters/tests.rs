@@ -62,6 +62,24 @@ fn a_peer_that_is_right_keeps_its_job_and_one_that_is_wrong_soon_loses_it() {
 }
 
 #[test]
+fn a_peer_that_has_given_its_stream_nothing_is_quarantined_on_less_evidence() {
+    let passes_until_quarantine = |has_delivered| {
+        let mut scene = Scene::new(1);
+        let peer = scene.hire(0);
+        drafters(&mut scene).jobs[0].has_delivered = has_delivered;
+        let has_failed = |_: &usize| {
+            // The token is right, but it comes too late for the pass.
+            scene.peers.mark_planned();
+            scene.draft(peer, &[("", "a")]);
+            scene.end_pass(0, "a");
+            scene.peer(peer).failure.is_some()
+        };
+        (1..200).find(has_failed).expect("it never delivers")
+    };
+    assert!(passes_until_quarantine(false) < passes_until_quarantine(true));
+}
+
+#[test]
 fn a_silent_peer_is_given_a_few_passes_and_never_less_than_a_brief_stall_of_the_network() {
     let Some((PeerState::Unresponsive, short)) = fails(&[], "a", ms(10.0)) else { panic!() };
     assert!((1.0..1.2).contains(&(ms(10.0) * short as f32 / MIN_TIMEOUT)), "{short}");
