@@ -143,14 +143,19 @@ async fn of_a_crowd_that_resumes_many_long_choices_at_once_some_are_served() {
     assert_eq!(ledger.call(&mut rig, CHAT, &[key], &chat(fields.clone())).await.status, 200);
     let crowd = (0..48).map(|_| rig.ask(&[key, near_the_end], fields.clone()));
     let mut answers = std::pin::pin!(futures::future::join_all(crowd));
+    let mut opens = 0;
     let answers = loop {
         tokio::select! {
             answers = &mut answers => break answers,
-            (anchor, message) = rig.hear() => ledger.handle(&rig, anchor, message),
+            (anchor, message) = rig.hear() => {
+                opens += usize::from(matches!(message, FromGateway::Open { .. }));
+                ledger.handle(&rig, anchor, message);
+            }
         }
     };
     let served = answers.into_iter().flatten().filter(|answer| answer.status == 200).count();
     assert!((8..16).contains(&served), "{served} were served");
+    assert_eq!(opens, 48 + 15 * served, "a resume was refused after it had paid for a choice");
 }
 
 #[tokio::test(start_paused = true)]
