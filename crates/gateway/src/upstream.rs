@@ -95,7 +95,7 @@ impl Upstream {
             loop {
                 sleep(SWEEP_EVERY).await;
                 upstream.router().repair_gaps();
-                upstream.router().sweep_tickets();
+                upstream.router().sweep_requests();
             }
         });
         tasks

@@ -1,5 +1,6 @@
 //! What this anchor has yet to tell the ledger, such as tokens to commit. A stream's tokens are
-//! merged into one entry, however long they wait.
+//! merged into one entry, however long they wait. Clients never read from here: they get only
+//! committed tokens, through a [`Follower`](crate::Follower).
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};

@@ -107,6 +107,7 @@ pub enum ToPeer {
     /// Starts, renews or stops the peer's job.
     Job(Job),
     /// If this connection ends during the present job, join this anchor at once and keep the KV cache.
+    /// It is also sent just before a [`Move`](Self::Move), to give the peer a ticket.
     Standby {
         /// The anchor that would take over the job's stream.
         anchor: Address,

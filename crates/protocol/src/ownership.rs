@@ -35,7 +35,7 @@ pub struct OwnedStream {
 
 impl OwnedStream {
     /// An open stream with no reply yet, in the default account and cache scope. It is meant for tests
-    /// and rehearsals, which have no ledger: its ticket key is no secret.
+    /// and rehearsals only, since its ticket key is no secret.
     pub fn new(stream: StreamId, request: Request) -> Self {
         let (epoch, account, cache_scope, privacy, ticket_key, reply, pause) = Default::default();
         let request = Arc::new(request);

@@ -139,8 +139,8 @@ pub struct TimeUse {
     pub tokens_drafted_by_anchor: f64,
     /// How long those streams waited for them, added up.
     pub waited: f64,
-    /// How long they would have waited with no peers, by the scheduler's estimate.
-    pub waited_without_peers: f64,
+    /// How long they would have waited with no drafts at all, by the scheduler's estimate.
+    pub waited_without_drafts: f64,
 }
 
 impl AddAssign for TimeUse {
@@ -154,7 +154,7 @@ impl AddAssign for TimeUse {
         self.tokens_drafted_by_peers += other.tokens_drafted_by_peers;
         self.tokens_drafted_by_anchor += other.tokens_drafted_by_anchor;
         self.waited += other.waited;
-        self.waited_without_peers += other.waited_without_peers;
+        self.waited_without_drafts += other.waited_without_drafts;
     }
 }
 

@@ -353,7 +353,7 @@ pub struct Origin {
 pub enum DraftSource {
     /// A peer.
     Peer,
-    /// The anchor's own draft model.
+    /// The anchor's own draft model, or a grammar that allowed no other token.
     Anchor,
 }
 

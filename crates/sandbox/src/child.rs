@@ -55,7 +55,8 @@ fn restrict_process() {
 }
 
 /// Ends the process if a call runs out of time, or if the parent dies during a call. Between calls
-/// this thread sleeps, and the main thread notices the parent's death when its input ends.
+/// this thread sleeps, and the thread that answers calls notices the parent's death when its input
+/// ends.
 fn watch() -> ! {
     #[cfg(unix)]
     let parent = std::os::unix::process::parent_id();

@@ -211,7 +211,7 @@ impl Engine {
         }
         self.scheduler.compare_streams(&self.streams, now);
         let time_use = time.report(&counts);
-        self.speed_up.without_drafts += time_use.waited_without_peers as f32;
+        self.speed_up.without_drafts += time_use.waited_without_drafts as f32;
         self.speed_up.taken += time_use.waited as f32;
         Progress { verified, counts, time_use }
     }

@@ -16,7 +16,7 @@ pub struct Policy {
     /// How strongly drafts and peers go to the streams that are behind. With zero, the scheduler
     /// minimises only the mean time per token.
     pub fairness: f32,
-    /// How much slower than with no peers other streams' drafts may make a stream that gets none.
+    /// The share by which other streams' drafts may slow a stream, compared with no drafts at all.
     pub tolerance: f32,
     /// The anchor runs the draft model too, for the streams that peers do not serve well enough.
     pub self_draft: bool,

@@ -2,7 +2,8 @@
 //! are worth.
 //!
 //! Averages over hundreds of tokens make a good reputation slow to gain. CUSUM tests, which detect
-//! a sudden change, make it quick to lose.
+//! a sudden change, make it quick to lose. This module only keeps score. `peers/pool.rs` quarantines
+//! a peer that has failed.
 
 use crate::constants::trust::{
     AFTER_FAILURE, CONCLUSIVE_EVIDENCE, CONFIDENCE_BANDS, DOUBTFUL_EVIDENCE, GOOD_ACCURACY, MEMORY,

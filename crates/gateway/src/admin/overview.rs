@@ -326,8 +326,8 @@ fn speed<'a>(reports: impl IntoIterator<Item = &'a Report>) -> Option<Speed> {
     (all.tokens > 0.0 && all.waited > 0.0).then(|| Speed {
         tokens_per_second,
         tpot_ms: 1e3 * all.waited / all.tokens,
-        tpot_ms_without_peers: 1e3 * all.waited_without_peers / all.tokens,
-        speedup: all.waited_without_peers / all.waited,
+        tpot_ms_without_peers: 1e3 * all.waited_without_drafts / all.tokens,
+        speedup: all.waited_without_drafts / all.waited,
         peers_share: (drafted > 0.0).then(|| all.tokens_drafted_by_peers / drafted),
     })
 }

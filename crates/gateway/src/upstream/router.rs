@@ -43,7 +43,7 @@ pub(super) struct AnchorRouter {
     unanswered: BTreeMap<u64, (ConnectionId, Asker)>,
     /// Where each awaited report is to go.
     surveys: BTreeMap<u64, (ConnectionId, mpsc::Sender<Report>)>,
-    next_ticket: u64,
+    next_request_id: u64,
     model: watch::Sender<Option<String>>,
     /// `None` until an anchor has served.
     page: watch::Sender<Option<Arc<Page>>>,
@@ -81,7 +81,7 @@ impl AnchorRouter {
             follows: BTreeMap::new(),
             unanswered: BTreeMap::new(),
             surveys: BTreeMap::new(),
-            next_ticket: 0,
+            next_request_id: 0,
             model: watch::Sender::new(None),
             page: watch::Sender::new(None),
             metrics,
@@ -219,8 +219,8 @@ impl AnchorRouter {
     ) -> Option<ConnectionId> {
         let connection =
             serving(&self.connections, first).find(|connection| !busy.contains(connection))?;
-        let request_id = self.next_ticket;
-        self.next_ticket += 1;
+        let request_id = self.next_request_id;
+        self.next_request_id += 1;
         self.unanswered.insert(request_id, (connection, answers.clone()));
         self.connections[connection.0].send(request(request_id));
         Some(connection)
@@ -231,8 +231,8 @@ impl AnchorRouter {
         let (reports, answers) = mpsc::channel(self.connections.len().max(1));
         for (index, connection) in self.connections.iter_mut().enumerate() {
             if connection.outbox.is_some() {
-                let request_id = self.next_ticket;
-                self.next_ticket += 1;
+                let request_id = self.next_request_id;
+                self.next_request_id += 1;
                 self.surveys.insert(request_id, (ConnectionId(index), reports.clone()));
                 connection.send(FromGateway::GetReport { request_id, named: named.to_owned() });
             }
@@ -248,7 +248,7 @@ impl AnchorRouter {
     }
 
     /// Forgets the requests that no one waits for any more.
-    pub(super) fn sweep_tickets(&mut self) {
+    pub(super) fn sweep_requests(&mut self) {
         self.unanswered.retain(|_, (_, answers)| !answers.is_closed());
         self.surveys.retain(|_, (_, reports)| !reports.is_closed());
     }

@@ -115,12 +115,12 @@ async fn an_anchor_that_never_answers_is_shown_as_unreachable_beside_the_others(
 async fn the_speedup_counts_only_anchors_whose_tokens_reach_clients() {
     let overview = overview(|mut report| {
         report.serving = report.anchor != AnchorId(0);
-        let waited_without_peers = if report.serving { 3.0 } else { 100.0 };
+        let waited_without_drafts = if report.serving { 3.0 } else { 100.0 };
         report.work.period = 5.0;
         report.work.time_use = TimeUse {
             tokens: 100.0,
             waited: 2.0,
-            waited_without_peers,
+            waited_without_drafts,
             tokens_drafted_by_peers: 30.0,
             tokens_drafted_by_anchor: 10.0,
             ..TimeUse::default()

@@ -93,7 +93,8 @@ enum Event {
 #[derive(Clone, Copy)]
 struct Rule {
     replicas: usize,
-    /// The voters and the consulted of each membership in turn.
+    /// Each membership in turn, as two sets with a bit for each replica: the voters, and the members
+    /// that a restarted voter must hear from.
     stages: &'static [(Replicas, Replicas)],
     /// Whether a learner needs a leader to confirm that it is one, or believes any replica's
     /// report.

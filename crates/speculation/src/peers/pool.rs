@@ -67,8 +67,8 @@ impl Pool {
         peer.predict(window, conditions).times(trust)
     }
 
-    /// The share of a stream's time that a peer would save, reduced for the time that it takes to start.
-    /// It is scaled so that an ordinary peer's is near the hundredths of a token that it adds to a pass.
+    /// How good a peer is, for ordering the idle ones: the accepted tokens that it would add to each
+    /// pass, in hundredths. A peer that is slow to start counts for less.
     pub(super) fn rank(&self, id: PeerId) -> u32 {
         let start = self.peer(id).speed.latency(Window::NARROWEST.tokens(usize::MAX));
         let running = RANKING_REPLY.div_duration_f32(RANKING_REPLY + start);

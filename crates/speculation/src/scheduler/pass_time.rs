@@ -66,7 +66,7 @@ impl PassTime {
             tokens_drafted_by_peers: (counts.draft_accepted - counts.own_accepted) as f64,
             tokens_drafted_by_anchor: counts.own_accepted as f64,
             waited: f64::from(self.elapsed + self.own_drafts) * counts.decode as f64,
-            waited_without_peers: f64::from(self.baseline * scale) * tokens,
+            waited_without_drafts: f64::from(self.baseline * scale) * tokens,
         }
     }
 }
@@ -109,7 +109,7 @@ mod tests {
         let it = took(ms(200.0)).report(&COUNTS);
         let times =
             [it.prompts, it.decoding, it.accepted_drafts, it.rejected_drafts, it.own_drafts];
-        let waits = [it.waited, it.waited_without_peers];
+        let waits = [it.waited, it.waited_without_drafts];
         let expected = [0.08, 0.06, 0.04, 0.02, 0.008, 10.0 * 0.208, 30.0 * 0.08];
         times.into_iter().chain(waits).zip(expected).for_each(|(a, b)| assert_near(a as f32, b));
         assert_eq!(

@@ -31,7 +31,10 @@ mod tests {
                 timing.record(1, pass, BASELINE, now);
             }
             let slowdown = timing.taken / (BASELINE * length as f32);
-            assert!((1.1..=1.14).contains(&slowdown), "{slowdown}");
+            assert!(
+                (1.1..=1.14).contains(&slowdown),
+                "{length} tokens were slowed {slowdown} times"
+            );
         }
     }
 }

@@ -153,7 +153,8 @@ fn one_stream_with_no_slack_stops_the_drafts_of_all() {
 fn a_pass_risks_only_part_of_the_least_slack() {
     let mut anchor = Anchor::new(2).with_drafts();
     anchor.set_slack(1, ms(5.0));
-    assert!((1..=2).contains(&anchor.drafts()), "{}", anchor.drafts());
+    let drafts = anchor.drafts();
+    assert!((1..=2).contains(&drafts), "half of 5 ms of slack bought {drafts} tokens of 1 ms each");
 }
 
 #[test]
