@@ -9,7 +9,6 @@ mod handshake;
 mod terminal_limits;
 mod throttle;
 
-use std::net::IpAddr;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -79,8 +78,6 @@ pub enum PeerEvent {
         name: String,
         /// The join token that it showed.
         token: JoinTokenId,
-        /// Where its connection comes from. A whole branch may share one address.
-        address: IpAddr,
         /// The strictest privacy level whose streams its join token lets it see.
         clearance: Privacy,
         /// A ticket that it says another anchor gave it. It has not been checked yet.
@@ -198,10 +195,10 @@ pub fn serve(
             let accepted = loop {
                 tokio::select! {
                     biased;
-                    Some((peer, from, outcome)) = handshakes.next() => {
+                    Some((peer, outcome)) = handshakes.next() => {
                         while connections.try_join_next().is_some() {}
                         if connections.len() < max_sockets - max_handshakes {
-                            connections.spawn(server.clone().attend(peer, from, outcome));
+                            connections.spawn(server.clone().attend(peer, outcome));
                         }
                     }
                     accepted = &mut accepting => break accepted,
@@ -210,7 +207,7 @@ pub fn serve(
             match accepted {
                 Ok((io, from)) => {
                     let handshake = server.handshake(io, pending.enter(from));
-                    handshakes.push(handshake.map(move |outcome| (peer, from, outcome)));
+                    handshakes.push(handshake.map(move |outcome| (peer, outcome)));
                     pending.trim(max_handshakes);
                 }
                 Err(error) => {
@@ -245,14 +242,9 @@ impl PeerServer {
     }
 
     /// Serves a connection from the end of its handshake until it closes.
-    async fn attend(
-        self: Arc<Self>,
-        peer: PeerId,
-        from: IpAddr,
-        outcome: Result<Accepted, CloseReason>,
-    ) {
+    async fn attend(self: Arc<Self>, peer: PeerId, outcome: Result<Accepted, CloseReason>) {
         match outcome {
-            Ok(Accepted::Peer(admitted)) => self.host(peer, from, admitted).await,
+            Ok(Accepted::Peer(admitted)) => self.host(peer, admitted).await,
             Ok(Accepted::Download(socket, token)) => {
                 let Ok(_place) = self.downloads.try_acquire() else { return };
                 if let Err(reason) = download::serve(socket, &token, &self.rules).await {
@@ -263,7 +255,7 @@ impl PeerServer {
         }
     }
 
-    async fn host(&self, peer: PeerId, address: IpAddr, admitted: Admitted) {
+    async fn host(&self, peer: PeerId, admitted: Admitted) {
         let Admitted { mut socket, unparsed, name, ticket, grant, slot } = admitted;
         let mut place = self.rules.terminal_limits.claim(&grant);
         if let Err(reason) = place.until_granted().await {
@@ -274,7 +266,7 @@ impl PeerServer {
         let (outbox, outgoing) = mpsc::channel(OUTBOX_MESSAGES);
         let clearance = if grant.limits.trusted { Privacy::Trusted } else { Privacy::Open };
         let token = grant.token_id();
-        let joined = PeerEvent::Joined { peer, name, token, address, clearance, ticket, outbox };
+        let joined = PeerEvent::Joined { peer, name, token, clearance, ticket, outbox };
         if self.events.send(joined).await.is_err() {
             return;
         }

@@ -51,16 +51,6 @@ impl Cost {
         serde_json::from_str(&profile).with_context(|| format!("cannot use --cost {name}"))
     }
 
-    /// The profile of a model whose passes take `share` of the time, such as a draft model.
-    pub fn scaled(self, share: f64) -> Self {
-        Self {
-            pass_ms: share * self.pass_ms,
-            token_ms: share * self.token_ms,
-            context_token_ms: share * self.context_token_ms,
-            ..self
-        }
-    }
-
     /// Whether it charges nothing.
     pub fn is_free(&self) -> bool {
         self.pass(1, 1).is_zero()

@@ -38,12 +38,12 @@ fn a_pass_is_charged_for_its_tokens_its_drafts_and_its_context() {
 
 #[test]
 fn passes_that_are_timed_together_are_each_charged() {
-    let (mut model, clock) = simulated(COST.scaled(0.5));
+    let (mut model, clock) = simulated(COST);
     let both = |model: &mut dyn Model| {
         pass(model, 0, 40, 0);
         pass(model, 40, 1, 3);
     };
-    assert_eq!(micros(&clock, &mut model, both), 47_000);
+    assert_eq!(micros(&clock, &mut model, both), 60_000 + 34_000);
 }
 
 #[test]

@@ -1,18 +1,16 @@
 //! Opening streams, committing their tokens, and reading them.
 
-use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
-use model::{Request, Token};
 use protocol::drafting::TicketKey;
 use protocol::serving::{Opened, Refusal, StreamAction};
-use protocol::{AnchorId, Append, CacheScope, Position, StreamId};
+use protocol::{AnchorId, Append, Position, StreamId};
 use tokio::time::timeout;
 
 use super::{Ledger, OPEN_TIMEOUT};
 use crate::command::{Command, Outcome};
 use crate::request::digest;
-use crate::{Follower, Placement, StreamRequest};
+use crate::{Follower, StreamRequest};
 
 impl Ledger {
     /// Starts a stream, or finds it if it has been started.
@@ -122,18 +120,6 @@ impl Ledger {
     /// Whether this replica has the stream, running or ended.
     pub fn holds(&self, stream: StreamId) -> bool {
         self.local.state().reply(stream).is_some()
-    }
-
-    /// The owner and the standby of a running stream, as this replica has them.
-    pub fn placement(&self, stream: StreamId) -> Option<Placement> {
-        self.local.state().running().get(&stream).map(|stream| stream.placement)
-    }
-
-    /// The request, the committed reply and the cache scope of a running stream.
-    pub fn text(&self, stream: StreamId) -> Option<(Arc<Request>, Vec<Token>, CacheScope)> {
-        let state = self.local.state();
-        let stream = state.running().get(&stream)?;
-        Some((stream.request.generation.clone(), stream.reply.clone(), stream.request.cache_scope))
     }
 
     /// A new reader of committed tokens.
