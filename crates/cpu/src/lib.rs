@@ -1,4 +1,4 @@
-//! Runs GGUF models on a CPU: a [`CpuTarget`] for anchors, and a [`CpuDraft`] for peers.
+//! Runs GGUF models on a CPU: a [`CpuTarget`] verifies, and a [`CpuDraft`] drafts.
 //!
 //! The logits depend only on the text, to the last bit. Each output is computed by one SIMD lane of
 //! one thread, which adds its terms in an order that only the model's shape and the text decide. So

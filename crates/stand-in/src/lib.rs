@@ -2,8 +2,9 @@
 //! real models' are.
 //!
 //! [`Weights`] are learnt from a corpus at start-up. [`Target`] runs them for an anchor, and
-//! [`StandInDraft`] runs a blurred copy of them for a peer. Both run as fast as they can. The `cost`
-//! crate makes a model take as long as a large one.
+//! [`StandInDraft`] runs a blurred copy of them for a peer. [`StandInBatchDraft`] makes an anchor's
+//! own drafts. All run as fast as they can. The `cost` crate makes a model take as long as a large
+//! one.
 
 mod batch_draft;
 mod blocks;

@@ -28,7 +28,7 @@ pub struct Weights {
     /// The corpus in tokens, each paragraph followed by a break.
     text: Vec<Token>,
     fingerprint: Fingerprint,
-    /// Measured when the first draft model is made, since anchors have no use for it.
+    /// Measured when the first draft model is made, since a [`Target`](crate::Target) needs none.
     calibration: OnceLock<Calibration>,
 }
 
