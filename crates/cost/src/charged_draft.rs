@@ -8,9 +8,6 @@ use crate::charged::Pacing;
 use crate::curve::Curve;
 use crate::profile::Cost;
 
-/// What the benchmark charges for a pass of the draft model, as a share of the same pass of the target.
-const SHARE_OF_COST: f64 = 0.15;
-
 /// A draft model whose passes take at least a fixed share of what a [`Cost`] says of the target's. It
 /// pays for every token that it runs, its own prefill included, and for the context of those texts.
 pub struct ChargedDraft {
@@ -23,6 +20,9 @@ pub struct ChargedDraft {
 }
 
 impl ChargedDraft {
+    /// What the benchmark charges for a pass of the draft model, as a share of the same pass of the target.
+    pub const SHARE_OF_COST: f64 = 0.15;
+
     /// Wraps the draft model that runs beside a target which is charged `cost`.
     pub fn new(model: Box<dyn BatchDraftModel>, cost: Cost, pacing: Pacing) -> Self {
         Self { model, cost, curve: None, pacing, paid_at: None }
@@ -41,7 +41,7 @@ impl BatchDraftModel for ChargedDraft {
         let work = self.model.forward(batch);
         let price = match &self.curve {
             Some(curve) => curve.pass(work.paths, 0, work.tokens.saturating_sub(work.paths)),
-            None => self.cost.pass(work.tokens, work.context).mul_f64(SHARE_OF_COST),
+            None => self.cost.pass(work.tokens, work.context).mul_f64(Self::SHARE_OF_COST),
         };
         self.paid_at = Some(began + price);
         work

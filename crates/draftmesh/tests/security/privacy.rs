@@ -54,8 +54,12 @@ async fn converse(site: &Site, key: &str, turns: &[(Value, Privacy)]) -> Vec<Exc
     exchanges
 }
 
-/// Chats at once, made private in every way that a caller has.
-async fn every_kind_of_chat(site: &Site, [plain, trusted, private]: &[String; 3]) -> Vec<Exchange> {
+/// Chats at once, made private in every way that a caller has. Each begins at least as private as `least`.
+async fn every_kind_of_chat(
+    site: &Site,
+    [plain, trusted, private]: &[String; 3],
+    least: Privacy,
+) -> Vec<Exchange> {
     let (none, limited) = (json!({}), json!({"privacy": "trusted"}));
     let chats = [
         (plain, vec![(none.clone(), Open), (json!({"private": true}), Private)]),
@@ -65,7 +69,11 @@ async fn every_kind_of_chat(site: &Site, [plain, trusted, private]: &[String; 3]
         (private, vec![(limited, Private)]),
         (plain, vec![(none, Open)]),
     ];
-    let chats = chats.iter().chain(&chats).map(|(key, turns)| converse(site, key, turns));
+    let chats = chats
+        .iter()
+        .chain(&chats)
+        .filter(|(_, turns)| turns[0].1 >= least)
+        .map(|(key, turns)| converse(site, key, turns));
     join_all(chats).await.into_iter().flatten().collect()
 }
 
@@ -111,6 +119,18 @@ async fn recruit(site: &Site, token: &str, agreement: f32) -> Spies {
     spies
 }
 
+/// Kills the first anchor that is seen to be running three streams, and returns its name.
+async fn kill_a_busy_anchor(site: &Site) -> String {
+    let (mut names, mut name) = ((0..3).cycle().map(|id| format!("anchor-{id}")), String::new());
+    until(async || {
+        name = names.next().unwrap();
+        site.cluster.scrape(&name).await.unwrap().sum("vllm:num_requests_running") >= 3.0
+    })
+    .await;
+    site.cluster.kill(&name).await.unwrap();
+    name
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn peers_are_sent_only_the_text_that_they_are_cleared_for_and_no_ones_identity() {
     let site = Site::start(3, |_| {}).await;
@@ -128,16 +148,20 @@ async fn peers_are_sent_only_the_text_that_they_are_cleared_for_and_no_ones_iden
     // private ones would prove nothing.
     let mut exchanges = Vec::new();
     until(async || {
-        exchanges.extend(every_kind_of_chat(&site, &keys).await);
+        exchanges.extend(every_kind_of_chat(&site, &keys, Open).await);
         seen(&ordinary, &exchanges).contains(&Open) && seen(&trusted, &exchanges).contains(&Trusted)
     })
     .await;
-    let kill = async {
-        let running = async || site.cluster.scrape("anchor-0").await.unwrap();
-        until(async || running().await.sum("vllm:num_requests_running") >= 3.0).await;
-        site.cluster.kill("anchor-0").await.unwrap();
-    };
-    exchanges.extend(tokio::join!(every_kind_of_chat(&site, &keys), kill).0);
+    // Placement keeps private chats apart from the others. So the second kill is among chats of which
+    // none is open, to be sure that some of those move.
+    for least in [Open, Trusted] {
+        let (chats, killed) =
+            tokio::join!(every_kind_of_chat(&site, &keys, least), kill_a_busy_anchor(&site));
+        exchanges.extend(chats);
+        site.cluster.restart(&killed).unwrap();
+        let anchors = async || site.cluster.scrape_all(Role::Anchor).await;
+        until(async || anchors().await.sum("draftmesh_serving") == 3.0).await;
+    }
 
     assert_eq!(seen(&ordinary, &exchanges).into_iter().max(), Some(Open));
     assert_eq!(seen(&trusted, &exchanges).into_iter().max(), Some(Trusted));

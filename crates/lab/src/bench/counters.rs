@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 
 use anyhow::Result;
-use cost::Cost;
+use cost::{ChargedDraft, Cost};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -152,11 +152,20 @@ pub(super) struct Passes {
     pub(super) decode_tokens: f64,
     pub(super) accepted_tokens: f64,
     pub(super) rejected_tokens: f64,
+    /// The time of the anchors' own draft models, and what the formula charges for their passes.
+    #[serde(default)]
+    pub(super) own_drafts_seconds: f64,
+    #[serde(default)]
+    pub(super) own_drafts_formula_seconds: f64,
 }
 
 impl Passes {
     fn from(metrics: &Metrics, cost: &Cost) -> Self {
         let kind = |kind| metrics.sum_where("draftmesh_pass_tokens_total", &format!("\"{kind}\""));
+        let own = |name| metrics.sum(&format!("draftmesh_self_draft_{name}_total"));
+        let own_ms = cost.pass_ms * own("passes")
+            + cost.token_ms * own("tokens")
+            + cost.context_token_ms * own("context_tokens");
         let mut passes = Self {
             count: metrics.sum("draftmesh_passes_total"),
             seconds: metrics.sum("draftmesh_pass_seconds_total"),
@@ -166,6 +175,8 @@ impl Passes {
             decode_tokens: kind("decode"),
             accepted_tokens: kind("draft_accepted"),
             rejected_tokens: kind("draft_rejected"),
+            own_drafts_seconds: own("seconds"),
+            own_drafts_formula_seconds: ChargedDraft::SHARE_OF_COST * own_ms / 1e3,
         };
         passes.formula_seconds = passes.charges_s(cost).iter().sum();
         passes

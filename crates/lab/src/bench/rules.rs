@@ -150,6 +150,11 @@ fn audit(point: &Point, arm: Arm, audit: &Audit) -> Vec<Finding> {
         // takes part in fewer passes than one without.
         covers("context is charged", context, audit.mean_context, 0.85),
     ];
+    if anchors.own_drafts_formula_seconds > 0.0 {
+        let (seconds, formula) = (anchors.own_drafts_seconds, anchors.own_drafts_formula_seconds);
+        let found = format!("{seconds:.1} s for {formula:.1}");
+        findings.push(("own drafts take their cost", seconds >= 0.995 * formula, found));
+    }
     if point.scenario == Scenario::Shared {
         let (computed, needed) = (anchors.prompt_tokens, audit.needed_prefill_tokens);
         let found = format!(
@@ -235,6 +240,7 @@ pub(super) mod tests {
                     decode_tokens,
                     accepted_tokens,
                     rejected_tokens: 0.0,
+                    ..Passes::default()
                 },
                 streams: 10.0,
                 received_tokens: 1_000.0,
@@ -267,6 +273,7 @@ pub(super) mod tests {
         mesh("TTFT at p90", |it| it.all.ttft_ms.p90 = 391.0);
         mesh("TTFT at p99", |it| it.all.ttft_ms.p99 = 1_501.0);
         mesh("passes take their cost", |it| it.audit.anchors.seconds = 4.4);
+        mesh("own drafts take their cost", |it| it.audit.anchors.own_drafts_formula_seconds = 1.0);
         mesh("reply tokens are charged", |it| it.audit.anchors.accepted_tokens = 450.0);
         mesh("prompt tokens are charged", |it| it.audit.anchors.prompt_tokens = 2_000.0);
         mesh("context is charged", |it| it.audit.anchors.context_tokens /= 2.0);
