@@ -57,8 +57,8 @@ With AVX-512 the two took the same processor time, on a busy machine. The survey
 | rayon, polling | 98 | 105 | 322 | 98 |
 
 **The whole vocabulary is listed**, where 0.1 kept 256 tokens, because grammars and biases need it. The sampler bounds a token's
-noise from the leading bits of its hash, and computes it only for the few that could win. For `top_p` it sorts only the tokens
-that could be in the nucleus. A property test holds it to the plain definition, bit for bit.
+noise from the leading bits of its hash, and computes it only for the few that could win. `top_k` and `top_p`
+[sort nothing](sampler.md#top_k-and-top_p-in-linear-time). A property test holds it to the plain definition, bit for bit.
 
 ## Against llama.cpp's results
 Perplexity over about 4,090 tokens of English, by `llama-perplexity` and by our example `perplexity`. The files were quantized again

@@ -101,6 +101,7 @@ A key that fills the anchors with 1,000 short streams raises everyone's TPOT to 
 
 The sampler's time is not charged to an account. On made-up logits for 151,936 tokens, a token took 0.6 ms by default, 1.8 ms with `top_p: 0.9`, and 16 ms with that at
 temperature 2, which sorts nearly the whole vocabulary. Log probabilities took 2.7 ms. Sorting by integer keys saved only a fifth of the sort, so it was not adopted.
+The sort has since been [replaced](sampler.md#top_k-and-top_p-in-linear-time).
 
 A key that sends large requests far above its traffic limit gets almost none through, because a body is charged when it is read and
 the request can still be refused when it is sent on. It harms only itself.

@@ -47,3 +47,19 @@ skip tokens that no noise could lift to the top.
 
 The pinned values held for an unoptimised build, the test profile and `target-cpu=native`. All three ran on one
 x86-64 machine; no other architecture has been tried.
+
+## `top_k` and `top_p` in linear time
+The nucleus used to be found by sorting every token that could be in it, which at a high temperature is nearly all. It is
+now found by a weighted quickselect, with integer weights so that the order of the logits cannot matter. The table has
+milliseconds for one draw from 151,936 made-up logits, as the least of 21 draws on a busy machine.
+
+| settings | sorting | quickselect, `libm::expf` | quickselect, vectorised `exp` (chosen) |
+|---|---|---|---|
+| the defaults | 0.6 | 0.6 | 0.6 |
+| `top_p` 0.9, temperature 0.7, a few likely tokens | 0.7 | 2.2 | 0.8 |
+| `top_p` 0.9, temperature 2 | 10.2 | 3.9 | 2.6 |
+| `top_k` 70,000 | 3.7 | 1.2 | 1.3 |
+| `top_k` 150,000, `top_p` 0.99, temperature 2 | 10.4 | 4.6 | 4.2 |
+
+With `libm::expf` the commonest use of `top_p` became three times slower, so the sampler has a short `exp` of its own. All
+three drew the same tokens in these runs.

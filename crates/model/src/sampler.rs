@@ -7,6 +7,7 @@
 mod pruned;
 
 use std::cmp::Ordering;
+use std::f32::consts::{LN_2, LOG2_E};
 
 use serde::{Deserialize, Serialize};
 
@@ -73,19 +74,13 @@ impl Sampling {
         logits
     }
 
-    /// Applies `top_k`, then `top_p`. The likeliest token always stays.
+    /// Applies `top_k`, then `top_p`, in linear time. The likeliest token always stays.
     fn narrow(&self, logits: &mut Logits) {
-        if self.top_k == 0 && !self.has_nucleus() {
-            return;
-        }
-        logits.sort_unstable_by(best_first);
         if self.top_k > 0 {
-            logits.truncate(self.top_k as usize);
+            keep_best(logits, self.top_k as usize);
         }
         if self.has_nucleus() {
-            let running_totals = self.running_totals(logits);
-            let total = running_totals.last().copied().unwrap_or(0.0);
-            logits.truncate(self.nucleus_size(&running_totals, total));
+            self.keep_nucleus(logits);
         }
     }
 
@@ -93,18 +88,45 @@ impl Sampling {
         self.top_p < 1.0 && self.temperature > 0.0
     }
 
-    /// The cumulative probabilities of `sorted`, in units of the first token's.
-    fn running_totals(&self, sorted: &Logits) -> Vec<f64> {
-        let add = |total: &mut f64, (_, logit): &(Token, f32)| {
-            *total += libm::exp(f64::from(logit - sorted[0].1) / f64::from(self.temperature));
-            Some(*total)
-        };
-        sorted.iter().scan(0.0, add).collect()
-    }
+    /// Keeps the fewest of the likeliest tokens whose weights reach `top_p` of the total. This is a
+    /// weighted quickselect: each round finds which half of the undecided tokens has the cut-off.
+    fn keep_nucleus(&self, logits: &mut Logits) {
+        let most = logits.iter().map(|&(_, logit)| logit).fold(f32::NEG_INFINITY, f32::max);
+        let relative = |&(_, logit): &(Token, f32)| (logit - most) / self.temperature;
+        let sum = |tokens: &[(Token, f32)]| tokens.iter().map(relative).map(weight).sum::<u64>();
+        let mut needed = (sum(logits) as f64 * f64::from(self.top_p)) as u64;
+        // Tokens below this cannot add up to what `top_p` leaves out. That is usually most of them.
+        let negligible = libm::logf((1.0 - self.top_p) / (2 * logits.len()) as f32);
+        logits.retain(|entry| entry.1 == most || relative(entry) >= negligible);
 
-    fn nucleus_size(&self, running_totals: &[f64], total: f64) -> usize {
-        running_totals.partition_point(|&so_far| so_far < total * f64::from(self.top_p)) + 1
+        let (mut kept, mut undecided) = (0, &mut logits[..]);
+        while undecided.len() > 1 {
+            let half = undecided.len() / 2;
+            undecided.select_nth_unstable_by(half, best_first);
+            let (better, worse) = undecided.split_at_mut(half);
+            match needed.saturating_sub(sum(better)) {
+                0 => undecided = better,
+                rest => (kept, needed, undecided) = (kept + half, rest, worse),
+            }
+        }
+        logits.truncate(kept + 1);
     }
+}
+
+/// `exp(relative_logit)` for a logit of at most zero, in units of 2^-40. Weights are integers, so
+/// the order in which they are summed cannot change a bit.
+///
+/// This takes the place of `libm::expf` because it has no branch, so the compiler vectorises it.
+fn weight(relative_logit: f32) -> u64 {
+    // Adding one of these rounds a number to an integer, and leaves that in the lowest bits.
+    const ROUND_F32: f32 = (3 << 22) as f32;
+    const ROUND_F64: f64 = (1_u64 << 52) as f64;
+    let exponent = (relative_logit * LOG2_E).max(-42.0);
+    let whole = exponent + ROUND_F32;
+    let rest = (exponent - (whole - ROUND_F32)) * LN_2;
+    let power_of_two = f32::from_bits(whole.to_bits().wrapping_add(127 + 40) << 23);
+    let taylor_series = (1..=6).rev().fold(1.0, |sum, n| 1.0 + sum * (rest * (n as f32).recip()));
+    (f64::from(taylor_series * power_of_two) + ROUND_F64).to_bits() - ROUND_F64.to_bits()
 }
 
 /// Cuts `scores` to the best `count`, and leaves those in no order.

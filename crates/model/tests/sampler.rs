@@ -146,6 +146,12 @@ proptest! {
     }
 }
 
+/// Bell-shaped logits, rounded to multiples of `step`.
+fn random_logits(key: u64, size: u32, spread: f32, step: f32) -> Logits {
+    let logit = |token: u32| (spread * noise::bell(noise::hash(!key, token.into())) / step).round();
+    (0..size).map(|token| (Token(token), logit(token) * step)).collect()
+}
+
 proptest! {
     #[test]
     fn pruning_a_large_vocabulary_changes_no_leader_and_no_bit_of_its_score(
@@ -159,8 +165,7 @@ proptest! {
         top_p in prop_oneof![Just(1.0_f32), 0.0_f32..1.0, 0.99_f32..1.0],
         bans_the_winner: bool,
     ) {
-        let logit = |token: u32| (spread * noise::bell(noise::hash(!key, token.into())) / step).round();
-        let logits: Logits = (0..size).map(|token| (Token(token), logit(token) * step)).collect();
+        let logits = random_logits(key, size, spread, step);
         let free = Sampling { key, temperature, top_k, top_p, banned: None };
         let banned = Some(if bans_the_winner { free.sample(&logits, 9) } else { Token(1) });
         let sampling = Sampling { banned, ..free };
@@ -170,5 +175,31 @@ proptest! {
         prop_assert_eq!(sampling.sample(&logits, 9), plain[0].0);
         plain.truncate(4);
         prop_assert_eq!(sampling.leaders(&logits, 9, 4), plain);
+    }
+
+    #[test]
+    fn the_nucleus_is_the_one_that_sorting_finds(
+        key: u64,
+        size in 1_u32..4000,
+        spread in 0.0_f32..6.0,
+        step in prop::sample::select(vec![1e-6_f32, 0.5]),
+        temperature in 0.01_f32..2.0,
+        top_p in prop_oneof![0.0_f32..1.0, 0.99_f32..1.0],
+    ) {
+        let mut logits = random_logits(key, size, spread, step);
+        let mut nucleus = Sampling { temperature, top_p, ..PLAIN }.scores(&logits, 9);
+        logits.sort_unstable_by(best_first);
+        let weight = |(_, logit): &(Token, f32)| f64::from((logit - logits[0].1) / temperature).exp();
+        let share = |count: usize| {
+            logits[..count].iter().map(weight).sum::<f64>() / logits.iter().map(weight).sum::<f64>()
+        };
+        // The margin allows for the rounding of weights in single precision.
+        prop_assert!(share(nucleus.len()) > f64::from(top_p) - 1e-6);
+        prop_assert!(share(nucleus.len() - 1) < f64::from(top_p) + 1e-6);
+
+        logits.truncate(nucleus.len());
+        logits.sort_unstable_by_key(|&(token, _)| token);
+        nucleus.sort_unstable_by_key(|&(token, _)| token);
+        prop_assert_eq!(nucleus, Sampling { temperature, ..PLAIN }.scores(&logits, 9));
     }
 }
