@@ -72,6 +72,7 @@ The attack "costly late" was run on the old and new code alternately, on one VM 
 before, and 140, 215, 121 and 127 ms after, while replies with no schema had gaps of 74 to 106 ms. Those runs are too few and too varied to prove a gain. With no peers it was 102 ms before and 114 after.
 
 The slowest 400 was unchanged: 1.6 s with no peers, and 2.3 s beside the simulated peers. A trial is limited in CPU time, so it takes longer on an overloaded machine.
+So a request now waits 1.75 s by the clock for its verdict, and then gets 429. The trial itself keeps its limit in CPU time, because a busy machine must not make a valid schema invalid.
 
 ## Speed
 `bench peak --arm mesh --constrained 0.5`, on VMs with 8 cores, with one build in which the sandbox could be switched off. No difference shows beyond that between runs.

@@ -45,7 +45,7 @@ pub struct GatewayService {
     /// Its replica of the ledger.
     pub ledger: Ledger,
     /// Turns chats into tokens.
-    pub tokenizer: RequestTokenizer,
+    pub tokenizer: Arc<RequestTokenizer>,
     /// Asks the pass loop what it is doing.
     pub status_client: StatusClient,
 }

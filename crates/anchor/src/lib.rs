@@ -201,7 +201,7 @@ impl Anchor {
             ModelThread::Dedicated | ModelThread::Shared => Tokenizing::OnThreads,
         };
         let tokenizer =
-            RequestTokenizer::new(model.tokenizer(), model.context_tokens(), tokenizing);
+            Arc::new(RequestTokenizer::new(model.tokenizer(), model.context_tokens(), tokenizing));
         let (status_client, status) = StatusClient::new(policy.privacy);
         let maintenance = Arc::new(Maintenance {
             id,

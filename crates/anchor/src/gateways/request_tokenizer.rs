@@ -10,7 +10,7 @@ use model::{
 use protocol::AccountId;
 use protocol::serving::{OpenStream, Refusal, Tokenized, TokenizerTask};
 use tokio::task::spawn_blocking;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::BUSY;
 use super::fair_queue::FairQueue;
@@ -18,9 +18,14 @@ use super::fair_queue::FairQueue;
 /// A request longer than this waits in a queue of its own. Nearly every real one is shorter.
 const LONG_BYTES: usize = 32 << 10;
 /// The longest that a grammar may have queued, in all, and still get its full trial. After that its
-/// request is refused. So each request in a flood of costly schemas has its answer within 2 s, even
-/// if a busy machine makes the trial take twice as long.
+/// request is refused, so that a flood of costly schemas builds no backlog.
 const FULL_TRIAL_WAIT: Duration = Duration::from_millis(250);
+/// The longest that a request waits for its grammar's verdict, by the clock. Trials are limited only
+/// in CPU time, and the caller is promised an answer within 2 s however busy the machine is.
+const VERDICT_WAIT: Duration = Duration::from_millis(1750);
+/// The refusal when there is no time or place for a trial. Unlike `BUSY`, it is not retried on
+/// another anchor.
+const UNTRIED: Refusal = Refusal::Full { retry_after: Duration::from_secs(1) };
 /// The longest text that `/detokenize` returns, which keeps the answer well within a link's largest
 /// message.
 const MAX_DECODED_BYTES: usize = 2 << 20;
@@ -74,7 +79,10 @@ impl RequestTokenizer {
         &*self.tokenizer
     }
 
-    pub(super) async fn prepare(&self, mut opening: OpenStream) -> Result<StreamRequest, Refusal> {
+    pub(super) async fn prepare(
+        self: &Arc<Self>,
+        mut opening: OpenStream,
+    ) -> Result<StreamRequest, Refusal> {
         opening.chat.date = PromptDate::today();
         let chat = &opening.chat;
         let bytes = chat.messages.len() * size_of::<Message>() + protocol::encoded_len(&opening);
@@ -84,7 +92,12 @@ impl RequestTokenizer {
         let (request, common_tokens) = tokenized.unwrap_or(Err(BUSY))?;
         // A resume needs no trial: its grammar was tried when the stream began.
         if !opening.resuming && Trial::is_needed(&request, &*self.tokenizer) {
-            self.try_grammar(&opening, &Arc::new(request.clone())).await?;
+            // The trial has a task of its own, so one that outlasts the wait keeps its place in the
+            // queue until it ends, and its verdict is cached for the caller's retry.
+            let (this, opening, request) = (self.clone(), opening.clone(), request.clone().into());
+            let trial = tokio::spawn(async move { this.try_grammar(&opening, &request).await });
+            let verdict = timeout(VERDICT_WAIT, trial).await.map_err(|_| UNTRIED)?;
+            verdict.map_err(|_| Refusal::Unavailable)??;
         }
         Ok(StreamRequest::new(&opening, request, common_tokens))
     }
@@ -111,18 +124,16 @@ impl RequestTokenizer {
                 (opening.clone(), request.clone(), self.tokenizer.clone());
             self.perform(move || Ok(trial.run(&opening.chat, &request, &*tokenizer)))
         };
-        // Refuse with `Full`, which unlike `BUSY` is not retried on another anchor.
-        let full = || Err(Refusal::Full { retry_after: Duration::from_secs(1) });
         let (account, arrived, mut queued) = (opening.account, Instant::now(), Duration::ZERO);
         let quick = self.quick_trials.run(account.group(), async {
             queued = arrived.elapsed();
-            run(Trial::Quick).await
+            if queued > VERDICT_WAIT { Err(UNTRIED) } else { run(Trial::Quick).await }
         });
         let quick = match account.is_patrons() {
             true => self.patrons_trials.run(account, quick).await.flatten(),
             false => quick.await,
         };
-        let mut verdict = quick.unwrap_or_else(full)?;
+        let mut verdict = quick.unwrap_or(Err(UNTRIED))?;
         if let Err(TrialError::OutOfTime(_)) = verdict {
             let rejoined = Instant::now();
             // While it waited, another request's trial may have passed the same grammar, in which
@@ -131,8 +142,9 @@ impl RequestTokenizer {
                 queued + rejoined.elapsed() > FULL_TRIAL_WAIT
                     && Trial::is_needed(request, &*self.tokenizer)
             };
-            let in_time = async { if is_late() { full() } else { run(Trial::Full).await } };
-            verdict = self.full_trials.run(account.group(), in_time).await.unwrap_or_else(full)?;
+            let in_time = async { if is_late() { Err(UNTRIED) } else { run(Trial::Full).await } };
+            verdict =
+                self.full_trials.run(account.group(), in_time).await.unwrap_or(Err(UNTRIED))?;
         }
         verdict.map_err(|error| match error {
             TrialError::Unavailable(error) => {
@@ -223,6 +235,10 @@ mod tests {
 
     use super::*;
 
+    fn new_tokenizer(tokenizing: Tokenizing) -> Arc<RequestTokenizer> {
+        Arc::new(RequestTokenizer::new(Weights::built_in().tokenizer(), 1 << 16, tokenizing))
+    }
+
     fn long_prompt(caller: CallerId) -> OpenStream {
         let content = "library ".repeat(LONG_BYTES / 8);
         OpenStream::new(StreamId(0), caller, Chat::new(vec![Message::new(Role::User, content)]))
@@ -230,8 +246,7 @@ mod tests {
 
     /// How many of the `flood`'s prompts are tokenized before one that came after them all.
     async fn served_first(flood: impl Iterator<Item = CallerId>) -> usize {
-        let tokenizer =
-            &RequestTokenizer::new(Weights::built_in().tokenizer(), 1 << 16, Tokenizing::OnThreads);
+        let tokenizer = &new_tokenizer(Tokenizing::OnThreads);
         let latecomer = CallerId(2);
         let ask = async |caller| (caller, tokenizer.prepare(long_prompt(caller)).await);
         let mut answers: FuturesUnordered<_> = flood.chain([latecomer]).map(ask).collect();
@@ -262,6 +277,25 @@ mod tests {
     #[test]
     fn a_flood_of_long_prompts_delays_another_callers_by_one() {
         assert_eq!(with_all_offered_first(served_first([CallerId(1); 200].into_iter())), 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_schema_with_no_verdict_in_time_is_told_to_retry_and_is_served_then() {
+        let tokenizer = &new_tokenizer(Tokenizing::Inline);
+        let chat = Chat {
+            json_schema: Some(r#"{"type": "object"}"#.into()),
+            ..Chat::new(vec![Message::new(Role::User, "Describe a loan.")])
+        };
+        let opening = OpenStream::new(StreamId(0), CallerId(1), chat);
+        let slow_trials = (0..4).map(|other| {
+            let slow = tokio::time::sleep(Duration::from_secs(5));
+            tokenizer.quick_trials.run(CallerId(2 + other).into(), slow)
+        });
+        let ask =
+            async { timeout(Duration::from_secs(2), tokenizer.prepare(opening.clone())).await };
+        let (_, answer) = tokio::join!(futures::future::join_all(slow_trials), ask);
+        assert_eq!(answer.unwrap().err(), Some(UNTRIED));
+        assert_eq!(tokenizer.prepare(opening).await.err(), None);
     }
 
     #[test]

@@ -27,8 +27,11 @@ async fn a_gateway_that_stops_reading_is_hung_up_on_rather_than_queued_for() {
     let (ledger, mut ownership) = started.await.unwrap();
     ledger.serving().wait_for(|&serving| serving).await.unwrap();
 
-    let tokenizer =
-        RequestTokenizer::new(Weights::built_in().tokenizer(), 8192, Tokenizing::OnThreads);
+    let tokenizer = Arc::new(RequestTokenizer::new(
+        Weights::built_in().tokenizer(),
+        8192,
+        Tokenizing::OnThreads,
+    ));
     let (status_client, _) = StatusClient::new(Default::default());
     let service = GatewayService {
         anchor,
