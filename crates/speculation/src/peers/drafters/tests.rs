@@ -342,3 +342,16 @@ fn a_member_of_a_team_is_not_judged_as_if_the_stream_depended_on_it_alone() {
     (0..2).for_each(|_| scene.pass(0, "x"));
     assert!(scene.drafters(0).iter().all(|&it| scene.peer(it).reputation.delivery() == 1.0));
 }
+
+#[test]
+fn a_peer_is_told_of_a_requests_penalties_so_that_it_drafts_as_the_anchor_samples() {
+    let penalty_sent = |presence_penalty| {
+        let mut scene = Scene::new(1);
+        let request = std::sync::Arc::make_mut(&mut scene.stream(0).request);
+        request.processors.presence_penalty = presence_penalty;
+        let peer = scene.hire(0);
+        let Some(Job::Start { processing, .. }) = scene.last_message(peer) else { panic!() };
+        processing.map(|it| it.processors.presence_penalty)
+    };
+    assert_eq!([0.0, 0.5].map(penalty_sent), [None, Some(0.5)]);
+}

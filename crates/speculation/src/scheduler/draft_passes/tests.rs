@@ -134,7 +134,7 @@ fn an_anchor_that_has_gone_on_drafting_beside_peers_expects_to_again() {
     let with_peer = |stream| Need { passes_until_peer: Some(0.0), ..need(stream) };
     let passes_after = |is_drafted_for: bool| {
         let mut rig = Rig::new();
-        rig.own.add_step(&old, "", &[('a', 0.8)]);
+        [&old, &new].iter().for_each(|stream| rig.own.add_step(stream, "", &[('a', 0.8)]));
         if !is_drafted_for {
             rig.own.score(&old, &tokens("a"));
         }
