@@ -81,6 +81,7 @@ since changed; [a table below](#old-words) translates them.
   on real processes.
 - [planted-bugs.md](planted-bugs.md): seventeen bugs that were added on purpose, to check that the simulation catches
   them.
+- [mutants.md](mutants.md): finding the rules of the scheduler, the peers and the ledger that no test guards.
 - [fuzzing.md](fuzzing.md): fuzzing the code that parses what clients, peers and anchors send.
 - [outside-tools.md](outside-tools.md): testing the API with llm-comply and aiperf.
 - [bugs.md](bugs.md): the real bugs, and what found each.
