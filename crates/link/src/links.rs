@@ -15,6 +15,8 @@ use crate::{
     handshake,
 };
 
+/// `secrets rotate` revokes the old certificates about a second after it has installed the new ones.
+const ROTATION_TIME: Duration = Duration::from_secs(10);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How often a new attempt to connect is started. TCP waits a whole second before it repeats a lost
 /// SYN, so fresh attempts notice much sooner that a partition has healed.
@@ -34,6 +36,12 @@ impl Links {
     /// Links over `network`, to the rest of `identity`'s cluster.
     pub fn new(network: Arc<dyn Network>, identity: Identity) -> Self {
         Self { network, identity }
+    }
+
+    /// Whether this node has just taken a new certificate. The old ones may be revoked next, which
+    /// breaks every link although no node has failed.
+    pub fn is_rotating(&self) -> bool {
+        self.identity.since_replaced().is_some_and(|time| time < ROTATION_TIME)
     }
 
     /// A link to the anchor at `address`. Gives up after about a second.

@@ -1,7 +1,7 @@
 //! TLS: the certificate with which a node identifies itself, and which certificates it accepts.
 
 use std::sync::{Arc, RwLock};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use std::{fmt, io};
 
 use async_trait::async_trait;
@@ -77,6 +77,8 @@ struct Member {
     /// For dialling other nodes, and for answering them.
     mutual: RwLock<(TlsConnector, TlsAcceptor)>,
     public: Arc<RwLock<TlsAcceptor>>,
+    /// When this node last took a new certificate.
+    replaced: RwLock<Option<Instant>>,
 }
 
 fn mutual(
@@ -114,7 +116,8 @@ impl Identity {
         let mutual = RwLock::new(mutual(&authority, node, clock)?);
         let public = Arc::new(RwLock::new(public_acceptor(ByName::of_node(node)?)?));
         floor.raise(Generation::of(&certificate_in(node)?));
-        Ok(Self(Some(Arc::new(Member { authority, clock, floor, mutual, public }))))
+        let replaced = RwLock::default();
+        Ok(Self(Some(Arc::new(Member { authority, clock, floor, mutual, public, replaced }))))
     }
 
     /// The generation of `node`, if it is a certificate of this cluster, with its key.
@@ -138,8 +141,14 @@ impl Identity {
         );
         *member.mutual.write().expect("no holder panics") = mutual;
         *member.public.write().expect("no holder panics") = public;
+        *member.replaced.write().expect("no holder panics") = Some(Instant::now());
         member.floor.raise(generation);
         Ok(())
+    }
+
+    /// How long ago [`replace`](Self::replace) was last called, if it has been.
+    pub(crate) fn since_replaced(&self) -> Option<Duration> {
+        Some(read(&self.0.as_ref()?.replaced)?.elapsed())
     }
 
     /// The certificate of the cluster's authority, in DER.

@@ -177,3 +177,31 @@ async fn certificates_are_reissued_and_revoked_under_load_and_terminals_need_no_
     assert!(outcomes.iter().all(is_fine), "{outcomes:?}");
     assert_eq!(oracle::mismatches(PROGRAM.as_ref(), &exchanges).await.unwrap(), [""; 0]);
 }
+
+/// Revoking breaks every link, which must not be blamed on the requests that are on their way in.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_request_is_refused_because_certificates_are_being_revoked() {
+    let servers = cluster("--stand-in").await;
+    let key = servers[0].run("secrets add DIR api-key load").await;
+    until(async || servers[1].answers(&key).await == 200).await;
+    let question = json!({"model": "default", "max_tokens": 1,
+        "messages": [{"role": "user", "content": "Hello."}]})
+    .to_string();
+    let client = async || {
+        loop {
+            let (status, body) =
+                servers[1].http("POST /v1/chat/completions", &key, &question).await;
+            assert_ne!(status, 503, "{body}");
+        }
+    };
+    let rotations = async {
+        for _ in 0..3 {
+            servers[0].run("secrets rotate DIR --revoke-old").await;
+            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        }
+    };
+    tokio::select! {
+        () = rotations => {}
+        _ = futures::future::join_all((0..16).map(|_| client())) => {}
+    }
+}

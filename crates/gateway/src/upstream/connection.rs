@@ -83,7 +83,7 @@ pub(super) async fn maintain(
                 let (outbox, queued) = mpsc::channel(upstream.outbox_capacity);
                 upstream.router().connected(connection, outbox);
                 let failure = pump(&upstream, connection, link, queued).await;
-                upstream.router().disconnected(connection);
+                upstream.router().disconnected(connection, links.is_rotating());
                 failure
             }
             Err(failure) => failure,

@@ -3,7 +3,7 @@
 //! Every attempt names the same stream, so repeating one is harmless. But a request might be one
 //! that crashes any anchor that reads it. So it is never sent to a second anchor while the first
 //! says that it is working on it, and it is given up once two links have broken while it was
-//! outstanding.
+//! outstanding, unless a rotation of certificates explains that.
 
 use std::time::Duration;
 

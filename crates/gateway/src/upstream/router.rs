@@ -128,7 +128,7 @@ impl AnchorRouter {
     }
 
     pub(super) fn remove_connection(&mut self, connection: ConnectionId) {
-        self.disconnected(connection);
+        self.disconnected(connection, false);
         self.vacant.push(connection);
     }
 
@@ -140,12 +140,15 @@ impl AnchorRouter {
         self.connections[connection.0].outbox = Some(outbox);
     }
 
-    pub(super) fn disconnected(&mut self, connection: ConnectionId) {
+    /// If the break `was_expected`, the requests that were outstanding are not suspected of causing it.
+    pub(super) fn disconnected(&mut self, connection: ConnectionId, was_expected: bool) {
         self.connections[connection.0] = AnchorConnection::default();
         for (_, (_, answers)) in
             self.unanswered.extract_if(.., |_, (asked, _)| *asked == connection)
         {
-            answers.send((connection, News::Lost)).ok();
+            let news =
+                if was_expected { News::Answered(Err(Refusal::Unavailable)) } else { News::Lost };
+            answers.send((connection, news)).ok();
         }
         self.surveys.retain(|_, (asked, _)| *asked != connection);
         for follow in self.follows.values_mut() {
