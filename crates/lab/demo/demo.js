@@ -40,7 +40,12 @@ const EXPERIMENTS = {
       await until(() => overview.ledger?.running_streams >= 0.9 * demo.evening.patrons);
       report("Racing under load…");
       const result = await runRace();
-      return `Among ${counted(demo.evening.patrons, "patron")}, ${speeds(result)}.`;
+      const handicaps = [
+        deadAnchor() && ", with an anchor down",
+        demo.conditions.lying && ", with every peer lying",
+      ];
+      const patrons = counted(demo.evening.patrons, "patron");
+      return `Among ${patrons}${handicaps.filter(Boolean).join("")}, ${speeds(result)}.`;
     },
     end: () => act("end_evening"),
     live() {

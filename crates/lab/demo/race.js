@@ -88,6 +88,12 @@ export function comparison({ mesh, baseline }) {
   return slowerPercent > 0 ? `${slowerPercent}% slower` : `${speedup.toFixed(2)}× as fast`;
 }
 
+/** A visitor who has come to see peers is told why they drafted little. */
+function whoDrafted(mesh) {
+  if (mesh.draftedBy("anchor") <= mesh.draftedBy("peer")) return "";
+  return " The anchor had time to draft for itself. Under load it needs peers.";
+}
+
 /** Resolves when both replies have ended. `onToken` hears of the mesh's tokens. */
 export async function race(signal, onToken) {
   const request = {
@@ -111,7 +117,7 @@ export async function race(signal, onToken) {
   if (result.identical) {
     showVerdict(
       "good",
-      `✓ All ${mesh.tokens.length} tokens are identical, and the mesh was ${comparison(result)}.`,
+      `✓ All ${mesh.tokens.length} tokens are identical, and the mesh was ${comparison(result)}.${whoDrafted(mesh)}`,
     );
   } else {
     showVerdict("bad", "The two texts differ. That must never happen: please report it as a bug.");

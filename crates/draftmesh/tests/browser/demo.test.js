@@ -63,6 +63,9 @@ test("the race and each button act on the real cluster, and the text never chang
   await press("Turn every peer into a liar");
   await bothAreRight();
   assert((await draftedByPeers()) < 5, "a lie is right only by chance");
+  const isMostlyOwn =
+    (await page.locator("#mesh .reply .anchor").count()) > (await draftedByPeers());
+  assert.equal(await page.getByText("had time to draft for itself").isVisible(), isMostlyOwn);
   await press("Bring in honest peers");
 
   await press("Kill an anchor in mid-reply");
