@@ -74,7 +74,9 @@ impl Maintenance {
             Request::Inspect => Ok(Some(self.inspect().await)),
             Request::ChangeModel(change) => match self.ledger.change_model(change).await? {
                 true => Ok(None),
-                false => Err("a change to another model was ordered first".into()),
+                false => {
+                    Err("a change to another model is under way, and must finish first".into())
+                }
             },
             Request::TryModel => {
                 let staged = upload.staged.take().ok_or("no model has been sent")?;

@@ -64,16 +64,32 @@ impl Cluster {
 
 /// No anchor offers the file until all of them have it.
 pub(crate) async fn change_draft(DraftFlags { file, cluster }: DraftFlags) -> Result<()> {
-    let (_, vocabulary) = cli::models::drafter(&file, None)?;
+    let vocabulary = draft_vocabulary(&file)?;
     let mut sessions = cluster.open().await?;
     ensure!(
         sessions.iter().all(|session| session.found.vocabulary == vocabulary),
         "its vocabulary is not that of the anchors' model; choose one of the same family"
     );
-    let digest = upload(&mut sessions, &file).await?;
-    ask_all(&mut sessions, Request::InstallDraftModel(digest)).await?;
-    println!("Every anchor offers it. Idle terminals start to fetch it within a minute.");
+    install_draft(&mut sessions, &file).await
+}
+
+async fn install_draft(sessions: &mut [Session], file: &Path) -> Result<()> {
+    let digest = upload(sessions, file).await?;
+    ask_all(sessions, Request::InstallDraftModel(digest)).await?;
+    println!(
+        "Every anchor offers the draft model. Idle terminals start to fetch it within a minute."
+    );
     Ok(())
+}
+
+/// Checks that terminals can use `file` as their draft model, and returns its vocabulary.
+pub(crate) fn draft_vocabulary(file: &Path) -> Result<Fingerprint> {
+    let (_, vocabulary) = cli::models::drafter(file, None)?;
+    ensure!(
+        parts(file)?.len() == 1,
+        "a draft model must be one file, since terminals fetch only one; choose one that is not split"
+    );
+    Ok(vocabulary)
 }
 
 /// Changes the target model. The service is not disturbed until every anchor has loaded the new
@@ -82,11 +98,13 @@ pub(crate) async fn change_draft(DraftFlags { file, cluster }: DraftFlags) -> Re
 pub(crate) async fn change_target(flags: TargetFlags) -> Result<()> {
     let mut sessions = flags.cluster.open().await?;
     let change = flags.prepare(&mut sessions).await.context("the model was not changed")?;
+    // An order for the present model changes nothing, but fails if the cluster is leaving that model.
+    order(&mut sessions, change).await?;
     if change.to == change.from {
         println!("The cluster serves this model already.");
-        return Ok(());
+        let Some(draft) = &flags.draft_model else { return Ok(()) };
+        return install_draft(&mut sessions, draft).await;
     }
-    order(&mut sessions, change).await?;
     println!(
         "New requests are refused until the change is complete. It goes on if you interrupt this."
     );
@@ -102,8 +120,7 @@ pub(crate) async fn change_target(flags: TargetFlags) -> Result<()> {
 impl TargetFlags {
     /// Sends the files to every anchor, and has each try them.
     async fn prepare(&self, sessions: &mut [Session]) -> Result<ModelChange> {
-        let drafts = self.draft_model.as_ref().map(|file| cli::models::drafter(file, None));
-        let draft_vocabulary = drafts.transpose()?.map(|(_, vocabulary)| vocabulary);
+        let draft_vocabulary = self.draft_model.as_deref().map(draft_vocabulary).transpose()?;
         for (file, name) in files(Some(&self.file), self.draft_model.as_deref())? {
             println!("Sending {} to every anchor.", file.display());
             let digest = upload(sessions, &file).await?;
@@ -134,7 +151,7 @@ async fn order(sessions: &mut [Session], change: ModelChange) -> Result<()> {
             break;
         }
     }
-    outcome.map(drop).context("the model may not be changed; run this again")
+    outcome.map(drop).context("the order was not confirmed; run this again")
 }
 
 /// Reports progress until all of `anchors` have joined the ledger with `model`.
@@ -174,24 +191,30 @@ async fn await_model(links: &Links, anchors: Vec<Address>, model: Fingerprint) -
 
 /// Each file that belongs in a [`ModelFolder`] for these models, and its name there.
 pub(crate) fn files(target: Option<&Path>, draft: Option<&Path>) -> Result<Vec<(PathBuf, String)>> {
-    let name = |file: &Path| file.file_name().unwrap_or_default().to_string_lossy().into_owned();
-    let mut files = Vec::from_iter(target.map(Path::to_owned));
-    if let Some(target) = target {
-        ensure!(
-            name(target) != DRAFT_MODEL,
-            "rename the model: {DRAFT_MODEL} is the draft model's name"
-        );
-        if let Some((stem, rest)) = name(target).split_once("-00001-of-") {
-            files = ModelFolder::files(&target.with_file_name("."))?;
-            files.retain(|it| {
-                name(it).starts_with(stem)
-                    && name(it).len() == name(target).len()
-                    && name(it).ends_with(rest)
-            });
-        }
-    }
-    let named = files.into_iter().map(|file| (file.clone(), name(&file)));
+    ensure!(
+        target.is_none_or(|target| name(target) != DRAFT_MODEL),
+        "rename the model: {DRAFT_MODEL} is the draft model's name"
+    );
+    let parts = target.map(parts).transpose()?.unwrap_or_default();
+    let named = parts.into_iter().map(|file| (file.clone(), name(&file)));
     Ok(named.chain(draft.map(|file| (file.into(), DRAFT_MODEL.into()))).collect())
+}
+
+/// All the files of the model whose first or only file is `first`.
+fn parts(first: &Path) -> Result<Vec<PathBuf>> {
+    let first_name = name(first);
+    let Some((stem, rest)) = first_name.split_once("-00001-of-") else {
+        return Ok(vec![first.into()]);
+    };
+    let is_part =
+        |it: String| it.starts_with(stem) && it.len() == first_name.len() && it.ends_with(rest);
+    let mut files = ModelFolder::files(&first.with_file_name("."))?;
+    files.retain(|it| is_part(name(it)));
+    Ok(files)
+}
+
+fn name(file: &Path) -> String {
+    file.file_name().unwrap_or_default().to_string_lossy().into_owned()
 }
 
 /// Returns the digest of what was sent.

@@ -4,13 +4,13 @@ mod installation;
 mod invitation;
 
 use std::fs;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use link::Generation;
-use protocol::maintenance::Request;
+use link::{Generation, Links};
+use protocol::maintenance::{Inspection, Request};
 use protocol::{Address, AnchorId, ClusterId};
 use secrets::{Authority, KeyLimits, Kind, write_private};
 use tokio::time::{Instant, sleep};
@@ -91,9 +91,9 @@ pub(crate) async fn init(flags: Init) -> Result<()> {
     let (servers, secrets) = (&flags.servers, here.secrets());
     ensure!(
         secrets.cluster()?.is_none(),
-        "this server is in a cluster already; `draftmesh invite` adds a server, and `draftmesh secrets \
-         rotate --host` a name. To begin again, stop the services, and empty /etc/draftmesh and \
-         /var/lib/draftmesh"
+        "this server is in a cluster already, and the keys that `init` made are in /etc/draftmesh. \
+         `draftmesh invite` adds a server, and `draftmesh secrets rotate --host` a name. To begin \
+         again, stop the services, and empty /etc/draftmesh and /var/lib/draftmesh"
     );
     flags.check()?;
     here.make_folders()?;
@@ -122,6 +122,11 @@ pub(crate) async fn init(flags: Init) -> Result<()> {
         "Waiting for the anchors to load the model. `journalctl -u draftmesh-anchor` shows how far they are."
     );
     let links = links(&here.secrets_path())?;
+    if flags.no_standby {
+        // `found` would refuse an anchor that has a cluster's id and has not yet begun its ledger.
+        await_anchor(&links, &anchors[0], |found| found.serving).await?;
+        return flags.announce();
+    }
     let cluster = replication::operator::found(&links, &anchors, models::START_TIMEOUT).await?;
     for anchor in &anchors {
         Session::open(&links, anchor).await?.ask(&Request::RecordCluster(cluster)).await?;
@@ -146,9 +151,10 @@ impl Init {
             names.iter().all(|name| !name.contains([':', ','])),
             "name the servers without ports, and with spaces between them"
         );
+        check_resolves(&self.servers[0])?;
         let load = |file: &PathBuf| anyhow::Ok(cli::models::drafter(file, None)?.1);
         let vocabulary = self.model.as_ref().map(load).transpose()?;
-        let drafts = self.draft_model.as_ref().map(load).transpose()?;
+        let drafts = self.draft_model.as_deref().map(models::draft_vocabulary).transpose()?;
         ensure!(
             drafts.is_none() || drafts == vocabulary,
             "--draft-model has another vocabulary than --model; choose one of the same family"
@@ -203,14 +209,38 @@ impl Init {
     }
 }
 
+/// Waits until the anchor at `address` has started, and `is_ready` holds.
+async fn await_anchor(
+    links: &Links,
+    address: &Address,
+    is_ready: fn(&Inspection) -> bool,
+) -> Result<()> {
+    let deadline = Instant::now() + models::START_TIMEOUT;
+    while !Session::open(links, address).await.is_ok_and(|it| is_ready(&it.found)) {
+        ensure!(
+            Instant::now() < deadline,
+            "{address} has not started; run `draftmesh doctor` there"
+        );
+        sleep(Duration::from_millis(200)).await;
+    }
+    Ok(())
+}
+
+/// A mistyped name would otherwise go into the ledger, and show only as a long wait.
+fn check_resolves(server: &str) -> Result<()> {
+    let found = (server, LINK_PORT).to_socket_addrs().map(drop);
+    found.with_context(|| format!("cannot resolve {server}; correct the name, or add it to DNS"))
+}
+
 /// Hands this server's settings, secrets and models to one more.
 pub(crate) async fn invite(Invite { server, inviting }: Invite) -> Result<()> {
+    check_resolves(&server)?;
     let here = inviting.installation;
     let own = here.read_settings()?;
     let name = installation::own_name(&own).context("the settings do not name this server")?;
-    let open = async |address| Session::open(&links(&here.secrets_path())?, &address).await;
+    let links = links(&here.secrets_path())?;
     let address = format!("{server}:{LINK_PORT}");
-    let listed = open(format!("{name}:{LINK_PORT}")).await?.found.anchors;
+    let listed = Session::open(&links, &format!("{name}:{LINK_PORT}")).await?.found.anchors;
     ensure!(!listed.is_empty(), "this anchor has no ledger yet; run this on another server");
     let known = listed.iter().find(|(_, listed)| **listed == address);
     let fresh = || AnchorId(listed.keys().last().map_or(0, |last| last.0 + 1));
@@ -232,11 +262,7 @@ pub(crate) async fn invite(Invite { server, inviting }: Invite) -> Result<()> {
     println!(
         "Waiting for it to load the model. `journalctl -u draftmesh-anchor` there shows how far it is."
     );
-    let deadline = Instant::now() + models::START_TIMEOUT;
-    while !open(address.clone()).await.is_ok_and(|it| it.found.peer_address.is_some()) {
-        ensure!(Instant::now() < deadline, "it has not started; run `draftmesh doctor` there");
-        sleep(Duration::from_millis(200)).await;
-    }
+    await_anchor(&links, &address, |found| found.peer_address.is_some()).await?;
     println!("It is {id} of the cluster.");
     if lacks_name {
         println!("So that browsers accept its name, now run: {advice} --authority-key FILE");

@@ -11,7 +11,7 @@ use serde_json::json;
 use stand_in::Weights;
 use tokio::io::{AsyncBufReadExt, BufReader};
 
-use crate::rig::{PROGRAM, cluster, small_model, sum, until};
+use crate::rig::{PROGRAM, Server, cluster, small_model, sum, until};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_model_changes_under_load_although_an_anchor_crashes_in_the_middle() {
@@ -45,7 +45,7 @@ async fn the_model_changes_under_load_although_an_anchor_crashes_in_the_middle()
         let (_, models) = servers[server].http("GET /v1/models", &key, "").await;
         models.to_string().contains("SmolLM2")
     };
-    until(async || servers[1].metric("draftmesh_running_streams").await == 0.0).await;
+    until(async || servers[1].metric("draftmesh_ledger_running_streams").await == 0.0).await;
     exchanges.extend(load.stop().await);
     let is_fine =
         |it: &Outcome| matches!(it, Outcome::Finished(_) | Outcome::Cut | Outcome::Refused(429));
@@ -65,4 +65,46 @@ async fn the_model_changes_under_load_although_an_anchor_crashes_in_the_middle()
         servers[2].http("POST /v1/chat/completions", &key, &question.to_string()).await;
     assert!(reply["choices"].to_string().contains("Tokyo"), "{reply}");
     assert_eq!(servers[2].path("/var/lib/draftmesh-models").read_dir().unwrap().count(), 2);
+}
+
+#[tokio::test]
+async fn a_command_that_cannot_have_its_effect_does_not_report_success() {
+    let (mut pilot, model) = (Server::bare(), small_model());
+    let init = format!("init {} --no-standby --model {model}", pilot.name);
+    let part = pilot.path("/small-00001-of-00002.gguf");
+    for name in [&part, &pilot.path("/small-00002-of-00002.gguf")] {
+        std::os::unix::fs::symlink(&model, name).unwrap();
+    }
+    let (part, root) = (part.display(), pilot.root.path().display().to_string());
+    let refusal = pilot.refusal(&format!("{init} --draft-model {part} --root {root}")).await;
+    assert!(refusal.contains("must be one file"), "{refusal}");
+    pilot.invite(&init, &mut []).await;
+    for command in [format!("draft-model {part}"), format!("model {model} --draft-model {part}")] {
+        assert!(pilot.refusal(&command).await.contains("must be one file"));
+    }
+
+    pilot.run(&format!("model {model} --draft-model {model}")).await;
+    assert!(pilot.path("/var/lib/draftmesh-models/current/draft.gguf").exists());
+
+    // A long reply holds up a change to a model in which one weight differs.
+    let key = pilot.run("secrets add DIR api-key long").await;
+    until(async || pilot.answers(&key).await == 200).await;
+    let (other, mut bytes) = (pilot.path("/other.gguf"), fs::read(&model).unwrap());
+    bytes[90_000_000] ^= 1;
+    fs::write(&other, bytes).unwrap();
+    let question = json!({"model": "default", "max_tokens": 8000, "ignore_eos": true,
+        "messages": [{"role": "user", "content": "Hello."}]})
+    .to_string();
+    let going_back = async {
+        until(async || pilot.metric("draftmesh_ledger_running_streams").await == 1.0).await;
+        let mut change = pilot.command(&format!("model {}", other.display()));
+        let mut change = change.stdout(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(change.stdout.take().unwrap()).lines();
+        while !lines.next_line().await.unwrap().unwrap().contains("has yet to finish") {}
+        pilot.refusal(&format!("model {model}")).await
+    };
+    tokio::select! {
+        refusal = going_back => assert!(refusal.contains("is under way"), "{refusal}"),
+        reply = pilot.http("POST /v1/chat/completions", &key, &question) => panic!("{reply:?}"),
+    }
 }

@@ -61,6 +61,13 @@ impl Server {
         String::from_utf8(output.stdout).unwrap().trim().into()
     }
 
+    /// What a command that must fail says.
+    pub(crate) async fn refusal(&self, arguments: &str) -> String {
+        let output = self.try_run(arguments).await;
+        assert!(!output.status.success(), "{arguments}: {output:?}");
+        String::from_utf8(output.stderr).unwrap()
+    }
+
     /// Does what systemd would, with the settings' paths and addresses moved to this server's.
     pub(crate) fn start(&mut self) {
         let root = self.root.path().display();

@@ -71,8 +71,13 @@ async fn the_doctor_names_each_fault_and_its_fix() {
 
 /// Starts `init`, and returns it with the first command that it prints for another server.
 async fn begin_init(server: &Server, arguments: &str) -> (tokio::process::Child, String) {
+    begin(server, &format!("init {} {arguments}", server.name)).await
+}
+
+/// The same for any command that invites a server.
+async fn begin(server: &Server, command: &str) -> (tokio::process::Child, String) {
     let (name, root) = (&server.name, server.root.path().display());
-    let init = format!("init {name} {arguments} --root {root} --listen {name}:7404");
+    let init = format!("{command} --root {root} --listen {name}:7404");
     let mut init = server.command(&init).stdout(Stdio::piped()).spawn().unwrap();
     let mut lines = BufReader::new(init.stdout.as_mut().unwrap()).lines();
     loop {
@@ -121,6 +126,25 @@ async fn a_join_that_cannot_store_the_model_names_it_and_leaves_no_part() {
     let complaint = String::from_utf8(output.stderr).unwrap();
     assert!(complaint.contains("cannot store large.gguf, of 8 MB, in"), "{complaint}");
     assert_eq!(full.path("/var/lib/draftmesh-models").read_dir().unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn a_mistyped_name_or_a_join_on_the_wrong_server_does_a_pilot_no_harm() {
+    let (mut pilot, second) = (Server::bare(), Server::bare());
+    let root = format!("--root {}", pilot.root.path().display());
+    let init = format!("init mseh0.invalid --stand-in --no-standby {root} --no-systemd");
+    assert!(pilot.refusal(&init).await.contains("cannot resolve mseh0.invalid"));
+    pilot.invite(&format!("init {} --stand-in --no-standby", pilot.name), &mut []).await;
+    let invite = format!("invite mseh1.invalid {root} --listen {}:7404", pilot.name);
+    assert!(pilot.refusal(&invite).await.contains("cannot resolve mseh1.invalid"));
+
+    let settings = pilot.read("draftmesh.toml");
+    let (_invite, join) = begin(&pilot, &format!("invite {}", second.name)).await;
+    let refusal = pilot.refusal(&format!("{join} {root}")).await;
+    assert!(refusal.contains(&format!("is for {}", second.name)), "{refusal}");
+    assert_eq!(pilot.read("draftmesh.toml"), settings);
+    let join = format!("{join} --root {}", second.root.path().display());
+    until(async || second.try_run(&join).await.status.success()).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

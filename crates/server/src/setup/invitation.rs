@@ -28,7 +28,7 @@ use tokio::io::{AsyncBufRead, AsyncReadExt, AsyncWriteExt, BufReader, copy_buf};
 use tokio::time::timeout;
 use toml::Table;
 
-use super::installation::{Installation, OPERATOR_KEY};
+use super::installation::{Installation, OPERATOR_KEY, own_name};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const BUFFER_BYTES: usize = 1 << 20;
@@ -51,7 +51,7 @@ struct Bundle {
 pub(super) async fn hand_out(
     here: &Installation,
     listen: SocketAddr,
-    own_name: &str,
+    inviter: &str,
     invitations: Vec<Invitation>,
 ) -> Result<()> {
     let identity = here.secrets().identity(Role::Anchor)?;
@@ -62,7 +62,7 @@ pub(super) async fn hand_out(
         let text = secrets::new_secret(Kind::JoinToken, identity.authority())
             .replacen("join", "server", 1);
         println!(
-            "On {}, run:\n  draftmesh join {own_name}:{} {text}\n",
+            "On {}, run:\n  draftmesh join {inviter}:{} {text}\n",
             invitation.server,
             listen.port()
         );
@@ -144,6 +144,8 @@ pub(super) async fn accept(here: &Installation, inviter: &Address, invitation: &
     let mut bundle = vec![0; length as usize];
     io.read_exact(&mut bundle).await?;
     let bundle: Bundle = protocol::decode(&bundle).context("install the same release on both")?;
+    let settings = bundle.settings.parse()?;
+    check_server(here, &settings)?;
 
     let mut io = BufReader::with_capacity(BUFFER_BYTES, io);
     let staged = here.models().stage()?;
@@ -160,10 +162,23 @@ pub(super) async fn accept(here: &Installation, inviter: &Address, invitation: &
     if let Some(key) = &bundle.operator_key {
         write_private(&here.file(OPERATOR_KEY), key)?;
     }
-    here.write_settings(&bundle.settings.parse()?)?;
+    here.write_settings(&settings)?;
     here.start()?;
     io.write_u8(0).await?;
     Ok(io.shutdown().await?)
+}
+
+/// Refuses `settings` that would replace those of another of the cluster's servers, as when the
+/// command is pasted into the wrong window. Until the cluster is founded, names can still be corrected.
+fn check_server(here: &Installation, settings: &Table) -> Result<()> {
+    let present = here.read_settings().ok().and_then(|present| own_name(&present));
+    let Some((present, invited)) = present.zip(own_name(settings)) else { return Ok(()) };
+    ensure!(
+        present == invited || here.secrets().cluster()?.is_none(),
+        "that invitation is for {invited}, and this server is {present}; run the command there. To \
+         rename this server, stop its services, and empty /etc/draftmesh and /var/lib/draftmesh"
+    );
+    Ok(())
 }
 
 async fn receive(from: impl AsyncBufRead + Unpin, to: &Path, bytes: u64) -> Result<()> {
