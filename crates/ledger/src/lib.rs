@@ -12,9 +12,9 @@
 //!   is the only source of [`Committed`] tokens.
 
 mod command;
+mod committed_tokens;
 mod controller;
 mod decision;
-mod follower;
 mod handle;
 mod heartbeat;
 #[cfg(feature = "simulation")]
@@ -32,7 +32,7 @@ mod tests;
 mod unreplicated;
 
 pub use command::{TerminalClaim, TerminalCounts};
-pub use follower::{Committed, Follower, Updates};
+pub use committed_tokens::{Committed, Follower, Updates};
 pub use handle::Ledger;
 #[cfg(feature = "simulation")]
 pub use inspection::Inspection;

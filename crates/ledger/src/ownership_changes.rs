@@ -1,5 +1,5 @@
 //! Tells the pass loop which streams to start and stop running, as the ledger's placement changes.
-//! It is `placement/migration.rs` that decides where a stream goes, for example after a failure.
+//! It is `placement/failover.rs` that decides where a stream goes after a failure.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

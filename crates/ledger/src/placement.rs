@@ -6,6 +6,7 @@
 mod admission;
 mod crashing_streams;
 pub(crate) mod expiry;
+mod failover;
 pub(crate) mod failure_detector;
 mod loads;
 mod migration;

@@ -42,7 +42,9 @@ pub fn fingerprint(model: &mut dyn Model) -> Fingerprint {
     let chats = fixed_chats();
     let plain = chats.iter().map(|chat| prepare(chat).expect("any model has room for them"));
     // This also starts the first grammar workers, before any stream has to wait for them.
-    for request in plain.chain(prepare(&constrained(&chats[1]))) {
+    // A busy machine can fail a grammar's trial, which must not change the fingerprint.
+    let constrained = (0..5).find_map(|_| prepare(&constrained(&chats[1])).ok());
+    for request in plain.chain(constrained) {
         let reply = generate_watching(model, &request, |logits| digest_logits(&mut digest, logits));
         for token in request.prompt.iter().chain(&reply.tokens) {
             digest.update(&token.0.to_le_bytes());

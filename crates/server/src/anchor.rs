@@ -218,6 +218,10 @@ impl Flags {
         let policy = self.policy.as_deref().map(serde_json::from_str).transpose();
         let policy: speculation::Policy =
             policy.context("cannot use --policy")?.unwrap_or_default();
+        ensure!(
+            policy.prefill_tokens > 0 && policy.fairness >= 0.0 && policy.tolerance >= 0.0,
+            "--policy: prefill_tokens must be above 0, and fairness and tolerance may not be negative"
+        );
         let secrets = secrets::Folder::at(&self.secrets);
         let trial =
             [std::env::current_exe()?.into()].into_iter().chain(std::env::args_os().skip(1));

@@ -374,7 +374,7 @@ fn explain(status: PeerState) -> (State, &'static str) {
         }
         PeerState::ProbeLate => (State::Quarantined, "Failed its probe: no usable draft in time"),
         PeerState::Probing => (State::Probing, "New: sees no chat until it passes a probe"),
-        PeerState::Shadow => (State::Drafting, "Its drafts are scored, and not yet used"),
+        PeerState::Shadow => (State::Drafting, "It is on trial: no reply depends on it yet"),
         PeerState::Drafting => (State::Drafting, "Its draft tokens are being accepted"),
         PeerState::Ready => (State::Idle, "Passed its probe, and waits for a stream"),
         PeerState::TooSlow => (State::Idle, "Too slow for passes this short"),

@@ -207,6 +207,7 @@ impl Reply {
                     progress.end,
                     Some(Err(StreamError::Cancelled
                         | StreamError::Deadly
+                        | StreamError::NoRoom
                         | StreamError::Contradicted
                         | StreamError::GrammarLimit
                         | StreamError::InvalidLogits))

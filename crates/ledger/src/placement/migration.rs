@@ -9,11 +9,9 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use protocol::serving::End;
 use protocol::{AnchorId, StreamId};
 
 use super::Plan;
-use super::crashing_streams::is_deadly;
 use super::loads::resuming_tokens;
 use crate::Placement;
 use crate::decision::Decision;
@@ -26,13 +24,6 @@ const LONGEST_PAUSE_S: f64 = 0.025;
 const UNEVEN_BACKLOG_S: f64 = 1.0;
 /// How long a draining anchor's streams wait to be mirrored, before they move without a copy.
 const MIRRORING_TIME: Duration = Duration::from_millis(2500);
-/// When only one anchor is left, the orphans of a dead anchor wait this long for it to return.
-/// Anchors that went down together usually return moments apart, and the first should not get every
-/// stream.
-const RETURN_TIME: Duration = Duration::from_secs(2);
-/// How long a stream that is too large for every working anchor waits for a larger one, before it
-/// is ended.
-const LONGEST_WAIT_FOR_ROOM: Duration = Duration::from_secs(30);
 
 /// For each anchor that is draining or stopping, when the planner first noticed that.
 #[derive(Default)]
@@ -92,58 +83,11 @@ pub(crate) fn is_handing_over(state: &State, anchor: AnchorId) -> bool {
 /// Whether only one anchor is left to take streams. The quorum is then about to be lost or has only
 /// just returned, so moving streams would gain no time, and would leave that anchor with all of
 /// them.
-fn is_closing_down(state: &State) -> bool {
+pub(super) fn is_closing_down(state: &State) -> bool {
     state.anchors().members().filter(|member| member.alive && !member.leaving).count() < 2
 }
 
 impl Plan<'_> {
-    /// Gives owners to the streams of anchors that have died, left or restarted.
-    pub(super) fn place_orphans(&mut self) {
-        let (state, closing_down) = (self.state, is_closing_down(self.state));
-        let may_return = |stream: &Running| {
-            let owner = state.anchors().get(stream.placement.owner);
-            closing_down
-                && owner.is_some_and(|it| !it.member.alive && state.now() < it.heard + RETURN_TIME)
-        };
-        let mut orphans: Vec<&Running> =
-            state.running().values().filter(|it| it.orphaned && !may_return(it)).collect();
-        // Place mirrored streams first, and then the longest, so that the short ones can even out
-        // the anchors' work.
-        orphans.sort_by_key(|stream| (!stream.mirrored, Reverse(stream.text_tokens())));
-        for stream in orphans {
-            match self.new_owner(stream) {
-                _ if is_deadly(stream) => self.abort(stream, End::Deadly),
-                Some(owner) => self.migrate(stream, owner),
-                None => self.wait_for_room(stream),
-            }
-        }
-    }
-
-    /// Keeps new streams from taking the room that an orphan is waiting for.
-    fn wait_for_room(&mut self, stream: &Running) {
-        let room = self.loads.holding(stream).reserved;
-        let large_enough = self.loads.available().filter(|(_, anchor)| anchor.cache_tokens >= room);
-        match large_enough.max_by_key(|(_, anchor)| anchor.free_tokens()) {
-            Some((emptiest, _)) => self.loads.anchor(emptiest).holding.reserved += room,
-            None if self.is_too_large(stream, room) => self.abort(stream, End::NoRoom),
-            None => {}
-        }
-    }
-
-    /// Whether the stream has waited too long for an anchor that is large enough to hold it. A
-    /// drained anchor counts as large enough, since it may be resumed. Time during an outage does
-    /// not count as waiting.
-    fn is_too_large(&self, stream: &Running, room: u64) -> bool {
-        let (state, now) = (self.state, self.state.now());
-        stream.waited(now).min(now - state.last_outage()) >= LONGEST_WAIT_FOR_ROOM
-            && !state.anchors().iter().any(|it| it.member.alive && it.cache_tokens >= room)
-    }
-
-    fn abort(&mut self, stream: &Running, end: End) {
-        let (stream, epoch) = (stream.request.stream, stream.epoch);
-        self.decisions.push(Decision::Abort { stream, epoch, end });
-    }
-
     /// Moves the streams of anchors that are being drained or stopped.
     pub(super) fn drain(&mut self, overdue: &BTreeSet<AnchorId>) {
         let state = self.state;
@@ -220,7 +164,7 @@ impl Plan<'_> {
     /// mirrored there, and the next is an anchor that still has most of an earlier copy. Otherwise
     /// it is the anchor that would resume the stream soonest, with a preference for the standby,
     /// which may have part of a copy.
-    fn new_owner(&self, stream: &Running) -> Option<AnchorId> {
+    pub(super) fn new_owner(&self, stream: &Running) -> Option<AnchorId> {
         let room = self.loads.holding(stream).reserved;
         let able = self.loads.available().filter(|(_, anchor)| anchor.has_room(room));
         let able = able.filter(|&(id, _)| self.may_try(stream, id));
@@ -254,7 +198,7 @@ impl Plan<'_> {
         seconds * self.loads.speeds.prefill_per_s
     }
 
-    fn migrate(&mut self, stream: &Running, owner: AnchorId) {
+    pub(super) fn migrate(&mut self, stream: &Running, owner: AnchorId) {
         let mut to = self.destination(owner, self.price(stream, owner));
         to.cached_at = match stream.orphaned {
             true => stream.placement.standby.filter(|&standby| standby != owner),

@@ -79,10 +79,11 @@ fn for_each_subschema(
     visit(schema);
     for (keyword, value) in schema {
         let children: Vec<&mut Value> = match (keyword.as_str(), value) {
-            ("properties" | "$defs" | "definitions", Value::Object(named)) => {
-                named.values_mut().collect()
-            }
-            ("anyOf" | "oneOf" | "prefixItems", Value::Array(listed)) => {
+            (
+                "properties" | "patternProperties" | "$defs" | "definitions",
+                Value::Object(named),
+            ) => named.values_mut().collect(),
+            ("allOf" | "anyOf" | "oneOf" | "prefixItems", Value::Array(listed)) => {
                 listed.iter_mut().collect()
             }
             ("items" | "additionalProperties", only) => vec![only],

@@ -1,10 +1,11 @@
-//! Every peer of one anchor, and the rules by which a peer is promoted or quarantined.
+//! Every peer of one anchor, and the rules by which a peer is promoted.
+
+mod quarantine;
 
 use std::collections::BTreeMap;
-use std::time::Instant;
 
 use protocol::drafting::Job;
-use protocol::report::{JoinTokenUse, PeerState};
+use protocol::report::JoinTokenUse;
 use protocol::{JobId, JoinTokenId, Privacy, StreamId};
 
 use super::draft_tree::Outcome;
@@ -14,11 +15,8 @@ use super::newcomers::Newcomers;
 use super::outbox::Outbox;
 use super::peer::{Peer, Stage};
 use super::prefixes::Prefixes;
-use super::yields::time_saved;
-use super::yields::{Conditions, Yield};
+use super::yields::{Conditions, Yield, time_saved};
 use crate::constants::assignment::RANKING_REPLY;
-use crate::constants::trust::{FIRST_QUARANTINE, MAX_STRIKES, TOKENS_TO_FORGIVE};
-use crate::reputation::Failure;
 use crate::seconds::Seconds;
 use crate::window::Window;
 
@@ -158,28 +156,6 @@ impl Pool {
         } else {
             self.enqueue(id, Stage::InReserve);
         }
-        self.outbox.send(id, Job::Stop);
-    }
-
-    /// Ends a peer's job and erases its reputation. It is probed again after a wait, which is longer
-    /// each time.
-    pub(super) fn quarantine(&mut self, id: PeerId, failure: Failure, now: Instant) {
-        let peer = self.peer(id);
-        let (served, chats_read) = (peer.reputation.served, peer.chats_read);
-        let state = match (peer.stage, failure) {
-            (Stage::Probing, Failure::Inaccurate) => PeerState::ProbeWrong,
-            (Stage::Probing, Failure::Unresponsive) => PeerState::ProbeLate,
-            (_, Failure::Inaccurate) => PeerState::Inaccurate,
-            (_, Failure::Unresponsive) => PeerState::Unresponsive,
-        };
-        let strikes = peer.strikes.saturating_sub(served / TOKENS_TO_FORGIVE);
-        self.newcomers.failed(served, chats_read);
-        self.change(id, |peer| {
-            peer.failure = Some((state, std::mem::take(&mut peer.reputation).measured_accuracy()));
-            peer.stage = Stage::AwaitingProbe(now + FIRST_QUARANTINE * 4_u32.pow(strikes));
-            peer.strikes = MAX_STRIKES.min(strikes + 1);
-            peer.chats_read = 0;
-        });
         self.outbox.send(id, Job::Stop);
     }
 }

@@ -1,10 +1,13 @@
 use std::time::Duration;
 
+use protocol::report::PeerState;
+
 use super::*;
+use crate::constants::trust::{FIRST_QUARANTINE, TOKENS_TO_FORGIVE};
 use crate::fixtures::{assert_near, ms};
 use crate::peers::scene::{FAST, MIDDLING, Scene, TOO_SLOW, USUAL};
 use crate::peers::yields::Speed;
-use crate::reputation::Claim;
+use crate::reputation::{Claim, Failure};
 
 /// Quarantines a peer, and returns how long it must wait for its next probe.
 fn quarantine(scene: &mut Scene, peer: PeerId) -> Duration {

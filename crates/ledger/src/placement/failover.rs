@@ -1,0 +1,72 @@
+//! What becomes of the streams of an anchor that has died. They are called orphans.
+//!
+//! Each goes at once to the anchor on which it can go on soonest, which is usually its standby.
+//! [`migration`](super::migration) prices that move, as it does the moves that are not urgent.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use protocol::serving::End;
+
+use super::Plan;
+use super::crashing_streams::is_deadly;
+use super::migration::is_closing_down;
+use crate::decision::Decision;
+use crate::state::Running;
+
+/// When only one anchor is left, the orphans of a dead anchor wait this long for it to return.
+/// Anchors that went down together usually return moments apart, and the first should not get every
+/// stream.
+const RETURN_TIME: Duration = Duration::from_secs(2);
+/// How long a stream that is too large for every working anchor waits for a larger one, before it
+/// is ended.
+const LONGEST_WAIT_FOR_ROOM: Duration = Duration::from_secs(30);
+
+impl Plan<'_> {
+    /// Gives owners to the streams of anchors that have died, left or restarted.
+    pub(super) fn place_orphans(&mut self) {
+        let (state, closing_down) = (self.state, is_closing_down(self.state));
+        let may_return = |stream: &Running| {
+            let owner = state.anchors().get(stream.placement.owner);
+            closing_down
+                && owner.is_some_and(|it| !it.member.alive && state.now() < it.heard + RETURN_TIME)
+        };
+        let mut orphans: Vec<&Running> =
+            state.running().values().filter(|it| it.orphaned && !may_return(it)).collect();
+        // Place mirrored streams first, and then the longest, so that the short ones can even out
+        // the anchors' work.
+        orphans.sort_by_key(|stream| (!stream.mirrored, Reverse(stream.text_tokens())));
+        for stream in orphans {
+            match self.new_owner(stream) {
+                _ if is_deadly(stream) => self.abort(stream, End::Deadly),
+                Some(owner) => self.migrate(stream, owner),
+                None => self.wait_for_room(stream),
+            }
+        }
+    }
+
+    /// Keeps new streams from taking the room that an orphan is waiting for.
+    fn wait_for_room(&mut self, stream: &Running) {
+        let room = self.loads.holding(stream).reserved;
+        let large_enough = self.loads.available().filter(|(_, anchor)| anchor.cache_tokens >= room);
+        match large_enough.max_by_key(|(_, anchor)| anchor.free_tokens()) {
+            Some((emptiest, _)) => self.loads.anchor(emptiest).holding.reserved += room,
+            None if self.is_too_large(stream, room) => self.abort(stream, End::NoRoom),
+            None => {}
+        }
+    }
+
+    /// Whether the stream has waited too long for an anchor that is large enough to hold it. A
+    /// drained anchor counts as large enough, since it may be resumed. Time during an outage does
+    /// not count as waiting.
+    fn is_too_large(&self, stream: &Running, room: u64) -> bool {
+        let (state, now) = (self.state, self.state.now());
+        stream.waited(now).min(now - state.last_outage()) >= LONGEST_WAIT_FOR_ROOM
+            && !state.anchors().iter().any(|it| it.member.alive && it.cache_tokens >= room)
+    }
+
+    fn abort(&mut self, stream: &Running, end: End) {
+        let (stream, epoch) = (stream.request.stream, stream.epoch);
+        self.decisions.push(Decision::Abort { stream, epoch, end });
+    }
+}

@@ -1,0 +1,36 @@
+//! What happens to a peer that lies, lags or falls silent. `reputation.rs` decides when one has.
+
+use std::time::Instant;
+
+use protocol::drafting::Job;
+use protocol::report::PeerState;
+
+use super::Pool;
+use crate::constants::trust::{FIRST_QUARANTINE, MAX_STRIKES, TOKENS_TO_FORGIVE};
+use crate::peers::id::PeerId;
+use crate::peers::peer::Stage;
+use crate::reputation::Failure;
+
+impl Pool {
+    /// Ends a peer's job and erases its reputation. It is probed again after a wait, which is longer
+    /// each time.
+    pub(in crate::peers) fn quarantine(&mut self, id: PeerId, failure: Failure, now: Instant) {
+        let peer = self.peer(id);
+        let (served, chats_read) = (peer.reputation.served, peer.chats_read);
+        let state = match (peer.stage, failure) {
+            (Stage::Probing, Failure::Inaccurate) => PeerState::ProbeWrong,
+            (Stage::Probing, Failure::Unresponsive) => PeerState::ProbeLate,
+            (_, Failure::Inaccurate) => PeerState::Inaccurate,
+            (_, Failure::Unresponsive) => PeerState::Unresponsive,
+        };
+        let strikes = peer.strikes.saturating_sub(served / TOKENS_TO_FORGIVE);
+        self.newcomers.failed(served, chats_read);
+        self.change(id, |peer| {
+            peer.failure = Some((state, std::mem::take(&mut peer.reputation).measured_accuracy()));
+            peer.stage = Stage::AwaitingProbe(now + FIRST_QUARANTINE * 4_u32.pow(strikes));
+            peer.strikes = MAX_STRIKES.min(strikes + 1);
+            peer.chats_read = 0;
+        });
+        self.outbox.send(id, Job::Stop);
+    }
+}
