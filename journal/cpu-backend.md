@@ -26,7 +26,7 @@ On that last file a prompt took 4.6 ms a token, against llama.cpp's 10.7. mistra
 Q4_K is laid out as ours is, but a Q4_K_M file also has Q6_K, whose bits change with the batch.
 
 So we wrote the kernels and the pass. Libraries do the rest: `gguf-rs-lib`, `kitoken`, `minijinja`, `rayon`, and `fearless_simd`,
-with which the crate has no unsafe code. Only the byte dot product, the widening of halves and the prefetch are written for each
+with which the kernels have no unsafe code. Only the byte dot product, the widening of halves and the prefetch are written for each
 instruction set. `draftmesh-peer` came to 8.2 MB.
 
 ## Decisions
@@ -72,6 +72,11 @@ from the two that PyPI has. SmolLM2's width allows K-quants only in one matrix o
 The largest gap, 0.9%, is llama.cpp's own rounding: with those weights expanded to floats it gives 22.10. On about 30,000 tokens of
 prose, code and Chinese, our tokens equalled its for the vocabularies of Llama 2, Llama 3, Qwen 2, GPT-2, Gemma 3 and SmolLM2.
 Tekken's was not compared.
+
+## With peers, on a dense model
+On the small model widened to 7.8B weights, with 16 cores of a Zen 3 and AVX2, two rounds gave these speed-ups over no peers: 3.00 and 3.06 at one
+stream, 1.26 and 1.42 at 4, 0.94 and 0.97 at 8, and 0.95 and 0.90 at 16. The peers had 16 further cores and ran at full speed, and their model was
+nearly the target itself, with an agreement of 0.80. A drafter that was trained apart would gain less.
 
 ## Wrong guesses
 1. *The servers will have AVX-512.* Both idle machines that we were given had only AVX2, for which nothing had been tuned. The first

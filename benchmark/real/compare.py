@@ -170,7 +170,10 @@ def measure(flags, round_, load, extras):
     turns, timed = -(-LEAST_REPLIES // load), {}
 
     def send(client, turn, tokens, should_stop=lambda: False):
-        return ask(flags, body(flags, round_, client, turn, tokens) | extras, should_stop)
+        request = body(flags, round_, client, turn, tokens) | extras
+        # A chat that was once private stays so. The open ones must therefore be other chats.
+        request["messages"][0]["content"] += " Now." if extras else ""
+        return ask(flags, request, should_stop)
 
     def fill_cache(client):
         send(client, "cache", 1)
@@ -207,8 +210,7 @@ def in_turn(items, round_):
 def run_arm(flags, arm, round_):
     variants = [(arm, {})]
     if arm == "mesh":
-        # The salt keeps each from finding the other's prompts in the cache.
-        variants.append(("mesh-private", {"private": True, "cache_salt": "private"}))
+        variants.append(("mesh-private", {"private": True}))
     counters = COUNTERS if arm in OUR_ARMS else {}
     with ExitStack() as stack:
         (start_draftmesh if arm in OUR_ARMS else start_server)(flags, stack, arm)
