@@ -122,10 +122,9 @@ impl Ledger {
     }
 
     /// The peers of each available anchor, and whether that anchor should get a share of the good
-    /// ones.
+    /// ones. The answer is from the last reading of the cluster's load, so it costs the caller little.
     pub fn peer_shares(&self) -> Vec<PeerShare> {
-        let mut planner = self.local.planner();
-        planner.peer_shares(&self.local.state())
+        self.local.peer_shares.borrow().clone()
     }
 
     /// Watches what this anchor's replica is waiting for, if it cannot serve yet.
