@@ -14,10 +14,6 @@ use crate::placement::Round;
 
 /// The time between rounds when no one is waiting for a decision.
 const IDLE_INTERVAL: Duration = Duration::from_millis(50);
-/// Every anchor reads the cluster's load regularly, and a reading looks at every running stream. So
-/// the time between readings grows by this much for each stream, which keeps their cost to an anchor
-/// the same in a cluster of any size. For 400 streams it comes to one `IDLE_INTERVAL`.
-const READING_INTERVAL_PER_STREAM: Duration = Duration::from_micros(125);
 
 pub(crate) async fn run(local: Arc<Local>, replica: Replica) {
     let (mut status, mut crashed) = (replica.status(), replica.crashed());
@@ -30,14 +26,12 @@ pub(crate) async fn run(local: Arc<Local>, replica: Replica) {
         let decisions = {
             let (mut planner, state) = (local.planner(), local.state());
             if last_round >= next_reading {
-                let interval = READING_INTERVAL_PER_STREAM * state.running().len() as u32;
-                next_reading = last_round + interval.max(IDLE_INTERVAL);
+                next_reading = last_round + IDLE_INTERVAL;
                 // Followers run this too, so that their planners are up to date if they become
                 // leader.
                 let usage = planner.usage(&state);
                 local.metrics.observe(&state, usage);
                 announce(&local.full, serving && local.session().is_some() && !usage.has_room);
-                local.peer_shares.send_replace(planner.peer_shares(&state));
             }
             let round = Round { term, elapsed, crashed: &dead };
             leads.then(|| planner.plan(&state, round))

@@ -122,9 +122,10 @@ impl Ledger {
     }
 
     /// The peers of each available anchor, and whether that anchor should get a share of the good
-    /// ones. The answer is from the last reading of the cluster's load, so it costs the caller little.
+    /// ones.
     pub fn peer_shares(&self) -> Vec<PeerShare> {
-        self.local.peer_shares.borrow().clone()
+        let mut planner = self.local.planner();
+        planner.peer_shares(&self.local.state())
     }
 
     /// Watches what this anchor's replica is waiting for, if it cannot serve yet.

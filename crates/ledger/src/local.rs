@@ -3,10 +3,10 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use model::Fingerprint;
+use protocol::AnchorId;
 use protocol::keys::Grants;
 use protocol::page::Page;
 use protocol::serving::End;
-use protocol::{AnchorId, PeerShare};
 use tokio::sync::{Notify, watch};
 
 use crate::Settings;
@@ -29,8 +29,6 @@ pub(crate) struct Local {
     pub draining: watch::Sender<bool>,
     /// See [`Ledger::full`](crate::Ledger::full).
     pub full: watch::Sender<bool>,
-    /// See [`Ledger::peer_shares`](crate::Ledger::peer_shares).
-    pub peer_shares: watch::Sender<Vec<PeerShare>>,
     pub grants: watch::Sender<Arc<Grants>>,
     pub page: watch::Sender<Arc<Page>>,
     /// Changes whenever the set of streams that this anchor should run may have changed.
@@ -58,7 +56,6 @@ impl Local {
             metrics,
             draining,
             full: watch::Sender::default(),
-            peer_shares: watch::Sender::default(),
             grants: watch::Sender::default(),
             page: watch::Sender::default(),
             revision,
