@@ -76,6 +76,21 @@ Wine 8 lacks `ProcessPrng`, which Rust's standard library needs, so a three-line
 by Debian's Rust 1.96 with `-Zbuild-std`, which is what `scripts/release` does when rustup has no Windows target. Removing
 the MSI while a watcher runs leaves the program's file behind under Wine; Windows should delete it at the next boot.
 
+### A newcomer's mistakes
+An independent check followed the guide from a pilot to three servers, with a real model and one terminal. The servers were folders and
+loopback addresses on one machine, and a script stood in for systemd. The model was changed to a split file while an anchor was killed,
+and by two operators at once. Two running replies of 1,500 tokens, a repeated request and a new one all matched `draftmesh generate`.
+These went wrong, and are mended:
+
+| what was done | what happened |
+|---|---|
+| `join` was pasted into the inviting server's window | It replaced that server's settings, and its anchor stayed down. |
+| a pilot's name was mistyped | `init` waited in silence, and then refused to be run again. |
+| a pilot's `init` reached the anchor just before its ledger began | It failed, and advised deleting `cluster-id`. |
+| the draft model was a split file | Only the first part was copied, and the command reported success. |
+| `model` was given the present model | It reported success, although it ignored `--draft-model`, or the cluster was changing to another model. |
+| certificates were revoked under load | 5 of 3,976 requests got 503 in six rotations; now none of 4,228 do. A gateway gives up a request after two links have broken under it, in case it crashes anchors, and revoking breaks every link. That rule is now suspended for 10 s after the gateway takes a new certificate, so in that time such a request could reach every anchor. |
+
 ## The proxy tunnel, and the test command
 hyper-util's tunnel replaced 30 lines of ours. It does not report the proxy's status code, so one message now gives every fix.
 
