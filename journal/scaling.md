@@ -1,7 +1,7 @@
 # Scaling to 30 anchors
 
 We kept one Raft group, with five voters and a full replica on every anchor, and grew the cluster to find out which
-limit it would reach first.
+limit it would reach first. The first runs were of version 0.1. [Those of 0.2](#version-02-with-mirrored-caches) are at the end.
 
 Figures are from 44 VMs: 30 anchors of 4 cores spinning through the reference cost, three gateways and one load generator
 of 8, and ten of 6 for the peers, which were all simulated. Half the peers were a real 20 ms away, on top of their class's
@@ -78,8 +78,8 @@ At 500,000 ended streams, the most that are kept, an anchor held 1.1 to 1.2 GB. 
 after 6.6 s, with no election.
 
 One gateway delivered 800,000 tokens a second on 1.6 cores. The network gave out first: it sent 2.9 Gbit/s, of which 1.8 arrived.
-In both such runs a few replies (2 of 40,000, 13 of 25,000) took over 40 s. We suspect TCP backing off after those losses, since on
-loopback no reply of 19,183 paused for over 0.5 s, and all were right; but the cause was not found.
+In both such runs a few replies (2 of 40,000, 13 of 25,000) took over 40 s. We suspected TCP backing off after those losses, since on
+loopback no reply of 19,183 paused for over 0.5 s, and all were right. [A later run](#the-replies-that-took-40-s) bore that out.
 The outputs of these runs on VMs were not compared with the oracle's.
 
 ## Faults at 30 anchors
@@ -105,3 +105,77 @@ last anchor was started.
 ## Nearness
 A crowded anchor names those that need peers, and a peer with more than three to choose from takes the first of three to answer.
 All the anchors here were at one site, so what that gains is not measured. A peer that is sent to a named anchor has no choice.
+
+## Version 0.2, with mirrored caches
+The aim was a p99 speed-up at 30 anchors of at least 95% of that at 3. **It was missed: the figure is 86%.**
+
+The 30 anchors had a VM each, of 4 cores for the five voters and 3 for the rest, and spun through the reference cost. Three gateways shared
+the requests evenly, and ten VMs of 5 cores ran the peers, with no delay beyond their classes' own. The 3 anchors had VMs of 4 cores. Each
+run was `bench full-pool --cluster` on a fresh cluster. In all of the runs below, no output differed and nothing was refused.
+
+| anchors | commit | arm | seed | TPOT at p50, ms | TPOT at p99, ms | speed-up at p99 | TTFT at p50, ms | time in passes |
+|---|---|---|---|---|---|---|---|---|
+| 3 | `e63516a` | no peers | 1 | 46.0 | 47.6 | | 98 | 98% |
+| 3 | `e63516a` | mesh | 1 | 30.1 | 33.5 | 1.42 | 147 | 96% |
+| 3 | `e63516a` | mesh | 2 | 29.9 | 33.6 | 1.42 | 146 | 96% |
+| 3 | `e63516a` | mesh | 3 | 29.8 | 33.3 | 1.43 | 144 | 96% |
+| 30 | `e63516a` | no peers | 1 | 46.7 | 51.1 | | 227 | 94% |
+| 30 | `e63516a` | mesh | 1 | 33.6 | 41.6 | **1.23** | 372 | 87% |
+| 3 | the attempt | mesh | 1 | 30.2 | 33.7 | 1.41 | 148 | 96% |
+| 30 | the attempt | mesh | 1 | 33.0 | 40.1 | **1.27** | 358 | 87% |
+| 30 | the attempt | mesh | 2 | 33.0 | 42.1 | **1.21** | 362 | 87% |
+| 3, ten clusters at once | the attempt | mesh | 3 | 30.2 to 31.6 | 33.7 to 36.3 | | 151 to 182 | 93% |
+
+The build called `e63516a` also had a change of 15 lines that was not kept: it valued a peer less until the peer had delivered a token to its stream.
+
+The no-peer arm ran only once at each size, and every speed-up is against that run. The runs at 30 do not count by the benchmark's rule, since
+their first tokens came more than 75 ms later than with no peers. One healthy anchor was evicted in the run that gave 40.1.
+
+**Copies do not grow with the cluster.** In the mesh arm the busiest anchor sent 8.0 Gbit/s at 3 anchors, and 7.6 to 7.8 at 30. The most that
+any received was 8.3 at 3 and 8.4 at 30. The leader sent 425 to 440 Mbit/s of other traffic. It kept up with placing the streams, and there
+was no election in any run.
+
+### Why 30 anchors are slower
+The model stands idle between passes for 13% of the time, against 4% at three anchors. A commit takes about 65 ms, against 6.
+
+**The machines explain only a little of that.** They were about 80% busy, and roughly a third of that was outside the anchor's process,
+much of it the network's tunnel. So in place of a third seed we ran ten separate clusters of three on those same VMs, all at once: the
+table's last row. Their median p99 was 35.0 ms, and a commit took 11 ms. So about 1.5 ms of the 8 is due to the machines alone, and the rest
+comes with the size of the cluster. How much of it would go away with more cores is not known.
+
+**One cost that grows was found.** To add up the cluster's load, an anchor looks at every running stream, with the ledger's state locked.
+Timers in a separate run showed that this usually takes 5 to 10 ms at 4,000 streams, waiting for a core included. Every anchor does it 20 times
+a second to see whether the cluster is full, 10 times in the pass loop to share out peers, and once for each request that it takes in.
+
+**The attempt did not help.** It took that work out of the pass loop, and did the rest twice a second at 4,000 streams. It is `fe763c2`,
+and was measured on top of `6b6c04e`. It saved about 0.05 of a core and 0.6 ms at p50, and nothing that could be seen at p99, so it was taken
+back. The same timers showed that the idle time is spread over all the steps between two passes, and that recording a pass's tokens is the
+largest, at about 4 ms. The attempt left alone the sums for each request, and those in each of the leader's rounds of planning.
+
+**So the main cause is not yet known.** The next things to try are keeping the loads up to date as entries are applied, so that no one
+has to add them up, and tracing where a commit's 65 ms go.
+
+### 24,000 peers at one address
+All the peers dialled the leader of the 30 at once, for 50 s. By mistake the cluster had two load generators on it, and so ran 8,000 streams
+and not 4,000. The build was `6b6c04e` with the timers, and with the sharing of peers out of the pass loop.
+
+There was no election and no eviction. The leader stopped serving once, for 0.1 s, and one other anchor did for 0.2 s. But only 6,600 peers
+joined, and the number had stopped rising after 30 s. We suspect that the rest gave up while they were still in the queue of connections, as in
+the wrong fix above, but did not check that.
+
+### The replies that took 40 s
+They are caused by TCP's retransmission timeout, which doubles after each loss on a full link. To tell that from a shortage of CPU, 3,000
+clients read replies of 380 tokens through one gateway, from three anchors at the free cost. The clients timed the bytes, and did not check the text.
+
+| what was short | replies begun | longest pause | replies that paused for over 40 s |
+|---|---|---|---|
+| nothing | 27,985 | 2.1 s | 0 |
+| the gateway's CPU: about half a core | 13,387 | 5.7 s | 0 |
+| the clients' link: 200 Mbit/s, of 465 wanted | 14,719 | 70 s, the whole run | 1,495 |
+
+During the last run, `ss` on the gateway showed connections with data unacknowledged that had backed off as many as eight times, to a timeout of
+65 s. The gateway had written their tokens, and its kernel was waiting to send them again. With too little CPU the gateway instead refused
+3,772 requests with 503, and its slowest reply took 18 s. That run lasted only about 35 s, so its longest pause is the figure to go by.
+
+Nothing was changed: the cure is a link that is not full. Setting `net.ipv4.tcp_rto_max_ms` to a second made no difference in one run, but it
+was set after the gateway had opened its socket, and may not have applied.
