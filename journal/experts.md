@@ -64,6 +64,9 @@ its plain setting at 1 and 4 streams and lost at 16. So its drafting was not tri
 
 Earlier builds on one VM gave speed-ups with peers of 0.95 and 0.97 at one stream, 0.98 and 1.00 at 4, 1.66 at 16, 1.44 at 32, and 1.13 and 1.36 at 64.
 
+Last, each load was sent once as open and once as private requests, which get no drafts, back to back on one running anchor. The speed-ups at p50 were
+0.98 and 1.08 at one stream, 1.01 at 4, 1.65 at 16, 1.51 at 32 and 1.42 at 64. At p99 they were 0.97 at 4, 1.34 at 16, 1.38 at 32 and 1.29 at 64.
+
 ## The dense 8B's failover
 A pause of 2.4 s had been put down to the failover. Recording every gap showed pauses of up to 1.7 s with no fault at all: a long prompt
 was prefilled in chunks of 300 tokens, and a failover waited for three such passes. Each row is one run on three anchors, in which
