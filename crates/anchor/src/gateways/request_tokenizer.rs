@@ -10,7 +10,7 @@ use model::{
 use protocol::AccountId;
 use protocol::serving::{OpenStream, Refusal, Tokenized, TokenizerTask};
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout_at};
 
 use super::BUSY;
 use super::fair_queue::FairQueue;
@@ -20,8 +20,8 @@ const LONG_BYTES: usize = 32 << 10;
 /// The longest that a grammar may have queued, in all, and still get its full trial. After that its
 /// request is refused, so that a flood of costly schemas builds no backlog.
 const FULL_TRIAL_WAIT: Duration = Duration::from_millis(250);
-/// The longest that a request waits for its grammar's verdict, by the clock. Trials are limited only
-/// in CPU time, and the caller is promised an answer within 2 s however busy the machine is.
+/// How long after its arrival a request stops waiting for its grammar's verdict. Trials are limited
+/// only in CPU time, so on a busy machine this is what gives the caller an answer within 2 s.
 const VERDICT_WAIT: Duration = Duration::from_millis(1750);
 /// The refusal when there is no time or place for a trial. Unlike `BUSY`, it is not retried on
 /// another anchor.
@@ -83,6 +83,7 @@ impl RequestTokenizer {
         self: &Arc<Self>,
         mut opening: OpenStream,
     ) -> Result<StreamRequest, Refusal> {
+        let deadline = Instant::now() + VERDICT_WAIT;
         opening.chat.date = PromptDate::today();
         let chat = &opening.chat;
         let bytes = chat.messages.len() * size_of::<Message>() + protocol::encoded_len(&opening);
@@ -96,7 +97,7 @@ impl RequestTokenizer {
             // queue until it ends, and its verdict is cached for the caller's retry.
             let (this, opening, request) = (self.clone(), opening.clone(), request.clone().into());
             let trial = tokio::spawn(async move { this.try_grammar(&opening, &request).await });
-            let verdict = timeout(VERDICT_WAIT, trial).await.map_err(|_| UNTRIED)?;
+            let verdict = timeout_at(deadline, trial).await.map_err(|_| UNTRIED)?;
             verdict.map_err(|_| Refusal::Unavailable)??;
         }
         Ok(StreamRequest::new(&opening, request, common_tokens))
@@ -232,6 +233,7 @@ mod tests {
     use futures::stream::FuturesUnordered;
     use protocol::{CallerId, StreamId};
     use stand_in::Weights;
+    use tokio::time::timeout;
 
     use super::*;
 
