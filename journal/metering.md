@@ -93,6 +93,18 @@ These then ran against `draftmesh up`. No node crashed, no request hung, and eve
 
 The hostile peers drafted poorly on their probes, so they were given few chats: 15 in the run with `peers_per_reply`. Little of what they sent was ever verified in a pass.
 
+## A third independent attack
+The third round tried peers that draft perfectly and then lie, flood or fall silent, peers that crowd one anchor and refuse to move, floods of private
+chats from one address, and the operator's and the demo's APIs without their keys. No node crashed, none passed 200 MiB with the stand-in, and none of over 5,000
+replies differed from `draftmesh generate`. The longest gap for other callers was 0.22 s, beside private chats whose `logit_bias` made every draft right.
+
+Costly sampling settings still slow others with a real model. With SmolLM2-135M on three threads an anchor, on a busy machine, 128 chats from one address asked for
+`top_p`, `top_k` and log probabilities at temperature 2. Other callers' median TPOT was 122 ms and their longest gap 0.32 s, against 14 ms and 0.13 s beside as many ordinary chats.
+With either kind of chat, the slowest TTFT was about 2 s.
+
+Under a flood of costly schemas, with the whole cluster and its clients confined to three busy cores, every refusal came within 1.83 s. On one core the slowest took 2.2 s, because the
+deadline counts from a request's arrival at the anchor.
+
 ## What is left
 A flood of long prompts on anchors that had just started kept other callers' first tokens waiting for up to 5.2 s, for its first 7 s. After a dozen long prompts had
 been served, the same flood cost them 0.3 s. The likely cause is that a new anchor underestimates what prefill costs, and so gives the flood early deadlines.
