@@ -73,6 +73,8 @@ before, and 140, 215, 121 and 127 ms after, while replies with no schema had gap
 
 The slowest 400 was unchanged: 1.6 s with no peers, and 2.3 s beside the simulated peers. A trial is limited in CPU time, so it takes longer on an overloaded machine.
 So a request now waits 1.75 s by the clock for its verdict, and then gets 429. The trial itself keeps its limit in CPU time, because a busy machine must not make a valid schema invalid.
+Beside the 600 simulated peers, on eight busy cores, one key's slowest 400 then took 1.7 s. The deadline has a price: while 16 keys attacked together, 13 of 134 honest requests with a
+new schema got 429. In the same run, "costly late" paused other addresses' replies for up to 0.27 s from one address and 1.0 s from 40, and the 16 keys paused them for 2.5 s.
 
 ## Speed
 `bench peak --arm mesh --constrained 0.5`, on VMs with 8 cores, with one build in which the sandbox could be switched off. No difference shows beyond that between runs.
