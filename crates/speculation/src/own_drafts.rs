@@ -120,6 +120,13 @@ impl OwnDrafts {
         })
     }
 
+    /// How many of a stream's own draft tokens should be accepted, if it gets this many `more_levels`.
+    pub(crate) fn expected_tokens(&self, stream: &Stream, more_levels: usize) -> f32 {
+        let levels = self.steps(stream).map(|(path, _)| path.len() + 1).max().unwrap_or(0);
+        let accuracy = self.reputation.accuracy();
+        (1..=levels + more_levels).map(|level| accuracy.powi(level as i32)).sum()
+    }
+
     /// Adds a stream to a draft pass, which reads up to `read` more tokens of its text and then drafts
     /// after `paths`. If the draft model has read none of the text yet, it reads only `window` of it.
     pub(crate) fn add(

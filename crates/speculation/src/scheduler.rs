@@ -93,7 +93,9 @@ impl Scheduler {
             rate: self.weight_of_all(streams, now) * weighted_tokens / decoding.0,
             verifying: self.cost.further_token(tokens_in_all as usize),
             tokens_a_pass: weighted_tokens,
-            limit: self.time_to_spare(streams).min(decoding),
+            limit: self
+                .time_to_spare(streams, &|stream| own.expected_tokens(stream, 1))
+                .min(decoding),
         };
         self.draft_passes.plan(&needs, &prices, own)
     }
@@ -118,7 +120,7 @@ impl Scheduler {
                 cost: &self.cost,
                 weight: self.weight_of_all(streams, now),
                 spent: self.draft_passes.spent.total(),
-                limit: self.limit_on_drafts(streams),
+                limit: self.limit_on_drafts(streams, own),
             };
             let trees = chosen.iter().map(|(stream, _)| offers::gather(stream, peers, own));
             budget.spend(&mut plan, &trees.collect::<Vec<_>>());
@@ -159,15 +161,27 @@ impl Scheduler {
     }
 
     /// The least slack that any stream has left, after the draft passes since the last pass.
-    fn least_slack(&self, streams: &Streams, tolerance: f32) -> Seconds {
+    ///
+    /// No peer can withhold the anchor's own drafts, so a stream may count on the tokens that `own_tokens`
+    /// expects of them. Otherwise one that had run out of slack would bar the very drafts that it needs.
+    fn least_slack(
+        &self,
+        streams: &Streams,
+        tolerance: f32,
+        own_tokens: &impl Fn(&Stream) -> f32,
+    ) -> Seconds {
+        let slack = |stream: &Stream| {
+            let left = slack::left(&stream.timing, self.usual.baseline, tolerance);
+            let coming = self.usual.baseline * own_tokens(stream);
+            if coming > Seconds::ZERO { left.max(coming) } else { left }
+        };
         let decoding = streams.values().filter(|stream| stream.is_decoding());
-        let slack = decoding.map(|it| slack::left(&it.timing, self.usual.baseline, tolerance));
-        slack.fold(Seconds::FOREVER, Seconds::min) - self.draft_passes.spent.total()
+        decoding.map(slack).fold(Seconds::FOREVER, Seconds::min) - self.draft_passes.spent.total()
     }
 
     /// What one pass, of either model, may plan to spend on drafts: half of the least slack.
-    fn time_to_spare(&self, streams: &Streams) -> Seconds {
-        self.least_slack(streams, self.policy.tolerance) / 2.0
+    fn time_to_spare(&self, streams: &Streams, own_tokens: &impl Fn(&Stream) -> f32) -> Seconds {
+        self.least_slack(streams, self.policy.tolerance, own_tokens) / 2.0
     }
 
     /// What the waste cap allows, after the draft passes since the last pass.
@@ -176,9 +190,11 @@ impl Scheduler {
     }
 
     /// The most that the next pass may spend on verifying drafts, however good they look.
-    fn limit_on_drafts(&self, streams: &Streams) -> Seconds {
-        let promised = self.least_slack(streams, self.policy.tolerance.max(PROMISED_TOLERANCE));
-        let safe = self.time_to_spare(streams).min(promised / MAX_COST_ERROR);
+    fn limit_on_drafts(&self, streams: &Streams, own: Option<&OwnDrafts>) -> Seconds {
+        let own_tokens = |stream: &Stream| own.map_or(0.0, |own| own.expected_tokens(stream, 0));
+        let promised =
+            self.least_slack(streams, self.policy.tolerance.max(PROMISED_TOLERANCE), &own_tokens);
+        let safe = self.time_to_spare(streams, &own_tokens).min(promised / MAX_COST_ERROR);
         safe.max(waste_cap::tolerated(&self.cost)).min(self.allowance())
     }
 
