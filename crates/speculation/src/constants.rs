@@ -31,6 +31,10 @@ pub(crate) mod passes {
     /// Chosen. Drafts may take this many times as long as the cost model expects, and still leave
     /// every stream within promise 4. Any longer delay is blamed on the machine and not on them.
     pub(crate) const MAX_COST_ERROR: f32 = 10.0;
+    /// Chosen. The deepest that a peer's draft is verified. Honest peers seldom get further in one pass.
+    /// Hostile ones could end short replies in a single pass, so that their clients' next prompts
+    /// crowded the passes of the streams for which they draft nothing.
+    pub(crate) const MAX_PEER_DEPTH: usize = 6;
     /// Chosen. The share of a pass's fixed cost that drafts may waste, pass after pass.
     pub(crate) const WASTE_SHARE: f32 = 0.02;
     /// Chosen. The most credit that the waste cap can save up, in passes. This much can be lost at

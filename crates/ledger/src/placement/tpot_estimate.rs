@@ -79,7 +79,13 @@ impl Plan<'_> {
     /// The TPOT of an anchor's slowest streams, if it ran `holding` and had `prefill` tokens to prefill.
     pub(super) fn tpot(&self, anchor: &AnchorLoad, holding: Holding, prefill: f64) -> f64 {
         let supply = if holding.private_streams > 0 { 0.0 } else { peer_supply(anchor, holding) };
-        (self.loads.speeds.pass_cost + self.work(holding, prefill)) / self.gains.speed_up(supply)
+        let speed_up = self.gains.speed_up(supply);
+        let decoding = self.loads.speeds.pass_cost + self.work(holding, 0.0);
+        // A stream whose peers fail it bears prefill in full, so peers must not be able to draw a burst
+        // of prompts to their anchor. With private streams about, the uneven load is wanted instead.
+        let has_private = self.loads.anchors.values().any(|it| it.holding.private_streams > 0);
+        let prefill = prefill / self.policy.prefill_passes;
+        decoding / speed_up + if has_private { prefill / speed_up } else { prefill }
     }
 
     /// The cost that these streams and this prefill add to each pass, with no drafts.

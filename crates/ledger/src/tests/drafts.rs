@@ -106,7 +106,9 @@ fn an_anchor_with_no_peers_runs_fewer_streams_at_the_peak_and_none_when_it_is_qu
     assert_eq!(cluster.loads(), [6, 6, 0]);
     cluster.report(2, 0.0, (80.0, 1.0));
     cluster.open_many(0, 12..400);
-    assert!((70..120).contains(&cluster.loads()[2]), "{:?}", cluster.loads());
+    // These all arrive at once, and prefill is shared out evenly, so the difference is small.
+    let loads = cluster.loads();
+    assert!(loads[2] + 5 < loads[0].min(loads[1]), "{loads:?}");
 }
 
 #[test]

@@ -5,9 +5,11 @@ use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 
 use model::{DraftNode, Token};
+use protocol::serving::DraftSource;
 
 use super::cost::{CostModel, PassShape};
 use super::offers::Offer;
+use crate::constants::passes::MAX_PEER_DEPTH;
 use crate::seconds::Seconds;
 use crate::tree::{NodeId, Tree};
 use crate::verify::PassPlan;
@@ -102,7 +104,11 @@ impl Candidate {
         parent: Option<usize>,
         room: usize,
     ) -> impl Iterator<Item = Self> {
-        tree.children(self.node).filter(move |_| self.depth < room).map(move |(node, token)| Self {
+        let is_allowed = move |&(node, _): &(NodeId, Token)| {
+            let is_peers = tree[node].source == Some(DraftSource::Peer);
+            self.depth < if is_peers { room.min(MAX_PEER_DEPTH) } else { room }
+        };
+        tree.children(self.node).filter(is_allowed).map(move |(node, token)| Self {
             chance: self.chance * tree[node].chance,
             node,
             depth: self.depth + 1,

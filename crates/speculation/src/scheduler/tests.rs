@@ -142,11 +142,11 @@ fn the_waste_cap_stops_the_anchors_own_draft_model_too_until_it_has_refilled() {
 }
 
 #[test]
-fn one_stream_with_no_slack_stops_the_drafts_of_all() {
+fn one_stream_with_no_slack_stops_the_peers_drafts_for_all_but_not_the_anchors_own() {
     let mut anchor = Anchor::new(2).with_drafts();
     let mut own = anchor.draft_model();
     anchor.set_slack(1, Seconds::ZERO);
-    assert_eq!((anchor.drafts(), anchor.plans_own_drafts(&mut own)), (0, false));
+    assert_eq!((anchor.drafts(), anchor.plans_own_drafts(&mut own)), (0, true));
 }
 
 #[test]
