@@ -64,6 +64,19 @@ fn peers_that_earn_trust_in_order_to_abuse_it_hardly_slow_the_peak() {
     assert!(assert_promise_4("nasty", &alone(400, 400)) > 0);
 }
 
+/// The clients whose replies end at once ask again, and the other streams bear all that prefill.
+#[test]
+fn peers_that_rush_three_short_replies_in_four_hardly_slow_the_fourth() {
+    let requests = Requests { max_reply_tokens: Some(32), ..Requests::default() };
+    for self_draft in [false, true] {
+        let policy = Policy { self_draft, ..Policy::default() };
+        let plain = Rehearsal { requests, policy, ..alone(48, 3_000) };
+        let attacked = Rehearsal { fleet: Some(fleet("attacks/selective")), ..plain.clone() };
+        let speed_ups = speed_ups(&plain.run(), &attacked.run());
+        assert!(speed_ups.iter().all(|&speed_up| speed_up >= 1.0 / 1.2), "{speed_ups:?}");
+    }
+}
+
 #[test]
 fn useless_peers_hardly_slow_a_quiet_hour() {
     assert!(assert_promise_4("all-bad", &alone(12, 60)) > 0);
