@@ -1,4 +1,5 @@
 //! The task that runs a replica: it reads the disk, rejoins, and takes part until it is stopped.
+//! It also decides when to take the snapshots that compact the log.
 
 use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};

@@ -321,7 +321,8 @@ impl Cluster {
         self.hidden = anchors.to_vec();
     }
 
-    /// Gives up the notes after the first `kept`, as an operator who forces a recovery does.
+    /// Lets the test's checks accept the loss of every committed note (a test command) after the
+    /// first `kept`, as an operator who forces a recovery does. It changes no replica.
     pub(crate) fn accept_loss(&self, kept: usize) {
         let mut world = self.world.borrow_mut();
         world.agreed.forget_from(kept);

@@ -1,4 +1,5 @@
-//! The block allocator, its reference counts, and the prefix cache's index. The cache above it evicts.
+//! The block allocator, its reference counts, and the prefix cache's index.
+//! [`KvCache`](super::KvCache) decides what to evict.
 
 use std::collections::HashMap;
 

@@ -102,7 +102,8 @@ pub(super) fn in_turn(streams: &Streams, now: Instant) -> Vec<(&Stream, usize)> 
 /// Small chunks make waiting streams pay that overhead many times, and large ones stall the streams
 /// that are decoding. As with any batch size, the sum is least at the geometric mean. The chunk grows
 /// with the backlog, so prefill keeps up with any arrivals that the anchor can bear, and it grows with
-/// the overhead, so drafts cannot crowd it out.
+/// the overhead, so drafts cannot crowd it out. It is never less than `overhead`, however small the
+/// backlog.
 pub(super) fn chunk(waiting: &[(&Stream, usize)], overhead: f32) -> usize {
     let weight = |stream: &Stream| if stream.is_recovering() { MOVED_STREAM_WEIGHT } else { 1.0 };
     let backlog: f32 = waiting.iter().map(|&(it, tokens)| weight(it) * tokens as f32).sum();
