@@ -15,6 +15,7 @@
 //! - `lifecycle` runs them all, and `node` is what they share.
 
 mod applier;
+mod compaction;
 mod divergence;
 mod elections;
 mod error;
@@ -41,9 +42,9 @@ pub use settings::Settings;
 pub use status::Status;
 pub use storage::disk::{Disk, Folder, IoMode};
 #[cfg(feature = "simulation")]
-pub use storage::memory_disk::{DiskCopy, MemoryDisk};
+pub use storage::inspect_simulated::Replayed;
 #[cfg(feature = "simulation")]
-pub use storage::replay::Replayed;
+pub use storage::memory_disk::{DiskCopy, MemoryDisk};
 pub use uptime::within_uptime;
 
 fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {

@@ -1,5 +1,4 @@
 //! The task that runs a replica: it reads the disk, rejoins, and takes part until it is stopped.
-//! It also decides when to take the snapshots that compact the log.
 
 use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
@@ -7,13 +6,14 @@ use std::time::Duration;
 
 use link::Links;
 use openraft::async_runtime::WatchReceiver;
+use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use rand::{RngExt, SeedableRng};
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::applier::{Applier, Raft};
+use crate::compaction::compact;
 use crate::error::FatalError;
 use crate::machine::ErasedMachine;
 use crate::membership::floor::Floor;
@@ -158,24 +158,6 @@ async fn found_if_asked(node: &Node) -> Infallible {
         _ = operator::found(&node.connections.links, &addresses, Duration::MAX).await;
     }
     std::future::pending().await
-}
-
-/// Takes snapshots periodically, which compacts the log. The waits are random, so that the replicas
-/// do not all write their snapshots at once. The first is short, since a snapshot may be overdue
-/// from the previous run.
-async fn compact(node: &Node, raft: &Raft, mut random: SmallRng) -> Infallible {
-    let mut share = 0.1..0.4;
-    loop {
-        let wait = node.settings.compact_every.mul_f64(random.random_range(share));
-        let is_large = timeout(wait, node.applier.has_logged(node.settings.compact_after_bytes));
-        let is_large = is_large.await.is_ok();
-        _ = raft.trigger().snapshot().await;
-        if is_large {
-            // Raft ignores the trigger while it writes an earlier snapshot, so it may need repeating.
-            sleep(raft::HEARTBEAT).await;
-        }
-        share = 0.6..0.9;
-    }
 }
 
 async fn follow_membership(node: &Node, raft: &Raft) -> Infallible {

@@ -5,12 +5,12 @@
 //! deleted: that way erased data does not linger in a database's free pages.
 
 pub(crate) mod disk;
+#[cfg(feature = "simulation")]
+pub(crate) mod inspect_simulated;
 mod log;
 mod log_file;
 #[cfg(feature = "simulation")]
 pub(crate) mod memory_disk;
-#[cfg(feature = "simulation")]
-pub(crate) mod replay;
 mod snapshot_file;
 
 use std::io;

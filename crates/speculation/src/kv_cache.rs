@@ -9,6 +9,7 @@
 //! Blocks are also [offloaded](Offload) to host memory, from which the [`Mirror`] copies them to
 //! other anchors.
 
+mod eviction;
 mod host;
 mod mirror;
 mod offload;
@@ -18,7 +19,7 @@ mod tests;
 mod work;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use model::{BlockId, Fingerprint, Token};
 use protocol::{BlockDigest, CacheScope, StreamId};
@@ -29,9 +30,6 @@ pub use self::mirror::Mirror;
 pub use self::offload::{CopiedTokens, Offload, Offloaded};
 use self::pool::{BlockPool, State};
 pub use self::work::CacheWork;
-
-/// How long a table is retained, if nothing needs its blocks and its stream is not erased.
-const RETENTION: Duration = Duration::from_secs(300);
 
 /// The id of one block table. A stream gets a new one each time that it is admitted, and later ids
 /// are greater.
@@ -154,20 +152,6 @@ impl KvCache {
         Some(id)
     }
 
-    /// Takes a free block, evicting one if need be. It evicts from the end of the least recently
-    /// used table, since a prefix is likelier to be reused than what follows it.
-    fn allocate(&mut self) -> BlockId {
-        loop {
-            if let Some(block) = self.pool.allocate() {
-                return block;
-            }
-            match self.retained.front_mut().expect("there is room").blocks.pop() {
-                Some(block) => self.pool.drop_retained(block),
-                None => _ = self.retained.pop_front(),
-            }
-        }
-    }
-
     /// The position from which a stream's prefill continues, after any blocks that other streams
     /// have computed for it. `None` while its next block is being computed by another stream, or is
     /// about to be imported. Ask before planning each pass.
@@ -233,18 +217,6 @@ impl KvCache {
         }
         self.retained.push_back(Retained { stream: table.stream, blocks, since: now });
         self.ended.push(id);
-    }
-
-    /// Drops the retained tables and the copies that have expired, or whose streams have been erased.
-    pub fn erase(&mut self, is_erased: impl Fn(StreamId) -> bool, now: Instant) {
-        self.retained.retain(|retained| {
-            let is_gone = now > retained.since + RETENTION || is_erased(retained.stream);
-            if is_gone {
-                retained.blocks.iter().for_each(|&block| self.pool.drop_retained(block));
-            }
-            !is_gone
-        });
-        self.host.erase(is_erased, now);
     }
 
     /// What the model's thread must do before its next pass.

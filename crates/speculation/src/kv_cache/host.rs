@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use protocol::kv_transfer::{Block, BlockCopy};
 use protocol::{BlockDigest, StreamId};
 
-use super::RETENTION;
+use super::eviction::RETENTION;
 
 /// How long copies are kept for a stream that this anchor's ledger replica does not have. A
 /// stream's first blocks may arrive before its entry does. If the entry has not come within this
