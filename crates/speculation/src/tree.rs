@@ -107,7 +107,8 @@ impl<T: Default> Tree<T> {
         }
     }
 
-    /// Keeps only `root`, and those of its descendants that are `wanted` along with their ancestors.
+    /// Makes `root` the root of the tree, and keeps only its `wanted` descendants. A node that is not
+    /// wanted is removed with everything under it, wanted or not. The nodes are renumbered.
     pub(crate) fn keep(&mut self, root: NodeId, wanted: impl Fn(&T) -> bool) {
         let old = std::mem::take(self).nodes;
         let mut moved_to = vec![None; old.len()];

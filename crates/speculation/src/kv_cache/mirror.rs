@@ -53,7 +53,8 @@ enum Feed {
     Offered,
     Sending {
         next: usize,
-        /// The standby has at some time had every block that was then full.
+        /// At some time every full block had been sent, except perhaps the newest. It stays true if
+        /// the standby falls behind again.
         caught_up: bool,
     },
 }
