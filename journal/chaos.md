@@ -293,8 +293,10 @@ loss of one anchor now fails the check.
 | the simulation, in which four anchors in seven now draft for themselves | Stricter. No rule changed, and anchors of both kinds mix |
 | the two tests of two voters that differ | Stricter for the cure: either voter may be the corrupt one, in a cluster of two or three. They no longer count exactly one restart. When the leader's disk is corrupt too, they accept two voters that differ, where the old rule would have spread the damage |
 | `storage.rs`, for the test of one global limit | Stricter. It bounds the encoded state itself, and shows that one key cannot push out another's streams |
-| `structured.rs`, which lost its costly schemas | As strict for what is now promised. `costly_schemas` refuses a larger form of each kind, and checks the cut on a new owner. Smaller forms are now served on purpose |
+| `structured.rs`, which lost its costly schemas | As strict for what is now promised. `costly_schemas` refuses larger forms of most of them, and checks the cut on a new owner. Smaller forms are now served on purpose |
 | `sdk.rs`, with the anchors' own drafts turned off | As strict as before they existed. The independent check reads responses across kills with them on |
+| the long-prompt attacker, which now resends a refused prompt (32c1b20) | As strict. It sends as often, and a refused prompt is never prefilled, so each admitted one is still new to the cache |
+| the test of privacy, which now kills whichever anchor is busy (39ebe81) | Stricter. The assertions are the same, and a second kill is sure to move chats that are not open |
 | two expectations in the drain tests (8182924) | Right. A stream now moves only after a pass, in batches half as large, and the counts are still exact |
 | admission counts that fell by one (1a0a3d3) | Right. Room is now kept for fragmentation, and a stronger test of that came with them |
 | the flood of unwanted drafts, restated in bytes (6478518) | **Looser**: 116 kB, where twelve messages were about 42 kB. It is what SECURITY.md allows a peer (20 s worth at once, then 4 kB a second), and the old bound was below that. It stays |
