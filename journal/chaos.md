@@ -297,10 +297,13 @@ loss of one anchor now fails the check.
 | `sdk.rs`, with the anchors' own drafts turned off | As strict as before they existed. The independent check reads responses across kills with them on |
 | the long-prompt attacker, which now resends a refused prompt (32c1b20) | As strict. It sends as often, and a refused prompt is never prefilled, so each admitted one is still new to the cache |
 | the test of privacy, which now kills whichever anchor is busy (39ebe81) | Stricter. The assertions are the same, and a second kill is sure to move chats that are not open |
+| a real model's unstreamed reply, given 450 s after it had failed at 90 (9a18741) | **Looser**, and undone. Such a reply is now watched through a second connection, as described below |
+| the change of model, which waited on a misspelt metric (df73118) | Stricter. It now really waits |
+| placement around an anchor with no peers, in the ledger's `drafts.rs` (702bd48) | **Looser.** That anchor had to run 70 to 119 streams, and now only six fewer than the others. The old bound no longer holds, since placement changed. It bears on speed and on no promise, and was left |
 | two expectations in the drain tests (8182924) | Right. A stream now moves only after a pass, in batches half as large, and the counts are still exact |
 | admission counts that fell by one (1a0a3d3) | Right. Room is now kept for fragmentation, and a stronger test of that came with them |
 | the flood of unwanted drafts, restated in bytes (6478518) | **Looser**: 116 kB, where twelve messages were about 42 kB. It is what SECURITY.md allows a peer (20 s worth at once, then 4 kB a second), and the old bound was below that. It stays |
 
 **The limit of 90 s on an unstreamed reply was wrong.** Under overload no speed is promised, and a streamed reply was allowed 90 s for each token. Now, under
-overload only, a second connection streams the same request, and the client waits beyond 90 s only while that gets tokens. With the anchors frozen
+overload or with a real model, a second connection streams the same request, and the client waits beyond 90 s only while that gets tokens. With the anchors frozen
 for 100 s, all 26 such requests still timed out at 90 s. With shorter freezes, six that took 107 to 117 s finished.

@@ -12,9 +12,6 @@ use crate::history::{Attempt, Behaviour, Chat, Ending, Load};
 
 /// How long any user goes without a token before it gives up for good.
 const GIVE_UP: Duration = Duration::from_secs(90);
-/// The same for a real model's reply that is not streamed. It arrives only when it is whole, and a
-/// CPU takes about five times as long over each token as the stand-in does.
-const GIVE_UP_ON_A_CPU: Duration = GIVE_UP.saturating_mul(5);
 
 /// By this time a request has been accepted or refused, so a repeat of it cannot start its stream.
 const WATCH_AFTER: Duration = Duration::from_secs(10);
@@ -52,10 +49,12 @@ impl Users {
         self.client.attempt(chat, options, |seen| (self.observer)(chat, seen)).await
     }
 
-    /// Under overload, a sound reply may take longer than [`GIVE_UP`] in all. If it is not streamed,
-    /// its client cannot tell that from a reply that is stuck, so a second connection watches it.
+    /// Under overload or on a CPU, a sound reply may take longer than [`GIVE_UP`] in all. If it is not
+    /// streamed, its client cannot tell that from a stuck reply, so a second connection watches it.
     pub(super) fn is_watched(&self, chat: &Chat) -> bool {
-        self.setup.load == Load::Overload && chat.body["stream"] == false
+        let is_slow =
+            self.setup.load == Load::Overload || self.setup.prefill_tokens_per_s.is_some();
+        is_slow && chat.body["stream"] == false
     }
 
     /// Waits for a whole reply for [`GIVE_UP`], and longer only while a streamed repeat of the
@@ -93,9 +92,7 @@ impl User<'_> {
         let briefly =
             Options { leave_after: Some(self.rng.random_range(1..12)), ..options.clone() };
         match self.chat.behaviour {
-            Behaviour::Stock => {
-                _ = self.attempt(Options { timeout: GIVE_UP.max(options.timeout), ..options }).await
-            }
+            Behaviour::Stock => _ = self.attempt(Options { timeout: GIVE_UP, ..options }).await,
             Behaviour::Abandoning => _ = self.attempt(briefly).await,
             Behaviour::Erasing => self.erase(briefly).await,
             Behaviour::Reconnecting => self.read_to_the_end(0).await,
@@ -223,11 +220,7 @@ impl User<'_> {
     fn options(&mut self) -> Options {
         let gateway = self.rng.random_range(0..self.users.client.gateways());
         let streamed = self.chat.body["stream"] == true;
-        let timeout = match self.users.setup.prefill_tokens_per_s {
-            _ if streamed => self.users.timing().reconnect,
-            Some(_) => GIVE_UP_ON_A_CPU,
-            None => GIVE_UP,
-        };
+        let timeout = if streamed { self.users.timing().reconnect } else { GIVE_UP };
         Options { gateway, timeout, ..Options::default() }
     }
 
