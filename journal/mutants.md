@@ -25,8 +25,11 @@ in three rounds. `scripts/mutants` repeats this. The runs below were spread over
 
 A mutant that makes a test run past its time limit counts as noticed. At 63c38df that is 9 in the ledger and 26 in
 `speculation`. In the first ledger run it is 7, and those probably survived: the limit was too short for the slower VMs.
-Tests that were added afterwards were seen to fail for 3 of the 93, which leaves 90. The lab's rehearsals were not run
-against the survivors, and may notice some.
+
+A fourth round of unit tests was aimed at those 93. Each was then applied again, one at a time, to the newer code, and the
+unit tests failed for 56. The other 37 are listed below. The full run was not repeated, so code that is newer than 63c38df
+has had only eight mutants, written by hand: two of the limit on the depth of a peer's draft, five of the slack that a stream
+expects from the anchor's own drafts, and one of the smallest chunk of prefill. The unit tests fail for all eight.
 
 No survivor showed a bug, and no rule was deleted because of one. Among the rules that had no test were these:
 - a finished stream's log probabilities and origins, when appends overlap;
@@ -34,28 +37,16 @@ No survivor showed a bug, and no rule was deleted because of one. Among the rule
 - that the model does not change under a running stream, if the decision to change it is applied late;
 - the bounds on the depth and size of a peer's draft tree;
 - that a peer on trial or under suspicion gets no ticket, and that tickets expire;
-- that peers are told of a request's penalties.
+- that peers are told of a request's penalties;
+- which stream chooses a peer first, and which stream gives one up first;
+- that a prompt which may have no tokens now does not hold up the next.
 
-## The 38 survivors that are harmless
+## The 37 survivors that remain
 | how many | change | why it does not matter |
 |---|---|---|
-| 36 | `<` becomes `<=`, or `>` becomes `>=` | It matters only when two measured times or estimates are exactly equal, or it moves a chosen bound by one. |
+| 34 | `<` becomes `<=`, or `>` becomes `>=` | It matters only when a measured time or an estimate exactly equals another or its threshold, or it moves a chosen bound by one. |
+| 1 | `Peers::stream_began` also notes the arrival of a stream that has never moved | A ticket must name the epoch before the stream's, and there is none before the first, so no ticket is honoured. |
 | 2 | `Candidate::eq` returns a constant | `Ord` requires the method, and the heap never calls it. |
-
-## The 52 survivors that still need a test
-They change how well the anchor speculates. None can change a token, since only `verify` decides those.
-
-| file | how many | what is not guarded |
-|---|---|---|
-| `peers/assignment.rs` | 12 | the order of the neediest streams and of the donors; how a busy anchor raises the price of messages; that a peer on trial counts for nothing |
-| `peers/probe.rs` | 7 | the pass mark to within one answer; taking the median of the timed rounds |
-| `scheduler/cost.rs` | 6 | the last bends of the line, and details of the fit |
-| `scheduler/draft_passes.rs` | 5 | the smaller terms in the price of reading a text |
-| `peers/referral.rs` | 4 | how often a ticket is renewed, and which measurement of speed it carries |
-| `reputation.rs` | 4 | the exact evidence that one token gives, and the edges of the confidence bands |
-| `peers/drafters.rs` | 3 | which tree a new team starts from; who is fit for a team; when a run has ended |
-| `peers/balancing.rs`, `peers/draft_tree.rs`, `scheduler/prefill.rs` | 2 each | how good a promising newcomer must be; the exact bound on a tree; skipping a prompt that may have no tokens now |
-| five other files | 1 each | one term of an estimate, or one comparison with zero |
 
 ## A wrong guess
 A test that passes may pass for another reason than its name gives. The new test that a chat's next turn goes to the peer

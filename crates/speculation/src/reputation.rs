@@ -276,4 +276,27 @@ mod tests {
         (0..2_000).for_each(|_| reputation.fade());
         assert!(reputation.accuracy() > 0.6);
     }
+
+    #[test]
+    fn claims_fall_into_bands_in_the_order_of_their_confidence() {
+        let bands = [0.05, 0.2, 0.3, 0.5, 0.7, 0.9, 1.0].map(|it| Claim::new(1, it).band());
+        assert_eq!(bands, [0, 1, 2, 3, 4, 5, 6]);
+    }
+
+    #[test]
+    fn a_right_token_cancels_as_much_evidence_as_it_is_likelier_from_a_sound_peer() {
+        let (mut reputation, claim) = (after(1_000, 0.8, 8), Claim::new(0, 0.8));
+        (0..4).for_each(|_| reputation.score(claim, false, true, 1.0));
+        let (before, usual) = (reputation.errors[1].0, reputation.chance(claim));
+        reputation.score(claim, true, true, 1.0);
+        let odds = (before - reputation.errors[1].0).exp();
+        crate::fixtures::assert_near(odds, usual / (AFTER_FAILURE * USUAL_ACCURACY));
+    }
+
+    #[test]
+    fn an_accurate_peer_is_hardly_blamed_for_an_empty_pass_if_it_had_no_time_to_draft() {
+        let mut reputation = after(1_000, 0.99, 10);
+        (0..10).for_each(|_| reputation.deliver(0, true, 0.05));
+        assert!(reputation.soundness() > 0.95);
+    }
 }

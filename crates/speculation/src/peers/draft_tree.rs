@@ -360,4 +360,21 @@ mod tests {
         merge(&mut drafts, "", 0, &[("", "abcd")]);
         assert_near(drafts.chances()[1..].iter().sum(), 1.0);
     }
+
+    #[test]
+    fn a_peer_alone_or_the_anchor_alone_can_fill_a_tree() {
+        for is_own in [false, true] {
+            let mut drafts = DraftTree::default();
+            for next in 0..MAX_TREE_NODES / 2 {
+                let Some(node) = drafts.tree.nodes().nth(next) else { break };
+                let path = drafts.tree.path(node);
+                if is_own {
+                    drafts.add_own_step(&path, tokens("abcd").into_iter().zip([0.2; 4]));
+                } else {
+                    merge(&mut drafts, "", 0, &[(&spell(&path), "abcd")]);
+                }
+            }
+            assert!((MAX_TREE_NODES - MAX_CHOICES..=MAX_TREE_NODES).contains(&drafts.tree.len()));
+        }
+    }
 }

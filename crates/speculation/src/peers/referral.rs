@@ -264,4 +264,43 @@ mod tests {
         assert_eq!([GOOD_FOR / 2, GOOD_FOR + WAIT].map(after), [true, false]);
         assert_eq!([WAIT / 2, WAIT * 2].map(before), [true, false]);
     }
+
+    fn tickets(scene: &mut Scene) -> Vec<(PeerId, Ticket)> {
+        scene.peers.refer(&scene.streams[&StreamId(0)], AnchorId(1))
+    }
+
+    fn grow(scene: &mut Scene, tokens: usize) {
+        scene.stream(0).text.extend(vec![model::Token(300); tokens]);
+    }
+
+    #[test]
+    fn a_ticket_is_renewed_as_the_text_grows_but_not_for_every_token() {
+        let (mut scene, _) = owner();
+        let renewed = [0, 1, RENEW_AFTER_TOKENS].map(|tokens| {
+            grow(&mut scene, tokens);
+            tickets(&mut scene).len()
+        });
+        assert_eq!(renewed, [1, 0, 1]);
+    }
+
+    #[test]
+    fn a_ticket_outlasts_one_lost_renewal_but_not_two() {
+        let (mut scene, _) = owner();
+        let (_, ticket) = tickets(&mut scene).remove(0);
+        scene.stream(0).epoch = Epoch(1);
+        let is_good = [2 * RENEW_AFTER_TOKENS, RENEW_AFTER_TOKENS].map(|tokens| {
+            grow(&mut scene, tokens);
+            Referral::read(&ticket, scene.stream(0)).is_some()
+        });
+        assert_eq!(is_good, [true, false]);
+    }
+
+    #[test]
+    fn a_ticket_carries_the_speed_that_the_peer_had_when_its_job_began() {
+        let (mut scene, good) = owner();
+        scene.peers.pool.peer_mut(good).speed = Speed::default();
+        let (_, ticket) = tickets(&mut scene).remove(0);
+        let referral: Referral = unseal(&ticket, scene.stream(0).ticket_key).unwrap();
+        assert_eq!(referral.standing.speed, FAST);
+    }
 }

@@ -161,4 +161,11 @@ mod tests {
         let team = |members| of_team(std::iter::repeat_n(4.0, members));
         [(1, 2.0), (3, 3.0), (100, 4.0)].into_iter().for_each(|(n, it)| assert_near(team(n), it));
     }
+
+    #[test]
+    fn a_member_that_changes_branch_must_first_read_about_four_tokens() {
+        let speed = Speed { prefill: ms(1.0), ..Speed::default() };
+        let time = Ability { speed, accuracy: 0.5 }.time_in_team(Conditions::default());
+        assert_near(time.0, 0.5 * 0.004);
+    }
 }

@@ -247,4 +247,38 @@ mod tests {
         cost.observe(large, Seconds(5.0));
         assert!(cost.time(large) > Seconds(3.0) && cost.largest_safe_pass() == 4 * large.tokens);
     }
+
+    #[test]
+    fn the_line_can_bend_as_late_as_256_tokens() {
+        let truth = |it: PassShape| 0.02 + 1e-3 * (it.tokens + it.tokens.min(256)) as f32;
+        let cost =
+            fitted(|pass| PassShape { tokens: 1 + pass * 37 % 600, ..PassShape::ONE_TOKEN }, truth);
+        assert!(
+            (1.7e-3..2.3e-3).contains(&cost.further_token(200).0),
+            "{:?}",
+            cost.further_token(200)
+        );
+        assert!(
+            (0.8e-3..1.2e-3).contains(&cost.further_token(300).0),
+            "{:?}",
+            cost.further_token(300)
+        );
+    }
+
+    #[test]
+    fn passes_of_less_than_a_millisecond_are_learned_too() {
+        let cost = fitted(|_| PassShape::ONE_TOKEN, |_| 5e-4);
+        assert_near(cost.time(PassShape::ONE_TOKEN).0, 5e-4);
+    }
+
+    #[test]
+    fn a_prompts_tokens_are_priced_like_others_again_after_a_long_time_with_no_prompt() {
+        let truth = |it: PassShape| 0.02 + 3e-4 * it.tokens as f32 - 2e-4 * it.prefill as f32;
+        let shape =
+            |pass: usize| PassShape { tokens: 300 + pass * 53 % 200, prefill: 0, context: 0 };
+        let mut cost = fitted(|pass| PassShape { prefill: pass * 37 % 300, ..shape(pass) }, truth);
+        assert!(cost.prefill_token().0 < 1.5e-4);
+        (0..6_000).map(shape).for_each(|it| cost.observe(it, Seconds(truth(it))));
+        assert_near(cost.prefill_token().0, 3e-4);
+    }
 }

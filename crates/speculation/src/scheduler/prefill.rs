@@ -206,4 +206,21 @@ mod tests {
         assert_near(longest(&[(&moved, 21), (&new, 20)], TOKEN).0, 0.021);
         assert!(longest(&[(&moved, 21)], Seconds(1.0)) > longest(&[(&new, 20)], Seconds(1.0)));
     }
+
+    #[test]
+    fn a_chunk_is_never_smaller_than_the_overhead_however_small_the_backlog() {
+        let stream = queued(of(1, 0, 20), &mut cache(), Instant::now());
+        assert_eq!([1, 20, 99].map(|backlog| chunk(&[(&stream, backlog)], 100.0)), [100; 3]);
+    }
+
+    #[test]
+    fn a_prompt_that_may_have_no_tokens_now_does_not_hold_up_the_next() {
+        let now = Instant::now();
+        let mut streams = begin(&[3], vec![of(1, 0, 20), of(2, 1, 40)], now);
+        let first = streams.get_mut(&StreamId(0)).unwrap();
+        let Phase::Prefilling(_, turn) = &mut first.phase else { panic!() };
+        turn.paced_until += Seconds(60.0).duration();
+        let shares = share(in_turn(&streams, now), 100);
+        assert!(matches!(shares[..], [(stream, 40)] if stream.id == StreamId(1)));
+    }
 }

@@ -7,7 +7,7 @@ use model::DraftWork;
 use protocol::{OwnedStream, Privacy};
 
 use super::*;
-use crate::fixtures::{assert_near, ms, owned, tokens};
+use crate::fixtures::{assert_near, cache, ms, owned, queued, tokens};
 use crate::peers::scene::Scene;
 use crate::stream::Timing;
 use crate::tree::Tree;
@@ -281,4 +281,29 @@ fn when_drafts_multiply_the_tokens_of_a_pass_peers_are_worth_more_and_a_delay_co
     anchor.scheduler.usual.weighted_tokens = 100.0;
     assert_near(anchor.demands(Seconds::ZERO)[0].unwrap().weight, 100.0);
     assert!(!anchor.plans_own_drafts(&mut own));
+}
+
+#[test]
+fn a_stream_counts_on_the_anchors_own_drafts_if_they_would_save_more_than_its_slack() {
+    let least_slack = |slack, own_tokens: f32| {
+        let mut anchor = Anchor::new(1);
+        anchor.set_slack(0, slack);
+        let Anchor { scheduler, scene } = &anchor;
+        scheduler.least_slack(&scene.streams, scheduler.policy.tolerance, &|_| own_tokens).0
+    };
+    // Each token that is accepted saves a pass of 21 ms.
+    assert_near(least_slack(ms(-100.0), 2.0), 0.042);
+    assert_near(least_slack(ms(100.0), 2.0), 0.100);
+    assert_near(least_slack(ms(-100.0), 0.0), -0.100);
+}
+
+#[test]
+fn a_slow_model_prefills_for_twice_its_overhead_although_that_is_a_long_pause() {
+    let cost = costs(ms(400.0), ms(4.0), ms(0.0));
+    let mut scheduler = Scheduler { cost, ..Scheduler::new(Policy::default()) };
+    let (mut cache, now) = (cache(), Instant::now());
+    let stream = queued(owned(0, 4_000), &mut cache, now);
+    let mut streams = Streams::from([(stream.id, stream)]);
+    scheduler.begin_prefills(&mut streams, &mut cache, now);
+    assert_near(scheduler.prefill_chunks(&streams, now)[0].1 as f32, 200.0);
 }

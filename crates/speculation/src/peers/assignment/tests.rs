@@ -14,6 +14,20 @@ fn settled(scene: &mut Scene, stream: u128) -> PeerId {
     peer
 }
 
+/// A round that has valued the streams' jobs, and has not yet changed any.
+fn round<'a>(scene: &'a mut Scene, weights: &[f32]) -> Round<'a> {
+    let Scene { peers, streams, conditions, now } = scene;
+    let streams = streams.values().zip(peers.drafters.values_mut()).zip(weights);
+    let bidders = streams.map(|((stream, drafters), &weight)| {
+        let demand = Demand { weight, starts_in: Seconds::ZERO, horizon: Seconds(2.0) };
+        Bidder { stream, drafters, demand, value: 0.0, margins: Vec::new(), satisfied: false }
+    });
+    let (bidders, pool) = (bidders.collect(), &mut peers.pool);
+    let mut round = Round { bidders, pool, conditions: *conditions, now: *now };
+    (0..weights.len()).for_each(|index| round.appraise(index));
+    round
+}
+
 /// How many of a hundred idle peers a lone stream takes, if it has this share of all streams' weight.
 fn team_size(weight: f32, break_even: f32) -> usize {
     let mut scene = Scene::new(1);
@@ -201,8 +215,10 @@ fn a_newcomer_on_trial_neither_serves_a_stream_nor_displaces_its_only_proven_pee
     let drafters = scene.peers.of(&scene.streams[&StreamId(0)]);
     assert!(drafters.ready_in(scene.now).is_none());
     let proven = scene.hire(0);
+    let job = scene.job(proven).id;
     scene.assign(&[1e-6]);
     assert!(scene.drafters(0).contains(&proven));
+    assert_eq!(scene.job(proven).id, job, "its job was ended and begun again");
 }
 
 #[test]
@@ -258,4 +274,59 @@ fn a_member_keeps_its_window_if_reading_the_whole_text_would_take_most_of_the_re
     let jobs = peers.map(|peer| scene.job(peer).id);
     scene.assign(&[1.0]);
     assert_eq!(peers.map(|peer| scene.job(peer).id), jobs);
+}
+
+#[test]
+fn a_peer_loses_nothing_by_prefilling_while_its_stream_awaits_the_first_token() {
+    let demand = Demand { weight: 1.0, starts_in: Seconds(3.0), horizon: Seconds(2.0) };
+    assert_eq!([1.0, 3.0, 5.0].map(|it| demand.outlasts(Seconds(it))), [1.0, 1.0, 0.5]);
+}
+
+#[test]
+fn messages_cost_twice_as_much_when_verifying_takes_half_of_what_drafts_gain() {
+    let price = |break_even| {
+        let mut scene = Scene::new(1);
+        scene.conditions.break_even = break_even;
+        let peer = scene.add_proven(FAST);
+        let round = round(&mut scene, &[1.0]);
+        round.price(peer, round.bidders[0].demand, Seconds::ZERO)
+    };
+    assert_eq!(price(0.5), 2.0 * price(0.0));
+}
+
+#[test]
+fn a_member_that_is_only_just_worth_its_messages_stays_when_its_stream_needs_a_little_less() {
+    let mut scene = Scene::new(1);
+    (0..2).for_each(|_| _ = scene.add_proven(FAST));
+    let mut has_team = |weight| {
+        scene.assign(&[weight]);
+        scene.drafters(0).len() == 2
+    };
+    let mut weights = (0..1_000).map(|step| 1e-5 * 1.02_f32.powi(step));
+    let least = weights.find(|&weight| has_team(weight)).unwrap();
+    assert_eq!([0.9 * least, 0.6 * least].map(has_team), [true, false]);
+}
+
+#[test]
+fn the_neediest_stream_is_the_one_that_would_gain_most_from_the_best_working_peer() {
+    let mut scene = Scene::new(2);
+    assert_eq!(round(&mut scene, &[0.35, 0.1]).neediest(), Some(0));
+    settled(&mut scene, 0);
+    assert_eq!(round(&mut scene, &[0.35, 0.1]).neediest(), Some(1));
+}
+
+#[test]
+fn of_two_streams_only_peers_the_better_is_offered_first_and_a_peer_on_trial_never() {
+    let mut scene = Scene::new(1);
+    let on_trial = scene.add_newcomer(FAST);
+    scene.assign(&[1.0]);
+    scene.draft(on_trial, &[("", "a")]);
+    scene.pass(0, "ab");
+    let [middling, _fast] = [1, 2].map(|stream| {
+        scene.add_stream(owned(stream, 20));
+        settled(&mut scene, stream)
+    });
+    scene.peers.pool.peer_mut(middling).speed = MIDDLING;
+    let donors = round(&mut scene, &[0.1; 3]).donors();
+    assert_eq!(donors.iter().map(|&((stream, _), _)| stream).collect::<Vec<_>>(), [2, 1]);
 }

@@ -197,3 +197,14 @@ fn a_ticket_is_good_once_at_one_anchor_under_one_join_token_until_the_key_change
     cluster.anchors[1].peers.set_ticket_key(TicketKey([9; 32]));
     assert!(!cluster.arrive(taker, ticket, usual));
 }
+
+#[test]
+fn a_newcomer_is_not_promising_if_it_would_add_too_little_to_be_given_a_job() {
+    let barely_useful = (25..60).find_map(|steps_per_s| {
+        let mut scene = Scene::new(0);
+        let peer = scene.add_newcomer(speed(steps_per_s as f32));
+        let power = scene.peers.pool.rank(peer) as f32 / RANKS_A_TOKEN;
+        (power > 0.0 && power < MIN_YIELD).then_some(scene)
+    });
+    assert_eq!(drafting_power(&barely_useful.unwrap().peers.pool), 0.0);
+}

@@ -355,3 +355,50 @@ fn a_peer_is_told_of_a_requests_penalties_so_that_it_drafts_as_the_anchor_sample
     };
     assert_eq!([0.0, 0.5].map(penalty_sent), [None, Some(0.5)]);
 }
+
+#[test]
+fn a_peer_that_would_add_nothing_to_a_team_drafts_by_itself() {
+    let mut scene = team();
+    let drafters = drafters(&mut scene);
+    drafters.jobs[2].worth.team = 0.0;
+    drafters.regroup();
+    assert_eq!(
+        drafters.jobs.iter().map(|it| it.own.is_some()).collect::<Vec<_>>(),
+        [false, false, true]
+    );
+}
+
+#[test]
+fn a_team_keeps_its_tree_when_a_new_member_brings_another() {
+    let mut scene = team();
+    let newcomer = scene.hire(0);
+    scene.draft(newcomer, &[("", "x")]);
+    assert!(scene.job(newcomer).own.is_none());
+    assert!(drafters(&mut scene).team.tree().find(&tokens("a")).is_some());
+}
+
+#[test]
+fn the_best_member_of_a_team_gets_the_likeliest_leaf() {
+    for best in [0, 1] {
+        let mut scene = Scene::new(1);
+        let peers = [(); 2].map(|()| scene.hire(0));
+        drafters(&mut scene).jobs[best].worth.team *= 2.0;
+        peers.iter().for_each(|&peer| scene.draft(peer, &[("", "ab")]));
+        assert_eq!(holder(&mut scene, "a"), peers[best]);
+    }
+}
+
+#[test]
+fn a_peer_that_drafted_every_token_of_a_pass_is_not_blamed_however_few_they_were() {
+    let mut scene = Scene::new(1);
+    // In passes this long, a very accurate peer is expected to deliver many tokens.
+    scene.conditions.pass = Seconds(1.0);
+    let peer = scene.hire(0);
+    let reputation = &mut scene.peers.pool.peer_mut(peer).reputation;
+    (0..500).for_each(|_| reputation.score(crate::reputation::Claim::new(0, 0.8), true, true, 1.0));
+    for _ in 0..8 {
+        scene.draft(peer, &[("", "a")]);
+        scene.pass(0, "a");
+    }
+    assert!(scene.peer(peer).reputation.soundness() > 0.99);
+}

@@ -137,3 +137,56 @@ fn the_right_token_counts_only_as_the_answer_to_the_question_that_was_asked() {
     };
     assert_eq!([is_right(0, ""), is_right(1, ""), is_right(0, "a")], [true, false, false]);
 }
+
+/// Answers one round in full, in a single draft.
+fn answer_round(probe: &mut Probe, is_right: bool) -> ProbeState {
+    let &(place, answer) = probe.questions.last().unwrap();
+    let token = if is_right { answer } else { Token(answer.0 + 1) };
+    let step =
+        Step { path: Vec::new(), choices: vec![model::DraftToken { token, confidence: 0.5 }] };
+    let (version, steps) = (Position(place as u32), vec![step; TIMED_STEPS]);
+    let draft = Draft { job: JobId(1), version, steps };
+    probe.hear(&draft, &mut Reputation::default(), probe.began)
+}
+
+#[test]
+fn the_pass_mark_is_a_share_of_all_the_questions_however_few_there_are() {
+    let passes = |answers: [bool; 3]| {
+        let (mut probe, _) = Probe::begin(JobId(1), probe_text(), Instant::now());
+        probe.questions.truncate(answers.len());
+        matches!(answers.map(|it| answer_round(&mut probe, it)), [.., ProbeState::Passed(_)])
+    };
+    assert_eq!([[true, true, false], [true, false, false]].map(passes), [true, false]);
+}
+
+#[test]
+fn only_the_timed_rounds_ask_for_more_than_one_step() {
+    let (mut probe, _) = Probe::begin(JobId(1), probe_text(), Instant::now());
+    for next in 1..=TIMED_ROUNDS {
+        let ProbeState::Next(Job::Renew { orders, .. }) = answer_round(&mut probe, true) else {
+            panic!()
+        };
+        assert_eq!(orders.steps > 1, next < TIMED_ROUNDS);
+    }
+}
+
+#[test]
+fn each_round_that_a_peer_answers_keeps_its_probe_busy_for_longer() {
+    let (mut probe, _) = Probe::begin(JobId(1), probe_text(), Instant::now());
+    let later = probe.began + BUSY_ROUND.mul_f32(1.5);
+    assert!(!probe.is_busy(later));
+    answer_round(&mut probe, true);
+    assert!(probe.is_busy(later));
+}
+
+#[test]
+fn a_peers_step_is_the_lower_median_of_its_timed_rounds() {
+    let step = |steps_ms: &[u64]| {
+        let (mut probe, _) = Probe::begin(JobId(1), probe_text(), Instant::now());
+        let span = |step| Duration::from_millis(step * (TIMED_STEPS as u64 - 1));
+        probe.rounds = steps_ms.iter().map(|&step| (Duration::ZERO, span(step))).collect();
+        probe.speed().step.0
+    };
+    assert_near(step(&[40, 2, 20, 10]), 0.010);
+    assert_near(step(&[40, 2, 10]), 0.010);
+}

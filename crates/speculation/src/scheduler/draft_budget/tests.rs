@@ -131,3 +131,32 @@ fn a_pass_takes_long_shots_while_further_tokens_are_free_and_stops_where_they_ar
     let long_shots: Vec<_> = letters.iter().map(|it| (it.as_str(), 0.035)).collect();
     assert_eq!(Pass { cost, ..Pass::new() }.decoding(1.0, &long_shots).bought()[0].len(), 7);
 }
+
+#[test]
+fn a_peers_draft_is_verified_only_to_a_fixed_depth_and_the_anchors_own_to_any() {
+    let text = "a".repeat(MAX_PEER_DEPTH + 2);
+    let chain: Vec<_> = (1..=text.len()).map(|depth| (&text[..depth], 1.0)).collect();
+    let depth = |source| {
+        let mut pass = Pass::new().decoding(1.0, &chain);
+        let tree = &mut pass.trees[0];
+        let nodes: Vec<_> = tree.nodes().skip(1).collect();
+        nodes.into_iter().for_each(|node| tree[node].source = Some(source));
+        pass.bought()[0].len()
+    };
+    assert_eq!([DraftSource::Peer, DraftSource::Anchor].map(depth), [MAX_PEER_DEPTH, text.len()]);
+}
+
+#[test]
+fn a_prompt_whose_tokens_are_cheaper_than_others_does_not_make_drafts_look_dear() {
+    let cost = || {
+        let mut cost = CostModel::default();
+        for number in 0..1_000 {
+            let tokens = 1 + number * 37 % 300;
+            let prefill = number % 2 * (tokens - 1);
+            let time = ms(19.0 + tokens as f32 - 0.05 * prefill as f32);
+            cost.observe(PassShape { tokens, prefill, context: 0 }, time);
+        }
+        cost
+    };
+    assert_breaks_even_at(1.0 / 20.0, || Pass { cost: cost(), ..Pass::new() }.prefilling(200));
+}

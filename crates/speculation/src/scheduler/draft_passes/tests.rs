@@ -194,3 +194,50 @@ fn a_draft_pass_is_left_out_if_attending_and_drafting_would_take_it_over_the_lim
     let runs = |limit| !rig.plan(&needs, Prices { limit, rate: 10.0, ..PRICES }).is_empty();
     assert_eq!([ms(7.7), ms(8.3)].map(runs), [false, true]);
 }
+
+#[test]
+fn drafting_beside_peers_is_measured_only_on_the_streams_that_have_one() {
+    let [drafted, left, alone] = [0, 1, 2].map(|id| stream(id, 20));
+    let with_peer = |stream| Need { passes_until_peer: Some(0.0), ..need(stream) };
+    let mut rig = Rig::new();
+    [&drafted, &left, &alone].iter().for_each(|it| rig.own.add_step(it, "", &[('a', 0.8)]));
+    rig.own.score(&left, &tokens("a"));
+    let needs = [with_peer(&drafted), with_peer(&left), need(&alone)];
+    (0..300).for_each(|_| rig.passes.end_round(&needs, &mut rig.own));
+    assert_near(rig.passes.beside_peers, 0.5);
+}
+
+#[test]
+fn an_anchor_that_always_drafts_beside_peers_expects_to_draft_for_the_whole_reply() {
+    let (stream, passes) = (stream(0, 20), DraftPasses { beside_peers: 1.0, ..Default::default() });
+    let with_peer = Need { passes_until_peer: Some(10.0), ..need(&stream) };
+    assert_eq!(passes.passes_of_use(&with_peer), passes.passes_of_use(&need(&stream)));
+}
+
+#[test]
+fn a_window_costs_more_the_deeper_drafts_go() {
+    let stream = stream(0, 4_000);
+    let has_gap = |tokens_a_pass| {
+        let prices = Prices { rate: 100.0, tokens_a_pass, ..PRICES };
+        Rig::new().plan(&[need(&stream)], prices)[0].gap.is_some()
+    };
+    assert_eq!([1.0, 12.0].map(has_gap), [true, false]);
+}
+
+#[test]
+fn reading_the_newest_tokens_costs_the_same_however_soon_a_peer_takes_over() {
+    let (stream, rig) = (stream(0, PRICES.tokens_a_pass as usize), Rig::new());
+    let gain = |passes_until_peer| {
+        let need = Need { passes_until_peer, ..need(&stream) };
+        rig.passes.bid(&need, ms(0.05), &PRICES, &rig.own).unwrap().gain
+    };
+    assert_eq!(gain(Some(0.0)), gain(None));
+}
+
+#[test]
+fn a_stream_is_left_out_of_a_draft_pass_that_has_no_time_to_read_any_of_its_text() {
+    let stream = stream(0, 20);
+    // The pass and its one path take 2.1 ms, and each token of the text 0.05 ms.
+    let segments = |limit| Rig::new().plan(&[need(&stream)], Prices { limit, ..PRICES }).len();
+    assert_eq!([ms(2.125), ms(2.3)].map(segments), [0, 1]);
+}
