@@ -91,8 +91,14 @@ impl RequestTokenizer {
         let opening = Arc::new(opening);
         let tokenized = queue.run(opening.account, self.tokenize(opening.clone())).await;
         let (request, common_tokens) = tokenized.unwrap_or(Err(BUSY))?;
+        let is_untried = match self.tokenizing {
+            Tokenizing::OnThreads => Trial::is_needed(&request, &*self.tokenizer),
+            // Simulations in one process share the cache of verdicts, so their order of events must
+            // not depend on what it holds.
+            Tokenizing::Inline => request.processors.grammar.is_some(),
+        };
         // A resume needs no trial: its grammar was tried when the stream began.
-        if !opening.resuming && Trial::is_needed(&request, &*self.tokenizer) {
+        if is_untried && !opening.resuming {
             // The trial has a task of its own, so one that outlasts the wait keeps its place in the
             // queue until it ends, and its verdict is cached for the caller's retry.
             let (this, opening, request) = (self.clone(), opening.clone(), request.clone().into());
