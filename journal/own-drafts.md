@@ -9,7 +9,8 @@ with no peers. An anchor that drafted for itself had no such streams. But that d
 It drafted a fixed chain for every stream, and beside peers it made the peak slower (1.37 / 1.30, against 1.43 / 1.33 for peers alone).
 
 Figures are milliseconds a token at p50 / p99. They are rehearsed in virtual time, as means of two or three seeds, unless they say otherwise.
-Rehearsals now charge for exports and for the time between passes, and agree with real runs to within about 2%. With no drafts, `peak` takes
+Rehearsals now charge for exports and for the time between passes. At the reference cost, real runs on 8 cores are 1 to 4% slower, and 9% with
+2,400 slow peers. At the fast cost they are far slower with peers, since a rehearsal charges nothing for messages. With no drafts, `peak` takes
 46.7 / 49.3. [The results](../docs/results.md) have the real runs.
 
 ## The design
@@ -70,20 +71,55 @@ Two ideas came from experiments on the last version, in another form.
 
 - A peer's value to a stream is the share of its *time* that it saves, `t / (1 + t)` for `t` tokens a pass, and no longer the logarithm of its
   speed-up. The first token a pass matters most, so peers are spread more evenly. This alone took `peak` from 31.9 / 36.2 to 31.2 / 35.2. It also
-  ended the harm from 150 peers that start late (p99 40.9 to 36.4) or draft for three chats in four (39.2 to 36.5), with no rule about either.
+  ended the harm from 150 peers that start late (p99 40.9 to 36.4), with no rule about them.
 - A peer is expected to stay for 0.4 of the rest of a reply, and not for all of it. That favours small windows, which start sooner.
 
 Asking more of each draft token than break-even, and more hysteresis in moving peers, gained nothing.
 
-## Three kinds of unfairness
+## Unfairness
+- **Peers that draft for three chats in four.** The new weights made this worse, from 39.2 to 44 ms at p99. A stream that had been let down
+  grew urgent, and took the best-looking peer from another stream, which was the next of the same kind. Each was replaced on a doubt, and so was
+  never quarantined. Expecting less of a peer that had yet to deliver did not help (43.7), nor did capping a peer's worth (42.6). Quarantining a
+  doubted peer that has given its stream nothing did: 35.8, against 35.4 with no such peers.
 - **Forced tokens.** I expected the harm to be the length of the passes, and planned to divide each pass's drafts between accounts. But the
   weights already gave the attacker's streams a hundredth of the usual weight, and the harm *grew* for as long as the attack lasted. The cause was
   that peers were judged on those streams. No peer can keep up with 32 forced tokens a pass, so one after another lost its reputation. Peers are
   now not judged on a pass that has or follows forced tokens.
 - **Long prompts.** An account's share of prefill was right on average, but came as a 0.5 s pause every 2 s, which a short reply felt in full.
-  Prefill beyond the account's burst is now spread evenly over the passes.
+  Prefill beyond the account's burst is now spread evenly over the passes. On real processes the harm was still 2.9 / 3.1 times. Timing the pass
+  loop showed the model's thread waiting 13 ms a pass for a core: the attacker, on the same 8 cores, wrote a new 8,000-token prompt after each of its
+  250 refusals a second. It now sends the refused prompt again, and the harm is 1.3 / 1.3. So part of the earlier figure was never the anchor's.
 - **Readers beside peers that are too slow.** Peers that could never be tried still counted towards the share of chats that newcomers may read.
   They now wait in a reserve that does not count.
+
+## Promise 4 against an anchor that drafts for itself
+The two hard limits compare with *no drafts*. By default an anchor with no peers is much faster than that, so the promise has to be checked
+against it by `scripts/attacks --self-draft`. At 993ebbe three cases broke it, and one also broke it with peers alone. Figures are the p99 over that with no peers.
+
+| 600 hostile peers | at 993ebbe | at 702bd48 |
+|---|---|---|
+| that earn trust, lie and reconnect, at the peak | 1.28 | 1.02 |
+| that draft for three chats in four, with replies of 48 tokens | 1.58 | 1.12 |
+| the same with replies of 32 tokens | 1.25 | 1.10 |
+| the same, and the anchor does not draft | 1.24 | 1.17 |
+
+- A stream that peers had starved of slack barred all drafts, including the anchor's own, which were its only cure. It may now count on those.
+- Perfect drafts ended a short reply in one pass, so three clients in four asked again at once, and the fourth bore their prefill. Lowering the
+  tolerance did nothing (46 to 45 ms). Limiting prefill by slack worked, but tripled the p99 of TTFT. Verifying a peer's draft only six deep
+  costs honest peers nothing measurable in a quiet hour. It will cost something where passes are very long and peers very good.
+- Those peers also drew bursts of prompts to their anchor, since placement divided prefill by the anchor's speed-up. It no longer does, unless
+  private streams are running: there the change cost 1.4 ms at p99. That exception is not principled, and this attack has not been tried beside private streams.
+
+## Rules that were deleted
+Each was switched off in rehearsals of five to eight scenarios, and went if no figure moved: the premium that a team had to promise, the ceiling on a
+token's chance, the lower weight of a stream with no peer, the second rule for slack, and the discount beside a peer. Two others failed that test
+and stayed. Counting every named constant outside the KV cache, the scheduler and the peers had 103 before this work and have 101 now, with a
+new source of drafts among them. That is fewer, but only just.
+
+## What is left at the peak
+With peers, an anchor's model waits 2.6 ms between passes of 66: 1.5 ms to score the peers' trees, 0.5 to plan, and 0.6 for threads to wake. With no
+peers it waits 1.2. Scoring could run during the next pass, which should gain about 1%. Passes are a third as long at the fast cost, where this
+and the peers' messages use up the whole gain on 8 cores, and the scheduler does not price either.
 
 ## Untangling first
 Before any of this, the scheduler was restructured with no change of behaviour (1c35644): a stream's phase became one enum, the pool was split
