@@ -2,13 +2,13 @@
 
 Each entry records one design decision: the problem, the options that were tried, their measurements, and the guesses
 that proved wrong. An entry describes the code as it was when it was written, and its figures apply only to the commit
-and the machine that it names. The current figures are in [results.md](results.md). Older entries use names that have
+and the machine that it names. The current figures are in [docs/results.md](../docs/results.md). Older entries use names that have
 since changed; [a table below](#old-words) translates them.
 
 ## Measuring
 - [benchmark.md](benchmark.md): what the benchmark measures, why its headline is a p99, and the rules that keep it fair.
 - [baseline.md](baseline.md): the speed of the first complete version, which later ones are compared with.
-- [results.md](results.md): the results of every benchmark scenario.
+- [results.md](results.md): the benchmark's results for earlier versions.
 - [stand-in.md](stand-in.md): the small test models, and how their drafts were made to be right as often as a real
   model's.
 - [charging.md](charging.md): how the benchmark slows a small model to a large one's speed, without the anchor knowing.

@@ -99,9 +99,9 @@ against it by `scripts/attacks --self-draft`. At 993ebbe three cases broke it, a
 | 600 hostile peers | at 993ebbe | at 702bd48 |
 |---|---|---|
 | that earn trust, lie and reconnect, at the peak | 1.28 | 1.02 |
-| that draft for three chats in four, with replies of 48 tokens | 1.58 | 1.12 |
-| the same with replies of 32 tokens | 1.25 | 1.10 |
-| the same, and the anchor does not draft | 1.24 | 1.17 |
+| that draft for three chats in four, with replies of 48 tokens | 1.58 | 1.14 |
+| the same with replies of 32 tokens | 1.25 | 1.09 |
+| the same, and the anchor does not draft | 1.24 | 1.12 |
 
 - A stream that peers had starved of slack barred all drafts, including the anchor's own, which were its only cure. It may now count on those.
 - Perfect drafts ended a short reply in one pass, so three clients in four asked again at once, and the fourth bore their prefill. Lowering the

@@ -1,5 +1,7 @@
 # Results on the way to version 0.2
 
+[docs/results.md](../docs/results.md) has the current figures.
+
 At `46d4e22`, on fresh seeds, each run on an 8-core VM of its own. No run is left out, every run in the first table kept the benchmark's
 rules, and no output differed. Speed-ups are over the same anchors with no peers. Bold medians miss their floors.
 
