@@ -282,6 +282,57 @@ They now also cover tools, reasoning, unstreamed replies, Completions, Responses
 between two builds, a hostile caller and a real model. The earlier clients, faults and limits are unchanged, except that a 429 after the plain
 loss of one anchor now fails the check.
 
+### On 55 VMs
+Thirteen clusters ran at once, with 108 episodes of faults in each round. The anchors had three cores each, and four for the real model.
+
+| | at 3a73f39 | repeated at 702bd48, after the last change of behaviour |
+|---|---|---|
+| streams; tokens; resumes | 72,423; 26.1 million; 87,315 | 72,362; 26.1 million; 87,444 |
+| more replies, through the rest of the API | 12,668 | 12,660 |
+| wrong, lost or repeated tokens | none | none |
+| private chats' tokens drafted by their anchor; by a peer | 55%; none | 60%; none |
+| the two builds of the upgrade | 9d9fe55 and aae71af | 04fc73f and 702bd48 |
+
+| longest gap, s | limit | 3a73f39 | 702bd48 |
+|---|---|---|---|
+| a kill, also among two releases or hostile peers and callers | 1 | 0.72 | 0.73 |
+| SIGTERM, a drain, or an anchor's upgrade | 1 | 0.42 | 0.33 |
+| the 135M model, at any of those faults | 1 | 0.34 | 0.43 |
+| a partition of one anchor | 3 | 1.17 | 1.10 |
+| power loss on one anchor | 3 | 1.01 | 0.88 |
+| three crashes in turn | 5 | 1.81 | 1.33 |
+| a half-broken anchor | 5 | 2.45 | 2.73 |
+| one dead, and the others restarted | 5 | 2.66 | 2.34 |
+| power loss on all three, from their restart | 8.5 | 5.48 | 5.31 |
+| the same with only two returning, from `anchors recover` | 8.5 | 7.58 | 7.69 |
+
+The second round passed. The first reported one failure, which was the timetable's: its partitions ran 3 s late, so `/health` was asked 2 s
+before the last one healed. The second round asked 1 s after the heal itself, still under load. In each round two requests got 429, during
+three crashes in turn or after SIGTERM to all three. No rule forbids that.
+
+On idle VMs of 8 cores, `chaos --load peak` passed all 30 faults at 3a73f39 (seed 6101) and at 702bd48 (seeds 6201, among two builds, and 6202).
+The quiet and overload loads were not run. None of these runs measures promise 4's 1.2 times, which is the benchmark's job.
+
+### The simulation fails
+At 702bd48, seeds 0 to 2,999 and 6,000 to 9,999 were run, and **two failed**. Neither is explained or fixed.
+
+- Seed 1748 broke `Recovers`: it "waited in vain for every node to serve".
+- Seed 8682 broke `Shares`: the anchor with fewest streams got none of 20 new ones.
+
+**Neither replays.** Each passes when it is run alone, and seed 1748 gave the same digest in 60 such runs. But each gives another digest when other seeds
+run in the same process. That happens even when they run one after the other. So seeds share some state, and until that is found, it is unknown whether the system or the simulation is at fault.
+
+### The rest
+These ran before the last changes, on the behaviour of 3a73f39.
+
+| what | result |
+|---|---|
+| 62 minutes at `peak`, on one VM | The largest anchor held 261 MiB at minute 18, 272 at 30, 287 at 48 and 288 at the end. Its tokens were not compared: the checker ran out of 23 GB of memory on the 4.4 GB history |
+| `scripts/plant-bugs` | All 22 were caught within 32 seeds. Three edits no longer found their code, and were mended |
+| `scripts/check-clients`, from cold | It passed, in 5 minutes |
+| the fuzzers `http`, `from_peer` and `to_peer` | 3 minutes each, with 33,000, 201,000 and 256,000 inputs. They found nothing |
+| the fuzzer `schema` | It stopped at an input that took over 10 s on an overloaded machine. That input replays in 0.8 s. It then ran for 5 minutes and 6,600 inputs, that one among them, and found nothing |
+
 ### Tests that had been replaced
 | test | verdict |
 |---|---|
