@@ -319,8 +319,15 @@ At 702bd48, seeds 0 to 2,999 and 6,000 to 9,999 were run, and **two failed**. Ne
 - Seed 1748 broke `Recovers`: it "waited in vain for every node to serve".
 - Seed 8682 broke `Shares`: the anchor with fewest streams got none of 20 new ones.
 
-**Neither replays.** Each passes when it is run alone, and seed 1748 gave the same digest in 60 such runs. But each gives another digest when other seeds
-run in the same process. That happens even when they run one after the other. So seeds share some state, and until that is found, it is unknown whether the system or the simulation is at fault.
+**Neither replayed alone**, because seeds in one process shared the cache of grammar verdicts, and since b41c27a the order of events depended on it.
+The test of exact replay caught that too, and c329fd6 cures it. So these two runs exist only at 702bd48, and the seeds have not all been run since.
+
+Seed 1748 does fail again there if seeds 1738 to 1748 run in one process, one after another. The fault is the system's. Anchor 0 was removed while anchor 3
+was still joining, so its log named only anchors 1 and 2 as voters. Anchor 2 was cut off and never heard of that. Anchor 1 then lost its disk, and no one could be
+elected. No token was wrong. The likely cure is for `next_change` to keep a leaving voter while a replacement is catching up. That is not yet done.
+
+Seed 8682 was not examined. `Shares` expects streams to be spread evenly, while placement now keeps a quiet cluster's streams off an anchor that has no
+peers. One of the two has to change.
 
 ### The rest
 These ran before the last changes, on the behaviour of 3a73f39.

@@ -103,6 +103,8 @@ against it by `scripts/attacks --self-draft`. At 993ebbe three cases broke it, a
 | the same with replies of 32 tokens | 1.25 | 1.09 |
 | the same, and the anchor does not draft | 1.24 | 1.12 |
 
+On real processes, the last three cases gave 1.08, 1.10 and 1.19 at 702bd48, in one run each.
+
 - A stream that peers had starved of slack barred all drafts, including the anchor's own, which were its only cure. It may now count on those.
 - Perfect drafts ended a short reply in one pass, so three clients in four asked again at once, and the fourth bore their prefill. Lowering the
   tolerance did nothing (46 to 45 ms). Limiting prefill by slack worked, but tripled the p99 of TTFT. Verifying a peer's draft only six deep
