@@ -136,9 +136,6 @@ impl Users {
             chat.caller = GREEDY_CALLER;
         }
         vary(&mut chat.body, chat.behaviour, &mut rng);
-        if self.is_watched(&chat) {
-            chat.key = Some(self.key(number));
-        }
         // From a generator of its own, so that a seed's other choices do not depend on these.
         let own_rng = &mut self.rng(!number);
         if own_rng.random_bool(CONSTRAINED_SHARE) {

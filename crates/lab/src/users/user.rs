@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::rngs::StdRng;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 
 use super::Users;
 use crate::client::Options;
@@ -12,12 +12,6 @@ use crate::history::{Attempt, Behaviour, Chat, Ending, Load};
 
 /// How long any user goes without a token before it gives up for good.
 const GIVE_UP: Duration = Duration::from_secs(90);
-
-/// By this time a request has been accepted or refused, so a repeat of it cannot start its stream.
-const WATCH_AFTER: Duration = Duration::from_secs(10);
-
-/// How long after its last token a reply that is not streamed may still be on its way.
-const DELIVERY: Duration = Duration::from_secs(5);
 
 /// A user's waits and counts. They are smaller in the simulation, whose replies and runs are short.
 pub(super) struct Timing {
@@ -43,40 +37,7 @@ impl Users {
     }
 
     async fn attempt(&self, chat: &Chat, options: &Options) -> Attempt {
-        if self.is_watched(chat) {
-            return self.watched_attempt(chat, options).await;
-        }
         self.client.attempt(chat, options, |seen| (self.observer)(chat, seen)).await
-    }
-
-    /// Under overload or on a CPU, a sound reply may take longer than [`GIVE_UP`] in all. If it is not
-    /// streamed, its client cannot tell that from a stuck reply, so a second connection watches it.
-    pub(super) fn is_watched(&self, chat: &Chat) -> bool {
-        let is_slow =
-            self.setup.load == Load::Overload || self.setup.prefill_tokens_per_s.is_some();
-        is_slow && chat.body["stream"] == false
-    }
-
-    /// Waits for a whole reply for [`GIVE_UP`], and longer only while a streamed repeat of the
-    /// request keeps getting tokens.
-    async fn watched_attempt(&self, chat: &Chat, options: &Options) -> Attempt {
-        let (sent, deadline) = ((self.client.clock)(), Instant::now() + GIVE_UP);
-        let [patient, watching] = [Duration::MAX, GIVE_UP - WATCH_AFTER - DELIVERY]
-            .map(|timeout| Options { timeout, ..options.clone() });
-        let mut streamed = chat.clone();
-        streamed.body["stream"] = true.into();
-        let is_overdue = async {
-            sleep(WATCH_AFTER).await;
-            self.client.attempt(&streamed, &watching, |_| ()).await;
-            sleep_until(deadline.max(Instant::now() + DELIVERY)).await;
-        };
-        tokio::select! {
-            attempt = self.client.attempt(chat, &patient, |_| ()) => attempt,
-            () = is_overdue => {
-                let (gateway, ended) = (options.gateway, (self.client.clock)());
-                Attempt { gateway, sent, ended, ending: Ending::TimedOut, ..Attempt::default() }
-            }
-        }
     }
 }
 
