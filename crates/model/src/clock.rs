@@ -15,6 +15,11 @@ pub enum Clock {
 }
 
 impl Clock {
+    /// A simulated clock that nothing moves, by which all work takes no time.
+    pub fn stopped() -> Self {
+        Self::Simulated(SimulatedClock::default())
+    }
+
     /// Has `model` do some work, waits until it has finished, and says how long that took.
     pub fn time<T>(
         &self,

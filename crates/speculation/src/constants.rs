@@ -47,6 +47,9 @@ pub(crate) mod passes {
     /// on a CPU. Half a second goes to noticing it, and the rest to four passes with their decoding: the
     /// one that was lost, the one that the new owner is running, and two for the moved streams' last tokens.
     pub(crate) const LONGEST_PREFILL: Seconds = Seconds(0.25);
+    /// Chosen. A stream's sampling is ordinary if it takes no more than this many times as long as the
+    /// cheapest stream's. Streams with the same settings differ by less.
+    pub(crate) const ORDINARY_SAMPLING: f32 = 2.0;
     /// Chosen. A pause in the middle of a reply counts this many times as much as the same wait for
     /// a first token.
     pub(crate) const MOVED_STREAM_WEIGHT: f32 = 4.0;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use model::{DraftWork, Segment, Token, Tokenizer};
+use model::{DraftWork, Segment, Tokenizer};
 use protocol::report::TimeUse;
 use protocol::serving::DraftSource;
 use protocol::{Append, LoadReport, OwnedStream, SpeedUp, StreamId};
@@ -17,7 +17,7 @@ use crate::peers::{Peers, ProbeText};
 use crate::policy::Policy;
 use crate::scheduler::Scheduler;
 use crate::stream::{Phase, Stream, Streams};
-use crate::verify::{Part, PassOutput, PassPlan, TokenCounts};
+use crate::verify::{Outcome, Part, PassOutput, PassPlan, TokenCounts};
 
 /// What one pass achieved.
 #[derive(Debug, Default)]
@@ -151,6 +151,7 @@ impl Engine {
                 };
             }
         }
+        self.scheduler.allot_sampling(&mut self.streams);
         self.peers.mark_planned();
         let mut plan = self.scheduler.plan(&self.streams, &self.peers, self.own.as_ref(), now);
         if plan.batch.is_empty() {
@@ -192,11 +193,11 @@ impl Engine {
         let PassOutput { plan, outcomes } = output;
         let (mut verified, mut counts) = (Vec::new(), TokenCounts::default());
         let (mut weight, mut weighted_tokens) = (f32::MIN_POSITIVE, 0.0);
-        for ((segment, part), (tokens, path)) in plan.batch.iter().zip(&plan.parts).zip(outcomes) {
+        for ((segment, part), outcome) in plan.batch.iter().zip(&plan.parts).zip(outcomes) {
             weight += part.weight * f32::from(segment.samples);
-            weighted_tokens += part.weight * tokens.len() as f32;
-            let sources: Vec<_> = path.into_iter().map(|draft| part.sources[draft]).collect();
-            let gained = self.advance_stream(part, segment, tokens, &sources, now);
+            weighted_tokens += part.weight * outcome.tokens.len() as f32;
+            let sources: Vec<_> = outcome.path.iter().map(|&draft| part.sources[draft]).collect();
+            let gained = self.advance_stream(part, segment, outcome, &sources, now);
             counts.add(
                 segment,
                 &sources[..gained.as_ref().map_or(0, |it| it.tokens.len().saturating_sub(1))],
@@ -220,7 +221,7 @@ impl Engine {
         &mut self,
         part: &Part,
         segment: &Segment,
-        tokens: Vec<Token>,
+        Outcome { tokens, time, .. }: Outcome,
         sources: &[DraftSource],
         now: Instant,
     ) -> Option<Append> {
@@ -236,6 +237,7 @@ impl Engine {
             self.cache.grew(part.table, &stream.text, stream.cached);
             return stream.failure().inspect(|_| self.release(part.stream, now));
         }
+        stream.sampling.record(tokens.len(), time.into(), now);
         let verified = stream.extend(tokens, segment.drafts.len(), sources);
         self.cache.grew(part.table, &stream.text, stream.cached);
         self.peers.score(stream, &verified.tokens, self.scheduler.conditions(), now);

@@ -6,7 +6,7 @@
 //! weighted gain exceeds its price. Before it, the anchor runs [its own draft model](draft_passes) for as
 //! long as that pays at the same prices. The weights also decide which streams get which peers. Two
 //! limits hold whatever the estimates say: no stream may run out of [slack], and the time that the anchor
-//! loses to wrong drafts is [capped](waste_cap).
+//! loses to wrong drafts is [capped](waste_cap). Streams whose [sampling] is costly share a fixed part of each pass.
 
 mod averages;
 mod cost;
@@ -16,6 +16,7 @@ mod fairness;
 mod offers;
 mod pass_time;
 mod prefill;
+mod sampling;
 mod slack;
 mod waste_cap;
 
@@ -29,6 +30,7 @@ use self::draft_budget::DraftBudget;
 use self::draft_passes::{DraftPasses, Need, Prices};
 use self::pass_time::PassTime;
 use self::prefill::PrefillQueue;
+use self::sampling::SamplingQueue;
 use self::waste_cap::WasteCap;
 use crate::constants::assignment::TENURE;
 use crate::constants::passes::{MAX_COST_ERROR, MAX_WEIGHT, PROMISED_TOLERANCE};
@@ -45,6 +47,7 @@ pub(crate) struct Scheduler {
     policy: Policy,
     cost: CostModel,
     prefill: PrefillQueue,
+    sampling: SamplingQueue,
     waste_cap: WasteCap,
     usual: Averages,
     pub(crate) draft_passes: DraftPasses,
@@ -54,8 +57,9 @@ pub(crate) struct Scheduler {
 
 impl Scheduler {
     pub(crate) fn new(policy: Policy) -> Self {
-        let (cost, prefill, waste_cap, usual, draft_passes, typical_tpot) = Default::default();
-        Self { policy, cost, prefill, waste_cap, usual, draft_passes, typical_tpot }
+        let (cost, prefill, sampling, waste_cap, usual, draft_passes, typical_tpot) =
+            Default::default();
+        Self { policy, cost, prefill, sampling, waste_cap, usual, draft_passes, typical_tpot }
     }
 
     /// Lets streams begin their prefill, as their accounts' shares allow.
@@ -66,6 +70,13 @@ impl Scheduler {
         now: Instant,
     ) {
         self.prefill.begin(streams, cache, &self.cost, now);
+    }
+
+    /// Decides which of the streams with costly sampling settings may be in the next pass.
+    pub(crate) fn allot_sampling(&mut self, streams: &mut Streams) {
+        if self.usual.decoding > Seconds::ZERO {
+            self.sampling.allot(streams, self.usual.decoding);
+        }
     }
 
     /// The next pass of the anchor's draft model, if one pays before the next pass of the target model.
@@ -147,6 +158,10 @@ impl Scheduler {
     /// What one more token is worth to a stream. A stream that is nearly out of slack limits the drafts of
     /// every other stream, so it gets the greatest weight until it has earned some back.
     fn weight(&self, stream: &Stream, now: Instant) -> f32 {
+        // A stream that its own sampling settings hold back cannot catch up by drafts.
+        if stream.sampling.bars_drafts() {
+            return 1.0;
+        }
         let slack = slack::left(&stream.timing, self.usual.baseline, self.policy.tolerance);
         if slack < self.usual.pass {
             return MAX_WEIGHT;

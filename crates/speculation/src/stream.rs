@@ -60,6 +60,17 @@ pub(crate) struct Timing {
     pub(crate) baseline: Seconds,
 }
 
+/// What a stream's sampling costs, and how much of it the scheduler allows.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct SamplingMeter {
+    /// The time for one token in each of its last two passes, the later one first.
+    token_times: [Option<Seconds>; 2],
+    /// When it last sampled a token.
+    pub(crate) last_at: Option<Instant>,
+    /// The most tokens that it may sample in the next pass. `None` sets no limit.
+    pub(crate) allowed_tokens: Option<usize>,
+}
+
 /// All of an anchor's streams.
 pub(crate) type Streams = BTreeMap<StreamId, Stream>;
 
@@ -84,6 +95,7 @@ pub(crate) struct Stream {
     /// token is the input of the next pass.
     pub(crate) cached: usize,
     pub(crate) timing: Timing,
+    pub(crate) sampling: SamplingMeter,
     counts: DraftCounts,
 }
 
@@ -113,6 +125,7 @@ impl Stream {
             phase: Phase::WaitingForCache,
             cached: 0,
             timing: Timing::default(),
+            sampling: SamplingMeter::default(),
             counts: DraftCounts::default(),
         }
     }
@@ -154,9 +167,10 @@ impl Stream {
         Admission { stream: self.id, scope, text: &self.text, reservation }
     }
 
-    /// How deep its drafts may go and stay within its reservation.
+    /// How deep its drafts may go and stay within its reservation, and within the tokens that it may sample.
     pub(crate) fn room_for_drafts(&self) -> usize {
-        self.reservation() - self.text.len() - 1
+        let tokens = self.reservation() - self.text.len();
+        tokens.min(self.sampling.allowed_tokens.unwrap_or(tokens)).saturating_sub(1)
     }
 
     /// What the model must prefill before it can give the next token.
@@ -168,9 +182,10 @@ impl Stream {
         matches!(self.phase, Phase::Decoding(_))
     }
 
-    /// Whether the next pass can give it a token, which it cannot while its grammar's mask is late.
+    /// Whether the next pass can give it a token. It cannot while the stream waits for its turn to
+    /// sample, or for its grammar's mask.
     pub(crate) fn is_ready(&self) -> bool {
-        self.is_decoding() && !self.sampler.awaits_mask()
+        self.is_decoding() && self.sampling.allowed_tokens != Some(0) && !self.sampler.awaits_mask()
     }
 
     /// Whether it has moved here from another anchor, and has had no token since.
@@ -219,6 +234,25 @@ impl Stream {
             drafted_by.push(None);
         }
         Append { stream: self.id, epoch: self.epoch, from, tokens, logprobs, drafted_by, finish }
+    }
+}
+
+impl SamplingMeter {
+    /// A pass has spent `time` on sampling `tokens` for the stream.
+    pub(crate) fn record(&mut self, tokens: usize, time: Seconds, now: Instant) {
+        self.token_times = [Some(time / tokens as f32), self.token_times[0]];
+        self.last_at = Some(now);
+    }
+
+    /// What one token takes. The quicker of two passes counts, since other work on the machine can
+    /// only add time.
+    pub(crate) fn token_time(&self) -> Option<Seconds> {
+        self.token_times.into_iter().flatten().reduce(Seconds::min)
+    }
+
+    /// Whether the stream may sample too few tokens for any draft to be of use.
+    pub(crate) fn bars_drafts(&self) -> bool {
+        self.allowed_tokens.is_some_and(|tokens| tokens <= 1)
     }
 }
 

@@ -3,7 +3,7 @@
 use std::ops::AddAssign;
 use std::time::Duration;
 
-use model::{DraftNode, Model, Segment, Token};
+use model::{Clock, DraftNode, Model, Segment, Token};
 use protocol::StreamId;
 use protocol::serving::DraftSource;
 
@@ -41,9 +41,20 @@ pub(crate) struct Part {
 #[derive(Debug)]
 pub struct PassOutput {
     pub(crate) plan: PassPlan,
-    /// For each segment, the tokens that follow it, and the indexes of the draft tokens that were right.
-    /// An unfinished prompt has neither, and nor has a stream whose grammar's mask was late.
-    pub(crate) outcomes: Vec<(Vec<Token>, Vec<usize>)>,
+    /// One for each segment.
+    pub(crate) outcomes: Vec<Outcome>,
+}
+
+/// What a pass gave one segment.
+#[derive(Debug)]
+pub(crate) struct Outcome {
+    /// The tokens that follow it. An unfinished prompt has none, and nor has a stream whose grammar's
+    /// mask was late.
+    pub(crate) tokens: Vec<Token>,
+    /// The indexes of the draft tokens that were right.
+    pub(crate) path: Vec<usize>,
+    /// How long it took to sample the tokens.
+    pub(crate) time: Duration,
 }
 
 /// What a pass was spent on, in tokens.
@@ -151,15 +162,18 @@ impl PassPlan {
     }
 
     /// Runs the pass, and verifies its drafts.
-    pub fn run(self, model: &mut dyn Model) -> PassOutput {
+    pub fn run(self, model: &mut dyn Model, clock: &Clock) -> PassOutput {
         self.cache_work.run(model);
         for (segment, part) in self.batch.iter().zip(&self.parts) {
             part.sampler.prefetch(&segment.drafts);
         }
         model.forward(&self.batch);
         let segments = self.batch.iter().zip(&self.parts).enumerate();
-        let outcomes =
-            segments.map(|(index, (segment, part))| verify(model, index, segment, &part.sampler));
+        let outcomes = segments.map(|(index, (segment, part))| {
+            let began = clock.now();
+            let (tokens, path) = verify(model, index, segment, &part.sampler);
+            Outcome { tokens, path, time: clock.now() - began }
+        });
         PassOutput { outcomes: outcomes.collect(), plan: self }
     }
 }

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use draftmesh_speculation::{Engine, KvCache, Policy, ProbeText};
-use model::{Chat, Finish, Message, Model, Request, Role, Token};
+use model::{Chat, Clock, Finish, Message, Model, Request, Role, Token};
 use protocol::{AccountId, OwnedStream, StreamId};
 use stand_in::{Target, Weights};
 
@@ -63,7 +63,7 @@ fn serve(requests: &[Request], move_every: usize) -> (Vec<Outcome>, usize) {
             continue;
         };
         let elapsed = Duration::from_micros(30_000 + 50 * plan.tokens() as u64);
-        let progress = engine.advance(plan.run(&mut model), elapsed, now);
+        let progress = engine.advance(plan.run(&mut model, &Clock::stopped()), elapsed, now);
         accepted += progress.counts.draft_accepted;
         for verified in progress.verified {
             let index = verified.stream.0 as usize;

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use cost::Cost;
 use draftmesh_speculation::{Engine, KvCache, Policy, ProbeText};
-use model::{Chat, Message, Model, Request, Role, Token};
+use model::{Chat, Clock, Message, Model, Request, Role, Token};
 use protocol::{AccountId, CacheScope, OwnedStream, StreamId};
 use stand_in::{Target, Weights};
 
@@ -73,7 +73,11 @@ impl Anchor {
         let plan = self.engine.plan(self.now).expect("there is work");
         let time = self.cost.pass(plan.tokens(), plan.context_tokens());
         (self.now, self.longest_pass) = (self.now + time, self.longest_pass.max(time));
-        for verified in self.engine.advance(plan.run(&mut self.model), time, self.now).verified {
+        for verified in self
+            .engine
+            .advance(plan.run(&mut self.model, &Clock::stopped()), time, self.now)
+            .verified
+        {
             self.heard.entry(verified.stream).or_insert((self.now, 0)).1 += verified.tokens.len();
         }
     }

@@ -35,7 +35,7 @@ pub(super) struct Worker {
 impl Worker {
     fn pass(&mut self, plan: PassPlan) -> (PassOutput, Duration) {
         self.free_drafts(plan.cache_work());
-        self.clock.time(&mut *self.target, |target| plan.run(target))
+        self.clock.time(&mut *self.target, |target| plan.run(target, &self.clock))
     }
 
     fn offload(&mut self, offload: Offload) -> (Offloaded, Duration) {

@@ -80,7 +80,8 @@ impl Anchor {
         } else {
             let plan = self.engine.plan(now)?;
             plan.cache_work().run_on_draft_model(&mut self.draft_model);
-            let (output, time) = self.clock.time(&mut self.model, |model| plan.run(model));
+            let (output, time) =
+                self.clock.time(&mut self.model, |model| plan.run(model, &self.clock));
             self.engine.dispatch(now);
             (Running::Pass(output, time), time)
         };

@@ -194,7 +194,11 @@ fn serve(
         anchor.now += Duration::from_millis(30);
         let Some(plan) = plan else { continue };
         let elapsed = (anchor.price)(&plan);
-        let progress = anchor.engine.advance(plan.run(&mut *anchor.model), elapsed, anchor.now);
+        let progress = anchor.engine.advance(
+            plan.run(&mut *anchor.model, &Clock::stopped()),
+            elapsed,
+            anchor.now,
+        );
         total += progress.counts;
         for verified in progress.verified {
             let index = verified.stream.0 as usize;

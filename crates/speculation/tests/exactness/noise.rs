@@ -51,7 +51,11 @@ impl Rehearsal {
             let usual = price(plan.tokens());
             let elapsed = Duration::from_secs_f64(usual * rng.random_range(0.85..1.15));
             anchor.now += elapsed;
-            let progress = anchor.engine.advance(plan.run(&mut *anchor.model), elapsed, anchor.now);
+            let progress = anchor.engine.advance(
+                plan.run(&mut *anchor.model, &Clock::stopped()),
+                elapsed,
+                anchor.now,
+            );
             seconds += if progress.counts.prompt == 0 { usual } else { 0.0 };
         }
         seconds / (f64::from(self.reply_tokens - 1) * price(streams as usize))

@@ -21,7 +21,10 @@ fn serve_at_once(mut anchor: Anchor, streams: u32, privacy: Privacy) -> (TokenCo
         anchor.let_peers_answer(rng, 0.0);
         let elapsed = (anchor.price)(&plan);
         anchor.now += elapsed;
-        counts += anchor.engine.advance(plan.run(&mut *anchor.model), elapsed, anchor.now).counts;
+        counts += anchor
+            .engine
+            .advance(plan.run(&mut *anchor.model, &Clock::stopped()), elapsed, anchor.now)
+            .counts;
     }
     (counts, (anchor.now - began).as_secs_f64())
 }

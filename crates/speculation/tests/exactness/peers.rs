@@ -24,7 +24,7 @@ fn run(anchor: &mut Anchor, passes: usize) {
         anchor.let_peers_answer(rng, 0.0);
         let elapsed = (anchor.price)(&plan);
         anchor.now += elapsed;
-        anchor.engine.advance(plan.run(&mut *anchor.model), elapsed, anchor.now);
+        anchor.engine.advance(plan.run(&mut *anchor.model, &Clock::stopped()), elapsed, anchor.now);
     }
 }
 

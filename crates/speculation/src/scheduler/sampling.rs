@@ -1,0 +1,73 @@
+//! Limits the time that costly sampling settings can take from other streams.
+//!
+//! Sampling runs on the model's thread, so every stream waits for it. With a large vocabulary, `top_p`
+//! at a high temperature and log probabilities make a token ten times as costly to sample as usual.
+//! So each stream's sampling is timed, and what it takes beyond an ordinary stream's is its *excess*.
+//! All streams' excess together may take a fixed share of a pass. If they need more, costly streams
+//! first go without drafts, and then take turns, by start-time fair queueing over their accounts.
+//!
+//! An ordinary stream has no excess, and so is in every pass. The same is true of all streams if all
+//! are equally costly, since then none is slowed by another's settings.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use protocol::{AccountId, LoadReport};
+
+use crate::constants::passes::{ORDINARY_SAMPLING, SMOOTHING};
+use crate::seconds::Seconds;
+use crate::stream::{Stream, Streams};
+
+/// The share of a pass that the excess may take. It is the same as one account's prompts may.
+const SHARE: f32 = LoadReport::PREFILL_SHARE;
+
+#[derive(Debug, Default)]
+pub(super) struct SamplingQueue {
+    /// The excess that each account has lately been allowed. Older passes count for less.
+    recent: BTreeMap<AccountId, Seconds>,
+}
+
+impl SamplingQueue {
+    /// Decides how many tokens each stream may sample in the next pass, if a pass usually takes `pass`.
+    pub(super) fn allot(&mut self, streams: &mut Streams, pass: Seconds) {
+        let mut left = pass * SHARE;
+        let mut queue = self.in_turn(streams);
+        let token_each = queue.iter().fold(Seconds::ZERO, |sum, &(excess, _)| sum + excess);
+        let tokens = ((left / token_each.nonzero()) as usize).max(1);
+        // The stream that overruns the share still runs, so that even the costliest makes progress.
+        for (excess, stream) in &mut queue {
+            let has_turn = left > Seconds::ZERO;
+            stream.sampling.allowed_tokens = Some(if has_turn { tokens } else { 0 });
+            if has_turn {
+                left = left - *excess;
+                *self.recent.entry(stream.account).or_default() += *excess;
+            }
+        }
+        let costly: BTreeSet<_> = queue.iter().map(|(_, stream)| stream.account).collect();
+        self.recent.retain(|account, _| costly.contains(account));
+        self.recent.values_mut().for_each(|recent| *recent = *recent * (1.0 - SMOOTHING));
+    }
+
+    /// Lifts every stream's limit, and lists those that have an excess, in the order of their turns.
+    fn in_turn<'a>(&self, streams: &'a mut Streams) -> Vec<(Seconds, &'a mut Stream)> {
+        streams.values_mut().for_each(|stream| stream.sampling.allowed_tokens = None);
+        let timed = streams.values_mut().filter_map(|it| Some((it.sampling.token_time()?, it)));
+        let timed: Vec<_> = timed.filter(|(_, stream)| stream.is_ready()).collect();
+        let cheapest = timed.iter().map(|&(time, _)| time).fold(Seconds::FOREVER, Seconds::min);
+        let excesses =
+            timed.into_iter().map(|(time, it)| (time - cheapest * ORDINARY_SAMPLING, it));
+        let mut costly: Vec<_> = excesses.filter(|&(excess, _)| excess > Seconds::ZERO).collect();
+        costly.sort_by_key(|(_, stream)| stream.sampling.last_at);
+
+        let mut clocks = self.recent.clone();
+        let started = costly.into_iter().map(|(excess, stream)| {
+            let clock = clocks.entry(stream.account).or_default();
+            (std::mem::replace(clock, *clock + excess), excess, stream)
+        });
+        let mut queue: Vec<_> = started.collect();
+        queue.sort_by(|left, right| left.0.0.total_cmp(&right.0.0));
+        queue.into_iter().map(|(_, excess, stream)| (excess, stream)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests;
