@@ -116,8 +116,7 @@ impl MainLoop {
                 self.export_blocks();
                 self.runner.free(self.engine.kv_cache().take_work());
                 if !has_imported {
-                    let mask = self.engine.mask_arrival();
-                    tokio::select! { biased; () = self.attend() => {}, () = mask => {} }
+                    self.wait_for_work().await;
                 }
                 continue;
             };
@@ -156,6 +155,14 @@ impl MainLoop {
             self.engine.add_drafts(output);
         }
         Ok(self.engine.plan(now()))
+    }
+
+    /// Waits for something that may make a pass possible: any event, or a grammar's late mask.
+    async fn wait_for_work(&mut self) {
+        // No pass is planned while the ledger is backlogged. A mask that had arrived would then end
+        // this wait at once, every time, and the loop would never yield its thread.
+        let (mask, may_plan) = (self.engine.mask_arrival(), !self.ledger.is_backlogged());
+        tokio::select! { biased; () = self.attend() => {}, () = mask, if may_plan => {} }
     }
 
     /// Imports the KV blocks of streams that have come here. Says whether there were any.
