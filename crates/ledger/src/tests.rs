@@ -194,8 +194,10 @@ impl Cluster {
         self.apply(Command::ChangeAnchor(AnchorId(anchor), change))
     }
 
+    /// Sends an append from its stream's owner.
     fn append(&mut self, append: Append) {
-        self.send(0, |heartbeat| heartbeat.appends = vec![append]);
+        let owner = self.state.running().get(&append.stream).map_or(0, |it| it.placement.owner.0);
+        self.send(owner, |heartbeat| heartbeat.appends = vec![append]);
     }
 
     /// Has every owner commit a token of each of its streams, and perhaps mirror them.

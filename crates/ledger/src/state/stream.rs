@@ -214,7 +214,9 @@ impl Running {
 
     /// Adds an append from `anchor` to the reply, either whole or not at all.
     pub(super) fn append(&mut self, anchor: AnchorId, append: &Append) -> Result<(), Rejection> {
-        if append.epoch != self.epoch {
+        // The epoch alone is not enough. A stream's id can be used again once the ledger has
+        // forgotten it, and an anchor that was cut off all that time still has the old tokens.
+        if append.epoch != self.epoch || anchor != self.placement.owner {
             return Err(Rejection::Stale);
         }
         let fresh = self.fresh_tokens(append).map_err(Rejection::Alarm)?;

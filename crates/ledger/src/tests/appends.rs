@@ -2,6 +2,7 @@ use model::Logprobs;
 use protocol::serving::{DraftSource, Origin};
 
 use super::*;
+use crate::placement::expiry::TOMBSTONE_LIFE;
 
 fn with_five_tokens() -> Cluster {
     let mut cluster = Cluster::new();
@@ -50,6 +51,18 @@ fn only_the_current_epoch_may_append() {
     cluster.append(append(1, 1, 5..6));
     assert_eq!(cluster.progress(1), Some((6, None)));
     assert_eq!(cluster.alarms(), []);
+}
+
+#[test]
+fn an_anchor_that_was_cut_off_cannot_append_to_a_later_stream_with_the_same_id() {
+    let mut cluster = Cluster::new();
+    cluster.open(&opening(1)).unwrap();
+    let held_back = Heartbeat { appends: vec![append(1, 0, 0..5)], ..cluster.heartbeat(0) };
+    cluster.run(GRACE + RETENTION + TOMBSTONE_LIFE + 2 * SECOND, &[1, 2]);
+    // The ledger has forgotten the first stream, so its idempotency key may be used again.
+    cluster.open(&OpenStream { stream: StreamId(1), ..opening(2) }).unwrap();
+    cluster.apply(Command::Heartbeat(held_back));
+    assert_eq!(cluster.progress(1), Some((0, None)));
 }
 
 #[test]

@@ -31,7 +31,7 @@ fn any_heartbeat() -> impl Strategy<Value = Heartbeat> {
         ((0..STREAMS).prop_map(StreamId), (0..3u32).prop_map(AnchorId)),
         0..4,
     );
-    (0..4u32, 1..4u64, prop::collection::vec(append, 0..4), mirrored, intent).prop_map(
+    (0..4u32, 1..4u64, prop::collection::vec(append, 0..13), mirrored, intent).prop_map(
         |(anchor, session, appends, mirrored, intent)| {
             let (anchor, session) = (AnchorId(anchor), Session(session));
             Heartbeat { anchor, session, appends, mirrored, intent, ..Heartbeat::default() }
