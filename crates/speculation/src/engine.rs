@@ -257,7 +257,10 @@ impl Engine {
     /// The anchor's prefill backlog and measured speeds. The speed of imports is left at zero,
     /// since the engine does not time them.
     pub fn load(&self) -> LoadReport {
-        LoadReport { speed_up: self.speed_up, ..self.scheduler.load(&self.streams) }
+        let waiting = self.streams.values().filter(|stream| !stream.is_decoding());
+        let backlog: usize = waiting.map(|stream| stream.tokens_to_prefill(&self.cache)).sum();
+        let (prefill_backlog_tokens, speed_up) = (backlog as u32, self.speed_up);
+        LoadReport { prefill_backlog_tokens, speed_up, ..self.scheduler.speeds() }
     }
 
     /// The share of the cache that is reserved.

@@ -245,16 +245,13 @@ impl Scheduler {
         self.typical_tpot = fairness::typical_tpot(streams, now).unwrap_or(self.usual.tpot());
     }
 
-    /// What the ledger needs to know, to admit and place streams.
-    pub(crate) fn load(&self, streams: &Streams) -> LoadReport {
-        let waiting = streams.values().filter(|stream| !stream.is_decoding());
-        let backlog: usize = waiting.map(|stream| stream.unread().len()).sum();
+    /// The speeds that the ledger needs to know, to admit and place streams.
+    pub(crate) fn speeds(&self) -> LoadReport {
         let (token, known) = (self.cost.prefill_token(), f32::from(self.cost.is_settled()));
         // Prefill shares each pass with decoding. This is the share of the time that `prefill::chunk`
         // gives it when the waiting prompts would take one second by themselves.
         let share = 1.0 / (1.0 + self.usual.decoding.0.sqrt());
         LoadReport {
-            prefill_backlog_tokens: backlog as u32,
             prefill_tokens_per_s: known * share / token.0,
             context_token_cost: known * (self.cost.context_token() / token),
             pass_cost: known * (self.cost.time(PassShape::ONE_TOKEN) / token),

@@ -178,6 +178,11 @@ impl Stream {
         &self.text[self.cached..]
     }
 
+    /// How much of [`Self::unread`] will be left once `cache` has shared and imported what it can.
+    pub(crate) fn tokens_to_prefill(&self, cache: &KvCache) -> usize {
+        self.text.len() - self.table().map_or(0, |table| cache.available_tokens(table))
+    }
+
     pub(crate) fn is_decoding(&self) -> bool {
         matches!(self.phase, Phase::Decoding(_))
     }

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use cost::Cost;
-use draftmesh_speculation::{Engine, KvCache, Policy, ProbeText};
+use draftmesh_speculation::{Engine, KvCache, Mirror, Policy, ProbeText};
 use model::{Chat, Clock, Message, Model, Request, Role, Token};
-use protocol::{AccountId, CacheScope, OwnedStream, StreamId};
+use protocol::{AccountId, AnchorId, CacheScope, OwnedStream, StreamId};
 use stand_in::{Target, Weights};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -28,6 +28,7 @@ impl Anchor {
         let mut model = Target::new(Weights::built_in());
         let probe_text = ProbeText::new(&mut model, 0);
         let cache = KvCache::new(model.weights_fingerprint(), model.block_tokens(), cache_tokens);
+        let cache = cache.with_host_memory(cache_tokens);
         let engine = Engine::new(Policy::default(), model.tokenizer(), cache, probe_text);
         let (now, (heard, longest_pass)) = (Instant::now() + 60 * SECOND, Default::default());
         let cost = Cost::named("reference").unwrap();
@@ -225,4 +226,27 @@ fn a_stream_that_is_larger_than_the_whole_cache_holds_up_no_other() {
     anchor.now += SECOND;
     anchor.start(0, 200, 8);
     assert_eq!(anchor.engine.stream_counts(), (1, 1));
+}
+
+#[test]
+fn the_backlog_that_the_ledger_is_told_leaves_out_blocks_that_will_be_imported() {
+    let (mut owner, mut standby) = (Anchor::cold(400_000), Anchor::cold(400_000));
+    let owned = owner.owned(1, 1_000, 8);
+    owner.engine.take(owned.clone(), owner.now);
+    assert_eq!(owner.engine.load().prefill_backlog_tokens, 1_000);
+    (0..2).for_each(|_| owner.pass());
+    assert!((900..1_000).contains(&owner.engine.load().prefill_backlog_tokens));
+    owner.time_to_first_token(owned.stream);
+
+    let [mut sender, mut receiver] = [0, 1].map(|id| Mirror::new(AnchorId(id), 100));
+    let (cache, now) = (owner.engine.kv_cache(), owner.now);
+    sender.set_standby(owned.stream, Some(AnchorId(1)));
+    let exported = sender.take_exports(cache, now).unwrap().run(&mut owner.model);
+    cache.finish(exported, now);
+    while let Some((to, request)) = sender.poll(cache, now).pop() {
+        sender.on_response(to, receiver.on_request(request, standby.engine.kv_cache(), now));
+    }
+
+    standby.engine.take(OwnedStream { reply: vec![Token(300)], ..owned }, now);
+    assert_eq!(standby.engine.load().prefill_backlog_tokens, 1_001 % 16);
 }

@@ -7,6 +7,7 @@ use model::{BlockId, Model};
 use protocol::kv_transfer::{Block, BlockCopy};
 use protocol::{BlockDigest, StreamId};
 
+use super::pool::State;
 use super::{CacheWork, KvCache, Table, TableId};
 
 /// The most tokens that are copied in one step. Steps are short so that copying never delays a pass
@@ -114,6 +115,18 @@ impl KvCache {
     pub(super) fn can_import(&self, table: &Table) -> bool {
         let next = table.digests.get(table.cached / self.block_tokens);
         next.is_some_and(|digest| self.host.has(digest))
+    }
+
+    /// How many leading tokens of a table need no prefill, because the model holds them or host
+    /// memory has copies of them.
+    pub(crate) fn available_tokens(&self, id: TableId) -> usize {
+        let table = &self.running[&id];
+        let first = table.cached / self.block_tokens;
+        let is_available = |&(&block, digest): &(&BlockId, &BlockDigest)| {
+            self.pool.state(block) == State::Computed || self.host.has(digest)
+        };
+        let blocks = table.blocks.iter().zip(&table.digests).skip(first).take_while(is_available);
+        table.cached.max((first + blocks.count()) * self.block_tokens)
     }
 
     /// The next step of exporting the full blocks of `streams` that host memory does not have yet.

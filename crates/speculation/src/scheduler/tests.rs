@@ -174,7 +174,7 @@ fn an_anchor_that_has_not_timed_its_model_verifies_no_drafts_and_reports_no_spee
     anchor.scheduler = Scheduler::new(Policy::default());
     anchor.pass(false);
     assert_eq!(anchor.drafts(), 0);
-    assert_eq!(anchor.scheduler.load(&anchor.scene.streams), LoadReport::default());
+    assert_eq!(anchor.scheduler.speeds(), LoadReport::default());
 
     let sizes = (0..9).map(|power| 1 << power);
     let passes: Vec<_> = sizes.map(|it| (it, ms(20.0 + it as f32).duration())).collect();
@@ -217,7 +217,7 @@ fn a_stream_that_is_behind_demands_more_of_the_peers_and_a_private_one_nothing()
 }
 
 #[test]
-fn peers_and_the_ledger_are_told_of_a_prompt_that_is_still_to_be_prefilled() {
+fn peers_are_told_when_a_prompt_will_have_been_prefilled_and_the_ledger_how_fast() {
     let mut anchor = Anchor::new(1);
     anchor.scene.add_stream(owned(1, 500));
     let stream = anchor.scene.stream(1);
@@ -228,8 +228,7 @@ fn peers_and_the_ledger_are_told_of_a_prompt_that_is_still_to_be_prefilled() {
     assert_near(waiting.starts_in.0, 0.050 + 0.021 + 0.300);
 
     anchor.scheduler.cost = costs(ms(20.0), ms(1.0), ms(0.002));
-    let load = anchor.scheduler.load(&anchor.scene.streams);
-    assert_eq!(load.prefill_backlog_tokens, 300);
+    let load = anchor.scheduler.speeds();
     assert!((800.0..950.0).contains(&load.prefill_tokens_per_s), "decoding takes the rest");
     // Both are in tokens of prefill.
     assert_near(load.pass_cost, 21.0);
