@@ -63,6 +63,7 @@ pub async fn run(settings: Settings) -> Result<PathBuf> {
         grace: GRACE,
         retention: RETENTION,
         prefill_tokens_per_s: None,
+        tpot_ms: None,
     };
     (layout.anchors, layout.gateways) = (3, GATEWAYS);
     layout.anchor_flags.push(format!("--grace={}s", GRACE / 1_000));

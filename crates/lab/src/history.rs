@@ -59,9 +59,13 @@ pub struct Setup {
     pub grace: Millis,
     /// The anchors' `--retention`.
     pub retention: Millis,
-    /// For a real model, how fast one anchor prefills. It changes four of the limits on time.
+    /// For a real model, how fast one anchor prefills. It changes three of the limits on time.
     #[serde(default)]
     pub prefill_tokens_per_s: Option<NonZero<u32>>,
+    /// For a real model, its time per output token under this load when nothing fails. It changes how
+    /// long a client waits for a reply that is not streamed.
+    #[serde(default)]
+    pub tpot_ms: Option<NonZero<u32>>,
 }
 
 /// How much traffic there is.

@@ -16,6 +16,7 @@ const SETUP: Setup = Setup {
     grace: 10_000,
     retention: 30_000,
     prefill_tokens_per_s: None,
+    tpot_ms: None,
 };
 
 /// Gets these events of the one true reply, 10 ms apart.

@@ -96,6 +96,10 @@ struct Remote {
     /// For a real model: how fast one anchor prefills, which the check then allows for.
     #[arg(long, value_name = "RATE")]
     prefill_tokens_per_s: Option<NonZero<u32>>,
+    /// For a real model: its time per token under this load when nothing fails. Clients then wait
+    /// longer than 90 s for a long reply that is not streamed.
+    #[arg(long, value_name = "MS", requires = "prefill_tokens_per_s")]
+    tpot_ms: Option<NonZero<u32>>,
     /// Where to write the history.
     #[arg(long, value_name = "FILE")]
     history: PathBuf,
@@ -184,8 +188,8 @@ async fn send_load(remote: Remote) -> Result<()> {
     let mut client = Client::new(&urls, &api_keys).asking_for(&remote.model_name);
     client.http.tls = tls;
     let recorder = Arc::new(Mutex::new(File::create(history).context("--history")?));
-    let prefill_tokens_per_s = remote.prefill_tokens_per_s;
-    let setup = Setup { seed, load, anchors, grace, retention, prefill_tokens_per_s };
+    let (prefill_tokens_per_s, tpot_ms) = (remote.prefill_tokens_per_s, remote.tpot_ms);
+    let setup = Setup { seed, load, anchors, grace, retention, prefill_tokens_per_s, tpot_ms };
     let users = Users::new(client, setup, recorder);
     let stop = CancellationToken::new();
     let traffic = tokio::spawn(Arc::new(users).run(stop.clone()));

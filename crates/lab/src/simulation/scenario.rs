@@ -46,6 +46,7 @@ pub(super) fn run(seed: u64, monitor: Monitor) {
         grace: GRACE,
         retention,
         prefill_tokens_per_s: None,
+        tpot_ms: None,
     };
     tracing::info!(?setup);
     let cluster = Cluster::new(setup, StdRng::from_rng(&mut rng), monitor);

@@ -1,9 +1,11 @@
 //! One user with one request, and the attempts that its behaviour leads to.
 
+use std::num::NonZero;
 use std::time::Duration;
 
 use rand::RngExt;
 use rand::rngs::StdRng;
+use serde_json::Value;
 use tokio::time::{Instant, sleep};
 
 use super::Users;
@@ -12,6 +14,20 @@ use crate::history::{Attempt, Behaviour, Chat, Ending, Load};
 
 /// How long any user goes without a token before it gives up for good.
 const GIVE_UP: Duration = Duration::from_secs(90);
+/// When nothing fails, the stand-in's longest reply ends at least this long before [`GIVE_UP`], under
+/// the quiet load and at the peak. A real model's reply may be late by no more than this.
+const TIME_FOR_FAULTS: Duration = Duration::from_secs(45);
+
+/// How long a user who sent `body` waits with no token before it gives up.
+///
+/// A reply that is not streamed arrives all at once, so for it this limits the whole reply. A real
+/// model on a CPU can need more than 90 s for a long one when nothing fails at all. So if its
+/// `tpot_ms` is known, the limit is at least the reply's usual time plus [`TIME_FOR_FAULTS`].
+fn give_up_after(body: &Value, tpot_ms: Option<NonZero<u32>>) -> Duration {
+    let Some(tpot_ms) = tpot_ms.filter(|_| body["stream"] != true) else { return GIVE_UP };
+    let tokens = body["max_tokens"].as_u64().unwrap_or_default();
+    GIVE_UP.max(Duration::from_millis(tokens * u64::from(tpot_ms.get())) + TIME_FOR_FAULTS)
+}
 
 /// A user's waits and counts. They are smaller in the simulation, whose replies and runs are short.
 pub(super) struct Timing {
@@ -53,7 +69,9 @@ impl User<'_> {
         let briefly =
             Options { leave_after: Some(self.rng.random_range(1..12)), ..options.clone() };
         match self.chat.behaviour {
-            Behaviour::Stock => _ = self.attempt(Options { timeout: GIVE_UP, ..options }).await,
+            Behaviour::Stock => {
+                self.attempt(Options { timeout: self.give_up_after(), ..options }).await;
+            }
             Behaviour::Abandoning => _ = self.attempt(briefly).await,
             Behaviour::Erasing => self.erase(briefly).await,
             Behaviour::Reconnecting => self.read_to_the_end(0).await,
@@ -181,12 +199,35 @@ impl User<'_> {
     fn options(&mut self) -> Options {
         let gateway = self.rng.random_range(0..self.users.client.gateways());
         let streamed = self.chat.body["stream"] == true;
-        let timeout = if streamed { self.users.timing().reconnect } else { GIVE_UP };
+        let timeout = if streamed { self.users.timing().reconnect } else { self.give_up_after() };
         Options { gateway, timeout, ..Options::default() }
+    }
+
+    fn give_up_after(&self) -> Duration {
+        give_up_after(&self.chat.body, self.users.setup.tpot_ms)
     }
 
     async fn attempt(&mut self, options: Options) -> &Attempt {
         let attempt = self.users.attempt(&self.chat, &options).await;
         self.chat.attempts.push_mut(attempt)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn only_a_real_models_long_unstreamed_reply_is_awaited_for_more_than_90_seconds() {
+        let seconds = |stream: bool, max_tokens: u32, tpot_ms| {
+            let body = json!({"stream": stream, "max_tokens": max_tokens});
+            give_up_after(&body, NonZero::new(tpot_ms)).as_secs()
+        };
+        assert_eq!(seconds(false, 800, 0), 90, "the stand-in");
+        assert_eq!(seconds(true, 800, 100), 90);
+        assert_eq!(seconds(false, 450, 100), 90);
+        assert_eq!(seconds(false, 800, 100), 80 + 45);
     }
 }
