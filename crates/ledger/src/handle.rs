@@ -27,9 +27,9 @@ use crate::placement::{self, Usage};
 use crate::request::digest;
 use crate::{Member, OwnershipChanges, Settings, controller};
 
-/// How long opening a stream waits for the ledger. This matters only if the quorum has stalled: a
-/// lost quorum is noticed far sooner.
-const OPEN_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a gateway's or an operator's request waits for the ledger. This matters only if the
+/// quorum has stalled: a lost quorum is noticed far sooner.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a stopping anchor waits for its streams to migrate a few at a time. Any that are left then
 /// move together. Only streams whose KV cache cannot be mirrored take nearly this long.
 const HANDOVER_TIME: Duration = Duration::from_secs(12);

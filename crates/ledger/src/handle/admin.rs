@@ -11,7 +11,7 @@ use replication::Unavailable;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use super::{Ledger, OPEN_TIMEOUT};
+use super::{Ledger, REQUEST_TIMEOUT};
 use crate::command::{AnchorChange, Command, Outcome};
 
 impl Ledger {
@@ -55,14 +55,14 @@ impl Ledger {
             }
             Ok(self.anchors())
         };
-        timeout(OPEN_TIMEOUT, answer).await.unwrap_or(Err(AdminError::Unavailable))
+        timeout(REQUEST_TIMEOUT, answer).await.unwrap_or(Err(AdminError::Unavailable))
     }
 
     /// Stops admitting streams, so that the model changes once the running ones have ended. Returns
     /// `false` if another change has been ordered first.
     pub async fn change_model(&self, change: ModelChange) -> Result<bool, AdminError> {
-        match timeout(OPEN_TIMEOUT, self.replica.propose(Command::ChangeModel(change))).await {
-            Ok(Ok(Outcome::ModelOrdered(is_ordered))) => Ok(is_ordered),
+        match self.try_commit(Command::ChangeModel(change)).await {
+            Some(Outcome::ModelOrdered(is_ordered)) => Ok(is_ordered),
             _ => Err(AdminError::Unavailable),
         }
     }
@@ -78,10 +78,15 @@ impl Ledger {
         &self,
         change: PageChange,
     ) -> Result<Result<(), PageRefusal>, Refusal> {
-        match timeout(OPEN_TIMEOUT, self.replica.propose(Command::ChangePage(change))).await {
-            Ok(Ok(Outcome::PageChanged(outcome))) => Ok(outcome),
+        match self.try_commit(Command::ChangePage(change)).await {
+            Some(Outcome::PageChanged(outcome)) => Ok(outcome),
             _ => Err(Refusal::Unavailable),
         }
+    }
+
+    /// `None` if there was no answer in time. The command may still be committed later.
+    pub(super) async fn try_commit(&self, command: Command) -> Option<Outcome> {
+        timeout(REQUEST_TIMEOUT, self.replica.propose(command)).await.ok()?.ok()
     }
 
     /// Takes the next step in removing an anchor. First its streams move away, then it loses its
@@ -106,12 +111,8 @@ impl Ledger {
         anchor: AnchorId,
         change: AnchorChange,
     ) -> Result<(), AdminError> {
-        match self
-            .replica
-            .propose(Command::ChangeAnchor(anchor, change))
-            .await
-            .map_err(unavailable)?
-        {
+        let command = Command::ChangeAnchor(anchor, change);
+        match self.replica.propose(command).await.map_err(unavailable)? {
             Outcome::AnchorChanged(outcome) => outcome,
             _ => unreachable!("each command has its own kind of outcome"),
         }

@@ -5,9 +5,8 @@ use std::sync::Arc;
 use protocol::keys::{Grant, Grants, KeyChange, KeyRefusal};
 use protocol::serving::Refusal;
 use tokio::sync::watch;
-use tokio::time::timeout;
 
-use super::{Ledger, OPEN_TIMEOUT};
+use super::Ledger;
 use crate::command::{Command, Outcome};
 use crate::{TerminalClaim, TerminalCounts};
 
@@ -22,14 +21,14 @@ impl Ledger {
         let recorded = self.local.grants.borrow().clone();
         grants.retain(|grant| !recorded.covers(grant));
         if !grants.is_empty() {
-            timeout(OPEN_TIMEOUT, self.replica.propose(Command::RecordGrants(grants))).await.ok();
+            self.try_commit(Command::RecordGrants(grants)).await;
         }
     }
 
     /// Makes an operator's change, if the operator's key is in force when the change is applied.
     pub async fn change_keys(&self, change: KeyChange) -> Result<Result<(), KeyRefusal>, Refusal> {
-        match timeout(OPEN_TIMEOUT, self.replica.propose(Command::ChangeKeys(change))).await {
-            Ok(Ok(Outcome::KeysChanged(outcome))) => Ok(outcome),
+        match self.try_commit(Command::ChangeKeys(change)).await {
+            Some(Outcome::KeysChanged(outcome)) => Ok(outcome),
             _ => Err(Refusal::Unavailable),
         }
     }
@@ -49,9 +48,8 @@ impl Ledger {
                 return Some(held);
             }
         }
-        let claiming = self.replica.propose(Command::ClaimTerminals(anchor, claims.into()));
-        match timeout(OPEN_TIMEOUT, claiming).await {
-            Ok(Ok(Outcome::Terminals(granted))) => Some(granted),
+        match self.try_commit(Command::ClaimTerminals(anchor, claims.into())).await {
+            Some(Outcome::Terminals(granted)) => Some(granted),
             _ => None,
         }
     }

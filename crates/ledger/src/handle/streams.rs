@@ -7,7 +7,7 @@ use protocol::serving::{Opened, Refusal, StreamAction};
 use protocol::{AnchorId, Append, Position, StreamId};
 use tokio::time::timeout;
 
-use super::{Ledger, OPEN_TIMEOUT};
+use super::{Ledger, REQUEST_TIMEOUT};
 use crate::command::{Command, Outcome};
 use crate::request::digest;
 use crate::{Follower, StreamRequest};
@@ -92,7 +92,7 @@ impl Ledger {
         if !*self.serving.borrow() {
             return Err(Refusal::Unavailable);
         }
-        timeout(OPEN_TIMEOUT, answer).await.unwrap_or(Err(Refusal::Unavailable))
+        timeout(REQUEST_TIMEOUT, answer).await.unwrap_or(Err(Refusal::Unavailable))
     }
 
     /// Queues verified tokens to be committed, in the order given, and returns at once. Tokens that

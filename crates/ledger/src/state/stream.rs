@@ -85,7 +85,7 @@ pub(crate) struct Ended {
 /// Why an append was refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Rejection {
-    /// It comes from an earlier owner, as is usual around a failover.
+    /// It is not from the present owner and epoch, as is usual around a failover.
     Stale,
     /// It comes from the owner and cannot be right.
     Alarm(Alarm),
