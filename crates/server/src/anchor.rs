@@ -315,24 +315,18 @@ impl Flags {
         let host = own.rsplit_once(':').map_or(own.as_str(), |(host, _)| host);
         let usual_peer_address = format!("{host}:{}", self.peer_listen.port());
         Ok(ledger::Settings {
-            id,
-            anchors,
             join,
             cluster,
             changeable_model: self.model_folder.is_some(),
-            found: false,
             trust_disk: self.trust_disk,
             peer_address: self.peer_address.clone().unwrap_or(usual_peer_address),
-            cache_tokens,
-            block_tokens: 0,
-            kept_copies: false,
-            placement: ledger::Policy::default(),
             retention: self.retention,
             storage_bytes: u64::from(self.storage_mib) << 20,
             grace: self.grace,
             started: SystemTime::now(),
             seed: rand::random(),
             secret: rand::random(),
+            ..ledger::Settings::new(id, anchors, cache_tokens)
         })
     }
 }

@@ -3,17 +3,18 @@
 mod bootstrap;
 
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
-use link::{Links, Purpose, Tcp};
+use anyhow::{Result, bail};
+use link::{Links, Purpose};
 use protocol::operating::{AdminError, AdminRequest, AnchorInfo};
 use protocol::{Address, AnchorId};
-use secrets::{Folder, Role};
+use secrets::Folder;
 use tokio::time::{Instant, sleep};
 
-const BETWEEN_QUESTIONS: Duration = Duration::from_millis(100);
+use crate::maintenance;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long the anchors may fail to answer before the command gives up. It covers several
 /// elections.
 const LONGEST_SILENCE: Duration = Duration::from_secs(10);
@@ -55,13 +56,12 @@ enum Verb {
     },
 }
 
-/// Repeats the order until it has taken full effect, and prints the list of anchors.
+/// Repeats the request until it has taken full effect, and prints the list of anchors.
 pub(crate) async fn run(flags: Flags) -> Result<()> {
-    let anchors = &crate::maintenance::known_anchors(&flags.anchors, &flags.secrets)?;
+    let anchors = &maintenance::known_anchors(&flags.anchors, &flags.secrets)?;
     let secrets = Folder::at(&flags.secrets);
-    let identity = secrets.identity(Role::Anchor).context("cannot use --secrets")?;
-    let (links, wait) = (Links::new(Arc::new(Tcp), identity), flags.wait);
-    let order = match flags.verb {
+    let (links, wait) = (maintenance::links(&flags.secrets)?, flags.wait);
+    let request = match flags.verb {
         Verb::Found => return bootstrap::found(&links, anchors, &secrets, wait).await,
         Verb::Recover { yes } => return bootstrap::recover(&links, anchors, yes, wait).await,
         Verb::List => AdminRequest::List,
@@ -71,13 +71,13 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
     };
     let mut caller = Caller { links, anchors: anchors.clone() };
     let deadline = Instant::now() + flags.wait;
-    let mut roll = caller.give(order).await?;
-    while !is_done(order, &roll) && Instant::now() < deadline {
-        sleep(BETWEEN_QUESTIONS).await;
-        roll = caller.give(order).await?;
+    let mut list = caller.send(request).await?;
+    while !is_done(request, &list) && Instant::now() < deadline {
+        sleep(POLL_INTERVAL).await;
+        list = caller.send(request).await?;
     }
-    print(&roll);
-    if !is_done(order, &roll) {
+    print(&list);
+    if !is_done(request, &list) {
         bail!(
             "not done after --wait: the other anchors may have no room, or too few voters may be \
              alive; run this again to go on"
@@ -86,11 +86,11 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
     Ok(())
 }
 
-fn is_done(order: AdminRequest, roll: &[AnchorInfo]) -> bool {
-    match order {
+fn is_done(request: AdminRequest, list: &[AnchorInfo]) -> bool {
+    match request {
         AdminRequest::List | AdminRequest::Resume(_) => true,
-        AdminRequest::Drain(id) => roll.iter().all(|line| line.id != id || line.streams == 0),
-        AdminRequest::Remove(id) => roll.iter().all(|line| line.id != id),
+        AdminRequest::Drain(id) => list.iter().all(|anchor| anchor.id != id || anchor.streams == 0),
+        AdminRequest::Remove(id) => list.iter().all(|anchor| anchor.id != id),
     }
 }
 
@@ -103,54 +103,54 @@ struct Caller {
 
 impl Caller {
     /// Tries each anchor in turn until one that has a quorum answers.
-    async fn give(&mut self, order: AdminRequest) -> Result<Vec<AnchorInfo>> {
+    async fn send(&mut self, request: AdminRequest) -> Result<Vec<AnchorInfo>> {
         let deadline = Instant::now() + LONGEST_SILENCE;
         loop {
-            let trouble = match self.ask(&self.anchors[0], order).await {
-                Ok(Ok(roll)) => {
-                    let mut addresses: Vec<_> = roll.iter().map(|it| it.address.clone()).collect();
+            let problem = match self.ask(&self.anchors[0], request).await {
+                Ok(Ok(list)) => {
+                    let mut addresses: Vec<_> = list.iter().map(|it| it.address.clone()).collect();
                     addresses.retain(|address| !self.anchors.contains(address));
                     self.anchors.extend(addresses);
-                    return Ok(roll);
+                    return Ok(list);
                 }
-                Ok(Err(objection @ AdminError::Unavailable)) => objection.to_string(),
-                Ok(Err(objection)) => return Err(objection.into()),
+                Ok(Err(error @ AdminError::Unavailable)) => error.to_string(),
+                Ok(Err(error)) => return Err(error.into()),
                 Err(error) => error.to_string(),
             };
             if Instant::now() > deadline {
-                bail!("--anchors: no answer from {}: {trouble}", self.anchors[0]);
+                bail!("--anchors: no answer from {}: {problem}", self.anchors[0]);
             }
             self.anchors.rotate_left(1);
-            sleep(BETWEEN_QUESTIONS).await;
+            sleep(POLL_INTERVAL).await;
         }
     }
 
     async fn ask(
         &self,
         anchor: &Address,
-        order: AdminRequest,
+        request: AdminRequest,
     ) -> Result<Result<Vec<AnchorInfo>, AdminError>, link::Error> {
         let (mut sender, mut receiver) = self.links.dial(anchor, Purpose::Operator).await?.split();
-        sender.send(&order).await?;
+        sender.send(&request).await?;
         receiver.recv().await
     }
 }
 
-fn print(roll: &[AnchorInfo]) {
+fn print(list: &[AnchorInfo]) {
     println!("{:<11} {:<8} {:<9} {:>7}  address", "anchor", "ledger", "state", "streams");
-    for line in roll {
-        let ledger = match line {
+    for anchor in list {
+        let ledger = match anchor {
             AnchorInfo { leader: true, .. } => "leader",
             AnchorInfo { voter: true, .. } => "voter",
             _ => "learner",
         };
-        let state = match line {
+        let state = match anchor {
             AnchorInfo { alive: false, .. } => "down",
             AnchorInfo { draining: true, streams: 0, .. } => "drained",
             AnchorInfo { draining: true, .. } => "draining",
             _ => "serving",
         };
-        let AnchorInfo { id, streams, address, .. } = line;
+        let AnchorInfo { id, streams, address, .. } = anchor;
         println!("{:<11} {ledger:<8} {state:<9} {streams:>7}  {address}", id.to_string());
     }
 }

@@ -1,7 +1,6 @@
 //! The flags of `draftmesh gateway` for the chat page. Its other settings are in the ledger.
 
-use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -32,7 +31,9 @@ impl Flags {
         );
         let language = |path: &PathBuf| {
             let tag = path.file_stem().unwrap_or_default().to_string_lossy().to_lowercase();
-            let texts = serde_json::from_str(&read_text(path)?);
+            let text =
+                cli::read_text(path).with_context(|| format!("cannot read {}", path.display()))?;
+            let texts = serde_json::from_str(&text);
             Ok((
                 tag,
                 texts.with_context(|| format!("{} is not an object of texts", path.display()))?,
@@ -48,11 +49,4 @@ impl Flags {
                 .context("cannot use --language")?,
         })
     }
-}
-
-/// Reads a text file, without the byte order mark that Windows editors add.
-fn read_text(path: &Path) -> Result<String> {
-    let text = fs::read_to_string(path)
-        .with_context(|| format!("cannot read {} as UTF-8", path.display()))?;
-    Ok(text.trim_start_matches('\u{feff}').trim().into())
 }

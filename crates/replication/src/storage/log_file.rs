@@ -99,7 +99,7 @@ impl LogFile {
         header: Option<&Header>,
         tail: Option<&Tail>,
     ) -> io::Result<()> {
-        self.write(FORMAT, header, tail).map_err(io::Error::other)?;
+        self.write(header, tail).map_err(io::Error::other)?;
         if !self.named {
             disk.rename(NEXT_NAME, NAME)?;
             self.named = true;
@@ -107,15 +107,10 @@ impl LogFile {
         Ok(())
     }
 
-    fn write(
-        &self,
-        format: u32,
-        header: Option<&Header>,
-        tail: Option<&Tail>,
-    ) -> Result<(), redb::Error> {
+    fn write(&self, header: Option<&Header>, tail: Option<&Tail>) -> Result<(), redb::Error> {
         let transaction = self.database.begin_write()?;
         if let Some(header) = header {
-            transaction.open_table(HEADER)?.insert((), (format, &encode(header)[..]))?;
+            transaction.open_table(HEADER)?.insert((), (FORMAT, &encode(header)[..]))?;
         }
         let mut entries = transaction.open_table(ENTRIES)?;
         if let Some(tail) = tail {
