@@ -185,7 +185,7 @@ impl Anchor {
         if let Some(old) = self.peers.insert(place, peer) {
             self.engine.peer_left(old.id);
         }
-        self.engine.peer_joined(id, Credentials::default(), self.now);
+        self.engine.peer_joined(id, Credentials::default(), None, self.now);
     }
 
     fn send(&mut self, place: u8, write: impl FnOnce(&mut Peer, Instant) -> Option<Draft>) {

@@ -271,10 +271,7 @@ impl MainLoop {
                     self.status.peer_joined(peer, name);
                     self.outboxes.insert(peer, outbox);
                     let credentials = Credentials { clearance, join_token: token };
-                    match ticket {
-                        Some(ticket) => self.engine.peer_followed(peer, credentials, ticket, now()),
-                        None => self.engine.peer_joined(peer, credentials, now()),
-                    }
+                    self.engine.peer_joined(peer, credentials, ticket, now());
                 }
             }
             PeerEvent::Drafted { peer, draft } => self.engine.peer_drafted(peer, &draft, now()),

@@ -105,11 +105,7 @@ impl Peers {
     ) {
         self.connections += 1;
         let id = PeerId(self.connections);
-        let engine = &mut anchors[member.anchor].engine;
-        match ticket {
-            Some(ticket) => engine.peer_followed(id, Credentials::default(), ticket, now),
-            None => engine.peer_joined(id, Credentials::default(), now),
-        }
+        anchors[member.anchor].engine.peer_joined(id, Credentials::default(), ticket, now);
         self.members.insert(id, member);
         self.set_alarm(id, events, now);
         let minutes = -self.rng.random::<f64>().ln() / self.churn_per_minute;

@@ -11,20 +11,16 @@ use super::Engine;
 use crate::peers::{Credentials, PeerCounts, PeerId, StepCounts};
 
 impl Engine {
-    /// A peer has connected.
-    pub fn peer_joined(&mut self, peer: PeerId, credentials: Credentials, now: Instant) {
-        self.peers.join(peer, credentials, None, now);
-    }
-
-    /// A peer has connected with a ticket, which has not been checked yet.
-    pub fn peer_followed(
+    /// A peer has connected. It is probed first, unless another anchor has vouched for it with a
+    /// ticket, which has not been checked yet.
+    pub fn peer_joined(
         &mut self,
         peer: PeerId,
         credentials: Credentials,
-        ticket: Ticket,
+        ticket: Option<Ticket>,
         now: Instant,
     ) {
-        self.peers.join(peer, credentials, Some(ticket), now);
+        self.peers.join(peer, credentials, ticket, now);
     }
 
     /// Says which anchor would take a stream over, for its drafters to follow it there.

@@ -103,7 +103,8 @@ impl Anchor {
         let price =
             Box::new(move |plan: &PassPlan| cost.pass(plan.tokens(), plan.context_tokens()));
         let now = Instant::now();
-        (0..peers).for_each(|peer| engine.peer_joined(PeerId(peer), Credentials::default(), now));
+        (0..peers)
+            .for_each(|peer| engine.peer_joined(PeerId(peer), Credentials::default(), None, now));
         Self {
             engine,
             model,
@@ -345,7 +346,7 @@ fn however_peers_are_shared_out_none_is_shown_a_text_beyond_its_clearance() {
         anchor.privacies = vec![Open, Trusted, Private];
         for peer in (0..peers).map(PeerId) {
             let credentials = Credentials { clearance: clearance(peer), ..Credentials::default() };
-            anchor.engine.peer_joined(peer, credentials, anchor.now);
+            anchor.engine.peer_joined(peer, credentials, None, anchor.now);
         }
         assert_eq!(serve(&requests, &mut anchor, runner.rng(), 0.1).0, oracle(&requests));
         for (peer, text) in &anchor.shown {

@@ -50,7 +50,7 @@ fn followers(tickets: Vec<Ticket>, epoch: u32) -> usize {
 fn followers_of(moved: OwnedStream, tickets: Vec<Ticket>, credentials: Credentials) -> usize {
     let Anchor { mut engine, now, .. } = Anchor::new(Policy::default(), 10_000, 0);
     for (peer, ticket) in (0..).zip(tickets) {
-        engine.peer_followed(PeerId(peer), credentials, ticket, now);
+        engine.peer_joined(PeerId(peer), credentials, Some(ticket), now);
     }
     let prompt = moved.request.prompt.clone();
     engine.take(moved, now);
