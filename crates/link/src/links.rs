@@ -15,7 +15,8 @@ use crate::{
     handshake,
 };
 
-/// `secrets rotate` revokes the old certificates about a second after it has installed the new ones.
+/// How long [`Links::is_rotating`] holds after a new certificate. It must cover the second or so
+/// that `secrets rotate` takes between installing the new certificates and revoking the old ones.
 const ROTATION_TIME: Duration = Duration::from_secs(10);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How often a new attempt to connect is started. TCP waits a whole second before it repeats a lost

@@ -47,8 +47,9 @@ pub struct Dialer {
     learned: Vec<Address>,
     /// A file in which learned addresses outlive this process.
     memory: Option<PathBuf>,
-    /// Whether `learned` has just been received. It may then list only the anchors that need peers.
-    advised: bool,
+    /// Whether the next choice is from `learned` alone. An anchor may list only the anchors that
+    /// need peers, so its list is preferred once, just after it has been received.
+    prefers_learned: bool,
     /// Where a Move pointed, or where the peer's stream has gone.
     redirect: Option<Address>,
     ticket: Option<Ticket>,
@@ -68,7 +69,7 @@ impl Dialer {
             given: anchors,
             learned: Vec::new(),
             memory: None,
-            advised: false,
+            prefers_learned: false,
             redirect: None,
             ticket: None,
             failed: None,
@@ -79,7 +80,7 @@ impl Dialer {
 
     /// Keeps the addresses that it learns in `file`, if its folder exists. After a restart it can then find the cluster
     /// even if the anchors that it was given are down, or have been replaced.
-    pub fn remembering_in(self, file: PathBuf) -> Self {
+    pub(crate) fn remembering_in(self, file: PathBuf) -> Self {
         Self { memory: Some(file), ..self }
     }
 
@@ -144,7 +145,7 @@ impl Dialer {
     /// Closes a connection that is over, and learns from it where to go next.
     pub fn close(&mut self, connection: Connection, cause: &Disconnect) {
         self.learned = connection.anchors;
-        self.advised = self.learned.iter().any(|anchor| *anchor != connection.anchor);
+        self.prefers_learned = self.learned.iter().any(|anchor| *anchor != connection.anchor);
         self.jitter = Duration::ZERO;
         self.recover(connection.anchor, cause);
         let is_wanted = !matches!(cause, Disconnect::MachineBusy | Disconnect::Behind);
@@ -178,7 +179,7 @@ impl Dialer {
     }
 
     async fn choose(&mut self) -> Address {
-        let given = if std::mem::take(&mut self.advised) { &[] } else { &self.given[..] };
+        let given = if std::mem::take(&mut self.prefers_learned) { &[] } else { &self.given[..] };
         let mut known: BTreeSet<_> = given.iter().chain(&self.learned).collect();
         known.retain(|&anchor| Some(anchor) != self.failed.as_ref());
         let mut drawn = known.iter().copied().sample(&mut self.random, CANDIDATES);

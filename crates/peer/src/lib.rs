@@ -3,6 +3,7 @@
 //! A peer dials out, so it needs no open port, and it has no identity to keep. A [`Dialer`] finds it
 //! an anchor, and a [`Downloader`] fetches the draft model. It writes only that model and a list of
 //! the anchors' addresses.
+//!
 //! A [`Connection`] carries jobs in and drafts out, and [`run`] puts the model behind them for as
 //! long as its [`Availability`] allows.
 

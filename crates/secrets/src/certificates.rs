@@ -20,7 +20,7 @@ const THIS_MACHINE: [&str; 3] = ["localhost", "127.0.0.1", "::1"];
 pub enum Role {
     /// May accept peers and links, and replicate the ledger.
     Anchor,
-    /// May only open and follow streams.
+    /// May open and follow streams and change keys, but not replicate the ledger.
     Gateway,
 }
 

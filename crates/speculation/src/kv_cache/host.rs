@@ -181,7 +181,7 @@ impl HostCache {
         let Some(prefix) = self.prefixes.get_mut(&stream) else { return };
         for digest in prefix.digests.drain(length..) {
             let Entry::Occupied(mut holders) = self.holders.entry(digest) else {
-                unreachable!("a copy outlives its holders");
+                unreachable!("every block of a stream's prefix has a count of holders");
             };
             *holders.get_mut() -= 1;
             if *holders.get() == 0 {

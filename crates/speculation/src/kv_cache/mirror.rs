@@ -212,7 +212,8 @@ impl Batch {
             if self.blocks.len() >= self.room || self.bytes >= BATCH_BYTES {
                 return false;
             }
-            let copy = cache.host.get(&digest).expect("a copy outlives its holders");
+            let copy =
+                cache.host.get(&digest).expect("every block of a stream's prefix has a copy");
             self.bytes += copy.bytes.len();
             self.blocks.push(Block { stream, index, digest, copy });
             *next += 1;

@@ -74,7 +74,7 @@ impl BlockPool {
     pub(super) fn name(&mut self, id: BlockId, digest: BlockDigest) {
         self.block(id).digest = Some(digest);
         let earlier = self.by_digest.insert(digest, id);
-        assert!(earlier.is_none(), "a block outlived the one before it");
+        assert!(earlier.is_none(), "two blocks have the same digest");
     }
 
     pub(super) fn state(&self, id: BlockId) -> State {
