@@ -1,7 +1,7 @@
 //! Running a template. A template is a program from a model file, and its input comes from a caller,
 //! so it is parsed and rendered only in the sandbox.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use jiff::civil::Date;
@@ -16,7 +16,7 @@ use crate::{Error, python};
 const NAME: &str = "chat";
 /// The most that parsing a template, or rendering one chat, may cost. An ordinary chat takes under a
 /// millisecond.
-const LIMITS: Limits = Limits { cpu_time: Duration::from_millis(500), heap_bytes: 32 << 20 };
+const LIMITS: Limits = Limits::new(Duration::from_millis(500), 32 << 20);
 /// Bounds the time that tokenizing the prompt takes. It is many times the text of the longest context.
 const MAX_PROMPT_BYTES: usize = 4 << 20;
 /// The longest error message that is kept from a template. It may be shown to the caller, or
@@ -36,7 +36,8 @@ pub(crate) struct Jinja(Pool<Renderer>);
 
 impl Jinja {
     pub(crate) fn new(program: Program) -> Self {
-        Self(Pool::new(Arc::new(program), LIMITS))
+        // The pool needs no budget of memory, since a server renders only a few chats at once.
+        Self(Pool::new(program, LIMITS, usize::MAX))
     }
 
     pub(crate) fn render(
@@ -56,6 +57,7 @@ impl Jinja {
 }
 
 /// The service that renders chats. A program that loads models lists it in its call to `sandbox::init`.
+#[derive(Clone)]
 pub struct Renderer(Result<Environment<'static>, String>);
 
 impl Service for Renderer {

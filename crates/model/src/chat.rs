@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     LogitProcessors, Message, PromptDate, PromptOptions, ReplyFormat, Sampler, Sampling, Token,
-    Tokenizer, ToolChoice, Tools, Trial, grammar, noise,
+    Tokenizer, ToolChoice, Tools, grammar, noise,
 };
 
 /// The longest reply to a chat that sets no limit of its own.
@@ -81,11 +81,11 @@ impl Chat {
         fallback_seed: i64,
     ) -> Result<Request, Unservable> {
         let request = self.prepare_untried(tokenizer, context_tokens, fallback_seed)?;
-        Trial::Full.run(self, &request, tokenizer)?;
+        request.try_grammar(self, tokenizer)?;
         Ok(request)
     }
 
-    /// [`Self::prepare`], for a server that queues each grammar's [`Trial`] itself.
+    /// [`Self::prepare`], for a server that queues each [`Request::try_grammar`] itself.
     pub fn prepare_untried(
         &self,
         tokenizer: &dyn Tokenizer,

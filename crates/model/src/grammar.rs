@@ -8,107 +8,106 @@
 //! - [`trial`] compiles a new grammar and follows it for a while, so that most costly ones are
 //!   refused before a stream begins.
 //! - A reply then holds a [`Grammar`], and asks it what may follow its text, or its text and a draft.
-//! - [`workers`] gets those answers from a worker process, which runs the [`service`]. A
-//!   [`session`] is one reply's questions and answers, [`placement`] chooses its worker, and
-//!   [`queues`] its turn.
+//! - Each reply has a process of its own among the [`workers`], which runs the [`service`]. So a
+//!   costly grammar can be stopped without disturbing any other reply.
+//! - A [`session`] is one reply's questions and answers. On an anchor, the threads of an
+//!   [`account_queue`] take them to the worker and back.
 //! - [`limits`] says what all of this may cost.
 //!
 //! An answer depends only on the grammar and the text. The limits decide only whether an answer is
 //! given. So a reply that fails for exceeding one has, up to that point, the same tokens on every
 //! anchor.
 
+mod account_queue;
 mod json_schema;
 mod limits;
-mod placement;
-mod queues;
 mod service;
 mod session;
 pub(crate) mod source;
 mod tagged_arguments;
 mod trial;
-mod trial_workers;
 mod workers;
 
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
+use self::account_queue::AccountQueue;
 pub use self::service::GrammarService;
 pub(crate) use self::service::Next;
-use self::session::SessionId;
-pub use self::trial::{Trial, TrialError};
+pub use self::trial::TrialError;
 pub use self::workers::GrammarWorkers;
-use self::workers::Workers;
+use self::workers::Reply;
 use crate::{Token, Vocabulary};
-
-/// Whose share of the workers a reply uses.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Tenant {
-    /// The reply's account. One account's grammars can delay each other, but seldom another
-    /// account's.
-    pub account: u64,
-    /// The account's group. All patrons' accounts form one group, with one account's share between
-    /// them, since anyone can use many addresses.
-    pub group: u64,
-}
 
 /// A reply's place in its grammar. A *path* is a list of draft tokens that might follow the reply.
 pub struct Grammar {
-    workers: Arc<Workers>,
-    session: SessionId,
+    reply: Arc<Reply>,
+    /// Makes the reply's calls in the background. Without it, whoever needs an answer makes them.
+    queue: Option<Arc<AccountQueue>>,
 }
 
 impl Grammar {
     /// A grammar at the start of a reply. It is not compiled until a mask is first needed.
     pub(crate) fn new(source: &str, vocabulary: &dyn Vocabulary) -> Self {
         let workers = GrammarWorkers::of(vocabulary).clone();
-        Self { session: workers.open(source), workers }
+        Self { reply: Arc::new(Reply::new(source, workers)), queue: None }
     }
 
-    pub(crate) fn never_wait(&mut self, tenant: Tenant) {
+    pub(crate) fn never_wait(&mut self, account: u64) {
         // With no sandbox, as in a simulation, answers are computed on demand and so are never late.
-        let waits = !sandbox::is_enabled();
-        self.workers
-            .with(self.session, |session| (session.tenant, session.waits) = (tenant, waits));
+        if sandbox::is_enabled() {
+            self.queue = Some(self.reply.workers.queues.of(account));
+            self.reply.session().can_wait_for_memory = true;
+        }
     }
 
     /// Asks ahead for the masks after these paths. They are computed together, and in the
     /// background if this grammar has been told never to wait.
     pub fn prefetch(&self, paths: impl IntoIterator<Item = Vec<Token>>) {
-        self.workers.ask(self.session, paths);
+        let is_any_new = self.reply.session().ask(paths);
+        self.queue.as_ref().filter(|_| is_any_new).inspect(|queue| queue.push(&self.reply));
     }
 
     /// The tokens that must follow the reply and then `path`, as far as they are known.
     pub fn forced(&self, path: &[Token]) -> Vec<Token> {
         match self.next(path) {
             Some(next) => next.forced.clone(),
-            None if path.is_empty() => self.workers.with(self.session, |it| it.forced.clone()),
+            None if path.is_empty() => self.reply.session().forced.clone(),
             None => Vec::new(),
         }
     }
 
     /// Whether the grammar has proved too costly, and will give no more masks.
     pub fn has_failed(&self) -> bool {
-        self.workers.with(self.session, |session| session.has_failed())
+        self.reply.session().has_failed()
     }
 
     /// Ready once the mask for the reply's next token has arrived, or never will.
     pub fn poll_mask(&self, context: &Context) -> Poll<()> {
-        self.workers.with(self.session, |session| session.poll_mask(context))
+        self.reply.session().poll_mask(context)
     }
 
     /// What may follow the reply and then `path`. `None` if that is not known yet, or never will be.
     pub(crate) fn next(&self, path: &[Token]) -> Option<Arc<Next>> {
         self.prefetch([path.to_vec()]);
-        self.workers.answer(self.session, path)
+        while self.queue.is_none() && self.reply.session().awaits(path) {
+            self.reply.make_call();
+        }
+        self.reply.session().answer(path)
     }
 
     pub(crate) fn consume(&mut self, tokens: &[Token]) {
-        self.workers.with(self.session, |session| session.consume(tokens));
+        self.reply.session().consume(tokens);
     }
 }
 
+/// Has the worker forget the text, so that it can serve another reply.
 impl Drop for Grammar {
     fn drop(&mut self) {
-        self.workers.close(self.session);
+        self.reply.session().close();
+        match &self.queue {
+            Some(queue) => queue.push(&self.reply),
+            None => self.reply.make_call(),
+        }
     }
 }

@@ -31,7 +31,7 @@ pub use call_format::{CallFormat, CallId, ParameterTags, TextParameter};
 pub use chat::{Chat, DEFAULT_MAX_TOKENS, Finish, Request, Unservable};
 pub use clock::{Clock, SimulatedClock};
 pub use draft::{DraftModel, DraftToken};
-pub use grammar::{Grammar, GrammarService, GrammarWorkers, Tenant, Trial, TrialError};
+pub use grammar::{Grammar, GrammarService, GrammarWorkers, TrialError};
 pub use logit_processors::{LogitProcessors, Sampler};
 pub use logprobs::{Logprobs, MAX_TOP_LOGPROBS};
 pub use message::{Message, Role, ToolCall};

@@ -8,7 +8,7 @@ use std::collections::HashSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::grammar::{Grammar, Tenant};
+use crate::grammar::Grammar;
 use crate::pass::are_finite;
 use crate::{Finish, Logits, Sampling, Token, Vocabulary, noise};
 
@@ -172,11 +172,11 @@ impl Sampler {
         self.state.as_ref()?.grammar.as_ref()
     }
 
-    /// Makes the grammar return at once where it would wait for a mask, and says whose
-    /// share of the grammar workers this reply uses. Call it before any other method.
-    pub fn never_wait(&mut self, tenant: Tenant) {
+    /// Makes the grammar return at once where it would wait for a mask, and says which account
+    /// the reply belongs to. Call it before any other method.
+    pub fn never_wait(&mut self, account: u64) {
         if let Some(grammar) = self.state.as_mut().and_then(|state| state.grammar.as_mut()) {
-            grammar.never_wait(tenant);
+            grammar.never_wait(account);
         }
     }
 

@@ -3,7 +3,8 @@
 //! Compiling a caller's schema or rendering a model file's template can take any amount of either,
 //! and a thread cannot be stopped. So such work is written as a [`Service`], and called through a
 //! [`Worker`]: a second copy of this program, which exits as soon as a call exceeds its [`Limits`].
-//! The caller gets an error, and the next call starts a new process.
+//! The caller gets an error. Workers come from a [`Pool`], which bounds the memory that they hold
+//! together. On Unix they are forked, so each piece of work can have one to itself.
 //!
 //! A program lists its services in a call to [`init`], first thing in `main`. Without that call, a
 //! service runs in the calling thread with no limits, which suits most tests. A test that needs the
@@ -12,10 +13,14 @@
 //! The sandbox limits cost and contains crashes. It is not a security boundary against code that an
 //! attacker controls.
 
+mod budget;
 mod child;
-mod exit;
 mod frame;
 mod memory;
+mod pool;
+#[cfg_attr(unix, path = "unix.rs")]
+#[cfg_attr(windows, path = "windows.rs")]
+mod system;
 mod worker;
 
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -25,7 +30,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use crate::memory::heap_bytes;
-pub use crate::worker::{Pool, Worker};
+pub use crate::pool::Pool;
+pub use crate::worker::Worker;
 
 /// Tells a process that it is a worker, and for which service.
 const SERVICE_VARIABLE: &str = "DRAFTMESH_SANDBOX";
@@ -33,20 +39,21 @@ const SERVICE_VARIABLE: &str = "DRAFTMESH_SANDBOX";
 static IS_ENABLED: AtomicBool = AtomicBool::new(false);
 
 /// A computation that a worker can run. It must not wait for anything, since only its CPU time is
-/// limited, and must not print. Its messages are sent with postcard.
-pub trait Service: Send + Sized + 'static {
+/// limited, and must not print or start threads. Its messages are sent with postcard. Where the
+/// sandbox is not enabled, each worker is a clone of one instance.
+pub trait Service: Clone + Send + Sync + 'static {
     /// Differs from the name of every other service.
     const NAME: &str;
     /// Deeper recursion than this allows ends the call with [`Stopped::Crashed`].
     const STACK_BYTES: usize = 8 << 20;
-    /// What each new process is given once, such as a vocabulary.
+    /// What the service is given once, such as a vocabulary.
     type Setup: Serialize + DeserializeOwned + Send + Sync;
     /// What a call is given.
     type Request: Serialize + DeserializeOwned;
     /// What a call returns.
     type Response: Serialize + DeserializeOwned;
 
-    /// Builds the state that calls share. It is lost whenever a call is stopped.
+    /// Builds the state with which every worker starts.
     fn new(setup: &Self::Setup) -> Self;
 
     /// Answers one call.
@@ -58,9 +65,19 @@ pub trait Service: Send + Sized + 'static {
 pub struct Limits {
     /// Time on a processor, so a busy machine makes a call slower but does not make it fail.
     pub cpu_time: Duration,
+    /// A call that takes longer than this lowers its worker's priority for good, so that costly work
+    /// gives way to ordinary work when processors are short.
+    pub priority_time: Duration,
     /// How far the heap may grow during the call, its response included. A service that keeps memory
     /// from call to call needs a caller that adds up [`Usage::heap_growth`].
     pub heap_bytes: usize,
+}
+
+impl Limits {
+    /// Limits under which a call keeps its priority until it is stopped.
+    pub const fn new(cpu_time: Duration, heap_bytes: usize) -> Self {
+        Self { cpu_time, priority_time: cpu_time, heap_bytes }
+    }
 }
 
 /// What one call did cost. It is zero where there is no child process.
@@ -84,9 +101,18 @@ pub enum Stopped {
     /// It panicked or overflowed its stack.
     #[error("it is nested too deeply, or crashes the code that reads it")]
     Crashed,
+    /// The pool's memory was full, and this worker held the most. The request may succeed later.
+    #[error("there is no memory for it now")]
+    Evicted,
     /// The process could not start, or was killed from outside. The request is not at fault.
     #[error("the worker process is unavailable: {0}")]
     Unavailable(String),
+}
+
+impl From<std::io::Error> for Stopped {
+    fn from(error: std::io::Error) -> Self {
+        Self::Unavailable(error.to_string())
+    }
 }
 
 /// A service as [`init`] takes it.
@@ -108,7 +134,7 @@ pub fn init(services: &[Entry]) {
     if let Some(name) = std::env::var_os(SERVICE_VARIABLE) {
         match services.iter().find(|entry| name == entry.name) {
             Some(entry) => (entry.serve)(),
-            None => exit::Exit::UnknownService.now(),
+            None => child::stop(frame::tag::UNKNOWN_SERVICE),
         }
     }
     IS_ENABLED.store(true, Ordering::Relaxed);

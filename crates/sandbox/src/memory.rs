@@ -1,64 +1,99 @@
-//! The system's allocator, with a count of the heap and a limit on it.
+//! The system's allocator, with a count of the heap and limits on it.
 //!
 //! Counting works alike on every operating system, and says exactly what each call kept, which an
 //! operating system's limit cannot. Only worker processes count.
+//!
+//! A call's own limit ends the process. Below that limit, the heap grows only as far as the parent
+//! has granted, which is how a pool keeps all its workers within one [budget](crate::budget).
 
 #![expect(unsafe_code, reason = "an allocator cannot be written without it")]
 
 use std::alloc::{GlobalAlloc, Layout, System};
+use std::io::Write;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicIsize};
 
-use crate::exit::Exit;
+use crate::child::stop;
+use crate::frame::{self, tag};
+use crate::system::Parent;
 
 /// Roughly what the system's allocator adds to each block. Without it, many tiny blocks could take
 /// several times the limit.
 const BLOCK_OVERHEAD: isize = 24;
+/// A new worker's heap may grow this far without asking, and it asks for at least this much more.
+pub(crate) const GRANT_BYTES: usize = 128 << 10;
 
 static IS_COUNTING: AtomicBool = AtomicBool::new(false);
 static HEAP_BYTES: AtomicIsize = AtomicIsize::new(0);
+/// The heap size at which the running call is stopped. It is `isize::MAX` only between calls.
 static LIMIT: AtomicIsize = AtomicIsize::new(isize::MAX);
+/// Setting a service up needs no grant.
+static GRANTED: AtomicIsize = AtomicIsize::new(isize::MAX);
 
 #[global_allocator]
 static ALLOCATOR: Counting = Counting;
 
 struct Counting;
 
-/// In a worker process, how far the heap has grown since the first call. Elsewhere it is zero.
+/// In a worker process, how far the heap has grown since the service was set up. Elsewhere it is
+/// zero.
 pub fn heap_bytes() -> isize {
     HEAP_BYTES.load(Relaxed)
 }
 
-/// Makes the process exit if its heap grows by more than `bytes` from now.
-pub(crate) fn limit_growth(bytes: usize) {
-    LIMIT.store(heap_bytes().saturating_add_unsigned(bytes), Relaxed);
+/// Counts from zero, now that the service has been set up.
+pub(crate) fn start_counting() {
+    HEAP_BYTES.store(0, Relaxed);
+    GRANTED.store(GRANT_BYTES.cast_signed(), Relaxed);
+}
+
+/// Runs `call`, and ends the process if the heap grows by more than `bytes` meanwhile.
+pub(crate) fn within<T>(bytes: usize, call: impl FnOnce() -> T) -> T {
     IS_COUNTING.store(true, Relaxed);
+    LIMIT.store(heap_bytes().saturating_add_unsigned(bytes).min(isize::MAX - 1), Relaxed);
+    let result = call();
+    LIMIT.store(isize::MAX, Relaxed);
+    result
 }
 
 #[inline]
 fn count(change: isize) {
-    if IS_COUNTING.load(Relaxed)
-        && HEAP_BYTES.fetch_add(change, Relaxed).saturating_add(change) > LIMIT.load(Relaxed)
-    {
-        // Stop counting first, since exiting may itself allocate.
-        IS_COUNTING.store(false, Relaxed);
-        Exit::OutOfMemory.now();
+    if IS_COUNTING.load(Relaxed) {
+        let heap = HEAP_BYTES.fetch_add(change, Relaxed).saturating_add(change);
+        let limit = LIMIT.load(Relaxed);
+        if heap > limit {
+            stop(tag::OUT_OF_MEMORY);
+        } else if heap > GRANTED.load(Relaxed) && limit != isize::MAX {
+            ask_for(heap.saturating_add_unsigned(GRANT_BYTES.max(heap.unsigned_abs() / 8)));
+        }
     }
 }
 
-fn block_bytes(layout: Layout) -> isize {
-    BLOCK_OVERHEAD.saturating_add_unsigned(layout.size())
+/// Waits until the parent lets the heap grow to `bytes`. This must not allocate.
+#[cold]
+fn ask_for(bytes: isize) {
+    let mut message = [tag::NEEDS_MEMORY; 9];
+    message[1..].copy_from_slice(&(bytes as u64).to_le_bytes());
+    match Parent.write_all(&message).and_then(|()| frame::read_bytes::<1>(&mut Parent)) {
+        Ok(_) => GRANTED.store(bytes, Relaxed),
+        Err(_) => stop(tag::CANNOT_CONTINUE),
+    }
+}
+
+/// What a block of this size counts for.
+pub(crate) fn block_bytes(size: usize) -> isize {
+    BLOCK_OVERHEAD.saturating_add_unsigned(size)
 }
 
 // SAFETY: every method passes its arguments to `System` unchanged, and none unwinds.
 unsafe impl GlobalAlloc for Counting {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        count(block_bytes(layout));
+        count(block_bytes(layout.size()));
         unsafe { System.alloc(layout) }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        count(block_bytes(layout));
+        count(block_bytes(layout.size()));
         unsafe { System.alloc_zeroed(layout) }
     }
 
@@ -68,7 +103,7 @@ unsafe impl GlobalAlloc for Counting {
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        count(-block_bytes(layout));
+        count(-block_bytes(layout.size()));
         unsafe { System.dealloc(block, layout) }
     }
 }

@@ -5,14 +5,16 @@
 use std::hint::black_box;
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
-use std::sync::Arc;
+use std::sync::LazyLock;
 use std::time::Duration;
 
-use draftmesh_sandbox::{Entry, Limits, Service, Stopped, Worker};
-use rustix::process::{DumpableBehavior, Pid, Signal, dumpable_behavior, kill_process};
+use draftmesh_sandbox::{Entry, Limits, Pool, Service, Stopped, Worker};
+use rustix::process::{
+    DumpableBehavior, Pid, Signal, dumpable_behavior, getpriority_process, kill_process,
+};
 use serde::{Deserialize, Serialize};
 
-const LIMITS: Limits = Limits { cpu_time: Duration::from_millis(200), heap_bytes: 8 << 20 };
+const LIMITS: Limits = Limits::new(Duration::from_millis(200), 8 << 20);
 
 #[ctor::ctor(unsafe)]
 fn init() {
@@ -25,11 +27,13 @@ enum Order {
     Keep(usize),
     Sleep(Duration),
     Spin,
+    SpinFor(Duration),
     Recurse,
     Panic,
     CheckPrivacy,
 }
 
+#[derive(Clone)]
 struct Unruly(Vec<Vec<u8>>);
 
 impl Service for Unruly {
@@ -52,6 +56,10 @@ impl Service for Unruly {
             Order::Keep(bytes) => self.0.push(vec![1; bytes]),
             Order::Sleep(time) => std::thread::sleep(time),
             Order::Spin => while black_box(true) {},
+            Order::SpinFor(time) => {
+                let clock = cpu_time::ThreadTime::now();
+                while clock.elapsed() < time {}
+            }
             Order::Recurse => _ = recurse(0),
             Order::Panic => panic!("as ordered"),
             Order::CheckPrivacy => {
@@ -63,8 +71,13 @@ impl Service for Unruly {
     }
 }
 
+fn pool(budget_bytes: usize) -> Pool<Unruly> {
+    Pool::new((), LIMITS, budget_bytes)
+}
+
 fn worker() -> Worker<Unruly> {
-    Worker::new(Arc::new(()), LIMITS)
+    static POOL: LazyLock<Pool<Unruly>> = LazyLock::new(|| pool(usize::MAX));
+    POOL.take().unwrap()
 }
 
 fn process_of(worker: &mut Worker<Unruly>) -> i32 {
@@ -75,9 +88,17 @@ fn is_running(process: i32) -> bool {
     std::fs::read_to_string(format!("/proc/{process}/stat")).is_ok_and(|it| !it.contains(") Z "))
 }
 
+fn ends(process: i32) -> bool {
+    (0..3000).any(|_| {
+        std::thread::sleep(Duration::from_millis(10));
+        !is_running(process)
+    })
+}
+
 #[test]
-fn a_call_that_passes_a_limit_is_stopped_and_the_next_gets_a_new_process() {
-    let mut worker = worker();
+fn a_call_that_passes_a_limit_is_stopped_and_other_workers_are_not() {
+    let mut bystander = worker();
+    let unharmed = process_of(&mut bystander);
     for (order, cause) in [
         (Order::Spin, Stopped::OutOfTime),
         (Order::Keep(9 << 20), Stopped::OutOfMemory),
@@ -85,10 +106,58 @@ fn a_call_that_passes_a_limit_is_stopped_and_the_next_gets_a_new_process() {
         (Order::Recurse, Stopped::Crashed),
         (Order::Panic, Stopped::Crashed),
     ] {
+        let mut worker = worker();
         let process = process_of(&mut worker);
         assert_eq!(worker.call(order, LIMITS).unwrap_err(), cause);
-        assert!(!is_running(process));
+        assert!(ends(process));
     }
+    assert_eq!(process_of(&mut bystander), unharmed);
+}
+
+#[test]
+fn a_full_pool_evicts_its_largest_worker_whichever_one_grows() {
+    let pool = pool(12 << 20);
+    let [mut small, mut large, mut growing] = [(); 3].map(|()| pool.take().unwrap());
+    small.call(Order::Keep(1 << 20), LIMITS).unwrap();
+    let (evicted, _) = large.call(Order::Keep(6 << 20), LIMITS).unwrap();
+    growing.call(Order::Keep(4 << 20), LIMITS).unwrap();
+    assert!(ends(evicted));
+    assert_eq!(large.call(Order::Nothing, LIMITS).unwrap_err(), Stopped::Evicted);
+    assert_eq!(pool.take_with_room(6 << 20).err(), Some(Stopped::Evicted));
+
+    assert_eq!(growing.call(Order::Keep(7 << 20), LIMITS).unwrap_err(), Stopped::Evicted);
+    small.call(Order::Nothing, LIMITS).unwrap();
+    pool.take_with_room(6 << 20).unwrap().call(Order::Keep(5 << 20), LIMITS).unwrap();
+}
+
+#[test]
+fn a_costly_call_lowers_its_workers_priority_and_that_worker_is_not_used_again() {
+    let pool = pool(usize::MAX);
+    let call = |order, limits| pool.call(order, limits).unwrap();
+    let nice = |process| getpriority_process(Pid::from_raw(process)).unwrap();
+    let process = call(Order::Nothing, LIMITS);
+    let usual = nice(process);
+    assert_eq!(usual, 19.min(nice(0) + 5));
+
+    let mut worker = pool.take().unwrap();
+    let limits = Limits { priority_time: Duration::from_millis(10), ..LIMITS };
+    assert_eq!(worker.call(Order::SpinFor(2 * limits.priority_time), limits).unwrap().0, process);
+    assert_eq!(nice(process), 19.min(usual + 10));
+    pool.put_back(worker);
+    assert_eq!(nice(call(Order::Nothing, LIMITS)), usual);
+}
+
+#[test]
+fn workers_outlive_the_process_that_forked_them_and_a_new_one_takes_its_place() {
+    let pool = pool(usize::MAX);
+    let mut worker = pool.take().unwrap();
+    let process = process_of(&mut worker);
+    let stat = std::fs::read_to_string(format!("/proc/{process}/stat")).unwrap();
+    let template = stat.rsplit(") ").next().unwrap().split(' ').nth(1).unwrap().parse().unwrap();
+    kill_process(Pid::from_raw(template).unwrap(), Signal::KILL).unwrap();
+    assert!(ends(template));
+    assert_eq!(process_of(&mut worker), process);
+    assert!((0..100).any(|_| pool.call(Order::Nothing, LIMITS).is_ok()));
 }
 
 #[test]
@@ -111,7 +180,6 @@ fn a_kill_from_outside_is_not_blamed_on_the_request() {
     let mut worker = worker();
     kill_process(Pid::from_raw(process_of(&mut worker)).unwrap(), Signal::KILL).unwrap();
     assert!(matches!(worker.call(Order::Nothing, LIMITS), Err(Stopped::Unavailable(_))));
-    assert!(is_running(process_of(&mut worker)));
 }
 
 #[test]
@@ -134,9 +202,5 @@ fn idle_and_busy_workers_end_with_their_parent() {
     let workers: Vec<i32> = line.split(' ').map(|id| id.parse().unwrap()).collect();
     assert!(workers.iter().all(|&worker| is_running(worker)));
     parent.kill().and_then(|()| parent.wait()).unwrap();
-    let have_ended = (0..3000).any(|_| {
-        std::thread::sleep(Duration::from_millis(10));
-        !workers.iter().any(|&worker| is_running(worker))
-    });
-    assert!(have_ended);
+    assert!(workers.into_iter().all(ends));
 }

@@ -9,9 +9,7 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
 
-use model::{
-    DraftNode, Finish, Grammar, Logits, Logprobs, Request, Sampler, Tenant, Token, Tokenizer,
-};
+use model::{DraftNode, Finish, Grammar, Logits, Logprobs, Request, Sampler, Token, Tokenizer};
 use protocol::AccountId;
 
 /// A handle on one stream's sampler. The engine and the pass never use it at the same time, so no
@@ -37,7 +35,7 @@ impl StreamSampler {
         account: AccountId,
     ) -> Self {
         let mut sampler = request.sampler(tokenizer, reply);
-        sampler.never_wait(Tenant { account: account.0, group: account.group().0 });
+        sampler.never_wait(account.0);
         // Ask for the first mask now, so that compiling the grammar, and replaying a moved stream's
         // reply, overlap with the prefill.
         sampler.grammar().inspect(|grammar| grammar.prefetch([Vec::new()]));

@@ -94,8 +94,6 @@ fn tokens_are_those_of_generate_however_late_masks_are_and_wherever_streams_move
     assert!(accepted > 0);
 }
 
-/// They have one account, and there are more grammars than it has workers, so ordinary streams lose
-/// their workers along with the costly ones.
 #[test]
 fn streams_whose_grammars_turn_costly_end_and_hold_up_no_others() {
     let mut requests = vec![request(None, 0)];

@@ -40,10 +40,10 @@ impl FairQueue {
         Self { places, width_per_account: width, threads, occupancy }
     }
 
-    /// Lets one account use only half of the threads. That is for work which can take so long that
+    /// Lets one account use only `width` of the threads. That is for work which can take so long that
     /// another account should not have to wait for any of it.
-    pub(super) fn half_per_account(self) -> Self {
-        Self { width_per_account: self.width_per_account / 2, ..self }
+    pub(super) fn with_width_per_account(self, width: usize) -> Self {
+        Self { width_per_account: width, ..self }
     }
 
     /// Does `work` when its turn comes. `None` if there is no place for this account.

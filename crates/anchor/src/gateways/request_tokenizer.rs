@@ -4,9 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledger::StreamRequest;
-use model::{
-    Chat, Message, PromptDate, Request, Role, Token, Tokenizer, Trial, TrialError, Unservable,
-};
+use model::{Chat, Message, PromptDate, Request, Role, Token, Tokenizer, TrialError, Unservable};
 use protocol::AccountId;
 use protocol::serving::{OpenStream, Refusal, Tokenized, TokenizerTask};
 use tokio::task::spawn_blocking;
@@ -17,9 +15,10 @@ use super::fair_queue::FairQueue;
 
 /// A request longer than this waits in a queue of its own. Nearly every real one is shorter.
 const LONG_BYTES: usize = 32 << 10;
-/// The longest that a grammar may have queued, in all, and still get its full trial. After that its
-/// request is refused, so that a flood of costly schemas builds no backlog.
-const FULL_TRIAL_WAIT: Duration = Duration::from_millis(250);
+/// How many grammars may be tried at once, in all and for one account. Each trial takes a process,
+/// and one of the 512 threads that the runtime has for blocking work.
+const TRIALS: usize = 384;
+const TRIALS_PER_ACCOUNT: usize = 2;
 /// How long after its arrival a request stops waiting for its grammar's verdict. Trials are limited
 /// only in CPU time, so on a busy machine this is what gives the caller an answer within 2 s.
 const VERDICT_WAIT: Duration = Duration::from_millis(1750);
@@ -46,13 +45,7 @@ pub struct RequestTokenizer {
     tokenizing: Tokenizing,
     ordinary: FairQueue,
     long: FairQueue,
-    /// Every new grammar has a quick trial, and one that runs out of time there has a full trial. Each
-    /// trial that is running takes a process.
-    quick_trials: FairQueue,
-    full_trials: FairQueue,
-    /// All patrons together have one key's share of the quick trials. Their addresses take turns
-    /// for that share in this queue.
-    patrons_trials: FairQueue,
+    trials: FairQueue,
 }
 
 impl RequestTokenizer {
@@ -63,16 +56,8 @@ impl RequestTokenizer {
         tokenizing: Tokenizing,
     ) -> Self {
         let (ordinary, long) = (FairQueue::new(2048, 2), FairQueue::new(64, 1));
-        Self {
-            tokenizer,
-            context_tokens,
-            tokenizing,
-            ordinary,
-            long,
-            quick_trials: FairQueue::new(2048, 4).half_per_account(),
-            full_trials: FairQueue::new(512, 2).half_per_account(),
-            patrons_trials: FairQueue::new(1024, 2).half_per_account(),
-        }
+        let trials = FairQueue::new(4096, TRIALS).with_width_per_account(TRIALS_PER_ACCOUNT);
+        Self { tokenizer, context_tokens, tokenizing, ordinary, long, trials }
     }
 
     pub(super) fn vocabulary(&self) -> &dyn Tokenizer {
@@ -92,7 +77,7 @@ impl RequestTokenizer {
         let tokenized = queue.run(opening.account, self.tokenize(opening.clone())).await;
         let (request, common_tokens) = tokenized.unwrap_or(Err(BUSY))?;
         let is_untried = match self.tokenizing {
-            Tokenizing::OnThreads => Trial::is_needed(&request, &*self.tokenizer),
+            Tokenizing::OnThreads => request.needs_trial(&*self.tokenizer),
             // Simulations in one process share the cache of verdicts, so their order of events must
             // not depend on what it holds.
             Tokenizing::Inline => request.processors.grammar.is_some(),
@@ -101,8 +86,9 @@ impl RequestTokenizer {
         if is_untried && !opening.resuming {
             // The trial has a task of its own, so one that outlasts the wait keeps its place in the
             // queue until it ends, and its verdict is cached for the caller's retry.
-            let (this, opening, request) = (self.clone(), opening.clone(), request.clone().into());
-            let trial = tokio::spawn(async move { this.try_grammar(&opening, &request).await });
+            let (this, opening, request) = (self.clone(), opening.clone(), request.clone());
+            let trial =
+                tokio::spawn(async move { this.try_grammar(opening, request, deadline).await });
             let verdict = timeout_at(deadline, trial).await.map_err(|_| UNTRIED)?;
             verdict.map_err(|_| Refusal::Unavailable)??;
         }
@@ -123,42 +109,24 @@ impl RequestTokenizer {
 
     async fn try_grammar(
         &self,
-        opening: &Arc<OpenStream>,
-        request: &Arc<Request>,
+        opening: Arc<OpenStream>,
+        request: Request,
+        deadline: Instant,
     ) -> Result<(), Refusal> {
-        let run = |trial: Trial| {
-            let (opening, request, tokenizer) =
-                (opening.clone(), request.clone(), self.tokenizer.clone());
-            self.perform(move || Ok(trial.run(&opening.chat, &request, &*tokenizer)))
+        let (account, tokenizer) = (opening.account, self.tokenizer.clone());
+        let trial = move || Ok(request.try_grammar(&opening.chat, &*tokenizer));
+        // A trial that no one waits for any longer is not begun, so a flood builds no backlog.
+        let in_time = async {
+            if Instant::now() < deadline { self.perform(trial).await } else { Err(UNTRIED) }
         };
-        let (account, arrived, mut queued) = (opening.account, Instant::now(), Duration::ZERO);
-        let quick = self.quick_trials.run(account.group(), async {
-            queued = arrived.elapsed();
-            if queued > VERDICT_WAIT { Err(UNTRIED) } else { run(Trial::Quick).await }
-        });
-        let quick = match account.is_patrons() {
-            true => self.patrons_trials.run(account, quick).await.flatten(),
-            false => quick.await,
-        };
-        let mut verdict = quick.unwrap_or(Err(UNTRIED))?;
-        if let Err(TrialError::OutOfTime(_)) = verdict {
-            let rejoined = Instant::now();
-            // While it waited, another request's trial may have passed the same grammar, in which
-            // case it is not late.
-            let is_late = || {
-                queued + rejoined.elapsed() > FULL_TRIAL_WAIT
-                    && Trial::is_needed(request, &*self.tokenizer)
-            };
-            let in_time = async { if is_late() { Err(UNTRIED) } else { run(Trial::Full).await } };
-            verdict =
-                self.full_trials.run(account.group(), in_time).await.unwrap_or(Err(UNTRIED))?;
-        }
+        let verdict = self.trials.run(account, in_time).await.unwrap_or(Err(UNTRIED))?;
         verdict.map_err(|error| match error {
+            TrialError::Refused(error) => invalid(error),
+            TrialError::Evicted(_) => UNTRIED,
             TrialError::Unavailable(error) => {
                 tracing::warn!(%error, "a grammar could not be tried");
                 Refusal::Unavailable
             }
-            error => invalid(error.into()),
         })
     }
 
@@ -287,23 +255,36 @@ mod tests {
         assert_eq!(with_all_offered_first(served_first([CallerId(1); 200].into_iter())), 1);
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn a_schema_with_no_verdict_in_time_is_told_to_retry_and_is_served_then() {
-        let tokenizer = &new_tokenizer(Tokenizing::Inline);
+    /// Asks for a new schema as caller 1, while each of `others` has trials that take five seconds.
+    async fn ask_during_slow_trials(
+        tokenizer: &Arc<RequestTokenizer>,
+        others: impl Iterator<Item = CallerId>,
+    ) -> Option<Refusal> {
         let chat = Chat {
             json_schema: Some(r#"{"type": "object"}"#.into()),
             ..Chat::new(vec![Message::new(Role::User, "Describe a loan.")])
         };
         let opening = OpenStream::new(StreamId(0), CallerId(1), chat);
-        let slow_trials = (0..4).map(|other| {
-            let slow = tokio::time::sleep(Duration::from_secs(5));
-            tokenizer.quick_trials.run(CallerId(2 + other).into(), slow)
+        let slow_trials = others.flat_map(|other| [other; TRIALS_PER_ACCOUNT]).map(|other| {
+            tokenizer.trials.run(other.into(), tokio::time::sleep(Duration::from_secs(5)))
         });
-        let ask =
-            async { timeout(Duration::from_secs(2), tokenizer.prepare(opening.clone())).await };
+        let ask = timeout(Duration::from_secs(2), tokenizer.prepare(opening));
         let (_, answer) = tokio::join!(futures::future::join_all(slow_trials), ask);
-        assert_eq!(answer.unwrap().err(), Some(UNTRIED));
-        assert_eq!(tokenizer.prepare(opening).await.err(), None);
+        answer.unwrap().err()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_schema_with_no_verdict_in_time_is_told_to_retry_and_is_served_then() {
+        let tokenizer = &new_tokenizer(Tokenizing::Inline);
+        let own = [CallerId(1)].into_iter();
+        assert_eq!(ask_during_slow_trials(tokenizer, own).await, Some(UNTRIED));
+        assert_eq!(ask_during_slow_trials(tokenizer, std::iter::empty()).await, None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_new_schema_does_not_wait_for_the_trials_of_a_hundred_other_accounts() {
+        let tokenizer = &new_tokenizer(Tokenizing::Inline);
+        assert_eq!(ask_during_slow_trials(tokenizer, (2..102).map(CallerId)).await, None);
     }
 
     #[test]

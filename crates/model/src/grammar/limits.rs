@@ -9,12 +9,10 @@ use sandbox::Limits;
 
 /// How many masks a trial computes.
 pub(super) const TRIAL_MASKS: u32 = 192;
-/// The worker processes that serve running replies.
-pub(super) const WORKERS: usize = 8;
 
-/// The limits for building a worker's token trie. They are generous, since the vocabulary comes
-/// from the operator's model file, whose size bounds it.
-pub(super) const SETUP: Limits = Limits { cpu_time: Duration::from_secs(60), heap_bytes: 1 << 30 };
+/// The limits for building the token trie. They are generous, since the vocabulary comes from the
+/// operator's model file, whose size bounds it.
+pub(super) const SETUP: Limits = Limits::new(Duration::from_secs(60), 1 << 30);
 
 #[derive(Clone, Copy)]
 pub(super) struct GrammarLimits {
@@ -22,6 +20,13 @@ pub(super) struct GrammarLimits {
     mask_time: Duration,
     /// The most that one reply may hold in its worker.
     pub(super) reply_bytes: usize,
+}
+
+/// A token bucket of CPU time, to which each of a reply's masks and tokens adds a little.
+pub(super) struct Credit {
+    left: Duration,
+    most: Duration,
+    per_step: Duration,
 }
 
 impl GrammarLimits {
@@ -32,41 +37,51 @@ impl GrammarLimits {
         }
     }
 
-    /// Enough time to compile and try nearly every real schema. A call for a running reply gets no
-    /// more than this until its account has been moved away from other accounts' workers.
-    pub(super) fn ordinary_time(self) -> Duration {
+    /// The most that all workers may hold together: just under 1 GiB with a small vocabulary.
+    pub(super) fn total_bytes(self) -> usize {
+        60 * self.reply_bytes
+    }
+
+    /// Enough time to compile and try nearly every real schema. A worker that needs more goes on at
+    /// a lower priority.
+    fn ordinary_time(self) -> Duration {
         Duration::from_millis(10) + self.mask_time * TRIAL_MASKS
     }
 
-    pub(super) fn quick_trial(self) -> Limits {
-        Limits { cpu_time: self.ordinary_time(), heap_bytes: self.reply_bytes }
-    }
-
     /// A schema that needs more than this is refused.
-    pub(super) fn full_trial(self) -> Limits {
+    pub(super) fn trial(self) -> Limits {
         let cpu_time = Duration::from_millis(500) + 3 * self.mask_time * TRIAL_MASKS;
-        Limits { cpu_time, heap_bytes: self.reply_bytes }
+        Limits { cpu_time, priority_time: self.ordinary_time(), heap_bytes: self.reply_bytes }
     }
 
     /// For compiling a grammar that has passed its trial, perhaps on a faster machine.
-    pub(super) fn compile_time(self) -> Duration {
-        2 * self.full_trial().cpu_time
+    pub(super) fn compile(self) -> Limits {
+        Limits { cpu_time: 2 * self.trial().cpu_time, ..self.trial() }
     }
 
-    /// A running reply's CPU time is limited by a token bucket. Each mask or token adds this much
-    /// time to the bucket.
-    pub(super) fn step_time(self) -> Duration {
-        10 * self.mask_time
+    /// What a running reply may spend before its worker's priority is lowered.
+    pub(super) fn ordinary_credit(self) -> Credit {
+        Credit::full(self.ordinary_time() / 4, self.mask_time)
     }
 
-    /// The size of that bucket, which is also the longest that one reply can occupy its worker at a
-    /// time.
-    pub(super) fn burst_time(self) -> Duration {
-        Duration::from_millis(100) + 64 * self.mask_time
+    /// What a running reply may spend before it is stopped.
+    pub(super) fn total_credit(self) -> Credit {
+        Credit::full(Duration::from_millis(100) + 64 * self.mask_time, 10 * self.mask_time)
+    }
+}
+
+impl Credit {
+    fn full(most: Duration, per_step: Duration) -> Self {
+        Self { left: most, most, per_step }
     }
 
-    /// The most that one worker's replies may hold together between calls.
-    pub(super) fn worker_bytes(self) -> usize {
-        2 * self.reply_bytes
+    /// Adds the time for this many masks or tokens, and returns what may now be spent.
+    pub(super) fn earn(&mut self, steps: usize) -> Duration {
+        self.left = self.most.min(self.left + self.per_step * steps as u32);
+        self.left
+    }
+
+    pub(super) fn spend(&mut self, time: Duration) {
+        self.left = self.left.saturating_sub(time);
     }
 }

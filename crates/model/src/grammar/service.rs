@@ -1,7 +1,7 @@
 //! What runs inside a worker process. This is the only file that calls llguidance.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex};
 
 use llguidance::api::{ParserLimits, TopLevelGrammar};
 use llguidance::toktrie::{TokEnv, TokRxInfo, TokTrie, TokenId, TokenizerEnv};
@@ -14,22 +14,20 @@ use crate::{Token, Vocabulary, noise};
 /// The most forced tokens that are computed at once. No pass or draft could use more.
 const MAX_FORCED_TOKENS: usize = 64;
 /// Applications send the same few schemas again and again, so a worker keeps its latest compiled
-/// grammars: at most this many, and this much in all. Replies that copy one share most of its memory.
+/// grammars: at most this many, and this much in all.
 const CACHED_GRAMMARS: usize = 8;
-const CACHE_BYTES: isize = 4 << 20;
+const CACHE_BYTES: isize = 512 << 10;
 
-/// Compiles grammars and computes their masks, for one vocabulary.
+/// Compiles grammars and computes their masks, for one vocabulary and one reply at a time.
+#[derive(Clone)]
 pub struct GrammarService {
-    factory: ParserFactory,
+    factory: Arc<ParserFactory>,
     end_of_reply: Token,
     vocabulary_size: usize,
-    cursors: BTreeMap<CursorId, Cursor>,
-    /// The most recently used is first.
-    compiled: VecDeque<Compiled>,
+    cursor: Option<Cursor>,
+    /// The most recently used is first. Where there is no sandbox, all workers share this.
+    compiled: Arc<Mutex<VecDeque<Compiled>>>,
 }
-
-/// Names one reply's state in a worker. A reply that is compiled again gets a new one.
-pub(super) type CursorId = u64;
 
 /// A vocabulary, as it is sent to a worker.
 #[derive(Serialize, Deserialize)]
@@ -43,11 +41,11 @@ pub enum Request {
     /// Tries a grammar. If it is unsupported, tries each of its `parts` to find the one at fault.
     Try { source: String, parts: Vec<String> },
     /// Compiles a grammar, for a reply that is empty so far.
-    Open { cursor: CursorId, source: Arc<str> },
-    /// Adds `tokens` to a reply, and then says what may follow each of the `paths`.
-    Advance { cursor: CursorId, tokens: Vec<Token>, paths: Vec<Vec<Token>> },
-    /// Forgets a reply.
-    Close { cursor: CursorId },
+    Open { source: Arc<str> },
+    /// Adds `tokens` to the reply, and then says what may follow each of the `paths`.
+    Advance { tokens: Vec<Token>, paths: Vec<Vec<Token>> },
+    /// Forgets the reply.
+    Close,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -144,11 +142,11 @@ impl sandbox::Service for GrammarService {
         };
         let (end_of_reply, vocabulary_size) = (*end_of_reply, tokens.len());
         Self {
-            factory,
+            factory: Arc::new(factory),
             end_of_reply,
             vocabulary_size,
-            cursors: BTreeMap::new(),
-            compiled: VecDeque::new(),
+            cursor: None,
+            compiled: Arc::default(),
         }
     }
 
@@ -162,18 +160,18 @@ impl sandbox::Service for GrammarService {
                     return Response::Unsupported(Unsupported { part, reason });
                 }
             }
-            Request::Open { cursor, source } => {
+            Request::Open { source } => {
                 let matcher = self.compile_or_copy(source);
-                self.cursors.insert(cursor, Cursor { matcher, has_ended: false });
+                self.cursor = Some(Cursor { matcher, has_ended: false });
             }
-            Request::Advance { cursor: id, tokens, paths } => {
-                let mut cursor = self.cursors.remove(&id).expect("it has been opened");
+            Request::Advance { tokens, paths } => {
+                let mut cursor = self.cursor.take().expect("it has been opened");
                 self.consume(&mut cursor, &tokens);
                 let answers = paths.iter().map(|path| self.after(&mut cursor, path)).collect();
-                self.cursors.insert(id, cursor);
+                self.cursor = Some(cursor);
                 return Response::Answers(answers);
             }
-            Request::Close { cursor } => _ = self.cursors.remove(&cursor),
+            Request::Close => self.cursor = None,
         }
         Response::Done
     }
@@ -185,9 +183,10 @@ impl GrammarService {
         Matcher::new(self.factory.create_parser(TopLevelGrammar::from_lark(source.into())))
     }
 
-    fn compile_or_copy(&mut self, source: Arc<str>) -> Matcher {
-        let cached = self.compiled.iter().position(|it| it.source == source);
-        let compiled = cached.and_then(|at| self.compiled.remove(at)).unwrap_or_else(|| {
+    fn compile_or_copy(&self, source: Arc<str>) -> Matcher {
+        let mut cache = self.compiled.lock().expect("no holder panics");
+        let cached = cache.iter().position(|it| it.source == source);
+        let compiled = cached.and_then(|at| cache.remove(at)).unwrap_or_else(|| {
             let heap_before = sandbox::heap_bytes();
             let matcher = self.compile(&source);
             Compiled { source, matcher, heap_bytes: sandbox::heap_bytes() - heap_before }
@@ -196,10 +195,10 @@ impl GrammarService {
             return compiled.matcher;
         }
         let copy = compiled.matcher.deep_clone();
-        self.compiled.push_front(compiled);
-        self.compiled.truncate(CACHED_GRAMMARS);
-        while self.compiled.iter().map(|it| it.heap_bytes).sum::<isize>() > CACHE_BYTES {
-            self.compiled.pop_back();
+        cache.push_front(compiled);
+        cache.truncate(CACHED_GRAMMARS);
+        while cache.iter().map(|it| it.heap_bytes).sum::<isize>() > CACHE_BYTES {
+            cache.pop_back();
         }
         copy
     }

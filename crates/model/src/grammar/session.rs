@@ -7,41 +7,46 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
-use std::time::Duration;
 
-use sandbox::{Limits, Usage};
+use sandbox::{Limits, Stopped, Usage};
 
-use super::Tenant;
-use super::limits::GrammarLimits;
-use super::service::{CursorId, Next, Request, Response};
+use super::limits::{Credit, GrammarLimits};
+use super::service::{Next, Request, Response};
 use crate::Token;
 
-/// The most tokens, and the most masks, in one call. Other replies get their turn between calls.
+/// The most tokens, and the most masks, in one call. The account's other replies get their turn
+/// between calls.
 const STEPS_PER_CALL: usize = 32;
 
 /// llguidance keeps every lexer state that a mask has visited, so some ordinary grammars, such as a
 /// string with a large `maxLength`, grow with every token. Compiling again and replaying the reply
 /// frees those states. A reply may have that done once in this many tokens.
 const TOKENS_PER_REBUILD: usize = 128;
+/// A reply whose worker is evicted starts again at once if that worker served it for this many
+/// tokens. Otherwise it needs its memory just to go on, and so waits until it can have it.
+const TOKENS_PER_EVICTION: usize = 32;
 
-pub(super) type SessionId = u64;
+/// A reply fails once its worker has been unavailable this many times in a row.
+const START_ATTEMPTS: u32 = 50;
 
 pub(super) struct Session {
-    pub(super) tenant: Tenant,
-    /// Whether whoever asks a question blocks until it is answered.
-    pub(super) waits: bool,
-    pub(super) source: Arc<str>,
-    /// The worker that serves it, which is chosen at the first question.
-    pub(super) worker: Option<usize>,
-    /// Its state in that worker, if it has any.
-    pub(super) cursor: Option<CursorState>,
+    /// Whether it is in its account's queue, or one of that queue's threads is serving it.
+    pub(super) is_queued: bool,
+    /// Whether it waits for memory to be free after its worker has been evicted. Only a reply whose
+    /// calls are made in the background can, since a caller that blocks may hold that memory itself.
+    pub(super) can_wait_for_memory: bool,
     /// The remaining tokens that the grammar forces, as an earlier answer listed them.
     pub(super) forced: Vec<Token>,
-    /// The CPU time of its last call, as an estimate of the next.
-    pub(super) last_cost: Duration,
+    source: Arc<str>,
+    limits: GrammarLimits,
     reply: Vec<Token>,
     /// The answers so far, each under the path of draft tokens that it is for.
     answers: BTreeMap<Vec<Token>, Answer>,
+    /// What its worker holds, if it has a worker.
+    cursor: Option<CursorState>,
+    /// The memory that must be free before it gets its next worker, if the last one was evicted.
+    room: Option<usize>,
+    failed_starts: u32,
     standing: Standing,
     waker: Option<Waker>,
 }
@@ -61,56 +66,43 @@ enum Standing {
     Good,
     WithoutDrafts,
     Failed,
+    /// The reply has ended.
+    Closed,
 }
 
-pub(super) struct CursorState {
-    pub(super) id: CursorId,
+struct CursorState {
     heap_bytes: usize,
     /// The length of the reply when it was compiled.
     opened_at: usize,
     /// How much of the reply it has been sent.
     consumed: usize,
-    /// What is left in its token bucket of CPU time.
-    credit: Duration,
+    ordinary_credit: Credit,
+    total_credit: Credit,
 }
 
 /// What a session must remember of a call to make sense of its response.
 pub(super) struct Call {
-    pub(super) cursor: CursorId,
-    pub(super) tenant: Tenant,
-    /// What the reply may spend on the call.
-    limits: Limits,
-    /// Set if the call is to be stopped sooner, because other accounts may be waiting behind it.
-    pub(super) time_slice: Option<Duration>,
+    pub(super) limits: Limits,
+    /// The memory to set aside, if the call needs a new worker.
+    pub(super) room: Option<usize>,
     /// The length of the reply that the paths follow.
     position: usize,
     paths: Vec<Vec<Token>>,
 }
 
-impl Call {
-    /// Has the call stopped after `time`, if its limit is longer.
-    pub(super) fn cut_to(&mut self, time: Duration) {
-        self.time_slice = Some(time).filter(|&time| time < self.limits.cpu_time);
-    }
-
-    /// The limits at which the worker is stopped.
-    pub(super) fn enforced_limits(&self) -> Limits {
-        Limits { cpu_time: self.time_slice.unwrap_or(self.limits.cpu_time), ..self.limits }
-    }
-}
-
 impl Session {
-    pub(super) fn new(source: &str) -> Self {
+    pub(super) fn new(source: &str, limits: GrammarLimits) -> Self {
         Self {
-            tenant: Tenant::default(),
-            waits: true,
-            source: source.into(),
-            worker: None,
-            cursor: None,
+            is_queued: false,
+            can_wait_for_memory: false,
             forced: Vec::new(),
-            last_cost: Duration::ZERO,
+            source: source.into(),
+            limits,
             reply: Vec::new(),
             answers: BTreeMap::new(),
+            cursor: None,
+            room: None,
+            failed_starts: 0,
             standing: Standing::Good,
             waker: None,
         }
@@ -130,18 +122,20 @@ impl Session {
             .collect();
     }
 
-    /// Notes a question, and says whether it is a new one.
-    pub(super) fn ask(&mut self, path: Vec<Token>) -> bool {
-        let is_allowed = match self.standing {
-            Standing::Good => true,
-            Standing::WithoutDrafts => path.is_empty(),
-            Standing::Failed => false,
-        };
-        let is_new = is_allowed && !self.answers.contains_key(&path);
-        if is_new {
-            self.answers.insert(path, Answer::Wanted);
+    /// Notes the questions that it may ask, and says whether any is new.
+    pub(super) fn ask(&mut self, paths: impl IntoIterator<Item = Vec<Token>>) -> bool {
+        let known = self.answers.len();
+        for path in paths {
+            let is_allowed = match self.standing {
+                Standing::Good => true,
+                Standing::WithoutDrafts => path.is_empty(),
+                Standing::Failed | Standing::Closed => false,
+            };
+            if is_allowed {
+                self.answers.entry(path).or_insert(Answer::Wanted);
+            }
         }
-        is_new
+        self.answers.len() > known
     }
 
     pub(super) fn answer(&self, path: &[Token]) -> Option<Arc<Next>> {
@@ -152,22 +146,8 @@ impl Session {
         matches!(self.answers.get(path), Some(Answer::Wanted))
     }
 
-    pub(super) fn has_questions(&self) -> bool {
-        self.questions().next().is_some()
-    }
-
     fn questions(&self) -> impl Iterator<Item = &Vec<Token>> {
         self.answers.iter().filter(|(_, it)| matches!(it, Answer::Wanted)).map(|(path, _)| path)
-    }
-
-    /// Whether its cursor is old enough that it may be compiled again to free memory, without that
-    /// counting as exceeding a limit.
-    pub(super) fn may_rebuild(&self) -> bool {
-        self.cursor.as_ref().is_some_and(|it| self.reply.len() >= it.opened_at + TOKENS_PER_REBUILD)
-    }
-
-    pub(super) fn heap_bytes(&self) -> usize {
-        self.cursor.as_ref().map_or(0, |cursor| cursor.heap_bytes)
     }
 
     pub(super) fn has_failed(&self) -> bool {
@@ -182,52 +162,108 @@ impl Session {
         Poll::Pending
     }
 
-    /// The next step toward its answers: compiling, replaying some of the reply, or computing masks.
-    pub(super) fn next_call(&mut self, fresh: CursorId, limits: GrammarLimits) -> (Request, Call) {
-        let (position, tenant) = (self.reply.len(), self.tenant);
-        let call = |cursor, limits, paths| Call {
-            cursor,
-            tenant,
-            limits,
-            time_slice: None,
-            position,
-            paths,
-        };
-        let Some(cursor) = &self.cursor else {
-            let credit = limits.burst_time();
-            self.cursor = Some(CursorState {
-                id: fresh,
-                heap_bytes: 0,
-                opened_at: position,
-                consumed: 0,
-                credit,
-            });
-            let limits = Limits { cpu_time: limits.compile_time(), heap_bytes: limits.reply_bytes };
-            let request = Request::Open { cursor: fresh, source: self.source.clone() };
-            return (request, call(fresh, limits, Vec::new()));
+    pub(super) fn close(&mut self) {
+        self.standing = Standing::Closed;
+        self.answers.clear();
+    }
+
+    pub(super) fn has_call(&self) -> bool {
+        match self.standing {
+            Standing::Closed => self.cursor.is_some(),
+            _ => self.questions().next().is_some(),
+        }
+    }
+
+    /// The next step: compiling, replaying some of the reply, computing masks, or closing.
+    pub(super) fn next_call(&mut self) -> Option<(Request, Call)> {
+        let (limits, room, position) = (self.limits, self.room, self.reply.len());
+        let call = |limits, paths| Call { limits, room, position, paths };
+        if !self.has_call() {
+            return None;
+        } else if self.standing == Standing::Closed {
+            self.cursor = None;
+            return Some((Request::Close, call(limits.compile(), Vec::new())));
+        }
+        let mut paths: Vec<_> = self.questions().take(STEPS_PER_CALL).cloned().collect();
+        let Some(cursor) = &mut self.cursor else {
+            let request = Request::Open { source: self.source.clone() };
+            return Some((request, call(limits.compile(), Vec::new())));
         };
         let consumed = position.min(cursor.consumed + STEPS_PER_CALL);
         let tokens = self.reply[cursor.consumed..consumed].to_vec();
-        let masks = if consumed == position { STEPS_PER_CALL } else { 0 };
-        let paths: Vec<_> = self.questions().take(masks).cloned().collect();
-
-        let cursor = self.cursor.as_mut().expect("it was there above");
-        let earned = limits.step_time() * (tokens.len() + paths.len()) as u32;
-        (cursor.consumed, cursor.credit) =
-            (consumed, limits.burst_time().min(cursor.credit + earned));
-        let heap_bytes = limits.reply_bytes.saturating_sub(cursor.heap_bytes);
-        let limits = Limits { cpu_time: cursor.credit, heap_bytes };
-        let request = Request::Advance { cursor: cursor.id, tokens, paths: paths.clone() };
-        (request, call(cursor.id, limits, paths))
+        cursor.consumed = consumed;
+        if consumed < position {
+            paths.clear();
+        }
+        let steps = tokens.len() + paths.len();
+        let limits = Limits {
+            cpu_time: cursor.total_credit.earn(steps),
+            priority_time: cursor.ordinary_credit.earn(steps),
+            heap_bytes: limits.reply_bytes.saturating_sub(cursor.heap_bytes),
+        };
+        Some((Request::Advance { tokens, paths: paths.clone() }, call(limits, paths)))
     }
 
-    /// Takes in the response to its latest call, and says whether the grammar is within its limits.
-    pub(super) fn settle(&mut self, call: Call, response: Response, usage: Usage) -> bool {
-        let cursor = self.cursor.as_mut().expect("a call has a cursor");
+    /// Takes in the outcome of its latest call, and says whether it keeps its worker, whose heap has
+    /// reached `charged_bytes`.
+    pub(super) fn settle(
+        &mut self,
+        call: Call,
+        outcome: Result<(Response, Usage), Stopped>,
+        charged_bytes: usize,
+    ) -> bool {
+        match outcome {
+            Ok((response, usage)) if self.record(&call, &response, usage) => {
+                if let Response::Answers(answers) = response
+                    && !self.take_answers(&call, answers)
+                {
+                    self.demote();
+                } else if !self.needs_rebuild() {
+                    return true;
+                }
+            }
+            Err(stopped @ Stopped::Unavailable(_)) => self.settle_failed_start(&stopped),
+            // Asking for twice as much bounds how often a growing grammar starts again.
+            Err(Stopped::Evicted) if self.can_wait_for_memory => {
+                let room = self.limits.reply_bytes.min(2 * charged_bytes);
+                self.room = (self.cursor_age() < TOKENS_PER_EVICTION).then_some(room);
+            }
+            Err(Stopped::Evicted) if self.cursor_age() >= TOKENS_PER_EVICTION => {}
+            Ok(_) | Err(_) => self.demote(),
+        }
+        self.cursor = None;
+        false
+    }
+
+    /// Takes in why it could not get a worker. Waiting for memory is not a failure.
+    pub(super) fn settle_failed_start(&mut self, stopped: &Stopped) {
+        self.failed_starts += u32::from(*stopped != Stopped::Evicted);
+        if self.failed_starts > START_ATTEMPTS {
+            self.fail();
+        }
+    }
+
+    /// Records what a call cost, and says whether that was within its limit. The worker checks the
+    /// time only now and then, so a call can exceed its limit and still return.
+    fn record(&mut self, call: &Call, response: &Response, usage: Usage) -> bool {
+        let cursor = self.cursor.get_or_insert_with(|| CursorState {
+            heap_bytes: 0,
+            opened_at: call.position,
+            consumed: 0,
+            ordinary_credit: self.limits.ordinary_credit(),
+            total_credit: self.limits.total_credit(),
+        });
         cursor.heap_bytes = cursor.heap_bytes.saturating_add_signed(usage.heap_growth);
-        let Response::Answers(answers) = response else { return true };
-        cursor.credit = cursor.credit.saturating_sub(usage.cpu_time);
-        self.last_cost = usage.cpu_time;
+        if let Response::Answers(_) = response {
+            cursor.ordinary_credit.spend(usage.cpu_time);
+            cursor.total_credit.spend(usage.cpu_time);
+        }
+        (self.room, self.failed_starts) = (None, 0);
+        usage.cpu_time <= call.limits.cpu_time
+    }
+
+    /// False if llguidance has no mask for the reply itself, because of a limit of its own.
+    fn take_answers(&mut self, call: &Call, answers: Vec<Option<Next>>) -> bool {
         // The reply may have grown during the call.
         let grown = &self.reply[call.position..];
         for (path, next) in call.paths.iter().zip(answers) {
@@ -240,14 +276,22 @@ impl Session {
             self.answers.insert(path.to_vec(), answer);
         }
         self.waker.take().inspect(|waker| waker.wake_by_ref());
-        // The worker checks the time only now and then, so a call can exceed its limit and still
-        // return.
-        usage.cpu_time <= call.limits.cpu_time
+        true
+    }
+
+    /// How many tokens the reply has gained since its grammar was last compiled.
+    fn cursor_age(&self) -> usize {
+        self.cursor.as_ref().map_or(0, |cursor| self.reply.len() - cursor.opened_at)
+    }
+
+    fn needs_rebuild(&self) -> bool {
+        let is_large = |cursor: &CursorState| cursor.heap_bytes > self.limits.reply_bytes / 2;
+        self.cursor.as_ref().is_some_and(is_large) && self.cursor_age() >= TOKENS_PER_REBUILD
     }
 
     /// Records that the session has exceeded a limit. The first time it goes on without drafts, and
     /// the second time it fails.
-    pub(super) fn demote(&mut self) {
+    fn demote(&mut self) {
         if self.standing != Standing::Good {
             return self.fail();
         }

@@ -1,106 +1,122 @@
 //! Trying a new grammar in the sandbox, so that a request that cannot be served is refused at once.
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Mutex, MutexGuard};
 
 use sandbox::Stopped;
 
 use super::service::{self, Response, Unsupported};
 use super::source::{self, Schema};
-use super::trial_workers::{Trials, Verdict};
-use super::workers::GrammarWorkers;
+use super::workers::{GrammarWorkers, Workers};
 use crate::{Chat, Request, Unservable, Vocabulary};
 
 /// How many grammars' trial results are cached. Applications send the same few schemas again and
 /// again.
 const REMEMBERED_GRAMMARS: usize = 4096;
+/// This many trials at once keep their priority however costly they prove, so that even a busy
+/// machine refuses a costly schema quickly. More than this could crowd out running replies' masks.
+const TRIALS_WITH_PRIORITY: usize = 2;
 
-/// How much time a grammar's trial gets. A server gives every grammar a quick trial first, so that
-/// ordinary grammars never queue behind the full trials of costly ones.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Trial {
-    /// A few tens of milliseconds with a small vocabulary.
-    Quick,
-    /// The most time that any grammar is allowed.
-    Full,
+/// What a worker answered, or why it was stopped.
+type Verdict = Result<Option<Unsupported>, Stopped>;
+
+/// One vocabulary's trials.
+#[derive(Default)]
+pub(super) struct Trials {
+    /// The results of earlier trials, by the digest of the grammar.
+    verdicts: Mutex<BTreeMap<[u8; 32], Verdict>>,
+    with_priority: AtomicUsize,
 }
 
 /// Why a grammar has not passed its trial.
 #[derive(Debug)]
 pub enum TrialError {
-    /// It is unsupported, or takes too much memory.
+    /// It is unsupported or too costly.
     Refused(Unservable),
-    /// It takes more time than this trial had.
-    OutOfTime(Unservable),
+    /// The workers' memory was full, and this trial held the most of it.
+    Evicted(Unservable),
     /// There was no worker process to try it. This says nothing about the grammar.
     Unavailable(Unservable),
 }
 
 impl From<TrialError> for Unservable {
     fn from(error: TrialError) -> Self {
-        let (TrialError::Refused(it) | TrialError::OutOfTime(it) | TrialError::Unavailable(it)) =
+        let (TrialError::Refused(it) | TrialError::Evicted(it) | TrialError::Unavailable(it)) =
             error;
         it
     }
 }
 
-impl Trial {
-    /// False if a request has no grammar, or one that has passed a trial already.
-    pub fn is_needed(request: &Request, vocabulary: &dyn Vocabulary) -> bool {
-        request.processors.grammar.as_ref().is_some_and(|source| {
+impl Request {
+    /// False if the request has no grammar, or one that has passed a trial already.
+    pub fn needs_trial(&self, vocabulary: &dyn Vocabulary) -> bool {
+        self.processors.grammar.as_ref().is_some_and(|source| {
             let digest = blake3::hash(source.as_bytes());
             let verdicts = GrammarWorkers::of(vocabulary).trials.verdicts();
             !matches!(verdicts.get(digest.as_bytes()), Some(Ok(None)))
         })
     }
 
-    /// Tries the grammar, if there is one, of a `request` that was made from `chat`. This blocks, and
+    /// Tries the grammar, if there is one, of a request that was made from `chat`. This blocks, and
     /// each trial that runs at the same time takes a process.
-    pub fn run(
-        self,
-        chat: &Chat,
-        request: &Request,
-        vocabulary: &dyn Vocabulary,
-    ) -> Result<(), TrialError> {
-        let Some(source) = &request.processors.grammar else { return Ok(()) };
+    pub fn try_grammar(&self, chat: &Chat, vocabulary: &dyn Vocabulary) -> Result<(), TrialError> {
+        let Some(source) = &self.processors.grammar else { return Ok(()) };
         let schemas = Schema::all(chat.json_schema.as_deref(), &chat.tools);
         let of_all = |reason: &dyn Display| source::refuse_all(&schemas, reason);
-        Err(match self.verdict(source, &schemas, vocabulary) {
+        Err(match verdict(source, &schemas, GrammarWorkers::of(vocabulary)) {
             Ok(None) => return Ok(()),
             Ok(Some(Unsupported { part, reason })) => match part.and_then(|at| schemas.get(at)) {
                 Some(schema) => TrialError::Refused(schema.refuse(reason)),
                 None => TrialError::Refused(of_all(&reason)),
             },
-            Err(stopped @ Stopped::OutOfTime) => TrialError::OutOfTime(of_all(&stopped)),
+            Err(stopped @ Stopped::Evicted) => TrialError::Evicted(of_all(&stopped)),
             Err(stopped @ Stopped::Unavailable(_)) => TrialError::Unavailable(of_all(&stopped)),
             Err(stopped) => TrialError::Refused(of_all(&stopped)),
         })
     }
+}
 
-    fn verdict(self, source: &str, schemas: &[Schema], vocabulary: &dyn Vocabulary) -> Verdict {
-        let trials @ Trials { limits, .. } = &GrammarWorkers::of(vocabulary).trials;
-        let digest = blake3::hash(source.as_bytes()).into();
-        if let Some(verdict) = trials.verdicts().get::<[u8; 32]>(&digest) {
-            return verdict.clone();
-        }
-        let limits = if self == Self::Quick { limits.quick_trial() } else { limits.full_trial() };
-        let parts = schemas.iter().map(Schema::grammar).collect();
-        let response =
-            trials.workers.call(service::Request::Try { source: source.into(), parts }, limits);
-        let verdict =
-            response.map(|it| if let Response::Unsupported(it) = it { Some(it) } else { None });
-        // The reason why a grammar is unsupported may quote the caller's text, so it is not kept.
-        let is_remembered = match &verdict {
-            Ok(Some(_)) | Err(Stopped::Unavailable(_)) => false,
-            Err(Stopped::OutOfTime) => self == Self::Full,
-            Ok(None) | Err(Stopped::OutOfMemory | Stopped::Crashed) => true,
-        };
-        if is_remembered {
-            let mut verdicts = trials.verdicts();
-            if verdicts.len() == REMEMBERED_GRAMMARS {
-                verdicts.clear();
-            }
-            verdicts.insert(digest, verdict.clone());
-        }
-        verdict
+impl Trials {
+    fn verdicts(&self) -> MutexGuard<'_, BTreeMap<[u8; 32], Verdict>> {
+        self.verdicts.lock().expect("no holder panics")
     }
+}
+
+/// The cached result for this grammar, or else that of a new trial.
+fn verdict(source: &str, schemas: &[Schema], workers: &Workers) -> Verdict {
+    let digest: [u8; 32] = blake3::hash(source.as_bytes()).into();
+    if let Some(verdict) = workers.trials.verdicts().get(&digest) {
+        return verdict.clone();
+    }
+    let verdict = run(source, schemas, workers);
+    let is_remembered = match &verdict {
+        // The reason why a grammar is unsupported may quote the caller's text, so it is not kept.
+        Ok(Some(_)) | Err(Stopped::Evicted | Stopped::Unavailable(_)) => false,
+        Ok(None) | Err(Stopped::OutOfTime | Stopped::OutOfMemory | Stopped::Crashed) => true,
+    };
+    if is_remembered {
+        let mut verdicts = workers.trials.verdicts();
+        if verdicts.len() == REMEMBERED_GRAMMARS {
+            verdicts.clear();
+        }
+        verdicts.insert(digest, verdict.clone());
+    }
+    verdict
+}
+
+fn run(source: &str, schemas: &[Schema], workers: &Workers) -> Verdict {
+    let (with_priority, mut limits) = (&workers.trials.with_priority, workers.limits.trial());
+    let join = |count| (count < TRIALS_WITH_PRIORITY).then_some(count + 1);
+    let has_priority =
+        with_priority.fetch_update(Ordering::Relaxed, Ordering::Relaxed, join).is_ok();
+    if has_priority {
+        limits.priority_time = limits.cpu_time;
+    }
+    let parts = schemas.iter().map(Schema::grammar).collect();
+    let response =
+        workers.pool.call(service::Request::Try { source: source.into(), parts }, limits);
+    with_priority.fetch_sub(usize::from(has_priority), Ordering::Relaxed);
+    response.map(|it| if let Response::Unsupported(it) = it { Some(it) } else { None })
 }

@@ -1,159 +1,88 @@
-//! The worker processes that compute running replies' masks, and the threads that call them.
-//!
-//! A caller that waits for an answer makes the calls to the worker itself. An anchor never waits,
-//! so for it a background thread makes each busy worker's calls.
+//! A vocabulary's worker processes, and the calls that one reply makes to its own.
 
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
-use sandbox::{Stopped, Worker};
+use sandbox::{Pool, Stopped, Worker};
 
-use super::limits::{GrammarLimits, SETUP, WORKERS};
-use super::queues::Queues;
-use super::service::{GrammarService, Next, Spellings};
-use super::session::{Session, SessionId};
-use super::trial_workers::Trials;
-use crate::{Token, Vocabulary};
+use super::account_queue::AccountQueues;
+use super::limits::{GrammarLimits, SETUP};
+use super::service::{GrammarService, Request, Spellings};
+use super::session::Session;
+use super::trial::Trials;
+use crate::Vocabulary;
 
-/// The pause before a worker that could not be started is tried again.
-const START_PAUSE: Duration = Duration::from_millis(100);
+/// The pause before a reply that could not get a worker asks again.
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// One vocabulary's worker processes, which start when they are first needed.
 #[derive(Default)]
 pub struct GrammarWorkers(OnceLock<Arc<Workers>>);
 
 pub(super) struct Workers {
+    pub(super) pool: Pool<GrammarService>,
+    pub(super) limits: GrammarLimits,
     pub(super) trials: Trials,
-    processes: [Mutex<Worker<GrammarService>>; WORKERS],
-    /// This lock is never held during a call to a worker.
-    queues: Mutex<Queues>,
-    /// One for each queue's thread.
-    has_work: [Condvar; WORKERS],
+    pub(super) queues: AccountQueues,
 }
 
 impl GrammarWorkers {
     pub(super) fn of(vocabulary: &dyn Vocabulary) -> &Arc<Workers> {
         vocabulary.grammar_workers().0.get_or_init(|| {
-            let spellings = Arc::new(Spellings::of(vocabulary));
             let limits = GrammarLimits::new(vocabulary.vocabulary_size());
+            let pool = Pool::new(Spellings::of(vocabulary), SETUP, limits.total_bytes());
             Arc::new(Workers {
-                processes: std::array::from_fn(|_| Worker::new(spellings.clone(), SETUP).into()),
-                trials: Trials::new(spellings, limits),
-                queues: Queues::new(limits).into(),
-                has_work: Default::default(),
+                pool,
+                limits,
+                trials: Trials::default(),
+                queues: Default::default(),
             })
         })
     }
 }
 
-impl Workers {
-    pub(super) fn open(&self, source: &str) -> SessionId {
-        self.queues().open(source)
+/// A reply's session, and the worker process that serves it and no other.
+pub(super) struct Reply {
+    pub(super) workers: Arc<Workers>,
+    /// This lock is never held during a call, so the pass loop can always take it.
+    session: Mutex<Session>,
+    worker: Mutex<Option<Worker<GrammarService>>>,
+}
+
+impl Reply {
+    pub(super) fn new(source: &str, workers: Arc<Workers>) -> Self {
+        let session = Session::new(source, workers.limits).into();
+        Self { workers, session, worker: Mutex::default() }
     }
 
-    pub(super) fn with<T>(&self, id: SessionId, act: impl FnOnce(&mut Session) -> T) -> T {
-        act(self.queues().session(id))
+    pub(super) fn session(&self) -> MutexGuard<'_, Session> {
+        self.session.lock().expect("no holder panics")
     }
 
-    /// Queues those of the questions that have not been asked before. If the session is one that
-    /// waits, they are answered when it next waits.
-    pub(super) fn ask(
-        self: &Arc<Self>,
-        id: SessionId,
-        paths: impl IntoIterator<Item = Vec<Token>>,
-    ) {
-        let mut queues = self.queues();
-        let session = queues.session(id);
-        let waits = session.waits;
-        if paths.into_iter().fold(false, |any_new, path| session.ask(path) | any_new) {
-            queues.enqueue(id);
-            if !waits {
-                self.wake_threads(&mut queues);
-            }
-        }
-    }
-
-    /// The answer to a question that has been asked. If the session waits, this blocks until there is
-    /// one, or never will be.
-    pub(super) fn answer(self: &Arc<Self>, id: SessionId, path: &[Token]) -> Option<Arc<Next>> {
-        let awaited = |session: &mut Session| {
-            session.worker.filter(|_| session.waits && session.awaits(path))
+    /// Makes the session's next call, if it has one to make, and blocks until that has ended.
+    pub(super) fn make_call(&self) {
+        let mut slot = self.worker.lock().expect("no holder panics");
+        let Some((request, call)) = self.session().next_call() else { return };
+        let (pool, is_last) = (&self.workers.pool, matches!(request, Request::Close));
+        let new_worker = || match call.room {
+            Some(bytes) => pool.take_with_room(bytes),
+            None => pool.take(),
         };
-        while let Some(worker) = self.with(id, awaited) {
-            // While this waits for the process, another caller may make the call.
-            let mut process = self.process(worker);
-            while self.with(id, awaited) == Some(worker) && self.make_call(worker, &mut process) {}
-        }
-        self.with(id, |session| session.answer(path))
-    }
-
-    /// Ends a session, and has its worker forget the text.
-    pub(super) fn close(self: &Arc<Self>, id: SessionId) {
-        let mut queues = self.queues();
-        let worker = queues.session(id).worker;
-        queues.close(id);
-        if sandbox::is_enabled() {
-            return self.wake_threads(&mut queues);
-        }
-        drop(queues);
-        worker.inspect(|&worker| self.drain(worker));
-    }
-
-    /// Starts or wakes the thread of each queue that has work.
-    fn wake_threads(self: &Arc<Self>, queues: &mut Queues) {
-        for (worker, queue) in queues.of_workers.iter_mut().enumerate().filter(|it| it.1.has_work())
-        {
-            if !std::mem::replace(&mut queue.has_thread, true) {
-                let workers = self.clone();
-                let thread = std::thread::Builder::new().name("grammar".into());
-                thread.spawn(move || workers.serve(worker)).expect("a thread can be started");
+        let mut worker = match slot.take().map_or_else(new_worker, Ok) {
+            Ok(worker) => worker,
+            Err(stopped) => {
+                self.session().settle_failed_start(&stopped);
+                return std::thread::sleep(RETRY_PAUSE);
             }
-            self.has_work[worker].notify_one();
+        };
+        let outcome = worker.call(request, call.limits);
+        let has_died = matches!(outcome, Err(Stopped::Unavailable(_)));
+        if is_last {
+            pool.put_back(worker);
+        } else if self.session().settle(call, outcome, worker.charged_bytes()) {
+            *slot = Some(worker);
+        } else if has_died {
+            std::thread::sleep(RETRY_PAUSE);
         }
-    }
-
-    /// Makes a worker's calls for as long as it has any replies.
-    fn serve(self: Arc<Self>, worker: usize) {
-        loop {
-            self.drain(worker);
-            let is_between_calls = |queues: &mut Queues| {
-                !queues.of_workers[worker].has_work() && queues.sessions_of(worker).next().is_some()
-            };
-            let queues = self.has_work[worker].wait_while(self.queues(), is_between_calls);
-            let queue = &mut queues.expect("no holder panics").of_workers[worker];
-            if !queue.has_work() {
-                return queue.has_thread = false;
-            }
-        }
-    }
-
-    fn drain(self: &Arc<Self>, worker: usize) {
-        let mut process = self.process(worker);
-        while self.make_call(worker, &mut process) {}
-    }
-
-    /// Makes a worker's next call, and says whether there was one.
-    fn make_call(self: &Arc<Self>, worker: usize, process: &mut Worker<GrammarService>) -> bool {
-        let Some((request, call)) = self.queues().next_call(worker) else { return false };
-        let limits = call.as_ref().map_or(SETUP, |(_, call)| call.enforced_limits());
-        let outcome = process.call(request, limits);
-        if let Err(Stopped::Unavailable(_)) = outcome {
-            std::thread::sleep(START_PAUSE);
-        }
-        let mut queues = self.queues();
-        queues.settle(worker, call, outcome);
-        queues.make_room(worker);
-        if std::mem::take(&mut queues.has_moved_replies) {
-            self.wake_threads(&mut queues);
-        }
-        true
-    }
-
-    fn process(&self, worker: usize) -> MutexGuard<'_, Worker<GrammarService>> {
-        self.processes[worker].lock().expect("no holder panics")
-    }
-
-    fn queues(&self) -> MutexGuard<'_, Queues> {
-        self.queues.lock().expect("no holder panics")
     }
 }

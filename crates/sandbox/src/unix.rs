@@ -1,0 +1,210 @@
+//! Worker processes on Unix. One process, the *template*, sets the service up and then forks a
+//! worker whenever the parent asks. Workers share the template's memory until they write to it, so
+//! a new one takes about a millisecond, however large the service's setup is.
+//!
+//! Each process talks to the parent over a socket, which is its standard input. The parent ends a
+//! process by hanging up.
+
+#![expect(unsafe_code, reason = "forking and signal handlers have no safe interface")]
+
+use std::io::{self, IoSlice, IoSliceMut, Read, Write};
+use std::mem::MaybeUninit;
+use std::net::Shutdown;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, Stdio};
+use std::ptr::null_mut;
+use std::sync::OnceLock;
+
+use libc::c_int;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::net::{
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+    SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
+};
+use rustix::process::{self, Resource, Rlimit};
+use rustix::stdio::{dup2_stdin, stdin};
+
+use crate::child::{self, CHECK_PERIOD};
+use crate::frame::tag;
+
+/// What a worker costs besides its heap: its page tables, its stack, and its copies of the
+/// template's pages that it has written to.
+pub(crate) const PROCESS_BYTES: usize = 384 << 10;
+/// A worker that has held more than this is not used again, since forking another costs little.
+pub(crate) const REUSED_BYTES: usize = 2 << 20;
+/// Added to the parent's nice value. On Linux, a process with the first gets a third of the
+/// processor time that its parent does, and nine times as much as a process with the second.
+const NICE: i32 = 5;
+const LOWERED_NICE: i32 = 15;
+const SIGNAL_STACK_BYTES: usize = 256 << 10;
+
+static LOWERED_PRIORITY: OnceLock<i32> = OnceLock::new();
+
+/// The parent's end of a process's socket.
+pub(crate) struct Connection {
+    socket: UnixStream,
+    /// Only a template is a child of this process.
+    template: Option<Child>,
+}
+
+impl Connection {
+    pub(crate) fn spawn(mut command: Command, service: &str) -> io::Result<Self> {
+        let (socket, theirs) = UnixStream::pair()?;
+        command.arg0(format!("sandbox: {service}"));
+        command.stdin(OwnedFd::from(theirs)).stdout(Stdio::null());
+        Ok(Self { socket, template: Some(command.spawn()?) })
+    }
+
+    /// Asks this template for a worker, by sending it the worker's end of a new socket.
+    pub(crate) fn fork(&self) -> io::Result<Self> {
+        let (socket, theirs) = UnixStream::pair()?;
+        let sockets = [theirs.as_fd()];
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut control = SendAncillaryBuffer::new(&mut space);
+        control.push(SendAncillaryMessage::ScmRights(&sockets));
+        sendmsg(&self.socket, &[IoSlice::new(&[0])], &mut control, SendFlags::empty())?;
+        Ok(Self { socket, template: None })
+    }
+
+    pub(crate) fn input(&self) -> impl Write {
+        &self.socket
+    }
+
+    pub(crate) fn output(&self) -> impl Read {
+        &self.socket
+    }
+
+    /// Ends the process: at once if it is idle, and within a [`CHECK_PERIOD`] of CPU time if not.
+    pub(crate) fn hang_up(&self) {
+        _ = self.socket.shutdown(Shutdown::Both);
+    }
+
+    /// Whether a process that ended without giving a reason had crashed. Here it has not, since its
+    /// signal handler would have said so.
+    pub(crate) fn has_crashed(&self) -> bool {
+        false
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        if let Some(template) = &mut self.template {
+            _ = template.kill().and_then(|()| template.wait());
+        }
+    }
+}
+
+/// A process's end of its socket. It neither allocates nor locks, so the allocator and signal
+/// handlers may use it.
+pub(crate) struct Parent;
+
+impl Read for Parent {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        Ok(rustix::io::read(stdin(), buffer)?)
+    }
+}
+
+impl Write for Parent {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        Ok(rustix::io::write(stdin(), bytes)?)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Starts checking the time of calls, keeps the text in this process out of core dumps, and gives
+/// the node priority over it when processors or memory run short. Workers inherit all of this.
+pub(crate) fn restrict_process() -> io::Result<()> {
+    // If the system refuses any of these, the limits on time and memory still apply.
+    _ = process::setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) });
+    _ = LOWERED_PRIORITY.set(process::nice(NICE).unwrap_or(NICE) + LOWERED_NICE - NICE);
+    #[cfg(target_os = "linux")]
+    {
+        _ = std::fs::write("/proc/self/oom_score_adj", "1000");
+        // Linux ignores the limit above when it pipes dumps to a program such as systemd-coredump.
+        _ = process::set_dumpable_behavior(process::DumpableBehavior::NotDumpable);
+    }
+    handle_signals()?;
+    start_timer()
+}
+
+pub(crate) fn lower_priority() {
+    LOWERED_PRIORITY.get().inspect(|&&nice| _ = process::setpriority_process(None, nice));
+}
+
+pub(crate) fn exit() -> ! {
+    // SAFETY: this has no preconditions. Unlike `std::process::exit`, a signal handler may call it.
+    unsafe { libc::_exit(0) }
+}
+
+/// Forks a worker for each socket that the parent sends. This returns `Ok` only in a new worker.
+pub(crate) fn fork_workers() -> io::Result<()> {
+    loop {
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut control = RecvAncillaryBuffer::new(&mut space);
+        recvmsg(stdin(), &mut [IoSliceMut::new(&mut [0])], &mut control, RecvFlags::empty())?;
+        let Some(RecvAncillaryMessage::ScmRights(mut sockets)) = control.drain().next() else {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        };
+        let socket = sockets.next().ok_or(io::ErrorKind::UnexpectedEof)?;
+        // SAFETY: the only other thread is waiting in `child::serve` for this one to end, so it
+        // holds no lock that the worker could need. If the fork fails, the socket is closed, and the
+        // parent sees a worker that has ended.
+        if unsafe { libc::fork() } == 0 {
+            dup2_stdin(socket).unwrap_or_else(|_| exit());
+            return start_timer();
+        }
+    }
+}
+
+/// Raises `SIGPROF` once in each [`CHECK_PERIOD`] of CPU time, so an idle process is never woken.
+fn start_timer() -> io::Result<()> {
+    let period = libc::timeval { tv_sec: 0, tv_usec: CHECK_PERIOD.as_micros() as _ };
+    let timer = libc::itimerval { it_interval: period, it_value: period };
+    // SAFETY: the first pointer is valid for the call, and the second may be null.
+    check(unsafe { libc::setitimer(libc::ITIMER_PROF, &timer, null_mut()) })
+}
+
+fn handle_signals() -> io::Result<()> {
+    // Handlers have a stack of their own, so that they can report that the usual one has overflowed.
+    let memory = vec![0_u8; SIGNAL_STACK_BYTES].leak();
+    let stack = libc::stack_t {
+        ss_sp: memory.as_mut_ptr().cast(),
+        ss_size: SIGNAL_STACK_BYTES,
+        ss_flags: 0,
+    };
+    // SAFETY: the stack is never freed or used for anything else. Zeros are a valid `sigaction`.
+    // `on_signal` only reads atomics and makes system calls.
+    unsafe {
+        check(libc::sigaltstack(&stack, null_mut()))?;
+        let mut action: libc::sigaction = std::mem::zeroed();
+        action.sa_sigaction = on_signal as extern "C" fn(c_int) as libc::sighandler_t;
+        action.sa_flags = libc::SA_ONSTACK | libc::SA_RESTART;
+        for signal in [libc::SIGPROF, libc::SIGABRT, libc::SIGSEGV, libc::SIGBUS, libc::SIGILL] {
+            check(libc::sigaction(signal, &action, null_mut()))?;
+        }
+        // This has the system reap the workers that end.
+        libc::signal(libc::SIGCHLD, libc::SIG_IGN);
+    }
+    Ok(())
+}
+
+extern "C" fn on_signal(signal: c_int) {
+    if signal != libc::SIGPROF {
+        child::stop(tag::CRASHED);
+    }
+    let mut socket = [PollFd::from_borrowed_fd(stdin(), PollFlags::IN)];
+    _ = poll(&mut socket, Some(&Timespec::default()));
+    if socket[0].revents().contains(PollFlags::HUP) {
+        exit();
+    }
+    child::check_time();
+}
+
+fn check(result: c_int) -> io::Result<()> {
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
