@@ -188,6 +188,17 @@ test("a busy service is waited for, and markup in its reply is only text", async
   );
 });
 
+test("a reply that ends with an error says so, and is not asked for again", async (t) => {
+  for (const code of ["stream_crashed_servers", "invalid_logits"]) {
+    const patron = await arrive(t, 10);
+    const body = `data: ${JSON.stringify({ error: { code } })}\n\n`;
+    await patron.page.route(COMPLETIONS, (route) => route.fulfill({ body }));
+    await patron.ask("Hello");
+    await patron.sees("The service could not answer this");
+    await patron.hasEnded();
+  }
+});
+
 test("a question that is too long goes back to its box, with advice that fits", async (t) => {
   const patron = await arrive(t, 10);
   const box = patron.page.getByLabel("Your question");

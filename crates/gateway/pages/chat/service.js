@@ -134,7 +134,8 @@ function* tokensIn(event) {
   const field = (name) => lines.find((line) => line.startsWith(name))?.slice(name.length);
   if (!field("data: {")) return;
   const { error, choices } = JSON.parse(field("data: "));
-  if (error) throw new Refusal(500, error);
+  // Asking again would replay the same error, unless it came from anchors that contradict each other.
+  if (error) throw new Refusal(error.code === "stream_contradicted" ? 502 : 422, error);
   const [{ delta, finish_reason: finish }] = choices;
   yield {
     id: Number(field("id: ")),
