@@ -14,8 +14,8 @@ const PROGRAM: &str = env!("CARGO_BIN_EXE_draftmesh");
 /// A limit that is reached only if something hangs.
 const TIMEOUT: Duration = Duration::from_secs(120);
 
-fn flag(node: &Node, name: &str) -> String {
-    node.command[node.command.iter().position(|word| word == name).unwrap() + 1].clone()
+fn flag<'a>(node: &'a Node, name: &str) -> &'a str {
+    node.flag(name).unwrap()
 }
 
 fn settings(folder: &tempfile::TempDir, anchors: usize) -> Settings {
@@ -25,8 +25,8 @@ fn settings(folder: &tempfile::TempDir, anchors: usize) -> Settings {
 /// Runs `draftmesh anchors` through one anchor, with `input` typed, and returns what it said.
 async fn operate(through: &Node, words: &[&str], input: &str) -> Result<String, String> {
     let mut command = Command::new(PROGRAM);
-    command.arg("anchors").args(words).args(["--anchors", &flag(through, "--listen")]);
-    command.args(["--secrets", &flag(through, "--secrets")]);
+    command.arg("anchors").args(words).args(["--anchors", flag(through, "--listen")]);
+    command.args(["--secrets", flag(through, "--secrets")]);
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     let mut child = command.spawn().unwrap();
     _ = child.stdin.take().unwrap().write_all(input.as_bytes()).await;
@@ -126,9 +126,11 @@ async fn anchors_and_gateways_reach_an_anchor_that_is_added_again_at_a_new_addre
     let (old, data) = (&nodes[2], folder.path().join("again"));
     let (link, peers) = (flag(old, "--peer-listen"), flag(old, "--listen"));
     let mut again = Command::new(PROGRAM);
-    again.args(["anchor", "--id=2", "--cost=free", "--join", &flag(&nodes[0], "--listen")]);
-    again.args(["--address", &link, "--listen", &link, "--peer-listen", &peers]);
-    again.args(["--metrics-listen=127.0.0.1:0", "--secrets", &flag(old, "--secrets"), "--data"]);
+    again.args(["anchor", "--id=2", "--cost=free", "--join", flag(&nodes[0], "--listen")]);
+    again.args(["--address", link, "--listen", link, "--peer-listen", peers]);
+    let memory = tempfile::tempdir_in(cli::shared_memory::USUAL_FOLDER).unwrap();
+    again.arg("--shared-memory").arg(memory.path());
+    again.args(["--metrics-listen=127.0.0.1:0", "--secrets", flag(old, "--secrets"), "--data"]);
     let _again = again.arg(data).stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap();
     until_health_says(&cluster, r#""anchors_serving":3"#).await;
 }

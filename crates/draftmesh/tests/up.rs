@@ -7,6 +7,7 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
+use cli::shared_memory;
 use lab::cluster::{Manifest, Node};
 use lab::scrape::Metrics;
 use nix::sys::signal::{Signal, kill};
@@ -127,9 +128,13 @@ fn no_node_outlives_a_killed_up_even_if_paused() {
     let up = Up::start(folder.path(), &["--anchors", "1", "--gateways", "2"]);
     assert_eq!(up.manifest.urls.len(), 2);
     assert!(up.manifest.nodes.iter().all(listens));
+    let data = up.manifest.nodes[0].data.as_ref().unwrap();
+    let kv_copies = shared_memory::host_file(Path::new(shared_memory::USUAL_FOLDER), data).unwrap();
+    assert!(kv_copies.exists());
     signal(up.manifest.nodes[0].pid, Signal::SIGSTOP);
     signal(up.process.0.id(), Signal::SIGKILL);
     until(|| !up.manifest.nodes.iter().any(listens));
+    assert!(!kv_copies.exists());
 }
 
 #[test]

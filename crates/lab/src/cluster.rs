@@ -14,7 +14,6 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use cli::shared_memory;
 use futures::future::{join_all, select_all};
 use link::{Tcp, ToAnchors};
 pub use nix::sys::signal::Signal;
@@ -44,17 +43,6 @@ pub struct Cluster {
     /// This and `ports` are `None` for a cluster that was started elsewhere.
     watchdog: Option<Watchdog>,
     ports: Option<Ports>,
-}
-
-impl Drop for Cluster {
-    /// Deletes the copies of KV blocks that killed anchors have left in shared memory.
-    fn drop(&mut self) {
-        let started_here = self.manifest.nodes.iter().filter(|_| self.watchdog.is_some());
-        for data in started_here.filter_map(|node| node.data.as_ref()) {
-            let file = shared_memory::host_file(Path::new(shared_memory::USUAL_FOLDER), data);
-            let _ = file.and_then(fs::remove_file);
-        }
-    }
 }
 
 impl Cluster {

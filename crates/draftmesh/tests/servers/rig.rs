@@ -21,6 +21,7 @@ pub(crate) struct Server {
     pub(crate) root: TempDir,
     pub(crate) anchor: Option<Child>,
     pub(crate) gateway: Option<Child>,
+    shared_memory: TempDir,
 }
 
 impl Server {
@@ -29,7 +30,8 @@ impl Server {
         let root = tempfile::tempdir().unwrap();
         // The test runs the services itself.
         symlink("/bin/true", root.path().join("systemctl")).unwrap();
-        Self { name: format!("127.{a}.{b}.{c}"), root, anchor: None, gateway: None }
+        let shared_memory = tempfile::tempdir_in(cli::shared_memory::USUAL_FOLDER).unwrap();
+        Self { name: format!("127.{a}.{b}.{c}"), root, anchor: None, gateway: None, shared_memory }
     }
 
     pub(crate) fn path(&self, absolute: &str) -> PathBuf {
@@ -71,11 +73,14 @@ impl Server {
     /// Does what systemd would, with the settings' paths and addresses moved to this server's.
     pub(crate) fn start(&mut self) {
         let root = self.root.path().display();
+        let memory = self.shared_memory.path().display();
+        let anchor =
+            format!("[anchor]\npacing = 'sleep'\nthreads = 1\nshared-memory = '{memory}'\n");
         let settings = (self.read("draftmesh.toml"))
             .replace("\"/", &format!("\"{root}/"))
             .replace("0.0.0.0", &self.name)
             .replace("localhost", &self.name)
-            .replace("[anchor]\n", "[anchor]\npacing = 'sleep'\nthreads = 1\n");
+            .replace("[anchor]\n", &anchor);
         fs::write(self.root.path().join("here.toml"), settings).unwrap();
         self.anchor = self.command("anchor").spawn().ok();
         self.gateway = self.command("gateway").spawn().ok();

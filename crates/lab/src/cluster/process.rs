@@ -1,10 +1,12 @@
 //! A node's process, which never outlives whoever started it.
 
 use std::fs::{self, OpenOptions};
-use std::path::PathBuf;
+use std::io::{self, PipeWriter, Write};
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
 use anyhow::{Context, Result};
+use cli::shared_memory;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use tokio::process::{Child, Command};
@@ -14,28 +16,34 @@ use super::Node;
 
 const LOG_LINES_SHOWN: usize = 12;
 
-/// A small process that leads the nodes' process group, and kills the group when its standard input
-/// closes.
+/// A small process that leads the nodes' process group. When its standard input closes, it deletes
+/// the files that were named there, and kills the group.
 ///
 /// Only this process holds the other end of that pipe, so the kernel closes it however this
 /// process dies, even by a signal that it cannot catch.
 pub(super) struct Watchdog {
     group: i32,
+    input: PipeWriter,
     _shell: Child,
 }
 
 impl Watchdog {
     pub(super) fn start() -> Result<Self> {
+        // Ignore SIGHUP, which the kernel sends to an orphaned group that has a paused member.
+        let script = r#"trap '' HUP
+            while read -r file; do set -- "$@" "$file"; done
+            rm -f -- "$@"
+            kill -s KILL 0"#;
+        let (reader, input) = io::pipe()?;
         let shell = Command::new("sh")
-            // Ignore SIGHUP, which the kernel sends to an orphaned group that has a paused member.
-            .args(["-c", "trap '' HUP; read _; kill -s KILL 0"])
+            .args(["-c", script])
             .process_group(0)
-            .stdin(Stdio::piped())
+            .stdin(reader)
             .stdout(Stdio::null())
             .stderr(Stdio::null())
             .spawn()
             .context("cannot run sh")?;
-        Ok(Self { group: shell.id().context("sh exited at once")? as i32, _shell: shell })
+        Ok(Self { group: shell.id().context("sh exited at once")? as i32, input, _shell: shell })
     }
 }
 
@@ -50,6 +58,11 @@ pub(super) struct Process {
 
 impl Process {
     pub(super) fn start(node: &Node, watchdog: &Watchdog) -> Result<Self> {
+        if let Some(data) = &node.data {
+            // An anchor that is killed leaves its copies of KV blocks in shared memory.
+            let file = shared_memory::host_file(Path::new(shared_memory::USUAL_FOLDER), data)?;
+            writeln!(&watchdog.input, "{}", file.display()).context("the watchdog is gone")?;
+        }
         let log = OpenOptions::new().create(true).append(true).open(&node.log)?;
         let mut child = Command::new(&node.command[0])
             .args(&node.command[1..])
