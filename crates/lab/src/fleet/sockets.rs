@@ -9,7 +9,6 @@ use std::time::Duration;
 use link::{Io, Network};
 use metrics::add;
 use peer::{Connection, Dialer, Disconnect, Refused};
-use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use protocol::Address;
@@ -80,18 +79,11 @@ impl FromStr for Shard {
     }
 }
 
-struct FleetMetrics {
-    joined: Gauge,
-    connected: Gauge,
-    strangers: Counter,
-    outputs: Counter,
-}
-
 struct Shared {
     settings: Settings,
     network: Arc<dyn Network>,
     started: Instant,
-    metrics: FleetMetrics,
+    joined: Gauge,
 }
 
 /// One place in the fleet, held by one peer after another.
@@ -111,12 +103,7 @@ pub fn run(
     registry: &mut Registry,
 ) -> impl Future<Output = Result<Infallible, Refused>> + use<> {
     let registry = registry.sub_registry_with_prefix("draftmesh_fleet");
-    let metrics = FleetMetrics {
-        joined: add(registry, "peers_joined", "Peers of the file that have ever got in"),
-        connected: add(registry, "peers_connected", "Peers that are joined now"),
-        strangers: add(registry, "strangers", "Peers that replaced others"),
-        outputs: add(registry, "messages", "Drafts and breaches sent"),
-    };
+    let joined = add(registry, "peers_joined", "Peers of the file that have ever got in");
     let cohort = |class: &Class| {
         let (cohort, label) = (Cohort::default(), ("class".into(), class.name.clone().into()));
         let help = "Different chats that this class's peers have been sent";
@@ -129,7 +116,7 @@ pub fn run(
     };
     let cohorts: Vec<_> = settings.fleet.peers.iter().map(cohort).collect();
     async move {
-        let shared = Arc::new(Shared { settings, network, started: Instant::now(), metrics });
+        let shared = Arc::new(Shared { settings, network, started: Instant::now(), joined });
         let Settings { fleet, shard, seed, .. } = &shared.settings;
         let mut seeds = SmallRng::seed_from_u64(*seed);
         let peers = fleet
@@ -160,7 +147,6 @@ impl Slot {
                 Behaviour::SlowLoris => self.trickle().await,
                 _ => self.live().await?,
             }
-            self.shared.metrics.strangers.inc();
         }
     }
 
@@ -183,13 +169,11 @@ impl Slot {
             let mut connection = dialer.join().await?;
             peer.reconnect(Instant::now().into_std());
             self.count_as_joined();
-            shared.metrics.connected.inc();
             let ended = tokio::select! {
                 biased;
                 () = &mut churned => None,
                 ended = converse(&mut connection, &mut peer, &class, &shared) => Some(ended),
             };
-            shared.metrics.connected.dec();
             match ended {
                 Some(Err(lost)) => dialer.close(connection, &lost),
                 None if self.random.random() => break self.vanish(connection),
@@ -241,7 +225,7 @@ impl Slot {
 
     fn count_as_joined(&mut self) {
         if !std::mem::replace(&mut self.has_joined, true) {
-            self.shared.metrics.joined.inc();
+            self.shared.joined.inc();
         }
     }
 }
@@ -294,7 +278,6 @@ async fn converse(
                 Output::Bytes(bytes) => connection.io().write_all(&bytes).await?,
                 Output::HangUp => return Ok(()),
             }
-            shared.metrics.outputs.inc();
         }
         alarm.as_mut().reset(peer.wake_at().map_or(now + YEAR, Instant::from_std));
     }
