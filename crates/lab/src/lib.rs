@@ -1,4 +1,25 @@
 //! Load, simulated fleets, faults, history checking and reports.
+//!
+//! These are the tools. `commands` is their command line.
+//!
+//! | module | what it does |
+//! |---|---|
+//! | `bench` | measures real processes, with drafts and without |
+//! | `rehearsal`, `prediction` | estimate the same in virtual time, with no sockets |
+//! | `chaos` | inflicts faults on real processes under load |
+//! | `simulation` | does the same on one thread, from a seed. Tests and the example `simulate` run it |
+//! | `demo` | the page that `up` serves |
+//!
+//! They are built from these parts:
+//!
+//! | module | what it does |
+//! |---|---|
+//! | `cluster`, `scrape` | start nodes on this machine, and read their metrics |
+//! | `fleet` | simulated peers, honest and hostile |
+//! | `client`, `http` | send one request, and record all that comes back |
+//! | `workload`, `load` | what a benchmark's clients ask, and when |
+//! | `users`, `faults` | what a fault test's clients do, and what is done to the cluster |
+//! | `history`, `check`, `oracle` | the record of a fault test, the check of it, and the right replies |
 
 pub mod bench;
 pub mod chaos;
