@@ -45,7 +45,7 @@ pub(crate) fn tpot_ms(
         policy: Policy { self_draft: arm.self_drafts(), ..Policy::default() },
         seed: 0,
     };
-    rehearsal.run().per_token_ms(0.5)
+    rehearsal.run().tpot_ms(0.5)
 }
 
 #[cfg(test)]

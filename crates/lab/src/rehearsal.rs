@@ -62,9 +62,7 @@ pub struct Outcome {
     pub timings: Vec<Timing>,
     /// The mean milliseconds a token in each ten seconds, from when the last client started.
     pub windows: Vec<f64>,
-    /// Passes, warm-up included.
-    pub passes: usize,
-    /// What they were spent on.
+    /// What the passes were spent on, warm-up included.
     pub counts: TokenCounts,
     /// Messages between anchors and peers, per anchor and second.
     pub messages_per_second: f64,
@@ -171,7 +169,6 @@ impl Run {
     fn end_pass(&mut self, index: usize, now: Instant) {
         let anchor = &mut self.anchors[index];
         let Some(progress) = anchor.end(now) else { return };
-        self.outcome.passes += 1;
         self.outcome.counts += progress.counts;
         self.ledger.hear(AnchorId(index as u32), anchor.engine.load(), progress.verified.clone());
         for verified in progress.verified {
@@ -190,7 +187,7 @@ impl Outcome {
     }
 
     /// A quantile of the milliseconds a token.
-    pub fn per_token_ms(&self, share: f64) -> f64 {
-        self.quantile(share, |timing| Some(timing.per_token_ms))
+    pub fn tpot_ms(&self, share: f64) -> f64 {
+        self.quantile(share, |timing| Some(timing.tpot_ms))
     }
 }

@@ -38,7 +38,7 @@ fn with_fleet(name: &str, rehearsal: &Rehearsal) -> Rehearsal {
 
 /// At the median, and at the 99th percentile.
 fn speed_ups(slow: &Outcome, fast: &Outcome) -> [f64; 2] {
-    [0.5, 0.99].map(|share| slow.per_token_ms(share) / fast.per_token_ms(share))
+    [0.5, 0.99].map(|share| slow.tpot_ms(share) / fast.tpot_ms(share))
 }
 
 /// Returns how many wrong draft tokens got into passes.
@@ -131,7 +131,7 @@ fn short_replies_to_long_prompts_gain_too() {
     let trace = Rehearsal { requests, ..alone(9, 150) };
     let median = |outcome: Outcome| {
         let is_short = |it: &Timing| it.prompt_tokens > 2_000 && it.reply_tokens < 100;
-        outcome.quantile(0.5, |it| is_short(it).then_some(it.per_token_ms))
+        outcome.quantile(0.5, |it| is_short(it).then_some(it.tpot_ms))
     };
     // A peer that prefills such a prompt whole is ready only after the reply has ended.
     let speed_up = median(trace.run()) / median(with_fleet("600", &trace).run());
@@ -167,7 +167,7 @@ fn private_streams_gain_too_since_their_anchor_runs_fewer_streams() {
     let (plain, mesh) = (peak.run(), with_fleet("600", &peak).run());
     let speed_up = |private: bool| {
         let median = |outcome: &Outcome| {
-            outcome.quantile(0.5, |it| (it.private == private).then_some(it.per_token_ms))
+            outcome.quantile(0.5, |it| (it.private == private).then_some(it.tpot_ms))
         };
         median(&plain) / median(&mesh)
     };

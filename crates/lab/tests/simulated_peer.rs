@@ -159,7 +159,7 @@ impl Trial {
 }
 
 #[test]
-fn every_published_fleet_can_be_read() {
+fn the_main_fleets_have_their_published_sizes() {
     for (name, size) in [("600", 600), ("2400", 2400), ("all-bad", 600), ("nasty", 600)] {
         let path = format!("{}/../../benchmark/fleet-{name}.json", env!("CARGO_MANIFEST_DIR"));
         assert_eq!(Fleet::read(Path::new(&path)).unwrap().size(), size);

@@ -10,11 +10,7 @@ use super::failover::Failover;
 use super::statistics::{Percentiles, Sample, ratio};
 use super::timeline::Timeline;
 use crate::client::Exchange;
-use crate::load::Traffic;
-
-/// The warm-up of an open-loop run. Nearly every stream is shorter than this, so by its end the
-/// number of running streams has settled.
-const OPEN_WARM_UP_S: f64 = 30.0;
+use crate::load::{OPEN_WARM_UP_S, Traffic};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Results {

@@ -100,7 +100,7 @@ fn figures(outcome: &Outcome, fleet: &Fleet) -> Value {
     let classes = fleet.peers.iter().map(|class| class.name.clone());
     json!({
         "all": {
-            "per_token_ms": {"p50": outcome.per_token_ms(0.5), "p99": outcome.per_token_ms(0.99)},
+            "per_token_ms": {"p50": outcome.tpot_ms(0.5), "p99": outcome.tpot_ms(0.99)},
             "first_token_ms": {"p50": p50, "p90": p90, "p99": p99},
         },
         "requests": outcome.chats,
@@ -121,14 +121,14 @@ fn each_pass(outcome: &Outcome, tokens: usize) -> f64 {
 }
 
 fn ttft_ms(outcome: &Outcome) -> [f64; 3] {
-    [0.5, 0.9, 0.99].map(|share| outcome.quantile(share, |timing| Some(timing.first_token_ms)))
+    [0.5, 0.9, 0.99].map(|share| outcome.quantile(share, |timing| Some(timing.ttft_ms)))
 }
 
 fn compare(outcome: &Outcome, plain: &Outcome) {
     let speed_ups = |time: fn(&Timing) -> Option<f64>| {
         [0.5, 0.99].map(|share| plain.quantile(share, time) / outcome.quantile(share, time))
     };
-    let [p50, p99] = speed_ups(|timing| Some(timing.per_token_ms));
+    let [p50, p99] = speed_ups(|timing| Some(timing.tpot_ms));
     let [send_p50, send_p99] = speed_ups(|timing| Some(timing.from_send_ms()));
     let limits = ttft_limits_ms(ttft_ms(plain));
     let in_time = ttft_ms(outcome).into_iter().zip(limits).all(|(wait, limit)| wait <= limit);
@@ -144,8 +144,7 @@ fn compare(outcome: &Outcome, plain: &Outcome) {
 
 fn compare_constrained(outcome: &Outcome, plain: &Outcome) {
     for (group, constrained) in [("constrained", true), ("other", false)] {
-        let tpot =
-            |timing: &Timing| (timing.constrained == constrained).then_some(timing.per_token_ms);
+        let tpot = |timing: &Timing| (timing.constrained == constrained).then_some(timing.tpot_ms);
         let [p50, p99] =
             [0.5, 0.99].map(|share| plain.quantile(share, tpot) / outcome.quantile(share, tpot));
         println!("  {group} streams: {p50:.2} at p50, {p99:.2} at p99");
@@ -157,8 +156,8 @@ fn describe(arm: Arm, outcome: &Outcome) {
     println!("{arm}:");
     println!(
         "  each token:  {:.1} ms at p50, {:.1} at p99",
-        outcome.per_token_ms(0.5),
-        outcome.per_token_ms(0.99)
+        outcome.tpot_ms(0.5),
+        outcome.tpot_ms(0.99)
     );
     println!("  first token: {p50:.0} ms at p50, {p90:.0} at p90, {p99:.0} at p99");
     println!(

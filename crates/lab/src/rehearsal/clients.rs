@@ -10,7 +10,7 @@ use stand_in::{Target, Weights};
 
 use super::Rehearsal;
 use super::events::{Event, EventQueue};
-use crate::load::Traffic;
+use crate::load::{OPEN_WARM_UP_S, Traffic};
 use crate::workload::{CallerAttack, SampleRequest, Workload, arrivals};
 
 /// Clients start one by one after this time, by which the first peers have passed their probes.
@@ -18,8 +18,6 @@ const OPENING: Duration = Duration::from_secs(3);
 const RAMP_UP: Duration = Duration::from_secs(7);
 /// From the end of a reply until its client's next request reaches an anchor.
 const TURNAROUND: Duration = Duration::from_millis(5);
-/// Open-loop arrivals in this time are not measured.
-const OPEN_WARM_UP_S: f64 = 30.0;
 const WINDOW: Duration = Duration::from_secs(10);
 
 /// How one stream went.
@@ -34,16 +32,16 @@ pub struct Timing {
     /// Whether it had a schema or penalties.
     pub constrained: bool,
     /// The wait for its first token.
-    pub first_token_ms: f64,
+    pub ttft_ms: f64,
     /// The mean wait for each of the others.
-    pub per_token_ms: f64,
+    pub tpot_ms: f64,
 }
 
 impl Timing {
     /// (last token - request sent) / tokens, which a late first token cannot improve.
     pub fn from_send_ms(&self) -> f64 {
         let tokens = self.reply_tokens as f64;
-        (self.first_token_ms + self.per_token_ms * (tokens - 1.0)) / tokens
+        (self.ttft_ms + self.tpot_ms * (tokens - 1.0)) / tokens
     }
 }
 
@@ -191,8 +189,8 @@ impl Clients {
                 reply_tokens: client.reply.len(),
                 private: client.request.private,
                 constrained: crate::workload::constraints::is_constrained(&client.request.chat),
-                first_token_ms: milliseconds(first - client.asked),
-                per_token_ms: milliseconds(now - first) / (client.reply.len() - 1) as f64,
+                ttft_ms: milliseconds(first - client.asked),
+                tpot_ms: milliseconds(now - first) / (client.reply.len() - 1) as f64,
             });
         }
     }
