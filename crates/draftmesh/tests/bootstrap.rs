@@ -4,7 +4,7 @@
 use std::process::Stdio;
 use std::time::Duration;
 
-use lab::cluster::{Cluster, Node, Role, Settings};
+use lab::cluster::{Cluster, Node, Pacing, Role, Settings};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::process::Command;
@@ -19,7 +19,13 @@ fn flag<'a>(node: &'a Node, name: &str) -> &'a str {
 }
 
 fn settings(folder: &tempfile::TempDir, anchors: usize) -> Settings {
-    Settings { anchors, fleet: None, cost: "free".into(), ..Settings::new(PROGRAM, folder.path()) }
+    Settings {
+        anchors,
+        fleet: None,
+        cost: "free".into(),
+        pacing: Pacing::Spin,
+        ..Settings::new(PROGRAM, folder.path())
+    }
 }
 
 /// Runs `draftmesh anchors` through one anchor, with `input` typed, and returns what it said.

@@ -10,11 +10,7 @@ async fn no_promise_breaks_while_nodes_links_and_disks_fail() -> anyhow::Result<
     let program = env!("CARGO_BIN_EXE_draftmesh");
     let mut data = tempfile::tempdir()?;
     let settings = chaos::Settings {
-        cluster: cluster::Settings {
-            seed: 1,
-            anchor_flags: vec!["--pacing=sleep".into()],
-            ..cluster::Settings::new(program, data.path())
-        },
+        cluster: cluster::Settings { seed: 1, ..cluster::Settings::new(program, data.path()) },
         other_program: None,
         load: Load::Quiet,
         faults: vec![

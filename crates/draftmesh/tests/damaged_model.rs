@@ -5,7 +5,7 @@ use std::io::Write;
 use std::process::{Command, Stdio};
 
 use lab::client::{Client, Outcome};
-use lab::cluster::{Cluster, Settings};
+use lab::cluster::{Cluster, Pacing, Settings};
 use lab::workload::Workload;
 use model::{Message, Role};
 use serde_json::{Value, json};
@@ -43,6 +43,7 @@ async fn nan_logits_are_an_error_from_the_oracle_and_from_a_cluster_that_goes_on
         model: Some(file),
         fleet: None,
         cost: "free".into(),
+        pacing: Pacing::Spin,
         anchor_flags: ["--threads", "1", "--context-tokens", "512"].map(String::from).into(),
         ..Settings::new(PROGRAM, folder.path())
     };

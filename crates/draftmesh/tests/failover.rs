@@ -14,7 +14,7 @@ const PROGRAM: &str = env!("CARGO_BIN_EXE_draftmesh");
 const CLIENTS: usize = 24;
 
 /// A limit that is reached only if something hangs.
-const PATIENCE: Duration = Duration::from_secs(300);
+const TIMEOUT: Duration = Duration::from_secs(300);
 
 /// Clients that never retry, and all that they have received.
 struct Patrons {
@@ -54,11 +54,7 @@ async fn busy_anchor(cluster: &Cluster, leader: bool) -> u32 {
 
 async fn kill_under_load(leader: bool) {
     let folder = tempfile::tempdir().unwrap();
-    let settings = Settings {
-        cost: "fast".into(),
-        anchor_flags: vec!["--pacing".into(), "sleep".into()],
-        ..Settings::new(PROGRAM, folder.path())
-    };
+    let settings = Settings { cost: "fast".into(), ..Settings::new(PROGRAM, folder.path()) };
     let cluster = Cluster::start(&settings).await.unwrap();
     let manifest = cluster.manifest();
     let client = Client::new(&manifest.urls, &manifest.api_keys);
@@ -96,10 +92,10 @@ async fn kill_under_load(leader: bool) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_stream_equals_the_oracle_when_the_ledgers_leader_is_killed() {
-    timeout(PATIENCE, kill_under_load(true)).await.unwrap();
+    timeout(TIMEOUT, kill_under_load(true)).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_stream_equals_the_oracle_when_another_anchor_is_killed() {
-    timeout(PATIENCE, kill_under_load(false)).await.unwrap();
+    timeout(TIMEOUT, kill_under_load(false)).await.unwrap();
 }

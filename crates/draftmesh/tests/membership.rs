@@ -13,11 +13,10 @@ use tokio::time::{sleep, timeout};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_draftmesh");
 /// A limit that is reached only if something hangs.
-const PATIENCE: Duration = Duration::from_secs(300);
+const TIMEOUT: Duration = Duration::from_secs(300);
 
 fn flag<'a>(node: &'a mut Node, name: &str) -> &'a mut String {
-    let at = node.command.iter().position(|word| word == name).unwrap();
-    &mut node.command[at + 1]
+    node.flag_mut(name).unwrap()
 }
 
 /// Anchors 0 to 2 found the cluster and the rest join it. Gateways and peers know anchor 0 alone.
@@ -86,12 +85,8 @@ async fn rebuild(cluster: &Cluster) {
 #[tokio::test(flavor = "multi_thread")]
 async fn no_stream_is_harmed_as_anchors_join_restart_in_turn_and_replace_all_the_founders() {
     let folder = tempfile::tempdir().unwrap();
-    let settings = Settings {
-        anchors: 5,
-        cost: "fast".into(),
-        anchor_flags: vec!["--pacing".into(), "sleep".into()],
-        ..Settings::new(PROGRAM, folder.path())
-    };
+    let settings =
+        Settings { anchors: 5, cost: "fast".into(), ..Settings::new(PROGRAM, folder.path()) };
     let cluster = Cluster::start_rewired(&settings, with_one_address).await.unwrap();
     let manifest = cluster.manifest();
     let client = Client::new(&manifest.urls, &manifest.api_keys);
@@ -107,7 +102,7 @@ async fn no_stream_is_harmed_as_anchors_join_restart_in_turn_and_replace_all_the
             left -= u64::from(exchanges.push_mut(load.next().await).request.number < chats);
         }
     };
-    timeout(PATIENCE, story).await.unwrap();
+    timeout(TIMEOUT, story).await.unwrap();
     exchanges.extend(load.stop().await);
     let harmed = exchanges.iter().find(|it| !it.is_finished() && it.outcome != Outcome::Cut);
     assert_eq!(harmed.map(|it| &it.outcome), None);

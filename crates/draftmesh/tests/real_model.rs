@@ -31,7 +31,7 @@ const LONG: usize = 300;
 /// model's. It is computed all the same.
 const COST: &str = r#"{"pass_ms": 250, "token_ms": 0, "context_token_ms": 0, "cache_tokens": 0}"#;
 /// A limit that is reached only if something hangs.
-const PATIENCE: Duration = Duration::from_secs(900);
+const TIMEOUT: Duration = Duration::from_secs(900);
 
 /// A peer that passes its probe, and then confidently drafts a wrong token at every third position
 /// of a patron's text.
@@ -144,7 +144,7 @@ async fn serve_through_lies_and_a_kill(file: &str) {
     let folder = tempfile::tempdir().unwrap();
     let cost = folder.path().join("cost.json");
     std::fs::write(&cost, COST).unwrap();
-    let flags = model_flags.into_iter().chain(["--pacing", "sleep", "--slots", "4"]);
+    let flags = model_flags.into_iter().chain(["--slots", "4"]);
     let settings = Settings {
         model: Some(file.into()),
         fleet: None,
@@ -200,5 +200,5 @@ async fn long_prompts_equal_the_oracle_through_batching_a_lying_peer_and_a_kille
     let hardware = Hardware::new(NonZero::<u16>::MIN);
     let model = CpuTarget::load(file.trim().as_ref(), &Default::default(), hardware).unwrap();
     assert!(model.tokenizer().encode_chat(&request(0, 0).chat.messages).len() > LONG);
-    timeout(PATIENCE, serve_through_lies_and_a_kill(file.trim())).await.unwrap();
+    timeout(TIMEOUT, serve_through_lies_and_a_kill(file.trim())).await.unwrap();
 }

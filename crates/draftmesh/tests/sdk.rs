@@ -16,7 +16,7 @@ use tokio::time::timeout;
 const PROGRAM: &str = env!("CARGO_BIN_EXE_draftmesh");
 const PYTHON: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../.venv/bin/python");
 /// A limit that is reached only if something hangs.
-const PATIENCE: Duration = Duration::from_secs(300);
+const TIMEOUT: Duration = Duration::from_secs(300);
 
 /// A running subcommand, which is asked to stop when this is dropped.
 struct Draftmesh {
@@ -61,7 +61,7 @@ async fn run(interpreter: &str, script: &str, manifest: &Path, asks: &Value) -> 
     let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests").join(script);
     let mut command = Command::new(interpreter);
     command.arg(script).arg(manifest).arg(asks.to_string()).kill_on_drop(true);
-    let output = timeout(PATIENCE, command.output()).await.unwrap();
+    let output = timeout(TIMEOUT, command.output()).await.unwrap();
     let output = output.expect("run scripts/test, which installs the SDKs");
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     serde_json::from_slice(&output.stdout).unwrap()
@@ -74,16 +74,9 @@ async fn ask_cluster(interpreter: &str, script: &str, bodies: &[Value]) -> Value
         gateways: 2,
         // The grace is far shorter than a reply, so that one in the background would be abandoned if it
         // could be. With drafts, the replies would be over before the scripts had killed anything.
-        anchor_flags: [
-            "--pacing",
-            "sleep",
-            "--grace",
-            "2s",
-            "--policy",
-            r#"{"self_draft": false}"#,
-        ]
-        .map(String::from)
-        .into(),
+        anchor_flags: ["--grace", "2s", "--policy", r#"{"self_draft": false}"#]
+            .map(String::from)
+            .into(),
         ..Settings::new(PROGRAM, folder.path())
     };
     let cluster = Cluster::start(&settings).await.unwrap();

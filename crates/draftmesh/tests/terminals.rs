@@ -38,12 +38,7 @@ struct Library {
 impl Library {
     async fn open(anchors: usize) -> Self {
         let folder = tempfile::tempdir().unwrap();
-        let settings = Settings {
-            anchors,
-            fleet: None,
-            anchor_flags: vec!["--pacing".into(), "sleep".into()],
-            ..Settings::new(PROGRAM, folder.path())
-        };
+        let settings = Settings { anchors, fleet: None, ..Settings::new(PROGRAM, folder.path()) };
         let cluster = Cluster::start(&settings).await.unwrap();
         let anchor = cluster.manifest().nodes[0].flag("--peer-listen").unwrap().into();
         Self { cluster, folder, anchor, home: tempfile::tempdir().unwrap() }

@@ -14,7 +14,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
 /// A limit that is reached only if something hangs.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// A process that ends with the test, however that ends.
 struct Running(Child);
@@ -74,7 +74,7 @@ fn serves(node: &Node) -> bool {
 fn until(condition: impl Fn() -> bool) {
     let began = Instant::now();
     while !condition() {
-        assert!(began.elapsed() < PATIENCE, "the condition never came to hold");
+        assert!(began.elapsed() < TIMEOUT, "the condition never came to hold");
         std::thread::sleep(Duration::from_millis(20));
     }
 }

@@ -23,7 +23,7 @@ use tokio::time::{sleep, timeout};
 pub use self::manifest::{Manifest, Node, Role};
 use self::ports::Ports;
 use self::process::{Process, Watchdog};
-pub use self::settings::{SMALL_FLEET, Settings};
+pub use self::settings::{FLEET_600, Pacing, SMALL_FLEET, Settings};
 use crate::http::Http;
 use crate::scrape::Metrics;
 
@@ -249,13 +249,13 @@ impl Cluster {
 
     async fn starting<T>(&self, awaited: &str, condition: impl Future<Output = T>) -> Result<T> {
         let started = self.processes().clone();
-        let patience = self.start_timeout;
+        let limit = self.start_timeout;
         tokio::select! {
             outcome = condition => Ok(outcome),
             death = first_death(started) => bail!("{death}"),
-            () = sleep(patience) => {
+            () = sleep(limit) => {
                 let logs = self.manifest_path.with_file_name("logs");
-                bail!("waited {patience:?} for {awaited}; see the logs in {}", logs.display())
+                bail!("waited {limit:?} for {awaited}; see the logs in {}", logs.display())
             }
         }
     }

@@ -16,7 +16,7 @@ import { chromium } from "playwright-core";
 
 const PROGRAM = process.env.DRAFTMESH ?? "draftmesh";
 /** Only a failure waits this long. */
-const PATIENCE_MS = 90_000;
+const TIMEOUT_MS = 90_000;
 
 export const inRepository = (path) =>
   fileURLToPath(new URL(`../../../../${path}`, import.meta.url));
@@ -26,7 +26,7 @@ export const smallModel = (...flags) =>
   execFileSync(inRepository("scripts/small-model"), flags, { encoding: "utf8" }).trim();
 
 export async function until(what, condition) {
-  for (const deadline = Date.now() + PATIENCE_MS; Date.now() < deadline; await sleep(50)) {
+  for (const deadline = Date.now() + TIMEOUT_MS; Date.now() < deadline; await sleep(50)) {
     const result = await condition();
     if (result) return result;
   }
@@ -168,7 +168,7 @@ export function launch() {
 /** A tab of its own for a test, which fails if the page throws or breaks its security policy. */
 export async function newPage(test, browser, options = {}) {
   const context = await browser.newContext(options);
-  context.setDefaultTimeout(PATIENCE_MS);
+  context.setDefaultTimeout(TIMEOUT_MS);
   const [page, faults] = [await context.newPage(), []];
   page.on("pageerror", (error) => faults.push(error.message));
   page.on("console", (line) => /Security Policy/.test(line.text()) && faults.push(line.text()));

@@ -23,11 +23,7 @@ async fn send(client: &Client, number: u64, schema: Option<Value>) -> Exchange {
 #[tokio::test(flavor = "multi_thread")]
 async fn costly_schemas_get_errors_while_other_replies_stay_exact_through_a_failover() {
     let folder = tempfile::tempdir().unwrap();
-    let settings = Settings {
-        cost: "fast".into(),
-        anchor_flags: vec!["--pacing".into(), "sleep".into()],
-        ..Settings::new(PROGRAM, folder.path())
-    };
+    let settings = Settings { cost: "fast".into(), ..Settings::new(PROGRAM, folder.path()) };
     let cluster = Cluster::start(&settings).await.unwrap();
     let manifest = cluster.manifest();
     let keys = Client::new(&manifest.urls, &manifest.api_keys);

@@ -22,12 +22,7 @@ impl Site {
     /// With no peers. `rewire` may change each node's command.
     pub(crate) async fn start(anchors: usize, rewire: impl Fn(&mut Node)) -> Self {
         let data = tempfile::tempdir().unwrap();
-        let settings = Settings {
-            anchors,
-            fleet: None,
-            anchor_flags: vec!["--pacing".into(), "sleep".into()],
-            ..Settings::new(PROGRAM, data.path())
-        };
+        let settings = Settings { anchors, fleet: None, ..Settings::new(PROGRAM, data.path()) };
         let rewire = |nodes: &mut [Node]| {
             nodes.iter_mut().for_each(rewire);
             Ok(())

@@ -10,6 +10,7 @@ use super::formula;
 use super::options::Options;
 use super::point::Point;
 use super::scenario::Scenario;
+use crate::cluster::FLEET_600;
 use crate::load::Traffic;
 use crate::workload::{Dataset, Requests, TURNS};
 
@@ -22,7 +23,6 @@ const GOODPUT_STREAMS: usize = 4_000;
 const PILOT_STREAMS: usize = 100;
 const PILOT_REPLY_TOKENS: u32 = 150;
 
-const FLEET_600: &str = include_str!("../../../../benchmark/fleet-600.json");
 const FLEET_2400: &str = include_str!("../../../../benchmark/fleet-2400.json");
 const FLEET_FAR: &str = include_str!("../../../../benchmark/fleet-far.json");
 const FLEET_SLOW: &str = include_str!("../../../../benchmark/fleet-slow.json");
@@ -131,7 +131,7 @@ impl Scenario {
             replay: options.replay.clone(),
             cost_name: cost_name.into(),
             cost,
-            pacing: options.pacing.clone(),
+            pacing: options.pacing,
             link_gbit: options.link_gbit,
             fault: options.fault,
             policy: serde_json::from_str(&options.policy).context("--policy is a JSON object")?,

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::failover::Fault;
 use super::formula::ANCHORS;
+use crate::cluster::Pacing;
 use crate::workload::Requests;
 
 /// Who drafts.
@@ -92,8 +93,8 @@ pub struct Options {
     #[command(flatten)]
     pub requests: Requests,
     /// Whether anchors spin or sleep through the cost of a pass.
-    #[arg(long, value_parser = ["spin", "sleep"], default_value = "spin")]
-    pub pacing: String,
+    #[arg(long, default_value = "spin")]
+    pub pacing: Pacing,
     /// The Gbit/s that each anchor has for copies of the KV cache. 0 turns mirroring off.
     #[arg(long, value_name = "RATE", default_value_t = 25.0)]
     pub link_gbit: f64,

@@ -11,6 +11,7 @@ use serde_json::Value;
 use super::failover::Fault;
 use super::formula::ANCHORS;
 use super::scenario::Scenario;
+use crate::cluster::Pacing;
 use crate::load::Traffic;
 use crate::workload::Requests;
 
@@ -35,7 +36,7 @@ pub(super) struct Point {
     pub(super) replay: Option<PathBuf>,
     pub(super) cost_name: String,
     pub(super) cost: Cost,
-    pub(super) pacing: String,
+    pub(super) pacing: Pacing,
     pub(super) link_gbit: f64,
     pub(super) fault: Fault,
     pub(super) policy: serde_json::Map<String, Value>,
@@ -86,7 +87,7 @@ impl fmt::Display for Point {
         }
         let Self { cost_name, seed, .. } = self;
         write!(out, ", {} peers, {} anchors at the {cost_name} cost", self.peers(), self.anchors)?;
-        if self.pacing == "sleep" {
+        if self.pacing == Pacing::Sleep {
             write!(out, ", sleeping through their passes")?;
         }
         if !self.policy.is_empty() {

@@ -184,9 +184,8 @@ impl Trial<'_> {
             fleet: self.arm.has_peers().then(|| self.point.fleet.to_string()),
             seed: self.point.seed,
             cost: self.point.cost_name.clone(),
+            pacing: self.point.pacing,
             anchor_flags: [
-                "--pacing",
-                &self.point.pacing,
                 "--link-gbit",
                 &self.point.link_gbit.to_string(),
                 "--policy",

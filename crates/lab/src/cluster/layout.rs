@@ -9,7 +9,7 @@ use cost::Cost;
 
 use super::ports::{Ports, probe};
 use super::secrets::Issued;
-use super::{Manifest, Node, Role, Settings, secrets};
+use super::{Manifest, Node, Pacing, Role, Settings, secrets};
 use crate::fleet::Fleet;
 
 /// Enough processes that simulated peers do not queue behind one another.
@@ -92,7 +92,7 @@ struct Plan<'a> {
 
 impl Plan<'_> {
     fn add_anchors(&mut self, models: &[(&str, &Option<String>)]) -> Result<()> {
-        let Settings { anchors, cost, anchor_flags, .. } = self.settings;
+        let Settings { anchors, cost, pacing, anchor_flags, .. } = self.settings;
         let cost = match Cost::named(cost) {
             Some(_) => cost.clone(),
             None => absolute("--cost is reference, fast, compute-bound, free or a file", cost)?,
@@ -108,6 +108,7 @@ impl Plan<'_> {
                 ("--data", data.clone()),
                 ("--secrets", format!("{}/secrets", self.data)),
                 ("--cost", cost.clone()),
+                ("--pacing", if *pacing == Pacing::Spin { "spin" } else { "sleep" }.into()),
             ]);
             flags.extend(self.corpus.iter().chain(anchor_flags).cloned());
             for &(flag, path) in models {

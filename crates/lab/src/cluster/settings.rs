@@ -4,8 +4,22 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZero;
 use std::path::PathBuf;
 
+use serde::{Deserialize, Serialize};
+
 /// Two dozen peers, a few of them hostile: what a cluster has unless told otherwise.
 pub const SMALL_FLEET: &str = include_str!("../../../../benchmark/fleet-small.json");
+/// The peers of the benchmark's `peak`.
+pub const FLEET_600: &str = include_str!("../../../../benchmark/fleet-600.json");
+
+/// How an anchor waits out the cost of a pass.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Pacing {
+    /// Exactly, on a core of its own.
+    Spin,
+    /// Less exactly, leaving the core to others.
+    Sleep,
+}
 
 /// What to start.
 #[derive(Clone, Debug)]
@@ -26,6 +40,8 @@ pub struct Settings {
     pub seed: u64,
     /// The name of a cost profile, or the path of one.
     pub cost: String,
+    /// How the anchors wait out that cost.
+    pub pacing: Pacing,
     /// The text that the stand-in is built from, if not its own.
     pub corpus: Option<PathBuf>,
     /// The real model that the anchors run, if any.
@@ -36,12 +52,12 @@ pub struct Settings {
     pub real_peers: usize,
     /// The threads of each.
     pub peer_threads: NonZero<u16>,
-    /// More flags for every anchor, such as `["--pacing", "sleep"]`.
+    /// More flags for every anchor, such as `["--grace", "2s"]`.
     pub anchor_flags: Vec<String>,
 }
 
 impl Settings {
-    /// Three anchors at the reference cost, a gateway on a free port, and the small fleet.
+    /// Three anchors that sleep through the reference cost, a gateway on a free port, and the small fleet.
     pub fn new(program: impl Into<PathBuf>, data: impl Into<PathBuf>) -> Self {
         Self {
             program: program.into(),
@@ -52,6 +68,7 @@ impl Settings {
             fleet: Some(SMALL_FLEET.into()),
             seed: 0,
             cost: "reference".into(),
+            pacing: Pacing::Sleep,
             corpus: None,
             model: None,
             draft_model: None,

@@ -18,8 +18,6 @@ use crate::history::{Load, Setup};
 use crate::users::Users;
 use crate::{chaos, cluster};
 
-const FLEET: &str = include_str!("../../../../benchmark/fleet-600.json");
-
 /// Break a cluster under load, and check what its clients saw against every promise.
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true)]
@@ -72,8 +70,8 @@ struct Local {
     #[arg(long, value_name = "FILE.gguf", conflicts_with = "fleet")]
     model: Option<PathBuf>,
     /// Whether anchors spin or sleep through the cost of a pass.
-    #[arg(long, default_value = "spin", value_parser = ["spin", "sleep"])]
-    pacing: String,
+    #[arg(long, default_value = "spin")]
+    pacing: cluster::Pacing,
     /// The longest wait for erased text to leave the disks; 0s skips the checks of erasure.
     #[arg(long, value_name = "DURATION", default_value = "15m", value_parser = humantime::parse_duration)]
     erasure_wait: Duration,
@@ -142,12 +140,12 @@ impl Local {
         let used = data.read_dir().is_ok_and(|mut entries| entries.next().is_some());
         ensure!(!used, "--data: {} is not empty; remove it, or choose another", data.display());
         eprintln!("Seed {seed}, in {}", data.display());
-        let fleet = self.fleet.map_or(Ok(FLEET.into()), fs::read_to_string);
+        let fleet = self.fleet.map_or(Ok(cluster::FLEET_600.into()), fs::read_to_string);
         let kinds = if self.faults.is_empty() { Kind::value_variants() } else { &self.faults };
         let mut cluster = cluster::Settings {
             seed,
             fleet: Some(fleet.context("--fleet")?),
-            anchor_flags: vec!["--pacing".into(), self.pacing],
+            pacing: self.pacing,
             ..cluster::Settings::new(cli::sibling("draftmesh")?, data)
         };
         let mut faults = kinds.repeat(self.rounds);

@@ -5,7 +5,7 @@ use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use crate::cluster::{Cluster, Manifest, Role, SMALL_FLEET, Settings};
+use crate::cluster::{Cluster, Manifest, Pacing, Role, SMALL_FLEET, Settings};
 use crate::demo::Demo;
 use anyhow::{Context, Result, bail};
 
@@ -46,8 +46,8 @@ pub(crate) struct Flags {
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:8080")]
     listen: SocketAddr,
     /// Whether anchors spin or sleep through the cost of a pass.
-    #[arg(long, value_parser = ["spin", "sleep"])]
-    pacing: Option<String>,
+    #[arg(long, default_value = "spin")]
+    pacing: Pacing,
     /// How long a finished stream is kept, such as 15m.
     #[arg(long, value_name = "DURATION")]
     retention: Option<String>,
@@ -88,7 +88,6 @@ impl Flags {
         let peer_threads = usual_threads(self.draft_model.as_deref(), sharers + real_peers);
         let chat_template = chat_template.map(std::path::absolute).transpose()?;
         let passed_on = [
-            ("--pacing", self.pacing),
             ("--retention", self.retention),
             ("--grace", self.grace),
             ("--privacy", self.privacy),
@@ -107,6 +106,7 @@ impl Flags {
             listen: self.listen,
             fleet,
             cost,
+            pacing: self.pacing,
             corpus,
             model,
             draft_model: self.draft_model,

@@ -12,13 +12,12 @@ use serde_json::json;
 use tokio::task::JoinSet;
 
 use crate::client::{Client, Exchange};
-use crate::cluster::{Cluster, Node, Role, Settings};
+use crate::cluster::{Cluster, FLEET_600, Node, Role, Settings};
 use crate::fleet::Fleet;
 use crate::load::{Load, Traffic};
 use crate::workload::{Dataset, Requests, Workload};
 
-/// The benchmark's `peak` has these peers, and this many patrons on three anchors.
-const PEAK_FLEET: &str = include_str!("../../../../benchmark/fleet-600.json");
+/// The benchmark's `peak` has this many patrons on three anchors.
 const PEAK_PATRONS: usize = 400;
 /// A machine with fewer cores than this gets half of the peak.
 const CORES_FOR_PEAK: usize = 8;
@@ -60,7 +59,7 @@ impl Evening {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let divisor = if cores >= CORES_FOR_PEAK { 1 } else { 2 };
         let size = |fleet: &str| Fleet::parse(fleet).map_or(0, |fleet| fleet.size());
-        let peak = size(PEAK_FLEET) / divisor;
+        let peak = size(FLEET_600) / divisor;
         let needs_peers = settings.fleet.as_deref().is_some_and(|fleet| size(fleet) < peak);
         (PEAK_PATRONS * settings.anchors / 3 / divisor, if needs_peers { peak } else { 0 })
     }
@@ -97,7 +96,7 @@ fn start_fleets(mesh: &Cluster, peers: usize) -> Result<Vec<Node>> {
     let own = mesh.manifest().nodes.into_iter().find(|node| node.role == Role::Fleet);
     let Some(own) = own else { return Ok(Vec::new()) };
     let file = mesh.manifest_path().with_file_name("evening-fleet.json");
-    std::fs::write(&file, PEAK_FLEET)?;
+    std::fs::write(&file, FLEET_600)?;
     let start = |half| {
         let name = format!("evening-fleet-{half}");
         let log = own.log.with_file_name(format!("{name}.log"));
@@ -112,7 +111,7 @@ fn start_fleets(mesh: &Cluster, peers: usize) -> Result<Vec<Node>> {
         }
         mesh.spawn(&node).map(|()| node)
     };
-    (0..2 * peers / Fleet::parse(PEAK_FLEET)?.size()).map(start).collect()
+    (0..2 * peers / Fleet::parse(FLEET_600)?.size()).map(start).collect()
 }
 
 impl Tally {
