@@ -37,8 +37,12 @@ const MAINTENANCE_PERIOD: Duration = Duration::from_millis(100);
 /// The most peer events taken in between two passes, so that no flood can hold up the model.
 const EVENTS_BETWEEN_PASSES: usize = 128;
 /// After a failover, the longest that KV blocks are imported between two passes, so that the
-/// streams already running here keep going.
+/// streams already running here keep going. A model whose passes take longer may import for as long
+/// as one of them, since a stream whose blocks are left over has to wait for a whole further pass.
 const IMPORTS_BETWEEN_PASSES: Duration = Duration::from_millis(100);
+/// If passes take longer than this, the KV blocks that one has filled are exported before the next,
+/// and not after it. A standby would otherwise lack all that the last two passes had computed.
+const SLOW_PASS: Duration = Duration::from_millis(200);
 
 /// How an anchor runs its passes.
 pub struct PassSettings {
@@ -133,6 +137,9 @@ impl MainLoop {
             self.report_load();
             // Clients see these tokens only once a standby has them. The next pass does not wait.
             self.ledger.append(progress.verified);
+            if time > SLOW_PASS {
+                self.export_blocks();
+            }
         }
     }
 
@@ -153,6 +160,8 @@ impl MainLoop {
             let output = self.attend_until(pass).await?;
             self.metrics.count_draft_pass(&output);
             self.engine.add_drafts(output);
+            // A stream may have moved here meanwhile, and should not miss the next pass.
+            self.import_blocks().await?;
         }
         Ok(self.engine.plan(now()))
     }
@@ -168,7 +177,7 @@ impl MainLoop {
     /// Imports the KV blocks of streams that have come here. Says whether there were any.
     async fn import_blocks(&mut self) -> Result<bool, Error> {
         let (mut has_imported, mut spent) = (false, Duration::ZERO);
-        while spent < IMPORTS_BETWEEN_PASSES
+        while spent < IMPORTS_BETWEEN_PASSES.max(self.engine.usual_pass())
             && let Some(imports) = self.engine.kv_cache().take_imports()
         {
             let copy = watch_copy(self.runner.offload(imports));

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use chat_template::NoCallFormat;
 use model::{BlockId, Fingerprint, Logits, Model, NotABlock, Segment, Tokenizer};
@@ -134,6 +135,10 @@ impl Model for CpuTarget {
     }
 
     fn forward(&mut self, batch: &[Segment]) {
+        self.forward_unless(batch, &AtomicBool::new(false));
+    }
+
+    fn forward_unless(&mut self, batch: &[Segment], cancelled: &AtomicBool) -> bool {
         self.outputs.clear();
         let (mut inputs, mut first_slot, mut first_logits) = (Vec::new(), 0, 0);
         for Segment { blocks: table, cached, tokens, drafts, samples } in batch {
@@ -156,7 +161,7 @@ impl Model for CpuTarget {
             first_slot += drafts.len();
             first_logits += drafts.len();
         }
-        self.transformer.forward(&inputs);
+        self.transformer.forward_unless(&inputs, cancelled)
     }
 
     fn logits(&mut self, segment: usize, after: Option<usize>) -> &Logits {

@@ -6,6 +6,8 @@ mod grid;
 mod ops;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use model::{BlockId, Token};
 
@@ -99,16 +101,21 @@ impl Transformer {
 
     /// Stores each input's keys and values, and computes the logits of those that want them.
     pub(crate) fn forward(&mut self, inputs: &[Input]) {
+        self.forward_unless(inputs, &AtomicBool::new(false));
+    }
+
+    /// The same, but it stops after any layer and returns false if `cancelled` has been set.
+    pub(crate) fn forward_unless(&mut self, inputs: &[Input], cancelled: &AtomicBool) -> bool {
         let Self { runtime, cache, activations, logits } = self;
         let is_dense = runtime.weights.architecture.experts.is_none();
         let most = if is_dense { MICRO_BATCH_TOKENS } else { MIXTURE_MICRO_BATCH_TOKENS };
         let parts = even_ranges(inputs.len(), most);
         logits.resize_with(logits.len().max(parts.len()), Grid::default);
         runtime.threads.run(|| {
-            for (part, logits) in parts.zip(logits) {
-                activations.run(Ops(runtime), cache, &inputs[part], logits);
-            }
-        });
+            parts.zip(logits).all(|(part, logits)| {
+                activations.run(Ops(runtime), cache, &inputs[part], logits, cancelled)
+            })
+        })
     }
 
     /// The scores, by token, of the `index`th input of the last pass that wanted logits. They may
@@ -132,12 +139,23 @@ impl Transformer {
 }
 
 impl Activations {
-    fn run(&mut self, ops: Ops, cache: &mut KvCache, batch: &[Input], logits: &mut Grid<Floats>) {
+    /// Runs one micro-batch. Returns false if it was cancelled.
+    fn run(
+        &mut self,
+        ops: Ops,
+        cache: &mut KvCache,
+        batch: &[Input],
+        logits: &mut Grid<Floats>,
+        cancelled: &AtomicBool,
+    ) -> bool {
         let Self { residual, inputs, products, hidden } = self;
         let weights = &*ops.0.weights;
         let attention = attention::Plan::new(ops, batch);
         ops.embed(batch, residual);
         for (index, layer) in weights.layers.iter().enumerate() {
+            if index > 0 && cancelled.load(Relaxed) {
+                return false;
+            }
             ops.normalize(residual, &layer.attention_norm, inputs);
             ops.multiply(&layer.qkv, inputs, products);
             attention.store(index, products, cache);
@@ -150,7 +168,7 @@ impl Activations {
                 residual.retain_tokens(|token| batch[token].wants_logits);
                 if residual.tokens() == 0 {
                     *logits = Grid::default();
-                    return;
+                    return true;
                 }
             }
             ops.normalize(residual, &layer.feed_forward_norm, inputs);
@@ -167,5 +185,6 @@ impl Activations {
         }
         ops.normalize(residual, &weights.output_norm, inputs);
         ops.multiply(std::slice::from_ref(&weights.output), inputs, logits);
+        true
     }
 }

@@ -4,6 +4,7 @@
 //! holds. The model only stores them.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use crate::{Token, Tokenizer};
 
@@ -74,6 +75,17 @@ pub trait Model: Send {
 
     /// Runs one pass. Each segment has at least one token.
     fn forward(&mut self, batch: &[Segment]);
+
+    /// Like [`Self::forward`], but gives the pass up if another thread sets `cancelled` in time. It
+    /// then returns false. There are no logits, and each segment's blocks still hold its first
+    /// `cached` tokens.
+    fn forward_unless(&mut self, batch: &[Segment], cancelled: &AtomicBool) -> bool {
+        let is_wanted = !cancelled.load(Ordering::Relaxed);
+        if is_wanted {
+            self.forward(batch);
+        }
+        is_wanted
+    }
 
     /// The last pass's logits after a draft node of its `segment`th segment, or after its `tokens`.
     fn logits(&mut self, segment: usize, after: Option<usize>) -> &Logits;

@@ -31,6 +31,8 @@ pub struct OwnedStream {
     pub reply: Vec<Token>,
     /// How long its client has been waiting for the next token.
     pub pause: Duration,
+    /// Its last owner crashed, so its client has also waited for a pass that never ended.
+    pub lost_a_pass: bool,
 }
 
 impl OwnedStream {
@@ -38,8 +40,19 @@ impl OwnedStream {
     /// and rehearsals only, since its ticket key is no secret.
     pub fn new(stream: StreamId, request: Request) -> Self {
         let (epoch, account, cache_scope, privacy, ticket_key, reply, pause) = Default::default();
-        let request = Arc::new(request);
-        Self { stream, epoch, account, cache_scope, privacy, ticket_key, request, reply, pause }
+        let (request, lost_a_pass) = (Arc::new(request), false);
+        Self {
+            stream,
+            epoch,
+            account,
+            cache_scope,
+            privacy,
+            ticket_key,
+            request,
+            reply,
+            pause,
+            lost_a_pass,
+        }
     }
 }
 

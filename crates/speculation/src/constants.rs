@@ -43,9 +43,11 @@ pub(crate) mod passes {
     /// Derived. An account may prefill this many tokens beyond its share: one prompt of the usual
     /// greatest length.
     pub(crate) const PREFILL_BURST_TOKENS: f32 = 8192.0;
-    /// Derived. The most time that a pass usually spends on prefill. A failover should take under 2 s
-    /// on a CPU. Half a second goes to noticing it, and the rest to four passes with their decoding: the
-    /// one that was lost, the one that the new owner is running, and two for the moved streams' last tokens.
+    /// Derived. A failover should take under 2 s on a CPU. Half a second goes to noticing it, and the rest
+    /// to two passes of this length: the one that was lost, and one for the moved streams' last tokens.
+    pub(crate) const LONGEST_PASS: Seconds = Seconds(0.75);
+    /// Derived. The most time that a pass usually spends on prefill. It leaves two thirds of
+    /// [`LONGEST_PASS`] for decoding, and for streams whose last tokens need more than one pass.
     pub(crate) const LONGEST_PREFILL: Seconds = Seconds(0.25);
     /// Chosen. A stream's sampling is ordinary if it takes no more than this many times as long as the
     /// cheapest stream's. Streams with the same settings differ by less.

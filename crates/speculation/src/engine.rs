@@ -3,6 +3,7 @@
 mod peer_events;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
@@ -11,6 +12,7 @@ use protocol::report::TimeUse;
 use protocol::serving::DraftSource;
 use protocol::{Append, LoadReport, OwnedStream, SpeedUp, StreamId};
 
+use crate::constants::passes::LONGEST_PREFILL;
 use crate::kv_cache::KvCache;
 use crate::own_drafts::{DraftOutput, DraftPlan, OwnDrafts};
 use crate::peers::{Peers, ProbeText};
@@ -47,6 +49,10 @@ pub struct Engine {
     last_tidied: Option<Instant>,
     /// When the latest pass should end.
     pass_ends: Option<Instant>,
+    /// Cancels the latest pass. `None` if that pass must finish.
+    cancel_pass: Option<Arc<AtomicBool>>,
+    /// Whether the last pass that ended had been cancelled.
+    was_cancelled: bool,
 }
 
 impl Engine {
@@ -68,6 +74,8 @@ impl Engine {
             speed_up: SpeedUp::default(),
             last_tidied: None,
             pass_ends: None,
+            cancel_pass: None,
+            was_cancelled: false,
         }
     }
 
@@ -86,8 +94,12 @@ impl Engine {
     pub fn take(&mut self, mut owned: OwnedStream, now: Instant) {
         owned.privacy = owned.privacy.max(self.policy.privacy);
         self.release(owned.stream, now);
+        let lost_a_pass = owned.lost_a_pass;
         let stream = Stream::new(owned, Arc::clone(&self.tokenizer), now);
         let is_moved = stream.is_recovering();
+        if is_moved && lost_a_pass {
+            self.cancel_a_long_pass(now);
+        }
         self.peers.stream_began(&stream, self.policy.peers_per_reply, now);
         self.streams.insert(stream.id, stream);
         self.admit();
@@ -97,6 +109,15 @@ impl Engine {
         if !is_moved {
             self.scheduler.begin_prefills(&mut self.streams, &mut self.cache, now);
             self.assign_peers(now);
+        }
+    }
+
+    /// A stream whose owner has crashed has already waited for one pass, and needs another here. On a
+    /// busy CPU each takes most of a second, so it must not also wait for the pass that is running.
+    fn cancel_a_long_pass(&mut self, now: Instant) {
+        let is_long = self.pass_ends > Some(now + LONGEST_PREFILL.duration());
+        if let Some(cancel) = self.cancel_pass.take_if(|_| is_long) {
+            cancel.store(true, Ordering::Relaxed);
         }
     }
 
@@ -162,6 +183,9 @@ impl Engine {
         }
         plan.cache_work = self.cache.take_work();
         self.pass_ends = Some(now + plan.expected);
+        // No stream may lose two passes in a row, here or on the anchor that it came from.
+        let must_finish = self.was_cancelled || self.streams.values().any(Stream::is_recovering);
+        self.cancel_pass = (!must_finish).then(|| Arc::clone(&plan.cancelled));
         Some(plan)
     }
 
@@ -191,6 +215,10 @@ impl Engine {
     /// Moves every stream on by what a pass, which took `elapsed`, has verified.
     pub fn advance(&mut self, output: PassOutput, elapsed: Duration, now: Instant) -> Progress {
         let PassOutput { plan, outcomes } = output;
+        self.was_cancelled = outcomes.is_empty();
+        if self.was_cancelled {
+            return Progress::default();
+        }
         let (mut verified, mut counts) = (Vec::new(), TokenCounts::default());
         let (mut weight, mut weighted_tokens) = (f32::MIN_POSITIVE, 0.0);
         for ((segment, part), outcome) in plan.batch.iter().zip(&plan.parts).zip(outcomes) {
@@ -261,6 +289,11 @@ impl Engine {
         let backlog: usize = waiting.map(|stream| stream.tokens_to_prefill(&self.cache)).sum();
         let (prefill_backlog_tokens, speed_up) = (backlog as u32, self.speed_up);
         LoadReport { prefill_backlog_tokens, speed_up, ..self.scheduler.speeds() }
+    }
+
+    /// How long the latest passes have taken.
+    pub fn usual_pass(&self) -> Duration {
+        self.scheduler.conditions().pass.duration()
     }
 
     /// The share of the cache that is reserved.

@@ -20,6 +20,7 @@ mod sampling;
 mod slack;
 mod waste_cap;
 
+use std::ops::Add;
 use std::time::{Duration, Instant};
 
 use protocol::LoadReport;
@@ -33,7 +34,9 @@ use self::prefill::PrefillQueue;
 use self::sampling::SamplingQueue;
 use self::waste_cap::WasteCap;
 use crate::constants::assignment::TENURE;
-use crate::constants::passes::{MAX_COST_ERROR, MAX_WEIGHT, PROMISED_TOLERANCE};
+use crate::constants::passes::{
+    LONGEST_PASS, LONGEST_PREFILL, MAX_COST_ERROR, MAX_WEIGHT, PROMISED_TOLERANCE,
+};
 use crate::kv_cache::KvCache;
 use crate::own_drafts::{DraftPlan, OwnDrafts};
 use crate::peers::{Conditions, Demand, Peers};
@@ -106,7 +109,8 @@ impl Scheduler {
             tokens_a_pass: weighted_tokens,
             limit: self
                 .time_to_spare(streams, &|stream| own.expected_tokens(stream, 1))
-                .min(decoding),
+                .min(decoding)
+                .min(self.time_before_moved_streams_are_late(streams)),
         };
         self.draft_passes.plan(&needs, &prices, own)
     }
@@ -146,11 +150,13 @@ impl Scheduler {
         let fixed = self.cost.time(PassShape::ONE_TOKEN).max(self.cost.overhead());
         let rest_of_pass = self.usual.decoding.max(fixed);
         let tokens = prefill::chunk(&waiting, rest_of_pass / self.cost.prefill_token());
-        // A short chunk limits pauses, but must not starve prompts or be mostly overhead.
-        let longest = prefill::longest(&waiting, self.cost.prefill_token())
-            .max(rest_of_pass)
-            .max(self.cost.overhead() * 2.0);
-        let tokens = tokens.min((longest / self.cost.prefill_token()).ceil() as usize);
+        // A short chunk limits pauses, but must not starve prompts. Nor should it be mostly overhead,
+        // unless a longer one would pause replies for too long.
+        let is_decoding = streams.values().any(Stream::is_decoding);
+        let room = if is_decoding { LONGEST_PASS - rest_of_pass } else { Seconds::FOREVER };
+        let longest = LONGEST_PREFILL.max(rest_of_pass).max(room.min(self.cost.overhead() * 2.0));
+        let usual = (longest / self.cost.prefill_token()).ceil() as usize;
+        let tokens = tokens.min(prefill::most_tokens(&waiting, usual));
         let tokens = tokens.min(self.cost.largest_safe_pass()).min(self.policy.prefill_tokens);
         prefill::share(waiting, tokens)
     }
@@ -210,7 +216,20 @@ impl Scheduler {
         let promised =
             self.least_slack(streams, self.policy.tolerance.max(PROMISED_TOLERANCE), &own_tokens);
         let safe = self.time_to_spare(streams, &own_tokens).min(promised / MAX_COST_ERROR);
-        safe.max(waste_cap::tolerated(&self.cost)).min(self.allowance())
+        let limit = safe.max(waste_cap::tolerated(&self.cost)).min(self.allowance());
+        limit.min(self.time_before_moved_streams_are_late(streams))
+    }
+
+    /// Streams that have moved here are paused until the next pass ends. This is how much drafts may
+    /// add to that pass, which is nothing if it is long already.
+    fn time_before_moved_streams_are_late(&self, streams: &Streams) -> Seconds {
+        let moved =
+            streams.values().filter(|stream| stream.is_recovering() && stream.table().is_some());
+        let Some(tokens) = moved.map(|stream| stream.unread().len()).reduce(usize::add) else {
+            return Seconds::FOREVER;
+        };
+        let pass = self.usual.decoding + self.cost.prefill_token() * tokens as f32;
+        (LONGEST_PREFILL * 2.0 - pass).max(Seconds::ZERO)
     }
 
     /// Learns from a pass that took `elapsed`. In it the streams gained `weighted_tokens` each, if every

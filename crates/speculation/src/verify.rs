@@ -1,6 +1,8 @@
 //! Runs one pass and verifies its drafts. This is the only place where a token is decided.
 
 use std::ops::AddAssign;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use model::{Clock, DraftNode, Model, Segment, Token};
@@ -21,6 +23,8 @@ pub struct PassPlan {
     pub(crate) parts: Vec<Part>,
     /// How long the scheduler thinks that it will take.
     pub(crate) expected: Duration,
+    /// The engine sets this while the pass runs, if it would rather plan another.
+    pub(crate) cancelled: Arc<AtomicBool>,
 }
 
 /// The stream that a segment belongs to, and what the scheduler knows of it.
@@ -41,7 +45,7 @@ pub(crate) struct Part {
 #[derive(Debug)]
 pub struct PassOutput {
     pub(crate) plan: PassPlan,
-    /// One for each segment.
+    /// One for each segment, or none at all if the pass was cancelled.
     pub(crate) outcomes: Vec<Outcome>,
 }
 
@@ -167,7 +171,9 @@ impl PassPlan {
         for (segment, part) in self.batch.iter().zip(&self.parts) {
             part.sampler.prefetch(&segment.drafts);
         }
-        model.forward(&self.batch);
+        if !model.forward_unless(&self.batch, &self.cancelled) {
+            return PassOutput { outcomes: Vec::new(), plan: self };
+        }
         let segments = self.batch.iter().zip(&self.parts).enumerate();
         let outcomes = segments.map(|(index, (segment, part))| {
             let began = clock.now();

@@ -250,3 +250,49 @@ fn the_backlog_that_the_ledger_is_told_leaves_out_blocks_that_will_be_imported()
     standby.engine.take(OwnedStream { reply: vec![Token(300)], ..owned }, now);
     assert_eq!(standby.engine.load().prefill_backlog_tokens, 1_001 % 16);
 }
+
+/// A mixture of experts on eight cores, which is decoding 16 replies and has prompts waiting.
+fn busy_mixture() -> Anchor {
+    let mut anchor = Anchor::cold(400_000);
+    anchor.cost = Cost { pass_ms: 300.0, token_ms: 2.6, ..anchor.cost };
+    (0..16).for_each(|account| _ = anchor.start(account, 200, 2_000));
+    anchor.run_for(30 * SECOND);
+    (20..30).for_each(|account| _ = anchor.start(account, 500, 8));
+    anchor
+}
+
+/// Whether the next pass is cancelled, if a stream moves here just after it has begun.
+fn is_cancelled_for_a_moved_stream(anchor: &mut Anchor, lost_a_pass: bool) -> bool {
+    let plan = anchor.engine.plan(anchor.now).unwrap();
+    let moved = OwnedStream { reply: vec![Token(300)], lost_a_pass, ..anchor.owned(1, 20, 8) };
+    anchor.engine.take(moved, anchor.now);
+    let time = anchor.cost.pass(plan.tokens(), plan.context_tokens());
+    anchor
+        .engine
+        .advance(plan.run(&mut anchor.model, &Clock::stopped()), time, anchor.now)
+        .verified
+        .is_empty()
+}
+
+#[test]
+fn a_long_pass_is_cancelled_for_a_stream_whose_owner_has_crashed_but_never_two_in_a_row() {
+    let mut anchor = busy_mixture();
+    assert!(is_cancelled_for_a_moved_stream(&mut anchor, true));
+    assert!(!is_cancelled_for_a_moved_stream(&mut anchor, true));
+    assert!(!is_cancelled_for_a_moved_stream(&mut busy_mixture(), false));
+    assert!(!is_cancelled_for_a_moved_stream(&mut Anchor::warm(), true));
+}
+
+#[test]
+fn a_busy_mixture_resumes_all_moved_streams_in_one_pass_that_takes_no_new_prompt() {
+    let mut anchor = busy_mixture();
+    anchor.longest_pass = Duration::ZERO;
+    anchor.run_for(3 * SECOND);
+    assert!(anchor.longest_pass < SECOND * 4 / 5, "{:?}", anchor.longest_pass);
+
+    let moved = [(); 8].map(|()| anchor.move_here(9, Duration::ZERO));
+    let (began, needed) = (anchor.now, anchor.cost.pass(20 + 8 * 10, 10_000));
+    anchor.pass();
+    assert!(moved.iter().all(|stream| anchor.heard.contains_key(stream)));
+    assert!(anchor.now - began <= needed, "{:?}", anchor.now - began);
+}

@@ -70,6 +70,24 @@ fn any_batch_and_tree_gives_the_logits_of_the_text_run_alone() {
 }
 
 #[test]
+fn a_cancelled_pass_changes_no_later_logits() {
+    for family in FAMILIES {
+        let file = Recipe::new(family, &FORMATS).write();
+        let (mut model, text) = (load(file.path()), random_text(0, 70));
+        let blocks = block_table(&model, 0, ROOM);
+        let segment = |cached, tokens: &[Token]| {
+            let (blocks, tokens) = (blocks.clone(), tokens.to_vec());
+            [Segment { blocks, cached, tokens, drafts: Vec::new(), samples: true }]
+        };
+        model.forward(&segment(0, &text[..40]));
+        assert!(!model.forward_unless(&segment(40, &random_text(1, 60)), &true.into()));
+        assert!(model.forward_unless(&segment(40, &text[40..]), &false.into()));
+        let alone = logits_after(&mut load(file.path()), &text, 0);
+        assert_eq!(bits(model.logits(0, None)), bits(&alone), "{family}");
+    }
+}
+
+#[test]
 fn every_instruction_set_and_number_of_threads_gives_the_same_bits() {
     for (seed, family) in (10..).zip(FAMILIES) {
         let file = Recipe::new(family, &FORMATS).write();

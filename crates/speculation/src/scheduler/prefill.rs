@@ -11,9 +11,8 @@ use std::time::Instant;
 use protocol::{AccountId, LoadReport};
 
 use super::cost::CostModel;
-use crate::constants::passes::{LONGEST_PREFILL, MOVED_STREAM_WEIGHT, PREFILL_BURST_TOKENS};
+use crate::constants::passes::{MOVED_STREAM_WEIGHT, PREFILL_BURST_TOKENS};
 use crate::kv_cache::KvCache;
-use crate::seconds::Seconds;
 use crate::stream::{Phase, Stream, Streams, Turn};
 
 const SHARE: f32 = LoadReport::PREFILL_SHARE;
@@ -110,14 +109,14 @@ pub(super) fn chunk(waiting: &[(&Stream, usize)], overhead: f32) -> usize {
     (backlog * overhead).sqrt().max(overhead).ceil().max(1.0) as usize
 }
 
-/// The most time that a pass should spend on prefill, if each token takes `token`. Streams that have
+/// The most tokens that a pass should prefill, if that is `usual` for new prompts. Streams that have
 /// moved here are paused until the pass ends. So it does no more than they need, and if they need
 /// much, it does the work of two passes at once.
-pub(super) fn longest(waiting: &[(&Stream, usize)], token: Seconds) -> Seconds {
+pub(super) fn most_tokens(waiting: &[(&Stream, usize)], usual: usize) -> usize {
     let moved = waiting.iter().filter(|(stream, _)| stream.is_recovering());
     match moved.map(|(stream, _)| stream.unread().len()).sum::<usize>() {
-        0 => LONGEST_PREFILL,
-        tokens => (token * tokens as f32).min(LONGEST_PREFILL * 2.0),
+        0 => usual,
+        tokens => tokens.min(usual.saturating_mul(2)),
     }
 }
 
@@ -139,6 +138,7 @@ mod tests {
     use super::*;
     use crate::fixtures::{assert_near, cache, decoding, ms, owned, queued};
     use crate::scheduler::tests::costs;
+    use crate::seconds::Seconds;
 
     const TOKEN: Seconds = ms(1.0);
     /// Far more than an account may have at once.
@@ -203,8 +203,8 @@ mod tests {
             [100, 200, 400]
         );
         assert!(chunk(&[(&moved, 400)], 100.0) > 300);
-        assert_near(longest(&[(&moved, 21), (&new, 20)], TOKEN).0, 0.021);
-        assert!(longest(&[(&moved, 21)], Seconds(1.0)) > longest(&[(&new, 20)], Seconds(1.0)));
+        assert_eq!(most_tokens(&[(&moved, 21), (&new, 20)], 250), 21);
+        assert!(most_tokens(&[(&moved, 21)], 1) > most_tokens(&[(&new, 20)], 1));
     }
 
     #[test]

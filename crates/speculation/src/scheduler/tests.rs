@@ -297,6 +297,17 @@ fn a_stream_counts_on_the_anchors_own_drafts_if_they_would_save_more_than_its_sl
 }
 
 #[test]
+fn drafts_do_not_lengthen_a_long_pass_that_a_moved_stream_is_waiting_for() {
+    for (tokens, drafts) in [(20, 3), (600, 0)] {
+        let mut anchor = Anchor::new(1).with_drafts();
+        let moved = OwnedStream { reply: vec![model::Token(300)], ..owned(1, tokens) };
+        let moved = queued(moved, &mut cache(), anchor.scene.now);
+        anchor.scene.streams.insert(moved.id, moved);
+        assert_eq!(anchor.drafts(), drafts);
+    }
+}
+
+#[test]
 fn a_slow_model_prefills_for_twice_its_overhead_although_that_is_a_long_pause() {
     let cost = costs(ms(400.0), ms(4.0), ms(0.0));
     let mut scheduler = Scheduler { cost, ..Scheduler::new(Policy::default()) };
