@@ -21,7 +21,8 @@ impl Inspection {
     /// The room that running streams have reserved, in tokens.
     pub fn reserved(&self) -> u64 {
         let settings = Settings::new(Default::default(), Default::default(), 0);
-        Planner::new(&settings).usage(&self.0).reserved_tokens
+        let state = self.0.clone().counted_in_blocks(settings.block_tokens);
+        Planner::new(&settings).usage(&state).reserved_tokens
     }
 
     /// Reads the log on `disk`, and returns which cluster it belongs to and the state that it leads

@@ -47,7 +47,8 @@ pub(crate) struct Local {
 impl Local {
     pub(crate) fn new(settings: &Settings, model: Fingerprint, metrics: Metrics) -> Self {
         let (anchor, planner) = (settings.id, Mutex::new(Planner::new(settings)));
-        let (outbox, draining, revision, decision_needed, state, session) = Default::default();
+        let (outbox, draining, revision, decision_needed, session) = Default::default();
+        let state = Mutex::new(State::default().counted_in_blocks(settings.block_tokens));
         Self {
             anchor,
             model: settings.changeable_model.then_some(model),
@@ -159,6 +160,8 @@ impl replication::Machine for Applier {
     }
 
     fn restore(&mut self, snapshot: State) {
+        let block_tokens = self.0.state().totals().block_tokens;
+        let snapshot = snapshot.counted_in_blocks(block_tokens);
         // Freeing the old state takes a while, and readers need not wait for that.
         drop(self.0.change(|state| std::mem::replace(state, snapshot)));
     }

@@ -61,8 +61,7 @@ impl Metrics {
         self.stored_bytes
             .set((state.running_charges().total() + state.ended().charges().total()) as i64);
         self.reserved_tokens.set(usage.reserved_tokens as i64);
-        let mirrored = state.running().values().filter(|stream| stream.mirrored);
-        self.mirrored_streams.set(mirrored.count() as i64);
+        self.mirrored_streams.set(state.totals().mirrored_streams as i64);
         self.live_anchors
             .set(state.anchors().members().filter(|member| member.alive).count() as i64);
     }

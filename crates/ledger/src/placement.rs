@@ -4,6 +4,7 @@
 //! any of it can change between releases without a new [`VERSION`](crate::VERSION).
 
 mod admission;
+mod arrivals;
 mod crashing_streams;
 pub(crate) mod expiry;
 mod failover;

@@ -8,6 +8,7 @@ mod anchors;
 mod charges;
 mod decisions;
 mod expiring;
+mod running;
 mod stream;
 mod target;
 mod terminals;
@@ -28,6 +29,8 @@ pub use self::anchors::Member;
 pub(crate) use self::anchors::{Anchor, AnchorTable};
 pub(crate) use self::charges::Charges;
 use self::expiring::{Entry, Expiring};
+pub(crate) use self::running::{Owned, Sum, Totals};
+use self::running::{RunningStreams, StreamMut};
 pub use self::stream::Placement;
 pub(crate) use self::stream::{Alarm, Running};
 use self::stream::{Ended, Rejection};
@@ -54,7 +57,7 @@ pub(crate) struct State {
     /// Recent refusals, kept until the anchors that submitted the requests have had time to read
     /// them.
     refusals: Expiring<StreamId, Refusal>,
-    running: BTreeMap<StreamId, Running>,
+    running: RunningStreams,
     /// What each account is charged for its running streams: the sum of their requests'
     /// `most_bytes`.
     running_charges: Charges,
@@ -83,6 +86,13 @@ pub(crate) enum Event {
 }
 
 impl State {
+    /// The same state, with the reservations in its totals counted in whole blocks of `block_tokens`.
+    /// The size of a block is each anchor's own setting, so a snapshot does not hold it.
+    pub(crate) fn counted_in_blocks(mut self, block_tokens: u64) -> Self {
+        self.running.recount(block_tokens);
+        self
+    }
+
     pub(crate) fn now(&self) -> Duration {
         self.now
     }
@@ -122,6 +132,10 @@ impl State {
 
     pub(crate) fn running(&self) -> &BTreeMap<StreamId, Running> {
         &self.running
+    }
+
+    pub(crate) fn totals(&self) -> &Totals {
+        self.running.totals()
     }
 
     /// The running streams that were last given to `anchor`.
@@ -252,8 +266,8 @@ impl State {
         }
         // If the anchor still has a session, it crashed and restarted before it was evicted.
         self.crash(join.anchor);
-        for stream in self.running.values_mut().filter(|_| !join.kept_copies) {
-            stream.earlier_copies.remove(&join.anchor);
+        if !join.kept_copies {
+            self.running.change_each(|stream| _ = stream.earlier_copies.remove(&join.anchor));
         }
         events.push(Event::Joined(join.anchor));
         Outcome::Alive(self.anchors.join(join, self.now))
@@ -264,8 +278,11 @@ impl State {
         if self.anchors.session(anchor).is_some() {
             self.last_crash = self.now;
         }
-        let its_own = self.running.values_mut().filter(|it| it.placement.owner == anchor);
-        its_own.for_each(|stream| stream.count_crash(self.now));
+        self.running.change_each(|stream| {
+            if stream.placement.owner == anchor {
+                stream.count_crash(self.now);
+            }
+        });
         self.end_session(anchor);
     }
 
@@ -274,14 +291,14 @@ impl State {
     fn end_session(&mut self, anchor: AnchorId) {
         self.anchors.end_session(anchor);
         self.terminals.claim(anchor, &[]);
-        for stream in self.running.values_mut() {
+        self.running.change_each(|stream| {
             if stream.placement.owner == anchor {
                 stream.orphan(self.now);
             } else if stream.placement.standby == Some(anchor) {
                 stream.set_standby(None);
                 self.anchors.revise(stream.placement.owner);
             }
-        }
+        });
     }
 
     fn submit(&mut self, request: StreamRequest) -> Outcome {
@@ -338,7 +355,7 @@ impl State {
             return Outcome::SessionEnded;
         }
         for &(stream, standby) in &heartbeat.mirrored {
-            if let Some(stream) = self.running.get_mut(&stream) {
+            if let Some(mut stream) = self.running.get_mut(stream) {
                 stream.mirrored |=
                     stream.placement == Placement { owner: anchor, standby: Some(standby) };
             }
@@ -353,17 +370,19 @@ impl State {
     }
 
     fn append(&mut self, anchor: AnchorId, append: &Append) -> Result<(), Rejection> {
-        let stream = self.running.get_mut(&append.stream).ok_or(Rejection::Stale)?;
+        let mut stream = self.running.get_mut(append.stream).ok_or(Rejection::Stale)?;
         let appended = stream.append(anchor, append);
         match (appended, append.finish) {
             (Ok(()), Some((finish, counts))) => {
+                drop(stream);
                 self.end(append.stream, End::Finished(finish, counts));
             }
             // The owner's tokens contradict the ledger. Begin a new epoch, which makes the owner
             // start again from what is committed.
             (Err(Rejection::Alarm(_)), _) => {
                 let revision = self.anchors.revise(stream.placement.owner);
-                stream.begin_epoch(stream.text_tokens(), revision, self.now);
+                let prefill_tokens = stream.text_tokens();
+                stream.begin_epoch(prefill_tokens, revision, self.now);
             }
             (Ok(()), None) | (Err(Rejection::Stale), _) => {}
         }
@@ -371,13 +390,13 @@ impl State {
     }
 
     fn mark_followed(&mut self, stream: StreamId) {
-        if let Some(stream) = self.running.get_mut(&stream) {
+        if let Some(mut stream) = self.running.get_mut(stream) {
             stream.followed = self.now;
         }
     }
 
     fn end(&mut self, id: StreamId, end: End) {
-        let Some(stream) = self.running.remove(&id) else { return drop(self.take_pending(id)) };
+        let Some(stream) = self.running.remove(id) else { return drop(self.take_pending(id)) };
         self.anchors.unassign(stream.placement.owner, id);
         let account = stream.request.account;
         self.running_charges.subtract(account, stream.request.most_bytes);

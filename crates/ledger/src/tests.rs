@@ -80,6 +80,7 @@ impl Cluster {
         let mut cluster =
             Self { state, events, log, settings, planner, term: 1, crashed, report, drafting };
         adjust(&mut cluster);
+        cluster.state = State::default().counted_in_blocks(cluster.settings.block_tokens);
         cluster.planner = Planner::new(&cluster.settings);
         (0..3).for_each(|anchor| cluster.join(anchor));
         cluster.run(TICK, &[0, 1, 2]);

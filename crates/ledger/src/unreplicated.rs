@@ -35,7 +35,8 @@ impl Unreplicated {
             placement: Policy { longest_queue: Duration::MAX, ..Policy::default() },
             ..Settings::new(AnchorId(0), Default::default(), AMPLE)
         };
-        let mut ledger = Self { state: State::default(), planner: Planner::new(&settings) };
+        let state = State::default().counted_in_blocks(block_tokens);
+        let mut ledger = Self { state, planner: Planner::new(&settings) };
         for anchor in (0..anchors).map(AnchorId) {
             let join = Join { anchor, cache_tokens: AMPLE, ..Join::default() };
             ledger.apply(Command::Join(join));

@@ -10,8 +10,8 @@ use protocol::serving::Refusal;
 use protocol::{AccountId, AnchorId, LoadReport};
 
 use super::Plan;
+use super::arrivals::ARRIVAL_WINDOW;
 use super::loads::{AnchorLoad, discount};
-use super::prefix_index::ARRIVAL_WINDOW;
 use crate::StreamRequest;
 
 /// The refusal when there is no room. A full service finishes dozens of streams in a second, so a
@@ -92,7 +92,7 @@ impl Plan<'_> {
     /// the background, or while it waits to be resumed.
     fn check_quota(&self, request: &StreamRequest) -> Result<(), Refusal> {
         let running = self.loads.accounts.get(&request.account).map_or(0, |it| it.streams);
-        let reached = request.at_once.filter(|most| running >= most.get());
+        let reached = request.at_once.filter(|most| running >= most.get().into());
         reached.map_or(Ok(()), |at_once| Err(Refusal::OverQuota { at_once }))
     }
 
@@ -174,8 +174,9 @@ impl Plan<'_> {
             let with_arrivals = backlog.max(other.arrived as f64);
             backlog.min(own + NOMINAL_PREFILL_S * rate).max(with_arrivals.min(own))
         });
-        let slowed = anchor.decoding.iter().filter(|&&other| other != account).count();
-        let slowed = slowed as f64 / anchor.decoding.len().max(1) as f64;
+        let decoding: u64 = anchor.decoding.values().sum();
+        let slowed = decoding - anchor.decoding.get(&account).unwrap_or(&0);
+        let slowed = slowed as f64 / decoding.max(1) as f64;
         let share = 1.0 - slowed * f64::from(1.0 - LoadReport::PREFILL_SHARE);
         (own + ahead.sum::<f64>()).max(own / share)
             <= rate * self.policy.longest_queue.as_secs_f64()

@@ -31,8 +31,8 @@ impl Plan<'_> {
             closing_down
                 && owner.is_some_and(|it| !it.member.alive && state.now() < it.heard + RETURN_TIME)
         };
-        let mut orphans: Vec<&Running> =
-            state.running().values().filter(|it| it.orphaned && !may_return(it)).collect();
+        let orphans = state.totals().orphans.iter().map(|id| &state.running()[id]);
+        let mut orphans: Vec<&Running> = orphans.filter(|it| !may_return(it)).collect();
         // Place mirrored streams first, and then the longest, so that the short ones can even out
         // the anchors' work.
         orphans.sort_by_key(|stream| (!stream.mirrored, Reverse(stream.text_tokens())));

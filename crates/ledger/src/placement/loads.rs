@@ -1,5 +1,5 @@
-//! How much KV cache and prefill work each anchor and each account has. The planner adds these up
-//! from the state for every round.
+//! How much KV cache and prefill work each anchor and each account has. Each round of planning
+//! starts from a copy of the state's totals, and adds its own decisions to that copy.
 
 use std::collections::BTreeMap;
 
@@ -8,7 +8,7 @@ use protocol::{AccountId, AnchorId, LoadReport, PeerSupply, Privacy};
 use super::prefix_index::PrefixIndex;
 use crate::StreamRequest;
 use crate::decision::Destination;
-use crate::state::{Anchor, Running, State};
+use crate::state::{Anchor, Owned, Running, State, Sum};
 
 /// The speeds that are assumed until an anchor has measured its own: those of an 8B model on a
 /// modest GPU.
@@ -21,7 +21,7 @@ const UNMEASURED: Speeds = Speeds {
 
 pub(super) struct Loads {
     pub anchors: BTreeMap<AnchorId, AnchorLoad>,
-    pub accounts: BTreeMap<AccountId, Holding>,
+    pub accounts: BTreeMap<AccountId, Sum>,
     /// The most tokens of KV cache that all running streams together may reserve.
     pub capacity: u64,
     /// The median of the speeds that the anchors have reported.
@@ -61,8 +61,8 @@ pub(super) struct AnchorLoad {
     /// The prompt tokens that it has lately been given, with older ones counting less.
     pub fresh: f64,
     pub demands: BTreeMap<AccountId, Demand>,
-    /// The accounts of its streams that are decoding, one for each.
-    pub decoding: Vec<AccountId>,
+    /// How many streams each account has decoding there.
+    pub decoding: BTreeMap<AccountId, u64>,
     /// The total length of its streams, for each of their standbys.
     pub copies: BTreeMap<AnchorId, u64>,
     /// The total length of its streams that are not mirrored yet.
@@ -86,44 +86,38 @@ pub(super) struct Demand {
     /// The prompt tokens of the account's streams that have no token yet.
     pub waiting: u64,
     /// The prompt tokens of the account's streams that arrived within
-    /// [`ARRIVAL_WINDOW`](super::prefix_index::ARRIVAL_WINDOW).
+    /// [`ARRIVAL_WINDOW`](super::arrivals::ARRIVAL_WINDOW).
     pub arrived: u64,
 }
 
 impl Loads {
     pub(super) fn of(state: &State, prefixes: &PrefixIndex, block_tokens: u64) -> Self {
-        let empty = |anchor: &Anchor| AnchorLoad {
-            available: anchor.member.is_available(),
-            cache_tokens: anchor.cache_tokens,
-            report: anchor.load.report,
-            peers: anchor.peers,
-            shared: prefixes.shared_tokens(anchor.member.id),
-            ..AnchorLoad::default()
-        };
-        let anchors = state.anchors().iter().map(|it| (it.member.id, empty(it))).collect();
-        let (accounts, capacity, speeds) = (BTreeMap::new(), capacity(state), Speeds::of(state));
+        let totals = state.totals();
+        assert_eq!(totals.block_tokens, block_tokens, "reservations are counted in one way");
         let alive = state.anchors().iter().filter(|anchor| anchor.member.alive);
         let clearance = alive.map(|anchor| anchor.peers.clearance).max().unwrap_or_default();
-        let mut loads =
-            Self { anchors, accounts, capacity, speeds, block_tokens, clearance, largest: 0 };
-        for stream in state.running().values() {
-            let holding = loads.holding(stream);
-            loads.largest = loads.largest.max(holding.reserved);
-            loads.accounts.entry(stream.request.account).or_default().add(holding);
-            if !stream.orphaned {
-                let reported =
-                    state.anchors().get(stream.placement.owner).map(|it| it.load.revision);
-                loads.anchor(stream.placement.owner).count(stream, holding, reported);
-            }
+        let load = |anchor: &Anchor| {
+            let shared = prefixes.shared_tokens(anchor.member.id);
+            (anchor.member.id, AnchorLoad { shared, ..AnchorLoad::of(anchor, state, clearance) })
+        };
+        let mut anchors: BTreeMap<_, _> = state.anchors().iter().map(load).collect();
+        for (id, tokens) in prefixes.arrivals.fresh() {
+            anchors.entry(id).and_modify(|anchor| anchor.fresh = tokens);
         }
-        for arrival in prefixes.arrivals() {
-            let age = state.now().saturating_sub(arrival.at).div_duration_f64(LoadReport::MEMORY);
-            if let Some(anchor) = loads.anchors.get_mut(&arrival.anchor) {
-                anchor.fresh += arrival.tokens as f64 * (-age).exp();
-                anchor.demands.entry(arrival.account).or_default().arrived += arrival.tokens;
-            }
+        for (id, account, tokens) in prefixes.arrivals.by_account() {
+            anchors
+                .entry(id)
+                .and_modify(|it| it.demands.entry(account).or_default().arrived = tokens);
         }
-        loads
+        Self {
+            anchors,
+            accounts: totals.accounts.clone(),
+            capacity: capacity(state),
+            speeds: Speeds::of(state),
+            block_tokens,
+            clearance,
+            largest: totals.largest_reservation(),
+        }
     }
 
     pub(super) fn anchor(&mut self, id: AnchorId) -> &mut AnchorLoad {
@@ -144,14 +138,8 @@ impl Loads {
     }
 
     fn one_stream(&self, request: &StreamRequest, context: u64, privacy: Privacy) -> Holding {
-        let is_private = privacy > self.clearance;
-        Holding {
-            streams: 1,
-            context,
-            reserved: request.reservation(self.block_tokens),
-            private_streams: is_private.into(),
-            private_context: if is_private { context } else { 0 },
-        }
+        let reserved = request.reservation(self.block_tokens);
+        Holding::of(Sum { streams: 1, context, reserved }, privacy > self.clearance)
     }
 
     /// What all running streams reserve.
@@ -179,7 +167,10 @@ impl Loads {
         shared: u64,
     ) {
         self.largest = self.largest.max(holding.reserved);
-        self.accounts.entry(account).or_default().add(holding);
+        let sum = self.accounts.entry(account).or_default();
+        sum.streams += 1;
+        sum.context += holding.context;
+        sum.reserved += holding.reserved;
         let owner = self.anchor(to.placement.owner);
         owner.receive(account, holding, to);
         owner.demands.entry(account).or_default().arrived += to.prefill_tokens;
@@ -201,19 +192,30 @@ impl Loads {
 }
 
 impl AnchorLoad {
-    fn count(&mut self, stream: &Running, holding: Holding, reported: Option<u64>) {
-        self.holding.add(holding);
-        if let Some(standby) = stream.placement.standby {
-            *self.copies.entry(standby).or_default() += holding.context;
+    fn of(anchor: &Anchor, state: &State, clearance: Privacy) -> Self {
+        let nothing = Owned::default();
+        let owned = state.totals().owners.get(&anchor.member.id).unwrap_or(&nothing);
+        let holdings =
+            owned.by_privacy.iter().map(|(&level, &sum)| Holding::of(sum, level > clearance));
+        let mut load = Self {
+            available: anchor.member.is_available(),
+            cache_tokens: anchor.cache_tokens,
+            report: anchor.load.report,
+            peers: anchor.peers,
+            holding: holdings.fold(Holding::default(), Holding::with),
+            decoding: owned.decoding.clone(),
+            copies: owned.copies.iter().filter_map(|(&to, &tokens)| Some((to?, tokens))).collect(),
+            unmirrored: owned.unmirrored,
+            ..Self::default()
+        };
+        for stream in owned.waiting.iter().map(|id| &state.running()[id]) {
+            let wait = stream.wait.expect("it is listed as waiting");
+            load.resuming += resuming_tokens(stream);
+            load.demands.entry(stream.request.account).or_default().waiting += wait.prefill_tokens;
+            load.unreported +=
+                if wait.revision > anchor.load.revision { wait.prefill_tokens } else { 0 };
         }
-        self.unmirrored += if stream.mirrored { 0 } else { holding.context };
-        self.resuming += resuming_tokens(stream);
-        if let Some(wait) = stream.wait {
-            self.demands.entry(stream.request.account).or_default().waiting += wait.prefill_tokens;
-            self.unreported += if Some(wait.revision) > reported { wait.prefill_tokens } else { 0 };
-        } else {
-            self.decoding.push(stream.request.account);
-        }
+        load
     }
 
     fn receive(&mut self, account: AccountId, holding: Holding, to: &Destination) {
@@ -247,6 +249,14 @@ impl AnchorLoad {
 }
 
 impl Holding {
+    fn of(sum: Sum, is_private: bool) -> Self {
+        let Sum { streams, context, reserved } = sum;
+        let (private_streams, private_context) =
+            if is_private { (streams, context) } else { (0, 0) };
+        let (streams, private_streams) = (streams as u32, private_streams as u32);
+        Self { streams, context, reserved, private_streams, private_context }
+    }
+
     /// The part that belongs to private streams. Reservations are left out.
     pub(super) fn private(self) -> Self {
         Self { streams: self.private_streams, context: self.private_context, reserved: 0, ..self }

@@ -140,8 +140,13 @@ impl Plan<'_> {
     /// the comparison, since it is over too soon to be worth a migration.
     fn move_to_faster_standbys(&mut self) {
         let (state, hosts) = (self.state, self.private_hosts());
-        let movable = state.running().values().filter(|it| it.mirrored && it.wait.is_none());
-        for stream in movable {
+        // A further stream never makes an anchor faster, so only the streams of an anchor that is
+        // clearly slower than the fastest need be looked at.
+        let tpots = self.loads.available().map(|(id, it)| (id, self.tpot(it, it.holding, 0.0)));
+        let fastest = tpots.clone().map(|(_, tpot)| tpot).fold(f64::INFINITY, f64::min);
+        let slow = tpots.filter(|&(_, tpot)| fastest < (1.0 - self.policy.imbalance) * tpot);
+        let streams: BTreeMap<_, _> = slow.flat_map(|(id, _)| state.streams_of(id)).collect();
+        for stream in streams.into_values().filter(|it| it.mirrored && it.wait.is_none()) {
             // The owner or the standby may have stopped, or left the cluster, since it was chosen.
             let available = |id| self.loads.anchors.get(&id).filter(|it| it.available);
             let Placement { owner, standby: Some(standby) } = stream.placement else { continue };

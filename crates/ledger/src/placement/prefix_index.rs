@@ -5,13 +5,14 @@
 //! where streams have run. A wrong guess costs only time: the anchor prefills more than was
 //! expected, or a stream waits for room.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use model::{Request, Token};
-use protocol::{AccountId, AnchorId, BlockDigest, CacheScope, Epoch, StreamId};
+use protocol::{AnchorId, BlockDigest, CacheScope, Epoch, StreamId};
 
+use super::arrivals::{Arrival, Arrivals};
 use crate::StreamRequest;
 use crate::command::Session;
 use crate::state::State;
@@ -20,8 +21,6 @@ use crate::state::State;
 const CHUNK_TOKENS: u64 = 64;
 /// How long a prefix that no stream uses is taken to stay cached, if nothing needs the room.
 const IDLE_LIFE: Duration = Duration::from_secs(300);
-/// How far back [`PrefixIndex::arrivals`] goes.
-pub(super) const ARRIVAL_WINDOW: Duration = Duration::from_secs(5);
 
 /// One of [`BlockDigest::hints`]. It names a prefix that ends with a whole chunk.
 pub(super) type Digest = u64;
@@ -29,15 +28,7 @@ pub(super) type Digest = u64;
 pub(super) struct PrefixIndex {
     chunk_tokens: usize,
     caches: BTreeMap<AnchorId, Cache>,
-    arrivals: VecDeque<Arrival>,
-}
-
-/// A new stream's prefill.
-pub(super) struct Arrival {
-    pub at: Duration,
-    pub anchor: AnchorId,
-    pub account: AccountId,
-    pub tokens: u64,
+    pub arrivals: Arrivals,
 }
 
 /// What one anchor is believed to have cached, during one of its sessions.
@@ -70,7 +61,7 @@ impl PrefixIndex {
     /// Makes an empty index for anchors whose KV blocks hold `block_tokens` tokens each.
     pub(super) fn new(block_tokens: u64) -> Self {
         let chunk_tokens = CHUNK_TOKENS.next_multiple_of(block_tokens.max(1)) as usize;
-        Self { chunk_tokens, caches: BTreeMap::new(), arrivals: VecDeque::new() }
+        Self { chunk_tokens, caches: BTreeMap::new(), arrivals: Arrivals::default() }
     }
 
     pub(super) fn digests(&self, request: &StreamRequest) -> Vec<Digest> {
@@ -103,10 +94,6 @@ impl PrefixIndex {
         self.caches.get(&anchor).map_or(0, |cache| cache.shared * self.chunk_tokens as u64)
     }
 
-    pub(super) fn arrivals(&self) -> impl Iterator<Item = &Arrival> {
-        self.arrivals.iter()
-    }
-
     /// Notes a new stream, unless it is known already.
     pub(super) fn admit(
         &mut self,
@@ -117,7 +104,7 @@ impl PrefixIndex {
     ) {
         if self.hold(request, anchor) {
             let account = request.account;
-            self.arrivals.push_back(Arrival { at, anchor, account, tokens: prefill_tokens });
+            self.arrivals.add(Arrival { at, anchor, account, tokens: prefill_tokens });
         }
     }
 
@@ -139,6 +126,7 @@ impl PrefixIndex {
     /// Catches up with the state. It looks only at anchors whose streams have changed.
     pub(super) fn sync(&mut self, state: &State) {
         let now = state.now();
+        self.arrivals.advance(now);
         self.caches.retain(|&id, cache| state.anchors().session(id) == Some(cache.session));
         for anchor in state.anchors().iter().filter(|anchor| anchor.member.alive) {
             let (id, session) = (anchor.member.id, anchor.session);
@@ -147,16 +135,16 @@ impl PrefixIndex {
             if cache.revision == Some(anchor.revision) {
                 continue;
             }
+            let known: BTreeSet<StreamId> = cache.streams.keys().copied().collect();
             // Keep a stream that is still pending: the round that placed it has not been applied
             // yet.
-            let is_gone =
-                |stream: &StreamId| !anchor.streams.contains(stream) && !state.is_pending(*stream);
-            let gone: Vec<_> = cache.streams.extract_if(.., |stream, _| is_gone(stream)).collect();
-            for (stream, text) in gone {
+            for &stream in known.difference(&anchor.streams).filter(|&&it| !state.is_pending(it)) {
+                let text = cache.streams.remove(&stream).expect("it is known");
                 let reply = state.reply(stream).map_or(&[][..], |(reply, _)| reply);
                 cache.release(&text, reply, self.chunk_tokens, now);
             }
-            for (_, stream) in state.streams_of(id).filter(|(_, stream)| !stream.orphaned) {
+            let new = anchor.streams.difference(&known).map(|stream| &state.running()[stream]);
+            for stream in new.filter(|stream| !stream.orphaned) {
                 match stream.wait.filter(|_| stream.epoch == Epoch::default()) {
                     Some(wait) => self.admit(&stream.request, id, wait.prefill_tokens, wait.since),
                     None => _ = self.hold(&stream.request, id),
@@ -164,7 +152,6 @@ impl PrefixIndex {
             }
             self.caches.entry(id).and_modify(|cache| cache.revision = Some(anchor.revision));
         }
-        while self.arrivals.pop_front_if(|arrival| arrival.at + ARRIVAL_WINDOW < now).is_some() {}
     }
 }
 

@@ -22,8 +22,11 @@ impl Plan<'_> {
     pub(super) fn assign_standbys(&mut self) {
         for id in self.state.anchors().members().map(|member| member.id) {
             let mut best = self.standby_for(id);
+            if !self.standbys_of(id).any(|standby| self.should_change(id, standby, best)) {
+                continue;
+            }
             for (_, stream) in self.state.streams_of(id).filter(|(_, stream)| !stream.orphaned) {
-                if best != stream.placement.standby && self.should_change(stream, best) {
+                if self.should_change(id, stream.placement.standby, best) {
                     self.set_standby(stream, best);
                     best = self.standby_for(id);
                 }
@@ -31,8 +34,22 @@ impl Plan<'_> {
         }
     }
 
-    fn should_change(&self, stream: &Running, best: Option<AnchorId>) -> bool {
-        let Placement { owner, standby } = stream.placement;
+    /// The standbys that an anchor's streams have, with `None` if any of them has none.
+    fn standbys_of(&self, owner: AnchorId) -> impl Iterator<Item = Option<AnchorId>> {
+        let owned = self.state.totals().owners.get(&owner).into_iter();
+        owned.flat_map(|owned| owned.copies.keys().copied())
+    }
+
+    /// Whether the streams of `owner` that are mirrored to `standby` should go to `best` instead.
+    fn should_change(
+        &self,
+        owner: AnchorId,
+        standby: Option<AnchorId>,
+        best: Option<AnchorId>,
+    ) -> bool {
+        if standby == best {
+            return false;
+        }
         let working =
             standby.filter(|it| self.loads.anchors.get(it).is_some_and(|it| it.available));
         let (Some(standby), Some(best)) = (working, best) else { return working != best };

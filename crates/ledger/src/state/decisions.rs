@@ -4,7 +4,7 @@
 use protocol::serving::End;
 use protocol::{AnchorId, Epoch, Privacy, StreamId};
 
-use super::{Entry, Event, Running, State};
+use super::{Entry, Event, Running, State, StreamMut};
 use crate::command::Outcome;
 use crate::decision::{Decision, Decisions, Destination, Expired, Records};
 
@@ -85,7 +85,7 @@ impl State {
         }
         let revision = self.anchors.assign(to.placement.owner, id);
         self.running_charges.add(request.account, request.most_bytes);
-        self.running.insert(id, Running::new(request, to, revision, self.now));
+        self.running.insert(Running::new(request, to, revision, self.now));
         Some(())
     }
 
@@ -94,14 +94,14 @@ impl State {
         let from = self.in_epoch(id, epoch)?.placement.owner;
         self.anchors.unassign(from, id);
         let revision = self.anchors.assign(to.placement.owner, id);
-        let stream = self.running.get_mut(&id)?;
+        let mut stream = self.running.get_mut(id)?;
         stream.migrate(to, revision, now);
         stream.crashes.calm_since = self.last_crash;
         Some(())
     }
 
-    fn in_epoch(&mut self, stream: StreamId, epoch: Epoch) -> Option<&mut Running> {
-        self.running.get_mut(&stream).filter(|stream| stream.epoch == epoch)
+    fn in_epoch(&mut self, stream: StreamId, epoch: Epoch) -> Option<StreamMut<'_>> {
+        self.running.get_mut(stream).filter(|stream| stream.epoch == epoch)
     }
 
     /// Checks a destination against the present state. Returns `None` if its owner is no longer

@@ -216,7 +216,7 @@ fn in_a_large_cluster_no_anchor_is_sent_far_more_copies_than_the_others() {
 #[test]
 fn a_panic_in_placement_refuses_new_streams_and_still_moves_the_accepted_ones() {
     let mut cluster = busy(30, true);
-    // No sum of reservations in blocks of this size can be worked out without an overflow.
+    // The state counts in blocks of another size, which makes every policy panic.
     cluster.planner = Planner::new(&Settings { block_tokens: 1 << 63, ..cluster.settings.clone() });
     cluster.crash(2);
     assert_eq!(cluster.loads(), [15, 15, 0]);

@@ -112,6 +112,7 @@ proptest! {
             let outcome = restored.apply(command.clone(), &mut Vec::new());
             assert_eq!(cluster.apply(command), outcome);
             assert_eq!(protocol::encode(&cluster.state), protocol::encode(&restored));
+            assert_eq!(cluster.state.totals(), cluster.state.clone().counted_in_blocks(0).totals());
             assert_only_grew(&before, &cluster.state);
             assert_everything_fits(&cluster.state);
         }
