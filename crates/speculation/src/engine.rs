@@ -268,7 +268,7 @@ impl Engine {
         stream.sampling.record(tokens.len(), time.into(), now);
         let verified = stream.extend(tokens, segment.drafts.len(), sources);
         self.cache.grew(part.table, &stream.text, stream.cached);
-        self.peers.score(stream, &verified.tokens, self.scheduler.conditions(), now);
+        self.peers.verified(stream, &verified.tokens, self.scheduler.conditions(), now);
         self.own.iter_mut().for_each(|own| own.score(stream, &verified.tokens));
         if verified.finish.is_some() {
             self.release(part.stream, now);

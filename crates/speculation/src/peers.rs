@@ -35,6 +35,7 @@ use protocol::{AnchorId, Epoch, JoinTokenId, PeerShare, PeerSupply, Privacy, Str
 
 pub(crate) use self::assignment::Demand;
 use self::balancing::Balancer;
+pub(crate) use self::draft_tree::Node;
 pub use self::draft_tree::StepCounts;
 use self::drafters::Drafters;
 pub use self::id::PeerId;
@@ -57,13 +58,23 @@ pub(crate) struct Peers {
     followers: Followers,
     balancer: Balancer,
     steps: StepCounts,
+    /// The conditions of the latest pass, by which its drafters are scored.
+    scored_under: Conditions,
 }
 
 /// What happens to streams.
 impl Peers {
     pub(crate) fn new(probe_text: ProbeText) -> Self {
-        let (pool, drafters, followers, balancer, steps) = Default::default();
-        Self { pool, prober: Prober::new(probe_text), drafters, followers, balancer, steps }
+        let (pool, drafters, followers, balancer, steps, scored_under) = Default::default();
+        Self {
+            pool,
+            prober: Prober::new(probe_text),
+            drafters,
+            followers,
+            balancer,
+            steps,
+            scored_under,
+        }
     }
 
     pub(crate) fn stream_began(&mut self, stream: &Stream, max_readers: Option<u16>, now: Instant) {
@@ -76,6 +87,7 @@ impl Peers {
 
     pub(crate) fn stream_ended(&mut self, stream: &Stream) {
         let mut drafters = self.drafters.remove(&stream.id).expect("every stream has drafters");
+        drafters.score(self.scored_under, &mut self.pool);
         for index in (0..drafters.jobs.len()).rev() {
             drafters.end_job(stream, index, &mut self.pool);
         }
@@ -90,8 +102,9 @@ impl Peers {
         self.drafters.values_mut().for_each(Drafters::mark_planned);
     }
 
-    /// A pass has added `tokens` to a stream, which shows how good its drafters were.
-    pub(crate) fn score(
+    /// A pass has added `tokens` to a stream, which shows how good its drafters were. The model is
+    /// waiting for its next plan, so they are not [scored](Self::score) yet.
+    pub(crate) fn verified(
         &mut self,
         stream: &Stream,
         tokens: &[Token],
@@ -99,7 +112,14 @@ impl Peers {
         now: Instant,
     ) {
         let drafters = self.drafters.get_mut(&stream.id).expect("every stream has drafters");
-        drafters.score(stream, tokens, conditions, &mut self.pool, now);
+        drafters.score(self.scored_under, &mut self.pool);
+        drafters.verified(stream, tokens, now);
+        self.scored_under = conditions;
+    }
+
+    /// Scores all the drafters against what the latest pass verified, unless that has been done.
+    pub(crate) fn score(&mut self) {
+        self.drafters.values_mut().for_each(|it| it.score(self.scored_under, &mut self.pool));
     }
 
     /// Begins, moves and ends jobs. `demands` has an entry for each of `streams`, which is `None` if
@@ -111,6 +131,7 @@ impl Peers {
         conditions: Conditions,
         now: Instant,
     ) {
+        self.score();
         // Start trials first. Otherwise a stream that only a few peers may read would fill up with
         // proven peers, and never host a trial.
         trials::review_reserve(&mut self.pool, conditions);
@@ -180,6 +201,7 @@ impl Peers {
             return self.prober.hear(id, draft, &mut self.pool, now);
         };
         let drafters = self.drafters.get_mut(&stream).expect("a job ends with its stream");
+        drafters.score(self.scored_under, &mut self.pool);
         self.steps +=
             drafters.hear(&streams[&stream], (id, draft), vocabulary_size, &mut self.pool, now);
     }
@@ -215,6 +237,7 @@ impl Peers {
         anchor: AnchorId,
     ) -> Vec<(PeerId, Ticket)> {
         let drafters = self.drafters.get_mut(&stream.id).expect("every stream has drafters");
+        drafters.score(self.scored_under, &mut self.pool);
         drafters.jobs.iter_mut().for_each(|job| job.referred_to = None);
         let tickets = referral::refer(stream, drafters, anchor, &self.pool);
         for &(peer, _) in &tickets {

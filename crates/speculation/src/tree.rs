@@ -74,15 +74,20 @@ impl<T: Default> Tree<T> {
         path
     }
 
-    /// The same tree, with other values.
-    pub(crate) fn map<U>(&self, value: impl Fn(&T) -> U) -> Tree<U> {
-        let node = |&Node { edge, newest_child, older_sibling, value: ref old }| Node {
-            edge,
-            newest_child,
-            older_sibling,
-            value: value(old),
-        };
-        Tree { nodes: self.nodes.iter().map(node).collect() }
+    /// A copy of `root` and everything under it, with other values.
+    pub(crate) fn subtree<U: Default>(&self, root: NodeId, value: impl Fn(&T) -> U) -> Tree<U> {
+        let mut copy = Tree { nodes: Vec::with_capacity(self.len() - root.index()) };
+        copy.nodes.push(Node { value: value(&self[root]), ..Node::default() });
+        let mut copied_to = vec![None; self.len()];
+        copied_to[root.index()] = Some(NodeId::ROOT);
+        for (index, node) in self.nodes.iter().enumerate().skip(root.index() + 1) {
+            if let Some((parent, token)) = node.edge
+                && let Some(parent) = copied_to[parent.index()]
+            {
+                copied_to[index] = Some(copy.push(parent, token, value(&node.value)));
+            }
+        }
+        copy
     }
 
     /// The child of `parent` for `token`, which is added if it is new.

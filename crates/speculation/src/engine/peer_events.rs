@@ -56,9 +56,10 @@ impl Engine {
         self.peers.hear(&self.streams, peer, draft, self.tokenizer.vocabulary_size(), now);
     }
 
-    /// Tells every drafter what the last pass verified, and what to draft for the next. Call it once
-    /// a pass has begun, so that the model need not wait for it.
+    /// Scores every drafter against what the last pass verified, and tells it what to draft for the
+    /// next. Call it once a pass has begun, so that the model need not wait for it.
     pub fn dispatch(&mut self, now: Instant) {
+        self.peers.score();
         self.peers.reunite_followers(&self.streams, now);
         self.assign_peers(now);
         self.peers.renew_jobs(

@@ -6,7 +6,7 @@ use model::Token;
 use protocol::Epoch;
 use protocol::drafting::Draft;
 
-use super::draft_tree::{Author, DraftTree, Outcome, StepCounts};
+use super::draft_tree::{Author, DraftTree, Node, Outcome, StepCounts};
 use super::id::PeerId;
 use super::job::{DraftJob, Prefill};
 use super::pool::Pool;
@@ -17,7 +17,7 @@ use crate::own_drafts::OwnDrafts;
 use crate::reputation::Failure;
 use crate::seconds::Seconds;
 use crate::stream::Stream;
-use crate::tree::NodeId;
+use crate::tree::{NodeId, Tree};
 use crate::window::Window;
 
 /// Each peer either drafts a tree of its own, or is a member of the stream's one [team](team).
@@ -32,6 +32,19 @@ pub(crate) struct Drafters {
     was_forced: bool,
     /// How many more peers may be shown its text, if the operator has set a limit.
     readers_left: Option<u16>,
+    unscored: Option<Unscored>,
+}
+
+/// The tokens of the latest pass, while the drafters have not been scored against them and the roots
+/// of the trees have not been moved past them. The next plan needs neither, so both are put off until
+/// the model is running again, unless a draft for this stream comes first.
+struct Unscored {
+    tokens: Vec<Token>,
+    /// Which of the tokens a grammar forced. Empty if there is no grammar.
+    were_forced: Vec<bool>,
+    verified_at: Instant,
+    /// The next pass has been planned since.
+    is_planned: bool,
 }
 
 /// What a peer must prefill before it can draft for this stream.
@@ -51,12 +64,18 @@ impl Drafters {
         self.jobs.iter().filter_map(|job| job.own.as_ref()).chain([&self.team])
     }
 
-    /// The tree that is expected to give the most tokens. A pass takes draft tokens from that one
-    /// only.
-    pub(crate) fn best_tree(&self) -> &DraftTree {
-        let drafted = self.trees().filter(|tree| tree.is_extended(NodeId::ROOT));
-        let promise = |tree: &DraftTree| tree.chances().iter().sum::<f32>();
-        drafted.max_by(|a, b| promise(a).total_cmp(&promise(b))).unwrap_or(&self.team)
+    /// The tree that is expected to give the most tokens, and its node for the end of the text. A pass
+    /// takes draft tokens from that one only. `None` if no tree has any.
+    pub(crate) fn best_tree(&self) -> Option<(&Tree<Node>, NodeId)> {
+        let verified = self.unscored.as_ref().map_or(&[][..], |unscored| &unscored.tokens);
+        let drafted = self.trees().filter_map(|drafts| {
+            let end = drafts.tree().find(verified).filter(|&end| drafts.is_extended(end))?;
+            Some((drafts.tree(), end))
+        });
+        let promise = |&(tree, end): &(&Tree<Node>, NodeId)| -> f32 {
+            tree.products(end, |node| node.chance).iter().sum()
+        };
+        drafted.max_by(|a, b| promise(a).total_cmp(&promise(b)))
     }
 
     /// The time until the first of its proven peers can draft, if it has any.
@@ -67,6 +86,10 @@ impl Drafters {
 
     /// A pass is being planned. Draft tokens that arrive from now on are too late for it.
     pub(super) fn mark_planned(&mut self) {
+        if let Some(unscored) = &mut self.unscored {
+            unscored.is_planned = true;
+            return;
+        }
         let own = self.jobs.iter_mut().filter_map(|job| job.own.as_mut());
         own.chain([&mut self.team]).for_each(DraftTree::mark_planned);
     }
@@ -87,6 +110,7 @@ impl Drafters {
             open_to_trials,
             was_forced: false,
             readers_left,
+            unscored: None,
         }
     }
 
@@ -285,19 +309,23 @@ impl Drafters {
 
 /// Judging the drafters by the tokens that a pass has verified.
 impl Drafters {
-    /// Scores every drafter against the stream's newest `tokens`, and quarantines any that has failed.
-    pub(super) fn score(
-        &mut self,
-        stream: &Stream,
-        tokens: &[Token],
-        conditions: Conditions,
-        pool: &mut Pool,
-        now: Instant,
-    ) {
+    /// Notes that a pass has added `tokens` to the stream. The last pass's must have been scored.
+    pub(super) fn verified(&mut self, stream: &Stream, tokens: &[Token], now: Instant) {
+        let (tokens, were_forced) = (tokens.to_vec(), stream.sampler.take_were_forced());
+        self.unscored = Some(Unscored { tokens, were_forced, verified_at: now, is_planned: false });
+    }
+
+    /// Scores every drafter against the latest pass's tokens, unless that has been done, and quarantines
+    /// any that has failed. Call it before changing the jobs or the trees.
+    pub(super) fn score(&mut self, conditions: Conditions, pool: &mut Pool) {
+        let Some(Unscored { ref tokens, were_forced, verified_at: now, is_planned }) =
+            self.unscored.take()
+        else {
+            return;
+        };
         // Forced tokens advance a text further than any peer could have drafted, so peers are not
         // judged on the passes that follow them. Otherwise a caller could ruin their reputations
         // with a schema.
-        let were_forced = stream.sampler.take_were_forced();
         let was_forced = std::mem::replace(&mut self.was_forced, were_forced.contains(&true));
         let sole_drafter = self.sole_drafter().filter(|_| !was_forced && !self.was_forced);
         let accepted = &tokens[..tokens.len() - 1];
@@ -331,6 +359,9 @@ impl Drafters {
             pool.quarantine(job.peer, failure, now);
             false
         });
+        if is_planned {
+            self.mark_planned();
+        }
     }
 
     /// The peer that the stream depends on, unless it has a team. Only this peer is judged by how many

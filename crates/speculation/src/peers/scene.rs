@@ -153,7 +153,8 @@ impl Scene {
         self.wait(self.conditions.pass);
         let stream = self.streams.get_mut(&StreamId(stream)).unwrap();
         stream.extend(tokens(text), 0, &[]);
-        self.peers.score(stream, &tokens(text), self.conditions, self.now);
+        self.peers.verified(stream, &tokens(text), self.conditions, self.now);
+        self.peers.score();
         let pass = self.conditions.pass.duration();
         self.peers.renew_jobs(&self.streams, None, pass, self.conditions, self.now);
     }

@@ -5,7 +5,7 @@ use protocol::drafting::MAX_DEPTH;
 use protocol::serving::DraftSource;
 
 use crate::own_drafts::OwnDrafts;
-use crate::peers::Peers;
+use crate::peers::{Node, Peers};
 use crate::stream::Stream;
 use crate::tree::{NodeId, Tree};
 
@@ -22,11 +22,13 @@ pub(super) struct Offer {
 
 /// The peers' best tree, with the anchor's own drafts and the tokens that a grammar forces laid over it.
 pub(super) fn gather(stream: &Stream, peers: &Peers, own: Option<&OwnDrafts>) -> Tree<Offer> {
-    let mut tree = peers.of(stream).best_tree().tree().map(|node| Offer {
+    let offer = |node: &Node| Offer {
         chance: node.chance,
         source: Some(node.source()),
         is_extended_by_anchor: false,
-    });
+    };
+    let best = peers.of(stream).best_tree();
+    let mut tree = best.map(|(tree, end)| tree.subtree(end, offer)).unwrap_or_default();
     let mut place = NodeId::ROOT;
     for token in stream.sampler.forced().into_iter().take(MAX_DEPTH) {
         overrule(&mut tree, place, [(token, 1.0)].into_iter());

@@ -173,7 +173,7 @@ fn a_pass_draws_on_the_most_promising_tree_of_peers_that_are_no_better_as_a_team
     scene.draft(peers[1], &[("", "a"), ("a", "b")]);
     scene.draft(peers[2], &[("", "y")]);
     assert!(!drafters(&mut scene).has_team());
-    assert!(drafters(&mut scene).best_tree().tree().find(&tokens("ab")).is_some());
+    assert!(drafters(&mut scene).best_tree().unwrap().0.find(&tokens("ab")).is_some());
 }
 
 #[test]
@@ -401,4 +401,23 @@ fn a_peer_that_drafted_every_token_of_a_pass_is_not_blamed_however_few_they_were
         scene.pass(0, "a");
     }
     assert!(scene.peer(peer).reputation.soundness() > 0.99);
+}
+
+#[test]
+fn a_pass_is_planned_from_the_tail_of_a_tree_that_has_not_been_scored_yet() {
+    let mut scene = Scene::new(1);
+    let peer = scene.hire(0);
+    scene.draft(peer, &[("", "ax"), ("a", "b"), ("x", "y")]);
+    scene.peers.mark_planned();
+    scene.stream(0).extend(tokens("a"), 0, &[]);
+    scene.peers.verified(&scene.streams[&StreamId(0)], &tokens("a"), USUAL, scene.now);
+    let (tree, end) = drafters(&mut scene).best_tree().unwrap();
+    assert_eq!(Vec::from_iter(tree.children(end).map(|(_, token)| token)), tokens("b"));
+
+    scene.peers.mark_planned();
+    let served = scene.peer(peer).reputation.served;
+    scene.draft(peer, &[("b", "c")]);
+    assert_eq!(scene.peer(peer).reputation.served, served + 1, "a draft has it scored first");
+    let own = scene.job(peer).own.as_ref().unwrap();
+    assert_eq!(["b", "bc"].map(|path| own.was_planned(&tokens(path))), [true, false]);
 }
