@@ -105,13 +105,36 @@ With either kind of chat, the slowest TTFT was about 2 s.
 Under a flood of costly schemas, with the whole cluster and its clients confined to three busy cores, every refusal came within 1.83 s. On one core the slowest took 2.2 s, because the
 deadline counts from a request's arrival at the anchor.
 
+## Metering the sampler
+A faster sampler did not end that attack, since some settings will always cost several times the default. So each stream's sampling is now timed, in
+`verify`. What it takes beyond twice the cheapest stream's is its excess, and all streams' excess together gets a quarter of a pass (`scheduler/sampling.rs`).
+
+The same attack ran on one idle VM of 8 cores, with SmolLM2-135M on two threads an anchor. Six ordinary clients were timed beside 128 chats from one
+address. The builds with and without the meter ran alternately, three times each.
+
+| the 128 chats | meter | others' TPOT at p50, ms | others' longest gap, ms | the 128 chats' tokens a second |
+|---|---|---|---|---|
+| none | on | 7.5, 6.7, 7.8 | 28, 21, 22 | |
+| ordinary | off | 45, 45, 47 | 442, 198, 196 | 2,421, 2,446, 2,597 |
+| ordinary | on | 40, 47, 45 | 189, 262, 310 | 2,793, 2,480, 2,481 |
+| costly | off | 126, 125, 112 | 201, 229, 161 | 1,015, 1,014, 1,146 |
+| costly | on | 13, 13, 13 | 69, 37, 31 | 595, 529, 607 |
+
+The price is paid by the costly chats, which get about half as many tokens. It is paid only while some cheaper stream is running.
+
+Three other designs were considered, and not built.
+- **A virtual clock for each account, as for prefill.** It bounds one account, but forty addresses would have forty shares. It would also let an account run
+  all its streams in one long pass and then wait, which others would see as a pause.
+- **A price for each setting.** The cost depends on the vocabulary, the machine and the logits, so any table would be wrong somewhere.
+- **Sampling on other threads.** On a CPU server those cores belong to the model, so the time would only move.
+
 ## What is left
 A flood of long prompts on anchors that had just started kept other callers' first tokens waiting for up to 5.2 s, for its first 7 s. After a dozen long prompts had
 been served, the same flood cost them 0.3 s. The likely cause is that a new anchor underestimates what prefill costs, and so gives the flood early deadlines.
 
 A key that fills the anchors with 1,000 short streams raises everyone's TPOT to about 70 ms, since nothing but the KV cache limits the size of a batch.
 
-The sampler's time is not charged to an account. On made-up logits for 151,936 tokens, a token took 0.6 ms by default, 1.8 ms with `top_p: 0.9`, and 16 ms with that at
+The sampler's time was not charged to an account, until [it was metered](#metering-the-sampler). On made-up logits for 151,936 tokens, a token took 0.6 ms by default, 1.8 ms with `top_p: 0.9`, and 16 ms with that at
 temperature 2, which sorts nearly the whole vocabulary. Log probabilities took 2.7 ms. Sorting by integer keys saved only a fifth of the sort, so it was not adopted.
 The sort has since been [replaced](sampler.md#top_k-and-top_p-in-linear-time).
 
