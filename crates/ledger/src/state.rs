@@ -350,10 +350,11 @@ impl State {
             }
         }
         heartbeat.followed.iter().for_each(|&stream| self.mark_followed(stream));
-        heartbeat.cancelled.iter().for_each(|&stream| self.end(stream, End::Cancelled));
         if self.anchors.session(anchor) != Some(session) {
             return Outcome::SessionEnded;
         }
+        // An evicted anchor's cancellations are ignored, since their ids may have been used again.
+        heartbeat.cancelled.iter().for_each(|&stream| self.end(stream, End::Cancelled));
         for &(stream, standby) in &heartbeat.mirrored {
             if let Some(mut stream) = self.running.get_mut(stream) {
                 stream.mirrored |=

@@ -54,10 +54,14 @@ fn only_the_current_epoch_may_append() {
 }
 
 #[test]
-fn an_anchor_that_was_cut_off_cannot_append_to_a_later_stream_with_the_same_id() {
+fn an_anchor_that_was_cut_off_cannot_append_to_or_cancel_a_later_stream_with_the_same_id() {
     let mut cluster = Cluster::new();
     cluster.open(&opening(1)).unwrap();
-    let held_back = Heartbeat { appends: vec![append(1, 0, 0..5)], ..cluster.heartbeat(0) };
+    let held_back = Heartbeat {
+        appends: vec![append(1, 0, 0..5)],
+        cancelled: vec![StreamId(1)],
+        ..cluster.heartbeat(0)
+    };
     cluster.run(GRACE + RETENTION + TOMBSTONE_LIFE + 2 * SECOND, &[1, 2]);
     // The ledger has forgotten the first stream, so its idempotency key may be used again.
     cluster.open(&OpenStream { stream: StreamId(1), ..opening(2) }).unwrap();
