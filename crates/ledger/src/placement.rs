@@ -19,7 +19,7 @@ mod standbys;
 mod storage_quota;
 mod tpot_estimate;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use protocol::serving::Refusal;
@@ -89,6 +89,8 @@ pub(crate) struct Round<'a> {
     pub elapsed: Duration,
     /// Anchors whose address refuses connections, which means that their process is gone.
     pub crashed: &'a BTreeSet<AnchorId>,
+    /// See [`replication::Replica::stored_entries`].
+    pub stored_entries: &'a BTreeMap<AnchorId, u64>,
 }
 
 /// How full the cluster is.
@@ -142,7 +144,7 @@ impl Planner {
     pub(crate) fn plan(&mut self, state: &State, round: Round<'_>) -> Decisions {
         let (leader, elapsed) = (self.settings.id, round.elapsed.min(LONGEST_TICK));
         let now = state.now() + elapsed;
-        let mut decisions = self.detector.evictions(state, leader, now, round.crashed);
+        let mut decisions = self.detector.evictions(state, leader, now, round);
         let upkeep =
             now.abs_diff(self.last_upkeep) >= UPKEEP_INTERVAL || self.has_departures(state);
         if upkeep {

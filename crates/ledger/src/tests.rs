@@ -61,6 +61,8 @@ struct Cluster {
     planner: Planner,
     term: u64,
     crashed: BTreeSet<AnchorId>,
+    /// The anchors that the leader sees store another entry in each round.
+    storing: BTreeMap<AnchorId, u64>,
     /// The load that every anchor reports. It includes none of the streams that the test opens.
     report: LoadReport,
     /// For some anchors, a different load report, and the peers that they have.
@@ -75,10 +77,20 @@ impl Cluster {
     fn with(adjust: impl FnOnce(&mut Self)) -> Self {
         let usual = Settings::new(AnchorId(0), Default::default(), CACHE_TOKENS);
         let settings = Settings { retention: RETENTION, grace: GRACE, ..usual };
-        let (state, events, log, crashed, report, drafting) = Default::default();
+        let (state, events, log, crashed, storing, report, drafting) = Default::default();
         let planner = Planner::new(&settings);
-        let mut cluster =
-            Self { state, events, log, settings, planner, term: 1, crashed, report, drafting };
+        let mut cluster = Self {
+            state,
+            events,
+            log,
+            settings,
+            planner,
+            term: 1,
+            crashed,
+            storing,
+            report,
+            drafting,
+        };
         adjust(&mut cluster);
         cluster.state = State::default().counted_in_blocks(cluster.settings.block_tokens);
         cluster.planner = Planner::new(&cluster.settings);
@@ -125,7 +137,9 @@ impl Cluster {
 
     /// The leader's next round, not yet applied.
     fn plan(&mut self, elapsed: Duration) -> Command {
-        let round = Round { term: self.term, elapsed, crashed: &self.crashed };
+        self.storing.values_mut().for_each(|entries| *entries += 1);
+        let (crashed, stored_entries) = (&self.crashed, &self.storing);
+        let round = Round { term: self.term, elapsed, crashed, stored_entries };
         Command::Decide(self.planner.plan(&self.state, round))
     }
 

@@ -3,7 +3,6 @@
 //! Rehearsals, which run a cluster in virtual time, use it to place streams and peers as a real
 //! cluster would.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use protocol::serving::Refusal;
@@ -65,7 +64,8 @@ impl Unreplicated {
 
     /// Plans and applies one round, `elapsed` after the last. `elapsed` may be at most 100 ms.
     pub fn decide(&mut self, elapsed: Duration) {
-        let round = Round { term: 1, elapsed, crashed: &BTreeSet::new() };
+        let (crashed, stored_entries) = &Default::default();
+        let round = Round { term: 1, elapsed, crashed, stored_entries };
         let decisions = self.planner.plan(&self.state, round);
         self.apply(Command::Decide(decisions));
     }

@@ -5,14 +5,17 @@ use std::marker::PhantomData;
 use std::sync::Arc;
 
 use link::{Link, Links, MAX_MESSAGE_BYTES};
+use openraft::LogIdOptionExt;
+use openraft::async_runtime::WatchReceiver;
 use prometheus_client::registry::Registry;
 use protocol::AnchorId;
 use protocol::cluster::{Awaited, LedgerId};
 use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use crate::applier::Raft;
 use crate::node::Node;
-use crate::raft::Command;
+use crate::raft::{Command, is_following};
 use crate::rpc::dispatch::{ask_member, through_leader};
 use crate::rpc::messages::{Reply, Request};
 use crate::rpc::server;
@@ -95,6 +98,16 @@ impl<M: Machine> Replica<M> {
     /// The leader knows this of every replica, and a follower only of its leader.
     pub fn crashed(&self) -> watch::Receiver<BTreeSet<AnchorId>> {
         self.node.crashed.subscribe()
+    }
+
+    /// If this replica leads, how many entries each replica that follows it has on disk. A count
+    /// that goes on rising shows that the replica, its disk and the link to it all work.
+    pub fn stored_entries(&self) -> BTreeMap<AnchorId, u64> {
+        let Some(metrics) = self.node.raft.get().map(Raft::metrics) else { return BTreeMap::new() };
+        let metrics = metrics.borrow_watched();
+        let stored = metrics.replication.iter().flatten();
+        let following = stored.filter(|(id, _)| is_following(&metrics, **id));
+        following.map(|(id, last)| (*id, last.next_index())).collect()
     }
 
     /// If this replica leads, has another take over, and waits up to a second for that.

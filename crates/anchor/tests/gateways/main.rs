@@ -2,6 +2,7 @@
 
 mod caches;
 mod cluster;
+mod evictions;
 mod mirroring;
 mod stuck;
 mod timing;

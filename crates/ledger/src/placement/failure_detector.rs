@@ -7,12 +7,17 @@
 //! has stalled lately the lease grows, as in an accrual failure detector, but by no more than the
 //! time that a wrong eviction would cost. So an anchor with few streams, which is cheap to replace,
 //! keeps a short lease.
+//!
+//! An anchor's heartbeats travel on one connection, which can stall while all else works. So the
+//! leader also watches whether a silent anchor still stores the entries that it is sent. One that
+//! does is certainly running, and is given time to dial again.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use protocol::AnchorId;
 
+use super::Round;
 use super::loads::{Speeds, failures_to_survive};
 use crate::command::Session;
 use crate::decision::Decision;
@@ -20,6 +25,9 @@ use crate::state::{Anchor, State};
 
 /// The silence that evicts an anchor on a network that has not been stalling.
 pub(crate) const LEASE: Duration = Duration::from_millis(400);
+/// The lease of an anchor that still stores entries. It takes 500 ms to give up on a stalled
+/// connection, and then needs to dial and send its heartbeat again.
+pub(crate) const REDIAL_LEASE: Duration = Duration::from_secs(1);
 /// The most that a lease can grow to. A longer silence counts as an outage and not as a stall, so
 /// it does not lengthen later leases.
 pub(crate) const LONGEST_LEASE: Duration = Duration::from_secs(2);
@@ -36,6 +44,8 @@ pub(crate) const STALL_MEMORY: Duration = Duration::from_secs(120);
 pub(super) struct FailureDetector {
     /// Each anchor's session, its count of heartbeats and its silence, when it was last looked at.
     seen: BTreeMap<AnchorId, (Session, u64, Duration)>,
+    /// How many entries each anchor has stored, and when that number last changed.
+    stored: BTreeMap<AnchorId, (u64, Duration)>,
     /// When each recent stall ended, and its length.
     stalls: VecDeque<(Duration, Duration)>,
     /// The last leader before this one, and when it was replaced.
@@ -63,9 +73,10 @@ impl FailureDetector {
         state: &State,
         leader: AnchorId,
         now: Duration,
-        crashed: &BTreeSet<AnchorId>,
+        round: Round<'_>,
     ) -> Vec<Decision> {
         self.observe(state);
+        self.observe_stored(round.stored_entries, now);
         if let Some(previous) = state.leader().filter(|&previous| previous != leader) {
             self.deposed = Some((previous, state.now()));
         }
@@ -78,11 +89,26 @@ impl FailureDetector {
             |anchor| if overdue > spare { LONGEST_LEASE } else { self.lease(state, anchor) };
         let is_dead = |anchor: &&Anchor| {
             let (id, silence) = (anchor.member.id, self.silence(anchor, now));
-            crashed.contains(&id) || (silence >= LEASE && silence >= lease(id))
+            let shortest = if self.is_storing(id, now) { REDIAL_LEASE } else { LEASE };
+            round.crashed.contains(&id) || (silence >= shortest && silence >= lease(id))
         };
         let evict =
             |it: &Anchor| Decision::Evict { anchor: it.member.id, heartbeats: it.heartbeats };
         alive().filter(is_dead).map(evict).collect()
+    }
+
+    fn observe_stored(&mut self, stored_entries: &BTreeMap<AnchorId, u64>, now: Duration) {
+        let latest = stored_entries.iter().map(|(&id, &entries)| {
+            let unchanged = self.stored.get(&id).filter(|(earlier, _)| *earlier == entries);
+            (id, unchanged.copied().unwrap_or((entries, now)))
+        });
+        self.stored = latest.collect();
+    }
+
+    /// Whether `anchor` has stored an entry within half a lease. The leader logs several rounds in
+    /// that time, and an anchor that died a lease ago has stored none of them.
+    fn is_storing(&self, anchor: AnchorId, now: Duration) -> bool {
+        self.stored.get(&anchor).is_some_and(|&(_, changed)| now < changed + LEASE / 2)
     }
 
     fn silence(&self, anchor: &Anchor, now: Duration) -> Duration {

@@ -1,5 +1,5 @@
 use super::*;
-use crate::placement::failure_detector::{ELECTION, LONGEST_LEASE, STALL_MEMORY};
+use crate::placement::failure_detector::{ELECTION, LONGEST_LEASE, REDIAL_LEASE, STALL_MEMORY};
 
 /// How long anchor 2 is silent before it is evicted.
 fn time_to_evict(cluster: &mut Cluster, heard: &[u32]) -> Duration {
@@ -37,6 +37,21 @@ fn a_new_leader_soon_evicts_the_old_one_unless_it_is_heard_from() {
         cluster.run(LEASE - ELECTION, heard);
         assert_eq!(cluster.alive(), alive);
     }
+}
+
+#[test]
+fn a_silent_anchor_is_waited_for_while_it_stores_entries_even_if_it_was_the_leader() {
+    let mut cluster = Cluster::new();
+    cluster.storing.insert(AnchorId(2), 0);
+    assert_eq!(time_to_evict(&mut cluster, &[0, 1]), REDIAL_LEASE);
+
+    let mut cluster = Cluster::new();
+    cluster.storing.insert(AnchorId(0), 0);
+    cluster.run(LEASE, &[1, 2]);
+    assert_eq!(cluster.alive(), [0, 1, 2]);
+    cluster.storing.clear();
+    cluster.run(TICK, &[1, 2]);
+    assert_eq!(cluster.alive(), [1, 2]);
 }
 
 #[test]
