@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::Precondition;
-use openraft::{ChangeMembers, EntryPayload, Instant as _, Membership, ReadPolicy};
+use openraft::{ChangeMembers, EntryPayload, Instant as _, Membership, RaftMetrics, ReadPolicy};
 use protocol::AnchorId;
 use tokio::time::{Instant, sleep};
 
@@ -63,37 +63,42 @@ pub(crate) async fn remove(node: &Node, raft: &Raft, id: AnchorId) -> Option<boo
 
 /// Makes one change at a time, for as long as this replica leads.
 pub(crate) async fn run(node: &Node, raft: &Raft) -> Infallible {
-    let mut led_since = Instant::now();
+    let (mut led_since, mut listed_since) = (Instant::now(), BTreeMap::new());
     loop {
         sleep(BETWEEN_CHANGES).await;
         if node.status.borrow().leader != Some(node.settings.id) {
-            led_since = Instant::now();
+            (led_since, listed_since) = (Instant::now(), BTreeMap::new());
             continue;
         }
-        let Some((members, replicas)) = inspect(node, raft, led_since.elapsed()) else { continue };
-        if let Some(change) = next_change(&replicas)
-            && make(node, raft, &members, change).await
+        let metrics = raft.metrics().borrow_watched().clone();
+        let members = &metrics.membership_config;
+        let since = |id| listed_since.get(id).copied().unwrap_or_else(Instant::now);
+        listed_since = members.nodes().map(|(id, _)| (*id, since(id))).collect();
+        // A new leader changes nothing until it has had time to hear from every member.
+        if led_since.elapsed() > LEASE
+            && let Some(replicas) = inspect(node, &metrics, &listed_since)
+            && let Some(change) = next_change(&replicas)
+            && make(node, raft, members, change).await
         {
             tracing::info!(?change, "changed the membership");
         }
     }
 }
 
-/// The state of every member. `None` until this leader has had time to hear from them all.
+/// The state of every member, if this replica leads. `listed_since` says when this leader first knew
+/// of each, since only its silence after that counts against it.
 fn inspect(
     node: &Node,
-    raft: &Raft,
-    led_for: Duration,
-) -> Option<(Members, BTreeMap<AnchorId, MemberState>)> {
-    let metrics = raft.metrics().borrow_watched().clone();
-    let heard = metrics.heartbeat.as_ref().filter(|_| led_for > LEASE)?;
-    let members = Members::clone(&metrics.membership_config);
+    metrics: &RaftMetrics<Types>,
+    listed_since: &BTreeMap<AnchorId, Instant>,
+) -> Option<BTreeMap<AnchorId, MemberState>> {
+    let (heard, members) = (metrics.heartbeat.as_ref()?, &metrics.membership_config);
     let health = |id: &AnchorId| {
-        let silence = heard.get(id).copied().flatten().map_or(led_for, |at| at.elapsed());
-        match silence {
+        let silence = heard.get(id).copied().flatten().map_or(Duration::MAX, |at| at.elapsed());
+        match silence.min(listed_since[id].elapsed()) {
             _ if *id == node.settings.id => Health::Leading,
-            _ if silence.min(led_for) > node.settings.replace_after => Health::Lost,
-            _ if is_following(&metrics, *id) => Health::Following,
+            silence if silence > node.settings.replace_after => Health::Lost,
+            _ if is_following(metrics, *id) => Health::Following,
             _ => Health::Behind,
         }
     };
@@ -101,8 +106,7 @@ fn inspect(
         let voter = members.voter_ids().any(|voter| voter == *id);
         (*id, MemberState { voter, consulted, leaving, health: health(id) })
     });
-    let replicas = replicas.collect();
-    Some((members, replicas))
+    Some(replicas.collect())
 }
 
 /// Proposes one change, and returns whether it was committed. Raft refuses a change until the one

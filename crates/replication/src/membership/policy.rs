@@ -87,8 +87,12 @@ pub(crate) fn next_change(replicas: &BTreeMap<AnchorId, MemberState>) -> Option<
     let absent = those(|it| it.voter && it.health < Health::Following)
         .find(|(_, it)| it.leaving || it.health == Health::Lost);
     let replacement = spare.filter(|_| staying < wanted);
+    // Two voters survive no failure, so a living voter that is leaving waits for a replacement that
+    // is still catching up.
+    let is_replacement_coming = staying < 3
+        && those(|it| !it.voter && !it.leaving && it.health == Health::Behind).next().is_some();
     let surplus = those(|it| it.voter)
-        .filter(|(_, it)| it.leaving || staying > wanted)
+        .filter(|(_, it)| (it.leaving && !is_replacement_coming) || staying > wanted)
         .min_by_key(|(_, it)| (!it.leaving, it.health));
 
     let demotion = |(&id, it): (&AnchorId, &MemberState)| {
@@ -167,6 +171,16 @@ mod tests {
         assert_eq!(changes("L Vx V -"), [&replacement[..], &departure].concat());
         assert_eq!(changes("Lx V V -"), [&replacement[..], &[TransferLeadership]].concat());
         assert_eq!(changes("-x L V V"), [Remove(a)]);
+    }
+
+    #[test]
+    fn a_living_voter_waits_for_a_replacement_that_is_catching_up_but_not_for_a_lost_one() {
+        let b = IDS[1];
+        let departure = [Demote(b), StopConsulting(b), Remove(b)];
+        assert_eq!(changes("L Vx V -?"), []);
+        assert_eq!(changes("L Vx V -!"), departure);
+        assert_eq!(changes("L Vx? V -?"), departure);
+        assert_eq!(changes("L Vx V V -?"), departure);
     }
 
     #[test]

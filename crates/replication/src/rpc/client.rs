@@ -80,9 +80,9 @@ impl Client {
     /// reach that floor.
     async fn withhold_uncommitted(&self, entries: &[Entry]) {
         let to = self.connection.route.to;
+        let votes = |members: &Membership<AnchorId, Member>| members.voter_ids().any(|it| it == to);
         let is_in_transition = |members: &Membership<AnchorId, Member>| {
-            members.get_node(&to).is_some_and(|it| it.consulted)
-                && members.voter_ids().all(|voter| voter != to)
+            members.get_node(&to).is_some_and(|it| it.consulted) && !votes(members)
         };
         let newest = entries.iter().rev().find_map(|entry| match &entry.payload {
             EntryPayload::Membership(members) => Some(members),
@@ -95,11 +95,13 @@ impl Client {
         };
         if withholds(&members.borrow_and_update()) {
             // Also stop waiting if it becomes a voter: committing its promotion may need its own
-            // acknowledgement of these entries.
+            // acknowledgement of these entries. The log must agree that it votes, because `members`
+            // lags behind the log, and may not yet show a demotion that is among these entries.
+            let votes_by_the_log = || votes(self.connections.log.summary().members.membership());
             tokio::select! {
                 biased;
                 () = self.connections.applier.reaches(last.log_id.index) => {}
-                _ = members.wait_for(|now| now.voter_ids().any(|voter| voter == to)) => {}
+                _ = members.wait_for(|now| votes(now) && votes_by_the_log()) => {}
             }
         }
     }

@@ -240,3 +240,37 @@ fn scenario(seed: u64) {
 fn nothing_acknowledged_is_lost_while_the_members_change_amid_faults() {
     for_seeds("0..12", scenario);
 }
+
+/// The leaving voter must not be sent its own demotion before that is committed. It would then have
+/// the longest log and no right to campaign, and every other candidate would be refused.
+#[test]
+fn a_leader_can_lose_its_disk_while_a_removal_has_reached_no_other_voter() {
+    for seed in 0..8 {
+        let mut cluster = Cluster::serving(3, seed);
+        cluster.run(ms(500 + 13 * seed));
+        let [leader, leaver, other] = cluster.roles();
+        cluster.cut(leader, other);
+        cluster.tell(leader, Action::Remove(leaver));
+        cluster.until(|cluster| cluster.members(leader)[1] == [leaver]);
+        cluster.run(ms(100));
+        cluster.restart_after(leader, MemoryDisk::wipe);
+        cluster.heal();
+        cluster.recovers_on(&[leader, other]);
+    }
+}
+
+#[test]
+fn a_voter_that_is_removed_keeps_its_vote_until_a_slow_newcomer_can_take_it() {
+    let mut cluster = founded(3, 1, 11);
+    cluster.run(ms(11_000));
+    let [leader] = cluster.roles();
+    let leaver = (leader + 1) % 3;
+    cluster.disk(3).set_delay(ms(300));
+    cluster.start(3);
+    cluster.until(|cluster| cluster.members(leader)[1] == [3]);
+    cluster.tell(leader, Action::Remove(leaver));
+    cluster.until(|cluster| {
+        assert!(cluster.members(leader)[0].len() >= 3, "only two anchors vote");
+        cluster.failure(leaver) == Some(Error::Removed)
+    });
+}
