@@ -105,10 +105,22 @@ fn an_anchor_with_no_peers_runs_fewer_streams_at_the_peak_and_none_when_it_is_qu
     cluster.open_many(0, 0..12);
     assert_eq!(cluster.loads(), [6, 6, 0]);
     cluster.report(2, 0.0, (80.0, 1.0));
-    cluster.open_many(0, 12..400);
-    // These all arrive at once, and prefill is shared out evenly, so the difference is small.
-    let loads = cluster.loads();
-    assert!(loads[2] + 5 < loads[0].min(loads[1]), "{loads:?}");
+    // At the peak about 40 streams begin in a second.
+    for first in (12..400).step_by(4) {
+        cluster.open_many(0, first..first + 4);
+        cluster.advance(false);
+        cluster.run(2 * TICK, &[0, 1, 2]);
+    }
+    assert!((70..120).contains(&cluster.loads()[2]), "{:?}", cluster.loads());
+}
+
+/// Prefill is shared out evenly whatever the peers, and in a burst it is most of the cost.
+#[test]
+fn an_anchor_with_no_peers_gets_only_a_little_less_of_a_burst_of_prompts() {
+    let mut cluster = well_supplied(3);
+    cluster.report(2, 0.0, (80.0, 1.0));
+    cluster.open_many(0, 0..400);
+    assert!((120..130).contains(&cluster.loads()[2]), "{:?}", cluster.loads());
 }
 
 #[test]
