@@ -147,6 +147,13 @@ impl Users {
         accepted
     }
 
+    /// One request for two tokens, which is not private and so may run on any anchor.
+    pub async fn ask_briefly(&self) {
+        let mut user = self.plain_user(self.next_number.fetch_add(1, Ordering::Relaxed), Stock, 2);
+        user.chat.body["private"] = false.into();
+        self.recorder.record(Record::Chat(user.run().await));
+    }
+
     /// Abandons a very long reply, and checks whether it is still running after the grace period.
     pub async fn abandon_and_return(&self) {
         let number = self.next_number.fetch_add(1, Ordering::Relaxed);

@@ -23,6 +23,7 @@ fn every_promise_holds_under_random_faults() {
     let seeds_with = |evidence| {
         outcomes.iter().filter(|outcome| outcome.evidence.get(evidence) > Some(&0)).count()
     };
+    assert_eq!(seeds_with("calms in which streams were shared out"), outcomes.len());
     for usual in [
         "drafted tokens accepted",
         "drafted tokens rejected",

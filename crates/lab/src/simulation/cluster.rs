@@ -15,6 +15,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc};
+use tokio_util::sync::CancellationToken;
 use turmoil::Sim;
 
 use super::audit::Disks;
@@ -62,7 +63,10 @@ pub(super) struct Cluster {
     rng: StdRng,
     pub(super) network: Sim<'static>,
     pub(super) firewall: Firewall,
+    /// Replaces every peer by a new one.
     pub(super) peers_leave: Rc<Notify>,
+    /// Switches the peers off for good.
+    pub(super) peers_off: CancellationToken,
     /// The anchors that should run. Of these, some are being removed, and some drained.
     pub(super) members: Vec<u32>,
     pub(super) leaving: BTreeMap<u32, Done>,
@@ -91,12 +95,13 @@ impl Cluster {
             .simulation_duration(Duration::MAX)
             .build();
         let (mut fleets, peers_leave) = (StdRng::from_rng(&mut rng), Rc::new(Notify::new()));
-        let leave = peers_leave.clone();
-        network.client(Host::Peers.to_string(), async move {
+        let (leave, peers_off) = (peers_leave.clone(), CancellationToken::new());
+        let peers = peers_off.clone().run_until_cancelled_owned(async move {
             loop {
                 select(pin!(nodes::peers(setup, &mut fleets)), pin!(leave.notified())).await;
             }
         });
+        network.client(Host::Peers.to_string(), peers.then(|_: Option<()>| pending()));
         let (spawned, mut arrivals) = mpsc::unbounded_channel();
         network.client(CLIENTS, async move {
             while let Some(client) = arrivals.recv().await {
@@ -118,6 +123,7 @@ impl Cluster {
             rng,
             network,
             peers_leave,
+            peers_off,
             setup,
             monitor,
         };

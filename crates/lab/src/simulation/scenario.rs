@@ -1,10 +1,11 @@
 //! The scenario that each seed runs. It founds a cluster and takes one anchor away. It may then
 //! inflict one fault at full length. Two bursts of overlapping faults follow, and perhaps a fault
-//! that is never undone.
+//! that is never undone. At the end every anchor must still be given streams.
 
 use std::mem::ManuallyDrop;
 use std::ops::Range;
 
+use futures::future::join_all;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
@@ -13,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 use super::cluster::{Cluster, Stopped};
 use super::monitor::{Monitor, now};
 use super::panics;
+use crate::check::SAMPLE;
 use crate::faults::{InForce, Kind, Plan, Step, line_up};
 use crate::history::{Behaviour, Fault, Harm, Load, Millis, Setup};
 
@@ -26,6 +28,8 @@ const GRACE: Millis = 30_000;
 const RETENTION_TO_WAIT_OUT: Millis = 7_000;
 /// The simulation's messages are short, so smaller packets may count as large too.
 const LARGE_BYTES: [usize; 3] = [150, 400, 1_400];
+/// How many of the last requests are sent together. Any of the clusters has room for this many.
+const AT_ONCE: usize = 5;
 
 struct Scenario {
     cluster: Cluster,
@@ -88,6 +92,8 @@ impl Scenario {
             self.inflict_alone(Kind::is_lasting)?;
         }
         stop.cancel();
+        self.await_idleness()?;
+        self.share_out_streams()?;
         self.close()
     }
 
@@ -188,7 +194,7 @@ impl Scenario {
         self.faults.record(until, now(), &self.cluster.members, &self.cluster.monitor);
     }
 
-    fn close(&mut self) -> Result<(), Stopped> {
+    fn await_idleness(&mut self) -> Result<(), Stopped> {
         self.cluster.revive_until("every client to be done", |it| {
             it.clients.iter().all(|done| done.get())
         })?;
@@ -198,7 +204,31 @@ impl Scenario {
                 metrics.sum("draftmesh_serving") > 0.0
                     && left.iter().all(|name| metrics.sum(name) == 0.0)
             })
+        })
+    }
+
+    /// Sends the requests by which the rule `Shares` judges whether every anchor gets streams. The
+    /// peers are switched off first, because a cluster this quiet rightly runs all its streams on
+    /// the few anchors that have good peers.
+    fn share_out_streams(&mut self) -> Result<(), Stopped> {
+        let plan = Plan::draw(Kind::LosePeers, &self.cluster.members, true, &[], &mut self.rng);
+        self.faults.note(&plan, Step::Begin(Harm::Peers), now());
+        self.cluster.peers_off.cancel();
+        self.cluster.revive_until("every peer to be gone", |cluster| {
+            cluster.anchors().all(|host| cluster.metrics(host).sum("draftmesh_peers") == 0.0)
         })?;
+        self.record_faults(now());
+        self.cluster.run(CALM)?;
+        let users = self.cluster.users.clone();
+        self.cluster.spawn(async move {
+            for _ in 0..SAMPLE.div_ceil(AT_ONCE) {
+                join_all([(); AT_ONCE].map(|()| users.ask_briefly())).await;
+            }
+        });
+        self.await_idleness()
+    }
+
+    fn close(&mut self) -> Result<(), Stopped> {
         if self.cluster.setup.retention <= RETENTION_TO_WAIT_OUT {
             self.cluster.revive_until("every copy of a KV block to be erased", |cluster| {
                 let copies = |host| cluster.metrics(host).sum("draftmesh_kv_host_tokens");
