@@ -19,11 +19,11 @@ use tokio_util::sync::CancellationToken;
 use self::injector::Injector;
 use self::relay::Relays;
 use self::scan::Pieces;
-use crate::check::{Report, Rule, check};
+use crate::check::{Report, Rule};
 use crate::client::Client;
 use crate::cluster::{self, Cluster};
 use crate::faults::{GATEWAYS, Kind};
-use crate::history::{History, Load, Millis, Observation, Record, Recorder, Setup, now};
+use crate::history::{HistoryFiles, Load, Millis, Observation, Record, Recorder, Setup, now};
 use crate::oracle;
 use crate::users::Users;
 
@@ -35,6 +35,9 @@ const RETENTION: Millis = 30_000;
 /// A run begins and ends with this long without faults. The first lets the load build up, and the
 /// second shows whether every anchor gets streams again.
 const CALM: Duration = Duration::from_secs(8);
+
+/// How many chats the checker holds in full at a time.
+const CHATS_AT_ONCE: usize = 2_000;
 
 /// What to run.
 #[derive(Clone, Debug)]
@@ -85,7 +88,8 @@ pub async fn run(settings: Settings) -> Result<PathBuf> {
     stop.cancel();
     traffic.await?;
 
-    let chats = History::read(&[&path])?.chats;
+    let files = HistoryFiles::open(&[&path])?;
+    let chats = files.read_chats(&files.outline.chats)?;
     let pieces = Pieces::of(&chats)?;
     for (log, _) in pieces.find(&[layout.data.join("logs")])? {
         injector.violation(Rule::QuietLogs, format!("{} holds text", log.display()));
@@ -135,13 +139,18 @@ pub async fn check_files(
     model: Option<&Path>,
     paths: &[PathBuf],
 ) -> Result<Report> {
-    let history = History::read(paths)?;
-    let seeded = history.chats.iter().filter_map(|chat| Some((chat.number, chat.seeded_body()?)));
-    let (numbers, bodies): (Vec<_>, Vec<_>) = seeded.unzip();
     let model = model.map(Path::to_string_lossy);
     // Several oracles run side by side.
     let flags: Vec<&str> =
         model.iter().flat_map(|file| ["--model", file, "--threads", "1"]).collect();
-    let replies = oracle::replies_with(program, &flags, &bodies).await?;
-    Ok(check(&history, &numbers.into_iter().zip(replies).collect()))
+    let files = HistoryFiles::open(paths)?;
+    let mut report = Report::of_outline(&files.outline);
+    for outlines in files.outline.chats.chunks(CHATS_AT_ONCE) {
+        let chats = files.read_chats(outlines)?;
+        let seeded = chats.iter().filter_map(|chat| Some((chat.number, chat.seeded_body()?)));
+        let (numbers, bodies): (Vec<_>, Vec<_>) = seeded.unzip();
+        let replies = oracle::replies_with(program, &flags, &bodies).await?;
+        report.check_chats(&files.outline, &chats, &numbers.into_iter().zip(replies).collect());
+    }
+    Ok(report)
 }

@@ -15,7 +15,8 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::RangeInclusive;
 
-use crate::history::{Fault, Harm, History, Millis, Reply};
+pub(crate) use self::service::SAMPLE;
+use crate::history::{Chat, Fault, Harm, History, Millis, Reply};
 pub use crate::history::{Rule, Violation};
 
 /// What `draftmesh generate` says, by chat number.
@@ -45,20 +46,43 @@ pub struct Report {
     pub faults: Vec<(Fault, Millis)>,
 }
 
-/// Applies every rule.
+/// Applies every rule to a history that is all in memory.
 pub fn check(history: &History, expected: &Expected) -> Report {
-    let mut report = Report::default();
-    for chat in &history.chats {
-        tokens::check(chat, expected.get(&chat.number), &mut report);
-        responses::check(history, chat, &mut report);
-    }
-    service::check(history, &mut report);
-    nodes::check(history, &mut report);
-    report.violations.sort_by_key(|violation| (violation.rule, violation.at));
+    let chats = history.chats.iter().map(|chat| chat.outline(Some(&history.setup))).collect();
+    let History { setup, faults, observations, .. } = history;
+    let (setup, faults, observations) = (*setup, faults.clone(), observations.clone());
+    let outline = History { setup, chats, faults, observations };
+    let mut report = Report::of_outline(&outline);
+    report.check_chats(&outline, &history.chats, expected);
     report
 }
 
 impl Report {
+    /// Applies the rules about the run as a whole. They need only the [outline](Chat::outline) of
+    /// each chat.
+    pub fn of_outline(outline: &History) -> Self {
+        let faults = outline.faults.iter().map(|fault| (fault.clone(), 0)).collect();
+        let mut report = Self { faults, ..Self::default() };
+        service::check_run(outline, &mut report);
+        nodes::check(outline, &mut report);
+        report.sort();
+        report
+    }
+
+    /// Applies the rules about single chats to some of the run's, which must be given in full.
+    pub fn check_chats(&mut self, outline: &History, chats: &[Chat], expected: &Expected) {
+        for chat in chats {
+            tokens::check(chat, expected.get(&chat.number), self);
+            responses::check(outline, chat, self);
+            service::check_chat(outline, chat, self);
+        }
+        self.sort();
+    }
+
+    fn sort(&mut self) {
+        self.violations.sort_by_key(|violation| (violation.rule, violation.at));
+    }
+
     fn broken(&mut self, rule: Rule, at: Millis, seen: String) {
         self.violations.push(Violation { rule, at, seen });
     }

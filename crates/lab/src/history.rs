@@ -2,21 +2,21 @@
 //!
 //! On disk it is JSON lines, with times in milliseconds since 1970.
 
+mod files;
 mod reply;
 mod violation;
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{BufRead, BufReader, Write};
+use std::io::Write;
 use std::num::NonZero;
-use std::path::Path;
 use std::sync::Mutex;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+pub use self::files::HistoryFiles;
 pub use self::reply::{Extras, Reply};
 pub use self::violation::{Rule, Violation};
 
@@ -289,20 +289,6 @@ pub struct History {
 }
 
 impl History {
-    /// Joins the records of several files, such as the clients' and a list of faults.
-    pub fn read(paths: &[impl AsRef<Path>]) -> Result<Self> {
-        let mut records = Vec::new();
-        for path in paths.iter().map(AsRef::as_ref) {
-            let file =
-                File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
-            for (line, number) in BufReader::new(file).lines().zip(1..) {
-                let record = serde_json::from_str(&line?);
-                records.push(record.with_context(|| format!("{}:{number}", path.display()))?);
-            }
-        }
-        Self::of(records).context("no file begins with the setup of a run")
-    }
-
     /// `None` if no record gives the setup.
     pub fn of(records: Vec<Record>) -> Option<Self> {
         let (mut setup, mut faults, mut observations) = (None, Vec::new(), Vec::new());

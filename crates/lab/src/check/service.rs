@@ -29,17 +29,20 @@ const SETTLING: Millis = 10_000;
 const LEAST_ADMITTED: i64 = 600;
 
 /// With fewer requests than this, no conclusion is drawn about how they were shared.
-const SAMPLE: usize = 20;
+pub(crate) const SAMPLE: usize = 20;
 
-pub(super) fn check(history: &History, report: &mut Report) {
-    gaps(history, report);
-    for outage in history.faults.iter().filter(|fault| fault.harm == Harm::Quorum) {
-        for chat in &history.chats {
-            no_progress(outage, chat, report);
-            no_admission(outage, chat, report);
-            no_erasure(outage, chat, report);
-        }
+pub(super) fn check_chat(history: &History, chat: &Chat, report: &mut Report) {
+    if chat.behaviour != Behaviour::Slow {
+        gaps(history, chat, report);
     }
+    for outage in history.faults.iter().filter(|fault| fault.harm == Harm::Quorum) {
+        no_progress(outage, chat, report);
+        no_admission(outage, chat, report);
+        no_erasure(outage, chat, report);
+    }
+}
+
+pub(super) fn check_run(history: &History, report: &mut Report) {
     shares(history, report);
     if history.setup.load == Load::Overload {
         capacity(history, report);
@@ -47,20 +50,16 @@ pub(super) fn check(history: &History, report: &mut Report) {
     }
 }
 
-fn gaps(history: &History, report: &mut Report) {
-    report.faults = history.faults.iter().map(|fault| (fault.clone(), 0)).collect();
-    for chat in history.chats.iter().filter(|chat| chat.behaviour != Behaviour::Slow) {
-        for gap in first_wait(history, chat).into_iter().chain(silences(chat)) {
-            let length = gap.end().saturating_sub(*gap.start());
-            for (_, longest) in report.faults.iter_mut().filter(|(f, _)| f.touches(&gap)) {
-                *longest = length.max(*longest);
-            }
-            let limit =
-                gap_limit(history, &gap).max(real_model::gap_limit(history, &gap).unwrap_or(0));
-            if length > limit && !is_excused(history, chat, &gap, limit) {
-                let seen = format!("chat {}: a gap of {length} ms", chat.number);
-                report.broken(Rule::ShortGaps, *gap.end(), seen);
-            }
+fn gaps(history: &History, chat: &Chat, report: &mut Report) {
+    for gap in first_wait(history, chat).into_iter().chain(silences(chat)) {
+        let length = gap.end().saturating_sub(*gap.start());
+        for (_, longest) in report.faults.iter_mut().filter(|(f, _)| f.touches(&gap)) {
+            *longest = length.max(*longest);
+        }
+        let limit = gap_limit(history, &gap).max(real_model::gap_limit(history, &gap).unwrap_or(0));
+        if length > limit && !is_excused(history, chat, &gap, limit) {
+            let seen = format!("chat {}: a gap of {length} ms", chat.number);
+            report.broken(Rule::ShortGaps, *gap.end(), seen);
         }
     }
 }
