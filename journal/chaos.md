@@ -319,7 +319,7 @@ On idle VMs of 8 cores, `chaos --load peak` passed all 30 faults at 3a73f39 (see
 The quiet and overload loads were not run. None of these runs measures promise 4's 1.2 times, which is the benchmark's job.
 
 ### The simulation fails
-At 702bd48, seeds 0 to 2,999 and 6,000 to 9,999 were run, and **two failed**. Neither is explained or fixed.
+At 702bd48, seeds 0 to 2,999 and 6,000 to 9,999 were run, and **two failed**. Both were explained later, as follows.
 
 - Seed 1748 broke `Recovers`: it "waited in vain for every node to serve".
 - Seed 8682 broke `Shares`: the anchor with fewest streams got none of 20 new ones.
@@ -327,12 +327,18 @@ At 702bd48, seeds 0 to 2,999 and 6,000 to 9,999 were run, and **two failed**. Ne
 **Neither replayed alone**, because seeds in one process shared the cache of grammar verdicts, and since b41c27a the order of events depended on it.
 The test of exact replay caught that too, and c329fd6 cures it. So these two runs exist only at 702bd48, and the seeds have not all been run since.
 
-Seed 1748 does fail again there if seeds 1738 to 1748 run in one process, one after another. The fault is the system's. Anchor 0 was removed while anchor 3
-was still joining, so its log named only anchors 1 and 2 as voters. Anchor 2 was cut off and never heard of that. Anchor 1 then lost its disk, and no one could be
-elected. No token was wrong. The likely cure is for `next_change` to keep a leaving voter while a replacement is catching up. That is not yet done.
+Seed 1748 does fail again there if seeds 1738 to 1748 run in one process, one after another. The fault was the system's. Anchor 0 was being removed, and was sent
+its own demotion before that was committed. Anchor 2 was cut off and never heard of it. Anchor 1 then lost its disk, and no one could be
+elected. No token was wrong. [The cause was a race, which is now fixed](dead-voters.md#a-race-that-let-the-second-fault-back-in).
 
-Seed 8682 was not examined. `Shares` expects streams to be spread evenly, while placement now keeps a quiet cluster's streams off an anchor that has no
-peers. One of the two has to change.
+Seed 8682 fails again after seeds 8660 to 8681. There the test was wrong. The anchor that it called the emptiest ran three of the seven clients' streams, one of them private.
+`Shares` counts an anchor's streams by their resumes, saw none, and so required a new stream on each of the five anchors. But placement gives a quiet cluster's streams to the
+anchors that have good peers and keeps open streams off an anchor with private ones, [on purpose](placing-by-tpot.md), and this run had three honest peers.
+Forcing streams onto the other anchors would only have slowed them.
+
+The rule is unchanged, and the simulation now asks its question where the answer is certain. After the last client is done, it switches the peers off and sends 20 short
+requests, five at a time. Every anchor must get one. That applies the rule in every seed, where it used to apply only if 20 requests happened to follow
+the last fault: in one of seeds 8652 to 8682. It does look later than it did, and at an idle cluster. `draftmesh chaos` still applies the rule under load, with peers.
 
 ### The rest
 These ran before the last changes, on the behaviour of 3a73f39.

@@ -44,3 +44,20 @@ and the scenario of joining and leaving on 1 in 100. Each cause now has a test o
 
 The first idea for the second was to leave such a replica out of the floor. On paper that is unsafe: while two voters become three, it and one of
 them can commit an entry that the leader has not synced.
+
+## A race that let the second fault back in
+Seed 1748 of the simulation, at 702bd48, ended with no leader. A voter was being removed, the third anchor was cut off, and the leader then lost its disk.
+
+*Our first explanation was wrong.* We blamed the removal for going ahead while the replacement was still joining. But the same deadlock needs no
+replacement at all. The leaving voter had been sent its own demotion before that was committed, which the rule above forbids. It then had the
+longest log, so it refused every other candidate, and it could not campaign itself.
+
+The leader withholds such entries until they are committed, or until their receiver votes again. It read the second condition from a copy of the membership that
+another task updates. For a moment after the demotion was logged, that copy still listed the old voters, and so the wait ended at once. The log itself must now agree.
+The scenario `a_leader_can_lose_its_disk_while_a_removal_has_reached_no_other_voter` deadlocked on the fourth of its eight seeds before this change.
+
+The change that we first thought of was made as well, since two voters survive no failure: a living voter that is being removed keeps its vote while a
+replacement is catching up. That needed a second fix. A newcomer that had not yet answered counted as silent since the leader's election, and so as lost.
+
+The models needed no change. They let a leader send any entry to anyone and check that nothing committed is lost, which held here too. They do not check that
+a leader can always be elected, and so could not have found this. The sequence of memberships that the policy now prefers is their `REPLACEMENT`.

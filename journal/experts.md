@@ -80,7 +80,7 @@ one anchor was killed, one frozen for 10 s, and another killed. The figure is th
 | the same, but new prompts do not fill the moved streams' pass | 1.44 | 1.79 |
 | the same again, on a later build | 0.84 | not run |
 
-The 2.26 and the 1.79 each came from the eviction of an anchor that was alive, a moment after a change of leader or of members. That is not mended here.
+The 2.26 and the 1.79 each came from the eviction of an anchor that was alive, a moment after a change of leader or of members. [That was mended later](health.md#an-anchor-that-stores-entries-is-not-dead).
 
 In rehearsals of the stand-in, the limit changed no figure of `peak`, `quiet`, `trace` or the compute-bound cost. At `trace-peak` the p50 was the same,
 and the p99 with peers was 105, 111, 93 and 100 ms for four seeds, against 101, 100, 96 and 100 without the limit.

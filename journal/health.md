@@ -59,3 +59,32 @@ With two voters there is no majority. At first the leader's state stood, right o
 good copy, and the third anchor was outvoted when it returned. Asking the learners to break the tie would not help, since the third is dead when this
 happens, and may come back with the leader's snapshot. But each voter has a second witness, which is its own disk: the last snapshot is minutes old, and
 the check runs every 2 s. So in a tie both restart and replay their logs, once. If they still differ, they log that and the operator chooses.
+
+## An anchor that stores entries is not dead
+Healthy anchors were evicted three times with a real model on three VMs, and once among 30 anchors. Each wrong eviction moves the anchor's streams,
+and made a pause of up to 2.3 s. We had put it down to a change of leader or of members. The anchors' logs show something else:
+
+| run | what else was happening | the evicted anchor |
+|---|---|---|
+| real model | the leader had been killed 0.45 s earlier | was one of the two that were left |
+| real model | the leader had been killed 1.8 s earlier | was one of the two that were left |
+| real model | a frozen anchor had just woken | logged that one of its links to the leader had gone silent |
+| 30 anchors | no fault; anchors sent up to 7.8 Gbit/s of KV copies | applied its own eviction, and joined again 0.2 s later |
+
+When two anchors are left, every commit needs both. So in the first two cases the anchor stored every round in which the leader counted it as silent, and
+then the entry that evicted it. The detector's only input was the anchor's heartbeats, and those travel on one TCP connection, which the anchor dials. The leader's entries
+travel on another. Two losses of one segment stall a connection for 600 ms, and the lease is 400. The logs do not say why the heartbeats were late in each
+case. Lost packets are the likeliest cause, since every case came while much of a KV cache was being copied.
+
+| option | verdict |
+|---|---|
+| a longer lease for a while after an election | not built: it would have covered one case of four, and slows a second failover |
+| send each heartbeat on two connections | not built: heartbeats carry the tokens, so it doubles the log's traffic |
+| wait for an anchor that answers Raft's heartbeats | not built: an anchor whose disk has hung answers those too, and must be replaced within a second |
+| **wait up to 1 s for an anchor that has stored an entry in the last 200 ms** | chosen |
+
+An anchor that is dead, paused or cut off stores nothing, so it is evicted as soon as before. One failure is slower: an anchor that cannot dial the leader, while
+the leader can still dial it, is evicted after 1 s and not 0.4. That is a partial failure, for which the limit is 5 s.
+
+`crates/anchor/tests/gateways/evictions.rs` stalls only the connections that a follower has dialled, for 600 ms. Before the change the follower was evicted after 393 ms.
+The runs on VMs have not been repeated. If all of an anchor's traffic stalls for 400 ms, as may have happened among the 30, it is still evicted.
