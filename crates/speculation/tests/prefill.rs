@@ -205,11 +205,14 @@ fn a_stream_that_is_moved_twice_keeps_its_place() {
 
 #[test]
 fn long_prompts_that_reach_a_cold_anchor_keep_no_other_caller_waiting() {
-    let mut anchor = Anchor::cold(2_000_000);
-    (0..20).for_each(|_| _ = anchor.start(1, 8_000, 1));
-    anchor.run_for(SECOND);
-    let other = anchor.start(2, 500, 1);
-    assert!(anchor.time_to_first_token(other) < SECOND);
+    for passes in 0..16 {
+        let mut anchor = Anchor::cold(2_000_000);
+        (0..20).for_each(|_| _ = anchor.start(1, 8_000, 1));
+        (0..passes).for_each(|_| anchor.pass());
+        let other = anchor.start(2, 500, 1);
+        let wait = anchor.time_to_first_token(other);
+        assert!(wait < SECOND / 3, "{wait:?}, after {passes} passes");
+    }
 }
 
 #[test]

@@ -39,8 +39,17 @@ impl PrefillQueue {
             admitted.partition(|(_, it)| matches!(it.phase, Phase::Queued(_) | Phase::Deferred(_)));
         waiting.sort_by_key(|(_, stream)| stream.arrived);
         let mut is_idle = begun.is_empty();
-        let (decoding, prefilling): (Vec<_>, Vec<_>) =
+        let (decoding, mut prefilling): (Vec<_>, Vec<_>) =
             begun.into_iter().partition(|(_, it)| it.is_decoding());
+        let deadline = |tokens: usize| now + (token * tokens as f32 / SHARE).duration();
+        // A new anchor's first estimates can be far too low. A long prompt that kept the deadline which
+        // they gave it would be served before every short one.
+        for (_, stream) in prefilling.iter_mut().filter(|_| !cost.is_settled()) {
+            let tokens = stream.unread().len();
+            if let Phase::Prefilling(_, turn @ Turn { is_new: true, .. }) = &mut stream.phase {
+                turn.deadline = deadline(tokens);
+            }
+        }
         let mut prefilling: BTreeSet<_> = prefilling.iter().map(|(_, it)| it.account).collect();
         let burst = (token * PREFILL_BURST_TOKENS / SHARE).duration();
         for (table, stream) in waiting {
@@ -65,7 +74,7 @@ impl PrefillQueue {
             let share = SHARE + (1.0 - SHARE) * own as f32 / decoding.len().max(1) as f32;
             let time = (token * stream.unread().len() as f32).duration();
             let is_new = !stream.is_recovering();
-            let deadline = if is_new { now + time.div_f32(SHARE) } else { stream.arrived };
+            let deadline = if is_new { deadline(stream.unread().len()) } else { stream.arrived };
             let mut turn =
                 Turn { is_new, deadline, paced_until: now, pace: (token / share).duration() };
             if !is_free {
