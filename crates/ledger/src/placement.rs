@@ -9,6 +9,7 @@ mod crashing_streams;
 pub(crate) mod expiry;
 mod failover;
 pub(crate) mod failure_detector;
+mod least_speed;
 mod loads;
 mod migration;
 mod model_change;
@@ -18,6 +19,7 @@ mod private_streams;
 mod standbys;
 mod storage_quota;
 mod tpot_estimate;
+mod waiting_for_room;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -33,6 +35,7 @@ use self::model_change::ModelChangeTimer;
 use self::prefix_index::PrefixIndex;
 use self::storage_quota::Storage;
 use self::tpot_estimate::Gains;
+use self::waiting_for_room::Waits;
 use crate::decision::{Decision, Decisions};
 use crate::state::State;
 use crate::{Settings, StreamRequest};
@@ -51,6 +54,9 @@ const UPKEEP_INTERVAL: Duration = Duration::from_millis(25);
 pub struct Policy {
     /// A request that could not start within this time is refused.
     pub longest_queue: Duration,
+    /// The accounts that use most are refused while streams would decode more slowly than this, with
+    /// no drafts and no prefill.
+    pub least_tokens_per_s: f64,
     /// The share of the cluster's KV cache and prefill rate that the patrons of one address may
     /// use while anyone else is being served.
     pub address_share: f64,
@@ -66,6 +72,7 @@ impl Default for Policy {
     fn default() -> Self {
         Self {
             longest_queue: Duration::from_secs(5),
+            least_tokens_per_s: 15.0,
             address_share: 0.125,
             prefill_passes: 32.0,
             imbalance: 0.13,
@@ -112,6 +119,7 @@ pub(crate) struct Planner {
     model_change: ModelChangeTimer,
     last_upkeep: Duration,
     departures: Departures,
+    waits: Waits,
 }
 
 /// One round while it is being planned. Each decision also updates `loads`, so that later decisions
@@ -121,6 +129,7 @@ struct Plan<'a> {
     state: &'a State,
     prefixes: &'a mut PrefixIndex,
     departures: &'a mut Departures,
+    waits: &'a mut Waits,
     loads: Loads,
     gains: Gains,
     storage: Storage<'a>,
@@ -137,6 +146,7 @@ impl Planner {
             model_change: ModelChangeTimer::default(),
             last_upkeep: Duration::ZERO,
             departures: Departures::default(),
+            waits: Waits::default(),
         }
     }
 
@@ -169,11 +179,16 @@ impl Planner {
         self.departures.any_due(state)
     }
 
-    /// Whether a request for a new stream would be admitted now.
+    /// Whether a request for a new stream would be admitted now, or could wait for room.
     pub(crate) fn check(&mut self, state: &State, request: &StreamRequest) -> Result<(), Refusal> {
         let check = |planner: &mut Self| {
-            let plan = planner.begin(state);
-            plan.consider(request).and_then(|_| plan.storage.check(request)).map(drop)
+            let mut plan = planner.begin(state);
+            let block_tokens = plan.loads.block_tokens;
+            plan.loads.queued = state.pending().map(|it| it.reservation(block_tokens)).sum();
+            match plan.consider(request, 0) {
+                Err(refusal) if !plan.is_worth_queueing(request) => Err(refusal),
+                _ => plan.storage.check(request).map(drop),
+            }
         };
         self.run_policy(state, check).unwrap_or(Err(policy_panics::REFUSAL))
     }
@@ -226,6 +241,7 @@ impl Planner {
             state,
             prefixes: &mut self.prefixes,
             departures: &mut self.departures,
+            waits: &mut self.waits,
             gains: Gains::fit(loads.available().map(|(_, anchor)| anchor)),
             loads,
             storage: Storage::of(state, &self.settings),
@@ -236,11 +252,17 @@ impl Planner {
 
 impl Plan<'_> {
     fn admit_pending(&mut self) {
+        self.waits.forget_decided(self.state);
         for request in self.state.pending() {
-            let stream = request.stream;
-            let offer =
-                self.consider(request).and_then(|it| Ok((it, self.storage.check(request)?)));
-            let decision = match offer {
+            let (stream, offer) = (request.stream, self.consider(request, 0));
+            if offer.is_err()
+                && self.is_worth_queueing(request)
+                && self.waits.extend(stream, self.state.now())
+            {
+                self.loads.queued += request.reservation(self.loads.block_tokens);
+                continue;
+            }
+            let decision = match offer.and_then(|it| Ok((it, self.storage.check(request)?))) {
                 Ok(((owner, prefill_tokens), shortfall)) => {
                     self.decisions.extend(self.storage.admit(request, shortfall));
                     let mut to = self.destination(owner, prefill_tokens);

@@ -52,6 +52,8 @@ pub(crate) struct State {
     last_crash: Duration,
     /// The latest time at which no anchor was available.
     last_outage: Duration,
+    /// When a stream last ended.
+    last_end: Option<Duration>,
     /// Submissions that await the leader's decision, oldest first.
     pending: Vec<StreamRequest>,
     /// Recent refusals, kept until the anchors that submitted the requests have had time to read
@@ -111,6 +113,10 @@ impl State {
 
     pub(crate) fn last_outage(&self) -> Duration {
         self.last_outage
+    }
+
+    pub(crate) fn last_end(&self) -> Option<Duration> {
+        self.last_end
     }
 
     pub(crate) fn pending(&self) -> impl Iterator<Item = &StreamRequest> {
@@ -399,6 +405,7 @@ impl State {
     fn end(&mut self, id: StreamId, end: End) {
         let Some(stream) = self.running.remove(id) else { return drop(self.take_pending(id)) };
         self.anchors.unassign(stream.placement.owner, id);
+        self.last_end = Some(self.now);
         let account = stream.request.account;
         self.running_charges.subtract(account, stream.request.most_bytes);
         let value = Arc::new(stream.into_ended(end));

@@ -31,7 +31,11 @@ impl Unreplicated {
             retention: Duration::from_secs(1),
             storage_bytes: AMPLE,
             grace: Duration::from_secs(1_000_000),
-            placement: Policy { longest_queue: Duration::MAX, ..Policy::default() },
+            placement: Policy {
+                longest_queue: Duration::MAX,
+                least_tokens_per_s: 0.0,
+                ..Policy::default()
+            },
             ..Settings::new(AnchorId(0), Default::default(), AMPLE)
         };
         let state = State::default().counted_in_blocks(block_tokens);

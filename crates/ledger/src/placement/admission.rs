@@ -1,8 +1,9 @@
 //! Whether a new stream is admitted, and which anchor runs it.
 //!
-//! A new stream needs room in a KV cache, and a place in a prefill queue. Both are shared fairly
-//! between accounts, and measured in tokens. Fairness depends on how much the account already uses
-//! and not on the new request's length, so long prompts are refused no more often than short ones.
+//! A new stream needs room in a KV cache, a place in a prefill queue, and
+//! [time in every pass](super::least_speed). All three are shared fairly between accounts. Fairness
+//! depends on how much the account already uses and not on the new request's length, so long prompts
+//! are refused no more often than short ones.
 
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use protocol::{AccountId, AnchorId, LoadReport};
 
 use super::Plan;
 use super::arrivals::ARRIVAL_WINDOW;
-use super::loads::{AnchorLoad, discount};
+use super::loads::{AnchorLoad, Holding, discount};
 use crate::StreamRequest;
 
 /// The refusal when there is no room. A full service finishes dozens of streams in a second, so a
@@ -33,19 +34,27 @@ const NOMINAL_PREFILL_S: f64 = 1.0;
 
 impl Plan<'_> {
     /// Chooses the owner of a new stream, or refuses it. Also returns how many tokens of the prompt
-    /// that owner must prefill.
-    pub(super) fn consider(&self, request: &StreamRequest) -> Result<(AnchorId, u64), Refusal> {
+    /// that owner must prefill. `room_to_come` is KV cache that is taken to be free although it is not.
+    pub(super) fn consider(
+        &self,
+        request: &StreamRequest,
+        room_to_come: u64,
+    ) -> Result<(AnchorId, u64), Refusal> {
         self.check_quota(request)?;
         let reservation = request.reservation(self.loads.block_tokens);
         self.check_size(reservation)?;
-        if self.state.target.change.is_some() || !self.is_within_address_share(request.account) {
+        let stream = self.loads.new_holding(request, self.state);
+        if self.state.target.change.is_some()
+            || !self.is_within_address_share(request.account)
+            || !self.has_time_for(request.account, stream)
+        {
             return Err(FULL);
         }
         let prompt = self.prefixes.digests(request);
-        let spoken_for = self.loads.reserved() + self.loads.fragmentation(reservation);
-        let free = self.loads.capacity.saturating_sub(spoken_for);
+        let spoken_for =
+            self.loads.reserved() + self.loads.queued + self.loads.fragmentation(reservation);
+        let free = self.loads.capacity.saturating_add(room_to_come).saturating_sub(spoken_for);
         let needed_free = self.room_to_leave(request.account);
-        let stream = self.loads.new_holding(request, self.state);
         let hosts = (stream.private_streams > 0).then(|| self.private_hosts());
         let offers = self.loads.available().filter_map(|(id, anchor)| {
             let room = reservation - discount(self.prefixes.held_tokens(id, &prompt));
@@ -71,6 +80,7 @@ impl Plan<'_> {
         };
         self.loads.reserved() + self.loads.fragmentation(room) + room <= self.loads.capacity
             && self.state.target.change.is_none()
+            && self.has_time_for(AccountId::default(), Holding { streams: 1, ..Holding::default() })
             && self.loads.available().any(can_start)
     }
 
@@ -118,9 +128,7 @@ impl Plan<'_> {
     /// addresses, so all patrons together must also leave as much as one API key would.
     fn room_to_leave(&self, account: AccountId) -> u64 {
         let own = self.loads.accounts.get(&account).map_or(0, |holding| holding.reserved);
-        let patrons = self.loads.accounts.iter().filter(|(account, _)| account.is_patrons());
-        let held =
-            if account.is_patrons() { patrons.map(|(_, it)| it.reserved).sum() } else { own };
+        let held = self.loads.reserved_by_group(account);
         let modest = held < self.loads.capacity / 3;
         let share = if modest { MODEST_SHARE_OF_FREE_ROOM } else { SHARE_OF_FREE_ROOM };
         held.div_ceil(share).max(if account.is_address() { own } else { 0 })

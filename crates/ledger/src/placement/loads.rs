@@ -11,10 +11,11 @@ use crate::decision::Destination;
 use crate::state::{Anchor, Owned, Running, State, Sum};
 
 /// The speeds that are assumed until an anchor has measured its own: those of an 8B model on a
-/// modest GPU.
+/// modest GPU. No time is assumed for a token, so that nothing is refused as too slow on a guess.
 const UNMEASURED: Speeds = Speeds {
     prefill_per_s: 10_000.0,
     import_per_s: 200_000.0,
+    token_s: 0.0,
     pass_cost: 350.0,
     context_cost: 0.002,
 };
@@ -24,6 +25,8 @@ pub(super) struct Loads {
     pub accounts: BTreeMap<AccountId, Sum>,
     /// The most tokens of KV cache that all running streams together may reserve.
     pub capacity: u64,
+    /// What the requests that are waiting for room will reserve. Later requests must leave it free.
+    pub queued: u64,
     /// The median of the speeds that the anchors have reported.
     pub speeds: Speeds,
     pub block_tokens: u64,
@@ -37,6 +40,8 @@ pub(super) struct Loads {
 pub(super) struct Speeds {
     pub prefill_per_s: f64,
     pub import_per_s: f64,
+    /// As in [`LoadReport::token_s`].
+    pub token_s: f64,
     /// As in [`LoadReport::pass_cost`].
     pub pass_cost: f64,
     /// As in [`LoadReport::context_token_cost`].
@@ -113,6 +118,7 @@ impl Loads {
             anchors,
             accounts: totals.accounts.clone(),
             capacity: capacity(state),
+            queued: 0,
             speeds: Speeds::of(state),
             block_tokens,
             clearance,
@@ -146,6 +152,12 @@ impl Loads {
     pub(super) fn reserved(&self) -> u64 {
         let unshared: u64 = self.accounts.values().map(|holding| holding.reserved).sum();
         unshared.saturating_sub(self.anchors.values().map(|anchor| discount(anchor.shared)).sum())
+    }
+
+    /// What an API key's streams reserve or, for a patron's account, what all patrons' do.
+    pub(super) fn reserved_by_group(&self, account: AccountId) -> u64 {
+        let group = self.accounts.iter().filter(|(other, _)| other.group() == account.group());
+        group.map(|(_, holding)| holding.reserved).sum()
     }
 
     /// The room that may be lost to fragmentation in a failover, with a new stream of `reservation`.
@@ -249,7 +261,7 @@ impl AnchorLoad {
 }
 
 impl Holding {
-    fn of(sum: Sum, is_private: bool) -> Self {
+    pub(super) fn of(sum: Sum, is_private: bool) -> Self {
         let Sum { streams, context, reserved } = sum;
         let (private_streams, private_context) =
             if is_private { (streams, context) } else { (0, 0) };
@@ -295,6 +307,7 @@ impl Speeds {
         Self {
             prefill_per_s: median(|it| it.prefill_tokens_per_s, UNMEASURED.prefill_per_s),
             import_per_s: median(|it| it.import_tokens_per_s, UNMEASURED.import_per_s),
+            token_s: median(|it| it.token_s, UNMEASURED.token_s),
             pass_cost: median(|it| it.pass_cost, UNMEASURED.pass_cost),
             context_cost: median(|it| it.context_token_cost, UNMEASURED.context_cost),
         }

@@ -39,6 +39,8 @@ pub(crate) struct Anchor {
     pub session: Session,
     /// Whether this session follows the eviction of the same process.
     pub after_eviction: bool,
+    /// When this session began, by the ledger's clock, unless it is the anchor's first.
+    pub returned: Option<Duration>,
     pub cache_tokens: u64,
     /// How many joins and heartbeats of this anchor have been applied.
     pub heartbeats: u64,
@@ -95,6 +97,7 @@ impl AnchorTable {
         anchor.member = Member { id, peer_address, alive: true, draining, leaving: false, streams };
         (anchor.cache_tokens, anchor.after_eviction) = (cache_tokens, after_eviction);
         (anchor.heard, anchor.load, anchor.peers) = (now, Load::default(), PeerSupply::default());
+        anchor.returned = (anchor.session != Session::default()).then_some(now);
         anchor.heartbeats += 1;
         anchor.session.0 += 1;
         anchor.session

@@ -205,3 +205,104 @@ fn one_address_is_held_to_an_eighth_of_the_prefill_and_the_cache_while_others_ar
     }
     assert_eq!(admitted, [3, 3, 3, 3, 1, 0]);
 }
+
+/// A cluster with as many streams as it has room for, each from a key of its own.
+fn full() -> Cluster {
+    let mut cluster = Cluster::new();
+    cluster.submit_all((0..2000).map(|n| request(&opening_by(CallerId(n), n.into()))));
+    cluster
+}
+
+#[test]
+fn a_request_that_only_just_misses_waits_for_the_next_room_and_no_later_one_takes_it() {
+    let mut cluster = full();
+    cluster.finish(0);
+    let large = of_length(5000, AccountId(5000), 1000);
+    assert_eq!(cluster.planner.check(&cluster.state, &large), Ok(()));
+    assert_eq!(cluster.submit_all([large].into_iter()), 0);
+    assert_eq!(cluster.open_many(5001, 5001..5002), 0, "it would fit, but is second in the queue");
+    (1..4).for_each(|stream| cluster.finish(stream));
+    cluster.run(TICK, &[0, 1, 2]);
+    assert!([5000, 5001].iter().all(|&it| cluster.progress(it).is_some()));
+}
+
+#[test]
+fn the_queue_for_room_is_short_and_no_request_waits_in_it_for_long() {
+    let mut cluster = full();
+    assert!(cluster.open(&opening(5000)).is_err() && cluster.state.pending().count() == 0);
+
+    cluster.finish(0);
+    cluster.submit_all((6000..7000).map(|n| of_length(n, AccountId(n as u64), 10_000)));
+    assert_eq!(cluster.state.pending().count(), 1);
+    assert!(cluster.planner.check(&cluster.state, &of_length(1, AccountId(1), 10_000)).is_err());
+    for stream in 1..=5 {
+        cluster.finish(stream);
+        cluster.run(SECOND / 2, &[0, 1, 2]);
+    }
+    assert!(matches!(cluster.state.refusal(StreamId(6000)), Some(Refusal::Full { .. })));
+}
+
+/// Opens streams for one key until it is refused, and counts them. They have short prompts, so that
+/// only the time of a pass limits them.
+fn fill_passes(cluster: &mut Cluster, key: u64, most: u128) -> usize {
+    let short = |n| {
+        let mut opening = opening_by(CallerId(key), n);
+        opening.chat.max_tokens = Some(16);
+        request_with(&opening, vec![Token(n as u32); 2])
+    };
+    let first = u128::from(key) * 100_000 + cluster.state.running().len() as u128 * 5_000_000;
+    cluster.submit_all((first..first + most).map(short))
+}
+
+#[test]
+fn one_keys_short_streams_would_still_decode_at_the_least_speed_after_a_failure() {
+    let mut cluster = Cluster::measured();
+    let each = fill_passes(&mut cluster, 1, 3000) as f32 / 2.0;
+    let pass = MEASURED.token_s * (MEASURED.pass_cost + each);
+    assert!((0.065..=1.0 / 15.0).contains(&pass), "{pass}");
+    assert!(cluster.usage().reserved_tokens < CACHE_TOKENS / 10);
+}
+
+#[test]
+fn a_key_that_has_filled_the_passes_gives_way_to_others_until_their_shares_are_equal() {
+    let mut cluster = Cluster::measured();
+    let on_two = fill_passes(&mut cluster, 1, 3000);
+    let half_of_three = on_two * 3 / 4;
+    assert!(fill_passes(&mut cluster, 2, 3000).abs_diff(half_of_three) <= 1);
+    assert_eq!(fill_passes(&mut cluster, 3, 100), 100);
+    assert_eq!(fill_passes(&mut cluster, 1, 1), 0);
+}
+
+#[test]
+fn an_anchor_that_has_just_come_back_adds_no_time_until_it_has_stayed() {
+    let mut cluster = Cluster::with(|cluster| {
+        (cluster.report, cluster.settings.grace) = (MEASURED, 600 * SECOND);
+    });
+    cluster.crash(2);
+    let others: usize = (1..=3).map(|key| fill_passes(&mut cluster, key, 300)).sum();
+    let on_two = others + fill_passes(&mut cluster, 4, 3000);
+    assert!((1400..1420).contains(&on_two), "{on_two}");
+    cluster.join(2);
+    cluster.run(SECOND, &[0, 1, 2]);
+    assert_eq!(fill_passes(&mut cluster, 4, 100), 0);
+    cluster.run(30 * SECOND, &[0, 1, 2]);
+    assert_eq!(fill_passes(&mut cluster, 4, 100), 100);
+}
+
+#[test]
+fn one_key_has_time_for_six_hundred_of_the_benchmarks_streams_in_the_middle_of_their_replies() {
+    let mut cluster = Cluster::measured();
+    assert_eq!(cluster.open_many(1, 0..300), 300);
+    (0..MAX_TOKENS - 1).for_each(|_| cluster.advance(false));
+    assert_eq!(cluster.open_many(1, 300..600), 300);
+}
+
+#[test]
+fn a_model_that_is_too_slow_for_the_least_speed_still_runs_large_batches() {
+    let streams_each = |token_s, pass_cost| {
+        let report = LoadReport { token_s, pass_cost, context_token_cost: 1e-9, ..MEASURED };
+        fill_passes(&mut Cluster::with(|cluster| cluster.report = report), 1, 3000) / 2
+    };
+    assert_eq!(streams_each(5e-3, 18.0), 128, "an 8B model on a CPU");
+    assert_eq!(streams_each(5e-4, 200.2), 400, "a model that takes 100 ms for a lone stream");
+}

@@ -230,6 +230,7 @@ fn peers_are_told_when_a_prompt_will_have_been_prefilled_and_the_ledger_how_fast
     anchor.scheduler.cost = costs(ms(20.0), ms(1.0), ms(0.002));
     let load = anchor.scheduler.speeds();
     assert!((800.0..950.0).contains(&load.prefill_tokens_per_s), "decoding takes the rest");
+    assert_near(load.token_s, 0.001);
     // Both are in tokens of prefill.
     assert_near(load.pass_cost, 21.0);
     assert_near(load.context_token_cost, 0.002);

@@ -1,0 +1,72 @@
+//! Whether the anchors have time for another stream, as well as room.
+//!
+//! Every running stream lengthens its anchor's passes. The KV cache alone limits that poorly: it has
+//! room for many thousands of short streams, and it lets two anchors run as many as three did. So
+//! the time of a pass is a resource too. Its capacity follows from the least speed at which streams
+//! should decode, and accounts share it by max-min fairness.
+//!
+//! Only plain decoding is counted. Drafts shorten replies but cannot be relied on, and prefill has
+//! its own limit in [`admission`](super::admission).
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use protocol::AccountId;
+
+use super::Plan;
+use super::loads::{Holding, Speeds, failures_to_survive};
+use crate::state::Anchor;
+
+/// A model may be too slow for the least speed even with few streams. Its passes may always grow to
+/// this many times the length of a lone stream's. Up to there, a larger batch still adds much
+/// throughput.
+const SLOWDOWN: f64 = 3.0;
+/// Each anchor may run this many streams, however slow they are. A model on a CPU therefore takes
+/// what its KV cache can hold, which is usually fewer.
+const LEAST_BATCH: usize = 128;
+/// An anchor that has come back is counted on only after this long. Until then, a rolling restart or
+/// a recurring fault is likely to take an anchor away again, and the streams that were admitted
+/// meanwhile would still be running.
+const PROBATION: Duration = Duration::from_secs(30);
+
+impl Plan<'_> {
+    /// Whether `account` may add `stream`. It may if all streams would decode at the least speed,
+    /// supposing that no other account had more than it has.
+    ///
+    /// For example, the anchors have time for 700 streams, and three accounts run 500, 200 and 100.
+    /// The first is refused until it is down to 400, and the other two are admitted meanwhile.
+    pub(super) fn has_time_for(&self, account: AccountId, stream: Holding) -> bool {
+        // Anyone can use many addresses, so all patrons together have the share of one key.
+        let mut groups = BTreeMap::from([(account.group(), stream)]);
+        for (account, &sum) in &self.loads.accounts {
+            groups.entry(account.group()).or_default().add(Holding::of(sum, false));
+        }
+        let streams: usize = groups.values().map(|holding| holding.streams as usize).sum();
+        let own = self.work(groups[&account.group()], 0.0);
+        let work: f64 = groups.values().map(|&holding| self.work(holding, 0.0).min(own)).sum();
+        // An account that has more than all the others together must leave time for a failure, as
+        // every stream leaves room for one in the KV cache. Asking that of smaller accounts would
+        // refuse ordinary traffic that the anchors serve well.
+        let survivors = self.loads.anchors.len() - failures_to_survive(self.loads.anchors.len());
+        // The loss of more anchors is brief or an outage, and the KV cache limits admission then.
+        let anchors =
+            if own > work - own { survivors } else { survivors.max(self.steady_anchors()) };
+        streams <= anchors * LEAST_BATCH || work <= anchors as f64 * self.most_work()
+    }
+
+    /// The most that an anchor's streams may add to a pass, in the units of [`Plan::work`].
+    fn most_work(&self) -> f64 {
+        let Speeds { pass_cost, token_s, .. } = self.loads.speeds;
+        let longest_pass = 1.0 / self.policy.least_tokens_per_s / token_s;
+        longest_pass.max(SLOWDOWN * pass_cost) - pass_cost
+    }
+
+    /// How many anchors are available, and have not just come back.
+    fn steady_anchors(&self) -> usize {
+        let is_steady = |anchor: &&Anchor| {
+            anchor.member.is_available()
+                && anchor.returned.is_none_or(|at| at + PROBATION <= self.state.now())
+        };
+        self.state.anchors().iter().filter(is_steady).count()
+    }
+}
