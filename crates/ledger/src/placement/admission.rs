@@ -18,13 +18,13 @@ use crate::StreamRequest;
 /// The refusal when there is no room. A full service finishes dozens of streams in a second, so a
 /// retry after that has a fair chance.
 const FULL: Refusal = Refusal::Full { retry_after: Duration::from_secs(1) };
-/// An account may hold this many times as much KV cache as is still free. One account alone can
-/// then fill eight ninths, some room is always left for others, and no quota needs setting. Network
-/// switches share their buffers by the same rule, which they call a dynamic threshold.
-const SHARE_OF_FREE_ROOM: u64 = 8;
-/// Replaces [`SHARE_OF_FREE_ROOM`] for an account that holds under a third of the whole capacity.
-/// Such an account is not crowding anyone out, so it is refused only when almost no room is left.
-const MODEST_SHARE_OF_FREE_ROOM: u64 = 64;
+/// An account may hold this many times as much KV cache as is still free. Some room is then always
+/// left for others, and no quota needs setting. Network switches share their buffers by the same
+/// rule, which they call a dynamic threshold.
+const SHARE_OF_FREE_ROOM: u64 = 64;
+/// The same, for what an account holds beyond a third of the whole capacity. Such an account may be
+/// crowding others out. With this figure, one account alone can fill eight ninths.
+const EXCESS_SHARE_OF_FREE_ROOM: u64 = 5;
 /// The size of the request with which the health check asks whether there is room: a question and
 /// an answer of a line or two each.
 const SHORT_REQUEST_TOKENS: u64 = 64;
@@ -129,9 +129,10 @@ impl Plan<'_> {
     fn room_to_leave(&self, account: AccountId) -> u64 {
         let own = self.loads.accounts.get(&account).map_or(0, |holding| holding.reserved);
         let held = self.loads.reserved_by_group(account);
-        let modest = held < self.loads.capacity / 3;
-        let share = if modest { MODEST_SHARE_OF_FREE_ROOM } else { SHARE_OF_FREE_ROOM };
-        held.div_ceil(share).max(if account.is_address() { own } else { 0 })
+        let excess = held.saturating_sub(self.loads.capacity / 3);
+        let room =
+            held.div_ceil(SHARE_OF_FREE_ROOM).max(excess.div_ceil(EXCESS_SHARE_OF_FREE_ROOM));
+        room.max(if account.is_address() { own } else { 0 })
     }
 
     /// Whether the patrons at one address are within their share of the KV cache and of prefill

@@ -306,3 +306,12 @@ fn a_model_that_is_too_slow_for_the_least_speed_still_runs_large_batches() {
     assert_eq!(streams_each(5e-3, 18.0), 128, "an 8B model on a CPU");
     assert_eq!(streams_each(5e-4, 200.2), 400, "a model that takes 100 ms for a lone stream");
 }
+
+#[test]
+fn a_key_that_holds_just_over_a_third_of_the_cache_may_use_nearly_all_that_is_left() {
+    let mut cluster = Cluster::new();
+    cluster.submit_all((0..730).map(|n| request(&opening_by(CallerId(n + 2), n.into()))));
+    let held = cluster.open_many(1, 1000..2000) as u64 * RESERVATION;
+    let Usage { reserved_tokens, capacity_tokens, .. } = cluster.usage();
+    assert!(held > capacity_tokens / 3 && reserved_tokens > capacity_tokens / 100 * 99);
+}
