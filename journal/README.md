@@ -45,6 +45,7 @@ since changed; [a table below](#old-words) translates them.
 - [placement.md](placement.md): why only the leader decides where streams run; choosing standbys, detecting a dead
   anchor, and fairness between callers.
 - [placing-by-tpot.md](placing-by-tpot.md): one estimate for where streams and good peers go; private chats, restarted anchors and a first terminal.
+- [least-speed.md](least-speed.md): why replies were slow under overload, admitting streams by the time that they cost, and waiting briefly for room.
 - [metering.md](metering.md): limiting the bytes that each account can store, bounding uncommitted tokens, and finding a
   stream that crashes its anchors.
 - [replication.md](replication.md): keeping slow disks and elections from delaying tokens.

@@ -129,10 +129,8 @@ Three other designs were considered, and not built.
 - **Sampling on other threads.** On a CPU server those cores belong to the model, so the time would only move.
 
 ## What is left
-A flood of long prompts on anchors that had just started kept other callers' first tokens waiting for up to 5.2 s, for its first 7 s. After a dozen long prompts had
-been served, the same flood cost them 0.3 s. The likely cause is that a new anchor underestimates what prefill costs, and so gives the flood early deadlines.
-
-A key that fills the anchors with 1,000 short streams raises everyone's TPOT to about 70 ms, since nothing but the KV cache limits the size of a batch.
+A key that fills the anchors with 1,000 short streams raises everyone's TPOT to about 70 ms. The size of a batch is now limited by
+[a least speed](least-speed.md), but that many streams are within it. The same entry tells how a flood of long prompts on new anchors was cured.
 
 The sampler's time was not charged to an account, until [it was metered](#metering-the-sampler). On made-up logits for 151,936 tokens, a token took 0.6 ms by default, 1.8 ms with `top_p: 0.9`, and 16 ms with that at
 temperature 2, which sorts nearly the whole vocabulary. Log probabilities took 2.7 ms. Sorting by integer keys saved only a fifth of the sort, so it was not adopted.
