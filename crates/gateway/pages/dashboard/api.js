@@ -14,12 +14,8 @@ export async function call(method, path, body) {
       "Content-Type": "application/json",
     };
     const signal = AbortSignal.timeout(method === "GET" ? 5000 : 15_000);
-    const answer = await fetch(`operator/${path}`, {
-      method,
-      headers,
-      body: JSON.stringify(body),
-      signal,
-    });
+    const request = { method, headers, body: JSON.stringify(body), signal };
+    const answer = await fetch(`operator/${path}`, request);
     return {
       ok: answer.ok,
       status: answer.status,
