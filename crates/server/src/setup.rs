@@ -96,7 +96,7 @@ pub(crate) async fn init(flags: Init) -> Result<()> {
          again, stop the services, and empty /etc/draftmesh and /var/lib/draftmesh"
     );
     flags.check()?;
-    here.make_folders()?;
+    here.prepare()?;
     here.add_models(&models::files(flags.model.as_deref(), flags.draft_model.as_deref())?)?;
     flags.make_secrets()?;
     let anchors = addresses(servers, LINK_PORT);

@@ -121,11 +121,23 @@ async fn a_join_that_cannot_store_the_model_names_it_and_leaves_no_part() {
     let (_init, join) = begin_init(&first, "mesh1 --stand-in").await;
     fs::write(first.path("/var/lib/draftmesh-models/current/large.gguf"), vec![0; 8 << 20])
         .unwrap();
-    let script = format!("trap '' XFSZ; ulimit -f 1024; exec {PROGRAM} {join} --root \"$0\"");
+    let script =
+        format!("trap '' XFSZ; ulimit -f 1024; exec {PROGRAM} {join} --no-systemd --root \"$0\"");
     let output = Command::new("sh").args(["-c", &script]).arg(full.root.path()).output().unwrap();
     let complaint = String::from_utf8(output.stderr).unwrap();
     assert!(complaint.contains("cannot store large.gguf, of 8 MB, in"), "{complaint}");
     assert_eq!(full.path("/var/lib/draftmesh-models").read_dir().unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn a_pilot_without_systemd_is_refused_before_it_has_a_cluster() {
+    let pilot = Server::bare();
+    fs::remove_file(pilot.path("/systemctl")).unwrap();
+    let (name, root) = (&pilot.name, pilot.root.path().display());
+    let refusal =
+        pilot.refusal(&format!("init {name} --stand-in --no-standby --root {root}")).await;
+    assert!(refusal.contains("--no-systemd"), "{refusal}");
+    assert_eq!(pilot.path("/etc/draftmesh").read_dir().unwrap().count(), 0);
 }
 
 #[tokio::test]

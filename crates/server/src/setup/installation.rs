@@ -51,12 +51,21 @@ impl Installation {
         ModelFolder(self.path(MODELS))
     }
 
-    pub(super) fn make_folders(&self) -> Result<()> {
-        [self.path(CONFIG), self.path(MODELS)].iter().try_for_each(|folder| {
-            let made = fs::create_dir_all(folder).and_then(|()| tempfile::tempfile_in(folder));
-            made.map(drop)
-                .with_context(|| format!("cannot write in {}; run this as root", folder.display()))
-        })
+    /// Makes the folders, and checks that the services can be started. A server that failed only
+    /// after its files were written would count as set up, and could not simply try again.
+    pub(super) fn prepare(&self) -> Result<()> {
+        for folder in [self.path(CONFIG), self.path(MODELS)] {
+            let made = fs::create_dir_all(&folder).and_then(|()| tempfile::tempfile_in(&folder));
+            made.with_context(|| {
+                format!("cannot write in {}; run this as root", folder.display())
+            })?;
+        }
+        ensure!(
+            self.no_systemd || run(Command::new("systemctl").arg("daemon-reload")).is_ok(),
+            "systemd is not running here, so nothing was set up. If something else will start the \
+             services, give --no-systemd"
+        );
+        Ok(())
     }
 
     /// Copies files, each under the name beside it, to where the services can read them.

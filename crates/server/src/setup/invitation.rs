@@ -123,7 +123,7 @@ async fn send(here: &Installation, invitation: &Invitation, mut io: Box<dyn Io>)
 
 /// Becomes the server that `invitation` is for.
 pub(super) async fn accept(here: &Installation, inviter: &Address, invitation: &str) -> Result<()> {
-    here.make_folders()?;
+    here.prepare()?;
     let damaged = "the invitation is damaged; copy the whole of it, some 700 characters";
     let authority = secrets::authority_in(invitation).context(damaged)?;
     if let Ok(own) = here.secrets().identity(Role::Anchor) {
