@@ -7,8 +7,8 @@ use rustls::pki_types::ServerName;
 use rustls::server::{ClientHello, ParsedCertificate, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 
-use crate::BadCertificate;
 use crate::tls::{chain_and_key, ciphers};
+use crate::{Acceptor, BadCertificate};
 
 /// One or more certificates. The first is shown if no other is good for the name.
 #[derive(Debug)]
@@ -31,13 +31,32 @@ impl ByName {
 
 impl ResolvesServerCert for ByName {
     fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
-        let name = hello.server_name().and_then(|name| ServerName::try_from(name).ok());
-        let is_for_name = |certified: &&Arc<CertifiedKey>| {
-            let certificate = ParsedCertificate::try_from(&certified.cert[0]).ok();
-            certificate
-                .zip(name.as_ref())
-                .is_some_and(|(it, name)| verify_server_name(&it, name).is_ok())
-        };
-        self.0.iter().skip(1).find(is_for_name).or(self.0.first()).cloned()
+        let is_asked_for = |it: &&Arc<_>| hello.server_name().is_some_and(|name| is_for(it, name));
+        self.0.iter().skip(1).find(is_asked_for).or(self.0.first()).cloned()
     }
+}
+
+/// Shows an operator's certificate, unless the client asks for a name that it is not good for. That
+/// client gets the cluster's own, so `draftmesh status` can still reach a gateway as `localhost`.
+#[derive(Debug)]
+pub(crate) struct Preferred {
+    pub operators: ByName,
+    pub clusters: Acceptor,
+}
+
+impl ResolvesServerCert for Preferred {
+    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        match hello.server_name() {
+            Some(name) if !is_for(&self.operators.0[0], name) => {
+                self.clusters.certificates()?.resolve(hello)
+            }
+            _ => self.operators.resolve(hello),
+        }
+    }
+}
+
+fn is_for(certified: &CertifiedKey, name: &str) -> bool {
+    let certificate = ParsedCertificate::try_from(&certified.cert[0]).ok();
+    let name = ServerName::try_from(name).ok();
+    certificate.zip(name).is_some_and(|(it, name)| verify_server_name(&it, &name).is_ok())
 }

@@ -11,14 +11,16 @@ use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
-use rustls::server::{ParsedCertificate, VerifierBuilderError, WebPkiClientVerifier};
+use rustls::server::{
+    ParsedCertificate, ResolvesServerCert, VerifierBuilderError, WebPkiClientVerifier,
+};
 use rustls::time_provider::TimeProvider;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, CommonState, ConfigBuilder, RootCertStore, ServerConfig};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::by_name::ByName;
+use crate::by_name::{ByName, Preferred};
 use crate::revocation::Floor;
 use crate::{Generation, Io, Listener, Network};
 
@@ -197,9 +199,15 @@ impl Identity {
 pub struct Acceptor(Option<Arc<RwLock<TlsAcceptor>>>);
 
 impl Acceptor {
-    /// Shows the chain of certificates in `pem`, which also holds their key.
-    pub fn new(pem: &str) -> Result<Self, BadCertificate> {
-        Ok(Self(Some(Arc::new(RwLock::new(public_acceptor(ByName::of_chain(pem)?)?)))))
+    /// Shows the chain of certificates in `pem`, which also holds their key. A client that asks for
+    /// a name which the chain is not good for is still shown this acceptor's certificate.
+    pub fn preferring(self, pem: &str) -> Result<Self, BadCertificate> {
+        let certificates = Preferred { operators: ByName::of_chain(pem)?, clusters: self };
+        Ok(Self(Some(Arc::new(RwLock::new(public_acceptor(certificates)?)))))
+    }
+
+    pub(crate) fn certificates(&self) -> Option<Arc<dyn ResolvesServerCert>> {
+        Some(read(self.0.as_ref()?).config().cert_resolver.clone())
     }
 
     /// Performs the TLS handshake, with no time limit.
@@ -296,7 +304,9 @@ fn shown(connection: &CommonState) -> Generation {
     certificate.map(|certificate| Generation::of(certificate)).unwrap_or_default()
 }
 
-fn public_acceptor(certificates: ByName) -> Result<TlsAcceptor, BadCertificate> {
+fn public_acceptor(
+    certificates: impl ResolvesServerCert + 'static,
+) -> Result<TlsAcceptor, BadCertificate> {
     acceptor(certificates, WebPkiClientVerifier::no_client_auth(), SYSTEM_CLOCK)
 }
 
@@ -345,7 +355,7 @@ fn connector(mut config: ClientConfig) -> TlsConnector {
 }
 
 fn acceptor(
-    certificates: ByName,
+    certificates: impl ResolvesServerCert + 'static,
     clients: Arc<dyn ClientCertVerifier>,
     clock: Clock,
 ) -> Result<TlsAcceptor, BadCertificate> {

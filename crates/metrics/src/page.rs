@@ -131,7 +131,8 @@ mod tests {
         let Certificates { authority, anchor, .. } = Certificates::new(&[]).unwrap();
         let listener = Remote(TcpListener::bind("127.0.0.1:0").await.unwrap());
         let address = listener.address().unwrap();
-        tokio::spawn(serve(listener, Acceptor::new(&anchor).ok(), Registry::default()));
+        let tls = link::Identity::new(&authority, &anchor).unwrap().acceptor();
+        tokio::spawn(serve(listener, Some(tls), Registry::default()));
         let secure = ToAnchors::new(Arc::new(Tcp), link::certificate_in(&authority).unwrap());
 
         for (network, status) in [(&Tcp as &dyn Network, "400"), (&secure.unwrap(), "200")] {

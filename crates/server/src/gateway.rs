@@ -35,7 +35,8 @@ pub(crate) struct Flags {
     /// Let anyone who can reach this gateway use the chat page, with no API key
     #[arg(long)]
     patrons: bool,
-    /// A PEM chain to show to clients [default: the cluster's own, signed by authority.pem]
+    /// A PEM chain to show to clients. Those that ask for a name which it lacks still get the
+    /// cluster's own certificate, signed by authority.pem
     #[arg(long, value_name = "FILE")]
     certificate: Option<PathBuf>,
     /// The PEM key of --certificate, if it is not in the same file
@@ -64,7 +65,7 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
     let identity = secrets.followed_identity(Role::Gateway).context("cannot use --secrets")?;
     let settings = Settings {
         name: Some(format!("{}:{}", gethostname::gethostname().display(), flags.listen.port())),
-        certificate: flags.certificate()?,
+        certificate: flags.certificate(identity.acceptor())?,
         page: flags.page.read()?,
         behind_proxy: flags.behind_proxy,
         allowed_origins: flags.allow_origins,
@@ -87,12 +88,12 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
 }
 
 impl Flags {
-    fn certificate(&self) -> Result<Option<Acceptor>> {
+    fn certificate(&self, clusters: Acceptor) -> Result<Option<Acceptor>> {
         let files = self.certificate.iter().chain(&self.certificate_key).map(|path| {
             read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
         });
         let pem = files.collect::<Result<Vec<_>>>().context("cannot use --certificate")?.join("\n");
-        let acceptor = self.certificate.is_some().then(|| Acceptor::new(&pem)).transpose();
+        let acceptor = self.certificate.is_some().then(|| clusters.preferring(&pem)).transpose();
         acceptor.context("cannot use --certificate with --certificate-key")
     }
 }

@@ -150,3 +150,20 @@ async fn a_gateway_serves_https_with_the_clusters_certificate_or_the_operators()
         assert_eq!(status(curl(&site.manifest.url).arg("--cacert").arg(wrong)).await, 0);
     }
 }
+
+/// `draftmesh status` asks for `localhost`, which no public authority certifies.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_name_that_the_operators_certificate_lacks_gets_the_clusters() {
+    // Any certificate for another name will do.
+    let bought = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&bought, Certificates::new(&[]).unwrap().anchor).unwrap();
+    let rewire = |node: &mut Node| {
+        if node.role == Role::Gateway {
+            node.command.push(format!("--certificate={}", bought.path().display()));
+        }
+    };
+    let site = Site::start(1, rewire).await;
+    let url = site.manifest.url.replace("http://127.0.0.1", "https://localhost");
+    let clusters = site.secrets_folder().join("authority.pem");
+    assert_eq!(status(curl(&url).arg("--cacert").arg(clusters)).await, 200);
+}
