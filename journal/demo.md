@@ -20,6 +20,21 @@ Tokens that reach the browser together were often made in one pass, but one comm
 a peer's draft from the anchor's own. So a request can ask for `return_token_origins`. The origins then go through the ledger beside
 the tokens, as log probabilities do, and survive a failover. Other requests pay one byte in each append.
 
+## The first race
+
+With the stand-in, the first race was drafted mostly by the anchor. Later races were not, because an anchor relies on a new peer only after
+a trial on a real chat, and the first race was that chat. These are first races of 120 tokens on an idle 4-core VM, each on a new cluster.
+
+| before the race | runs | tokens drafted by peers | by the anchor | speed-up |
+|---|---|---|---|---|
+| nothing, or a wait of up to 35 s | 5 | 16 to 25 | 68 to 77 | 2.46 to 2.51 |
+| one reply of 60 tokens | 1 | 24 | 69 | 2.50 |
+| **one reply of 120 tokens for each anchor** | 5 | 48 to 55 | 47 to 52 | 2.71 to 2.98 |
+| nothing, with the anchors' own drafts turned off | 1 | 61 | 0 | 2.03 |
+
+The last would colour every draft green, but it is not how a cluster runs by default, and it would hide that an idle anchor can draft for
+itself. The warm-up replies take about a second, while the anchor with no drafts is starting, and ask a different question from the race.
+
 ## The cost that `--real` charges
 
 The draft model is a copy of the target and is no faster, so the target must be slowed. These are single races of 120 tokens on a

@@ -23,6 +23,9 @@ use crate::cluster::{Cluster, Node, Role, Settings, Signal};
 /// How long to allow for the anchors' count of their peers to catch up.
 const PEER_COUNT_LAG: Duration = Duration::from_millis(300);
 const JOIN_TIMEOUT: Duration = Duration::from_secs(20);
+/// A reply of this length is enough for new peers to finish their trials.
+const WARM_UP_TOKENS: u32 = 120;
+const WARM_UP_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The demo of one cluster.
 pub(crate) struct Demo {
@@ -152,9 +155,26 @@ impl Demo {
         };
         let start = async || {
             let _ = std::fs::remove_dir_all(&settings.data);
-            Cluster::start(&settings).await.context("cannot start the anchor with no drafts")
+            let (baseline, ()) = tokio::join!(Cluster::start(&settings), self.warm_up());
+            baseline.context("cannot start the anchor with no drafts")
         };
         self.baseline.get_or_try_init(start).await
+    }
+
+    /// Asks for one reply for each anchor. An anchor relies on a new peer only after a trial on a
+    /// real chat, so the first race would otherwise show little but the anchor's own drafts. A real
+    /// model could keep the visitor waiting for these replies, so only the stand-in is asked.
+    async fn warm_up(&self) {
+        if self.settings.model.is_some() {
+            return;
+        }
+        let replies = (0..self.settings.anchors).map(|number| {
+            let messages = [json!({"role": "user", "content": format!("Hello, {number}.")})];
+            let request = json!({"model": "default", "messages": messages,
+                                 "max_tokens": WARM_UP_TOKENS, "ignore_eos": true});
+            routes::ask(Some(&self.mesh), request.to_string())
+        });
+        let _ = timeout(WARM_UP_TIMEOUT, futures::future::join_all(replies)).await;
     }
 
     async fn start_evening(&self, evening: &mut Option<Evening>) -> Result<()> {

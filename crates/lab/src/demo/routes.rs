@@ -95,7 +95,7 @@ async fn ask_baseline(State(demo): Shared, body: String) -> Response {
 }
 
 /// Passes on a Chat Completions request, and streams the answer back untouched.
-async fn ask(cluster: Option<&Cluster>, body: String) -> Result<Response> {
+pub(super) async fn ask(cluster: Option<&Cluster>, body: String) -> Result<Response> {
     let manifest = cluster.context("the baseline has not been started")?.manifest();
     let request = Request::post(manifest.url + "/v1/chat/completions");
     forward(request, &manifest.api_key, body).await
