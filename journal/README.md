@@ -63,7 +63,8 @@ since changed; [a table below](#old-words) translates them.
 - [responses.md](responses.md): the Responses API, with nothing kept in a gateway.
 
 ## Operating
-- [operating.md](operating.md): how settings are read, and how a peer stops when a patron uses its machine.
+- [operating.md](operating.md): how settings are read, how a peer stops when a patron uses its machine, and what stopped someone new who
+  followed the README and the operating guide.
 - [rollout.md](rollout.md): three programs, packages, keys in the ledger, revoking certificates, and the draft model's download.
 - [cluster-settings.md](cluster-settings.md): changing the model and the chat page's settings once, for every server.
 - [demo.md](demo.md): what the demo page compares the mesh with, how it knows who drafted a token, and who may use its

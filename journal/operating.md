@@ -1,4 +1,4 @@
-# Settings, and how a peer yields to patrons
+# Settings, how a peer yields to patrons, and a newcomer's trial of the guides
 
 ## The file becomes flags
 Every flag can also be set in a file or in the environment. Flags were still being added by the dozen, so a separate
@@ -40,3 +40,53 @@ With TLS, a peer that was pointed at the wrong port said only "received corrupt 
 InvalidContentType". It now says which port to check. Following the guide showed that `anchors resume` returns
 while a restarted anchor is still down, which invites restarting the next too soon; it now says to wait.
 [rollout.md](rollout.md#what-was-tried) lists the rest of what was tried.
+
+## Someone new follows the guide, on five VMs
+Someone who had not seen the project followed [the guide](../docs/operating.md) with the packages that `scripts/release` builds. Three VMs of
+one core were the servers, a fourth was a terminal, and the fifth ran Chromium and OpenAI's Python client. The model was SmolLM2-135M.
+
+**The VMs do not run systemd.** A script took the place of `systemctl`. It ran each unit's own command line as the unit's user (`nobody` on the
+terminal), with the disk read-only except where the unit allows writing. So the units' other restrictions were not in force;
+[an earlier trial](rollout.md#what-was-tried) had them. Windows, a firewall and a real keyboard were not tried.
+
+The client kept two to four streams going, with four seeds and no retries. Of its 1,375 requests, 6 were refused with 429 during the change
+of model, and none failed. Each model and seed gave one text throughout. The client was not connected to the gateway that was destroyed.
+
+| step | how long it took | the longest pause in a reply |
+|---|---|---|
+| a pilot's `init` | 4 s | |
+| `invite` and `join`, twice | 13 s | 0.18 s |
+| adding three names, and revoking every certificate | 5 s | 0.18 s |
+| `draftmesh model` | 17 s, of which about 4 s with requests refused | under 0.18 s |
+| `draftmesh draft-model`, and then `doctor`, on the anchors' one core | 10 s | 1.5 s |
+| the first server destroyed, with its disk | | 0.4 s |
+| a bare machine invited in its place | under 15 s | 0.22 s |
+
+The terminal fetched its model, drafted, followed the change of draft model, and found another anchor when the only one that it had been
+told of was destroyed. The page's settings, edited on the dashboard, reached the replacement. The three-server `init` was tried afterwards.
+
+| where the newcomer was stopped, or had to guess | what changed |
+|---|---|
+| With no systemd, a pilot's `init` failed after it had recorded its cluster, and then refused to run again. | `init` and `join` check for systemd before they write a file. |
+| With a certificate of the operator's own, `draftmesh status` failed, since it asks for `localhost`. Every runbook begins with that command. | A gateway shows the cluster's certificate for any name that the operator's lacks. |
+| The gateway could not read that certificate's key, which belonged to root. | The guide gives the `chown`. |
+| The guide did not say how an application connects. Python's client said only "Connection error". | It has a section on this. |
+| The pilot's commands have no `--host`, so growing it took three more commands and a new root certificate in every browser. Its terminals knew one server. | The guide says to choose one name at the start, for patrons and terminals. |
+| `doctor` advised lowering `link-gbit` from 25, a setting that the guide never mentioned. On Gigabit Ethernet `doctor` is silent about it. | It is in the list of things to do before telling patrons. |
+| The runbook for a lost server left out installing the package, and did not say when the job is done, or what is lost with the first server. | It lists the steps. |
+| Nothing said how to tell that a terminal works. | `terminals.md` does. |
+
+Left as it is: during a change of model, the refusal reads "the service is full".
+
+## Someone new follows the README, on a bare Debian
+Each of the README's two commands was run in its own minimal Debian 12, made by `debootstrap`, with only a clone and the Rust toolchain.
+So the scripts' installation of Rust itself was not tried.
+
+| where the newcomer was stopped | what changed |
+|---|---|
+| `scripts/lint` needs `git`, and nothing installed it. | It installs it. |
+| npm's `oxlint` does not run on Debian 12's Node.js 18. | It comes from PyPI, as a program of its own. |
+| The README's `curl` command needed `jq`. | It uses the key that `scripts/run` prints. |
+
+`scripts/run --real` needed no change, and peers drafted 47 of the 53 drafted tokens in its first race. The stand-in's first race did not show
+peers at work: [demo.md](demo.md#the-first-race) says why, and what changed.

@@ -67,7 +67,7 @@ package now depends on udev, and a peer that cannot read the watcher's folder pa
 ## What was tried
 | | tried | not tried |
 |---|---|---|
-| servers | the guide as printed, on three bare Debian 12 containers with their own network stacks, **under real systemd** with the units' sandboxes. `init` took 25 s, and a patron got a right answer from SmolLM2-135M. Then, under load: a drain and restart, a killed anchor, a server wiped and invited again, keys, and revoked certificates; and a reboot | separate physical machines, Ubuntu, a firewall, a model of several GB, upgrading the package |
+| servers | the guide as printed, on three bare Debian 12 containers with their own network stacks, **under real systemd** with the units' sandboxes. `init` took 25 s, and a patron got a right answer from SmolLM2-135M. Then, under load: a drain and restart, a killed anchor, a server wiped and invited again, keys, and revoked certificates; and a reboot | separate physical machines ([separate VMs were](operating.md#someone-new-follows-the-guide-on-five-vms)), Ubuntu, a firewall, a model of several GB, upgrading the package |
 | `doctor` | a healthy cluster; and in the tests a stopped anchor, a taken port, a closed gateway port and a missing model | its warnings for a skewed clock, a slow link and a slow or full disk. Only healthy readings were seen, on containers and VMs |
 | a Debian terminal | install, download, input, reboot with the model kept, and removal | a real keyboard: a FIFO stood in for the event device. CPU weight against a real desktop session |
 | a Windows terminal | under Wine 8: silent install, refusal without the properties, upgrade, start at boot, and removal; the watcher's start at logon; a UTF-16 settings file; proxies from a PAC file, Internet Options (with exceptions) and WinHTTP; a download that resumed after the service was stopped; and a real draft model, with 1,365 tokens accepted. That model was the anchors' own, since no smaller one of its family was at hand | **Windows itself**, Group Policy, Intune, WPAD, the MSVC build and code signing. Wine runs everything as one user, so nothing shows that `LocalService` and patrons have the access to folders that Windows documents. The watcher's window, which may flash at logon. The idle priority class on a busy machine |

@@ -91,7 +91,7 @@ export function comparison({ mesh, baseline }) {
 /** A visitor who has come to see peers is told why they drafted little. */
 function whoDrafted(mesh) {
   if (mesh.draftedBy("anchor") <= mesh.draftedBy("peer")) return "";
-  return " The anchor had time to draft for itself. Under load, honest peers take over.";
+  return " The anchor had time to draft for itself. Try it under load.";
 }
 
 /** Resolves when both replies have ended. `onToken` hears of the mesh's tokens. */
