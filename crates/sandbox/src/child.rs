@@ -30,9 +30,7 @@ static STOP_AT: AtomicU64 = AtomicU64::new(NEVER);
 pub(crate) fn serve<S: Service>() -> ! {
     // A panic's message could quote a patron's text, so it is not printed.
     std::panic::set_hook(Box::new(|_| stop(tag::CRASHED)));
-    if let Ok(thread) = thread::Builder::new().stack_size(S::STACK_BYTES).spawn(answer_calls::<S>) {
-        _ = thread.join();
-    }
+    _ = system::restrict_process().and_then(|()| on_new_thread(S::STACK_BYTES, answer_calls::<S>));
     stop(tag::CANNOT_CONTINUE)
 }
 
@@ -53,10 +51,30 @@ pub(crate) fn check_time() {
     }
 }
 
+/// Runs `work` with a stack of this size, and waits for it.
+fn on_new_thread<T: Send>(
+    stack_bytes: usize,
+    work: impl FnOnce() -> io::Result<T> + Send,
+) -> io::Result<T> {
+    let work = || {
+        #[cfg(unix)]
+        system::add_signal_stack()?;
+        work()
+    };
+    thread::scope(|scope| {
+        let thread = thread::Builder::new().stack_size(stack_bytes).spawn_scoped(scope, work)?;
+        thread.join().expect("a panic ends the process")
+    })
+}
+
 fn answer_calls<S: Service>() -> io::Result<Infallible> {
-    system::restrict_process()?;
     let (mut input, mut service) = (BufReader::new(Parent), None);
-    answer_call(&mut input, |setup| service = Some(S::new(&setup)))?;
+    // The allocator gives each thread an arena, so setting up on another thread leaves this one's
+    // empty. Otherwise a forked worker would fill the gaps that the setup left, and so copy
+    // megabytes of the pages that it shares.
+    on_new_thread(S::STACK_BYTES, || {
+        answer_call(&mut input, |setup| service = Some(S::new(&setup)))
+    })?;
     let mut service = service.expect("the first call has made it");
     #[cfg(unix)]
     system::fork_workers()?;

@@ -169,18 +169,20 @@ fn start_timer() -> io::Result<()> {
     check(unsafe { libc::setitimer(libc::ITIMER_PROF, &timer, null_mut()) })
 }
 
-fn handle_signals() -> io::Result<()> {
-    // Handlers have a stack of their own, so that they can report that the usual one has overflowed.
+/// Gives this thread's signal handlers a stack of their own, so that they can report that the usual
+/// one has overflowed.
+pub(crate) fn add_signal_stack() -> io::Result<()> {
     let memory = vec![0_u8; SIGNAL_STACK_BYTES].leak();
-    let stack = libc::stack_t {
-        ss_sp: memory.as_mut_ptr().cast(),
-        ss_size: SIGNAL_STACK_BYTES,
-        ss_flags: 0,
-    };
-    // SAFETY: the stack is never freed or used for anything else. Zeros are a valid `sigaction`.
-    // `on_signal` only reads atomics and makes system calls.
+    let stack =
+        libc::stack_t { ss_sp: memory.as_mut_ptr().cast(), ss_size: memory.len(), ss_flags: 0 };
+    // SAFETY: the memory is never freed or used for anything else.
+    check(unsafe { libc::sigaltstack(&stack, null_mut()) })
+}
+
+fn handle_signals() -> io::Result<()> {
+    // SAFETY: zeros are a valid `sigaction`, and `on_signal` only reads atomics and makes system
+    // calls.
     unsafe {
-        check(libc::sigaltstack(&stack, null_mut()))?;
         let mut action: libc::sigaction = std::mem::zeroed();
         action.sa_sigaction = on_signal as extern "C" fn(c_int) as libc::sighandler_t;
         action.sa_flags = libc::SA_ONSTACK | libc::SA_RESTART;
