@@ -5,10 +5,11 @@
 
 use std::convert::Infallible;
 use std::io::{self, BufReader, Read, Write};
+use std::sync::LazyLock;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use cpu_time::{ProcessTime, ThreadTime};
 use serde::Serialize;
@@ -26,6 +27,9 @@ const NEVER: u64 = u64::MAX;
 /// which it is stopped.
 static LOWER_AT: AtomicU64 = AtomicU64::new(NEVER);
 static STOP_AT: AtomicU64 = AtomicU64::new(NEVER);
+/// When the running call times out, in microseconds by the clock since [`STARTED`].
+static TIME_OUT_AT: AtomicU64 = AtomicU64::new(NEVER);
+static STARTED: LazyLock<Instant> = LazyLock::new(Instant::now);
 
 pub(crate) fn serve<S: Service>() -> ! {
     // A panic's message could quote a patron's text, so it is not printed.
@@ -47,7 +51,11 @@ pub(crate) fn check_time() {
     if now > STOP_AT.load(Relaxed) {
         stop(tag::OUT_OF_TIME);
     } else if now > LOWER_AT.load(Relaxed) {
-        system::lower_priority();
+        match TIME_OUT_AT.load(Relaxed) {
+            NEVER => system::lower_priority(),
+            deadline if micros(STARTED.elapsed()) > deadline => stop(tag::TIMED_OUT),
+            _ => system::run_only_when_idle(),
+        }
     }
 }
 
@@ -93,6 +101,7 @@ fn answer_call<Request: DeserializeOwned, Response: Serialize>(
 
     // While a timer runs, only the thread's clock is precise enough to measure a short call.
     let (began, clock) = (ProcessTime::now().as_duration(), ThreadTime::now());
+    TIME_OUT_AT.store(limits.timeout.map_or(NEVER, |it| micros(STARTED.elapsed() + it)), Relaxed);
     LOWER_AT.store(micros(began.saturating_add(limits.priority_time)), Relaxed);
     STOP_AT.store(micros(began.saturating_add(limits.cpu_time)), Relaxed);
     let answer =

@@ -19,8 +19,9 @@ pub(crate) mod tag {
     pub(crate) const OUT_OF_TIME: u8 = 2;
     pub(crate) const OUT_OF_MEMORY: u8 = 3;
     pub(crate) const CRASHED: u8 = 4;
-    pub(crate) const UNKNOWN_SERVICE: u8 = 5;
-    pub(crate) const CANNOT_CONTINUE: u8 = 6;
+    pub(crate) const TIMED_OUT: u8 = 5;
+    pub(crate) const UNKNOWN_SERVICE: u8 = 6;
+    pub(crate) const CANNOT_CONTINUE: u8 = 7;
 }
 
 /// Adds a frame to the end of `message`.

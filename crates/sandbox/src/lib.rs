@@ -68,6 +68,9 @@ pub struct Limits {
     /// A call that takes longer than this lowers its worker's priority for good, so that costly work
     /// gives way to ordinary work when processors are short.
     pub priority_time: Duration,
+    /// For work that can be refused instead of done. Once past its `priority_time`, such a call runs
+    /// only on idle processors, and is stopped when it has lasted this long by the clock.
+    pub timeout: Option<Duration>,
     /// How far the heap may grow during the call, its response included. A service that keeps memory
     /// from call to call needs a caller that adds up [`Usage::heap_growth`].
     pub heap_bytes: usize,
@@ -76,7 +79,7 @@ pub struct Limits {
 impl Limits {
     /// Limits under which a call keeps its priority until it is stopped.
     pub const fn new(cpu_time: Duration, heap_bytes: usize) -> Self {
-        Self { cpu_time, priority_time: cpu_time, heap_bytes }
+        Self { cpu_time, priority_time: cpu_time, timeout: None, heap_bytes }
     }
 }
 
@@ -104,6 +107,9 @@ pub enum Stopped {
     /// The pool's memory was full, and this worker held the most. The request may succeed later.
     #[error("there is no memory for it now")]
     Evicted,
+    /// The call exceeded [`Limits::timeout`]. The request may succeed when the machine is less busy.
+    #[error("there is no processor for it now")]
+    TimedOut,
     /// The process could not start, or was killed from outside. The request is not at fault.
     #[error("the worker process is unavailable: {0}")]
     Unavailable(String),

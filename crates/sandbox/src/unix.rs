@@ -136,6 +136,16 @@ pub(crate) fn lower_priority() {
     LOWERED_PRIORITY.get().inspect(|&&nice| _ = process::setpriority_process(None, nice));
 }
 
+/// On Linux, lets every other thread interrupt this one at once, which no nice value does.
+pub(crate) fn run_only_when_idle() {
+    lower_priority();
+    #[cfg(target_os = "linux")]
+    // SAFETY: zeros are a valid `sched_param`, and the pointer is valid for the call.
+    unsafe {
+        libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed());
+    }
+}
+
 pub(crate) fn exit() -> ! {
     // SAFETY: this has no preconditions. Unlike `std::process::exit`, a signal handler may call it.
     unsafe { libc::_exit(0) }

@@ -108,6 +108,8 @@ pub(crate) fn restrict_process() -> io::Result<()> {
 /// Does nothing, since a peer has no other callers to protect.
 pub(crate) fn lower_priority() {}
 
+pub(crate) use self::lower_priority as run_only_when_idle;
+
 pub(crate) fn exit() -> ! {
     std::process::exit(0)
 }

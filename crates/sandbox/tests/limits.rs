@@ -148,6 +148,14 @@ fn a_costly_call_lowers_its_workers_priority_and_that_worker_is_not_used_again()
 }
 
 #[test]
+fn a_call_times_out_only_once_it_has_lost_its_priority() {
+    let limits = Limits { timeout: Some(Duration::ZERO), ..LIMITS };
+    worker().call(Order::SpinFor(LIMITS.cpu_time / 4), limits).unwrap();
+    let limits = Limits { priority_time: Duration::ZERO, ..limits };
+    assert_eq!(worker().call(Order::Spin, limits).unwrap_err(), Stopped::TimedOut);
+}
+
+#[test]
 fn workers_outlive_the_process_that_forked_them_and_a_new_one_takes_its_place() {
     let pool = pool(usize::MAX);
     let mut worker = pool.take().unwrap();

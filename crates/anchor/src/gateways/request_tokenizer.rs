@@ -122,7 +122,7 @@ impl RequestTokenizer {
         let verdict = self.trials.run(account, in_time).await.unwrap_or(Err(UNTRIED))?;
         verdict.map_err(|error| match error {
             TrialError::Refused(error) => invalid(error),
-            TrialError::Evicted(_) => UNTRIED,
+            TrialError::Busy(_) => UNTRIED,
             TrialError::Unavailable(error) => {
                 tracing::warn!(%error, "a grammar could not be tried");
                 Refusal::Unavailable

@@ -51,12 +51,20 @@ impl GrammarLimits {
     /// A schema that needs more than this is refused.
     pub(super) fn trial(self) -> Limits {
         let cpu_time = Duration::from_millis(500) + 3 * self.mask_time * TRIAL_MASKS;
-        Limits { cpu_time, priority_time: self.ordinary_time(), heap_bytes: self.reply_bytes }
+        Limits::new(cpu_time, self.reply_bytes)
+    }
+
+    /// For a trial that must give way to other work if it proves costly. Its caller has stopped
+    /// waiting by the time that it times out.
+    pub(super) fn background_trial(self) -> Limits {
+        let (priority_time, timeout) = (self.ordinary_time(), Some(Duration::from_secs(2)));
+        Limits { priority_time, timeout, ..self.trial() }
     }
 
     /// For compiling a grammar that has passed its trial, perhaps on a faster machine.
     pub(super) fn compile(self) -> Limits {
-        Limits { cpu_time: 2 * self.trial().cpu_time, ..self.trial() }
+        let (cpu_time, priority_time) = (2 * self.trial().cpu_time, self.ordinary_time());
+        Limits { cpu_time, priority_time, ..self.trial() }
     }
 
     /// What a running reply may spend before its worker's priority is lowered.

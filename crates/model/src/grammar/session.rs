@@ -199,6 +199,7 @@ impl Session {
         let limits = Limits {
             cpu_time: cursor.total_credit.earn(steps),
             priority_time: cursor.ordinary_credit.earn(steps),
+            timeout: None,
             heap_bytes: limits.reply_bytes.saturating_sub(cursor.heap_bytes),
         };
         Some((Request::Advance { tokens, paths: paths.clone() }, call(limits, paths)))

@@ -35,16 +35,15 @@ pub(super) struct Trials {
 pub enum TrialError {
     /// It is unsupported or too costly.
     Refused(Unservable),
-    /// The workers' memory was full, and this trial held the most of it.
-    Evicted(Unservable),
+    /// It needs more time or memory than ordinary grammars, and other costly ones left it too little.
+    Busy(Unservable),
     /// There was no worker process to try it. This says nothing about the grammar.
     Unavailable(Unservable),
 }
 
 impl From<TrialError> for Unservable {
     fn from(error: TrialError) -> Self {
-        let (TrialError::Refused(it) | TrialError::Evicted(it) | TrialError::Unavailable(it)) =
-            error;
+        let (TrialError::Refused(it) | TrialError::Busy(it) | TrialError::Unavailable(it)) = error;
         it
     }
 }
@@ -71,7 +70,9 @@ impl Request {
                 Some(schema) => TrialError::Refused(schema.refuse(reason)),
                 None => TrialError::Refused(of_all(&reason)),
             },
-            Err(stopped @ Stopped::Evicted) => TrialError::Evicted(of_all(&stopped)),
+            Err(stopped @ (Stopped::Evicted | Stopped::TimedOut)) => {
+                TrialError::Busy(of_all(&stopped))
+            }
             Err(stopped @ Stopped::Unavailable(_)) => TrialError::Unavailable(of_all(&stopped)),
             Err(stopped) => TrialError::Refused(of_all(&stopped)),
         })
@@ -93,7 +94,7 @@ fn verdict(source: &str, schemas: &[Schema], workers: &Workers) -> Verdict {
     let verdict = run(source, schemas, workers);
     let is_remembered = match &verdict {
         // The reason why a grammar is unsupported may quote the caller's text, so it is not kept.
-        Ok(Some(_)) | Err(Stopped::Evicted | Stopped::Unavailable(_)) => false,
+        Ok(Some(_)) | Err(Stopped::Evicted | Stopped::TimedOut | Stopped::Unavailable(_)) => false,
         Ok(None) | Err(Stopped::OutOfTime | Stopped::OutOfMemory | Stopped::Crashed) => true,
     };
     if is_remembered {
@@ -107,13 +108,11 @@ fn verdict(source: &str, schemas: &[Schema], workers: &Workers) -> Verdict {
 }
 
 fn run(source: &str, schemas: &[Schema], workers: &Workers) -> Verdict {
-    let (with_priority, mut limits) = (&workers.trials.with_priority, workers.limits.trial());
+    let (with_priority, limits) = (&workers.trials.with_priority, workers.limits);
     let join = |count| (count < TRIALS_WITH_PRIORITY).then_some(count + 1);
     let has_priority =
         with_priority.fetch_update(Ordering::Relaxed, Ordering::Relaxed, join).is_ok();
-    if has_priority {
-        limits.priority_time = limits.cpu_time;
-    }
+    let limits = if has_priority { limits.trial() } else { limits.background_trial() };
     let parts = schemas.iter().map(Schema::grammar).collect();
     let response =
         workers.pool.call(service::Request::Try { source: source.into(), parts }, limits);
