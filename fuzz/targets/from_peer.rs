@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use arbitrary::Arbitrary;
 use cost::Cost;
-use model::{Chat, Message, Model, Request, Role, Token};
+use model::{Chat, Clock, Message, Model, Request, Role, Token};
 use protocol::drafting::{Draft, FromPeer, Job};
 use protocol::{OwnedStream, AccountId, CacheScope, Epoch, JobId, Position, Privacy, StreamId};
 use speculation::{Credentials, Drafter, Engine, KvCache, PeerId, PassPlan, Policy, ProbeText};
@@ -145,7 +145,7 @@ impl Anchor {
             let elapsed =
                 Cost::named("reference").unwrap().pass(plan.tokens(), plan.context_tokens());
             self.now += elapsed;
-            let output = plan.run(&mut self.model);
+            let output = plan.run(&mut self.model, &Clock::stopped());
             for verified in self.engine.advance(output, elapsed, self.now).verified {
                 let stream = verified.stream.0 as usize;
                 let (reply, truth) = (&mut self.replies[stream], &TRUTHS[stream].1);

@@ -21,6 +21,8 @@ use crate::{Limits, Service, Usage, memory};
 
 /// How often a running call is checked, and so how far it can overrun.
 pub(crate) const CHECK_PERIOD: Duration = Duration::from_millis(5);
+/// Deeper recursion than this allows crashes the call.
+const STACK_BYTES: usize = 8 << 20;
 
 const NEVER: u64 = u64::MAX;
 /// The process's CPU times, in microseconds, at which the running call loses its priority and at
@@ -34,7 +36,7 @@ static STARTED: LazyLock<Instant> = LazyLock::new(Instant::now);
 pub(crate) fn serve<S: Service>() -> ! {
     // A panic's message could quote a patron's text, so it is not printed.
     std::panic::set_hook(Box::new(|_| stop(tag::CRASHED)));
-    _ = system::restrict_process().and_then(|()| on_new_thread(S::STACK_BYTES, answer_calls::<S>));
+    _ = system::restrict_process().and_then(|()| on_new_thread(answer_calls::<S>));
     stop(tag::CANNOT_CONTINUE)
 }
 
@@ -59,18 +61,15 @@ pub(crate) fn check_time() {
     }
 }
 
-/// Runs `work` with a stack of this size, and waits for it.
-fn on_new_thread<T: Send>(
-    stack_bytes: usize,
-    work: impl FnOnce() -> io::Result<T> + Send,
-) -> io::Result<T> {
+/// Runs `work` on a thread with a stack of known size, and waits for it.
+fn on_new_thread<T: Send>(work: impl FnOnce() -> io::Result<T> + Send) -> io::Result<T> {
     let work = || {
         #[cfg(unix)]
         system::add_signal_stack()?;
         work()
     };
     thread::scope(|scope| {
-        let thread = thread::Builder::new().stack_size(stack_bytes).spawn_scoped(scope, work)?;
+        let thread = thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, work)?;
         thread.join().expect("a panic ends the process")
     })
 }
@@ -80,9 +79,7 @@ fn answer_calls<S: Service>() -> io::Result<Infallible> {
     // The allocator gives each thread an arena, so setting up on another thread leaves this one's
     // empty. Otherwise a forked worker would fill the gaps that the setup left, and so copy
     // megabytes of the pages that it shares.
-    on_new_thread(S::STACK_BYTES, || {
-        answer_call(&mut input, |setup| service = Some(S::new(&setup)))
-    })?;
+    on_new_thread(|| answer_call(&mut input, |setup| service = Some(S::new(&setup))))?;
     let mut service = service.expect("the first call has made it");
     #[cfg(unix)]
     system::fork_workers()?;

@@ -44,8 +44,6 @@ static IS_ENABLED: AtomicBool = AtomicBool::new(false);
 pub trait Service: Clone + Send + Sync + 'static {
     /// Differs from the name of every other service.
     const NAME: &str;
-    /// Deeper recursion than this allows ends the call with [`Stopped::Crashed`].
-    const STACK_BYTES: usize = 8 << 20;
     /// What the service is given once, such as a vocabulary.
     type Setup: Serialize + DeserializeOwned + Send + Sync;
     /// What a call is given.

@@ -119,8 +119,6 @@ impl Spellings {
 
 impl sandbox::Service for GrammarService {
     const NAME: &str = "grammar";
-    /// A large stack, since compiling recurses at every `$ref`.
-    const STACK_BYTES: usize = 8 << 20;
     type Setup = Spellings;
     type Request = Request;
     type Response = Response;
