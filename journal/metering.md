@@ -76,7 +76,7 @@ and `/tokenize`; hanging up while choices open; long stop strings; forced replie
 ## A second independent attack
 It first cured two things that the first had left. A key that resumed 48 completions with `n: 16` and log probabilities at once got 503 for all of them, because each paid for only
 some of its choices in time. Now the first choice pays for all. And a tool call whose arguments are between tags is now parsed in linear time. It also
-[narrowed what a costly grammar can do](grammar-sandbox.md#a-second-attack).
+[narrowed what a costly grammar can do](grammar-sandbox.md#how-many-processes).
 
 These then ran against `draftmesh up`. No node crashed, no request hung, and every reply had the tokens of `draftmesh generate`. The machine was too busy for any timing to count.
 
