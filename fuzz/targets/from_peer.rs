@@ -172,6 +172,7 @@ impl Anchor {
             request: TRUTHS[stream].0.clone(),
             reply: self.replies[stream].clone(),
             pause: Duration::ZERO,
+            lost_a_pass: false,
             ticket_key: Default::default(),
         };
         self.engine.take(owned, self.now);
