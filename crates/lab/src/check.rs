@@ -15,6 +15,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::RangeInclusive;
 
+pub(crate) use self::real_model::longest_unstreamed_reply;
 pub(crate) use self::service::SAMPLE;
 use crate::history::{Chat, Fault, Harm, History, Millis, Reply};
 pub use crate::history::{Rule, Violation};
@@ -64,6 +65,7 @@ impl Report {
         let faults = outline.faults.iter().map(|fault| (fault.clone(), 0)).collect();
         let mut report = Self { faults, ..Self::default() };
         service::check_run(outline, &mut report);
+        real_model::check_unstreamed_replies(outline, &mut report);
         nodes::check(outline, &mut report);
         report.sort();
         report

@@ -304,6 +304,29 @@ fn a_real_model_may_pause_for_two_seconds_when_an_anchor_fails_and_for_one_other
 }
 
 #[test]
+fn a_real_models_unstreamed_reply_gets_time_for_its_real_length_at_a_speed_that_the_run_bears_out()
+{
+    // The streamed reply takes 100 ms a token until a fault, and the other has 800 tokens or 100.
+    let is_late = |given: u32, tokens, took| {
+        let streamed = chat(Behaviour::Stock, [paced([0, 100, 200, 900])]);
+        let (token_ids, (text, finish_reason, extras)) = (vec![1; tokens], Default::default());
+        let whole = Some(Reply { token_ids, text, finish_reason, extras });
+        let attempt =
+            Attempt { whole, ending: Ending::Done, ended: took, ..answered(0, None, 200) };
+        let faults = [fault(Harm::OneAnchor, 300, 400)];
+        let mut history = history([streamed, chat(Behaviour::Stock, [attempt])], &faults);
+        history.setup.prefill_tokens_per_s = 400.try_into().ok();
+        history.setup.tpot_ms = given.try_into().ok();
+        broken_in(&history).contains(&Rule::Finishes)
+    };
+    for (given, tokens, limit) in
+        [(100, 800, 125_000), (600, 800, 125_000), (80, 800, 109_000), (100, 100, 90_000)]
+    {
+        assert!(!is_late(given, tokens, limit) && is_late(given, tokens, limit + 1));
+    }
+}
+
+#[test]
 fn a_real_models_first_token_may_be_late_only_by_its_own_prefill() {
     assert_eq!(broken_by_real_model([served_at(500, 6_000)], &[]), []);
     assert_eq!(broken_by_real_model([served_at(500, 6_001)], &[]), [Rule::ShortGaps]);

@@ -76,9 +76,12 @@ impl HistoryFiles {
 
 impl Chat {
     /// The chat without its bulk, as the rules need it when they compare one chat with others. Each
-    /// attempt keeps only its earliest event. The body is dropped if the run is known to be of the
-    /// stand-in, since only a real model's limits depend on the length of other prompts.
+    /// attempt keeps only its earliest event. That is done only if the run is known to be of the
+    /// stand-in. A real model's limits depend on other chats' prompts and speeds, and its runs are small.
     pub fn outline(&self, setup: Option<&Setup>) -> Self {
+        if setup.is_none_or(|setup| setup.prefill_tokens_per_s.is_some()) {
+            return self.clone();
+        }
         let outline = |attempt: &Attempt| {
             let earliest = attempt.events.iter().min_by_key(|event| event.at);
             Attempt {
@@ -87,10 +90,9 @@ impl Chat {
                 ..attempt.clone()
             }
         };
-        let is_stand_in = setup.is_some_and(|setup| setup.prefill_tokens_per_s.is_none());
         Self {
             key: None,
-            body: if is_stand_in { Value::Null } else { self.body.clone() },
+            body: Value::Null,
             attempts: self.attempts.iter().map(outline).collect(),
             erasures: self.erasures.clone(),
             ..*self

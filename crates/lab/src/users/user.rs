@@ -1,33 +1,18 @@
 //! One user with one request, and the attempts that its behaviour leads to.
 
-use std::num::NonZero;
 use std::time::Duration;
 
 use rand::RngExt;
 use rand::rngs::StdRng;
-use serde_json::Value;
 use tokio::time::{Instant, sleep};
 
 use super::Users;
+use crate::check::longest_unstreamed_reply;
 use crate::client::Options;
 use crate::history::{Attempt, Behaviour, Chat, Ending, Load};
 
 /// How long any user goes without a token before it gives up for good.
 const GIVE_UP: Duration = Duration::from_secs(90);
-/// When nothing fails, the stand-in's longest reply ends at least this long before [`GIVE_UP`], under
-/// the quiet load and at the peak. A real model's reply may be late by no more than this.
-const TIME_FOR_FAULTS: Duration = Duration::from_secs(45);
-
-/// How long a user who sent `body` waits with no token before it gives up.
-///
-/// A reply that is not streamed arrives all at once, so for it this limits the whole reply. A real
-/// model on a CPU can need more than 90 s for a long one when nothing fails at all. So if its
-/// `tpot_ms` is known, the limit is at least the reply's usual time plus [`TIME_FOR_FAULTS`].
-fn give_up_after(body: &Value, tpot_ms: Option<NonZero<u32>>) -> Duration {
-    let Some(tpot_ms) = tpot_ms.filter(|_| body["stream"] != true) else { return GIVE_UP };
-    let tokens = body["max_tokens"].as_u64().unwrap_or_default();
-    GIVE_UP.max(Duration::from_millis(tokens * u64::from(tpot_ms.get())) + TIME_FOR_FAULTS)
-}
 
 /// A user's waits and counts. They are smaller in the simulation, whose replies and runs are short.
 pub(super) struct Timing {
@@ -203,31 +188,18 @@ impl User<'_> {
         Options { gateway, timeout, ..Options::default() }
     }
 
+    /// How long this user waits with no token. A reply that is not streamed arrives all at once, so
+    /// a real model's may need longer than [`GIVE_UP`].
     fn give_up_after(&self) -> Duration {
-        give_up_after(&self.chat.body, self.users.setup.tpot_ms)
+        let body = &self.chat.body;
+        let tpot_ms = self.users.setup.tpot_ms.filter(|_| body["stream"] != true);
+        let Some(tpot_ms) = tpot_ms else { return GIVE_UP };
+        let tokens = body["max_tokens"].as_u64().unwrap_or_default();
+        Duration::from_millis(longest_unstreamed_reply(tokens, tpot_ms.get().into()))
     }
 
     async fn attempt(&mut self, options: Options) -> &Attempt {
         let attempt = self.users.attempt(&self.chat, &options).await;
         self.chat.attempts.push_mut(attempt)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use serde_json::json;
-
-    use super::*;
-
-    #[test]
-    fn only_a_real_models_long_unstreamed_reply_is_awaited_for_more_than_90_seconds() {
-        let seconds = |stream: bool, max_tokens: u32, tpot_ms| {
-            let body = json!({"stream": stream, "max_tokens": max_tokens});
-            give_up_after(&body, NonZero::new(tpot_ms)).as_secs()
-        };
-        assert_eq!(seconds(false, 800, 0), 90, "the stand-in");
-        assert_eq!(seconds(true, 800, 100), 90);
-        assert_eq!(seconds(false, 450, 100), 90);
-        assert_eq!(seconds(false, 800, 100), 80 + 45);
     }
 }
