@@ -38,7 +38,7 @@ const MAINTENANCE_PERIOD: Duration = Duration::from_millis(100);
 const EVENTS_BETWEEN_PASSES: usize = 128;
 /// After a failover, the longest that KV blocks are imported between two passes, so that the
 /// streams already running here keep going. A model whose passes take longer may import for as long
-/// as one of them, since a stream whose blocks are left over has to wait for a whole further pass.
+/// as two of them, since a stream whose blocks are left over has to wait for a whole further pass.
 const IMPORTS_BETWEEN_PASSES: Duration = Duration::from_millis(100);
 /// If passes take longer than this, the KV blocks that one has filled are exported before the next,
 /// and not after it. A standby would otherwise lack all that the last two passes had computed.
@@ -177,7 +177,7 @@ impl MainLoop {
     /// Imports the KV blocks of streams that have come here. Says whether there were any.
     async fn import_blocks(&mut self) -> Result<bool, Error> {
         let (mut has_imported, mut spent) = (false, Duration::ZERO);
-        while spent < IMPORTS_BETWEEN_PASSES.max(self.engine.usual_pass())
+        while spent < IMPORTS_BETWEEN_PASSES.max(2 * self.engine.usual_pass())
             && let Some(imports) = self.engine.kv_cache().take_imports()
         {
             let copy = watch_copy(self.runner.offload(imports));
