@@ -84,6 +84,22 @@ def check_features(records, found):
             if len(found["evidence"]) < 4:
                 found["evidence"].append([[rule], record])
         features.plant_errors(record, reply)
+        gather_times_of_feature(record, found)
+
+
+def gather_times_of_feature(record, found):
+    """These clients are held to the same limits on pauses, refusals and cuts as the others."""
+    kind = record["feature"]
+    found["gaps"] += [
+        [start, end, kind] for start, end in features.pauses(record) if end - start > 0.2
+    ]
+    for call in record["calls"]:
+        if call["status"] in (429, 503):
+            found["refused"].append([call["sent"], call["closed"], call["status"]])
+        if call["status"] == 200 and call["end"] == "cut":
+            found["bad"].append(["cut", call["closed"], call["why"], f"{kind} {record['key']}"])
+        if call["status"] == 200 and (call is record["calls"][0] or call["why"] == "erase"):
+            found["accepted"].append([call["sent"], call["head"], None])
 
 
 def count(record, counts):
@@ -92,6 +108,7 @@ def count(record, counts):
     counts["streams"] += has_begun
     for field in ("logprobs", "response_format", "frequency_penalty", "n", "stop"):
         counts[field] += has_begun and field in record["body"]
+    counts["costly sampling"] += has_begun and record["body"].get("top_logprobs") == 20
     for attempt in record["attempts"]:
         counts["tokens"] += len(attempt["events"])
         counts["resumes"] += bool(attempt["after"]) and attempt["status"] == 200

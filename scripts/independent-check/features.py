@@ -6,6 +6,7 @@ Its clients use tools, reasoning, replies that are not streamed, private chats, 
 Responses. All that stream hang up every few events, and resume on the other gateway.
 """
 
+import gc
 import http.client
 import json
 import random
@@ -14,6 +15,7 @@ import time
 import uuid
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
 from pathlib import Path
 
 from exchange import PORTS, now
@@ -68,7 +70,7 @@ class Client:
         records = []
         while time.time() < self.end:
             kind, path, body = draw(self.rng)
-            record = {"feature": kind, "body": body, "events": [], "calls": []}
+            record = {"feature": kind, "body": body, "events": [], "times": [], "calls": []}
             record.update(caller=self.rng.randrange(len(self.api_keys)), key=uuid.uuid4().hex)
             records.append(record)
             self.read_reply(record, path)
@@ -125,14 +127,17 @@ class Client:
             body = json.dumps(record["body"]) if method == "POST" else None
             connection.request(method, path, body, headers)
             response = connection.getresponse()
-            call["status"] = response.status
+            call.update(status=response.status, head=now(), retry=response.getheader("Retry-After"))
             if "event-stream" in response.getheader("Content-Type", ""):
-                call["end"] = read_events(response, record["events"], self.rng.randint(1, 80))
+                call["end"] = read_events(response, record, self.rng.randint(1, 80))
             else:
                 call["answer"] = json.loads(response.read() or "null")
                 call["end"] = "done" if response.status == 200 else "status"
+        except TimeoutError:
+            call["end"] = "timeout"
         except (OSError, http.client.HTTPException):
             pass
+        call["closed"] = now()
         connection.close()
         return call
 
@@ -141,8 +146,9 @@ def response_path(record):
     return "/v1/responses/" + record["events"][0][1]["response"]["id"]
 
 
-def read_events(response, events, most):
+def read_events(response, record, most):
     """Appends up to `most` events, each as its number and its data. Returns how it ended."""
+    events = record["events"]
     id, stop_at = None, len(events) + most
     for line in response:
         if not line.endswith(b"\n"):
@@ -155,6 +161,7 @@ def read_events(response, events, most):
         elif name == "data":
             data = json.loads(value)
             events.append([data.get("sequence_number", id), data])
+            record["times"].append(now())
             if data.get("error") or data.get("type") == "error":
                 return "error"
             if data.get("type") in LAST_EVENTS:
@@ -182,6 +189,10 @@ def violations(record, expected, counts):
     for call in record["calls"]:
         if call["status"] not in (None, 503, *STATUSES[call["why"]]):
             yield "status", f"{call['why']}: {call['status']} {call.get('answer')}"
+        if call["status"] in (429, 503) and not call["retry"]:
+            yield "refusal", "no Retry-After"
+        if call["end"] == "timeout":
+            yield "finishes", f"{call['why']}: nothing came for 90 s"
     reads = [call for call in record["calls"] if call["why"] in ("ask", "resume")]
     if reads[-1]["end"] != "done":
         yield "finishes", f"{reads[-1]} {record['events'][-1:]}"
@@ -211,6 +222,21 @@ def violations(record, expected, counts):
                 yield "exact", f"{field}: {seen!r}, not {expected[field]!r}"
     counts[record["feature"]] += 1
     counts["tool calls"] += len(calls)
+
+
+def pauses(record):
+    """The start and the end of each wait from one token to the next, across resumes too.
+
+    A chat has an event for every token. A response has none for the tokens of a tool call, so only
+    the waits between two pieces of its text or its reasoning are known.
+    """
+
+    def is_token(event):
+        return record["feature"] != "response" or event[1]["type"].endswith("_text.delta")
+
+    for before, after in pairwise(zip(record["events"], record["times"])):
+        if is_token(before[0]) and is_token(after[0]):
+            yield before[1], after[1]
 
 
 def plant_errors(record, expected):
@@ -256,6 +282,7 @@ def from_response_events(events):
 
 
 def main(path, seed, clients, start, end, key_file):
+    gc.disable()  # A collection would stall every client.
     api_keys = Path(key_file).read_text().split()
     clients = [Client(f"{seed}/{it}", float(end), api_keys) for it in range(int(clients))]
     time.sleep(max(0, float(start) + 4 - time.time()))

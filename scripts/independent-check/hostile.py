@@ -1,6 +1,6 @@
 """A caller with a valid key who sends what is costly or wrong, to see whether others suffer.
 
-    hostile.py END_TIME KEY_FILE
+    hostile.py END_TIME KEY_FILE [ATTACK..]
 
 It prints how often each attack got each status. A gateway's own errors, 500 and 502, fail the check.
 """
@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from exchange import PORTS
-from workload import text
+from workload import COSTLY_SAMPLING, text
 
 
 def chat(question="Hello", **fields):
@@ -54,7 +54,10 @@ ATTACKS = {
     "never reads": lambda rng: chat(
         stream=True, n=16, logprobs=True, top_logprobs=20, max_tokens=800
     ),
+    "costly sampling": lambda rng: chat(stream=True, n=16, ignore_eos=True, **COSTLY_SAMPLING),
 }
+# How long a connection is kept open after its status has come, if not for 0.2 s.
+HELD_S = {"never reads": 10, "costly sampling": 3}
 
 
 def attack(name, end, api_key):
@@ -67,7 +70,7 @@ def attack(name, end, api_key):
             statuses[connection.getresponse().status] += 1
         except (OSError, http.client.HTTPException):
             statuses["cut"] += 1
-        time.sleep(10 if name == "never reads" else 0.2)
+        time.sleep(HELD_S.get(name, 0.2))
         connection.close()
     print(name, dict(statuses), flush=True)
     assert not (statuses[500] or statuses[502]), f"{name} made a gateway fail"
@@ -76,4 +79,4 @@ def attack(name, end, api_key):
 if __name__ == "__main__":
     end, api_key = float(sys.argv[1]), Path(sys.argv[2]).read_text().strip()
     with ThreadPoolExecutor(len(ATTACKS)) as threads:
-        list(threads.map(lambda name: attack(name, end, api_key), ATTACKS))
+        list(threads.map(lambda name: attack(name, end, api_key), sys.argv[3:] or ATTACKS))

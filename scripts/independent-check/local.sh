@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
-# Runs scenarios on this machine, with a network namespace in place of each machine, and 80 clients
-# for each scenario. Trust what it says of tokens, but not of times.
+# Runs scenarios on this machine, with a network namespace in place of each machine. Its times mean
+# something only with about six idle cores for each scenario, or twelve for one with a real model.
+# FC_LIGHT=1 cuts the load to a fifth.
 #
 #   local.sh NEW-FOLDER SCENARIO,..
 
@@ -8,11 +9,13 @@
 [[ $$ == 1 ]] || exec unshare --net --mount --pid --fork --kill-child --mount-proc "$0" "$@"
 
 here=$(dirname "$(realpath "$0")")
-export FC_LOCAL=$2 PYTHONPATH=$here PYTHONDONTWRITEBYTECODE=1
+export FC_LOCAL=1 FC_SCENARIOS=$2 PYTHONPATH=$here PYTHONDONTWRITEBYTECODE=1
 mkdir "$1" && cd "$1" || exit 2
 last=$(python3 -c 'import machine; print(max(it[-1] for _, it in machine.layout().values()))')
 
 mount -t tmpfs tmpfs /run
+mkdir -p /dev/shm/independent-check
+mount -t tmpfs tmpfs /dev/shm/independent-check
 ip link add hub type bridge
 ip link set hub up
 echo 127.0.0.1 localhost >hosts

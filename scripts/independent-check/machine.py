@@ -1,5 +1,6 @@
 """What one machine of the check can do to its own processes, disk, clock and packets."""
 
+import contextlib
 import json
 import os
 import random
@@ -17,25 +18,31 @@ HERE = Path(__file__).resolve().parent
 PROGRAM = HERE / "prog/draftmesh"
 OLDER_PROGRAM = HERE / "prog/older/draftmesh"
 MODEL, DRAFT_MODEL = HERE / "prog/model.gguf", HERE / "prog/draft.gguf"
-# On a single machine, FC_LOCAL names the scenarios to run. Its disk and clock are then left alone.
+SHARED_MEMORY = Path("/dev/shm/independent-check")
+# If all the machines are really one, its disk and clock are left alone.
 LOCAL = os.environ.get("FC_LOCAL")
-SCENARIOS = (
-    LOCAL or "kills,turns,half,dead,disks,odd,odder,retire,split,power,upgrade,hostile,real"
-).split(",")
+SCENARIOS = os.environ["FC_SCENARIOS"].split(",")
+WITH_REAL_MODEL = ("real", "costly")
 # Each cluster has one machine for its gateways, peers and clients. The others are its anchors.
 CLIENT = "client"
 FOUNDERS = (0, 1, 2)
 LINK_PORT = 7400
+THREE_SERVE = '^200 .*"anchors_serving":3'
 
 
 def layout():
     """For each scenario, the number of its client machine and the numbers of its anchors'."""
     machines, first = {}, len(SCENARIOS)
     for client, scenario in enumerate(SCENARIOS):
-        anchors = 6 if scenario == "retire" else 3
+        anchors = {"retire": 6, "replace": 5}.get(scenario, 3)
         machines[scenario] = (client, list(range(first, first + anchors)))
         first += anchors
     return machines
+
+
+def host_name(number):
+    names = os.environ.get("FC_HOSTS")
+    return names.split(",")[number] if names else f"machine{number}"
 
 
 class Machine:
@@ -46,8 +53,9 @@ class Machine:
             if number == client or number in anchors:
                 self.scenario = scenario
                 self.me = CLIENT if number == client else anchors.index(number)
-                self.hosts = [f"machine{anchor}" for anchor in anchors]
+                self.hosts = [host_name(anchor) for anchor in anchors]
         self.program = OLDER_PROGRAM if self.scenario == "upgrade" else PROGRAM
+        self.has_real_model = self.scenario in WITH_REAL_MODEL
         self.secrets = self.logs / "secrets"
         self.disk, self.backup = self.data / "a", self.data / "a.old"
         self.clock_offset = time.time() - time.monotonic()
@@ -118,6 +126,22 @@ class Machine:
         if self.running_pid(name):
             self.kill(name)
 
+    def kill_sandbox(self):
+        """Kills every process that the anchor has started, as a kernel short of memory might."""
+        anchor, killed = self.running_pid(), 0
+        for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
+            with contextlib.suppress(ProcessLookupError):
+                if pid != anchor and os.getsid(pid) == anchor:
+                    os.kill(pid, signal.SIGKILL)
+                    killed += 1
+        self.log(killed=killed)
+        if not killed:
+            self.log(harness="the anchor had no sandbox to kill")
+
+    def start_after_power_loss(self):
+        shutil.rmtree(SHARED_MEMORY)
+        self.start()
+
     def start_if_stopped(self):
         self.log(note=f"still ran: {bool(self.running_pid())}")
         if not self.running_pid():
@@ -136,7 +160,8 @@ class Machine:
             members = ["--join", self.addresses(join), "--address", f"{self.hosts[self.me]}:{port}"]
         else:
             members = ["--anchors", ",".join(f"{it}={self.addresses([it])}" for it in FOUNDERS)]
-        models = ["--model", MODEL, "--draft-model", DRAFT_MODEL] if self.scenario == "real" else []
+        models = ["--model", MODEL, "--draft-model", DRAFT_MODEL] if self.has_real_model else []
+        SHARED_MEMORY.mkdir(exist_ok=True)
         self.spawn(
             "clone" if clone else "anchor",
             *("anchor", "--id", str(self.me if id is None else id), *members),
@@ -145,7 +170,8 @@ class Machine:
             *("--metrics-listen", f"0.0.0.0:{port + 2}"),
             *("--data", self.backup if clone else self.disk),
             *("--secrets", self.secrets),
-            *("--pacing", "sleep" if LOCAL else "spin"),
+            *("--shared-memory", SHARED_MEMORY),
+            *(("--pacing", "sleep", "--threads", "3") if LOCAL else ("--pacing", "spin")),
             *models,
         )
 
@@ -171,16 +197,19 @@ class Machine:
         if done.returncode:
             self.log(problem=f"anchors {verb} {arguments} failed: {done.stderr[-200:]}")
 
-    def health(self, pattern=None):
-        """Asks the first gateway for /health, whose status and body must match `pattern`."""
+    def ask_health(self):
+        """The status and the body of the first gateway's /health, as one string."""
         try:
             response = urllib.request.urlopen("http://127.0.0.1:8080/health", timeout=5)
         except urllib.error.HTTPError as error:
             response = error
-        body = response.read().decode()
-        self.log(health=response.status, body=body)
-        if pattern and not re.search(pattern, f"{response.status} {body}"):
-            self.log(problem=f"/health should match {pattern}: {response.status} {body}")
+        return f"{response.status} {response.read().decode()}"
+
+    def health(self, pattern):
+        answer = self.ask_health()
+        self.log(health=answer)
+        if not re.search(pattern, answer):
+            self.log(problem=f"/health should match {pattern}: {answer}")
 
     # The disk and the clock
 

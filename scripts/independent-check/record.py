@@ -1,6 +1,6 @@
 """Runs clients that each ask again as their reply ends, and writes down all that they saw.
 
-    record.py OUTPUT SEED CLIENTS START_TIME END_TIME KEY_FILE
+    record.py OUTPUT SEED CLIENTS START_TIME END_TIME KEY_FILE [costly]
 
 Each line of the output is one request with all its attempts, or a stall of this process.
 """
@@ -14,12 +14,12 @@ import time
 from pathlib import Path
 
 from exchange import encode_request, exchange, now
-from workload import draw_request
+from workload import draw_costly_request, draw_request
 
 
 class Recorder:
-    def __init__(self, output, seed, start, end, api_keys):
-        self.output, self.seed, self.api_keys = output, seed, api_keys
+    def __init__(self, output, seed, start, end, api_keys, draw):
+        self.output, self.seed, self.api_keys, self.draw = output, seed, api_keys, draw
         self.start, self.end, self.give_up = start, end, end + 60
         self.revisits = []
 
@@ -45,7 +45,7 @@ class Recorder:
         rng, history = random.Random(f"{self.seed}/{number}"), None
         await asyncio.sleep(self.start - time.time() + rng.uniform(0, 8))
         while time.time() < self.end:
-            record = draw_request(rng, len(self.api_keys), history)
+            record = self.draw(rng, len(self.api_keys), history)
             is_done = await self.ask(record, rng)
 
             can_revisit = record["key"] and record["got"]
@@ -130,8 +130,10 @@ class Recorder:
 
 
 if __name__ == "__main__":
-    path, seed, clients, start, end, key_file = sys.argv[1:]
+    path, seed, clients, start, end, key_file, *costly = sys.argv[1:]
+    draw = draw_costly_request if costly else draw_request
     gc.disable()  # A collection would stall every client.
     with open(path, "w") as output:
         api_keys = Path(key_file).read_text().split()
-        asyncio.run(Recorder(output, seed, float(start), float(end), api_keys).run(int(clients)))
+        recorder = Recorder(output, seed, float(start), float(end), api_keys, draw)
+        asyncio.run(recorder.run(int(clients)))

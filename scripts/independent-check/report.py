@@ -9,11 +9,13 @@ import math
 import re
 import sys
 from collections import Counter, defaultdict
+from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple
 
 # The last of these is one of the clients' words. No node may log a client's text.
 FORBIDDEN_IN_LOGS = re.compile("panicked|cannot be right|differed from|Traceback|図書館")
+CUTS = 7  # in the scenario `split`
 
 
 class Outage(NamedTuple):
@@ -67,6 +69,8 @@ class Report:
         ends = [fault["t"] for fault in faults[1:]] + [math.inf]
         for fault, end in zip(faults, ends):
             self.check_fault(fault, end)
+        if self.opening["scenario"] == "split":
+            self.check_heals()
         self.check_machines()
         self.check_metrics()
         self.check_logs()
@@ -151,6 +155,24 @@ class Report:
             self.failures.append(
                 f"AVAILABLE {where}: {len(sent)} 503s, last sent at {max(sent) - self.t0:.1f}"
             )
+
+    def check_heals(self):
+        """Three anchors must serve 1 s after the last cut has ended, and 10 s after any other."""
+        times = [event["t"] for event in self.events_with("heard_again")]
+        heals = [time for time, later in pairwise([*times, math.inf]) if later - time > 5]
+        if len(heals) != CUTS or heals[-1] + 1 > self.opening["load_ends"]:
+            return self.failures.append(
+                f"HARNESS {CUTS} cuts should have ended under load: {heals}"
+            )
+        changes = [(event["t"], event["three_serve"]) for event in self.events_with("three_serve")]
+        for heal in heals:
+            limit = 1 if heal == heals[-1] else 10
+            since, three_serve = max(it for it in changes if it[0] <= heal + limit)
+            where = f"the heal at {heal - self.t0:.1f}"
+            if three_serve:
+                print(f"     three anchors served {max(0, since - heal):.2f} s after {where}")
+            else:
+                self.failures.append(f"three anchors did not serve {limit} s after {where}")
 
     def check_machines(self):
         """HARNESS marks a failure of the check itself, after which a scenario proves nothing."""

@@ -7,6 +7,7 @@ allows: 1 for an anchor that exits; 3 for one that falls silent, or within 10 s 
 
 import time
 
+import watch
 from machine import CLIENT, FOUNDERS
 
 # Places in what `roles_at` returns.
@@ -378,6 +379,51 @@ def retire(run):
     run.await_serving(4, within=20)
 
 
+def replace(run):
+    """The sandbox's processes are killed. Then two founders are replaced, each while something else
+    is wrong. Three anchors must vote throughout, or the last fault of each pair would be an outage."""
+    leader = run.roles_at(20)[LEADER]
+    run.fault("the leader's sandbox is killed", limit=1)
+    run.on(leader).kill_sandbox()
+    run.at(35)
+    run.fault("every sandbox is killed, five times", limit=5)
+    for second in range(35, 45, 2):
+        run.at(second)
+        run.on(*FOUNDERS).kill_sandbox()
+
+    run.at(60)
+    run.fault("remove one while its heir cannot catch up", limit=5)
+    run.on(3).drop("drop-inbound-port")
+    run.on(3).start(join=FOUNDERS)
+    run.at(63)
+    run.on(CLIENT).admin("remove", 0)
+    run.at(69)
+    run.on(3).heal()
+    run.at(90)
+    run.fault("kill a founder, back wiped", limit=1)
+    run.on(1).kill()
+    run.on(1).wipe()
+    run.at(93)
+    run.on(1).start()
+
+    run.at(120)
+    run.fault("add one and remove one, and a third is wiped", limit=5)
+    run.on(4).start(join=(2, 3))
+    run.at(122)
+    run.on(CLIENT).admin("remove", 1)
+    run.at(122.5)
+    run.on(2).kill()
+    run.on(2).wipe()
+    run.at(126)
+    run.on(2).start(join=(3, 4))
+
+    run.at(165)
+    run.fault("kill a new anchor", limit=1)
+    run.on(3).kill()
+    run.at(171)
+    run.on(3).start(join=(2, 4))
+
+
 def upgrade(run):
     """The cluster starts on an older build, is upgraded, and is then rolled back. Each time, the
     leader is killed while the builds are mixed, and the gateways change last."""
@@ -413,8 +459,17 @@ def real(run):
     kills(run)
 
 
+def costly(run):
+    """As `real`, beside a hostile caller whose sampling and schemas cost as much as they can."""
+    kills(run)
+
+
 def split(run):
     """Partitions, which are made from outside. README.md has their timetable."""
+    if run.me == CLIENT:
+        watch.health(run)
+    else:
+        watch.links(run)
 
 
 def power(run):

@@ -19,6 +19,11 @@ ANY_CERTIFICATE = ssl._create_unverified_context()
 class Timetable(Machine):
     start_time = None
 
+    @property
+    def length(self):
+        """The seconds for which clients ask. Cuts from outside may be late, so `split` has more."""
+        return 215 if self.scenario == "split" else 205
+
     def at(self, seconds):
         """Sleeps until this long after the scenario's start."""
         time.sleep(max(0, self.start_time + seconds - self.now()))

@@ -39,6 +39,8 @@ EXTRA_FIELDS = [
     (1, {}),
 ]
 
+COSTLY_SAMPLING = {"temperature": 2, "top_p": 0.99, "logprobs": True, "top_logprobs": 20}
+
 # Each kind of client, and the percentage of requests that it makes.
 KINDS = {
     "stock": 35,  # has no Idempotency-Key, and never resumes
@@ -88,3 +90,28 @@ def draw_request(rng, callers, history):
         del body["seed"]
     key = None if kind == "stock" else uuid.uuid4().hex
     return {"kind": kind, "caller": caller, "body": body, "key": key, "attempts": []}
+
+
+def new_schema(rng):
+    """A schema that no anchor has seen, so that it is compiled for this request alone."""
+    kinds = [
+        {"type": "string", "maxLength": rng.randint(20, 80)},
+        {"type": "string", "pattern": f"^[A-Z]{{2}}-[0-9]{{{rng.randint(3, 12)}}}$"},
+        {"type": "integer", "minimum": 0, "maximum": rng.randint(10, 10**6)},
+        {"type": "array", "minItems": 3, "maxItems": 9, "items": {"enum": rng.sample(WORDS, 5)}},
+    ]
+    fields = {f"field{rng.getrandbits(24)}": rng.choice(kinds) for _ in range(rng.randint(3, 12))}
+    schema = {"type": "object", "required": list(fields), "properties": fields}
+    return {"type": "json_schema", "json_schema": {"name": "s", "schema": schema}}
+
+
+def draw_costly_request(rng, callers, history):
+    """A request with a new schema, or with the costliest settings for sampling, or with both."""
+    record = draw_request(rng, callers, history)
+    body, draw = record["body"], rng.random()
+    body["max_tokens"] = min(body["max_tokens"], 300)
+    if draw < 0.6:
+        body["response_format"] = new_schema(rng)
+    if draw > 0.4:
+        body.update(COSTLY_SAMPLING)
+    return record
