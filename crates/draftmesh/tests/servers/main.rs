@@ -191,7 +191,7 @@ async fn no_request_is_refused_because_certificates_are_being_revoked() {
         loop {
             let (status, body) =
                 servers[1].http("POST /v1/chat/completions", &key, &question).await;
-            assert_ne!(status, 503, "{body}");
+            assert_eq!(status, 200, "{body}");
         }
     };
     let rotations = async {
