@@ -152,12 +152,12 @@ impl Follower {
             return updates;
         }
         for (&stream, cursor) in &mut self.cursors {
-            if let Some(running) = state.running().get(&stream).filter(|it| it.epoch > cursor.epoch)
-            {
+            let running = state.running().get(&stream);
+            if let Some(running) = running.filter(|it| it.epoch > cursor.epoch) {
                 cursor.epoch = running.epoch;
                 updates.migrated.push((stream, running.epoch, running.placement.owner));
             }
-            match state.reply(stream) {
+            match running.map(|it| (&*it.reply, None)).or_else(|| state.reply(stream)) {
                 None if cursor.certain_after <= self.catch_ups_done => updates.gone.push(stream),
                 None => in_doubt = true,
                 Some((reply, None)) if reply.len() <= cursor.next.index() => {}

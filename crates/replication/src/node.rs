@@ -93,7 +93,11 @@ impl Node {
 
     pub(crate) fn set_members(&self, members: &raft::Members) {
         let new = members.membership();
-        self.members.send_if_modified(|old| std::mem::replace(old, new.clone()) != *new);
+        // This is called for every message from the leader, and hardly ever has news.
+        if *self.members.borrow() == *new {
+            return;
+        }
+        self.members.send_replace(new.clone());
         let listings = members.nodes().map(|(id, member)| {
             let voter = members.voter_ids().any(|voter| voter == *id);
             (*id, Listing { address: member.address.clone(), voter })

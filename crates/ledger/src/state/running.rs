@@ -132,10 +132,14 @@ impl Totals {
         if summary.orphaned {
             return list(&mut self.orphans);
         }
-        update(&mut self.owners, placement.owner, |owned| match summary.waiting {
+        let owned = self.owners.entry(placement.owner).or_default();
+        match summary.waiting {
             true => list(&mut owned.waiting),
             false => update(&mut owned.decoding, account, |streams| add(streams, sign)),
-        });
+        }
+        if owned.by_privacy.is_empty() {
+            self.owners.remove(&placement.owner);
+        }
     }
 
     /// Changes the sums of tokens that a stream is counted in.
@@ -149,11 +153,10 @@ impl Totals {
         if summary.orphaned {
             return;
         }
-        update(&mut self.owners, summary.placement.owner, |owned| {
-            update(&mut owned.by_privacy, summary.privacy, hold);
-            update(&mut owned.copies, summary.placement.standby, |tokens| add(tokens, context));
-            add(&mut owned.unmirrored, if summary.mirrored { 0 } else { context });
-        });
+        let owned = self.owners.entry(summary.placement.owner).or_default();
+        update(&mut owned.by_privacy, summary.privacy, hold);
+        update(&mut owned.copies, summary.placement.standby, |tokens| add(tokens, context));
+        add(&mut owned.unmirrored, if summary.mirrored { 0 } else { context });
     }
 }
 
