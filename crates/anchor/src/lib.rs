@@ -44,6 +44,10 @@ use self::peers::{DraftModelFile, JoinRules, TerminalLimits};
 
 /// The size of the queue of peers' events. It has room for every peer's drafts during a long pass.
 const PEER_EVENTS: usize = 4096;
+/// The most connections that may wait to be accepted. It has room for a dead anchor's peers, who dial
+/// the survivors at once. It must not be much longer: a peer gives up after 4 s, so if a busy anchor
+/// took longer than that to work through a full queue, it would reach only peers that had gone.
+const BACKLOG: u32 = 1024;
 /// A pause before exiting, so that gateways hear that this anchor has stopped serving, and get its
 /// last answers.
 const SHUTDOWN_DELAY: Duration = Duration::from_millis(100);
@@ -306,7 +310,8 @@ async fn listen(
     flag: &'static str,
     address: Address,
 ) -> Result<Box<dyn Listener>, Error> {
-    network.listen(&address).await.map_err(|reason| Error::Listen { flag, address, reason })
+    let listener = network.listen_with_backlog(&address, BACKLOG).await;
+    listener.map_err(|reason| Error::Listen { flag, address, reason })
 }
 
 async fn take_links(

@@ -8,9 +8,7 @@ mod download;
 mod handshake;
 mod terminal_limits;
 mod throttle;
-mod turns;
 
-use std::future::ready;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -36,7 +34,6 @@ pub use self::download::DraftModelFile;
 use self::handshake::{Accepted, Admitted};
 pub use self::terminal_limits::TerminalLimits;
 use self::throttle::{SharedLimit, Throttled};
-use self::turns::Turns;
 
 /// The most connections that may be waiting to finish their handshake. At the rate that
 /// [`ACCEPT_PRICE`] allows, a flood needs at least three quarters of a second to push out an honest
@@ -189,7 +186,6 @@ pub fn serve(
         // All handshakes run in this one task. So they take at most one core, and however many are
         // ready, the ledger's heartbeats wait behind one task and not behind thousands.
         let mut handshakes = FuturesUnordered::new();
-        let mut turns = Turns::default();
         for peer in (0..).map(PeerId) {
             let accepting = async {
                 allowance.pay(ACCEPT_PRICE).await;
@@ -205,13 +201,12 @@ pub fn serve(
                             connections.spawn(server.clone().attend(peer, outcome));
                         }
                     }
-                    accepted = &mut accepting, if turns.may_accept() => break accepted,
-                    () = ready(()), if turns.is_anyone_waiting() => turns.begin_newest(),
+                    accepted = &mut accepting => break accepted,
                 }
             };
             match accepted {
                 Ok((io, from)) => {
-                    let handshake = server.handshake(io, pending.enter(from), turns.wait());
+                    let handshake = server.handshake(io, pending.enter(from));
                     handshakes.push(handshake.map(move |outcome| (peer, outcome)));
                     pending.trim(max_handshakes);
                 }
@@ -238,14 +233,10 @@ impl PeerServer {
         &self,
         io: Box<dyn Io>,
         place: PendingConnection,
-        turn: impl Future,
     ) -> Result<Accepted, CloseReason> {
         // Throttle beneath TLS, so that padding and empty TLS records count against the limit too.
         let io = Throttled::new(io, self.shared_limit.allowance());
-        let handshake = async {
-            turn.await;
-            timeout(HANDSHAKE_TIMEOUT, handshake::admit(io, &self.rules, &self.slots)).await
-        };
+        let handshake = timeout(HANDSHAKE_TIMEOUT, handshake::admit(io, &self.rules, &self.slots));
         let admitted = place.during(handshake).await.and_then(Result::ok);
         admitted.unwrap_or(Err(CloseReason::SlowHandshake))
     }

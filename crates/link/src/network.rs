@@ -8,8 +8,8 @@ use protocol::Address;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
-/// The length of the queue of connections to accept. It is large because every peer of a dead
-/// anchor dials the survivors at once.
+/// The usual length of the queue of connections to accept. It is large because every client of a dead
+/// gateway dials the others at once.
 const BACKLOG: u32 = 4096;
 
 /// A connection: ordered bytes, both ways.
@@ -22,6 +22,16 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Io for T {}
 pub trait Network: Send + Sync {
     /// Starts to take connections at `address`.
     async fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>>;
+
+    /// Like `listen`, but at most `_backlog` connections wait to be accepted, if this network has
+    /// such a queue.
+    async fn listen_with_backlog(
+        &self,
+        address: &Address,
+        _backlog: u32,
+    ) -> io::Result<Box<dyn Listener>> {
+        self.listen(address).await
+    }
 
     /// Connects to whoever listens at `address`.
     async fn connect(&self, address: &Address) -> io::Result<Box<dyn Io>>;
@@ -50,13 +60,21 @@ pub struct Tcp;
 #[async_trait]
 impl Network for Tcp {
     async fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>> {
+        self.listen_with_backlog(address, BACKLOG).await
+    }
+
+    async fn listen_with_backlog(
+        &self,
+        address: &Address,
+        backlog: u32,
+    ) -> io::Result<Box<dyn Listener>> {
         let found = tokio::net::lookup_host(address).await?.next();
         let address = found.ok_or(io::ErrorKind::AddrNotAvailable)?;
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         // A restarted node must get its port back while its old connections linger.
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
-        Ok(Box::new(socket.listen(BACKLOG)?))
+        Ok(Box::new(socket.listen(backlog)?))
     }
 
     async fn connect(&self, address: &Address) -> io::Result<Box<dyn Io>> {
