@@ -76,6 +76,15 @@ struct Table {
     exported: usize,
 }
 
+/// Which of its missing blocks a table claims.
+#[derive(Clone, Copy, PartialEq)]
+enum Claim {
+    All,
+    /// Only the next ones that can be imported. A stream may import long before it may compute, and
+    /// others that share its prefix must not wait for that.
+    Copies,
+}
+
 /// The full blocks of a stream that has left.
 struct Retained {
     stream: StreamId,
@@ -156,17 +165,19 @@ impl KvCache {
     /// have computed for it. `None` while its next block is being computed by another stream, or is
     /// about to be imported. Ask before planning each pass.
     pub(crate) fn resume(&mut self, id: TableId) -> Option<usize> {
-        (self.claim(id) && !self.can_import(&self.running[&id])).then(|| self.running[&id].cached)
+        let may_compute = self.claim(id, Claim::All) && !self.can_import(&self.running[&id]);
+        may_compute.then(|| self.running[&id].cached)
     }
 
-    /// Claims the blocks that this table still needs, so that only its stream computes them.
-    /// Returns false if another table has claimed them.
-    fn claim(&mut self, id: TableId) -> bool {
+    /// Claims blocks that this table still needs, so that only its stream fills them. Returns false
+    /// if another table has claimed them.
+    fn claim(&mut self, id: TableId, claim: Claim) -> bool {
         let table = self.running.get_mut(&id).expect("the stream is admitted");
         for index in table.cached / self.block_tokens..table.named {
             match self.pool.state(table.blocks[index]) {
                 State::Computed => table.cached = (index + 1) * self.block_tokens,
                 State::Claimed(writer) if writer != id => return false,
+                _ if claim == Claim::Copies && !self.host.has(&table.digests[index]) => break,
                 _ => self.pool.set_state(table.blocks[index], State::Claimed(id)),
             }
         }

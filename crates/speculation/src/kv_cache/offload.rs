@@ -8,7 +8,7 @@ use protocol::kv_transfer::{Block, BlockCopy};
 use protocol::{BlockDigest, StreamId};
 
 use super::pool::State;
-use super::{CacheWork, KvCache, Table, TableId};
+use super::{CacheWork, Claim, KvCache, Table, TableId};
 
 /// The most tokens that are copied in one step. Steps are short so that copying never delays a pass
 /// for long.
@@ -97,7 +97,7 @@ impl KvCache {
         let mut room = STEP_TOKENS.div_ceil(self.block_tokens);
         let mut imports = Vec::new();
         for id in due {
-            if room == 0 || !self.claim(id) {
+            if room == 0 || !self.claim(id, Claim::Copies) {
                 continue;
             }
             let table = &self.running[&id];

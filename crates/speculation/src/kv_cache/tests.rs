@@ -167,3 +167,12 @@ proptest! {
         prop_assert_eq!(std::iter::from_fn(|| rig.cache.pool.allocate()).count(), blocks);
     }
 }
+
+#[test]
+fn a_stream_that_has_not_begun_its_prefill_holds_up_no_other_that_shares_its_prefix() {
+    let mut rig = Rig::new(20);
+    assert!(rig.admit(0, KEY, text(&[(1, 50), (2, 10)])));
+    assert!(rig.admit(1, KEY, text(&[(1, 50), (3, 10)])));
+    assert!(rig.cache.take_imports().is_none());
+    assert_eq!(rig.cache.resume(rig.streams[&1].0), Some(0));
+}
