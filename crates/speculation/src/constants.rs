@@ -52,6 +52,8 @@ pub(crate) mod passes {
     /// Chosen. A stream's sampling is ordinary if it takes no more than this many times as long as the
     /// cheapest stream's. Streams with the same settings differ by less.
     pub(crate) const ORDINARY_SAMPLING: f32 = 2.0;
+    /// Measured. The costliest sampling settings take about this many times as long as the cheapest.
+    pub(crate) const COSTLIEST_SAMPLING: f32 = 32.0;
     /// Chosen. A pause in the middle of a reply counts this many times as much as the same wait for
     /// a first token.
     pub(crate) const MOVED_STREAM_WEIGHT: f32 = 4.0;

@@ -146,7 +146,7 @@ impl Scheduler {
 
     /// The streams whose prompts the next pass works on, and how many tokens of each.
     fn prefill_chunks<'a>(&self, streams: &'a Streams, now: Instant) -> Vec<(&'a Stream, usize)> {
-        let waiting = prefill::in_turn(streams, now);
+        let mut waiting = prefill::in_turn(streams, now);
         let fixed = self.cost.time(PassShape::ONE_TOKEN).max(self.cost.overhead());
         let rest_of_pass = self.usual.decoding.max(fixed);
         let tokens = prefill::chunk(&waiting, rest_of_pass / self.cost.prefill_token());
@@ -158,6 +158,7 @@ impl Scheduler {
         let usual = (longest / self.cost.prefill_token()).ceil() as usize;
         let tokens = tokens.min(prefill::most_tokens(&waiting, usual));
         let tokens = tokens.min(self.cost.largest_safe_pass()).min(self.policy.prefill_tokens);
+        self.sampling.limit_first_tokens(&mut waiting, streams, rest_of_pass);
         prefill::share(waiting, tokens)
     }
 

@@ -8,12 +8,15 @@
 //!
 //! An ordinary stream has no excess, and so is in every pass. The same is true of all streams if all
 //! are equally costly, since then none is slowed by another's settings.
+//!
+//! A new stream has not been timed yet, and may end with its first token. So each account gets only
+//! as many first tokens in a pass as would fit in the share if all had the costliest settings.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use protocol::{AccountId, LoadReport};
 
-use crate::constants::passes::{ORDINARY_SAMPLING, SMOOTHING};
+use crate::constants::passes::{COSTLIEST_SAMPLING, LONGEST_PREFILL, ORDINARY_SAMPLING, SMOOTHING};
 use crate::seconds::Seconds;
 use crate::stream::{Stream, Streams};
 
@@ -24,6 +27,8 @@ const SHARE: f32 = LoadReport::PREFILL_SHARE;
 pub(super) struct SamplingQueue {
     /// The excess that each account has lately been allowed. Older passes count for less.
     recent: BTreeMap<AccountId, Seconds>,
+    /// What one token of the cheapest stream took, when there last were streams.
+    cheapest: Seconds,
 }
 
 impl SamplingQueue {
@@ -47,14 +52,39 @@ impl SamplingQueue {
         self.recent.values_mut().for_each(|recent| *recent = *recent * (1.0 - SMOOTHING));
     }
 
+    /// Keeps the first few of each account's new prompts in `waiting`, which is in the order of service.
+    pub(super) fn limit_first_tokens(
+        &self,
+        waiting: &mut Vec<(&Stream, usize)>,
+        streams: &Streams,
+        pass: Seconds,
+    ) {
+        let costliest = (self.cheapest * COSTLIEST_SAMPLING).nonzero();
+        let limit = |account| {
+            // An account that slows no other's reply needs only to keep its passes short for newcomers.
+            let slows_others = streams.values().any(|it| it.is_decoding() && it.account != account);
+            let time = if slows_others { pass * SHARE } else { LONGEST_PREFILL };
+            (time / costliest).ceil().max(1.0)
+        };
+        let mut left = BTreeMap::new();
+        waiting.retain(|(stream, _)| {
+            stream.is_recovering() || {
+                let left = left.entry(stream.account).or_insert_with(|| limit(stream.account));
+                *left -= 1.0;
+                *left >= 0.0
+            }
+        });
+    }
+
     /// Lifts every stream's limit, and lists those that have an excess, in the order of their turns.
-    fn in_turn<'a>(&self, streams: &'a mut Streams) -> Vec<(Seconds, &'a mut Stream)> {
+    fn in_turn<'a>(&mut self, streams: &'a mut Streams) -> Vec<(Seconds, &'a mut Stream)> {
         streams.values_mut().for_each(|stream| stream.sampling.allowed_tokens = None);
         let timed = streams.values_mut().filter_map(|it| Some((it.sampling.token_time()?, it)));
         let timed: Vec<_> = timed.filter(|(_, stream)| stream.is_ready()).collect();
-        let cheapest = timed.iter().map(|&(time, _)| time).fold(Seconds::FOREVER, Seconds::min);
-        let excesses =
-            timed.into_iter().map(|(time, it)| (time - cheapest * ORDINARY_SAMPLING, it));
+        let cheapest = timed.iter().map(|&(time, _)| time).reduce(Seconds::min);
+        self.cheapest = cheapest.unwrap_or(self.cheapest);
+        let ordinary = self.cheapest * ORDINARY_SAMPLING;
+        let excesses = timed.into_iter().map(|(time, it)| (time - ordinary, it));
         let mut costly: Vec<_> = excesses.filter(|&(excess, _)| excess > Seconds::ZERO).collect();
         costly.sort_by_key(|(_, stream)| stream.sampling.last_at);
 

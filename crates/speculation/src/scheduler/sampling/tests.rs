@@ -22,17 +22,30 @@ fn request(seed: usize, model: &Target) -> Request {
 /// account and the time that one of its tokens takes to sample. Returns each stream's tokens, and the
 /// longest of the passes in the second half of the run.
 fn serve(streams: &[(u64, Seconds)]) -> (Vec<Vec<Token>>, Seconds) {
+    serve_with_latecomers(streams, &[])
+}
+
+/// The same, with `latecomers` that arrive halfway through the run, and each want only one token.
+fn serve_with_latecomers(
+    first: &[(u64, Seconds)],
+    latecomers: &[(u64, Seconds)],
+) -> (Vec<Vec<Token>>, Seconds) {
+    let streams = [first, latecomers].concat();
     let mut model = Target::new(Weights::built_in());
     let probe_text = ProbeText::new(&mut model, 0);
     let cache = KvCache::new(model.weights_fingerprint(), model.block_tokens(), 200_000);
     let mut engine = Engine::new(Policy::default(), model.tokenizer(), cache, probe_text);
     let mut now = Instant::now();
-    for (id, &(account, _)) in streams.iter().enumerate() {
-        let owned = OwnedStream::new(StreamId(id as u128), request(id, &model));
-        engine.take(OwnedStream { account: AccountId(account), ..owned }, now);
-    }
     let (mut replies, mut longest) = (vec![Vec::new(); streams.len()], Duration::ZERO);
     for pass in 0..PASSES {
+        for (id, &(account, _)) in streams.iter().enumerate() {
+            let (arrival, max_tokens) = if id < first.len() { (0, 1_000) } else { (PASSES / 2, 1) };
+            if pass == arrival {
+                let request = Request { max_tokens, ..request(id, &model) };
+                let owned = OwnedStream::new(StreamId(id as u128), request);
+                engine.take(OwnedStream { account: AccountId(account), ..owned }, now);
+            }
+        }
         let mut output = engine.plan(now).unwrap().run(&mut model, &Clock::stopped());
         let mut elapsed = ms(12.0).duration();
         for (part, outcome) in output.plan.parts.iter().zip(&mut output.outcomes) {
@@ -71,6 +84,15 @@ fn costly_streams_take_turns_and_hardly_slow_an_ordinary_one_however_many_accoun
 fn an_account_with_one_costly_stream_gets_as_many_turns_as_one_with_forty() {
     let (replies, _) = serve(&[&[(0, ORDINARY), (1, COSTLY)][..], &[(2, COSTLY); 40]].concat());
     assert!(replies[1].len() > PASSES * 4 / 10, "it had {} tokens", replies[1].len());
+}
+
+#[test]
+fn a_flood_of_costly_first_tokens_is_spread_over_many_passes() {
+    let latecomers = [&[(1, COSTLY); 100][..], &[(2, ORDINARY)]].concat();
+    let (replies, longest) = serve_with_latecomers(&[(0, ORDINARY)], &latecomers);
+    // All hundred would take 700 ms.
+    assert!(longest < ms(12.5) + COSTLY * 2.0, "a pass took {longest:?}");
+    assert!(replies[1..].iter().all(|reply| reply.len() == 1));
 }
 
 #[test]
