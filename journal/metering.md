@@ -128,6 +128,30 @@ Three other designs were considered, and not built.
 - **A price for each setting.** The cost depends on the vocabulary, the machine and the logits, so any table would be wrong somewhere.
 - **Sampling on other threads.** On a CPU server those cores belong to the model, so the time would only move.
 
+## A fourth independent attack
+**First tokens escaped the meter.** A stream was timed only once it had a token, and a prompt was priced by its length alone. So one key kept 960 one-token
+prompts with `max_tokens: 1` waiting, and hundreds of them were sampled in a single pass. Now an account gets only as many first tokens in a pass as
+would fit in the share at the costliest settings. Estimating from the account's earlier streams was rejected, since it could alternate cheap and costly ones.
+
+The builds ran alternately on one idle VM of 8 cores, with SmolLM2-135M on two threads an anchor. With no attack, another key's TPOT was 5 ms and its longest gap 13 ms.
+
+| the flood's settings | limit | others' TPOT at p50, ms | others' longest gap, ms | the flood's requests of 16 choices that were served |
+|---|---|---|---|---|
+| default | off | 43 | 154 | 2,624 |
+| default | on | 9 | 37 | 1,690 |
+| costly | off | 58, 34 | 525, 451 | 1,221, 1,313 |
+| costly | on | 10, 10 | 34, 28 | 996, 975 |
+
+**A grammar can hide some cost from the meter**, which goes by the quicker of a stream's last two passes. Beside 128 replies whose every second token had only two
+choices, others' TPOT was 46 ms with costly settings and 36 ms with the default. That is about the quarter that costly streams may take anyway. Going by the second
+slowest of eight passes gave 44 and 38 ms, so it was not adopted.
+
+**A deferred prompt could hold up others.** The search for blocks to import claimed all of a stream's missing blocks, even if its account had to wait. Other patrons then
+waited with it for the operator's system prompt, if that was not cached. This was shown by a test, and not on a cluster. Now that search claims only blocks that it can import.
+
+These harmed no one: floods that reserve 8,000 tokens and stop at once, and 1,500 peers that use made-up tickets to stay on a crowded anchor, which does let them in.
+A schema of 1,100 properties from one address cost others the help of 90 simulated peers while it was being sent: their TPOT rose from 8 ms to 17 and 24 ms, on a busy machine.
+
 ## What is left
 A key that fills the anchors with 1,000 short streams raises everyone's TPOT to about 70 ms. The size of a batch is now limited by
 [a least speed](least-speed.md), but that many streams are within it. The same entry tells how a flood of long prompts on new anchors was cured.
