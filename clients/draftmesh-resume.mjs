@@ -10,6 +10,8 @@
 const SILENCE_MS = 10_000;
 const PAUSE_MS = 100;
 const RETRIED_STATUSES = [502, 503, 504];
+// Node.js 18, which Debian 12 has, lacks the global.
+const crypto = globalThis.crypto ?? (await import("node:crypto"));
 
 const isEvents = (response) =>
   response.headers.get("content-type")?.startsWith("text/event-stream");
