@@ -47,7 +47,9 @@ async fn costly_schemas_get_errors_while_other_replies_stay_exact_through_a_fail
     for exchange in ended {
         assert_eq!(exchange.outcome, Outcome::Broken(r#"Error("schema_too_costly")"#.into()));
     }
-    assert!(honest.iter().all(Exchange::is_finished));
+    for exchange in &honest {
+        assert!(exchange.is_finished(), "{:?}", exchange.outcome);
+    }
     assert_eq!(oracle::mismatches(PROGRAM.as_ref(), &honest).await.unwrap(), [""; 0]);
     assert!(cluster.is_running("anchor-0") && cluster.is_running("anchor-2"));
 }
