@@ -27,8 +27,8 @@ for each account cannot be stopped. The price of forking is `crates/sandbox/src/
 objects were the alternative, but they differ between systems, and cannot say how much one call kept. A schema is judged only by CPU time, so a busy or
 paused machine makes no schema invalid.
 
-**How to bound the memory of all.** Six hundred replies at their limit would take 9.6 GiB. So a worker's allocator asks the anchor before its heap grows, and the anchor
-keeps the total under 1 GiB by ending the largest worker. That loses only a cache: the reply compiles its grammar again and replays its text. If it had made fewer than
+**How to bound the memory of all.** Six hundred replies at their limit would take 9.6 GiB. So a worker asks the anchor before its heap or its stack grows, and the anchor
+keeps the total under 1 GiB by ending the largest worker of the account that holds the most. That loses only a cache: the reply compiles its grammar again and replays its text. If it had made fewer than
 32 tokens with that worker, it first waits until twice its size is a fair share, since otherwise large grammars would evict one another for ever.
 
 **How to share the processors.** The kernel shares them between processes, so an account may make only four calls at once, however many replies it has. Workers run at nice 5,
@@ -76,7 +76,7 @@ With forked workers, replies with a schema pause no longer than replies with non
   simulated peers, whose workers now compete with the anchors' for these processors, but that was not confirmed.
 
 ## Memory
-These figures are proportional set sizes with page tables, for one anchor and all its processes. Each stream came from an address of its own.
+These figures, taken before stacks and accounts were counted, are proportional set sizes with page tables, for one anchor and all its processes. Each stream came from an address of its own.
 
 | load | processes | memory, MiB | longest gap for ordinary schemas, ms | longest gap with no schema, ms |
 |---|---|---|---|---|
@@ -84,6 +84,9 @@ These figures are proportional set sizes with page tables, for one anchor and al
 | 54 of those, and 600 whose lexers grow without limit | 649 | 1,012 | 115 | 114 |
 
 In the second run, 440 of the 600 hostile streams were still unfinished 25 s after the last had begun, since they take turns for memory.
+Once stacks and accounts were counted, one key's 1,000 replies with deep stacks took the anchors to 1,047 MiB, and another key's large schemas were all served.
+That machine had three times more work than processors, and their first tokens took up to 10 s. The likely cause is that a schema which takes over 40 ms to compile runs at nice 15.
+
 A larger vocabulary costs memory mostly once. These are for 100 replies with an ordinary schema, and synthetic vocabularies:
 
 | tokens in the vocabulary | template and first reply, MiB | each further reply when compiled, MiB | after 100 tokens, MiB |
@@ -104,6 +107,9 @@ A larger vocabulary costs memory mostly once. These are for 100 replies with an 
 - That a process for each reply was too costly. That was true only of starting one afresh.
 - That a forked worker shares all that it does not change. With 150,000 tokens each one took 5.4 MiB, because its allocator worked among the gaps that building the trie had left.
   Now the trie is built on another thread, which has an arena of its own.
+- That counting the heap bounds a worker. An independent attack found a valid 19 KB schema that fills 7.5 MB of stack, and took anchors to 3 GiB with it. Now the stack
+  is closed, and the handler of the fault asks for each further piece.
+- That evicting the largest worker is fair. The same attack filled the budget with one key's workers, each a little smaller than another key's one, which then waited for as long as the attack lasted.
 - That nice 15 was low enough for costly trials. Eighty of them raised others' longest gap to 251 ms, and ran on for many seconds after their callers had been refused.
 - That the cache of compiled grammars could go. Without it the exactness test took over 120 s instead of about 30.
 - That peers could use the anchor's background threads. The first version (df00381) did, and TPOT at p50 was 33.5 and 34.9 ms against 31.3 and 33.6 before. Moving

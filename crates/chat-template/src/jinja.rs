@@ -36,7 +36,7 @@ pub(crate) struct Jinja(Pool<Renderer>);
 
 impl Jinja {
     pub(crate) fn new(program: Program) -> Self {
-        // The pool needs no budget of memory, since a server renders only a few chats at once.
+        // The pool needs no budget and no accounts, since a server renders few chats at once.
         Self(Pool::new(program, LIMITS, usize::MAX))
     }
 
@@ -45,7 +45,7 @@ impl Jinja {
         variables: &serde_json::Value,
         date: Date,
     ) -> Result<String, Error> {
-        let call = || self.0.call((variables.to_string(), date), LIMITS);
+        let call = || self.0.call(0, (variables.to_string(), date), LIMITS);
         // Try once more if the worker was unavailable. It may have been killed while it was idle,
         // and the next call starts a new process.
         let answer = match call() {

@@ -81,7 +81,7 @@ impl Chat {
         fallback_seed: i64,
     ) -> Result<Request, Unservable> {
         let request = self.prepare_untried(tokenizer, context_tokens, fallback_seed)?;
-        request.try_grammar(self, tokenizer)?;
+        request.try_grammar(self, 0, tokenizer)?;
         Ok(request)
     }
 

@@ -57,7 +57,7 @@ impl Grammar {
         // With no sandbox, as in a simulation, answers are computed on demand and so are never late.
         if sandbox::is_enabled() {
             self.queue = Some(self.reply.workers.queues.of(account));
-            self.reply.session().can_wait_for_memory = true;
+            self.reply.session().account = Some(account);
         }
     }
 

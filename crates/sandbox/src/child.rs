@@ -22,7 +22,7 @@ use crate::{Limits, Service, Usage, memory};
 /// How often a running call is checked, and so how far it can overrun.
 pub(crate) const CHECK_PERIOD: Duration = Duration::from_millis(5);
 /// Deeper recursion than this allows crashes the call.
-const STACK_BYTES: usize = 8 << 20;
+pub(crate) const STACK_BYTES: usize = 8 << 20;
 
 const NEVER: u64 = u64::MAX;
 /// The process's CPU times, in microseconds, at which the running call loses its priority and at

@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 pub(crate) mod tag {
     /// A frame with the call's response follows, and then a frame with its usage.
     pub(crate) const ANSWER: u8 = 0;
-    /// The heap size that the worker needs follows, in eight bytes. The parent grants it by sending
+    /// How much more memory the worker needs follows, in eight bytes. The parent grants it by sending
     /// one byte, or else hangs up.
     pub(crate) const NEEDS_MEMORY: u8 = 1;
     /// This and the tags below are the worker's last byte before it exits.

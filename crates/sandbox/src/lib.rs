@@ -18,6 +18,8 @@ mod child;
 mod frame;
 mod memory;
 mod pool;
+#[cfg(unix)]
+mod stack;
 #[cfg_attr(unix, path = "unix.rs")]
 #[cfg_attr(windows, path = "windows.rs")]
 mod system;
@@ -102,7 +104,7 @@ pub enum Stopped {
     /// It panicked or overflowed its stack.
     #[error("it is nested too deeply, or crashes the code that reads it")]
     Crashed,
-    /// The pool's memory was full, and this worker held the most. The request may succeed later.
+    /// The pool's memory was full, and this worker's account held the most. The request may succeed later.
     #[error("there is no memory for it now")]
     Evicted,
     /// The call exceeded [`Limits::timeout`]. The request may succeed when the machine is less busy.

@@ -64,19 +64,19 @@ fn count(change: isize) {
         if heap > limit {
             stop(tag::OUT_OF_MEMORY);
         } else if heap > GRANTED.load(Relaxed) && limit != isize::MAX {
-            ask_for(heap.saturating_add_unsigned(GRANT_BYTES.max(heap.unsigned_abs() / 8)));
+            let wanted = heap.saturating_add_unsigned(GRANT_BYTES.max(heap.unsigned_abs() / 8));
+            ask_for(wanted.abs_diff(GRANTED.swap(wanted, Relaxed)));
         }
     }
 }
 
-/// Waits until the parent lets the heap grow to `bytes`. This must not allocate.
+/// Waits until the parent grants this much more memory. This must not allocate.
 #[cold]
-fn ask_for(bytes: isize) {
+pub(crate) fn ask_for(bytes: usize) {
     let mut message = [tag::NEEDS_MEMORY; 9];
     message[1..].copy_from_slice(&(bytes as u64).to_le_bytes());
-    match Parent.write_all(&message).and_then(|()| frame::read_bytes::<1>(&mut Parent)) {
-        Ok(_) => GRANTED.store(bytes, Relaxed),
-        Err(_) => stop(tag::CANNOT_CONTINUE),
+    if Parent.write_all(&message).and_then(|()| frame::read_bytes::<1>(&mut Parent)).is_err() {
+        stop(tag::CANNOT_CONTINUE);
     }
 }
 

@@ -10,9 +10,12 @@ use crate::{Limits, SERVICE_VARIABLE, Service, Stopped};
 
 /// The most workers that are kept for later use.
 const IDLE_WORKERS: usize = 32;
+/// The account to which those are charged.
+const IDLE_ACCOUNT: u64 = u64::MAX;
 
 /// Workers for one service. No caller waits for another's worker: the pool starts as many as are
-/// wanted at once, and keeps them within a budget of memory by ending the largest.
+/// wanted at once, and keeps them within a budget of memory. Each is charged to an *account*, and
+/// when memory is full, the account that holds the most loses a worker.
 pub struct Pool<S: Service> {
     setup: S::Setup,
     setup_limits: Limits,
@@ -42,25 +45,30 @@ impl<S: Service> Pool<S> {
 
     /// Makes a call that does not depend on earlier ones. This blocks until the service has answered
     /// or has been stopped.
-    pub fn call(&self, request: S::Request, limits: Limits) -> Result<S::Response, Stopped> {
-        let mut worker = self.take()?;
+    pub fn call(
+        &self,
+        account: u64,
+        request: S::Request,
+        limits: Limits,
+    ) -> Result<S::Response, Stopped> {
+        let mut worker = self.take(account)?;
         let (response, _) = worker.call(request, limits)?;
         self.put_back(worker);
         Ok(response)
     }
 
     /// An idle worker, or else a new one.
-    pub fn take(&self) -> Result<Worker<S>, Stopped> {
+    pub fn take(&self, account: u64) -> Result<Worker<S>, Stopped> {
         let idle = std::iter::from_fn(|| self.idle().pop()).find(Worker::is_reusable);
-        idle.map_or_else(|| self.start(0), Ok)
+        idle.map_or_else(|| self.start(account, 0), |worker| Ok(worker.charged_to(account)))
     }
 
-    /// A new worker with `heap_bytes` of the budget set aside for it, or [`Stopped::Evicted`] if
-    /// that is more than a fair share just now. This is for work that has been evicted once, which
+    /// A new worker with `bytes` of the budget set aside for it, or [`Stopped::Evicted`] if
+    /// that is more than the account's fair share just now. This is for work that has been evicted once, which
     /// would otherwise only be evicted again, or evict others like it.
-    pub fn take_with_room(&self, heap_bytes: usize) -> Result<Worker<S>, Stopped> {
-        if self.budget.has_room_for(heap_bytes) {
-            self.start(heap_bytes)
+    pub fn take_with_room(&self, account: u64, bytes: usize) -> Result<Worker<S>, Stopped> {
+        if self.budget.has_room_for(account, bytes) {
+            self.start(account, bytes)
         } else {
             Err(Stopped::Evicted)
         }
@@ -71,11 +79,11 @@ impl<S: Service> Pool<S> {
     pub fn put_back(&self, worker: Worker<S>) {
         let mut idle = self.idle();
         if idle.len() < IDLE_WORKERS && worker.is_reusable() && !self.budget.is_half_used() {
-            idle.push(worker);
+            idle.push(worker.charged_to(IDLE_ACCOUNT));
         }
     }
 
-    fn start(&self, heap_bytes: usize) -> Result<Worker<S>, Stopped> {
+    fn start(&self, account: u64, bytes: usize) -> Result<Worker<S>, Stopped> {
         if !crate::is_enabled() {
             let service = self.in_this_process.get_or_init(|| S::new(&self.setup));
             return Ok(Worker::new(Instance::InThisProcess(service.clone())));
@@ -84,8 +92,7 @@ impl<S: Service> Pool<S> {
         let process = Arc::new(self.fork()?);
         #[cfg(windows)]
         let process = Arc::new(self.spawn()?);
-        let mut share = self.budget.admit(process.clone());
-        share.grow_to(heap_bytes);
+        let share = self.budget.admit(process.clone(), account, bytes);
         Ok(Worker::new(Instance::Process(process, share)))
     }
 

@@ -28,8 +28,9 @@ use rustix::stdio::{dup2_stdin, stdin};
 
 use crate::child::{self, CHECK_PERIOD};
 use crate::frame::tag;
+use crate::stack;
 
-/// What a worker costs besides its heap: its page tables, its stack, and its copies of the
+/// What a worker costs besides its heap: its page tables, the start of its stack, and its copies of the
 /// template's pages that it has written to.
 pub(crate) const PROCESS_BYTES: usize = 384 << 10;
 /// A worker that has held more than this is not used again, since forking another costs little.
@@ -153,6 +154,7 @@ pub(crate) fn exit() -> ! {
 
 /// Forks a worker for each socket that the parent sends. This returns `Ok` only in a new worker.
 pub(crate) fn fork_workers() -> io::Result<()> {
+    stack::protect()?;
     loop {
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
         let mut control = RecvAncillaryBuffer::new(&mut space);
@@ -179,14 +181,14 @@ fn start_timer() -> io::Result<()> {
     check(unsafe { libc::setitimer(libc::ITIMER_PROF, &timer, null_mut()) })
 }
 
-/// Gives this thread's signal handlers a stack of their own, so that they can report that the usual
-/// one has overflowed.
+/// Gives this thread's signal handlers a stack of their own, so that they can run when the usual one
+/// is full.
 pub(crate) fn add_signal_stack() -> io::Result<()> {
     let memory = vec![0_u8; SIGNAL_STACK_BYTES].leak();
-    let stack =
+    let signal_stack =
         libc::stack_t { ss_sp: memory.as_mut_ptr().cast(), ss_size: memory.len(), ss_flags: 0 };
     // SAFETY: the memory is never freed or used for anything else.
-    check(unsafe { libc::sigaltstack(&stack, null_mut()) })
+    check(unsafe { libc::sigaltstack(&signal_stack, null_mut()) })
 }
 
 fn handle_signals() -> io::Result<()> {
@@ -206,8 +208,10 @@ fn handle_signals() -> io::Result<()> {
 }
 
 extern "C" fn on_signal(signal: c_int) {
-    if signal != libc::SIGPROF {
-        child::stop(tag::CRASHED);
+    match signal {
+        libc::SIGPROF => {}
+        libc::SIGSEGV | libc::SIGBUS if stack::grow() => return,
+        _ => child::stop(tag::CRASHED),
     }
     let mut socket = [PollFd::from_borrowed_fd(stdin(), PollFlags::IN)];
     _ = poll(&mut socket, Some(&Timespec::default()));
@@ -217,6 +221,6 @@ extern "C" fn on_signal(signal: c_int) {
     child::check_time();
 }
 
-fn check(result: c_int) -> io::Result<()> {
+pub(crate) fn check(result: c_int) -> io::Result<()> {
     if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }

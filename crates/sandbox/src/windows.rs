@@ -13,8 +13,8 @@ use std::thread;
 
 use crate::child::{self, CHECK_PERIOD};
 
-/// What a worker costs besides its heap and the setup of its service.
-pub(crate) const PROCESS_BYTES: usize = 4 << 20;
+/// What a worker costs besides its heap and the setup of its service, if it uses all its stack.
+pub(crate) const PROCESS_BYTES: usize = 12 << 20;
 /// A worker that has held more than this is not used again. Starting another is slow.
 pub(crate) const REUSED_BYTES: usize = 32 << 20;
 const CREATE_NO_WINDOW: u32 = 0x0800_0000;

@@ -38,7 +38,7 @@ impl<S: Service> Worker<S> {
         let answer = match &mut self.instance {
             Instance::InThisProcess(service) => Ok((service.handle(request), Usage::default())),
             Instance::Process(process, share) => {
-                call(process, &request, limits, |bytes| share.grow_to(bytes))
+                call(process, &request, limits, |bytes| share.grow(bytes))
                     .map_err(|stopped| if share.is_evicted() { Stopped::Evicted } else { stopped })
             }
         };
@@ -46,12 +46,19 @@ impl<S: Service> Worker<S> {
         answer
     }
 
-    /// The heap that this worker is charged for, which is about the most that it has held.
+    /// The memory that this worker is charged for, which is about the most that it has held.
     pub fn charged_bytes(&self) -> usize {
         match &self.instance {
-            Instance::Process(_, share) => share.heap_bytes,
+            Instance::Process(_, share) => share.bytes(),
             Instance::InThisProcess(_) => 0,
         }
+    }
+
+    pub(crate) fn charged_to(mut self, account: u64) -> Self {
+        if let Instance::Process(_, share) = &mut self.instance {
+            share.transfer(account);
+        }
+        self
     }
 
     pub(crate) fn is_reusable(&self) -> bool {
@@ -61,7 +68,7 @@ impl<S: Service> Worker<S> {
     }
 }
 
-/// Makes one call. Whenever the process asks for a larger heap, `make_room` is told its size.
+/// Makes one call. Whenever the process asks for more memory, `make_room` is told how much.
 pub(crate) fn call<Response: DeserializeOwned>(
     process: &Connection,
     request: &impl Serialize,

@@ -29,6 +29,7 @@ enum Order {
     Spin,
     SpinFor(Duration),
     Recurse,
+    UseStack(usize),
     Panic,
     CheckPrivacy,
 }
@@ -51,7 +52,15 @@ impl Service for Unruly {
         fn recurse(depth: u64) -> u64 {
             if black_box(true) { black_box(recurse(depth + 1)) } else { depth }
         }
+        fn use_stack(bytes: usize) {
+            let frame = black_box([0_u8; 4096]);
+            if bytes > frame.len() {
+                use_stack(bytes - frame.len());
+            }
+            black_box(&frame);
+        }
         match order {
+            Order::UseStack(bytes) => use_stack(bytes),
             Order::Nothing => {}
             Order::Keep(bytes) => self.0.push(vec![1; bytes]),
             Order::Sleep(time) => std::thread::sleep(time),
@@ -77,7 +86,7 @@ fn pool(budget_bytes: usize) -> Pool<Unruly> {
 
 fn worker() -> Worker<Unruly> {
     static POOL: LazyLock<Pool<Unruly>> = LazyLock::new(|| pool(usize::MAX));
-    POOL.take().unwrap()
+    POOL.take(0).unwrap()
 }
 
 fn process_of(worker: &mut Worker<Unruly>) -> i32 {
@@ -95,6 +104,20 @@ fn ends(process: i32) -> bool {
     })
 }
 
+/// Whether the process ends, having run no more of its own code. Only the system's work remains.
+fn ends_without_working(process: i32) -> bool {
+    let user_ticks = || {
+        let stat = std::fs::read_to_string(format!("/proc/{process}/stat")).ok()?;
+        stat.rsplit(") ").next()?.split(' ').nth(11)?.parse::<u64>().ok()
+    };
+    let Some(at_first) = user_ticks() else { return true };
+    // The count is rounded, so it may gain one.
+    for _ in (0..30_000).take_while(|_| user_ticks().is_some_and(|it| it <= at_first + 1)) {
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    !is_running(process)
+}
+
 #[test]
 fn a_call_that_passes_a_limit_is_stopped_and_other_workers_are_not() {
     let mut bystander = worker();
@@ -109,37 +132,61 @@ fn a_call_that_passes_a_limit_is_stopped_and_other_workers_are_not() {
         let mut worker = worker();
         let process = process_of(&mut worker);
         assert_eq!(worker.call(order, LIMITS).unwrap_err(), cause);
-        assert!(ends(process));
+        assert!(ends_without_working(process));
     }
     assert_eq!(process_of(&mut bystander), unharmed);
 }
 
 #[test]
-fn a_full_pool_evicts_its_largest_worker_whichever_one_grows() {
+fn a_full_pool_evicts_an_accounts_largest_worker_whichever_one_grows() {
     let pool = pool(12 << 20);
-    let [mut small, mut large, mut growing] = [(); 3].map(|()| pool.take().unwrap());
+    let [mut small, mut large, mut growing] = [(); 3].map(|()| pool.take(0).unwrap());
     small.call(Order::Keep(1 << 20), LIMITS).unwrap();
     let (evicted, _) = large.call(Order::Keep(6 << 20), LIMITS).unwrap();
     growing.call(Order::Keep(4 << 20), LIMITS).unwrap();
     assert!(ends(evicted));
     assert_eq!(large.call(Order::Nothing, LIMITS).unwrap_err(), Stopped::Evicted);
-    assert_eq!(pool.take_with_room(6 << 20).err(), Some(Stopped::Evicted));
+    assert_eq!(pool.take_with_room(0, 6 << 20).err(), Some(Stopped::Evicted));
 
     assert_eq!(growing.call(Order::Keep(7 << 20), LIMITS).unwrap_err(), Stopped::Evicted);
     small.call(Order::Nothing, LIMITS).unwrap();
-    pool.take_with_room(6 << 20).unwrap().call(Order::Keep(5 << 20), LIMITS).unwrap();
+    pool.take_with_room(0, 6 << 20).unwrap().call(Order::Keep(5 << 20), LIMITS).unwrap();
+}
+
+#[test]
+fn an_account_with_many_workers_cannot_evict_or_hold_up_anothers_larger_one() {
+    let pool = pool(16 << 20);
+    let holding = |worker: Result<Worker<Unruly>, _>, bytes| {
+        let mut worker = worker.unwrap();
+        _ = worker.call(Order::Keep(bytes), LIMITS);
+        worker
+    };
+    let mut large = holding(pool.take(1), 3 << 20);
+    let _crowd: Vec<_> = (0..20).map(|_| holding(pool.take(2), 1 << 20)).collect();
+    large.call(Order::Nothing, LIMITS).unwrap();
+    assert_eq!(pool.take_with_room(2, 1 << 20).err(), Some(Stopped::Evicted));
+    holding(pool.take_with_room(3, 3 << 20), 2 << 20).call(Order::Nothing, LIMITS).unwrap();
+}
+
+#[test]
+fn a_workers_stack_counts_against_the_budget() {
+    let pool = pool(4 << 20);
+    let mut worker = pool.take(0).unwrap();
+    worker.call(Order::UseStack(1 << 20), LIMITS).unwrap();
+    assert!(worker.charged_bytes() >= 1 << 20);
+    assert_eq!(worker.call(Order::UseStack(4 << 20), LIMITS).unwrap_err(), Stopped::Evicted);
 }
 
 #[test]
 fn a_costly_call_lowers_its_workers_priority_and_that_worker_is_not_used_again() {
     let pool = pool(usize::MAX);
-    let call = |order, limits| pool.call(order, limits).unwrap();
+    let call = |order, limits| pool.call(0, order, limits).unwrap();
     let nice = |process| getpriority_process(Pid::from_raw(process)).unwrap();
     let process = call(Order::Nothing, LIMITS);
     let usual = nice(process);
     assert_eq!(usual, 19.min(nice(0) + 5));
 
-    let mut worker = pool.take().unwrap();
+    let mut worker = pool.take(0).unwrap();
     let limits = Limits { priority_time: Duration::from_millis(10), ..LIMITS };
     assert_eq!(worker.call(Order::SpinFor(2 * limits.priority_time), limits).unwrap().0, process);
     assert_eq!(nice(process), 19.min(usual + 10));
@@ -158,14 +205,16 @@ fn a_call_times_out_only_once_it_has_lost_its_priority() {
 #[test]
 fn workers_outlive_the_process_that_forked_them_and_a_new_one_takes_its_place() {
     let pool = pool(usize::MAX);
-    let mut worker = pool.take().unwrap();
+    let mut worker = pool.take(0).unwrap();
     let process = process_of(&mut worker);
     let stat = std::fs::read_to_string(format!("/proc/{process}/stat")).unwrap();
     let template = stat.rsplit(") ").next().unwrap().split(' ').nth(1).unwrap().parse().unwrap();
     kill_process(Pid::from_raw(template).unwrap(), Signal::KILL).unwrap();
     assert!(ends(template));
     assert_eq!(process_of(&mut worker), process);
-    assert!((0..100).any(|_| pool.call(Order::Nothing, LIMITS).is_ok()));
+    // One request for a worker may reach the old process while its last thread is ending.
+    let call = || pool.call(0, Order::Nothing, LIMITS);
+    call().or_else(|_| call()).unwrap();
 }
 
 #[test]
@@ -185,9 +234,11 @@ fn each_call_reports_the_memory_that_it_kept() {
 
 #[test]
 fn a_kill_from_outside_is_not_blamed_on_the_request() {
-    let mut worker = worker();
-    kill_process(Pid::from_raw(process_of(&mut worker)).unwrap(), Signal::KILL).unwrap();
-    assert!(matches!(worker.call(Order::Nothing, LIMITS), Err(Stopped::Unavailable(_))));
+    let pool = pool(usize::MAX);
+    let call = || pool.call(0, Order::Nothing, LIMITS);
+    kill_process(Pid::from_raw(call().unwrap()).unwrap(), Signal::KILL).unwrap();
+    assert!(matches!(call(), Err(Stopped::Unavailable(_))));
+    assert!(is_running(call().unwrap()));
 }
 
 #[test]

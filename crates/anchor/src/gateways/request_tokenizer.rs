@@ -114,7 +114,7 @@ impl RequestTokenizer {
         deadline: Instant,
     ) -> Result<(), Refusal> {
         let (account, tokenizer) = (opening.account, self.tokenizer.clone());
-        let trial = move || Ok(request.try_grammar(&opening.chat, &*tokenizer));
+        let trial = move || Ok(request.try_grammar(&opening.chat, account.0, &*tokenizer));
         // A trial that no one waits for any longer is not begun, so a flood builds no backlog.
         let in_time = async {
             if Instant::now() < deadline { self.perform(trial).await } else { Err(UNTRIED) }

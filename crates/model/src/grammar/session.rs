@@ -32,9 +32,9 @@ const START_ATTEMPTS: u32 = 50;
 pub(super) struct Session {
     /// Whether it is in its account's queue, or one of that queue's threads is serving it.
     pub(super) is_queued: bool,
-    /// Whether it waits for memory to be free after its worker has been evicted. Only a reply whose
-    /// calls are made in the background can, since a caller that blocks may hold that memory itself.
-    pub(super) can_wait_for_memory: bool,
+    /// The account to which its memory is charged, if its calls are made in the background. Only
+    /// then may it wait for memory to be free, since a caller that blocks may hold that memory itself.
+    pub(super) account: Option<u64>,
     /// The remaining tokens that the grammar forces, as an earlier answer listed them.
     pub(super) forced: Vec<Token>,
     source: Arc<str>,
@@ -94,7 +94,7 @@ impl Session {
     pub(super) fn new(source: &str, limits: GrammarLimits) -> Self {
         Self {
             is_queued: false,
-            can_wait_for_memory: false,
+            account: None,
             forced: Vec::new(),
             source: source.into(),
             limits,
@@ -225,7 +225,7 @@ impl Session {
             }
             Err(stopped @ Stopped::Unavailable(_)) => self.settle_failed_start(&stopped),
             // Asking for twice as much bounds how often a growing grammar starts again.
-            Err(Stopped::Evicted) if self.can_wait_for_memory => {
+            Err(Stopped::Evicted) if self.account.is_some() => {
                 let room = self.limits.reply_bytes.min(2 * charged_bytes);
                 self.room = (self.cursor_age() < TOKENS_PER_EVICTION).then_some(room);
             }

@@ -59,12 +59,17 @@ impl Request {
     }
 
     /// Tries the grammar, if there is one, of a request that was made from `chat`. This blocks, and
-    /// each trial that runs at the same time takes a process.
-    pub fn try_grammar(&self, chat: &Chat, vocabulary: &dyn Vocabulary) -> Result<(), TrialError> {
+    /// each trial that runs at the same time takes a process, whose memory is charged to `account`.
+    pub fn try_grammar(
+        &self,
+        chat: &Chat,
+        account: u64,
+        vocabulary: &dyn Vocabulary,
+    ) -> Result<(), TrialError> {
         let Some(source) = &self.processors.grammar else { return Ok(()) };
         let schemas = Schema::all(chat.json_schema.as_deref(), &chat.tools);
         let of_all = |reason: &dyn Display| source::refuse_all(&schemas, reason);
-        Err(match verdict(source, &schemas, GrammarWorkers::of(vocabulary)) {
+        Err(match verdict(source, &schemas, account, GrammarWorkers::of(vocabulary)) {
             Ok(None) => return Ok(()),
             Ok(Some(Unsupported { part, reason })) => match part.and_then(|at| schemas.get(at)) {
                 Some(schema) => TrialError::Refused(schema.refuse(reason)),
@@ -86,12 +91,12 @@ impl Trials {
 }
 
 /// The cached result for this grammar, or else that of a new trial.
-fn verdict(source: &str, schemas: &[Schema], workers: &Workers) -> Verdict {
+fn verdict(source: &str, schemas: &[Schema], account: u64, workers: &Workers) -> Verdict {
     let digest: [u8; 32] = blake3::hash(source.as_bytes()).into();
     if let Some(verdict) = workers.trials.verdicts().get(&digest) {
         return verdict.clone();
     }
-    let verdict = run(source, schemas, workers);
+    let verdict = run(source, schemas, account, workers);
     let is_remembered = match &verdict {
         // The reason why a grammar is unsupported may quote the caller's text, so it is not kept.
         Ok(Some(_)) | Err(Stopped::Evicted | Stopped::TimedOut | Stopped::Unavailable(_)) => false,
@@ -107,7 +112,7 @@ fn verdict(source: &str, schemas: &[Schema], workers: &Workers) -> Verdict {
     verdict
 }
 
-fn run(source: &str, schemas: &[Schema], workers: &Workers) -> Verdict {
+fn run(source: &str, schemas: &[Schema], account: u64, workers: &Workers) -> Verdict {
     let (with_priority, limits) = (&workers.trials.with_priority, workers.limits);
     let join = |count| (count < TRIALS_WITH_PRIORITY).then_some(count + 1);
     let has_priority =
@@ -115,7 +120,7 @@ fn run(source: &str, schemas: &[Schema], workers: &Workers) -> Verdict {
     let limits = if has_priority { limits.trial() } else { limits.background_trial() };
     let parts = schemas.iter().map(Schema::grammar).collect();
     let response =
-        workers.pool.call(service::Request::Try { source: source.into(), parts }, limits);
+        workers.pool.call(account, service::Request::Try { source: source.into(), parts }, limits);
     with_priority.fetch_sub(usize::from(has_priority), Ordering::Relaxed);
     response.map(|it| if let Response::Unsupported(it) = it { Some(it) } else { None })
 }

@@ -64,9 +64,10 @@ impl Reply {
         let mut slot = self.worker.lock().expect("no holder panics");
         let Some((request, call)) = self.session().next_call() else { return };
         let (pool, is_last) = (&self.workers.pool, matches!(request, Request::Close));
+        let account = self.session().account.unwrap_or_default();
         let new_worker = || match call.room {
-            Some(bytes) => pool.take_with_room(bytes),
-            None => pool.take(),
+            Some(bytes) => pool.take_with_room(account, bytes),
+            None => pool.take(account),
         };
         let mut worker = match slot.take().map_or_else(new_worker, Ok) {
             Ok(worker) => worker,
