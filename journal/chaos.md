@@ -339,6 +339,7 @@ Forcing streams onto the other anchors would only have slowed them.
 The rule is unchanged, and the simulation now asks its question where the answer is certain. After the last client is done, it switches the peers off and sends 20 short
 requests, five at a time. Every anchor must get one. That applies the rule in every seed, where it used to apply only if 20 requests happened to follow
 the last fault: in one of seeds 8652 to 8682. It does look later than it did, and at an idle cluster. `draftmesh chaos` still applies the rule under load, with peers.
+The planted bug `shun-restarted-anchor`, applied by hand, broke the rule in 5 of 12 seeds.
 
 ### The rest
 These ran before the last changes, on the behaviour of 3a73f39.

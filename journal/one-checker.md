@@ -70,3 +70,16 @@ These remain:
 | the browser's, the SDK reader's, floods, the waste cap's, a team against one peer | as strict or stricter. The team's bound is the old ratio times a figure that the test no longer measures |
 | useless peers on a fast anchor | weaker, with cause. They cost nothing only while no peer could outrun it, which is still tested at another cost. The bound of 0.99 failed at 0.9857 and became 1/1.02, the waste cap's stake; the promise is 1/1.2 |
 | peers resting; pass shapes | resting is now a share of passes, with the same bound. The test of shapes went with the table of shapes, so nothing seeks the batch sizes that llama.cpp favours |
+
+## Checking an hour's history
+The checker used to read every event into memory, and ran out of 23 GB on the 4.4 GB history of an hour at `peak`. Only the rules about single chats need the events. So
+it now keeps an *outline* of each chat, which has each attempt's status, times and earliest event, and reads the chats again in full, 2,000 at a time, for those rules.
+The simulation and the checker's own tests use outlines in the same way, so a rule that needed more of other chats would fail them.
+
+| history | before | after |
+|---|---|---|
+| 31 MB, from a run at `peak` with two faults | 0.33 GB | 0.34 GB, and the same report |
+| three copies of its chats, with tokens and statuses changed at random | 1,621 violations of 10 rules | the same report |
+| 142 copies of its chats: 4.4 GB, with 36 million tokens | not run | 1.44 GB |
+
+Memory still grows with the number of requests, by about a quarter of the history's size. `draftmesh chaos` itself still reads its own history whole, to search the disks for its text.
