@@ -55,6 +55,7 @@ longest log, so it refused every other candidate, and it could not campaign itse
 The leader withholds such entries until they are committed, or until their receiver votes again. It read the second condition from a copy of the membership that
 another task updates. For a moment after the demotion was logged, that copy still listed the old voters, and so the wait ended at once. The log itself must now agree.
 The scenario `a_leader_can_lose_its_disk_while_a_removal_has_reached_no_other_voter` deadlocked on the fourth of its eight seeds before this change.
+With this change alone applied to 702bd48, seed 1748 meets the same faults at the same moments, and passes.
 
 The change that we first thought of was made as well, since two voters survive no failure: a living voter that is being removed keeps its vote while a
 replacement is catching up. That needed a second fix. A newcomer that had not yet answered counted as silent since the leader's election, and so as lost.
