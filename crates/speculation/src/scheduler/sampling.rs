@@ -27,8 +27,8 @@ const SHARE: f32 = LoadReport::PREFILL_SHARE;
 pub(super) struct SamplingQueue {
     /// The excess that each account has lately been allowed. Older passes count for less.
     recent: BTreeMap<AccountId, Seconds>,
-    /// What one token of the cheapest stream took, when there last were streams.
-    cheapest: Seconds,
+    /// The least that any stream's token has ever taken. No caller can make this larger.
+    cheapest_ever: Option<Seconds>,
 }
 
 impl SamplingQueue {
@@ -59,7 +59,8 @@ impl SamplingQueue {
         streams: &Streams,
         pass: Seconds,
     ) {
-        let costliest = (self.cheapest * COSTLIEST_SAMPLING).nonzero();
+        let Some(cheapest) = self.cheapest_ever else { return };
+        let costliest = (cheapest * COSTLIEST_SAMPLING).nonzero();
         let limit = |account| {
             // An account that slows no other's reply needs only to keep its passes short for newcomers.
             let slows_others = streams.values().any(|it| it.is_decoding() && it.account != account);
@@ -82,8 +83,8 @@ impl SamplingQueue {
         let timed = streams.values_mut().filter_map(|it| Some((it.sampling.token_time()?, it)));
         let timed: Vec<_> = timed.filter(|(_, stream)| stream.is_ready()).collect();
         let cheapest = timed.iter().map(|&(time, _)| time).reduce(Seconds::min);
-        self.cheapest = cheapest.unwrap_or(self.cheapest);
-        let ordinary = self.cheapest * ORDINARY_SAMPLING;
+        self.cheapest_ever = self.cheapest_ever.into_iter().chain(cheapest).reduce(Seconds::min);
+        let ordinary = cheapest.unwrap_or_default() * ORDINARY_SAMPLING;
         let excesses = timed.into_iter().map(|(time, it)| (time - ordinary, it));
         let mut costly: Vec<_> = excesses.filter(|&(excess, _)| excess > Seconds::ZERO).collect();
         costly.sort_by_key(|(_, stream)| stream.sampling.last_at);

@@ -5,7 +5,7 @@ use protocol::{OwnedStream, StreamId};
 use stand_in::{Target, Weights};
 
 use super::*;
-use crate::fixtures::{decoding, ms, owned};
+use crate::fixtures::{cache, decoding, ms, owned, queued};
 use crate::{Engine, KvCache, Policy, ProbeText};
 
 const ORDINARY: Seconds = ms(0.2);
@@ -123,4 +123,22 @@ fn a_costly_stream_gets_only_the_drafts_whose_sampling_fits_in_the_share() {
 fn a_stream_is_not_taken_for_costly_because_the_machine_once_paused() {
     let [unlimited, room] = room_for_drafts(&[ORDINARY, Seconds(1.0)], ms(12.0));
     assert_eq!(room, unlimited);
+}
+
+#[test]
+fn costly_streams_do_not_lower_the_limit_on_another_accounts_first_tokens() {
+    let (now, mut queue) = (Instant::now(), SamplingQueue::default());
+    let pass = ORDINARY * COSTLIEST_SAMPLING * 4.5 / SHARE;
+    let prompt = |id| OwnedStream { account: AccountId(1), ..owned(id, 20) };
+    let prompts: Vec<_> = (1..10).map(|id| queued(prompt(id), &mut cache(), now)).collect();
+    let first_tokens = [ORDINARY, COSTLY].map(|time| {
+        let mut stream = decoding(OwnedStream { account: AccountId(2), ..owned(0, 20) }, now);
+        stream.sampling.record(1, time, now);
+        let mut streams = Streams::from([(stream.id, stream)]);
+        queue.allot(&mut streams, pass);
+        let mut waiting = prompts.iter().map(|stream| (stream, 20)).collect();
+        queue.limit_first_tokens(&mut waiting, &streams, pass);
+        waiting.len()
+    });
+    assert_eq!(first_tokens, [5, 5]);
 }
