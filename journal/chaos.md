@@ -377,4 +377,5 @@ These ran before the last changes, on the behaviour of 3a73f39.
 **A replacement for the limit of 90 s on an unstreamed reply was tried, and removed.** Under overload no speed is promised, and a streamed reply is allowed 90 s
 for each token, so the limit fails sound replies. In e1a3a28 a second connection streamed the same request, and the client waited beyond 90 s only while that got
 tokens. With the anchors frozen for 100 s, all 26 such requests still timed out at 90 s. With shorter freezes, six that took 107 to 117 s finished.
-But it put no limit on a slow reply, so it was not as strict. The 90 s are back, and seed 4110's failure of them under overload stands.
+But it put no limit on a slow reply, so it was not as strict. The 90 s are back, and seed 4110's failure of them under overload stood until
+[admission was changed](least-speed.md).

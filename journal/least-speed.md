@@ -8,7 +8,7 @@ Each anchor's counters were read every 2 s during `draftmesh chaos --load overlo
 idle VM of 8 cores.
 
 - Only the KV cache limited admission, so about 1,000 streams ran throughout.
-- An anchor took 12 to 15 s to hand over its streams, and the next was stopped 1 to 3 s after it had returned. So for most of the run two
+- An anchor took 12 to 18 s to hand over its streams, and the next was stopped 1 to 3 s after it had returned. So for most of the run two
   anchors had 400 to 500 streams each.
 - Plain decoding of 490 streams takes 85 to 90 ms a pass. Every stream that ended was replaced at once, and the prefill of those prompts took the
   pass to between 110 and 160 ms.
@@ -26,8 +26,8 @@ the overload. These were compared by arithmetic on the reference cost, and only 
 | limit the expected TPOT, prefill included | the limit would have to be over 110 ms for `trace-peak`, and under 112 ms for the overload |
 | limit the prefill in a pass, so that decoding keeps its speed | the same, and a burst of 600 requests would wait for its first tokens |
 | refuse while running streams are measured to be late | a caller can make its own streams late, and a failover's pause would cause refusals at ordinary load |
-| limit plain decoding after the loss of an anchor, for everyone | `chat` would take 74 ms on two anchors, and a limit above that still admits over 800 of the overload's streams |
-| **limit plain decoding on the anchors that can be counted on, and refuse only the largest accounts** | `chat`'s busiest key is refused while an anchor is away |
+| limit plain decoding after the loss of an anchor, for everyone | `chat` would take 77 ms on two anchors, and a limit above that still admits over 800 of the overload's streams |
+| **limit plain decoding on the anchors that can be counted on, and refuse only the largest accounts** | it does not bound prefill, so it is no promise of speed |
 
 Plain decoding on three anchors tells the loads apart. The least speed is 15 tokens a second. In rehearsals, the benchmark's scenarios used at most this
 much of the time that it allows:
@@ -39,7 +39,10 @@ much of the time that it allows:
 | `trace-peak` | 0.63 |
 | 600 clients at the compute-bound cost | 0.61 |
 
-The figure of 15 is a choice, and the range is narrow: at 18, `chat` would be refused, and at 12 the rule would admit nearly what the KV cache does.
+Those margins proved too small on a machine with a load average of 110, where the measured costs are high and noisy: `shared` had 59 of 2,628 requests
+refused. So the rule now begins only above the 200 streams an anchor that are promised anyway. The overload runs at about 730, and was not measured again.
+
+The figure of 15 is a choice. At 12 the rule would admit nearly what the KV cache does, and at 17 no more than the promised 600.
 [placement.md](../docs/placement.md#the-least-speed) gives the whole rule. Two parts of it are there because of when anchors fail:
 
 - An anchor that has come back is not counted for 30 s. A flood needs only 2 s to fill an anchor, and its streams then run for a minute.
@@ -59,10 +62,13 @@ The command above, once before and once after, each on an idle VM of 8 cores:
 | streams accepted, as a share of all requests | 0.31 | 0.29 |
 | requests of the modest callers that were refused | 0 | 0 |
 
+Two more runs with all 30 kinds of fault were clean. Under overload (seed 7101), the longest reply that was not streamed took 76 s, and 154 of the modest
+callers' 4,914 requests were refused. The other was the quiet load (seed 7102), on a VM of 3 cores with sleeping anchors.
+
 The run before the change broke no rule, by less than a second. The runs that had failed were driven by a script that also cut some restarts short, and whose
 longest replies took 108 s. That script was not kept, so it could not be run again.
 
-The rule does not make 1,000 short streams from one key any faster, since they decode at 16 tokens a second even on two anchors. It limits such a key to
+The rule does not make 1,000 short streams from one key any faster, since they decode at over 15 tokens a second even on two anchors. It limits such a key to
 about 1,400, where the KV cache alone allowed over ten times as many.
 
 ## Refusals in `chat`

@@ -21,9 +21,10 @@ use crate::state::Anchor;
 /// this many times the length of a lone stream's. Up to there, a larger batch still adds much
 /// throughput.
 const SLOWDOWN: f64 = 3.0;
-/// Each anchor may run this many streams, however slow they are. A model on a CPU therefore takes
-/// what its KV cache can hold, which is usually fewer.
-const LEAST_BATCH: usize = 128;
+/// No stream is refused for speed until the cluster runs this many for each anchor that it has. Three
+/// anchors are promised to admit 600, whatever costs a busy machine has made them measure. A model on
+/// a CPU therefore takes what its KV cache can hold, which is usually fewer.
+const PROMISED_STREAMS: usize = 200;
 /// An anchor that has come back is counted on only after this long. Until then, a rolling restart or
 /// a recurring fault is likely to take an anchor away again, and the streams that were admitted
 /// meanwhile would still be running.
@@ -47,11 +48,12 @@ impl Plan<'_> {
         // An account that has more than all the others together must leave time for a failure, as
         // every stream leaves room for one in the KV cache. Asking that of smaller accounts would
         // refuse ordinary traffic that the anchors serve well.
-        let survivors = self.loads.anchors.len() - failures_to_survive(self.loads.anchors.len());
+        let listed = self.loads.anchors.len();
+        let survivors = listed - failures_to_survive(listed);
         // The loss of more anchors is brief or an outage, and the KV cache limits admission then.
         let anchors =
             if own > work - own { survivors } else { survivors.max(self.steady_anchors()) };
-        streams <= anchors * LEAST_BATCH || work <= anchors as f64 * self.most_work()
+        streams <= listed * PROMISED_STREAMS || work <= anchors as f64 * self.most_work()
     }
 
     /// The most that an anchor's streams may add to a pass, in the units of [`Plan::work`].
