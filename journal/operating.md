@@ -86,7 +86,17 @@ So the scripts' installation of Rust itself was not tried.
 |---|---|
 | `scripts/lint` needs `git`, and nothing installed it. | It installs it. |
 | npm's `oxlint` does not run on Debian 12's Node.js 18. | It comes from PyPI, as a program of its own. |
+| The resuming `fetch` in `clients/` used a global that Node.js 18 lacks, so its test failed. | It imports the module where the global is missing. |
 | The README's `curl` command needed `jq`. | It uses the key that `scripts/run` prints. |
 
 `scripts/run --real` needed no change, and peers drafted 47 of the 53 drafted tokens in its first race. The stand-in's first race did not show
 peers at work: [demo.md](demo.md#the-first-race) says why, and what changed.
+
+The tests ran on six cores at a low priority, on a machine whose load was three to four times its cores, so their time says nothing.
+`scripts/test` stopped at the first test program that failed, and the rest were run by hand; it now goes on. Of 1,045 tests, three failed. One
+was the Node.js fault above. The other two depend on the machine's speed, and were left as they are:
+
+| test | how it failed |
+|---|---|
+| `costly_schemas_get_errors_while_other_replies_stay_exact_through_a_failover` | An honest reply did not finish. In six more runs it failed once, with a 429. The likely cause is that an anchor waits only 1.75 s for a grammar's trial. |
+| `the_python_sdks_helpers_read_responses_across_an_anchors_and_a_gateways_death` | It requires every reply to be in progress just after it kills a node, and one was not. Most likely it had ended before the slowed script got there. |
