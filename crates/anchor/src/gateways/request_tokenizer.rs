@@ -86,11 +86,17 @@ impl RequestTokenizer {
         if is_untried && !opening.resuming {
             // The trial has a task of its own, so one that outlasts the wait keeps its place in the
             // queue until it ends, and its verdict is cached for the caller's retry.
-            let (this, opening, request) = (self.clone(), opening.clone(), request.clone());
+            let (this, opening, tried) = (self.clone(), opening.clone(), request.clone());
             let trial =
-                tokio::spawn(async move { this.try_grammar(opening, request, deadline).await });
-            let verdict = timeout_at(deadline, trial).await.map_err(|_| UNTRIED)?;
-            verdict.map_err(|_| Refusal::Unavailable)??;
+                tokio::spawn(async move { this.try_grammar(opening, tried, deadline).await });
+            match timeout_at(deadline, trial).await {
+                Ok(verdict) => verdict.map_err(|_| Refusal::Unavailable)??,
+                // Another request's trial may have passed the same grammar meanwhile.
+                Err(_)
+                    if self.tokenizing == Tokenizing::OnThreads
+                        && !request.needs_trial(&*self.tokenizer) => {}
+                Err(_) => return Err(UNTRIED),
+            }
         }
         Ok(StreamRequest::new(&opening, request, common_tokens))
     }
