@@ -17,7 +17,8 @@ use crate::{Chat, Request, Unservable, Vocabulary};
 const REMEMBERED_GRAMMARS: usize = 4096;
 /// This many trials at once keep their priority however costly they prove, so that even a busy
 /// machine refuses a costly schema quickly. More than this could crowd out running replies' masks.
-const TRIALS_WITH_PRIORITY: usize = 2;
+/// An anchor runs two at most for one account, so one account cannot take them all.
+const TRIALS_WITH_PRIORITY: usize = 4;
 
 /// What a worker answered, or why it was stopped.
 type Verdict = Result<Option<Unsupported>, Stopped>;
