@@ -85,7 +85,7 @@ So the scripts' installation of Rust itself was not tried.
 | where the newcomer was stopped | what changed |
 |---|---|
 | `scripts/lint` needs `git`, and nothing installed it. | It installs it. |
-| npm's `oxlint` does not run on Debian 12's Node.js 18. | It comes from PyPI, as a program of its own. |
+| npm's `oxlint` does not run on Debian 12's Node.js 18. | It is held at a release that asks only for Node.js 8. |
 | The resuming `fetch` in `clients/` used a global that Node.js 18 lacks, so its test failed. | It imports the module where the global is missing. |
 | The README's `curl` command needed `jq`. | It uses the key that `scripts/run` prints. |
 

@@ -91,7 +91,7 @@ async function write(turn) {
       turn.reasoning += token.reasoning;
       turn.reply += token.text;
       turn.seen = token.id;
-      frame ??= requestAnimationFrame(drawOnce);
+      if (frame === null) frame = requestAnimationFrame(drawOnce);
       turn.end = token.finish ?? null;
       putOffErasure();
     }
