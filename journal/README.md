@@ -74,6 +74,7 @@ since changed; [a table below](#old-words) translates them.
   speed-up is.
 - [attacks.md](attacks.md): what the lab's hostile peers and callers did to the first scheduler.
 - [security.md](security.md): what TLS costs, and how secrets and floods are handled.
+- [between-passes.md](between-passes.md): where the time between two passes goes, and why little of it can be saved.
 - [scaling.md](scaling.md): the bottlenecks that appeared when the cluster grew to 30 anchors.
 
 ## Checking

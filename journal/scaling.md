@@ -1,7 +1,8 @@
 # Scaling to 30 anchors
 
 We kept one Raft group, with five voters and a full replica on every anchor, and grew the cluster to find out which
-limit it would reach first. The first runs were of version 0.1. [Those of 0.2](#version-02-with-mirrored-caches) are at the end.
+limit it would reach first. The first runs were of version 0.1. [Those of 0.2](#version-02-with-mirrored-caches) follow,
+and [the latest](#keeping-the-loads-up-to-date) are at the end.
 
 Figures are from 44 VMs: 30 anchors of 4 cores spinning through the reference cost, three gateways and one load generator
 of 8, and ten of 6 for the peers, which were all simulated. Half the peers were a real 20 ms away, on top of their class's
@@ -107,7 +108,7 @@ A crowded anchor names those that need peers, and a peer with more than three to
 All the anchors here were at one site, so what that gains is not measured. A peer that is sent to a named anchor has no choice.
 
 ## Version 0.2, with mirrored caches
-The aim was a p99 speed-up at 30 anchors of at least 95% of that at 3. **It was missed: the figure is 86%.**
+The aim was a p99 speed-up at 30 anchors of at least 95% of that at 3. **It was missed: the figure was 86%**, and is [90% now](#keeping-the-loads-up-to-date).
 
 The 30 anchors had a VM each, of 4 cores for the five voters and 3 for the rest, and spun through the reference cost. Three gateways shared
 the requests evenly, and ten VMs of 5 cores ran the peers, with no delay beyond their classes' own. The 3 anchors had VMs of 4 cores. Each
@@ -152,16 +153,15 @@ and was measured on top of `6b6c04e`. It saved about 0.05 of a core and 0.6 ms a
 back. The same timers showed that the idle time is spread over all the steps between two passes, and that recording a pass's tokens is the
 largest, at about 4 ms. The attempt left alone the sums for each request, and those in each of the leader's rounds of planning.
 
-**So the main cause is not yet known.** The next things to try are keeping the loads up to date as entries are applied, so that no one
-has to add them up, and tracing where a commit's 65 ms go.
+The sums that it left alone turned out to matter: see [below](#keeping-the-loads-up-to-date).
 
 ### 24,000 peers at one address
 All the peers dialled the leader of the 30 at once, for 50 s. By mistake the cluster had two load generators on it, and so ran 8,000 streams
 and not 4,000. The build was `6b6c04e` with the timers, and with the sharing of peers out of the pass loop.
 
 There was no election and no eviction. The leader stopped serving once, for 0.1 s, and one other anchor did for 0.2 s. But only 6,600 peers
-joined, and the number had stopped rising after 30 s. We suspect that the rest gave up while they were still in the queue of connections, as in
-the wrong fix above, but did not check that.
+joined, and the number had stopped rising after 30 s. The rest gave up while they were still in the queue of connections, as
+[a later check](#why-peers-stopped-joining) showed.
 
 ### The replies that took 40 s
 They are caused by TCP's retransmission timeout, which doubles after each loss on a full link. To tell that from a shortage of CPU, 3,000
@@ -179,3 +179,78 @@ During the last run, `ss` on the gateway showed connections with data unacknowle
 
 Nothing was changed: the cure is a link that is not full. Setting `net.ipv4.tcp_rto_max_ms` to a second made no difference in one run, but it
 was set after the gateway had opened its socket, and may not have applied.
+
+## Keeping the loads up to date
+**The aim of 95% is still missed: the p99 speed-up at 30 anchors is now 90% of that at 3, in one run.** At p50 it is 97%.
+
+### The cause, and the change
+Every request, every round of the leader's planning and every reading of the cluster's load added up all the running streams, with the
+state locked. No entry can be applied meanwhile, and the leader answers a proposal only once it has applied it. So on the leader these sums
+delayed every commit, and on every anchor they held up the pass loop, which takes the same lock.
+
+The state now keeps totals for each anchor and each account as it applies entries (`ledger/src/state/running.rs`), and a round starts from a
+copy of those. The totals are not in snapshots, so a policy can ask for other ones without a new version of the ledger. Policies that looked at
+every stream first ask the totals whether any anchor needs it. Only the search for abandoned streams still reads them all.
+
+This is one run of each build, with 30 sleeping anchors, three gateways and 4,000 clients together on one overloaded VM of 8 cores. There were
+no peers, and passes took twice the reference cost. The cores are from a profile, and are for the average anchor.
+
+| | before | after (`49bfcfd`) |
+|---|---|---|
+| a commit on the leader, ms | 74 | 24 |
+| a commit on another anchor, ms | 96 to 105 | 36 to 45 |
+| time in passes | 88 to 93% | 94 to 96% |
+| cores for reading the load and planning | 0.038 | 0.007 |
+| cores for the pass loop's maintenance | 0.019 | 0.005 |
+| cores for applying entries | 0.025 | 0.041 |
+
+Applying costs more, partly for the totals, and partly because quicker commits make more and smaller entries.
+
+### Three against thirty, again
+Each anchor had a VM of its own, of 2 cores, or 3 for the five voters of the 30. **The anchors slept through their passes**, where the earlier
+runs had one more core to spin on. Three gateways and ten VMs of peers were as before, but smaller. The build was `dc15171` with the changes
+up to `30b9839`. Each size ran its arms one after another on one cluster, so each run has a seed of its own. The runs at 30 measured 2,000
+streams, and those at 3 measured 1,000. No output differed, nothing was refused, and there was no eviction or election.
+
+| anchors | arm | seed | TPOT at p50, ms | TPOT at p99, ms | speed-up at p99 | TTFT at p50, ms | time in passes | a commit, ms |
+|---|---|---|---|---|---|---|---|---|
+| 3 | no peers | 1 | 46.0 | 47.5 | | 97 | 98% | 4 |
+| 3 | mesh | 2 | 29.9 | 33.4 | 1.42 | 144 | 97% | 6 |
+| 3 | mesh | 3 | 29.7 | 33.3 | 1.42 | 143 | 97% | |
+| 30 | no peers | 1 | 46.5 | 48.9 | | 129 | 97% | 18 |
+| 30 | mesh | 2 | 31.1 | 38.0 | **1.29** | 224 | 93% | 32 |
+
+There was time for only one run of the mesh at 30: a second was stopped during its warm-up. The earlier runs at 30 varied by 2 ms at p99, so
+this one is not precise. It does not count by the benchmark's rule either, since its first tokens came 95 ms later than with no peers, and 75
+are allowed. Copies still do not grow with the cluster: the anchors sent 7.0 to 7.9 Gbit/s at 30, and 7.8 to 8.1 at 3.
+
+### What is left
+**The p99 seems to belong to the three slowest machines.** Most anchors spent 91 to 96% of their time in passes, and made 2.2 to 2.4 tokens
+a pass for each stream. The leader and two others spent 89 to 90%, and made 2.1 to 2.2. That makes them about 15% slower than the best. Those three
+VMs were 76% busy, where the rest were 48 to 65%, and their hosts took a tenth of a core from each. About half of an anchor's processor
+time was outside its process. We did not record which anchors ran the slowest streams.
+
+Placement cannot see this. It gives every anchor the median of the measured speeds, and those are of passes alone, so the three kept their
+full share of streams and none was moved. The next thing to try is for each anchor to report the time between its passes, and for the
+[estimate of TPOT](../crates/ledger/src/placement/tpot_estimate.rs) to include it.
+
+Every anchor still applies every token and writes every entry to its disk. That takes about 0.2 of a core more at 30 anchors than at 3. The pass
+loop also still takes the state's lock, when its streams change and during its maintenance. We left that, since the lock is now held briefly.
+
+### Why peers stopped joining
+It was the anchor, and not the generator. A peer gives up after 4 s, and the queue of connections held 4,096. Once an anchor takes in fewer than
+about 1,000 a second, every connection that it reaches has been abandoned. It then spends all its time on handshakes that no one finishes, while
+the peers dial again and keep the queue full.
+
+To reproduce that, 24,000 peers dialled one of three anchors, which was stopped for part of every 30 ms. The machine was busy with other work, so
+only large differences mean anything. Each figure is one run, and counts the peers that had joined after 30 s, of room for 12,288.
+
+| the anchor ran for | a queue of 4,096 | of 1,024 | of 256 | of 4,096, newest handshake first |
+|---|---|---|---|---|
+| 15% of the time | 950, and 1,800 | 2,600 | 1,300 | 3,000 |
+| 25% | 2,400 | 7,800, and 4,500 | | 3,800, and 3,000 |
+| 50% | 1,500 | 7,900 | | 10,100 |
+
+At 15% and 25%, no one got through the queue of 4,096 after the first 15 s. With the others the number was still rising at the end.
+Beginning the newest handshake first (`4f7dc32`) did about as well as the shorter queue and took 80 lines more, so an anchor's queue is now 1,024.
+The same failure returns if an anchor can take in fewer than about 250 connections a second. None of this was run again on 30 VMs.
