@@ -142,6 +142,12 @@ The builds ran alternately on one idle VM of 8 cores, with SmolLM2-135M on two t
 | costly | off | 58, 34 | 525, 451 | 1,221, 1,313 |
 | costly | on | 10, 10 | 34, 28 | 996, 975 |
 
+That version priced first tokens by the cheapest running stream, so an account with only costly streams could have tightened the limit for others. It now goes by the cheapest
+token ever. On another VM, with no control run, others' TPOT was then 14 ms beside the default flood and 19 ms beside the costly one, and their longest gap was 141 ms.
+
+The meter could not be turned against callers who ask for `top_p` and log probabilities. Their TPOT was 12 ms alone, 22 ms beside a key that ran both very cheap
+and 128 very costly streams, and 72 ms beside 128 ordinary ones.
+
 **A grammar can hide some cost from the meter**, which goes by the quicker of a stream's last two passes. Beside 128 replies whose every second token had only two
 choices, others' TPOT was 46 ms with costly settings and 36 ms with the default. That is about the quarter that costly streams may take anyway. Going by the second
 slowest of eight passes gave 44 and 38 ms, so it was not adopted.
