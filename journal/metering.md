@@ -157,6 +157,7 @@ waited with it for the operator's system prompt, if that was not cached. This wa
 
 These harmed no one: floods that reserve 8,000 tokens and stop at once, and 1,500 peers that use made-up tickets to stay on a crowded anchor, which does let them in.
 A schema of 1,100 properties from one address cost others the help of 90 simulated peers while it was being sent: their TPOT rose from 8 ms to 17 and 24 ms, on a busy machine.
+The anchor counted the time that a peer spent compiling as slow prefill, or as silence. It no longer judges a peer by that time.
 
 ## What is left
 A key that fills the anchors with 1,000 short streams raises everyone's TPOT to about 70 ms. The size of a batch is now limited by

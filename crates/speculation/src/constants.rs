@@ -114,6 +114,8 @@ pub(crate) mod jobs {
     pub(crate) const TIMEOUT_PASSES: f32 = 4.0;
     /// Chosen. It is long enough that a brief stall of the network does not quarantine every peer.
     pub(crate) const MIN_TIMEOUT: Seconds = Seconds(0.25);
+    /// Derived. A peer's sandbox stops compiling a grammar after about this long.
+    pub(crate) const LONGEST_COMPILE: Duration = Duration::from_millis(1200);
     /// Chosen. No member of a team is sent to a leaf whose chance of being right is less than this.
     pub(crate) const MIN_LEAF_CHANCE: f32 = 0.003;
     /// Chosen. Moving to another leaf costs a member about one step, so the new leaf must be this

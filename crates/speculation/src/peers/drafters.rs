@@ -164,7 +164,8 @@ impl Drafters {
         let peer = pool.peer_mut(id);
         (peer.window, peer.cached) = (window, Prefixes::default());
         let (spared, expected) = (stream.text.len() - unread, peer.speed.latency(unread));
-        let prefill = Prefill { began: now, spared, expected };
+        let compiles = stream.request.processors.grammar.is_some();
+        let prefill = Prefill { began: now, spared, expected, compiles };
         let mut job = DraftJob::new(id, job_id, (window, window_start), peer.speed, prefill);
         pool.outbox.send(id, job.start(&stream.text, &stream.request, reuse));
         self.jobs.push(job);
@@ -206,7 +207,7 @@ impl Drafters {
         if counts.merged + counts.late == 0 {
             return counts;
         }
-        if let Some(Prefill { began, spared, .. }) = job.prefill {
+        if let Some(Prefill { began, spared, compiles: false, .. }) = job.prefill {
             let tokens = stream.text.len() - spared;
             let time = Seconds::from((now - began).saturating_sub(job.speed.latency(0)));
             // A prefill that is shorter than any window says too little about the peer's speed.

@@ -9,7 +9,9 @@ use protocol::{AnchorId, JobId, Position};
 use super::draft_tree::DraftTree;
 use super::id::PeerId;
 use super::yields::{Conditions, Speed, Yield};
-use crate::constants::jobs::{DRAFTS_FROM_AFAR, MIN_TIMEOUT, SEND_AHEAD, STEPS, TIMEOUT_PASSES};
+use crate::constants::jobs::{
+    DRAFTS_FROM_AFAR, LONGEST_COMPILE, MIN_TIMEOUT, SEND_AHEAD, STEPS, TIMEOUT_PASSES,
+};
 use crate::seconds::Seconds;
 use crate::window::Window;
 
@@ -50,6 +52,9 @@ pub(super) struct Prefill {
     /// How much of the text it skips, or has cached.
     pub(super) spared: usize,
     pub(super) expected: Duration,
+    /// It must also compile the stream's grammar. The caller decides how long that takes, so the
+    /// peer is not judged by it.
+    pub(super) compiles: bool,
 }
 
 impl DraftJob {
@@ -159,7 +164,9 @@ impl DraftJob {
     /// A pass has added to the text. Silence is counted in passes, since a peer is not to blame for
     /// time in which the anchor was paused.
     pub(super) fn count_pass(&mut self, conditions: Conditions, now: Instant) {
-        let is_due = |prefill: Prefill| now > prefill.began + prefill.expected.mul_f32(1.5);
+        let is_due = |Prefill { began, expected, compiles, .. }| {
+            now > began + expected.mul_f32(1.5) + LONGEST_COMPILE * u32::from(compiles)
+        };
         if self.prefill.is_none_or(is_due) {
             self.passes += 1;
             self.silence += if self.own.is_some() { conditions.pass } else { Seconds::ZERO };

@@ -117,6 +117,21 @@ fn a_long_prefill_corrects_what_the_anchor_believes_of_a_peers_speed_and_a_short
 }
 
 #[test]
+fn a_peer_is_not_judged_by_the_time_that_a_callers_grammar_takes_to_compile() {
+    let mut scene = Scene::new(0);
+    let mut owned = owned(0, 200);
+    std::sync::Arc::make_mut(&mut owned.request).processors.grammar = Some("start: /a+/".into());
+    scene.add_stream(owned);
+    let [slow, silent] = [scene.hire(0), scene.hire(0)];
+    (0..25).for_each(|_| scene.pass(0, "a"));
+    assert_eq!(scene.drafters(0), [slow, silent]);
+    scene.draft(slow, &[("", "a")]);
+    assert_near(scene.peer(slow).speed.prefill.0, FAST.prefill.0);
+    (0..25).for_each(|_| scene.pass(0, "a"));
+    assert!(!scene.drafters(0).contains(&silent));
+}
+
+#[test]
 fn a_near_peer_sends_its_tree_just_before_the_next_pass_and_a_far_one_several_times_a_pass() {
     let orders_at = |round_trip| {
         let mut scene = Scene::new(1);
