@@ -123,12 +123,17 @@ impl Plan<'_> {
             let mut waiting: Vec<_> =
                 streams_of(busiest).filter(|it| resuming_tokens(it) > 0).collect();
             waiting.sort_by_key(|stream| Reverse(stream.text_tokens()));
+            // An anchor resumes replies before it prefills prompts, so no reply waits for these.
+            let prompts = waiting.iter().filter(|stream| stream.reply.is_empty());
+            let mut prompts: u64 = prompts.map(|stream| resuming_tokens(stream)).sum();
             for stream in waiting {
-                let ahead =
-                    self.loads.anchors[&busiest].resuming as f64 - self.tokens(UNEVEN_BACKLOG_S);
+                let behind = if stream.reply.is_empty() { 0 } else { prompts };
+                let ahead = self.loads.anchors[&busiest].resuming.saturating_sub(behind) as f64
+                    - self.tokens(UNEVEN_BACKLOG_S);
                 let is_sooner =
                     |&owner: &AnchorId| (self.resumes_after(owner, stream) as f64) < ahead;
                 if let Some(owner) = self.new_owner(stream).filter(is_sooner) {
+                    prompts -= if stream.reply.is_empty() { resuming_tokens(stream) } else { 0 };
                     self.migrate(stream, owner);
                 }
             }

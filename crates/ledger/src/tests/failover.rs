@@ -233,3 +233,27 @@ fn there_is_room_for_a_newcomer_unless_no_anchor_could_take_its_request() {
     cluster.crash(2);
     assert!(cluster.open(&opening_by(CallerId(1), 5000)).is_err() && !cluster.usage().has_room);
 }
+
+#[test]
+fn a_moved_reply_is_not_moved_again_because_of_a_prompt_that_will_be_served_after_it() {
+    // On this CPU, one prompt takes over three seconds.
+    let slow =
+        LoadReport { prefill_tokens_per_s: 100.0, import_tokens_per_s: 30_000.0, ..MEASURED };
+    let mut cluster = Cluster::with(|cluster| cluster.report = slow);
+    for stream in 0..12 {
+        cluster.open(&opening(stream)).unwrap();
+        cluster.advance(true);
+    }
+    let crashed = cluster.open(&opening(12)).unwrap().owner;
+    let survivors: Vec<u32> = (0..3).filter(|&anchor| anchor != crashed.0).collect();
+    cluster.run(TICK, &survivors);
+    cluster.crash(crashed.0);
+    for &anchor in &survivors {
+        let streams = cluster.state.streams_of(AnchorId(anchor));
+        let replies = streams.filter(|(_, stream)| !stream.reply.is_empty());
+        let mirrored = replies.map(|(id, it)| (id, it.placement.standby.unwrap())).collect();
+        cluster.send(anchor, |heartbeat| heartbeat.mirrored = mirrored);
+    }
+    cluster.run(2 * TICK, &survivors);
+    assert_eq!((0..12).map(|stream| cluster.running(stream).epoch).max(), Some(Epoch(1)));
+}
