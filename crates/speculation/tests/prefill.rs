@@ -299,3 +299,17 @@ fn a_busy_mixture_resumes_all_moved_streams_in_one_pass_that_takes_no_new_prompt
     assert!(moved.iter().all(|stream| anchor.heard.contains_key(stream)));
     assert!(anchor.now - began <= needed, "{:?}", anchor.now - began);
 }
+
+#[test]
+fn on_a_cpu_a_tiny_prompt_does_not_wait_for_long_ones_that_are_overdue() {
+    let mut anchor = Anchor::cold(400_000);
+    anchor.cost = Cost { pass_ms: 60.0, token_ms: 5.0, ..anchor.cost };
+    anchor.start(0, 200, 6_000);
+    anchor.run_for(5 * SECOND);
+    // Each is due after 6 s, and together they take 9 s.
+    (1..=6).for_each(|account| _ = anchor.start(account, 300, 8));
+    anchor.run_for(7 * SECOND);
+    let tiny = anchor.start(7, 5, 8);
+    let wait = anchor.time_to_first_token(tiny);
+    assert!(wait < SECOND / 2, "{wait:?}");
+}

@@ -130,8 +130,16 @@ pub(super) fn most_tokens(waiting: &[(&Stream, usize)], usual: usize) -> usize {
 }
 
 /// Gives `tokens` to the first of the `waiting` streams, and what is left to the next.
+///
+/// When many long prompts come together, they all become overdue, and a short one would wait for every one
+/// of them. So prompts that can be finished within one account's share of the pass go ahead of the others.
 pub(super) fn share(waiting: Vec<(&Stream, usize)>, mut tokens: usize) -> Vec<(&Stream, usize)> {
-    let shares = waiting.into_iter().map_while(|(stream, most)| {
+    let mut room = (tokens as f32 * SHARE) as usize;
+    let mut fits =
+        |stream: &Stream| room.checked_sub(stream.unread().len()).map(|left| room = left).is_some();
+    let (first, others): (Vec<_>, Vec<_>) =
+        waiting.into_iter().partition(|&(stream, _)| stream.is_recovering() || fits(stream));
+    let shares = first.into_iter().chain(others).map_while(|(stream, most)| {
         let share = most.min(tokens);
         tokens -= share;
         (share > 0).then_some((stream, share))
