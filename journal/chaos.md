@@ -319,7 +319,7 @@ On idle VMs of 8 cores, `chaos --load peak` passed all 30 faults at 3a73f39 (see
 The quiet and overload loads were not run. None of these runs measures promise 4's 1.2 times, which is the benchmark's job.
 
 ### The simulation fails
-At 702bd48, seeds 0 to 2,999 and 6,000 to 9,999 were run, and **two failed**. Both were explained later, as follows.
+At 702bd48, seeds 0 to 2,999 and 6,000 to 9,999 were run, and **two failed**. The first was a bug, and is fixed. For the second, the test was replaced.
 
 - Seed 1748 broke `Recovers`: it "waited in vain for every node to serve".
 - Seed 8682 broke `Shares`: the anchor with fewest streams got none of 20 new ones.
@@ -338,7 +338,9 @@ Forcing streams onto the other anchors would only have slowed them.
 
 The rule is unchanged, and the simulation now asks its question where the answer is certain. After the last client is done, it switches the peers off and sends 20 short
 requests, five at a time. Every anchor must get one. That applies the rule in every seed, where it used to apply only if 20 requests happened to follow
-the last fault: in one of seeds 8652 to 8682. It does look later than it did, and at an idle cluster. `draftmesh chaos` still applies the rule under load, with peers.
+the last fault: in one of seeds 8652 to 8682. An independent reader agreed that the old test was wrong, and found the new one looser in two respects: it
+looks only with no peers, and only once the cluster is idle. So the simulation would miss an anchor that is starved for some seconds after it returns. `draftmesh chaos` still
+applies the rule under load and with peers, and a test of the planner checks that a busy cluster gives streams at once to an anchor that returns with no peers.
 The planted bug `shun-restarted-anchor`, applied by hand, broke the rule in 5 of 12 seeds.
 
 ### The rest

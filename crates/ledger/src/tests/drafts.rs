@@ -325,3 +325,17 @@ fn an_anchor_that_comes_back_takes_as_many_streams_as_it_has_room_for_and_no_pri
     cluster.let_streams_migrate();
     assert_eq!((cluster.loads()[2], &cluster.private_loads()[1..]), (30, &[0, 0][..]));
 }
+
+#[test]
+fn an_anchor_that_comes_back_to_a_busy_cluster_gets_new_streams_at_once_though_it_has_no_peers() {
+    let mut cluster = well_supplied(3);
+    cluster.open_many(0, 0..400);
+    cluster.crash(2);
+    cluster.advance(false);
+    cluster.run(5 * SECOND, &[0, 1]);
+    cluster.join(2);
+    cluster.report(2, 0.0, (0.0, 0.0));
+    cluster.open_many(0, 400..420);
+    let given = (400..420).filter(|&stream| cluster.owner(stream) == 2).count();
+    assert!(given >= 7, "{given} of 20");
+}
