@@ -233,7 +233,9 @@ fn shares(history: &History, report: &mut Report) {
 /// A client cannot see an anchor's load, but each response names the anchor that runs its stream.
 /// So the resumes of streams that began before the calm show how many of those each anchor has. The
 /// anchor with fewest must get at least half of an even share of the new streams. If there are too
-/// few resumes to be sure which anchor has fewest, each candidate must get just one.
+/// few resumes to be sure which anchor has fewest, each candidate must get just one. Earlier responses
+/// are then counted too. They can add a candidate, and they clear an anchor that has over half of all
+/// the streams that are accounted for.
 ///
 /// A calm between two faults is short and has few resumes. It is checked only if some anchor seems
 /// to have no older stream at all, as one that has just returned does.
@@ -266,7 +268,17 @@ fn shares_during(history: &History, fault: &Fault, calm: Range<Millis>, report: 
     }
     report.count("calms in which streams were shared out", 1);
     let due = if old.len() < SAMPLE { 1 } else { new.len().div_ceil(2 * anchors.len()) };
-    for anchor in anchors.into_iter().filter(|&anchor| count(&old, anchor) == fewest) {
+    let mut known = old.clone();
+    if old.len() < SAMPLE {
+        known.extend(last_named_owners(history, undone, calm.start));
+    }
+    let fewest_known = anchors.iter().map(|&anchor| count(&known, anchor)).min().unwrap_or(0);
+    let runs_most =
+        |anchor| known.len() >= anchors.len() && 2 * count(&known, anchor) > known.len();
+    let is_candidate = |&&anchor: &&u32| {
+        count(&known, anchor) == fewest_known || count(&old, anchor) == fewest && !runs_most(anchor)
+    };
+    for &anchor in anchors.iter().filter(is_candidate) {
         let got = count(&new, anchor);
         if got < due {
             let seen =
@@ -274,6 +286,16 @@ fn shares_during(history: &History, fault: &Fault, calm: Range<Millis>, report: 
             report.broken(Rule::Shares, calm.start, seen);
         }
     }
+}
+
+/// For each stream that was running when a calm began and was not resumed before its end, the anchor
+/// that its last response named. Responses from before the fault was `undone` are too old to count.
+fn last_named_owners(history: &History, undone: Millis, calm: Millis) -> impl Iterator<Item = u32> {
+    history.chats.iter().filter_map(move |chat| {
+        let finished = chat.finished().filter(|&finished| finished > calm)?;
+        let last = chat.accepted().filter(|attempt| attempt.sent < finished).last()?;
+        last.head.filter(|head| (undone..calm).contains(&head.at))?.anchor
+    })
 }
 
 fn capacity(history: &History, report: &mut Report) {

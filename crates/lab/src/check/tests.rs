@@ -485,6 +485,32 @@ fn the_emptiest_anchor_must_get_half_an_even_share_of_new_streams() {
 }
 
 #[test]
+fn with_few_resumes_earlier_responses_show_which_anchors_must_get_a_new_stream() {
+    let on = |anchor, mut attempt: Attempt| {
+        attempt.head.as_mut().unwrap().anchor = Some(anchor);
+        attempt
+    };
+    let owners = |counts: [usize; 3]| (0..3).flat_map(move |id| vec![id; counts[id as usize]]);
+    let is_broken = |began_at, running, resumed, new| {
+        let long = |anchor| on(anchor, Attempt { ended: 6_000, ..whole(began_at) });
+        let resume = |anchor| on(anchor, read(5_000, 3..=4, Ending::Done));
+        let chats = (owners(running).map(|anchor| chat(Behaviour::Stock, [long(anchor)])))
+            .chain(
+                owners(resumed)
+                    .map(|anchor| chat(Behaviour::Reconnecting, [half(), resume(anchor)])),
+            )
+            .chain(owners(new).map(|anchor| chat(Behaviour::Stock, [on(anchor, whole(5_000))])));
+        let history = history(chats.collect::<Vec<_>>(), &[fault(Harm::OneAnchor, 0, 100)]);
+        broken_in(&history).contains(&Rule::Shares)
+    };
+    assert!(!is_broken(200, [4, 1, 0], [0; 3], [0, 20, 2]), "anchor 0 runs most");
+    assert!(is_broken(50, [4, 1, 0], [0; 3], [0, 20, 2]), "those streams may have moved since");
+    assert!(is_broken(200, [2, 2, 0], [0; 3], [0, 20, 2]), "no anchor clearly runs most");
+    assert!(is_broken(200, [4, 1, 0], [0; 3], [2, 20, 0]), "the emptiest got none");
+    assert!(is_broken(200, [4, 4, 0], [0, 0, 1], [2, 20, 0]), "one resume does not hide that");
+}
+
+#[test]
 fn an_anchor_that_is_still_reading_its_own_streams_is_not_taken_for_empty() {
     let on = |anchor, mut attempt: Attempt| {
         attempt.head.as_mut().unwrap().anchor = Some(anchor);
