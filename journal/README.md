@@ -37,7 +37,7 @@ since changed; [a table below](#old-words) translates them.
 - [real-model.md](real-model.md): the llama.cpp backend, since removed, and when peers help an anchor that runs on a
   CPU.
 - [cpu-backend.md](cpu-backend.md): why we wrote CPU kernels whose results do not depend on the batch, and how existing
-- [experts.md](experts.md): mixtures of experts on a CPU, the comparison with llama.cpp, and a dense model's failover.
+- [experts.md](experts.md): mixtures of experts on a CPU, the comparison with llama.cpp, and real models' failovers.
   libraries compared.
 
 ## Surviving failures

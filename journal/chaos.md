@@ -369,7 +369,7 @@ These ran before the last changes, on the behaviour of 3a73f39.
 | `sdk.rs`, with the anchors' own drafts turned off | As strict as before they existed. The independent check reads responses across kills with them on |
 | the long-prompt attacker, which now resends a refused prompt (32c1b20) | As strict. It sends as often, and a refused prompt is never prefilled, so each admitted one is still new to the cache |
 | the test of privacy, which now kills whichever anchor is busy (39ebe81) | Stricter. The assertions are the same, and a second kill is sure to move chats that are not open |
-| a real model's unstreamed reply, given 450 s after it had failed at 90 (9a18741) | **Looser**, and undone. Watching such a reply through a second connection (7cac0a8) was tried next. A second reader found that looser too, since it has no limit while tokens flow. The limit is 90 s again, and the dense 8B's failure of it stands |
+| a real model's unstreamed reply, given 450 s after it had failed at 90 (9a18741) | **Looser**, and undone. Watching such a reply through a second connection (7cac0a8) was tried next. A second reader found that looser too, since it has no limit while tokens flow. The limit went back to 90 s. [A third replacement](experts.md#the-dense-8b-under-chaos-check), which is bounded and leaves 45 s for faults, was later judged as strict |
 | the change of model, which waited on a misspelt metric (df73118) | Stricter. It now really waits |
 | placement around an anchor with no peers, in the ledger's `drafts.rs` (702bd48) | **Looser.** That anchor had to run 70 to 119 streams, and now only six fewer than the others. The old bound no longer holds, since placement changed. It bears on speed and on no promise, and was left |
 | two expectations in the drain tests (8182924) | Right. A stream now moves only after a pass, in batches half as large, and the counts are still exact |

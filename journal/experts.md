@@ -85,6 +85,84 @@ The 2.26 and the 1.79 each came from the eviction of an anchor that was alive, a
 In rehearsals of the stand-in, the limit changed no figure of `peak`, `quiet`, `trace` or the compute-bound cost. At `trace-peak` the p50 was the same,
 and the p99 with peers was 105, 111, 93 and 100 ms for four seeds, against 101, 100, 96 and 100 without the limit.
 
+## The dense 8B under `chaos check`
+The last two runs in that table each broke one rule.
+
+**One request got 429, 0.2 s after a kill.** An anchor reported a moved stream's whole text as its prefill backlog, until the running pass had ended and
+the blocks were imported. The leader scales each account's waiting prompts by that backlog, so a caller with two tiny prompts waiting seemed to have seconds
+of them. The backlog now leaves out blocks that are in host memory or already computed.
+
+**A reply of 561 tokens that was not streamed outlasted the checker's 90 s.** While nothing failed, streams took 104 ms a token in one run and 111 to 119 in the other.
+At that speed the load's longest replies, of 800 tokens, can pass 90 s with no fault. So that limit was [replaced for real models](../docs/checks.md#with-a-real-model).
+The reply that failed was not such a case: it needed about 65 s, and the faults took it past 90. An independent reader found the first form of the
+new limit looser, because it trusted a TPOT that was only declared, and used `max_tokens`. With both mended, that reader judged it as strict as the stand-in's.
+
+The run was then repeated once, with the same load, seed and faults, on VMs that turned out faster: 69 ms a token. No request got 429, the three unstreamed replies
+took 22 to 57 s, and all 32,066 tokens were right. **It still failed, on two other rules.**
+
+- `ShortGaps`: before any fault, a tiny request waited 1.9 s for its first token. All twelve clients had begun at once, the long prompts on one anchor had
+  become overdue, and earliest deadline first then put them all ahead of it. A test in virtual time showed a wait of 4.7 s. Prompts that fit in a quarter of a
+  pass now go first (09c7776), which brings that test under 0.5 s. In six rehearsals of the stand-in, no median moved by more than 2%.
+- `Shares`: "anchor 0 ran fewest streams, yet got 0 of 22". Here the test was wrong. It learns each anchor's streams from resumes, and too few came in the 2.7 s between the last
+  recovery and the end of the load, so it required a new stream on every anchor. By their first responses, anchor 0 had 8 of the 12 running streams. The anchor that had
+  just returned got both full-size requests, and none of the 20 tiny ones. The rule now also counts earlier responses when resumes are few. That clears an anchor which
+  has over half of the streams, and catches an empty one that a single resume used to hide.
+
+## The mixture's failover
+With 48 clients a pass took about 1 s, and a moved stream waited for up to five of them.
+
+| it waited for | now |
+|---|---|
+| the pass that was lost | it is shorter: prompts get twice the fixed cost of a pass only while the whole stays under 0.75 s |
+| the pass that the new owner was running | it is cancelled between two layers, if over 0.25 s of it is left. No stream loses two passes in a row |
+| a pass without it, if the imports took over 0.1 s | imports may take as long as two passes |
+| a pass that was filled up with new prompts and drafts | that pass takes no new prompt, and no drafts that would take it past 0.5 s |
+| another, if the moved streams' last tokens needed over 0.5 s | the pass may have twice the usual prefill. There is also less to do, since a slow pass's blocks are now exported at once, and not after the next pass |
+
+These are the longest pauses in seconds, from one run each. The two later runs had 48 peers, on 16 and on 8 further cores. They were on other VMs than the first, which
+were probably faster, so not all of the gain need be the code's.
+
+| | first kill | freeze | second kill | TPOT at p50, ms | TTFT at p50, s |
+|---|---|---|---|---|---|
+| before | 4.1 | 4.7 | 4.6 | 253 | 3.0 |
+| with those changes, but one pass's time for imports (d459db3) | 1.6 | **2.3** | 1.6 | 225 | 1.8 |
+| with two passes' time for imports (e02e615) | **2.2** | 1.8 | **2.1** | 212 | 1.8 |
+
+Of the 92 streams that moved in the last two runs, 79 paused for about 1.7 s or less. The other 13 came a pass later. In the two cases that were traced, their new owner had resumed
+them, as its counts of prefilled tokens show, but their next tokens came from the other survivor. Each time a prompt was waiting for its first token. The leader counted such a prompt in its new
+owner's backlog, and evened the backlogs by moving replies that would have been served before it. Since 872f822 it does not. A test of the ledger shows that, but **the run
+has not been repeated**, so 2 s has not yet been seen to hold for a mixture.
+
+## Why drafts gain little at 64 streams
+One more run timed 64 streams with and without drafts, back to back, with 66 peers on 24 further cores.
+
+| | TPOT at p50, ms | at p99, ms | tokens a stream gains in a pass | tokens in a pass, prompts' included | a pass, ms |
+|---|---|---|---|---|---|
+| no drafts | 304 | 312 | 1.00 | about 83 | 321 |
+| peers | 258 | 288 | 1.75 | about 167 | 470 |
+
+That is **1.18 times, against a floor of 1.4**. The drafts are good: 64% were accepted, and the peers' cores were idle for 60% of the time. But a pass costs about 172 ms and 1.8 ms a
+token, so doubling its tokens makes it 1.46 times as long. Without any prompts the gain would be only 1.20. In a profile of large passes, 82% of the time was in one
+SIMD kernel, taken to be the experts' matrix product, and sharing work between threads took a few percent. Listing the logits for the sampler takes 2 to 3 ms for 64 tokens.
+
+For 1.4, a token would have to cost about 0.7 ms with the same fixed cost. That needs 2.5 times the arithmetic for the same memory bandwidth. Sixteen such cores might come
+near it, but the largest VM had eight. The cost of a token also differs between VMs, from 1.1 to 2.6 ms, which would explain the spread of 0.94 to 1.42 in the runs above.
+
+These changes to the kernel were tried in one process on one VM, in turn. Each figure is the median of three passes, in ms.
+
+| tokens | 64 | 128 | 192 | 256 |
+|---|---|---|---|---|
+| as it is | 319 | 388 | 455 | 531 |
+| an expert is never split between threads, until few are left | 318 | 390 | 451 | 563 |
+| prefetching 16 KiB ahead, and not 4 | 326 | 377 | 459 | 579 |
+| prefetches spread between the tokens | 318 | 360 | 470 | 557 |
+| non-temporal prefetches | 305 | 365 | 452 | 551 |
+| no prefetching | 442 | 564 | 657 | 729 |
+| a bound: every expert reads the same weights, which stay in the cache | 188 | 324 | 424 | 537 |
+
+From about 192 tokens on, a pass would be hardly faster if it read no memory at all, so no better overlap of reading and arithmetic can help. None of these was kept.
+Non-temporal prefetches saved 5 to 9% in passes of 1 to 64 tokens in a second series, but have not been tried on a dense model or another processor.
+
 ## One stream at 0.7 of the server's speed
 An outside check saw this on one machine with six cores. We could not reproduce it. On six cores of three VMs, one token of the widened dense
 model took 70 to 114 ms, against llama.cpp's 82 to 139 on the same VM, and AVX2 cost under a tenth more. Two things did give such a figure:
@@ -99,3 +177,4 @@ model took 70 to 114 ms, against llama.cpp's 82 to 139 on the same VM, and AVX2 
    bus with other tenants. `compare.py` now times the mesh beside private requests on the same anchor.
 3. *The same prompts can serve for both.* A chat that was once private stays so. The first such runs therefore got few drafts or none, and were discarded.
 4. *The failover was slow.* The passes around it were.
+5. *The mixture's last late streams had missed the time allowed for imports.* Doubling that time did not help them. They had been moved twice.
