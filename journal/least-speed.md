@@ -77,6 +77,8 @@ In a repeat of the run, three requests were refused, all while 784,000 to 788,00
 must leave some free for others. So the cache was really full, for about a second, while twenty streams a second were ending.
 
 Such a request now waits for the next room. The queue is short, because under real overload it would only add to everyone's TTFT.
+There is no queue while fewer than 32 streams run. At first there was, and in seed 1625 of the simulation at 322cadf, whose anchors hold about ten streams in all, a request
+waited 1.05 s for its first token, against a limit of 1 s. The simulation's clusters are all that small, so it does not exercise the queue.
 
 To test that, the run was repeated with a cache that was 2.5% smaller. The old code refused 11 requests, and the new code still 2. The room that a key must
 leave rose eightfold when it came to hold a third of the cache, and that seed's busiest key holds about a third. It now rises gradually.

@@ -42,9 +42,13 @@ impl Waits {
 impl Plan<'_> {
     /// Whether a request that cannot be admitted now lacks only a little room. An account that holds
     /// half of the cache is the cause of the shortage, and does not wait.
+    ///
+    /// No request waits if so few streams run that the whole queue is smaller than an average one.
+    /// Their ends are then far apart, so the wait would be long, and a prompt refusal is better.
     pub(super) fn is_worth_queueing(&self, request: &StreamRequest) -> bool {
         let capacity = self.loads.capacity;
-        self.state.last_end().is_some_and(|at| self.state.now() < at + RECENT)
+        self.state.running().len() as u64 >= QUEUE_DIVISOR
+            && self.state.last_end().is_some_and(|at| self.state.now() < at + RECENT)
             && self.loads.reserved_by_group(request.account) < capacity / 2
             && self.consider(request, capacity / QUEUE_DIVISOR).is_ok()
     }

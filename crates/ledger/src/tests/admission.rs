@@ -242,6 +242,21 @@ fn the_queue_for_room_is_short_and_no_request_waits_in_it_for_long() {
     assert!(matches!(cluster.state.refusal(StreamId(6000)), Some(Refusal::Full { .. })));
 }
 
+#[test]
+fn no_request_waits_for_room_that_a_few_large_streams_hold() {
+    let mut cluster = Cluster::new();
+    let large = |n| {
+        let mut opening = opening_by(CallerId(n), n.into());
+        opening.chat.max_tokens = Some(37_800);
+        request(&opening)
+    };
+    assert_eq!(cluster.submit_all((0..19).map(large)), 19);
+    cluster.open(&opening(100)).unwrap();
+    cluster.finish(100);
+    // It misses by about 1/200 of the cache.
+    assert!(matches!(cluster.submit(large(19)), Err(Refusal::Full { .. })));
+}
+
 /// Opens streams for one key until it is refused, and counts them. They have short prompts, so that
 /// only the time of a pass limits them.
 fn fill_passes(cluster: &mut Cluster, key: u64, most: u128) -> usize {
