@@ -104,7 +104,15 @@ def kill_in_mid_reply(node, readers):
     until(lambda: all(reader.has(goal) for reader, goal in zip(readers, goals)))
 
 
+def build_the_sdks_types():
+    """The SDK builds its types when it first needs them. If all the readers did that at once, a slow
+    machine would take so long that their replies had ended before the first kill."""
+    with survivor.stream(**arguments({"input": "Hello.", "max_output_tokens": 16})) as stream:
+        stream.until_done()
+
+
 def through_two_deaths():
+    build_the_sdks_types()
     unread = doomed.create(**arguments(bodies[0]))
     with ThreadPoolExecutor(len(bodies) - 1) as pool:
         readers = [Reader(pool, body) for body in bodies[1:]]
