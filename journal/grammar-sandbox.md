@@ -32,7 +32,8 @@ keeps the total under 1 GiB by ending the largest worker of the account that hol
 32 tokens with that worker, it first waits until twice its size is a fair share, since otherwise large grammars would evict one another for ever.
 
 **How to share the processors.** The kernel shares them between processes, so an account may make only four calls at once, however many replies it has. Workers run at nice 5,
-and at nice 15 once they have been costly. Costly trials run only on idle processors, except for two at a time, so that a busy machine still refuses a lone costly schema within 2 s.
+and at nice 15 once they have been costly. Costly trials run only on idle processors, except for four at a time, so that a busy machine still refuses a lone costly schema within 2 s.
+That number was two at first. One account could then take both places, and on an overloaded machine another's valid schema got 429 in one test run of six.
 
 **What the pass loop does without a mask.** The masks for a pass's draft tokens are requested as the pass starts. A stream is planned even if
 its first mask has yet to arrive, since it nearly always arrives while the model runs. If it does not, the stream gets no token and sits out until it has.
