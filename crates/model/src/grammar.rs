@@ -106,7 +106,7 @@ impl Drop for Grammar {
     fn drop(&mut self) {
         self.reply.session().close();
         match &self.queue {
-            Some(queue) => queue.push(&self.reply),
+            Some(queue) => queue.close(&self.reply),
             None => self.reply.make_call(),
         }
     }

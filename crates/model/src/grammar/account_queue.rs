@@ -68,6 +68,16 @@ impl AccountQueue {
         }
     }
 
+    /// Takes in a reply that has ended. One that has a worker takes a last turn, to clear it. Any other
+    /// leaves the queue now: no budget counts its memory, and a busy account's turns can be minutes apart.
+    pub(super) fn close(self: &Arc<Self>, reply: &Arc<Reply>) {
+        if reply.session().has_call() {
+            self.push(reply);
+        } else {
+            self.state().replies.retain(|queued| !Arc::ptr_eq(queued, reply));
+        }
+    }
+
     fn serve(&self) {
         let mut unfinished = None;
         while let Some(reply) = self.next_turn(unfinished) {
@@ -94,5 +104,47 @@ impl AccountQueue {
 
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("no holder panics")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::grammar::{Grammar, GrammarWorkers};
+    use crate::{Token, Vocabulary};
+
+    #[derive(Default)]
+    struct OneLetter(GrammarWorkers);
+
+    impl Vocabulary for OneLetter {
+        fn bytes(&self, _: Token) -> &[u8] {
+            b"a"
+        }
+
+        fn end_of_reply(&self) -> Token {
+            Token(0)
+        }
+
+        fn vocabulary_size(&self) -> u32 {
+            2
+        }
+
+        fn grammar_workers(&self) -> &GrammarWorkers {
+            &self.0
+        }
+    }
+
+    #[test]
+    fn a_reply_that_ends_before_its_turn_does_not_stay_in_the_queue() {
+        let queue = Arc::<AccountQueue>::default();
+        // No further thread will start, as if all were busy with the account's other replies.
+        queue.state().threads = THREADS;
+        let mut grammar = Grammar::new("start: /a+/", &OneLetter::default());
+        grammar.queue = Some(queue.clone());
+        grammar.prefetch([Vec::new()]);
+        let reply = Arc::downgrade(&grammar.reply);
+        assert_eq!(queue.state().replies.len(), 1);
+        drop(grammar);
+        assert!(reply.upgrade().is_none());
     }
 }
