@@ -183,8 +183,7 @@ impl Planner {
     pub(crate) fn check(&mut self, state: &State, request: &StreamRequest) -> Result<(), Refusal> {
         let check = |planner: &mut Self| {
             let mut plan = planner.begin(state);
-            let block_tokens = plan.loads.block_tokens;
-            plan.loads.queued = state.pending().map(|it| it.reservation(block_tokens)).sum();
+            state.pending().for_each(|request| plan.keep_room_for(request));
             match plan.consider(request, 0) {
                 Err(refusal) if !plan.is_worth_queueing(request) => Err(refusal),
                 _ => plan.storage.check(request).map(drop),
@@ -259,7 +258,7 @@ impl Plan<'_> {
                 && self.is_worth_queueing(request)
                 && self.waits.extend(stream, self.state.now())
             {
-                self.loads.queued += request.reservation(self.loads.block_tokens);
+                self.keep_room_for(request);
                 continue;
             }
             let decision = match offer.and_then(|it| Ok((it, self.storage.check(request)?))) {

@@ -51,8 +51,9 @@ impl Plan<'_> {
             return Err(FULL);
         }
         let prompt = self.prefixes.digests(request);
-        let spoken_for =
-            self.loads.reserved() + self.loads.queued + self.loads.fragmentation(reservation);
+        let spoken_for = self.loads.reserved()
+            + self.room_kept_from(request.account)
+            + self.loads.fragmentation(reservation);
         let free = self.loads.capacity.saturating_add(room_to_come).saturating_sub(spoken_for);
         let needed_free = self.room_to_leave(request.account);
         let hosts = (stream.private_streams > 0).then(|| self.private_hosts());

@@ -25,8 +25,8 @@ pub(super) struct Loads {
     pub accounts: BTreeMap<AccountId, Sum>,
     /// The most tokens of KV cache that all running streams together may reserve.
     pub capacity: u64,
-    /// What the requests that are waiting for room will reserve. Later requests must leave it free.
-    pub queued: u64,
+    /// What the requests that are waiting for room will reserve, for each group of accounts.
+    pub queued: BTreeMap<AccountId, u64>,
     /// The median of the speeds that the anchors have reported.
     pub speeds: Speeds,
     pub block_tokens: u64,
@@ -118,7 +118,7 @@ impl Loads {
             anchors,
             accounts: totals.accounts.clone(),
             capacity: capacity(state),
-            queued: 0,
+            queued: BTreeMap::new(),
             speeds: Speeds::of(state),
             block_tokens,
             clearance,

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use protocol::StreamId;
+use protocol::{AccountId, StreamId};
 
 use super::Plan;
 use crate::StreamRequest;
@@ -50,6 +50,21 @@ impl Plan<'_> {
         self.state.running().len() as u64 >= QUEUE_DIVISOR
             && self.state.last_end().is_some_and(|at| self.state.now() < at + RECENT)
             && self.loads.reserved_by_group(request.account) < capacity / 2
+            && self.loads.queued.values().sum::<u64>() < capacity / QUEUE_DIVISOR
             && self.consider(request, capacity / QUEUE_DIVISOR).is_ok()
+    }
+
+    pub(super) fn keep_room_for(&mut self, request: &StreamRequest) {
+        let reservation = request.reservation(self.loads.block_tokens);
+        *self.loads.queued.entry(request.account.group()).or_default() += reservation;
+    }
+
+    /// The room that `account` must leave for the requests that wait. A request does not count if its
+    /// account holds more. It may be waiting only because it must leave room for smaller accounts, and
+    /// would otherwise keep that very room from them.
+    pub(super) fn room_kept_from(&self, account: AccountId) -> u64 {
+        let held = |account| self.loads.reserved_by_group(account);
+        let ahead = self.loads.queued.iter().filter(|&(&other, _)| held(other) <= held(account));
+        ahead.map(|(_, tokens)| tokens).sum()
     }
 }

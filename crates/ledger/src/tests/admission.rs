@@ -227,6 +227,25 @@ fn a_request_that_only_just_misses_waits_for_the_next_room_and_no_later_one_take
 }
 
 #[test]
+fn a_waiting_request_keeps_no_room_from_an_account_that_holds_less() {
+    let mut cluster = Cluster::new();
+    let large = |key: u64, n: u128| {
+        let mut opening = opening_by(CallerId(key), n);
+        opening.chat.max_tokens = Some(7_900);
+        request(&opening)
+    };
+    assert_eq!(cluster.submit_all((0..60).map(|n| large(1, n))), 60);
+    cluster.open(&opening(1000)).unwrap();
+    cluster.finish(1000);
+    cluster.submit_all((100..200).map(|n| large(2, n)));
+    assert!(cluster.state.pending().count() > 0);
+
+    let small = request(&opening_by(CallerId(3), 300));
+    assert_eq!(cluster.planner.check(&cluster.state, &small), Ok(()));
+    assert_eq!(cluster.submit_all([small].into_iter()), 1);
+}
+
+#[test]
 fn the_queue_for_room_is_short_and_no_request_waits_in_it_for_long() {
     let mut cluster = full();
     assert!(cluster.open(&opening(5000)).is_err() && cluster.state.pending().count() == 0);
