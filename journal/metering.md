@@ -160,12 +160,14 @@ A schema of 1,100 properties from one address cost others the help of 90 simulat
 The anchor counted the time that a peer spent compiling as slow prefill, or as silence. It no longer judges a peer by that time.
 
 ## A fifth independent attack
-It found two more ways for one key to harm others. Both were in code that had just been written, and each now has a test.
+It found three more ways for one key to harm others. The first two were in code that had just been written. Each now has a test.
 
 - **The queue for room let a key keep the room that it must leave for others.** Its requests waited because of that rule, and every later request had to leave
   room for them. Small chats' TTFT rose from 72 to 700 ms, and 2 of 40 got 429 while 14,000 tokens were free. A waiting request now keeps no room from an account that holds less.
 - **A reply that had ended stayed in its account's queue of grammar calls until its turn**, with its grammar's text. One key made a round of that queue take minutes, and
   opened and dropped 430 streams a second meanwhile. Each anchor passed 1.5 GiB in 92 s. Such a reply now leaves the queue at once.
+- **The KV cache remembered every finished stream for five minutes, unless its blocks were needed.** A stream that only repeats a cached prompt needs no block, so
+  45,000 of them took each anchor to 740 MiB in 80 s, and looking through them made others' longest gap 0.36 s. The cache now remembers 4,096 streams at most.
 
 ## What is left
 A key that fills the anchors with 1,000 short streams raises everyone's TPOT to about 70 ms. The size of a batch is now limited by

@@ -10,6 +10,21 @@ use super::KvCache;
 
 /// How long a table is retained, if nothing needs its blocks and its stream is not erased.
 pub(super) const RETENTION: Duration = Duration::from_secs(300);
+/// The most streams whose blocks are retained, and likewise copied to host memory. The size of the
+/// cache does not limit them, since a stream whose blocks are all shared takes no room in it.
+pub(super) const MAX_REMEMBERED_STREAMS: usize = 4096;
+/// The most blocks that those streams may list together: 8,192 tokens each, in blocks of 16.
+const MAX_REMEMBERED_BLOCKS: usize = 512 * MAX_REMEMBERED_STREAMS;
+
+/// How many streams may be remembered, given how many blocks each lists, the most recently used first.
+pub(super) fn remembered(lengths: impl Iterator<Item = usize>) -> usize {
+    let mut blocks = 0;
+    let fits = |length: &usize| {
+        blocks += length;
+        blocks <= MAX_REMEMBERED_BLOCKS
+    };
+    lengths.take(MAX_REMEMBERED_STREAMS).take_while(fits).count()
+}
 
 impl KvCache {
     /// Takes a free block, evicting one if need be. It evicts from the end of the least recently
@@ -27,6 +42,7 @@ impl KvCache {
     }
 
     /// Drops the retained tables and the copies that have expired, or whose streams have been erased.
+    /// It also drops the least recently used, if there are too many.
     pub fn erase(&mut self, is_erased: impl Fn(StreamId) -> bool, now: Instant) {
         self.retained.retain(|retained| {
             let is_gone = now > retained.since + RETENTION || is_erased(retained.stream);
@@ -35,6 +51,10 @@ impl KvCache {
             }
             !is_gone
         });
+        let kept = remembered(self.retained.iter().rev().map(|retained| retained.blocks.len()));
+        for retained in self.retained.drain(..self.retained.len() - kept) {
+            retained.blocks.iter().for_each(|&block| self.pool.drop_retained(block));
+        }
         self.host.erase(is_erased, now);
     }
 }

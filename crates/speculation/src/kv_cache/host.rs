@@ -1,5 +1,6 @@
 //! Copies of KV blocks in host memory: this anchor's own, and those of streams that it stands by for.
 
+use std::cmp::Reverse;
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
@@ -7,7 +8,7 @@ use std::time::{Duration, Instant};
 use protocol::kv_transfer::{Block, BlockCopy};
 use protocol::{BlockDigest, StreamId};
 
-use super::eviction::RETENTION;
+use super::eviction::{RETENTION, remembered};
 
 /// How long copies are kept for a stream that this anchor's ledger replica does not have. A
 /// stream's first blocks may arrive before its entry does. If the entry has not come within this
@@ -81,6 +82,10 @@ impl HostCache {
 
     pub(super) fn blocks(&self) -> usize {
         self.holders.len()
+    }
+
+    pub(super) fn streams(&self) -> impl Iterator<Item = StreamId> {
+        self.prefixes.keys().copied()
     }
 
     pub(super) fn has(&self, digest: &BlockDigest) -> bool {
@@ -170,6 +175,17 @@ impl HostCache {
             }
         }
         gone.into_iter().for_each(|stream| self.remove(stream));
+        self.forget_the_oldest();
+    }
+
+    fn forget_the_oldest(&mut self) {
+        let lengths = self.prefixes.values().map(|prefix| prefix.digests.len());
+        if remembered(lengths) < self.prefixes.len() {
+            let mut streams: Vec<_> = self.streams().collect();
+            streams.sort_by_cached_key(|stream| Reverse(self.prefixes[stream].used));
+            let kept = remembered(streams.iter().map(|&stream| self.prefix(stream).len()));
+            streams[kept..].iter().for_each(|&stream| self.remove(stream));
+        }
     }
 
     fn remove(&mut self, stream: StreamId) {

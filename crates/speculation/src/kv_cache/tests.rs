@@ -5,6 +5,7 @@ use model::{Model, Segment};
 use proptest::prelude::*;
 use stand_in::{Target, Weights};
 
+use super::eviction::MAX_REMEMBERED_STREAMS;
 use super::*;
 
 const BLOCK: usize = 16;
@@ -131,6 +132,28 @@ fn erasing_a_stream_frees_the_blocks_that_only_it_used() {
         rig.erase(stream);
         assert_eq!(rig.cache.take_work().free.len(), blocks);
     }
+}
+
+#[test]
+fn streams_that_add_no_block_of_their_own_are_not_remembered_without_limit() {
+    let mut rig = Rig::new(100);
+    rig.cache = rig.cache.with_host_memory(100 * BLOCK);
+    let last = MAX_REMEMBERED_STREAMS as u128 + 9;
+    for stream in 0..=last {
+        rig.now += std::time::Duration::from_millis(1);
+        rig.prefill(stream, KEY, text(&[(1, 20)]));
+        rig.cache.host.hold(StreamId(stream), &[], rig.now);
+    }
+    rig.cache.erase(|_| false, rig.now);
+    let retained = rig.cache.retained.iter().map(|retained| retained.stream);
+    assert!(retained.eq((10..=last).map(StreamId)));
+    assert!(rig.cache.host.streams().eq((10..=last).map(StreamId)));
+}
+
+#[test]
+fn fewer_streams_are_remembered_if_their_texts_are_very_long() {
+    let remembered = |blocks| eviction::remembered(std::iter::repeat_n(blocks, 10_000));
+    assert_eq!([0, 512, 8_192].map(remembered), [4_096, 4_096, 256]);
 }
 
 #[test]
