@@ -28,7 +28,7 @@ objects were the alternative, but they differ between systems, and cannot say ho
 paused machine makes no schema invalid.
 
 **How to bound the memory of all.** Six hundred replies at their limit would take 9.6 GiB. So a worker asks the anchor before its heap or its stack grows, and the anchor
-keeps the total under 1 GiB by ending the largest worker of the account that holds the most. That loses only a cache: the reply compiles its grammar again and replays its text. If it had made fewer than
+keeps the total under 740 MiB (at first 1 GiB) by ending the largest worker of the account that holds the most. That loses only a cache: the reply compiles its grammar again and replays its text. If it had made fewer than
 32 tokens with that worker, it first waits until twice its size is a fair share, since otherwise large grammars would evict one another for ever.
 
 **How to share the processors.** The kernel shares them between processes, so an account may make only four calls at once, however many replies it has. Workers run at nice 5,

@@ -37,9 +37,10 @@ impl GrammarLimits {
         }
     }
 
-    /// The most that all workers may hold together: just under 1 GiB with a small vocabulary.
+    /// The most that all workers may hold together: about 740 MiB with a small vocabulary. Beside
+    /// a full ledger and KV cache, that keeps an anchor with the stand-in under 1.5 GiB.
     pub(super) fn total_bytes(self) -> usize {
-        60 * self.reply_bytes
+        45 * self.reply_bytes
     }
 
     /// Enough time to compile and try nearly every real schema. A worker that needs more goes on at
