@@ -5,4 +5,6 @@ pub(crate) mod connections;
 pub(crate) mod memory;
 pub(crate) mod quotas;
 pub(crate) mod request_kind;
+pub(crate) mod response_body;
+mod unmetered;
 mod usage;

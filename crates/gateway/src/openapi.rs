@@ -1,6 +1,8 @@
 //! The OpenAPI document, generated from the handlers and their types.
 
-use axum::Json;
+use std::sync::LazyLock;
+
+use axum::http::header;
 use axum::response::IntoResponse;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
@@ -13,7 +15,9 @@ use crate::openai::{chat, models, responses, tokenize};
 /// This document.
 #[utoipa::path(get, path = "/openapi.json", security(()), responses((status = OK, body = Value)))]
 pub(crate) async fn openapi() -> impl IntoResponse {
-    Json(Document::openapi())
+    static TEXT: LazyLock<String> =
+        LazyLock::new(|| Document::openapi().to_json().expect("it is plain data"));
+    ([(header::CONTENT_TYPE, "application/json")], TEXT.as_str())
 }
 
 #[derive(OpenApi)]

@@ -10,7 +10,6 @@ use axum::Router;
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, Method, Request, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Redirect, Response};
-use http_body_util::BodyExt;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -23,6 +22,7 @@ use tokio_io_timeout::TimeoutStream;
 use tokio_util::sync::CancellationToken;
 
 use crate::limits::connections::{ClientConnection, ConnectionLimits};
+use crate::limits::response_body::ChargedBody;
 use crate::metrics::Metrics;
 use crate::{ApiError, Settings};
 
@@ -152,12 +152,11 @@ async fn serve_http(
     let service = service_fn(move |mut request: Request<_>| {
         request.extensions_mut().insert(client.clone());
         let (guard, answer) = (client.begin_request(), router.call(request));
-        // Keep the request counted as in progress until its response's body has been sent.
-        let with_guard = move |error| {
-            let _held = &guard;
-            error
-        };
-        async { answer.await.map(|response| response.map(|body| body.map_err(with_guard))) }
+        async {
+            let response = answer.await;
+            guard.pace().await;
+            response.map(|response| response.map(|body| ChargedBody::new(body, guard)))
+        }
     });
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())

@@ -13,9 +13,11 @@ use link::PendingConnections;
 use protocol::CallerId;
 use secrets::{Grant, KeyLimits, Keyring};
 use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
 
 use crate::limits::quotas::{Permit, QuotaOwner, Quotas};
 use crate::limits::request_kind::RequestKind;
+use crate::limits::unmetered::UnmeteredRequests;
 use crate::{ApiError, Settings};
 
 /// One place in this many is kept for pending connections and never given to a running request, so
@@ -31,6 +33,7 @@ pub(crate) struct ConnectionLimits {
     behind_proxy: bool,
     pending: PendingConnections,
     quotas: Quotas,
+    unmetered: UnmeteredRequests,
     keys: Keyring,
 }
 
@@ -61,6 +64,7 @@ impl ConnectionLimits {
             behind_proxy,
             pending: PendingConnections::default(),
             quotas,
+            unmetered: UnmeteredRequests::default(),
             keys: keys.clone(),
         })
     }
@@ -136,6 +140,18 @@ impl ClientConnection {
                     }
                 }
             }
+        }
+    }
+}
+
+impl RequestGuard {
+    /// Waits before an answer is sent, if its request was charged to no quota and its address has sent
+    /// too many of those.
+    pub(crate) async fn pace(&self) {
+        let ClientConnection { limits, from, serving } = &self.0;
+        let is_metered = serving.borrow().is_some();
+        if !is_metered && let Some(due) = limits.unmetered.charge(*from, Instant::now()) {
+            sleep_until(due).await;
         }
     }
 }

@@ -12,6 +12,9 @@ use utoipa::ToSchema;
 
 use crate::upstream::StreamError;
 
+/// The longest message or field name in an error. Either may quote what the client sent.
+const MAX_TEXT_BYTES: usize = 2048;
+
 /// Why a request was not served.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("{message}")]
@@ -88,9 +91,14 @@ impl ApiError {
             status if status.is_server_error() => "server_error",
             _ => "invalid_request_error",
         };
-        let (message, param) = (self.message.clone(), self.field.clone());
+        let (message, param) = (shortened(&self.message), self.field.as_deref().map(shortened));
         ErrorBody { error: ErrorDetails { message, r#type: kind, param, code: self.code } }
     }
+}
+
+fn shortened(text: &str) -> String {
+    let end = text.floor_char_boundary(MAX_TEXT_BYTES);
+    [&text[..end], if end < text.len() { "…" } else { "" }].concat()
 }
 
 impl From<Refusal> for ApiError {

@@ -183,3 +183,17 @@ async fn only_pages_of_listed_origins_may_read_the_api() {
         assert_eq!(answer.is_some_and(|it| it == origin), allowed, "{request} {origin}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_address_that_floods_without_a_key_is_slowed_and_its_requests_with_a_key_are_not() {
+    let rig = Rig::start().await;
+    let (mut answers, mut requests) = tokio::io::split(rig.connect().await.unwrap());
+    let flood = "GET /v1/none HTTP/1.1\r\n\r\n".repeat(2_999) + "GET /v1/none HTTP/1.0\r\n\r\n";
+    let began = Instant::now();
+    tokio::spawn(async move { requests.write_all(flood.as_bytes()).await });
+    let reading = tokio::spawn(async move { answers.read_to_end(&mut Vec::new()).await });
+    sleep(2 * SECOND).await;
+    assert_eq!((status(&rig, &[]).await, began.elapsed()), (200, 2 * SECOND));
+    reading.await.unwrap().unwrap();
+    assert!((4 * SECOND..6 * SECOND).contains(&began.elapsed()), "{:?}", began.elapsed());
+}

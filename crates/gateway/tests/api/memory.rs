@@ -1,13 +1,16 @@
 //! What a request can make a gateway hold or send is charged to its key beforehand.
 
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use protocol::serving::FromGateway;
+use secrets::KeyLimits;
 use serde_json::{Value, json};
 use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, sleep};
 
-use crate::rig::{FINISHED, Ledger, Response, Rig, body, settle};
+use crate::limits::with_limits;
+use crate::rig::{FINISHED, Ledger, OWNER, Response, Rig, body, settle};
 
 const CHAT: &str = "POST /v1/chat/completions";
 const RESPONSES: &str = "POST /v1/responses";
@@ -170,4 +173,27 @@ async fn a_keys_further_choices_take_turns_at_the_ledger() {
         heard.into_iter().for_each(|(anchor, message)| ledger.handle(&rig, anchor, message));
     }
     assert_eq!(ledger.streams.len(), 20 * 16);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_whole_reply_stays_charged_until_its_client_has_read_it() {
+    let limits = KeyLimits { at_once: NonZeroU32::new(1), ..KeyLimits::default() };
+    let (mut rig, _) = with_limits(limits).await;
+    let (stream, unread) = rig.open(&[], json!({"stream": false})).await;
+    rig.deliver(OWNER, stream, 0, &["a".repeat(2 << 20)], FINISHED);
+    let unread = unread.await.unwrap();
+    settle().await;
+    assert_eq!(rig.get("/v1/models").await.status, 429);
+    assert!(unread.headers.contains_key("content-length"));
+    unread.json().await;
+    assert_eq!(rig.get("/v1/models").await.status, 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_error_quotes_only_the_start_of_a_long_value() {
+    let rig = Rig::start().await;
+    let refusal = rig.ask(&[], json!({"max_tokens": "\u{7f}é".repeat(50_000)}));
+    let error = &refusal.await.unwrap().json().await["error"];
+    assert_eq!(error["param"], "max_tokens");
+    assert!(error.to_string().len() < 4_000);
 }

@@ -1,0 +1,48 @@
+//! Paces the requests that no quota covers: pages, `/health`, unknown paths, and requests that are
+//! refused for their key or their quota.
+//!
+//! They are answered on the threads that also carry the anchors' links, so a flood of them could stop
+//! every reply. An address that sends too many has its answers delayed. That holds up the connection on
+//! which each came, and so limits the rate, without refusing anything.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use link::RateLimiter;
+use tokio::time::Instant;
+
+/// One address gets 500 answers a second, which is about 25 loads of the chat page.
+const PRICE: Duration = Duration::from_millis(2);
+const BURST: Duration = Duration::from_secs(1);
+/// No answer waits for longer. Otherwise a client that hung up without waiting could build up a debt
+/// that others at its address would pay for hours.
+const LONGEST_DELAY: Duration = Duration::from_secs(20);
+
+#[derive(Default)]
+pub(super) struct UnmeteredRequests(Mutex<Addresses>);
+
+#[derive(Default)]
+struct Addresses {
+    rates: BTreeMap<IpAddr, RateLimiter>,
+    /// Idle addresses are dropped whenever there are this many.
+    sweep_at: usize,
+}
+
+impl UnmeteredRequests {
+    /// Counts a request from this address. If its answer must wait, says until when.
+    pub(super) fn charge(&self, from: IpAddr, now: Instant) -> Option<Instant> {
+        let Addresses { rates, sweep_at } = &mut *self.0.lock().expect("no holder panics");
+        if rates.len() >= *sweep_at {
+            rates.retain(|_, rate| !rate.is_idle(now));
+            *sweep_at = 2 * rates.len();
+        }
+        let rate = rates.entry(link::origin(from)).or_insert_with(|| RateLimiter::new(BURST));
+        let due = rate.charge(PRICE, now)?;
+        if due > now + LONGEST_DELAY {
+            rate.refund(PRICE);
+        }
+        Some(due)
+    }
+}
