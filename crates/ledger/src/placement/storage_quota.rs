@@ -22,6 +22,9 @@ use crate::{Settings, StreamRequest};
 
 /// An account may hold this many times the room that is still free.
 const SHARE_OF_FREE_ROOM: u64 = 2;
+/// Once an account has given up this many finished streams in a round, it gives up no more in that
+/// round. Finding and dropping them holds the ledger's lock, and one account may have 150,000 tiny ones.
+const STREAMS_PER_ROUND: usize = 2048;
 /// The refusal when storage is full. Room comes back only as streams end and grow old enough to
 /// drop, so the client is told to wait several seconds.
 const FULL: Refusal = Refusal::Full { retry_after: Duration::from_secs(5) };
@@ -34,14 +37,15 @@ pub(super) struct Storage<'a> {
     grace: Duration,
     running: Charges,
     ended: Charges,
-    /// The bytes of finished streams that each account gives up in this round.
-    given_up: BTreeMap<AccountId, u64>,
+    /// How many finished streams each account gives up in this round, and their bytes.
+    given_up: BTreeMap<AccountId, (usize, u64)>,
 }
 
 /// Finished streams that must go to make room for a new one.
 #[derive(Clone, Copy)]
 pub(super) struct Shortfall {
     payer: AccountId,
+    streams: usize,
     bytes: u64,
 }
 
@@ -76,8 +80,7 @@ impl<'a> Storage<'a> {
         let excess = (held + wanted * parts).saturating_sub(free * SHARE_OF_FREE_ROOM);
         let own = self.running.of(account) + self.ended.of(account);
         let share = (held + free) / parts * SHARE_OF_FREE_ROOM;
-        let paid_by =
-            |payer, bytes| Some(Shortfall { payer, bytes: self.whole_streams(payer, bytes)? });
+        let paid_by = |payer, bytes| self.whole_streams(payer, bytes);
         // Drop no more than the new stream needs. If other accounts have lowered this one's share,
         // it stops growing but does not have to shrink.
         let bytes = excess.div_ceil(parts).min(wanted);
@@ -103,23 +106,28 @@ impl<'a> Storage<'a> {
         shortfall: Option<Shortfall>,
     ) -> Option<Decision> {
         self.running.add(request.account, request.most_bytes);
-        let Shortfall { payer: account, bytes } = shortfall?;
+        let Shortfall { payer: account, streams, bytes } = shortfall?;
         self.ended.subtract(account, bytes);
-        *self.given_up.entry(account).or_default() += bytes;
+        let given_up = self.given_up.entry(account).or_default();
+        *given_up = (given_up.0 + streams, given_up.1 + bytes);
         let expired = Expired::OldestOf { account, bytes };
         Some(Decision::Expire { records: Records::EndedStreams, expired })
     }
 
-    /// The total size of the account's oldest finished streams, taking just enough of them to free
-    /// `bytes`. `None` if it does not have enough that may be dropped.
-    fn whole_streams(&self, account: AccountId, bytes: u64) -> Option<u64> {
-        let given_up = self.given_up.get(&account).copied().unwrap_or(0);
-        let finished = self.state.ended().of(account).map(|(_, entry)| entry);
+    /// Just enough of the payer's oldest finished streams to free `bytes`. `None` if it does not have
+    /// enough that may be dropped.
+    fn whole_streams(&self, payer: AccountId, bytes: u64) -> Option<Shortfall> {
+        let (streams_gone, bytes_gone) = self.given_up.get(&payer).copied().unwrap_or_default();
+        if streams_gone >= STREAMS_PER_ROUND {
+            return None;
+        }
+        let finished = self.state.ended().of(payer).map(|(_, entry)| entry);
         let old = finished.take_while(|entry| entry.written + self.grace <= self.state.now());
-        let mut sums = old.scan(0, |sum, entry| {
+        let sums = old.scan(0, |sum, entry| {
             *sum += entry.bytes;
             Some(*sum)
         });
-        sums.find(|&sum| sum >= given_up + bytes).map(|sum| sum - given_up)
+        let (streams, sum) = (1..).zip(sums).find(|&(_, sum)| sum >= bytes_gone + bytes)?;
+        Some(Shortfall { payer, streams: streams - streams_gone, bytes: sum - bytes_gone })
     }
 }

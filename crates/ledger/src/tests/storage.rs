@@ -128,3 +128,21 @@ fn when_the_largest_address_has_nothing_old_enough_to_drop_the_next_gives_way() 
     cluster.open(&labelled(address(99), 99, LABEL_BYTES)).unwrap();
     assert_eq!((kept(&cluster, 0..3).len(), kept(&cluster, 10..13).len()), (3, 2));
 }
+
+#[test]
+fn a_burst_of_large_requests_cannot_make_one_round_drop_all_of_a_keys_tiny_streams() {
+    let mut cluster = Cluster::with(|cluster| {
+        cluster.settings.storage_bytes = 16 * STORAGE_BYTES;
+        cluster.settings.retention = 100 * RETENTION;
+    });
+    for batch in (0..40).map(|batch| batch * 400..(batch + 1) * 400) {
+        cluster.submit_all(batch.clone().map(|stream| request(&labelled(AccountId(1), stream, 0))));
+        cluster.send(0, |heartbeat| heartbeat.cancelled = batch.map(StreamId).collect());
+    }
+    cluster.run(GRACE + SECOND, &[0, 1, 2]);
+    let before = cluster.state.ended().len();
+    let large = |stream| request(&labelled(AccountId(1), stream, 5 * LABEL_BYTES));
+    let admitted = cluster.submit_all((20_000..20_090).map(large));
+    let dropped = before - cluster.state.ended().len();
+    assert!(admitted > 0 && (2_048..3_000).contains(&dropped), "{admitted} dropped {dropped}");
+}
