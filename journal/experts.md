@@ -108,6 +108,9 @@ took 22 to 57 s, and all 32,066 tokens were right. **It still failed, on two oth
   just returned got both full-size requests, and none of the 20 tiny ones. The rule now also counts earlier responses when resumes are few. That clears an anchor which
   has over half of the streams, and catches an empty one that a single resume used to hide.
 
+An independent check repeated the run at 8790353, and it broke no rule. The three faults paused replies for 0.94, 1.24 and 0.99 s, and no unstreamed reply took over 90 s.
+Its VMs were faster still, at 62 ms a token, and it had too few new streams in any calm to exercise `Shares`.
+
 ## The mixture's failover
 With 48 clients a pass took about 1 s, and a moved stream waited for up to five of them.
 
@@ -119,7 +122,7 @@ With 48 clients a pass took about 1 s, and a moved stream waited for up to five 
 | a pass that was filled up with new prompts and drafts | that pass takes no new prompt, and no drafts that would take it past 0.5 s |
 | another, if the moved streams' last tokens needed over 0.5 s | the pass may have twice the usual prefill. There is also less to do, since a slow pass's blocks are now exported at once, and not after the next pass |
 
-These are the longest pauses in seconds, from one run each. The two later runs had 48 peers, on 16 and on 8 further cores. They were on other VMs than the first, which
+These are the longest pauses in seconds, from one run each. The later runs had 48 peers, on 16 further cores in the first and on 8 in the others. They were on other VMs than the first, which
 were probably faster, so not all of the gain need be the code's.
 
 | | first kill | freeze | second kill | TPOT at p50, ms | TTFT at p50, s |
@@ -127,11 +130,12 @@ were probably faster, so not all of the gain need be the code's.
 | before | 4.1 | 4.7 | 4.6 | 253 | 3.0 |
 | with those changes, but one pass's time for imports (d459db3) | 1.6 | **2.3** | 1.6 | 225 | 1.8 |
 | with two passes' time for imports (e02e615) | **2.2** | 1.8 | **2.1** | 212 | 1.8 |
+| with no second move (240f09c) | 1.5 | 1.5 | 1.5 | 206 | 1.7 |
 
-Of the 92 streams that moved in the last two runs, 79 paused for about 1.7 s or less. The other 13 came a pass later. In the two cases that were traced, their new owner had resumed
+Of the 92 streams that moved in the middle two runs, 79 paused for about 1.7 s or less. The other 13 came a pass later. In the two cases that were traced, their new owner had resumed
 them, as its counts of prefilled tokens show, but their next tokens came from the other survivor. Each time a prompt was waiting for its first token. The leader counted such a prompt in its new
-owner's backlog, and evened the backlogs by moving replies that would have been served before it. Since 872f822 it does not. A test of the ledger shows that, but **the run
-has not been repeated**, so 2 s has not yet been seen to hold for a mixture.
+owner's backlog, and evened the backlogs by moving replies that would have been served before it. Since 872f822 it does not. In the last run, no
+stream paused for more than 1.48 s.
 
 ## Why drafts gain little at 64 streams
 One more run timed 64 streams with and without drafts, back to back, with 66 peers on 24 further cores.

@@ -160,14 +160,37 @@ A schema of 1,100 properties from one address cost others the help of 90 simulat
 The anchor counted the time that a peer spent compiling as slow prefill, or as silence. It no longer judges a peer by that time.
 
 ## A fifth independent attack
-It found three more ways for one key to harm others. The first two were in code that had just been written. Each now has a test.
+It found four more ways for one key to harm others. The first two were in code that had just been written. The first three now have tests.
 
 - **The queue for room let a key keep the room that it must leave for others.** Its requests waited because of that rule, and every later request had to leave
   room for them. Small chats' TTFT rose from 72 to 700 ms, and 2 of 40 got 429 while 14,000 tokens were free. A waiting request now keeps no room from an account that holds less.
 - **A reply that had ended stayed in its account's queue of grammar calls until its turn**, with its grammar's text. One key made a round of that queue take minutes, and
   opened and dropped 430 streams a second meanwhile. Each anchor passed 1.5 GiB in 92 s. Such a reply now leaves the queue at once.
 - **The KV cache remembered every finished stream for five minutes, unless its blocks were needed.** A stream that only repeats a cached prompt needs no block, so
-  45,000 of them took each anchor to 740 MiB in 80 s, and looking through them made others' longest gap 0.36 s. The cache now remembers 4,096 streams at most.
+  45,000 of them took each anchor to 740 MiB in 80 s, and after three minutes, looking through them paused others for 5 s and had healthy anchors evicted. The cache now remembers
+  4,096 streams at most, and the longest gap under that attack is 0.23 s. One key can still push others' cached prefixes out, as it can with new prompts.
+- **The budgets added up to more than 1.5 GiB.** One key filled the KV cache's records, its share of the storage and the grammars' memory, and took anchors to 1,613 MiB.
+  The grammars now get 740 MiB, and the same attack reaches 1,346. So about 600 replies with ordinary schemas fit on one anchor, and any more take turns. That figure is
+  worked out from what one reply takes, and was not measured again.
+
+With SmolLM2 on a machine that had twice as much work as processors, 128 costly chats raised others' TPOT to between 53 and 82 ms, and not to the 13 measured above. A key's
+960 short streams raised it to as much as 301 ms. In one such run, 9 of 24 other requests were refused, for a reason that was not found.
+
+## A sixth independent attack
+This round looked mostly at the gateway, and tried no hostile peer. It found four ways for one caller to harm others. Three were fixed, and its own scripts were then run
+again, once each. No node crashed, and none of 2,477 replies was wrong.
+
+| attack | cause | before | after |
+|---|---|---|---|
+| a patron asks for errors that quote 0.5 MB, and reads none | hyper takes a whole body at once, and the request's charge ended then | the gateway reached 1,572 MiB in 23 s | 22 MiB |
+| one address with no key asks for `/openapi.json` on 1,600 connections | no quota covered it, and the document was built for each request | 0 of 48 other requests were served | all 48, with a TTFT of 0.3 s at most |
+| a key stores 170,000 tiny streams, and then sends 90 large requests | one round of admission looked through all of them for each request, with the ledger locked | replies paused for 6.1 s, and half of new requests got 503 | 0.22 s, and none. This run had stored only 51,000 |
+| a key opens 3,000 readers of one running stream | a reader pays traffic only for the tokens from before it joined | others' TTFT was 0.9 s, or 4.1 s with some 503s if the gateway had four shared cores | **not fixed** |
+
+A limit on the readers of one stream would not cure the last, since the key could use more streams. Further readers should pay for each token as it is sent to them.
+The attacker also suspected, and did not try, that the id of a request which is awaiting admission could be used again with a larger body.
+
+**No round has yet found nothing.** The last three each found three or four faults, and nearly all were something that a caller could make grow, and that no budget counted.
 
 ## What is left
 A key that fills the anchors with 1,000 short streams raises everyone's TPOT to about 70 ms. The size of a batch is now limited by

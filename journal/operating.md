@@ -98,5 +98,5 @@ was the Node.js fault above. The other two depend on the machine's speed, and we
 
 | test | how it failed |
 |---|---|
-| `costly_schemas_get_errors_while_other_replies_stay_exact_through_a_failover` | An honest reply did not finish. In six more runs it failed once, with a 429. The likely cause is that an anchor waits only 1.75 s for a grammar's trial. |
-| `the_python_sdks_helpers_read_responses_across_an_anchors_and_a_gateways_death` | It requires every reply to be in progress just after it kills a node, and one was not. Most likely it had ended before the slowed script got there. |
+| `costly_schemas_get_errors_while_other_replies_stay_exact_through_a_failover` | An honest reply did not finish. In six more runs it failed once, with a 429. The likely cause is that an anchor waits only 1.75 s for a grammar's trial, and one account could take the priority of all trials. It no longer can. |
+| `the_python_sdks_helpers_read_responses_across_an_anchors_and_a_gateways_death` | It requires every reply to be in progress just after it kills a node, and one was not. It had ended while 24 threads were all building the SDK's types. The script now has them built first. |
