@@ -381,3 +381,86 @@ for each token, so the limit fails sound replies. In e1a3a28 a second connection
 tokens. With the anchors frozen for 100 s, all 26 such requests still timed out at 90 s. With shorter freezes, six that took 107 to 117 s finished.
 But it put no limit on a slow reply, so it was not as strict. The 90 s are back, and seed 4110's failure of them under overload stood until
 [admission was changed](least-speed.md).
+
+## The last check of release 0.2
+Someone who had written none of the system ran the scripts on 8790353, and then parts of them on each of three commits that mended other
+things. The last of those, bcfd828, has the release's behaviour. **No token was wrong, lost or repeated in any run.** Nothing was served without
+a quorum, no erased stream came back, and no peer drafted for a private chat. **Limits on time were broken in five runs**, which are
+[told below](#what-failed).
+
+### What was made stricter
+- The clients for tools, Completions and Responses now have the others' limits on pauses, refusals and cut connections. Two waits are still held
+  only to 90 s: that for a reply which is not streamed, and that for a response's tool call, which is sent whole.
+- In `split` the anchors' machines see for themselves when a cut ends, and the question to `/health` is timed from that. It is asked after all seven
+  cuts, and the load runs 10 s longer.
+- Every scenario has 12 more clients, or 2 with a real model, whose requests have a schema that no anchor has seen, the costliest sampling, or both.
+- `replace` kills the sandbox's processes, and replaces anchors while something else is wrong. `costly` runs a real model beside a hostile caller.
+  `restarts.sh` cuts rolling restarts short under overload, as the lost script of seed 4110 did, though not at the same moments.
+
+### The runs
+The stand-in had 304 or 424 clients and about 600 peers. On VMs, each anchor had three cores, and the gateways, peers and clients had five. The
+other runs had network namespaces on 14 cores of a busy machine, with their disks in memory, and anchors that slept through their passes.
+Each figure is the longest gap in seconds, beside its limit. Gaps in an outage count from its end. A blank means that it was not run.
+
+| scenario | where | limits | 8790353 | 240f09c | cadeba1 | bcfd828 |
+|---|---|---|---|---|---|---|
+| `kills` | one machine | 1 | 0.63 | **3.91** | 0.57 | 0.60 |
+| `hostile` | one machine | 1 | 0.66 | **3.60** | 0.59 | 0.73 |
+| `upgrade`, from 6b1f793 and back | one machine | 1 | 0.62 | **3.68** | | 0.64 |
+| `replace` | one machine | 1; 5 | 0.57; 1.39 | | | 0.59; 1.04 |
+| `turns` | one machine | 3; 5 | 0.68; 1.21 | | | |
+| `dead` | one machine | 1; 3; 5 | 0.76; 0.47; 2.50 | | | |
+| `retire` | one machine | 1; 3; 8.5 | 0.68; 0.79; 0.26 | | | |
+| `odder` | one machine | 5; 8.5 | 0.84; 4.47 | | | |
+| `real`, with a 135M model | one machine | 1 | 0.55 | | | |
+| `costly`, with the same | one machine | 1 | 0.43 | 0.46 | | |
+| `odd` | VMs; then one machine, with no wrong clock | 3; 5 | 0.83; 1.06 | 1.16; 1.02 | | |
+| `disks` | VMs | 1; 5; 8.5 | 0.48; 0.32; 1.45 | | | |
+| `half` | VMs | 5 | 4.18 | 2.57 | | |
+| `split` | VMs | 3; 8.5 | 1.09; 1.65 | 0.95; 1.04 | | |
+| `power` | VMs | 3; 8.5 | 0.97; 7.87 | 1.02; **8.77** | | |
+| `restarts.sh`, seed 4110: the longest unstreamed reply | one machine | 90 | 79 | **over 90** | | 78 |
+| streams in the scenarios | | | 82,855 | 43,093 | 12,901 | 27,491 |
+| their tokens, in millions | | | 29.0 | 15.1 | 4.5 | 9.6 |
+
+At 8790353 there were 123 episodes of faults, 97,907 resumes, and 13,344 more replies through the rest of the API. Of the streams, 9,518 had a
+schema and 3,255 had costly sampling. Three anchors served at most 0.60 s after any of the 14 cuts had healed.
+
+- **A dense 8B model** passed `chaos check` at 8790353, on four VMs of 8 cores, with the load, seed and faults of the runs that had failed. Two kills and a
+  freeze paused replies for 0.94, 0.99 and 1.24 s. All 33,845 tokens were right, and none of the five unstreamed replies took 90 s. But the model took 62 ms
+  a token, where it had taken 104 in the first runs that failed. And too few requests followed the last fault for `Shares` to apply.
+- **`scripts/attacks`** passed all 39 of its cases at 240f09c, in virtual time. The nearest to promise 4's 1.2 times was 1.19, at p99 with very short replies.
+
+### What failed
+- **`power` at 240f09c.** All three anchors lost power, and two returned. Seven replies then paused for more than 8.5 s after `anchors recover` was given,
+  and the longest for 8.77 s. The command itself took 0.94 s, and two anchors then had to prefill every stream's text again. Five earlier runs gave
+  7.16 to 7.87 s, so the margin was always small. It is not fixed, and was not run again.
+- **`kills`, `upgrade` and `hostile` at 240f09c** had 5,755 gaps over 1 s, some with no fault at all. They ran together, beside a real model's
+  oracles and `scripts/attacks`, which was too much for 14 cores. The recorders themselves stalled for up to 2.1 s, and for about half of the run.
+  Every long gap overlapped such a stall, so these times say nothing about the system. On later commits they ran two at a time.
+- **`restarts.sh` at 240f09c** broke `Available` seven times, because unstreamed replies passed 90 s. It too shared its cores, with `odd` and the oracles.
+  The median TPOT was 107 ms with up to 974 streams, against 75 and 74 ms with about 860 in the two runs that had the cores to themselves. So on anchors that are
+  short of CPU time, [the least speed](least-speed.md) does not keep a long reply under 90 s.
+
+Two more runs gave no result. The first `power` never had a cluster, because `anchors found` reached an anchor of the scenario before it. A run of
+`upgrade` and `replace` at cadeba1 was stopped in its first minute, to make room for bcfd828. Five rehearsals before 8790353 found no wrong token. Two of
+them had gaps of up to 1.46 s, which were the garbage collector's in `features.py`; it is now off there, as in the other recorder.
+
+**Not run in this check:** anything on separate machines after 240f09c, `draftmesh chaos` with all its faults, and so the search of disks for erased
+text and the limit on memory; the simulation; the fuzzers; a mixture of experts; and `scripts/attacks --sockets`.
+
+### Tests that were changed for this release
+| test | verdict |
+|---|---|
+| a real model's unstreamed reply, given 45 s more than it usually takes (326c769) | **Looser** at first. Nothing checked the usual time that the tester gave, and a short reply got the time of its `max_tokens` |
+| the same, judged by its real length and by the TPOT that the run shows (69dac82) | As strict as the stand-in's test, which leaves 52 s or more for faults. The old limit was wrong, since an 8B model can pass 90 s with no fault. It is still more than a real model had before, so that limit was replaced, and not met |
+| `Shares` in the simulation, now applied at the end with no peers (182bf66) | The old test was wrong. The new one has the same threshold, in every seed instead of one in 31, and a planted bug goes with it. It is **looser** in two ways: it does not look while there are peers, and it looks only once the cluster is idle. `draftmesh chaos` still does both |
+| `Shares` with few resumes (07ba336) | As strict. It used to suspect even the fullest anchor. It now excuses only one that responses since the fault name for over half of the streams, and it can suspect more |
+| the checker's reading of 2,000 chats at a time (e538fd6) | As strict. Every rule that compares chats uses only what their outlines keep |
+| the sandbox's `limits.rs` (08aba69) | **Looser** in two lines: a stopped worker could run for 30 s more, and 99 calls could fail after a kill. fe95080 mended both |
+| the test of a late verdict on a schema, and six of placing grammar workers (08aba69) | The first is as strict, with the caller's own trials as the cause of the delay. The six went with that mechanism, and `grammar_isolation.rs` tests what they were for |
+| one key's 600 streams in mid-reply, deleted (32a1227) | Slightly **looser**. The test was new, and admission now has a floor by count, which another test checks |
+| the ledger's test appends, now sent by the stream's owner (4f868b8) | As strict. Random histories draw four times as many, of which one in four is the owner's |
+| an anchor with no peers, in `drafts.rs` (752c1b4) | Stricter. The bound from both sides is back |
+| pacing as a setting of a test's cluster (9362d9b); the panic in placement (49bfcfd); the SDK's warm-up (8790353) | As strict. No assertion, limit or pacing changed |
+| requests while certificates are revoked (e3e5bd0) | Stricter, and changed by the checker itself. Each must get 200, where anything but 503 used to pass |
