@@ -35,7 +35,11 @@ impl Ledger {
                 self.command_for(&request)?
             }
         };
-        let Some(command) = command else { return self.await_decision(&request).await };
+        let Some(command) = command else {
+            // This replica may be behind. Its client could have erased the stream since.
+            self.replica.catch_up().await.or(Err(Refusal::Unavailable))?;
+            return self.await_decision(&request).await;
+        };
         match self.replica.propose(command).await {
             Ok(Outcome::Answer(answer)) => answer,
             Ok(_) => self.await_decision(&request).await,
