@@ -384,7 +384,7 @@ But it put no limit on a slow reply, so it was not as strict. The 90 s are back,
 
 ## The last check of release 0.2
 Someone who had written none of the system ran the scripts on 8790353, and then parts of them on each of three commits that mended other
-things. The last of those, bcfd828, has the release's behaviour. **No token was wrong, lost or repeated in any run.** Nothing was served without
+things. The last of those is bcfd828, and [one fix](#what-else-was-run) came after it. **No token was wrong, lost or repeated in any run.** Nothing was served without
 a quorum, no erased stream came back, and no peer drafted for a private chat. **Limits on time were broken in five runs**, which are
 [told below](#what-failed).
 
@@ -449,6 +449,23 @@ them had gaps of up to 1.46 s, which were the garbage collector's in `features.p
 **Not run in this check:** anything on separate machines after 240f09c, `draftmesh chaos` with all its faults, and so the search of disks for erased
 text and the limit on memory; the simulation; the fuzzers; a mixture of experts; and `scripts/attacks --sockets`.
 
+### What else was run
+These were run by the authors, and not by the independent check.
+
+| what | commit | result |
+|---|---|---|
+| simulation seeds 3,600 to 9,999 | 240f09c | **Seed 8565 failed**, and the others passed |
+| seeds 0 to 3,599 | 8790353 | All passed. So did 0 to 1,739 at bcfd828, and 1,700 to 3,599 at dcec533 |
+| `chaos --load peak`, with all 30 faults, seed 9101 | bcfd828 | No rule was broken, in 10,319 streams |
+| an hour at `peak` with no faults, on a busy machine | 8790353 | The largest anchor had 269 MiB of its own memory at minute 17, 326 at 44 and 335 at 60. All 33 million tokens that were compared were right |
+| `scripts/plant-bugs` | 8790353 | All 23 were caught within 32 seeds |
+| the four fuzzers, for 3 minutes each | 8790353 | They found nothing in 569,000 inputs |
+| `scripts/check-clients`, from cold | 8790353 | It passed |
+
+In seed 8565, a client erased its stream and then repeated the request. It got 200 and at once the error `stream_erased`, with no text, where 410 is promised. The repeat had reached
+an anchor whose replica was behind, and still listed the first request as awaiting admission. That was the one way in which a request could be answered without the replica
+having caught up. Since dcec533 it catches up there too. The seed passes, but the fix changes the order of its events, so that is weak evidence, and no other test covers it.
+
 ### Tests that were changed for this release
 | test | verdict |
 |---|---|
@@ -464,3 +481,6 @@ text and the limit on memory; the simulation; the fuzzers; a mixture of experts;
 | an anchor with no peers, in `drafts.rs` (752c1b4) | Stricter. The bound from both sides is back |
 | pacing as a setting of a test's cluster (9362d9b); the panic in placement (49bfcfd); the SDK's warm-up (8790353) | As strict. No assertion, limit or pacing changed |
 | requests while certificates are revoked (e3e5bd0) | Stricter, and changed by the checker itself. Each must get 200, where anything but 503 used to pass |
+
+A second reader judged the checker's own changes stricter overall, with two weaknesses. `split` trusts its last answer from `/health`, so one that hangs can count as
+serving for 5 s. And `restarts.sh` cannot be shown to be as strict as the lost script, and ignores the exit status of its load.

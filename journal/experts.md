@@ -135,7 +135,7 @@ were probably faster, so not all of the gain need be the code's.
 Of the 92 streams that moved in the middle two runs, 79 paused for about 1.7 s or less. The other 13 came a pass later. In the two cases that were traced, their new owner had resumed
 them, as its counts of prefilled tokens show, but their next tokens came from the other survivor. Each time a prompt was waiting for its first token. The leader counted such a prompt in its new
 owner's backlog, and evened the backlogs by moving replies that would have been served before it. Since 872f822 it does not. In the last run, no
-stream paused for more than 1.48 s.
+stream paused for more than 1.48 s. Its 275 replies were not compared with the oracle's.
 
 ## Why drafts gain little at 64 streams
 One more run timed 64 streams with and without drafts, back to back, with 66 peers on 24 further cores.
