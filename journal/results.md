@@ -183,3 +183,11 @@ time. It shows what contention does:
 | `full-pool` | 30.7 / 40.6 | 32.1 / 37.8 |
 | `quiet` | 12.1 / 15.2 | 9.2 / 14.5 |
 | `failover`, the longest gap | 5.9 to 6.5 s | 3.5 to 3.7 s |
+
+## Several benchmarks on one machine
+Measuring every scenario again was thought to need about 65 core-hours, with a VM for each run. To save time, each arm was run by itself, five to eight at once on one machine
+of 32 cores, and the arms were joined with `bench --from`. Costs, fleets and workloads were unchanged. In 86 minutes that covered 19 of the 27 settings, and no search for `goodput`.
+
+We guessed that a machine which was five sixths busy would not disturb the figures. That held for `peak`, whose p99 speed-up with both kinds of drafts was 1.34 against 1.33.
+It may not have held for short passes: `quiet` gave 2.14 against 2.36, and at the fast cost 1.25 against 2.02. A rehearsal of `quiet` gave 2.39, and 2.31 at 7a2eb1f. But a rehearsal
+does not include the machine's delays, and the code had changed too, so the cause is not known. Those loads should be timed against 702bd48, one run at a time.
