@@ -20,6 +20,7 @@ use std::time::Duration;
 use imbl::Vector;
 use model::{Logprobs, Token};
 use protocol::keys::{Grant, Grants};
+use protocol::operating::AdminError;
 use protocol::page::{Page, PageChange, PageRefusal};
 use protocol::serving::{End, Opened, Origin, Refusal, StreamAction};
 use protocol::{AccountId, AnchorId, Append, ChatId, Privacy, StreamId};
@@ -37,7 +38,7 @@ use self::stream::{Ended, Rejection};
 use self::target::Target;
 use self::terminals::TerminalTable;
 use crate::StreamRequest;
-use crate::command::{Command, Heartbeat, Intent, Join, Outcome};
+use crate::command::{AnchorChange, Command, Heartbeat, Intent, Join, Outcome};
 use crate::decision::Records;
 
 /// All that the anchors agree on. Cheap to clone.
@@ -242,9 +243,18 @@ impl State {
                 None => Outcome::SessionEnded,
             },
             Command::ChangeAnchor(anchor, change) => {
-                Outcome::AnchorChanged(self.anchors.change(anchor, change))
+                Outcome::AnchorChanged(self.change_anchor(anchor, change))
             }
         }
+    }
+
+    fn change_anchor(&mut self, anchor: AnchorId, change: AnchorChange) -> Result<(), AdminError> {
+        self.anchors.change(anchor, change)?;
+        // An anchor that has been forgotten can never be evicted, so free what it holds now.
+        if self.anchors.get(anchor).is_none() {
+            self.end_session(anchor);
+        }
+        Ok(())
     }
 
     fn change_page(

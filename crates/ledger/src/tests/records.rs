@@ -56,6 +56,20 @@ fn anchors_share_a_join_tokens_terminals_and_a_dead_one_gives_its_places_back() 
 }
 
 #[test]
+fn an_anchor_that_is_removed_while_alive_gives_back_its_terminals_and_is_no_standby() {
+    let (mut cluster, token) = (Cluster::new(), JoinTokenId(1));
+    let claim = |anchor| {
+        Command::ClaimTerminals(AnchorId(anchor), vec![TerminalClaim { token, wanted: 4, limit: 4 }])
+    };
+    cluster.open(&opening(1)).unwrap();
+    let removed = cluster.running(1).placement.standby.unwrap().0;
+    cluster.apply(claim(removed));
+    cluster.change(removed, AnchorChange::Forget);
+    assert_eq!(cluster.apply(claim(cluster.owner(1))), Outcome::Terminals([(token, 4)].into()));
+    assert_eq!(cluster.running(1).placement.standby, None);
+}
+
+#[test]
 fn a_stream_is_charged_the_most_that_it_could_store_and_then_what_it_does_store() {
     let charges = |origins: bool| {
         let plain = Request::clone(&request(&opening(1)).generation);
