@@ -22,6 +22,8 @@ pub(crate) struct Decisions {
     pub term: u64,
     /// Moves the ledger's clock, before the decisions are applied.
     pub elapsed: Duration,
+    /// The rest of a slow round's time, which moves only the retention clock.
+    pub overrun: Duration,
     pub decisions: Vec<Decision>,
 }
 
@@ -69,11 +71,12 @@ pub(crate) enum Records {
     PrivateChats,
 }
 
-/// Which records to forget.
+/// Which records to forget. The times are those of the retention clock.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Expired {
     /// All that were written up to this time.
     WrittenBy(Duration),
-    /// As many of one account's oldest as it takes to free this many bytes.
-    OldestOf { account: AccountId, bytes: u64 },
+    /// As many of one account's oldest as it takes to free this many bytes, but none that was
+    /// written after `written_by`.
+    OldestOf { account: AccountId, bytes: u64, written_by: Duration },
 }

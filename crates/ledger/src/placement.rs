@@ -16,6 +16,7 @@ mod model_change;
 mod policy_panics;
 mod prefix_index;
 mod private_streams;
+mod retention_clock;
 mod standbys;
 mod storage_quota;
 mod tpot_estimate;
@@ -33,6 +34,7 @@ pub(crate) use self::migration::is_handing_over;
 use self::migration::{Departures, Drains};
 use self::model_change::ModelChangeTimer;
 use self::prefix_index::PrefixIndex;
+use self::retention_clock::RetentionClock;
 use self::storage_quota::Storage;
 use self::tpot_estimate::Gains;
 use self::waiting_for_room::Waits;
@@ -117,6 +119,7 @@ pub(crate) struct Planner {
     detector: FailureDetector,
     drains: Drains,
     model_change: ModelChangeTimer,
+    retention_clock: RetentionClock,
     last_upkeep: Duration,
     departures: Departures,
     waits: Waits,
@@ -144,6 +147,7 @@ impl Planner {
             detector: FailureDetector::default(),
             drains: Drains::default(),
             model_change: ModelChangeTimer::default(),
+            retention_clock: RetentionClock::default(),
             last_upkeep: Duration::ZERO,
             departures: Departures::default(),
             waits: Waits::default(),
@@ -154,6 +158,7 @@ impl Planner {
     pub(crate) fn plan(&mut self, state: &State, round: Round<'_>) -> Decisions {
         let (leader, elapsed) = (self.settings.id, round.elapsed.min(LONGEST_TICK));
         let now = state.now() + elapsed;
+        let overrun = self.retention_clock.overrun(state, round, self.settings.retention);
         let mut decisions = self.detector.evictions(state, leader, now, round);
         let upkeep =
             now.abs_diff(self.last_upkeep) >= UPKEEP_INTERVAL || self.has_departures(state);
@@ -168,10 +173,12 @@ impl Planner {
         }
         if upkeep {
             self.last_upkeep = now;
-            decisions.extend(expiry::due(state, now, &self.settings));
+            let retention_now = self.retention_clock.now(state) + elapsed;
+            decisions.extend(expiry::abandonments(state, now, &self.settings));
+            decisions.extend(expiry::expiries(state, retention_now, &self.settings));
             decisions.extend(self.model_change.due(state));
         }
-        Decisions { leader, term: round.term, elapsed, decisions }
+        Decisions { leader, term: round.term, elapsed, overrun, decisions }
     }
 
     /// Whether a stream that is waiting to move has had tokens since the last round.
@@ -243,7 +250,7 @@ impl Planner {
             waits: &mut self.waits,
             gains: Gains::fit(loads.available().map(|(_, anchor)| anchor)),
             loads,
-            storage: Storage::of(state, &self.settings),
+            storage: Storage::of(state, self.retention_clock.now(state), &self.settings),
             decisions: Vec::new(),
         }
     }

@@ -46,6 +46,8 @@ use crate::decision::Records;
 pub(crate) struct State {
     /// The ledger's clock. Only the leader's decisions move it, so it stops without a quorum.
     now: Duration,
+    /// How far the retention clock is ahead of the ledger's, because of slow rounds.
+    overrun: Duration,
     /// The term and the leader of the latest decisions.
     leader: Option<(u64, AnchorId)>,
     anchors: AnchorTable,
@@ -98,6 +100,15 @@ impl State {
 
     pub(crate) fn now(&self) -> Duration {
         self.now
+    }
+
+    /// The time by the clock that records expire by.
+    pub(crate) fn retention_now(&self) -> Duration {
+        self.now + self.overrun
+    }
+
+    pub(crate) fn term(&self) -> Option<u64> {
+        self.leader.map(|(term, _)| term)
     }
 
     pub(crate) fn leader(&self) -> Option<AnchorId> {
@@ -419,12 +430,23 @@ impl State {
         let account = stream.request.account;
         self.running_charges.subtract(account, stream.request.most_bytes);
         let value = Arc::new(stream.into_ended(end));
-        self.ended.insert(id, Entry { bytes: value.bytes(), value, account, written: self.now });
+        let (bytes, written) = (value.bytes(), self.retention_now());
+        self.ended.insert(id, Entry { value, account, bytes, written });
+        self.restart_retention(id);
+    }
+
+    /// Has all the ended choices of a stream's completion kept as if they had ended now. While any
+    /// choice is running they do not age at all, since a resume needs every one of them.
+    fn restart_retention(&mut self, stream: StreamId) {
+        let is_running = stream.choices().any(|choice| self.running.contains_key(&choice));
+        let written = if is_running { Duration::MAX } else { self.retention_now() };
+        stream.choices().for_each(|choice| self.ended.set_written(choice, written));
     }
 
     /// Records that a stream is gone. A tombstone is kept longer than the stream's text, so for
     /// privacy it is charged to all patrons together and not to one address.
     fn add_tombstone(&mut self, stream: StreamId, account: AccountId) {
-        self.tombstones.insert(stream.completion(), Entry::small((), account.group(), self.now));
+        let entry = Entry::small((), account.group(), self.retention_now());
+        self.tombstones.insert(stream.completion(), entry);
     }
 }

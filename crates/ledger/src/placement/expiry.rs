@@ -15,7 +15,7 @@ const PRIVACY_MEMORY: Duration = Duration::from_secs(24 * 60 * 60);
 /// that anchor waits for an answer.
 const REFUSAL_LIFE: Duration = Duration::from_secs(5);
 
-pub(super) fn due(state: &State, now: Duration, settings: &Settings) -> Vec<Decision> {
+pub(super) fn abandonments(state: &State, now: Duration, settings: &Settings) -> Vec<Decision> {
     // No client can read a stream during an outage, so the grace period starts again when the
     // outage ends.
     let is_abandoned = |stream: &Running| {
@@ -23,10 +23,12 @@ pub(super) fn due(state: &State, now: Duration, settings: &Settings) -> Vec<Deci
             && now - stream.followed.max(state.last_outage()) > settings.grace
     };
     let abandoned = state.running().iter().filter(|(_, stream)| is_abandoned(stream));
-    let mut decisions: Vec<_> = abandoned
-        .map(|(&stream, it)| Decision::Abandon { stream, followed: it.followed })
-        .collect();
+    abandoned.map(|(&stream, it)| Decision::Abandon { stream, followed: it.followed }).collect()
+}
 
+/// Forgets the records that are too old at `now`, which is a time by the retention clock.
+pub(super) fn expiries(state: &State, now: Duration, settings: &Settings) -> Vec<Decision> {
+    let mut decisions = Vec::new();
     // Admission keeps streams within `storage_bytes`. Each other kind of record may take a further
     // quarter of that amount. Beyond it, the account that is charged most loses its oldest records
     // early.
@@ -41,7 +43,8 @@ pub(super) fn due(state: &State, now: Duration, settings: &Settings) -> Vec<Deci
         let old = now.checked_sub(life).filter(|&time| oldest.is_some_and(|it| it <= time));
         let excess =
             charges.total().checked_sub(most_bytes).filter(|&bytes| bytes > 0).and_then(|bytes| {
-                Some(Expired::OldestOf { account: charges.largest(|_| true)?, bytes })
+                let account = charges.largest(|_| true)?;
+                Some(Expired::OldestOf { account, bytes, written_by: Duration::MAX })
             });
         let expired = old.map(Expired::WrittenBy).into_iter().chain(excess);
         decisions.extend(expired.map(|expired| Decision::Expire { records, expired }));

@@ -33,8 +33,9 @@ const FULL: Refusal = Refusal::Full { retry_after: Duration::from_secs(5) };
 pub(super) struct Storage<'a> {
     state: &'a State,
     capacity: u64,
-    /// A stream that ended less than this long ago may still have a reader, and is never dropped.
-    grace: Duration,
+    /// Only streams that had ended by this time may be dropped. One that ended within the grace
+    /// period may still have a reader.
+    ended_by: Option<Duration>,
     running: Charges,
     ended: Charges,
     /// How many finished streams each account gives up in this round, and their bytes.
@@ -50,11 +51,12 @@ pub(super) struct Shortfall {
 }
 
 impl<'a> Storage<'a> {
-    pub(super) fn of(state: &'a State, settings: &Settings) -> Self {
+    /// `now` is the time by the retention clock.
+    pub(super) fn of(state: &'a State, now: Duration, settings: &Settings) -> Self {
         Self {
             state,
             capacity: settings.storage_bytes,
-            grace: settings.grace,
+            ended_by: now.checked_sub(settings.grace),
             running: state.running_charges().clone(),
             ended: state.ended().charges().clone(),
             given_up: BTreeMap::new(),
@@ -110,7 +112,7 @@ impl<'a> Storage<'a> {
         self.ended.subtract(account, bytes);
         let given_up = self.given_up.entry(account).or_default();
         *given_up = (given_up.0 + streams, given_up.1 + bytes);
-        let expired = Expired::OldestOf { account, bytes };
+        let expired = Expired::OldestOf { account, bytes, written_by: self.ended_by? };
         Some(Decision::Expire { records: Records::EndedStreams, expired })
     }
 
@@ -122,7 +124,7 @@ impl<'a> Storage<'a> {
             return None;
         }
         let finished = self.state.ended().of(payer).map(|(_, entry)| entry);
-        let old = finished.take_while(|entry| entry.written + self.grace <= self.state.now());
+        let old = finished.take_while(|entry| Some(entry.written) <= self.ended_by);
         let sums = old.scan(0, |sum, entry| {
             *sum += entry.bytes;
             Some(*sum)

@@ -13,6 +13,7 @@ impl State {
         if self.leader.is_none_or(|(term, _)| term <= round.term) {
             self.leader = Some((round.term, round.leader));
             self.now += round.elapsed;
+            self.overrun += round.overrun;
             if !self.anchors.members().any(|member| member.is_available()) {
                 self.last_outage = self.now;
             }
@@ -29,7 +30,7 @@ impl State {
             Decision::Admit { stream, to } => self.admit(stream, to)?,
             Decision::Refuse { stream, refusal } => {
                 let account = self.take_pending(stream)?.account.group();
-                self.refusals.insert(stream, Entry::small(refusal, account, self.now));
+                self.refusals.insert(stream, Entry::small(refusal, account, self.retention_now()));
             }
             Decision::Migrate { stream, epoch, to } => {
                 self.migrate(stream, epoch, to)?;
@@ -80,12 +81,14 @@ impl State {
         let mut request = self.take_pending(id)?;
         request.privacy = self.privacy_of(&request);
         if request.privacy > Privacy::Open {
-            let entry = Entry::small(request.privacy, request.account.group(), self.now);
+            let entry =
+                Entry::small(request.privacy, request.account.group(), self.retention_now());
             self.private_chats.insert(request.chat, entry);
         }
         let revision = self.anchors.assign(to.placement.owner, id);
         self.running_charges.add(request.account, request.most_bytes);
         self.running.insert(Running::new(request, to, revision, self.now));
+        self.restart_retention(id);
         Some(())
     }
 

@@ -29,6 +29,7 @@ pub(crate) struct Entry<V> {
     pub value: V,
     pub account: AccountId,
     pub bytes: u64,
+    /// By the retention clock.
     pub written: Duration,
 }
 
@@ -82,6 +83,13 @@ impl<K: Ord + Copy + Default, V: Clone> Expiring<K, V> {
         self.entries.insert(key, entry);
     }
 
+    /// Changes the time from which an entry's age is counted, if there is such an entry.
+    pub(super) fn set_written(&mut self, key: K, written: Duration) {
+        if let Some(entry) = self.remove(key) {
+            self.insert(key, Entry { written, ..entry });
+        }
+    }
+
     pub(super) fn remove(&mut self, key: K) -> Option<Entry<V>> {
         let entry = self.entries.remove(&key)?;
         self.by_age.remove(&(entry.written, key));
@@ -96,9 +104,9 @@ impl<K: Ord + Copy + Default, V: Clone> Expiring<K, V> {
             Expired::WrittenBy(time) => {
                 self.by_age.iter().take_while(|it| it.0 <= time).map(|it| it.1).collect()
             }
-            Expired::OldestOf { account, bytes } => {
+            Expired::OldestOf { account, bytes, written_by } => {
                 let until_freed = self.of(account).scan(0, |freed, (key, entry)| {
-                    let is_needed = *freed < bytes;
+                    let is_needed = *freed < bytes && entry.written <= written_by;
                     *freed += entry.bytes;
                     is_needed.then_some(key)
                 });

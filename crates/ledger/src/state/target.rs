@@ -4,6 +4,8 @@
 //! stream is running, the leader completes the change, which ends every anchor's session. An anchor
 //! then joins again only with the new model, so no stream is ever run by two different models.
 
+use std::time::Duration;
+
 use model::Fingerprint;
 use protocol::maintenance::ModelChange;
 use serde::{Deserialize, Serialize};
@@ -41,7 +43,7 @@ impl State {
             self.end_session(anchor);
         }
         if !change.same_vocabulary {
-            self.expire_streams(Expired::WrittenBy(self.now));
+            self.expire_streams(Expired::WrittenBy(Duration::MAX));
         }
         Some(())
     }

@@ -118,3 +118,55 @@ fn a_flood_of_erasures_and_private_chats_displaces_no_other_accounts() {
     cluster.open(&OpenStream { caller: CallerId(1), ..next_turn(0, 500) }).unwrap();
     assert_eq!(cluster.running(500).request.privacy, Privacy::Private);
 }
+
+#[test]
+fn the_choices_of_a_completion_expire_together_after_the_last_has_ended() {
+    let mut cluster = Cluster::new();
+    let choices = [0, 1, 2].map(|index| StreamId(1).choice(index).0);
+    let held = |cluster: &Cluster| choices.map(|choice| cluster.progress(choice).is_some());
+    // The first choice ends before the others have been opened.
+    for choice in choices {
+        cluster.open(&OpenStream { background: true, ..opening(choice) }).unwrap();
+        if choice != choices[2] {
+            cluster.finish(choice);
+        }
+    }
+    cluster.run(2 * RETENTION, &[0, 1, 2]);
+    cluster.finish(choices[2]);
+    cluster.run(RETENTION - TICK, &[0, 1, 2]);
+    assert_eq!(held(&cluster), [true; 3]);
+    cluster.run(TICK, &[0, 1, 2]);
+    assert_eq!(held(&cluster), [false; 3]);
+}
+
+/// Has one round take `time`, as when its commit waits for slow disks.
+fn slow_round(cluster: &mut Cluster, time: Duration) {
+    (0..3).for_each(|anchor| drop(cluster.send(anchor, |_| {})));
+    cluster.decide(time);
+}
+
+#[test]
+fn slow_commits_do_not_stretch_the_retention() {
+    let mut cluster = Cluster::new();
+    cluster.open(&opening(1)).unwrap();
+    cluster.finish(1);
+    let mut kept_for = Duration::ZERO;
+    while cluster.progress(1).is_some() {
+        slow_round(&mut cluster, SECOND / 2);
+        kept_for += SECOND / 2;
+    }
+    assert!((RETENTION..RETENTION + 2 * SECOND).contains(&kept_for), "kept for {kept_for:?}");
+}
+
+#[test]
+fn neither_a_stall_before_a_reply_ends_nor_an_outage_after_it_uses_up_its_retention() {
+    for stall in [2 * SECOND, 100 * SECOND] {
+        let mut cluster = Cluster::with(|cluster| cluster.settings.retention = SECOND);
+        cluster.open(&opening(1)).unwrap();
+        // The leader learns how long a round took only when it plans the next.
+        cluster.finish(1);
+        slow_round(&mut cluster, stall);
+        cluster.run(SECOND - 3 * TICK, &[0, 1, 2]);
+        assert!(cluster.progress(1).is_some());
+    }
+}

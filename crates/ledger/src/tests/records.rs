@@ -59,7 +59,10 @@ fn anchors_share_a_join_tokens_terminals_and_a_dead_one_gives_its_places_back() 
 fn an_anchor_that_is_removed_while_alive_gives_back_its_terminals_and_is_no_standby() {
     let (mut cluster, token) = (Cluster::new(), JoinTokenId(1));
     let claim = |anchor| {
-        Command::ClaimTerminals(AnchorId(anchor), vec![TerminalClaim { token, wanted: 4, limit: 4 }])
+        Command::ClaimTerminals(
+            AnchorId(anchor),
+            vec![TerminalClaim { token, wanted: 4, limit: 4 }],
+        )
     };
     cluster.open(&opening(1)).unwrap();
     let removed = cluster.running(1).placement.standby.unwrap().0;
@@ -91,7 +94,11 @@ fn making_room_drops_an_accounts_oldest_streams_and_no_more_than_is_needed() {
     let mut cluster = with_three_ended();
     let (Some(oldest), charges) = cluster.state.records(Records::EndedStreams) else { panic!() };
     assert_eq!(cluster.state.now() - oldest, 3 * SECOND);
-    let expired = Expired::OldestOf { account: ACCOUNT, bytes: charges.total() / 3 };
+    let expired = Expired::OldestOf {
+        account: ACCOUNT,
+        bytes: charges.total() / 3,
+        written_by: Duration::MAX,
+    };
     let decisions = vec![Decision::Expire { records: Records::EndedStreams, expired }];
     cluster.apply(Command::Decide(Decisions {
         term: cluster.term,

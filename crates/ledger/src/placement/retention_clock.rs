@@ -1,0 +1,47 @@
+//! The clock by which records expire.
+//!
+//! The ledger's own clock moves by at most [`LONGEST_TICK`] in a round, so that slow commits make no
+//! anchor look dead. On slow disks it therefore runs several times too slowly. Text must still be
+//! erased on time, so the retention clock also counts the rest of each slow round. Like the
+//! ledger's clock, it leaves out elections and outages.
+
+use std::time::Duration;
+
+use super::{LONGEST_TICK, Round};
+use crate::state::State;
+
+/// An anchor stops serving when nothing has been committed for this long. A longer round was
+/// therefore an outage.
+const LONGEST_ROUND: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(super) struct RetentionClock {
+    /// The longest recent overrun, and until when a record may be kept that was written during it.
+    longest_overrun: (Duration, Duration),
+}
+
+impl RetentionClock {
+    /// How much further this round moves the retention clock than the ledger's clock.
+    pub(super) fn overrun(
+        &mut self,
+        state: &State,
+        round: Round<'_>,
+        retention: Duration,
+    ) -> Duration {
+        let has_served = state.term() == Some(round.term) && round.elapsed <= LONGEST_ROUND;
+        let elapsed = if has_served { round.elapsed } else { Duration::ZERO };
+        let (overrun, now) = (elapsed.saturating_sub(LONGEST_TICK), state.retention_now());
+        let (longest, until) = self.longest_overrun;
+        if overrun >= longest || now > until {
+            self.longest_overrun = (overrun, now + 2 * overrun + retention);
+        }
+        overrun
+    }
+
+    /// The time against which the age of a record is measured. The leader knows how long a round
+    /// took only when it plans the next, so a record's time can be up to two rounds too early.
+    /// Allowing for that keeps a record from expiring before it is due.
+    pub(super) fn now(&self, state: &State) -> Duration {
+        state.retention_now().saturating_sub(2 * self.longest_overrun.0)
+    }
+}
