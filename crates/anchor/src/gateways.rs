@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledger::{Committed, Follower, Ledger, StreamRequest, Updates};
+use ledger::{Committed, Follower, Ledger, Lookup, StreamRequest, Updates};
 use link::{Link, Sender};
 use model::Tokenizer;
 use protocol::AnchorId;
@@ -86,7 +86,7 @@ struct Connection {
     sender: Sender<ToGateway>,
     follower: Follower,
     /// Openings that are being tokenized, after which they go to the ledger.
-    preparing: JoinSet<(u64, Result<StreamRequest, Refusal>)>,
+    preparing: JoinSet<(u64, Lookup, Result<StreamRequest, Refusal>)>,
     /// The requests that the tokenizer has, and when the gateway is next told so.
     working: BTreeSet<u64>,
     say_working: Instant,
@@ -143,9 +143,10 @@ impl Connection {
                     self.send(answer).await?;
                 }
                 Some(prepared) = self.preparing.join_next() => {
-                    let (request_id, request) = prepared.expect("preparing a request never panics");
+                    let (request_id, lookup, request) =
+                        prepared.expect("preparing a request never panics");
                     self.working.remove(&request_id);
-                    self.answers.spawn(open(self.service.ledger.clone(), request_id, request));
+                    self.answers.spawn(open(self.service.ledger.clone(), request_id, lookup, request));
                 }
                 () = sleep_until(self.say_working), if !self.working.is_empty() => {
                     self.say_working = Instant::now() + SAY_WORKING_EVERY;
@@ -173,10 +174,24 @@ impl Connection {
             {
                 self.send(ToGateway::Answer { request_id, outcome: Err(BUSY) }).await?;
             }
+            // A stream that exists is not validated again. The system prompt, the model or the
+            // queue for grammars' trials may have changed since it was accepted.
+            FromGateway::Open { request_id, opening }
+                if opening.resuming || self.service.ledger.holds(opening.stream) =>
+            {
+                let ledger = self.service.ledger.clone();
+                self.answers.spawn(async move {
+                    let found = ledger.find(Lookup::of(&opening)).await;
+                    // If the ledger has just forgotten the stream, the gateway's retry starts it anew.
+                    let outcome = found.and_then(|found| found.ok_or(Refusal::Unavailable));
+                    ToGateway::Answer { request_id, outcome }
+                });
+            }
             FromGateway::Open { request_id, opening } => {
                 let service = self.begin_work(request_id);
-                self.preparing
-                    .spawn(async move { (request_id, service.tokenizer.prepare(opening).await) });
+                self.preparing.spawn(async move {
+                    (request_id, Lookup::of(&opening), service.tokenizer.prepare(opening).await)
+                });
             }
             FromGateway::Act { request_id, stream, action } => {
                 let ledger = self.service.ledger.clone();
@@ -268,11 +283,14 @@ impl Connection {
 async fn open(
     ledger: Ledger,
     request_id: u64,
+    lookup: Lookup,
     request: Result<StreamRequest, Refusal>,
 ) -> ToGateway {
     let outcome = match request {
         Ok(request) => ledger.open(request).await,
-        Err(refusal) => Err(refusal),
+        Err(Refusal::Unavailable) => Err(Refusal::Unavailable),
+        // This replica may have been behind, and the request a repeat after all.
+        Err(refusal) => ledger.find(lookup).await.and_then(|found| found.ok_or(refusal)),
     };
     ToGateway::Answer { request_id, outcome }
 }

@@ -38,7 +38,7 @@ pub use handle::Ledger;
 pub use inspection::Inspection;
 pub use ownership_changes::{OwnershipChange, OwnershipChanges};
 pub use placement::Policy;
-pub use request::{StreamRequest, fallback_seed};
+pub use request::{Lookup, StreamRequest, fallback_seed};
 pub use settings::Settings;
 pub use state::{Member, Placement};
 pub use unreplicated::Unreplicated;

@@ -18,6 +18,35 @@ pub(crate) const STREAM_BYTES: u64 = 768;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct BodyDigest([u8; 16]);
 
+/// All that is needed to find the stream that a request repeats. Making it needs no tokenizer.
+#[derive(Clone, Copy, Debug)]
+pub struct Lookup {
+    pub(crate) stream: StreamId,
+    pub(crate) body: BodyDigest,
+    pub(crate) resuming: bool,
+}
+
+impl Lookup {
+    /// The lookup for a request, as the gateway sent it.
+    pub fn of(opening: &OpenStream) -> Self {
+        let body = BodyDigest::of(opening, &callers_chat(opening));
+        Self { stream: opening.stream, body, resuming: opening.resuming }
+    }
+}
+
+impl BodyDigest {
+    fn of(OpenStream { caller, privacy, label, .. }: &OpenStream, chat: &Chat) -> Self {
+        Self(digest("draftmesh request body", &(caller, chat, privacy, label)))
+    }
+}
+
+/// The chat without the operator's system prompt, which may change at any time. A reply can still be
+/// resumed afterwards, and a private chat stays private, because no digest includes that prompt.
+fn callers_chat(OpenStream { chat, operator_prompt, .. }: &OpenStream) -> Chat {
+    let messages = chat.messages.iter().skip((*operator_prompt).into()).cloned().collect();
+    Chat { messages, ..chat.clone() }
+}
+
 /// A request for a stream, with tokens in place of its text and digests in place of names.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StreamRequest {
@@ -45,13 +74,8 @@ impl StreamRequest {
     /// Builds the ledger's form of a request. `generation` is its chat, tokenized with the stream's
     /// [`fallback_seed`]. `common_tokens` is as in [`CacheScope`].
     pub fn new(opening: &OpenStream, generation: Request, common_tokens: u32) -> Self {
-        let OpenStream {
-            stream, caller, ref chat, privacy, resuming, background, ref label, ..
-        } = *opening;
-        // The operator may change the system prompt at any time. A reply can still be resumed
-        // afterwards, and a private chat stays private, because neither digest includes it.
-        let messages = chat.messages.iter().skip(opening.operator_prompt.into()).cloned().collect();
-        let chat = &Chat { messages, ..chat.clone() };
+        let OpenStream { stream, caller, privacy, resuming, background, ref label, .. } = *opening;
+        let chat = &callers_chat(opening);
         let first_question = chat.messages.iter().position(|message| message.role == Role::User);
         let first_turn = &chat.messages[..first_question.map_or(0, |at| at + 1)];
         let salted = (caller, &opening.cache_salt);
@@ -66,7 +90,7 @@ impl StreamRequest {
             stream,
             account: opening.account,
             at_once: opening.at_once,
-            body: BodyDigest(digest("draftmesh request body", &(caller, chat, privacy, label))),
+            body: BodyDigest::of(opening, chat),
             chat: ChatId(u64::from_le_bytes(digest("draftmesh chat", &(caller, first_turn)))),
             cache_scope: CacheScope { id: scope, common_tokens },
             privacy,
@@ -79,6 +103,10 @@ impl StreamRequest {
             model: None,
             most_bytes,
         }
+    }
+
+    pub(crate) fn lookup(&self) -> Lookup {
+        Lookup { stream: self.stream, body: self.body, resuming: self.resuming }
     }
 
     pub(crate) fn prompt_tokens(&self) -> u64 {

@@ -37,9 +37,9 @@ pub(crate) use self::stream::{Alarm, Running};
 use self::stream::{Ended, Rejection};
 use self::target::Target;
 use self::terminals::TerminalTable;
-use crate::StreamRequest;
 use crate::command::{AnchorChange, Command, Heartbeat, Intent, Join, Outcome};
 use crate::decision::Records;
+use crate::{Lookup, StreamRequest};
 
 /// All that the anchors agree on. Cheap to clone.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -215,7 +215,7 @@ impl State {
     }
 
     /// The stream that `request` repeats. `None` if it asks for a new one.
-    pub(crate) fn find(&self, request: &StreamRequest) -> Result<Option<Opened>, Refusal> {
+    pub(crate) fn find(&self, request: Lookup) -> Result<Option<Opened>, Refusal> {
         let stream = request.stream;
         let (body, opened) = if let Some(running) = self.running.get(&stream) {
             (running.request.body, running.opened())
@@ -333,7 +333,7 @@ impl State {
         if request.model != self.target.model {
             return Outcome::Answer(Err(Refusal::Unavailable));
         }
-        if let Some(answer) = self.find(&request).transpose() {
+        if let Some(answer) = self.find(request.lookup()).transpose() {
             if answer.is_ok() {
                 self.mark_followed(stream);
             }

@@ -82,8 +82,7 @@ impl RequestTokenizer {
             // not depend on what it holds.
             Tokenizing::Inline => request.processors.grammar.is_some(),
         };
-        // A resume needs no trial: its grammar was tried when the stream began.
-        if is_untried && !opening.resuming {
+        if is_untried {
             // The trial has a task of its own, so one that outlasts the wait keeps its place in the
             // queue until it ends, and its verdict is cached for the caller's retry.
             let (this, opening, tried) = (self.clone(), opening.clone(), request.clone());

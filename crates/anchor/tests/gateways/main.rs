@@ -4,6 +4,7 @@ mod caches;
 mod cluster;
 mod evictions;
 mod mirroring;
+mod repeats;
 mod stuck;
 mod timing;
 mod upgrade;

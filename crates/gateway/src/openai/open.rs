@@ -24,27 +24,41 @@ pub(super) async fn model_for(
     gateway.model(Some(wanted)).await
 }
 
+/// Why a request may not start a stream, although it may find one that it started earlier.
+pub(super) struct Objection(Option<ApiError>);
+
+impl Objection {
+    /// The error for the client, if opening the stream failed with `error`.
+    pub(super) fn explain(self, error: ApiError) -> ApiError {
+        self.0.filter(|_| error.is_gone()).unwrap_or(error)
+    }
+}
+
 /// What an anchor is sent for `request`: the chat, and who asks for it.
 pub(super) fn opening(
     caller: &Caller,
     request: ChatRequest,
     stream: StreamId,
-) -> Result<OpenStream, ApiError> {
+    repeatable: bool,
+) -> Result<(OpenStream, Objection), ApiError> {
     let ChatRequest { mut chat, privacy, cache_salt, .. } = request;
     let prompt = caller.page.as_ref().map(|page| &page.system_prompt).filter(|it| !it.is_empty());
-    if let Some(prompt) = prompt {
-        add_system_prompt(&mut chat, prompt)?;
-    }
+    let objection = match prompt.map(|prompt| add_system_prompt(&mut chat, prompt)) {
+        Some(Err(error)) if !repeatable => return Err(error),
+        // The request may repeat one that was accepted before the operator set a system prompt.
+        added => added.and_then(Result::err),
+    };
     let account = caller.permit.account();
-    Ok(OpenStream {
+    let opening = OpenStream {
         account,
         at_once: caller.permit.at_once(),
         cache_salt,
-        operator_prompt: prompt.is_some(),
+        operator_prompt: prompt.is_some() && objection.is_none(),
         privacy: privacy.max(caller.privacy),
-        resuming: !caller.permit.may_start(),
+        resuming: !caller.permit.may_start() || objection.is_some(),
         ..OpenStream::new(stream, caller.id, chat)
-    })
+    };
+    Ok((opening, Objection(objection)))
 }
 
 /// Puts the operator's system prompt before `chat`. Fails if the chat has a system message or tools

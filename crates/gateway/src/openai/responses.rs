@@ -94,14 +94,16 @@ async fn start(
     repeatable: bool,
 ) -> Result<Reply, ApiError> {
     let (names, whole_copies) = (request.names, whole_copies(request.streamed));
+    let (opening, objection) = opening(caller, request, name.stream(caller.id), repeatable)?;
     let opening = OpenStream {
         background: label.background,
         label: protocol::encode(label).into(),
-        ..opening(caller, request, name.stream(caller.id))?
+        ..opening
     };
     pay_for(&caller.permit, &opening, 1, whole_copies)?;
     let reading = Reading { repeatable, unstored: !label.store, ..Reading::default() };
-    open(gateway, caller, opening, names, reading, WhichChoice::ONLY).await
+    let reply = open(gateway, caller, opening, names, reading, WhichChoice::ONLY).await;
+    reply.map_err(|error| objection.explain(error))
 }
 
 /// The query of a retrieval.

@@ -2,11 +2,11 @@
 
 use protocol::page::Page;
 use protocol::report::{Listed, PeerState, PeerStats, Report, TimeUse};
-use protocol::serving::{FromGateway, ToGateway};
+use protocol::serving::{FromGateway, Refusal, ToGateway};
 use protocol::{AnchorId, Privacy};
 use serde_json::{Value, json};
 
-use crate::rig::Rig;
+use crate::rig::{Rig, opened};
 
 const ALICE: &str = "Bearer patron-000102030405060708090a0b0c0d0e0f";
 const BOB: &str = "Bearer patron-f00102030405060708090a0b0c0d0e0f";
@@ -81,6 +81,24 @@ async fn the_operators_system_prompt_opens_every_patrons_chat_and_cannot_be_repl
     assert!(
         response.json().await["error"]["message"].as_str().unwrap().contains("the operator sets")
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_chat_with_its_own_system_message_can_be_repeated_after_the_operator_has_set_one() {
+    let mut rig = Rig::with(|settings| settings.patrons = true).await;
+    let page = Page { revision: 1, system_prompt: "We close at eight.".into(), ..Page::default() };
+    rig.say(0, ToGateway::Page(page));
+    rig.all_heard().await;
+    let headers = [("authorization", ALICE), ("idempotency-key", "one")];
+    let messages =
+        json!([{"role": "system", "content": "Be brief."}, {"role": "user", "content": "Hi"}]);
+    for (outcome, status) in [(Err(Refusal::Erased), 400), (Ok(opened()), 200)] {
+        let response = rig.ask(&headers, json!({"messages": messages}));
+        let asked = rig.hear_open().await;
+        assert!(asked.opening.resuming && !asked.opening.operator_prompt);
+        rig.answer(&asked, outcome);
+        assert_eq!(response.await.unwrap().status, status);
+    }
 }
 
 /// The overview, when each anchor answers as `reply` says.

@@ -10,13 +10,33 @@ use tokio::time::timeout;
 use super::{Ledger, REQUEST_TIMEOUT};
 use crate::command::{Command, Outcome};
 use crate::request::digest;
-use crate::{Follower, StreamRequest};
+use crate::{Follower, Lookup, StreamRequest};
 
 impl Ledger {
     /// Starts a stream, or finds it if it has been started.
     pub async fn open(&self, request: StreamRequest) -> Result<Opened, Refusal> {
         let answer = self.while_serving(self.submit(request)).await;
         answer.inspect_err(|refusal| self.local.metrics.refused(refusal))
+    }
+
+    /// Finds the stream that a request repeats, and notes that it is still wanted. Returns `None` if
+    /// the request asks for a new stream.
+    pub async fn find(&self, request: Lookup) -> Result<Option<Opened>, Refusal> {
+        let is_held = || self.local.state().find(request).map(|found| found.is_some());
+        let answer = self.while_serving(async {
+            if is_held() != Ok(true) {
+                self.replica.catch_up().await.or(Err(Refusal::Unavailable))?;
+                self.until_decided(request.stream).await;
+                if !is_held()? {
+                    return Ok(None);
+                }
+            }
+            match self.replica.propose(Command::Resume(request.stream)).await {
+                Ok(Outcome::Answer(answer)) => answer.map(Some),
+                _ => Err(Refusal::Unavailable),
+            }
+        });
+        answer.await.inspect_err(|refusal| self.local.metrics.refused(refusal))
     }
 
     /// Logs as little as possible, since every entry is written to every anchor's disk. Only the
@@ -51,7 +71,7 @@ impl Ledger {
     /// decision. Fails with a refusal if this anchor's own planner would refuse the request.
     fn command_for(&self, request: &StreamRequest) -> Result<Option<Command>, Refusal> {
         let (mut planner, state) = (self.local.planner(), self.local.state());
-        Ok(match state.find(request)? {
+        Ok(match state.find(request.lookup())? {
             Some(_) => Some(Command::Resume(request.stream)),
             None if state.is_pending(request.stream) => None,
             None => {
@@ -60,13 +80,17 @@ impl Ledger {
         })
     }
 
-    async fn await_decision(&self, request: &StreamRequest) -> Result<Opened, Refusal> {
+    async fn until_decided(&self, stream: StreamId) {
         let mut changes = self.local.changes();
-        while self.local.state().is_pending(request.stream) {
+        while self.local.state().is_pending(stream) {
             changes.changed().await.expect("the sender is in `local`");
         }
+    }
+
+    async fn await_decision(&self, request: &StreamRequest) -> Result<Opened, Refusal> {
+        self.until_decided(request.stream).await;
         let state = self.local.state();
-        match state.find(request)? {
+        match state.find(request.lookup())? {
             // Describe the stream as it was when it started, with nothing committed. That is how a
             // gateway tells a new stream from a repeat.
             Some(opened) => Ok(Opened { committed: Position(0), ended: false, ..opened }),
@@ -89,10 +113,10 @@ impl Ledger {
         .await
     }
 
-    async fn while_serving(
+    async fn while_serving<T>(
         &self,
-        answer: impl Future<Output = Result<Opened, Refusal>>,
-    ) -> Result<Opened, Refusal> {
+        answer: impl Future<Output = Result<T, Refusal>>,
+    ) -> Result<T, Refusal> {
         if !*self.serving.borrow() {
             return Err(Refusal::Unavailable);
         }

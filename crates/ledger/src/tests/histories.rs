@@ -66,7 +66,7 @@ fn assert_only_grew(before: &State, after: &State) {
             (Some((old, None)), new) => assert!(new.unwrap().0.starts_with(old)),
             (old @ Some(_), new @ Some(_)) => assert_eq!(old, new),
             (Some(_), None) => {
-                assert_eq!(after.find(&request(&opening(stream.0))), Err(Refusal::Erased))
+                assert_eq!(after.find(request(&opening(stream.0)).lookup()), Err(Refusal::Erased))
             }
             (None, _) => {}
         }

@@ -63,11 +63,12 @@ pub(super) async fn open_all(
     if choices > 1 && caller.permit.account().is_patrons() {
         return Err(ApiError::invalid("n", "several choices need an API key"));
     }
-    let mut opening = opening(caller, request, stream)?;
+    let (mut opening, objection) = opening(caller, request, stream, reading.repeatable)?;
     opening.resuming |= seen > Position(0);
     pay_for(&caller.permit, &opening, choices, whole_copies)?;
     if choices == 1 {
-        return Ok(vec![open(gateway, caller, opening, names, reading, WhichChoice::ONLY).await?]);
+        let only = open(gateway, caller, opening, names, reading, WhichChoice::ONLY).await;
+        return Ok(vec![only.map_err(|error| objection.explain(error))?]);
     }
     // Store `n` in the label, so that a repeat with a different `n` is seen to be a different
     // request.
