@@ -187,8 +187,14 @@ impl Anchor {
             .with_host_memory(kv_cache.host_tokens);
         settings.host_file.inspect(|path| restore_copies(&mut cache, path, fingerprint));
         let kept_copies = cache.host_tokens() > 0;
-        let ledger_settings =
-            ledger::Settings { block_tokens, cache_tokens, kept_copies, ..settings.ledger };
+        let ledger_settings = ledger::Settings {
+            model_name: model_name.clone(),
+            vocabulary: model.tokenizer().fingerprint(),
+            block_tokens,
+            cache_tokens,
+            kept_copies,
+            ..settings.ledger
+        };
         let (ledger, ownership) =
             Ledger::start(ledger_settings, fingerprint, links.clone(), disk, registry).await?;
         let (kv_transfer, receiving) = KvTransfer::new(

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use axum::http::StatusCode;
+use protocol::serving::Refusal;
 use secrets::Keyring;
 
 use crate::admin::monitor::Monitor;
@@ -48,9 +48,7 @@ impl Gateway {
     pub(crate) async fn model(&self, wanted: Option<&str>) -> Result<String, ApiError> {
         let served = self.upstream.model().await?;
         if wanted.is_some_and(|wanted| wanted != served && wanted != ANY_MODEL) {
-            let message = format!("there is no such model; this service has `{served}`");
-            let error = ApiError::new(StatusCode::NOT_FOUND, "model_not_found", message);
-            return Err(error.about("model"));
+            return Err(Refusal::UnknownModel { served }.into());
         }
         Ok(served)
     }

@@ -179,6 +179,9 @@ impl Upstream {
             self.router().cancel(opening.stream);
         }
         let opened = opened?;
+        if opening.model.as_ref().is_some_and(|wanted| *wanted != opened.model) {
+            return Err(Refusal::Conflict);
+        }
         if seen > opened.committed {
             let message = format!("this stream has only {} tokens so far", opened.committed);
             return Err(Refusal::Invalid { field: "Last-Event-ID".to_owned(), message });

@@ -88,8 +88,18 @@ pub(crate) struct Join {
     pub after_eviction: bool,
     /// It still has the copies of KV blocks that it had in its last session.
     pub kept_copies: bool,
-    /// The model that it has loaded, if the ledger is to check that.
-    pub model: Option<Fingerprint>,
+    /// `None` only in a ledger that has no real anchors, such as an [`Unreplicated`](crate::Unreplicated).
+    pub model: Option<LoadedModel>,
+}
+
+/// The model that an anchor has loaded.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct LoadedModel {
+    pub fingerprint: Fingerprint,
+    pub vocabulary: Fingerprint,
+    pub name: String,
+    /// See [`Settings::changeable_model`](crate::Settings::changeable_model).
+    pub is_changeable: bool,
 }
 
 /// Everything that an anchor has to tell the ledger since its last heartbeat, including new tokens.

@@ -148,7 +148,7 @@ impl Follower {
         let state = self.local.state();
         // After a change of model, deliver nothing more. This anchor is about to restart, and its
         // old tokenizer would decode the new model's tokens wrongly.
-        if state.target.model != self.local.model {
+        if state.target.model != Some(self.local.model.fingerprint) {
             return updates;
         }
         for (&stream, cursor) in &mut self.cursors {

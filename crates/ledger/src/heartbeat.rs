@@ -99,7 +99,7 @@ impl Heartbeater {
             cache_tokens,
             after_eviction,
             kept_copies,
-            model: self.local.model,
+            model: Some(self.local.model.clone()),
         };
         self.replica.propose(Command::Join(join)).await
     }

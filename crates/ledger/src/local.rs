@@ -10,7 +10,7 @@ use protocol::serving::End;
 use tokio::sync::{Notify, watch};
 
 use crate::Settings;
-use crate::command::{Command, Outcome, Session};
+use crate::command::{Command, LoadedModel, Outcome, Session};
 use crate::metrics::Metrics;
 use crate::outbox::Outbox;
 use crate::placement::Planner;
@@ -20,8 +20,7 @@ pub(crate) type Replica = replication::Replica<Applier>;
 
 pub(crate) struct Local {
     pub anchor: AnchorId,
-    /// The model that this anchor has loaded, if the ledger is to check that.
-    pub model: Option<Fingerprint>,
+    pub model: LoadedModel,
     /// The cluster's model, once the ledger has refused this anchor for having another.
     pub other_model: watch::Sender<Option<Fingerprint>>,
     pub outbox: Outbox,
@@ -51,7 +50,12 @@ impl Local {
         let state = Mutex::new(State::default().counted_in_blocks(settings.block_tokens));
         Self {
             anchor,
-            model: settings.changeable_model.then_some(model),
+            model: LoadedModel {
+                fingerprint: model,
+                vocabulary: settings.vocabulary,
+                name: settings.model_name.clone(),
+                is_changeable: settings.changeable_model,
+            },
             other_model: watch::Sender::default(),
             outbox,
             metrics,

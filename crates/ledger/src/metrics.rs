@@ -84,7 +84,9 @@ impl Metrics {
 
     pub(crate) fn refused(&self, refusal: &Refusal) {
         let reason = match refusal {
-            Refusal::Invalid { .. } | Refusal::TooLong { .. } => "invalid",
+            Refusal::Invalid { .. } | Refusal::TooLong { .. } | Refusal::UnknownModel { .. } => {
+                "invalid"
+            }
             Refusal::Conflict => "conflict",
             Refusal::Erased => "erased",
             Refusal::Full { .. } => "full",

@@ -10,6 +10,8 @@ use protocol::serving::{OpenStream, Origin};
 use protocol::{AccountId, CacheScope, ChatId, Privacy, StreamId};
 use serde::{Deserialize, Serialize};
 
+use crate::command::LoadedModel;
+
 /// The memory that a stream's record and its index entries take, whatever the stream holds.
 pub(crate) const STREAM_BYTES: u64 = 768;
 
@@ -64,8 +66,11 @@ pub struct StreamRequest {
     /// When it was submitted, in seconds since 1970.
     pub(crate) created: u64,
     pub(crate) ticket_key: TicketKey,
-    /// The model that it was tokenized for, if the ledger is to check that.
+    /// The model that it was tokenized for, once it has been submitted.
     pub(crate) model: Option<Fingerprint>,
+    /// The name by which the caller asked for the model. If it gave none, the anchor that submits
+    /// the request fills in its own.
+    pub(crate) model_name: Option<String>,
     /// The most memory that the ledger can come to need for it and its reply.
     pub(crate) most_bytes: u64,
 }
@@ -101,8 +106,15 @@ impl StreamRequest {
             created: 0,
             ticket_key: TicketKey::default(),
             model: None,
+            model_name: opening.model.clone(),
             most_bytes,
         }
+    }
+
+    /// Ties the request to the model whose tokenizer made its prompt.
+    pub(crate) fn bind_to(&mut self, model: &LoadedModel) {
+        self.model = Some(model.fingerprint);
+        self.most_bytes += self.model_name.get_or_insert_with(|| model.name.clone()).len() as u64;
     }
 
     pub(crate) fn lookup(&self) -> Lookup {

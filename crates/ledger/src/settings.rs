@@ -29,6 +29,10 @@ pub struct Settings {
     /// The operator can change the model while the cluster runs. Replicas with different models
     /// must then share the ledger for a moment, so it is the ledger that says which may join.
     pub changeable_model: bool,
+    /// What clients call this anchor's model.
+    pub model_name: String,
+    /// The fingerprint of that model's vocabulary. An anchor takes it from its model.
+    pub vocabulary: Fingerprint,
     /// Where peers reach this anchor.
     pub peer_address: Address,
     /// The most tokens that this anchor can cache.
@@ -67,6 +71,8 @@ impl Settings {
             found: false,
             trust_disk: false,
             changeable_model: false,
+            model_name: String::new(),
+            vocabulary: Fingerprint([0; 16]),
             peer_address: Address::new(),
             cache_tokens,
             block_tokens: 0,

@@ -287,9 +287,8 @@ impl State {
     }
 
     fn join(&mut self, join: Join, events: &mut Vec<Event>) -> Outcome {
-        self.target.model = self.target.model.or(join.model);
-        if let Some(model) = self.target.model.filter(|&model| join.model != Some(model)) {
-            return Outcome::OtherModel(model);
+        if let Err(served) = self.accept_model(&join) {
+            return Outcome::OtherModel(served);
         }
         // If the anchor still has a session, it crashed and restarted before it was evicted.
         self.crash(join.anchor);

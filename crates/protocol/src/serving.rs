@@ -133,6 +133,8 @@ pub struct OpenStream {
     pub account: AccountId,
     /// The most streams that the account may have running, this one included.
     pub at_once: Option<NonZeroU32>,
+    /// The name of the model that they ask for, unless any model will do.
+    pub model: Option<String>,
     /// What they ask.
     pub chat: Chat,
     /// It shares KV blocks only with the caller's other requests that have the same salt.
@@ -159,6 +161,7 @@ impl OpenStream {
             caller,
             account: caller.into(),
             at_once: None,
+            model: None,
             chat,
             cache_salt: None,
             operator_prompt: false,
@@ -253,6 +256,8 @@ pub struct Status {
 pub struct Opened {
     /// The anchor that runs it for now.
     pub owner: AnchorId,
+    /// The name of the model that makes it, or made it.
+    pub model: String,
     /// The seed that fixes its text.
     pub seed: i64,
     /// The length of its prompt.
@@ -287,6 +292,12 @@ pub enum Refusal {
         field: String,
         /// A message that says by how much it is too long.
         message: String,
+    },
+    /// The request names a model that is not served.
+    #[error("there is no such model; this service has `{served}`")]
+    UnknownModel {
+        /// The name of the model that is served.
+        served: String,
     },
     /// The stream exists, but was started by a different request with the same idempotency key.
     #[error("this idempotency key was used for a different request")]

@@ -20,8 +20,8 @@ pub(crate) const PROMPTLY: Duration = Duration::from_millis(500);
 pub(crate) struct Caches(Arc<Mutex<BTreeSet<(u32, BlockId)>>>);
 
 impl Caches {
-    pub(crate) fn model(&self, anchor: u32) -> Box<dyn Model> {
-        Box::new(Watched { model: Target::new(Weights::built_in()), anchor, caches: self.clone() })
+    pub(crate) fn model(&self, anchor: u32, weights: Arc<Weights>) -> Box<dyn Model> {
+        Box::new(Watched { model: Target::new(weights), anchor, caches: self.clone() })
     }
 
     fn held(&self) -> usize {

@@ -29,6 +29,8 @@ pub(crate) struct Cluster {
     pub disks: [MemoryDisk; 3],
     pub caches: Caches,
     pub metrics: Metrics,
+    /// What an anchor loads when it next starts.
+    pub weights: Rc<RefCell<Arc<Weights>>>,
     stops: Vec<Rc<Notify>>,
     clients: usize,
 }
@@ -70,13 +72,16 @@ impl Cluster {
         let stops: Vec<Rc<Notify>> = (0..3).map(|_| Rc::default()).collect();
         let disks: [MemoryDisk; 3] = Default::default();
         let (caches, metrics) = (Caches::default(), Metrics::default());
+        let weights = Rc::new(RefCell::new(Weights::built_in()));
         for (id, stop) in (0..).zip(stops.clone()) {
+            let weights = weights.clone();
             let (caches, metrics, adjust) = (caches.clone(), metrics.clone(), adjust.clone());
             let (disk, starts) = (Arc::new(disks[id as usize].clone()), RefCell::new(0..));
             sim.host(host(id), move || {
                 let seed = starts.borrow_mut().next().unwrap() * 3 + u64::from(id);
                 let (disk, stop, adjust) = (disk.clone(), stop.clone(), adjust.clone());
-                let (model, metrics) = (caches.model(id), metrics.clone());
+                let (model, metrics) =
+                    (caches.model(id, weights.borrow().clone()), metrics.clone());
                 async move {
                     let (network, mut registry) = (Arc::new(Simulated), Registry::default());
                     let clock = SimulatedClock::default();
@@ -91,7 +96,7 @@ impl Cluster {
                 }
             });
         }
-        let mut cluster = Self { sim, disks, caches, metrics, stops, clients: 0 };
+        let mut cluster = Self { sim, disks, caches, metrics, weights, stops, clients: 0 };
         (0..3).for_each(|id| cluster.with_gateway(id, async |_| {}));
         cluster
     }

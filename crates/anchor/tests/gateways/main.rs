@@ -4,6 +4,7 @@ mod caches;
 mod cluster;
 mod evictions;
 mod mirroring;
+mod other_model;
 mod repeats;
 mod stuck;
 mod timing;

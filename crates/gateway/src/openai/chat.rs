@@ -22,7 +22,7 @@ use crate::openai::headers::{
     self, IDEMPOTENCY_KEY, LAST_EVENT_ID, ResumeHeaders, idempotency_key, last_event_id,
 };
 use crate::openai::json;
-use crate::openai::open::model_for;
+use crate::openai::open::check_model;
 use crate::openai::sse;
 use crate::state::Gateway;
 use crate::upstream::{Reading, keyed_stream};
@@ -76,16 +76,14 @@ async fn answer(
         let message = "to resume, repeat a streamed request with the same `Idempotency-Key`";
         return Err(ApiError::invalid(LAST_EVENT_ID, message));
     }
-    let model = model_for(gateway, &request).await?;
+    check_model(gateway, &request, key.is_some()).await?;
     let stream =
         key.map_or_else(|| gateway.upstream.fresh_id(), |key| keyed_stream(caller.id, key));
     let reading = Reading { repeatable: key.is_some(), seen, ..Reading::default() };
     let replies = choices::open_all(gateway, &caller, request, stream, reading).await?;
 
     let stream_headers = headers::stream_headers(&replies[0].opened);
-    // The model may have changed while the request waited for an anchor.
-    let model = gateway.upstream.known_model().unwrap_or(model);
-    let encoder = CompletionEncoder::new(endpoint, stream, &replies[0].opened, model, output);
+    let encoder = CompletionEncoder::new(endpoint, stream, &replies[0].opened, output);
     if streamed {
         let events = CompletionEvents(encoder, Choices::new(replies, seen));
         return Ok((stream_headers, sse::respond(events)).into_response());

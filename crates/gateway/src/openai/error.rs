@@ -109,6 +109,9 @@ impl From<Refusal> for ApiError {
             Refusal::TooLong { field, .. } => {
                 error(StatusCode::BAD_REQUEST, "context_length_exceeded").about(field)
             }
+            Refusal::UnknownModel { .. } => {
+                error(StatusCode::NOT_FOUND, "model_not_found").about("model")
+            }
             // Not 409, which OpenAI's SDKs retry.
             Refusal::Conflict => error(StatusCode::UNPROCESSABLE_ENTITY, "idempotency_key_reused")
                 .about("Idempotency-Key"),

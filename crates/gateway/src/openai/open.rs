@@ -12,16 +12,19 @@ use crate::auth::Caller;
 use crate::state::{ANY_MODEL, Gateway};
 use crate::upstream::{Reading, Reply};
 
-/// The name of the model being served, provided that `request` names it.
-pub(super) async fn model_for(
+/// Fails early if `request` does not name the model being served. The ledger has the last word,
+/// since the model may change while the request waits for an anchor. A `repeatable` request is left
+/// to the ledger altogether: it may repeat one that an earlier model has answered.
+pub(super) async fn check_model(
     gateway: &Gateway,
     request: &ChatRequest,
-) -> Result<String, ApiError> {
+    repeatable: bool,
+) -> Result<(), ApiError> {
     let wanted = request.model.as_deref().ok_or_else(|| {
         let message = format!("name a `model`; `{ANY_MODEL}` means whichever is served");
         ApiError::invalid("model", message)
     })?;
-    gateway.model(Some(wanted)).await
+    gateway.model((!repeatable).then_some(wanted)).await.map(drop)
 }
 
 /// Why a request may not start a stream, although it may find one that it started earlier.
@@ -41,7 +44,7 @@ pub(super) fn opening(
     stream: StreamId,
     repeatable: bool,
 ) -> Result<(OpenStream, Objection), ApiError> {
-    let ChatRequest { mut chat, privacy, cache_salt, .. } = request;
+    let ChatRequest { mut chat, model, privacy, cache_salt, .. } = request;
     let prompt = caller.page.as_ref().map(|page| &page.system_prompt).filter(|it| !it.is_empty());
     let objection = match prompt.map(|prompt| add_system_prompt(&mut chat, prompt)) {
         Some(Err(error)) if !repeatable => return Err(error),
@@ -52,6 +55,7 @@ pub(super) fn opening(
     let opening = OpenStream {
         account,
         at_once: caller.permit.at_once(),
+        model: model.filter(|name| name != ANY_MODEL),
         cache_salt,
         operator_prompt: prompt.is_some() && objection.is_none(),
         privacy: privacy.max(caller.privacy),

@@ -33,7 +33,7 @@ use crate::limits::body;
 use crate::openai::headers::{ResumeHeaders, idempotency_key, stream_headers};
 use crate::openai::json;
 use crate::openai::memory_estimate::pay_for;
-use crate::openai::open::{WhichChoice, model_for, open, opening};
+use crate::openai::open::{WhichChoice, check_model, open, opening};
 use crate::openai::request::ChatRequest;
 use crate::openai::sse;
 use crate::state::Gateway;
@@ -54,16 +54,14 @@ pub(crate) async fn create(
         request::read(&json::parse(&body::read(body, &caller.permit).await?)?)?;
     let (streamed, background, key) =
         (request.streamed, label.background, idempotency_key(&headers)?);
-    let model = model_for(&gateway, &request).await?;
+    check_model(&gateway, &request, key.is_some()).await?;
     let name = ResponseId::new(&gateway.upstream, caller.id, key);
     let (reply, head) = match history::resolve(&gateway, &caller, inputs).await {
         Ok((messages, privacy)) => {
             add_conversation(&mut request, &mut label, messages, privacy)?;
             let reply = start(&gateway, &caller, request, &label, name, key.is_some()).await?;
             let opened = reply.opened.clone();
-            // The model may have changed while the request waited for an anchor.
-            let model = gateway.upstream.known_model().unwrap_or(model);
-            (reply, ResponseHead { name, model, label, opened })
+            (reply, ResponseHead { name, label, opened })
         }
         // The request refers to a response that is gone. If it is a repeat, that response may have
         // been deleted after the first request was answered, so look for the existing stream before

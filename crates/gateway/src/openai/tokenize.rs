@@ -100,5 +100,8 @@ async fn run(
         TokenizerTask::Encode(chat) => ANSWER_BYTES_PER_TOKEN * protocol::encoded_len(chat),
         TokenizerTask::Decode(tokens) => ANSWER_BYTES_PER_TOKEN * tokens.len(),
     })?;
-    gateway.upstream.tokenize(caller.permit.account(), task).await.map_err(Refusal::into)
+    let answer = gateway.upstream.tokenize(caller.permit.account(), task).await;
+    // The model may have changed while the request waited for an anchor.
+    gateway.model(model.as_deref()).await?;
+    answer.map_err(Refusal::into)
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use protocol::cluster::LedgerId;
-use protocol::serving::{End, FromGateway, Refusal, Status, ToGateway};
+use protocol::serving::{End, FromGateway, Opened, Refusal, Status, ToGateway};
 use protocol::{AnchorId, ClusterId, Epoch, Position};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
@@ -30,18 +30,45 @@ async fn a_follow_moves_within_400_ms_when_its_anchor_dies_or_hangs() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_request_that_waits_through_a_change_of_model_names_the_new_one() {
+async fn a_request_that_names_a_model_gets_no_reply_of_another() {
+    let mut rig = Rig::start().await;
+    let newer = Opened { model: "newer".into(), ..opened() };
+    let unknown = Refusal::UnknownModel { served: "newer".into() };
+    for (outcome, status) in [(Err(unknown), 404), (Ok(newer), 422)] {
+        let response = rig.ask(&[("idempotency-key", "one")], json!({"model": "older"}));
+        let asked = rig.hear_open().await;
+        assert_eq!(asked.opening.model.as_deref(), Some("older"));
+        rig.answer(&asked, outcome);
+        assert_eq!(response.await.unwrap().status, status);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeat_names_the_model_that_made_its_reply() {
+    let mut rig = Rig::start().await;
+    let response =
+        rig.ask(&[("idempotency-key", "one")], json!({"model": "default", "stream": false}));
+    let asked = rig.hear_open().await;
+    rig.answer(&asked, Ok(Opened { model: "older".into(), ..opened() }));
+    rig.hear().await;
+    rig.deliver(OWNER, asked.opening.stream, 0, &["Hello"], FINISHED);
+    assert_eq!(response.await.unwrap().json().await["model"], "older");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_for_any_model_that_waits_through_a_change_names_the_new_one() {
     let mut rig = Rig::start().await;
     (0..3).for_each(|anchor| rig.set_serving(anchor, false));
     settle().await;
-    let response = rig.ask(&[], json!({"stream": false}));
+    let response = rig.ask(&[], json!({"model": "default", "stream": false}));
     settle().await;
     let (anchor, model, ledger) =
         (AnchorId(OWNER as u32), "newer".into(), Some(LedgerId::default()));
     let status = Status { anchor, model, serving: true, full: false, ledger, awaited: None };
     rig.say(OWNER, ToGateway::Status(status));
     let (_, FromGateway::Open { request_id, opening }) = rig.hear().await else { panic!() };
-    rig.say(OWNER, ToGateway::Answer { request_id, outcome: Ok(opened()) });
+    let outcome = Ok(Opened { model: "newer".into(), ..opened() });
+    rig.say(OWNER, ToGateway::Answer { request_id, outcome });
     rig.hear().await;
     rig.deliver(OWNER, opening.stream, 0, &["Hello"], FINISHED);
     assert_eq!(response.await.unwrap().json().await["model"], "newer");

@@ -224,6 +224,7 @@ pub(crate) fn opened() -> Opened {
     let owner = AnchorId(OWNER as u32);
     Opened {
         owner,
+        model: "stand-in".into(),
         seed: -7,
         prompt_tokens: 10,
         created: 1234,

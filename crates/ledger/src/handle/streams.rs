@@ -45,7 +45,7 @@ impl Ledger {
     async fn submit(&self, mut request: StreamRequest) -> Result<Opened, Refusal> {
         let date = self.settings.started + self.started.elapsed();
         request.created = date.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-        request.model = self.local.model;
+        request.bind_to(&self.local.model);
         request.ticket_key =
             TicketKey(digest("draftmesh ticket key", &(self.settings.secret, request.stream)));
         let command = match self.command_for(&request) {
@@ -75,6 +75,7 @@ impl Ledger {
             Some(_) => Some(Command::Resume(request.stream)),
             None if state.is_pending(request.stream) => None,
             None => {
+                state.target.check(request, &self.local.model.name)?;
                 planner.check(&state, request).map(|()| Some(Command::Submit(request.clone())))?
             }
         })

@@ -105,9 +105,12 @@ pub(crate) enum Alarm {
 impl Ended {
     /// The memory that it takes. That is never more than its request's `most_bytes`.
     pub(super) fn bytes(&self) -> u64 {
-        let Opened { label, format, .. } = &self.opened;
+        let Opened { label, format, model, .. } = &self.opened;
         STREAM_BYTES
-            + (label.len() + protocol::encoded_len(format) + size_of_val(&*self.origins)) as u64
+            + (label.len()
+                + model.len()
+                + protocol::encoded_len(format)
+                + size_of_val(&*self.origins)) as u64
             + reply_bytes(self.reply.len(), self.logprobs.iter().map(|it| it.top.len()).max())
     }
 }
@@ -140,6 +143,7 @@ impl Running {
         let generation = &self.request.generation;
         Opened {
             owner: self.placement.owner,
+            model: self.request.model_name.clone().unwrap_or_default(),
             seed: generation.seed,
             prompt_tokens: Position::after(&generation.prompt).0,
             created: self.request.created,

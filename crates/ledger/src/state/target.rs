@@ -3,20 +3,33 @@
 //! A change has two steps. First the operator's order stops new streams being admitted. Once no
 //! stream is running, the leader completes the change, which ends every anchor's session. An anchor
 //! then joins again only with the new model, so no stream is ever run by two different models.
+//!
+//! Anchors whose model is a plain file are changed by hand instead. They share a ledger only if
+//! their models are equal, so one that joins with another model has a quorum that was restarted with
+//! it. The change is then made at once, and ends any stream that the old model had left unfinished.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use model::Fingerprint;
 use protocol::maintenance::ModelChange;
+use protocol::serving::{End, Refusal};
 use serde::{Deserialize, Serialize};
 
 use super::State;
+use crate::StreamRequest;
+use crate::command::Join;
 use crate::decision::Expired;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Target {
-    /// `None` in a cluster whose model cannot be [changed](crate::Settings::changeable_model).
+    /// `None` until the first anchor has joined.
     pub model: Option<Fingerprint>,
+    /// The vocabulary in which the stored replies are written.
+    vocabulary: Option<Fingerprint>,
+    /// The names under which anchors have joined with the model. There are several only if its file
+    /// has been renamed.
+    names: BTreeSet<String>,
     /// A change that has been ordered and is not complete.
     pub change: Option<ModelChange>,
 }
@@ -30,21 +43,63 @@ impl Target {
         }
         self.change.map(|it| it.to).or(self.model) == Some(change.to)
     }
+
+    /// Refuses a request for a new stream unless it was tokenized for the cluster's model, and names
+    /// that model. `served` is the name to suggest instead.
+    pub(crate) fn check(&self, request: &StreamRequest, served: &str) -> Result<(), Refusal> {
+        if request.model != self.model {
+            return Err(Refusal::Unavailable);
+        }
+        match &request.model_name {
+            Some(name) if !self.names.contains(name) => {
+                Err(Refusal::UnknownModel { served: served.into() })
+            }
+            _ => Ok(()),
+        }
+    }
 }
 
 impl State {
+    /// Records the model of an anchor that is joining. Fails, with the cluster's model, if the anchor
+    /// may not join with its own.
+    pub(super) fn accept_model(&mut self, join: &Join) -> Result<(), Fingerprint> {
+        let Some(loaded) = &join.model else { return self.target.model.map_or(Ok(()), Err) };
+        match self.target.model {
+            Some(served) if served == loaded.fingerprint => {}
+            Some(served) if loaded.is_changeable => return Err(served),
+            Some(_) => {
+                let same_vocabulary = self.target.vocabulary == Some(loaded.vocabulary);
+                self.switch_model(loaded.fingerprint, same_vocabulary);
+            }
+            None => self.target.model = Some(loaded.fingerprint),
+        }
+        self.target.vocabulary = Some(loaded.vocabulary);
+        self.target.names.insert(loaded.name.clone());
+        Ok(())
+    }
+
     /// Completes the change. `None` if that change has not been ordered, or a stream still needs
     /// the old model.
     pub(super) fn complete_change(&mut self, to: Fingerprint) -> Option<()> {
         let is_idle = self.running.is_empty() && self.pending.is_empty();
         let change = self.target.change.take_if(|change| change.to == to && is_idle)?;
-        self.target.model = Some(to);
+        self.switch_model(to, change.same_vocabulary);
+        Some(())
+    }
+
+    /// Ends all that belongs to the old model: its streams, and its anchors' sessions.
+    fn switch_model(&mut self, to: Fingerprint, same_vocabulary: bool) {
+        let vocabulary = self.target.vocabulary;
+        self.target = Target { model: Some(to), vocabulary, ..Target::default() };
+        self.pending.clear();
+        for stream in Vec::from_iter(self.running.keys().copied()) {
+            self.end(stream, End::Cancelled);
+        }
         for anchor in Vec::from_iter(self.anchors.members().map(|member| member.id)) {
             self.end_session(anchor);
         }
-        if !change.same_vocabulary {
+        if !same_vocabulary {
             self.expire_streams(Expired::WrittenBy(Duration::MAX));
         }
-        Some(())
     }
 }

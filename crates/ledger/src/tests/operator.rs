@@ -6,13 +6,24 @@ use protocol::maintenance::ModelChange;
 use protocol::page::{Page, PageChange, PageRefusal};
 
 use super::*;
+use crate::command::LoadedModel;
 use crate::decision::{Decision, Decisions};
 
 pub(super) const OLD: Fingerprint = Fingerprint([1; 16]);
 pub(super) const NEW: Fingerprint = Fingerprint([2; 16]);
 
+/// A model in a folder, with the same vocabulary as the others.
+pub(super) fn loaded(fingerprint: Fingerprint) -> LoadedModel {
+    let name = format!("model {}", fingerprint.0[0]);
+    LoadedModel { fingerprint, vocabulary: OLD, name, is_changeable: true }
+}
+
 impl Cluster {
     pub(super) fn join_with(&mut self, anchor: u32, model: Fingerprint) -> Outcome {
+        self.join_loaded(anchor, loaded(model))
+    }
+
+    pub(super) fn join_loaded(&mut self, anchor: u32, model: LoadedModel) -> Outcome {
         self.apply(Command::Join(Join { model: Some(model), ..join(anchor) }))
     }
 
@@ -68,6 +79,24 @@ fn finished_streams_outlive_a_change_only_if_their_tokens_keep_their_meaning() {
         cluster.run(3 * SECOND, &[0, 1, 2]);
         assert_eq!(cluster.state.target.model, Some(NEW));
         assert_eq!(cluster.progress(0).is_some(), same_vocabulary);
+    }
+}
+
+#[test]
+fn anchors_that_are_restarted_with_another_file_continue_and_misread_nothing_of_the_old_model() {
+    for vocabulary in [OLD, NEW] {
+        let mut cluster = serving();
+        cluster.open_with(1, OLD).unwrap();
+        cluster.advance(false);
+        cluster.finish(1);
+        cluster.apply(submit(StreamRequest { model: Some(OLD), ..request(&opening(2)) }));
+
+        cluster.join_loaded(0, LoadedModel { vocabulary, is_changeable: false, ..loaded(NEW) });
+        cluster.run(SECOND, &[0]);
+        assert_eq!(cluster.alive(), [0]);
+        let kept = [Some((1, Some(End::Cancelled))), Some((2, finished(Finish::Stop))), None];
+        let expected = if vocabulary == OLD { kept } else { [None; 3] };
+        assert_eq!([0, 1, 2].map(|stream| cluster.progress(stream)), expected);
     }
 }
 

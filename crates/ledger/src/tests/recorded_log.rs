@@ -9,8 +9,9 @@ use protocol::page::{Page, PageChange};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::operator::{NEW, OLD};
+use super::operator::{NEW, OLD, loaded};
 use super::*;
+use crate::command::LoadedModel;
 use crate::decision::{Decision, Expired, Records};
 use crate::request::digest;
 use crate::{TerminalClaim, VERSION};
@@ -162,6 +163,7 @@ fn history() -> Vec<Command> {
         _ = cluster.act(stream.0, StreamAction::Cancel);
     }
     cluster.run(3 * SECOND, &[2, 1]);
+    cluster.join_loaded(1, LoadedModel { is_changeable: false, ..loaded(OLD) });
 
     // Apply the whole log a second time, to cover entries that arrive late.
     let log = cluster.log.unwrap();

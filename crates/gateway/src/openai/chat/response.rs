@@ -30,7 +30,6 @@ pub(super) struct CompletionEncoder {
     /// For the Completions API: bare text, where a chat has a message.
     bare: bool,
     opened: Opened,
-    model: String,
     options: OutputParams,
 }
 
@@ -135,12 +134,11 @@ impl CompletionEncoder {
         endpoint: Endpoint,
         stream: StreamId,
         opened: &Opened,
-        model: String,
         options: OutputParams,
     ) -> Self {
         let bare = endpoint == Endpoint::Completions;
         let id = format!("{}-{stream}", if bare { "cmpl" } else { "chatcmpl" });
-        Self { id, bare, opened: opened.clone(), model, options }
+        Self { id, bare, opened: opened.clone(), options }
     }
 
     /// The body of a completion that is not streamed.
@@ -266,7 +264,7 @@ impl CompletionEncoder {
     }
 
     fn envelope<'a>(&'a self, object: &'static str, choices: &'a [Choice<'a>]) -> Completion<'a> {
-        let (Self { id, model, .. }, Opened { created, seed, .. }) = (self, &self.opened);
+        let (Self { id, .. }, Opened { created, model, seed, .. }) = (self, &self.opened);
         let object = if self.bare { "text_completion" } else { object };
         Completion {
             id,

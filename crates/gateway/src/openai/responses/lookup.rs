@@ -83,8 +83,7 @@ impl StoredResponse {
         self.permit.reserve_memory(
             memory::for_json(&opened.label) + memory_estimate::overhead(&label.input),
         )?;
-        let model = self.gateway.model(None).await?;
-        Ok(Some(ResponseHead { name: self.name, model, label, opened }))
+        Ok(Some(ResponseHead { name: self.name, label, opened }))
     }
 
     /// Fetches the stored response in a task of its own, so that a client that hangs up is still

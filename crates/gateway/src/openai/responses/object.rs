@@ -77,7 +77,6 @@ pub(super) enum OutputPart {
 /// All that is known of a response before its first token.
 pub(super) struct ResponseHead {
     pub(super) name: ResponseId,
-    pub(super) model: String,
     pub(super) label: StoredSettings,
     pub(super) opened: Opened,
 }
@@ -121,7 +120,7 @@ impl ResponseHead {
             object: "response",
             created_at: self.opened.created,
             status: "in_progress",
-            model: self.model.clone(),
+            model: self.opened.model.clone(),
             seed: self.opened.seed,
             output: Vec::new(),
             usage: None,

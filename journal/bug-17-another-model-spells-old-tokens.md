@@ -1,0 +1,24 @@
+# Bug 17: after a restart with another model, old replies were spelt or continued by it
+
+## How it showed
+Every anchor was stopped and started again with another `--model`, as docs/operating.md says. Stored replies then came back with 200 and
+other text. A reply that had been running went on from the old model's tokens with the new model's, or aborted its anchors.
+
+## Cause
+The ledger recorded the model only if `--model` was a folder. Otherwise anchors compared their models with each other, and never with what
+was on their disks.
+
+## Fix
+Every anchor now joins with the fingerprints of its model and of its vocabulary, and the ledger records them. Anchors whose model is a plain file
+share a ledger only with equal models. So when one of them joins with another model than the recorded one, a quorum has been restarted with it, and
+the ledger makes the change there and then. It cancels the replies that were running, ends every other session, and erases the stored replies unless
+the vocabulary is the same. An anchor that differs from the majority is refused, as before.
+
+Refusing to start while a reply was unfinished would have saved that reply. But the old file may be gone by then, and the cluster could never start again.
+
+## Test
+`a_model_with_another_vocabulary_neither_spells_nor_continues_the_old_models_tokens` and
+`anchors_that_are_restarted_with_another_file_continue_and_misread_nothing_of_the_old_model`.
+
+## Cost
+The ledger's `Join` command and its state have new fields.
