@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use ledger::Ledger;
+use protocol::Address;
 use secrets::Folder;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -14,20 +15,62 @@ const CHECK_EVERY: Duration = Duration::from_millis(200);
 
 /// Rewrites the list whenever the cluster's anchors change. Never returns.
 pub(crate) async fn record(folder: Folder, ledger: Ledger) {
-    let mut recorded = Vec::new();
+    let mut list = RecordedList::new(folder);
     loop {
         // List only anchors that have joined, since only those are known to have a copy of the
         // ledger.
         let (listings, members) = (ledger.listings().borrow().clone(), ledger.members());
         let listed = members.iter().filter_map(|member| listings.get(&member.id));
         let anchors: Vec<_> = listed.map(|listing| listing.address.clone()).collect();
-        if anchors != recorded && *ledger.serving().borrow() {
-            recorded.clone_from(&anchors);
-            let folder = folder.clone();
-            if let Ok(Err(error)) = spawn_blocking(move || folder.set_anchors(&anchors)).await {
-                tracing::warn!(%error, "cannot record where the anchors are");
-            }
+        if *ledger.serving().borrow() {
+            list.update(anchors).await;
         }
         sleep(CHECK_EVERY).await;
+    }
+}
+
+struct RecordedList {
+    folder: Folder,
+    /// The last list that reached the disk.
+    written: Vec<Address>,
+    is_failing: bool,
+}
+
+impl RecordedList {
+    fn new(folder: Folder) -> Self {
+        Self { folder, written: Vec::new(), is_failing: false }
+    }
+
+    /// A write that fails is logged once, and tried again at each later call.
+    async fn update(&mut self, anchors: Vec<Address>) {
+        if anchors == self.written {
+            return;
+        }
+        let folder = self.folder.clone();
+        let writing = spawn_blocking(move || folder.set_anchors(&anchors).map(|()| anchors));
+        let Ok(outcome) = writing.await else { return };
+        let was_failing = std::mem::replace(&mut self.is_failing, outcome.is_err());
+        match outcome {
+            Ok(anchors) => self.written = anchors,
+            Err(_) if was_failing => {}
+            Err(error) => tracing::warn!(%error, "cannot record where the anchors are"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_list_that_could_not_be_written_is_written_later() {
+        let root = tempfile::tempdir().unwrap();
+        let path = root.path().join("secrets");
+        let mut list = RecordedList::new(Folder::at(&path));
+        let anchors = vec!["mesh0:7400".to_owned(), "mesh1:7400".to_owned()];
+        list.update(anchors.clone()).await;
+        std::fs::create_dir(&path).unwrap();
+        list.update(anchors.clone()).await;
+        assert_eq!(Folder::at(&path).anchors(), anchors);
     }
 }

@@ -132,6 +132,7 @@ impl Maintenance {
             }
             Request::InstallDraftModel(digest) => {
                 upload.whole_file(digest)?.persist(draft_path()?)?;
+                fs::File::open(draft_path()?.with_file_name("."))?.sync_all()?;
                 tracing::info!("now offering a new draft model");
             }
             Request::StageFile(name, digest) => {

@@ -267,11 +267,10 @@ impl Cluster {
         Ok(())
     }
 
-    /// Tools read this file as soon as it appears, so it is written elsewhere and then renamed.
+    /// Tools read this file as soon as it appears, so it must appear whole.
     fn write_manifest(&self) -> Result<()> {
-        let draft = self.manifest_path.with_extension("new");
-        secrets::write_private(&draft, &serde_json::to_string_pretty(&self.manifest())?)?;
-        Ok(fs::rename(draft, &self.manifest_path)?)
+        let manifest = serde_json::to_string_pretty(&self.manifest())?;
+        Ok(::secrets::write_private(&self.manifest_path, &manifest)?)
     }
 
     fn anchor_addresses(&self) -> String {

@@ -1,7 +1,6 @@
 //! The folder that `--secrets` names.
 
-use std::fs::{self, File, OpenOptions};
-use std::io::{self, Write};
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::Duration;
@@ -9,6 +8,7 @@ use std::time::Duration;
 use link::{Generation, Identity};
 use protocol::{Address, ClusterId};
 
+use crate::durable::{self, EVERYONE, OWNER_ONLY, create_folder, write_private};
 use crate::{
     Authority, Certificates, Error, Grant, Grants, KeyLimits, Keyring, Kind, Role, new_secret,
 };
@@ -18,10 +18,6 @@ const AUTHORITY: &str = "authority.pem";
 const CLUSTER: &str = "cluster-id";
 const GRANTS: &str = "grants.json";
 const REREAD_EVERY: Duration = Duration::from_millis(200);
-
-const OWNER_ONLY: u32 = 0o600;
-/// For files with no secret in them.
-const EVERYONE: u32 = 0o644;
 
 /// One cluster's secrets, on disk.
 #[derive(Clone, Debug)]
@@ -40,16 +36,33 @@ impl Folder {
 
     /// Makes a new cluster's certificates, and no keys yet. Gateways will answer to `hosts`.
     pub fn create(&self, hosts: &[String]) -> Result<Authority, Error> {
+        let authority = self.begin(hosts)?;
+        self.finish(&authority).map(|()| authority)
+    }
+
+    /// Like [`create`](Self::create), and saves the authority's key in its usual place. The key is
+    /// written first, so that an interruption cannot leave certificates that no one can reissue.
+    pub fn create_with_authority_key(&self, hosts: &[String]) -> Result<(), Error> {
+        let authority = self.begin(hosts)?;
+        authority.save(&self.authority_path())?;
+        self.finish(&authority)
+    }
+
+    fn begin(&self, hosts: &[String]) -> Result<Authority, Error> {
         if self.exists() {
             return Err(Error::Exists(self.0.clone()));
         }
         let authority = Authority::new(hosts)?;
+        create_folder(&self.0).map_err(|reason| Error::Write(self.0.clone(), reason))?;
+        Ok(authority)
+    }
+
+    fn finish(&self, authority: &Authority) -> Result<(), Error> {
         let certificates = authority.issue(Generation::default())?;
-        fs::create_dir_all(&self.0).map_err(|reason| Error::Write(self.0.clone(), reason))?;
         self.write(certificate_file(Role::Anchor), &certificates.anchor, OWNER_ONLY)?;
         self.write(certificate_file(Role::Gateway), &certificates.gateway, OWNER_ONLY)?;
         self.write_grants(&Grants::default())?;
-        self.write(AUTHORITY, &certificates.authority, EVERYONE).map(|()| authority)
+        self.write(AUTHORITY, &certificates.authority, EVERYONE)
     }
 
     /// Where the authority's key is usually kept: beside the folder and not in it, so that copying
@@ -74,7 +87,7 @@ impl Folder {
 
     /// Becomes a copy of the folder whose [`files`](Self::files) these are.
     pub fn fill(&self, files: &[(String, String)]) -> Result<(), Error> {
-        fs::create_dir_all(&self.0).map_err(|reason| Error::Write(self.0.clone(), reason))?;
+        create_folder(&self.0).map_err(|reason| Error::Write(self.0.clone(), reason))?;
         files.iter().try_for_each(|(name, text)| {
             let is_public = [AUTHORITY, GRANTS, CLUSTER, ANCHORS].contains(&name.as_str());
             self.write(name, text, if is_public { EVERYONE } else { OWNER_ONLY })
@@ -247,8 +260,7 @@ impl Folder {
     }
 
     fn write(&self, name: &str, text: &str, mode: u32) -> Result<(), Error> {
-        let path = self.0.join(name);
-        replace(&path, text, mode).map_err(|reason| Error::Write(path, reason))
+        durable::write(&self.0.join(name), text, mode)
     }
 
     fn damaged(&self, name: &str, reason: impl ToString) -> Error {
@@ -277,42 +289,4 @@ impl Authority {
         let json = serde_json::to_string_pretty(self).expect("it is plain data");
         write_private(path, &json)
     }
-}
-
-/// Writes a file that only its owner can read.
-pub fn write_private(path: &Path, text: &str) -> Result<(), Error> {
-    replace(path, text, OWNER_ONLY).map_err(|reason| Error::Write(path.into(), reason))
-}
-
-/// Replaces a file atomically, so that a reader sees the old file or the new one, and never a part
-/// of either.
-fn replace(path: &Path, text: &str, mode: u32) -> io::Result<()> {
-    let draft = path.with_extension("new");
-    // Remove any old temporary file first. It might be a symbolic link that the folder's owner has
-    // planted, which root must not follow.
-    fs::remove_file(&draft).ok();
-    let mut file = create(OpenOptions::new().write(true).create_new(true), &draft, mode)?;
-    file.write_all(text.as_bytes())?;
-    file.sync_all()?;
-    fs::rename(draft, path)?;
-    // Sync the folder too, or a power cut could bring the old file back, and a revoked key with it.
-    #[cfg(unix)]
-    File::open(path.with_file_name("."))?.sync_all()?;
-    Ok(())
-}
-
-#[cfg(unix)]
-fn create(options: &mut OpenOptions, path: &Path, mode: u32) -> io::Result<File> {
-    use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
-    let file = options.mode(mode).open(path)?;
-    // When root writes here, the nodes' own user must still be able to read it.
-    let folder = path.with_file_name(".").metadata()?;
-    fchown(&file, Some(folder.uid()), None).ok();
-    // Set the mode again, since the user's umask may have removed permissions that are needed.
-    file.set_permissions(fs::Permissions::from_mode(mode)).map(|()| file)
-}
-
-#[cfg(not(unix))]
-fn create(options: &mut OpenOptions, path: &Path, _mode: u32) -> io::Result<File> {
-    options.open(path)
 }

@@ -5,6 +5,7 @@
 //! step with both the folder and the ledger.
 
 mod certificates;
+mod durable;
 mod folder;
 mod keyring;
 mod secret;
@@ -12,7 +13,8 @@ mod secret;
 use std::path::PathBuf;
 
 pub use certificates::{Authority, Certificates, Role};
-pub use folder::{Folder, write_private};
+pub use durable::{create_folder, write_private, write_public};
+pub use folder::Folder;
 pub use keyring::Keyring;
 pub use protocol::keys::{Grant, Grants, KeyLimits, Kind};
 pub use secret::{authority_in, new_secret};

@@ -122,7 +122,7 @@ pub(crate) async fn run(Flags { action }: Flags) -> Result<()> {
 }
 
 fn init(folder: &Folder, hosts: &[String]) -> Result<()> {
-    folder.create(hosts)?.save(&folder.authority_path())?;
+    folder.create_with_authority_key(hosts)?;
     let privacy = Privacy::Open;
     for new in [
         New::OperatorKey { name: "operator".into() },

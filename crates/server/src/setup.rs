@@ -89,8 +89,12 @@ pub(crate) struct Join {
 pub(crate) async fn init(flags: Init) -> Result<()> {
     let Inviting { listen, installation: here } = &flags.inviting;
     let (servers, secrets) = (&flags.servers, here.secrets());
+    let anchors = addresses(servers, LINK_PORT);
+    // A pilot records its cluster before its settings, and may have been interrupted in between.
+    let is_unfinished_pilot =
+        flags.no_standby && !here.has_settings() && secrets.anchors() == anchors;
     ensure!(
-        secrets.cluster()?.is_none(),
+        secrets.cluster()?.is_none() || is_unfinished_pilot,
         "this server is in a cluster already, and the keys that `init` made are in /etc/draftmesh. \
          `draftmesh invite` adds a server, and `draftmesh secrets rotate --host` a name. To begin \
          again, stop the services, and empty /etc/draftmesh and /var/lib/draftmesh"
@@ -99,13 +103,12 @@ pub(crate) async fn init(flags: Init) -> Result<()> {
     here.prepare()?;
     here.add_models(&models::files(flags.model.as_deref(), flags.draft_model.as_deref())?)?;
     flags.make_secrets()?;
-    let anchors = addresses(servers, LINK_PORT);
     secrets.set_anchors(&anchors)?;
     let settings = installation::first_settings(servers, &flags.host, !flags.no_patrons);
     if flags.no_standby {
         println!("Warning: {NO_STANDBY}.\n");
         // A lone anchor founds its cluster by itself, and lets others join only if that has an id.
-        secrets.set_cluster(ClusterId(rand::random()))?;
+        secrets.set_cluster(secrets.cluster()?.unwrap_or(ClusterId(rand::random())))?;
     }
     // Last, since a container that is waiting for its settings starts as soon as they are there.
     here.write_settings(&settings)?;
@@ -166,17 +169,26 @@ impl Init {
     fn make_secrets(&self) -> Result<()> {
         let here = &self.inviting.installation;
         let (secrets, hosts) = (here.secrets(), [&self.servers[..], &self.host].concat());
-        if secrets.exists() {
+        let had_secrets = secrets.exists();
+        if had_secrets {
             let mut authority = Authority::load(&secrets.authority_path())?;
             authority.set_hosts(&hosts)?;
             secrets.install(&authority.issue(Generation::default())?)?;
-            return Ok(authority.save(&secrets.authority_path())?);
+            authority.save(&secrets.authority_path())?;
+        } else {
+            secrets.create_with_authority_key(&hosts)?;
         }
-        secrets.create(&hosts)?.save(&secrets.authority_path())?;
         for (file, name, kind) in [
             (OPERATOR_KEY, "operator", Kind::OperatorKey),
             (JOIN_TOKEN, "terminals", Kind::JoinToken),
         ] {
+            if had_secrets && here.file(file).exists() {
+                continue;
+            }
+            // An interrupted run may have made the key, and not written it down.
+            if secrets.grants()?.named(name).next().is_some() {
+                secrets.revoke(name)?;
+            }
             write_private(&here.file(file), &secrets.add(name, kind, KeyLimits::default())?)?;
         }
         Ok(())

@@ -92,6 +92,21 @@ impl Server {
         }
     }
 
+    /// Starts `init` or `invite`, and returns it with the first command that it prints for another
+    /// server.
+    pub(crate) async fn begin(&self, command: &str) -> (Child, String) {
+        let (name, root) = (&self.name, self.root.path().display());
+        let init = format!("{command} --root {root} --listen {name}:7404");
+        let mut init = self.command(&init).stdout(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(init.stdout.as_mut().unwrap()).lines();
+        loop {
+            let line = timeout(TIMEOUT, lines.next_line()).await.unwrap().unwrap().unwrap();
+            if let Some(join) = line.strip_prefix("  draftmesh ") {
+                return (init, join.into());
+            }
+        }
+    }
+
     /// Runs `init` or `invite`, and on each of `others` the command that it prints for it.
     pub(crate) async fn invite(&mut self, arguments: &str, others: &mut [Server]) {
         let (name, root) = (&self.name, self.root.path().display());

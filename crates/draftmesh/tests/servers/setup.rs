@@ -4,7 +4,7 @@ use std::fs;
 use std::net::TcpListener;
 use std::os::unix::fs::{PermissionsExt, chown};
 use std::path::Path;
-use std::process::{Command, Stdio};
+use std::process::Command;
 
 use lab::client::{Client, Outcome};
 use lab::load::{Load, Traffic};
@@ -12,7 +12,6 @@ use lab::oracle;
 use lab::workload::Workload;
 use serde_json::json;
 use stand_in::Weights;
-use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::rig::{PROGRAM, Server, cluster, sum, until};
 
@@ -71,20 +70,7 @@ async fn the_doctor_names_each_fault_and_its_fix() {
 
 /// Starts `init`, and returns it with the first command that it prints for another server.
 async fn begin_init(server: &Server, arguments: &str) -> (tokio::process::Child, String) {
-    begin(server, &format!("init {} {arguments}", server.name)).await
-}
-
-/// The same for any command that invites a server.
-async fn begin(server: &Server, command: &str) -> (tokio::process::Child, String) {
-    let (name, root) = (&server.name, server.root.path().display());
-    let init = format!("{command} --root {root} --listen {name}:7404");
-    let mut init = server.command(&init).stdout(Stdio::piped()).spawn().unwrap();
-    let mut lines = BufReader::new(init.stdout.as_mut().unwrap()).lines();
-    loop {
-        if let Some(join) = lines.next_line().await.unwrap().unwrap().strip_prefix("  draftmesh ") {
-            return (init, join.into());
-        }
-    }
+    server.begin(&format!("init {} {arguments}", server.name)).await
 }
 
 #[tokio::test]
@@ -151,7 +137,7 @@ async fn a_mistyped_name_or_a_join_on_the_wrong_server_does_a_pilot_no_harm() {
     assert!(pilot.refusal(&invite).await.contains("cannot resolve mseh1.invalid"));
 
     let settings = pilot.read("draftmesh.toml");
-    let (_invite, join) = begin(&pilot, &format!("invite {}", second.name)).await;
+    let (_invite, join) = pilot.begin(&format!("invite {}", second.name)).await;
     let refusal = pilot.refusal(&format!("{join} {root}")).await;
     assert!(refusal.contains(&format!("is for {}", second.name)), "{refusal}");
     assert_eq!(pilot.read("draftmesh.toml"), settings);

@@ -3,17 +3,15 @@
 //! The nodes' secrets folder holds only digests. The lab also acts as this cluster's operator,
 //! callers and terminals, so it keeps the secrets themselves beside that folder, in `issued`.
 
-use std::fs::{self, OpenOptions};
-use std::io::Write;
+use std::fs;
 use std::net::IpAddr;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use link::{Links, Tcp};
-use secrets::{Folder, KeyLimits, Kind, Role};
+use secrets::{Folder, KeyLimits, Kind, Role, create_folder, write_private};
 
 use crate::workload::CALLERS;
 
@@ -30,12 +28,12 @@ pub(super) fn ensure(data: &Path, host: IpAddr) -> Result<Issued> {
     let (folder, issued) = (Folder::at(data.join("secrets")), data.join("issued"));
     if !folder.exists() {
         let _ = fs::remove_dir_all(&issued);
-        folder.create(&[host.to_string()])?.save(&folder.authority_path())?;
+        folder.create_with_authority_key(&[host.to_string()])?;
     }
     // If the ledgers have been deleted since the last run, this one is to found another cluster.
     let _ = fs::remove_file(data.join("secrets/cluster-id"));
     let _ = fs::remove_file(data.join("secrets/anchors"));
-    fs::create_dir_all(&issued)?;
+    create_folder(&issued)?;
     let issue = |file: &str, kind, names: Vec<String>| -> Result<Vec<String>> {
         let path = issued.join(file);
         if !path.exists() {
@@ -61,13 +59,6 @@ pub(super) async fn found(data: &Path, anchor: &str) -> Result<()> {
     let links = Links::new(Arc::new(Tcp), folder.identity(Role::Anchor)?);
     let cluster = replication::operator::found(&links, &[anchor.into()], Duration::MAX).await?;
     Ok(folder.set_cluster(cluster)?)
-}
-
-/// Writes a file that only its owner can read.
-pub(super) fn write_private(path: &Path, text: &str) -> Result<()> {
-    let file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(path);
-    file.and_then(|mut file| file.write_all(text.as_bytes()))
-        .with_context(|| format!("cannot write {}", path.display()))
 }
 
 #[cfg(test)]

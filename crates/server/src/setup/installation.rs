@@ -7,7 +7,7 @@ use std::process::Command;
 use anchor::ModelFolder;
 use anyhow::{Context, Result, ensure};
 use protocol::{Address, AnchorId};
-use secrets::Folder;
+use secrets::{Folder, create_folder, write_public};
 use toml::{Table, Value, toml};
 
 pub(super) const LINK_PORT: u16 = 7400;
@@ -55,7 +55,7 @@ impl Installation {
     /// after its files were written would count as set up, and could not simply try again.
     pub(super) fn prepare(&self) -> Result<()> {
         for folder in [self.path(CONFIG), self.path(MODELS)] {
-            let made = fs::create_dir_all(&folder).and_then(|()| tempfile::tempfile_in(&folder));
+            let made = create_folder(&folder).and_then(|()| tempfile::tempfile_in(&folder));
             made.with_context(|| {
                 format!("cannot write in {}; run this as root", folder.display())
             })?;
@@ -79,6 +79,11 @@ impl Installation {
         Ok(self.models().switch_to(&staged.keep())?)
     }
 
+    /// Whether `init` or `join` has got as far as writing the settings, which it does last.
+    pub(super) fn has_settings(&self) -> bool {
+        self.file(SETTINGS).metadata().is_ok_and(|file| file.len() > 0)
+    }
+
     pub(super) fn read_settings(&self) -> Result<Table> {
         let text = cli::read_text(&self.file(SETTINGS));
         Ok(text.context("this server is not set up; `draftmesh init` founds a cluster")?.parse()?)
@@ -87,8 +92,7 @@ impl Installation {
     pub(super) fn write_settings(&self, settings: &Table) -> Result<()> {
         let header =
             "# A table is a command, and a key is one of its flags: see `draftmesh anchor --help`.";
-        let written = fs::write(self.file(SETTINGS), format!("{header}\n\n{settings}"));
-        written.with_context(|| format!("cannot write {}", self.file(SETTINGS).display()))
+        Ok(write_public(&self.file(SETTINGS), &format!("{header}\n\n{settings}"))?)
     }
 
     /// Starts the services, now and at every boot.
@@ -103,6 +107,10 @@ impl Installation {
             run(Command::new("chmod").arg("a+rX").args([self.path(CONFIG), self.file(SETTINGS)]))?;
         }
         run(Command::new("systemctl").args(["enable", "--quiet"]).args(SERVICES))?;
+        if self.root.is_none() {
+            // None of those programs syncs what it changes.
+            run(Command::new("sync").args(["--file-system", CONFIG, MODELS, "/etc/systemd"]))?;
+        }
         run(Command::new("systemctl").arg("restart").args(SERVICES))
     }
 }

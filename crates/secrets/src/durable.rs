@@ -1,0 +1,73 @@
+//! Writes settings and secrets so that a power cut leaves each file whole: as it was before the
+//! call, or as it was written once the call has returned.
+
+use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::io::{self, Write};
+use std::path::Path;
+
+use crate::Error;
+
+pub(crate) const OWNER_ONLY: u32 = 0o600;
+/// For files with no secret in them.
+pub(crate) const EVERYONE: u32 = 0o644;
+
+/// Writes a file that only its owner can read.
+pub fn write_private(path: &Path, text: &str) -> Result<(), Error> {
+    write(path, text, OWNER_ONLY)
+}
+
+/// Writes a file that everyone can read.
+pub fn write_public(path: &Path, text: &str) -> Result<(), Error> {
+    write(path, text, EVERYONE)
+}
+
+/// Makes a folder, and any that are missing above it. Only their owner can write in them.
+pub fn create_folder(path: &Path) -> io::Result<()> {
+    let is_missing = |folder: &&Path| !folder.as_os_str().is_empty() && !folder.exists();
+    let missing = Vec::from_iter(path.ancestors().take_while(is_missing));
+    let mut builder = DirBuilder::new();
+    #[cfg(unix)]
+    std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o755);
+    builder.recursive(true).create(path)?;
+    missing.into_iter().try_for_each(sync_name)
+}
+
+pub(crate) fn write(path: &Path, text: &str, mode: u32) -> Result<(), Error> {
+    replace(path, text, mode).map_err(|reason| Error::Write(path.into(), reason))
+}
+
+/// Replaces a file atomically, so that a reader sees the old file or the new one, and never a part
+/// of either.
+fn replace(path: &Path, text: &str, mode: u32) -> io::Result<()> {
+    let draft = path.with_extension("new");
+    // Remove any old temporary file first. It might be a symbolic link that the folder's owner has
+    // planted, which root must not follow.
+    fs::remove_file(&draft).ok();
+    let mut file = create(OpenOptions::new().write(true).create_new(true), &draft, mode)?;
+    file.write_all(text.as_bytes())?;
+    file.sync_all()?;
+    fs::rename(draft, path)?;
+    sync_name(path)
+}
+
+/// Syncs the folder that holds `path`. Otherwise a power cut could bring back an old file of that
+/// name, and a revoked key with it.
+fn sync_name(path: &Path) -> io::Result<()> {
+    if cfg!(unix) { File::open(path.with_file_name("."))?.sync_all() } else { Ok(()) }
+}
+
+#[cfg(unix)]
+fn create(options: &mut OpenOptions, path: &Path, mode: u32) -> io::Result<File> {
+    use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
+    let file = options.mode(mode).open(path)?;
+    // When root writes here, the nodes' own user must still be able to read it.
+    let folder = path.with_file_name(".").metadata()?;
+    fchown(&file, Some(folder.uid()), None).ok();
+    // Set the mode again, since the user's umask may have removed permissions that are needed.
+    file.set_permissions(fs::Permissions::from_mode(mode)).map(|()| file)
+}
+
+#[cfg(not(unix))]
+fn create(options: &mut OpenOptions, path: &Path, _mode: u32) -> io::Result<File> {
+    options.open(path)
+}
