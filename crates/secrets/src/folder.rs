@@ -17,6 +17,10 @@ const ANCHORS: &str = "anchors";
 const AUTHORITY: &str = "authority.pem";
 const CLUSTER: &str = "cluster-id";
 const GRANTS: &str = "grants.json";
+/// Every file but the authority's certificate, which is written last since it marks a folder as
+/// complete.
+const NODE_FILES: [&str; 5] =
+    [certificate_file(Role::Anchor), certificate_file(Role::Gateway), GRANTS, CLUSTER, ANCHORS];
 const REREAD_EVERY: Duration = Duration::from_millis(200);
 
 /// One cluster's secrets, on disk.
@@ -74,18 +78,17 @@ impl Folder {
 
     /// The name and text of every file, for a new server.
     pub fn files(&self) -> Result<Vec<(String, String)>, Error> {
-        let names = [
-            certificate_file(Role::Anchor),
-            certificate_file(Role::Gateway),
-            GRANTS,
-            CLUSTER,
-            ANCHORS,
-        ];
-        let present = names.into_iter().filter(|name| self.0.join(name).exists());
+        let present = NODE_FILES.into_iter().filter(|name| self.0.join(name).exists());
         present.chain([AUTHORITY]).map(|name| Ok((name.into(), self.read(name)?))).collect()
     }
 
-    /// Becomes a copy of the folder whose [`files`](Self::files) these are.
+    /// Whether a secrets folder has a file of this name.
+    pub fn holds(name: &str) -> bool {
+        name == AUTHORITY || NODE_FILES.contains(&name)
+    }
+
+    /// Becomes a copy of the folder whose [`files`](Self::files) these are. If they came from
+    /// another machine, check first that a folder [`holds`](Self::holds) each.
     pub fn fill(&self, files: &[(String, String)]) -> Result<(), Error> {
         create_folder(&self.0).map_err(|reason| Error::Write(self.0.clone(), reason))?;
         files.iter().try_for_each(|(name, text)| {
@@ -268,7 +271,7 @@ impl Folder {
     }
 }
 
-fn certificate_file(role: Role) -> &'static str {
+const fn certificate_file(role: Role) -> &'static str {
     match role {
         Role::Anchor => "anchor.pem",
         Role::Gateway => "gateway.pem",

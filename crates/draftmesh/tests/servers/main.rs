@@ -1,6 +1,7 @@
 //! Tests of an operator's commands, on servers that share no files.
 #![cfg(target_os = "linux")]
 
+mod certificates;
 mod files;
 mod models;
 mod rig;

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::process::{Output, Stdio};
 use std::time::Duration;
 
+use secrets::Folder;
 use serde_json::Value;
 use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -36,6 +37,15 @@ impl Server {
 
     pub(crate) fn path(&self, absolute: &str) -> PathBuf {
         self.root.path().join(&absolute[1..])
+    }
+
+    pub(crate) fn secrets(&self) -> Folder {
+        Folder::at(self.path("/etc/draftmesh/secrets"))
+    }
+
+    /// Where its anchor listens for other servers.
+    pub(crate) fn address(&self) -> String {
+        format!("{}:7400", self.name)
     }
 
     pub(crate) fn read(&self, name: &str) -> String {

@@ -1,7 +1,9 @@
 //! How a new server gets its settings, secrets and models from one that has them.
 //!
-//! An invitation has the form of a join token, so the new server checks the other's certificate
-//! before it says anything. It is good for one server, and only while the command that printed it runs.
+//! The inviter makes a certificate authority for this one run, and keeps its key only in memory. An
+//! invitation has the form of a join token for that authority, so the new server says nothing to
+//! anyone but the command that printed it. No certificate of the cluster's, stolen or not, can pose
+//! as that command. An invitation is good for one server.
 //!
 //! ```text
 //! new server: the invitation's digest
@@ -19,9 +21,9 @@ use anchor::ModelFolder;
 use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use link::{Acceptor, Io, Network, Tcp, ToAnchors};
+use link::{Acceptor, Identity, Io, Network, Tcp, ToAnchors};
 use protocol::Address;
-use secrets::{Kind, Role, write_private};
+use secrets::{Certificates, Folder, Kind, Role, write_private};
 use serde::{Deserialize, Serialize};
 use tokio::fs::File;
 use tokio::io::{AsyncBufRead, AsyncReadExt, AsyncWriteExt, BufReader, copy_buf};
@@ -47,6 +49,20 @@ struct Bundle {
     models: Vec<(String, u64)>,
 }
 
+impl Bundle {
+    /// `join` runs as root, so it writes only plain names, and each in the folder that it is for.
+    fn check_names(&self) -> Result<()> {
+        for (name, _) in &self.secrets {
+            ensure!(Folder::holds(name), "the inviter sent {name:?}, which is no file of secrets");
+        }
+        for (name, _) in &self.models {
+            let is_plain = Path::new(name).file_name().is_some_and(|plain| plain == name.as_str());
+            ensure!(is_plain, "the inviter sent a model named {name:?}, which is no file's name");
+        }
+        Ok(())
+    }
+}
+
 /// Prints a command for each of `invitations`, and returns once all have been run.
 pub(super) async fn hand_out(
     here: &Installation,
@@ -54,7 +70,8 @@ pub(super) async fn hand_out(
     inviter: &str,
     invitations: Vec<Invitation>,
 ) -> Result<()> {
-    let identity = here.secrets().identity(Role::Anchor)?;
+    let for_this_run = Certificates::new(&[])?;
+    let identity = Identity::new(&for_this_run.authority, &for_this_run.anchor)?;
     let listener = Tcp.listen(&listen.to_string()).await;
     let mut listener = listener.with_context(|| format!("cannot listen at --listen {listen}"))?;
     let mut open = BTreeMap::new();
@@ -126,17 +143,12 @@ pub(super) async fn accept(here: &Installation, inviter: &Address, invitation: &
     here.prepare()?;
     let damaged = "the invitation is damaged; copy the whole of it, some 700 characters";
     let authority = secrets::authority_in(invitation).context(damaged)?;
-    if let Ok(own) = here.secrets().identity(Role::Anchor) {
-        let path = here.secrets_path();
-        ensure!(
-            own.has_authority(&authority),
-            "this server is in another cluster; to leave that, delete {} and /var/lib/draftmesh",
-            path.display()
-        );
-    }
     let network = ToAnchors::new(Arc::new(Tcp), authority).context(damaged)?;
     let mut io = network.connect(inviter).await.with_context(|| {
-        format!("cannot reach {inviter}; is `draftmesh init` still waiting, and is that port open?")
+        format!(
+            "cannot reach the command that printed this invitation at {inviter}; is it still \
+             waiting, and is that port open?"
+        )
     })?;
     io.write_all(blake3::hash(invitation.as_bytes()).as_bytes()).await?;
     io.flush().await?;
@@ -144,6 +156,8 @@ pub(super) async fn accept(here: &Installation, inviter: &Address, invitation: &
     let mut bundle = vec![0; length as usize];
     io.read_exact(&mut bundle).await?;
     let bundle: Bundle = protocol::decode(&bundle).context("install the same release on both")?;
+    bundle.check_names()?;
+    check_cluster(here, &bundle)?;
     let settings = bundle.settings.parse()?;
     check_server(here, &settings)?;
 
@@ -168,6 +182,18 @@ pub(super) async fn accept(here: &Installation, inviter: &Address, invitation: &
     Ok(io.shutdown().await?)
 }
 
+/// Refuses to replace the secrets of another cluster.
+fn check_cluster(here: &Installation, bundle: &Bundle) -> Result<()> {
+    let Ok(own) = here.secrets().identity(Role::Anchor) else { return Ok(()) };
+    let mut certificates = bundle.secrets.iter().flat_map(|(_, text)| link::certificate_in(text));
+    ensure!(
+        certificates.any(|certificate| own.has_authority(&certificate)),
+        "this server is in another cluster; to leave that, delete {} and /var/lib/draftmesh",
+        here.secrets_path().display()
+    );
+    Ok(())
+}
+
 /// Refuses `settings` that would replace those of another of the cluster's servers, as when the
 /// command is pasted into the wrong window. Until the cluster is founded, names can still be corrected.
 fn check_server(here: &Installation, settings: &Table) -> Result<()> {
@@ -186,4 +212,24 @@ async fn receive(from: impl AsyncBufRead + Unpin, to: &Path, bytes: u64) -> Resu
     let copied = copy_buf(&mut from.take(bytes), &mut file).await?;
     ensure!(copied == bytes, "the connection broke");
     Ok(file.sync_all().await?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bundle_may_name_only_plain_files_and_known_secrets() {
+        let is_accepted = |secret: &str, model: &str| {
+            let (secrets, models) = (vec![(secret.into(), String::new())], vec![(model.into(), 0)]);
+            let bundle = Bundle { settings: String::new(), secrets, operator_key: None, models };
+            bundle.check_names().is_ok()
+        };
+        assert!(is_accepted("anchor.pem", "small.gguf"));
+        for path in ["/etc/passwd", "../anchor.pem", "a/anchor.pem", "anchor.pem/", "..", ".", ""] {
+            assert!(!is_accepted(path, "small.gguf"), "{path}");
+            assert!(!is_accepted("anchor.pem", path), "{path}");
+        }
+        assert!(!is_accepted("other.pem", "small.gguf"));
+    }
 }
