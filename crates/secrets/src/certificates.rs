@@ -11,7 +11,7 @@ use rcgen::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
+use crate::{Error, check_host};
 
 const THIS_MACHINE: [&str; 3] = ["localhost", "127.0.0.1", "::1"];
 
@@ -69,6 +69,7 @@ impl Authority {
     /// certificate therefore changes too. Its key stays the same, and the key is all that nodes and
     /// terminals check.
     pub fn set_hosts(&mut self, hosts: &[String]) -> Result<(), Error> {
+        hosts.iter().try_for_each(|host| check_host(host))?;
         let mut hosts: Vec<_> = hosts.iter().map(|host| host.to_lowercase()).collect();
         // Never put the anchors' name in a gateway's certificate, or the gateway could pose as an
         // anchor.
@@ -89,6 +90,12 @@ impl Authority {
         self.certificate = root.self_signed(&KeyPair::from_pem(&self.key)?)?.pem();
         self.hosts = hosts;
         Ok(())
+    }
+
+    /// Adds to the gateways' names, and drops any invalid one that an earlier release let in.
+    pub fn add_hosts(&mut self, hosts: &[String]) -> Result<(), Error> {
+        let kept = self.hosts.iter().filter(|host| check_host(host).is_ok());
+        self.set_hosts(&Vec::from_iter(kept.chain(hosts).cloned()))
     }
 
     /// New certificates, with new keys.

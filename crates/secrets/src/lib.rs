@@ -7,6 +7,7 @@
 mod certificates;
 mod durable;
 mod folder;
+mod host;
 mod keyring;
 mod secret;
 
@@ -15,6 +16,7 @@ use std::path::PathBuf;
 pub use certificates::{Authority, Certificates, Role};
 pub use durable::{create_folder, write_private, write_public};
 pub use folder::Folder;
+pub use host::check_host;
 pub use keyring::Keyring;
 pub use protocol::keys::{Grant, Grants, KeyLimits, Kind};
 pub use secret::{authority_in, new_secret};
@@ -35,7 +37,13 @@ pub enum Error {
     /// ones.
     #[error("{0} already holds a cluster's secrets; choose another folder")]
     Exists(PathBuf),
-    /// A host's name cannot go in a certificate.
+    /// A host is neither a DNS name nor an IP address.
+    #[error(
+        "{0:?} is not a DNS name or an IP address; write it in ASCII, with no scheme, port or final \
+         dot, and end no list with a comma"
+    )]
+    BadHost(String),
+    /// A certificate cannot be made.
     #[error("cannot make a certificate: {0}; give --host only DNS names and IP addresses")]
     Certificate(#[from] rcgen::Error),
     /// The authority's key is not at this path. It may be on another machine, or the cluster may

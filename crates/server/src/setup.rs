@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use link::{Generation, Links};
 use protocol::maintenance::{Inspection, Request};
 use protocol::{Address, AnchorId, ClusterId};
-use secrets::{Authority, KeyLimits, Kind, write_private};
+use secrets::{Authority, KeyLimits, Kind, check_host, write_private};
 use tokio::time::{Instant, sleep};
 
 pub(crate) use self::installation::GATEWAY_PORT;
@@ -154,6 +154,7 @@ impl Init {
             names.iter().all(|name| !name.contains([':', ','])),
             "name the servers without ports, and with spaces between them"
         );
+        self.servers.iter().chain(&self.host).try_for_each(|name| check_host(name))?;
         check_resolves(&self.servers[0])?;
         let load = |file: &PathBuf| anyhow::Ok(cli::models::drafter(file, None)?.1);
         let vocabulary = self.model.as_ref().map(load).transpose()?;
@@ -246,6 +247,7 @@ fn check_resolves(server: &str) -> Result<()> {
 
 /// Hands this server's settings, secrets and models to one more.
 pub(crate) async fn invite(Invite { server, inviting }: Invite) -> Result<()> {
+    check_host(&server)?;
     check_resolves(&server)?;
     let here = inviting.installation;
     let own = here.read_settings()?;

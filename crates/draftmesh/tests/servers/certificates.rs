@@ -1,7 +1,10 @@
 //! Who gets certificates from `join` and `secrets rotate`, and whose stop working.
 
+use std::fs;
+
 use link::{Network, Tcp};
 use secrets::Role;
+use serde_json::{Value, json};
 use tokio::io::AsyncReadExt;
 
 use crate::rig::Server;
@@ -31,4 +34,38 @@ async fn join_leaves_a_server_of_another_cluster_as_it_is() {
         foreign.refusal(&format!("{join} --root {}", foreign.root.path().display())).await;
     assert!(refusal.contains("in another cluster"), "{refusal}");
     assert_eq!(foreign.secrets().files().unwrap(), before);
+}
+
+#[tokio::test]
+async fn a_mistyped_host_is_refused_and_changes_nothing() {
+    let (server, bare) = (Server::bare(), Server::bare());
+    server
+        .run("secrets init DIR --host Chat.example,*.branch.example,10.0.0.1,fd00::1,mesh_0")
+        .await;
+    let state = || (server.secrets().files().unwrap(), server.read("secrets.authority-key"));
+    let (before, too_long) = (state(), "a".repeat(64));
+    let init = format!("init {} mesh1 --stand-in --root {}", bare.name, bare.root.path().display());
+    let mistakes = "a.example:8443 https://a.example a.example. a.example, .example a..example \
+        bücher.example 10.0.0.256 10.0.0.0/8 [::1] a-.example * *.example a.*.example";
+    for host in mistakes.split_whitespace().chain([&*too_long]) {
+        for (machine, command) in
+            [(&server, "secrets rotate DIR"), (&bare, "secrets init DIR"), (&bare, &init)]
+        {
+            let refusal = machine.refusal(&format!("{command} --host {host}")).await;
+            assert!(refusal.contains("is not a DNS name or an IP address"), "{host}: {refusal}");
+        }
+    }
+    assert_eq!(state(), before);
+    assert!(!bare.path("/etc").exists());
+}
+
+#[tokio::test]
+async fn a_rotation_drops_the_mistyped_hosts_that_an_earlier_release_accepted() {
+    let server = Server::bare();
+    server.run("secrets init DIR").await;
+    let mut key: Value = serde_json::from_str(&server.read("secrets.authority-key")).unwrap();
+    key["hosts"] = json!(["", "chat.example", "chat.example:8443"]);
+    fs::write(server.secrets().authority_path(), key.to_string()).unwrap();
+    let said = server.run("secrets rotate DIR").await;
+    assert!(said.contains("names: chat.example\n"), "{said}");
 }

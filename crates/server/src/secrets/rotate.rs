@@ -40,7 +40,7 @@ pub(crate) async fn run(mut flags: Flags) -> Result<()> {
     let key_file = flags.authority_key.clone().unwrap_or_else(|| folder.authority_path());
     let mut authority = Authority::load(&key_file)?;
     let earlier_hosts = authority.hosts().to_vec();
-    authority.set_hosts(&[&earlier_hosts[..], &flags.host].concat())?;
+    authority.add_hosts(&flags.host)?;
     if let Ok(known) = known_anchors(&flags.anchors, &flags.dir) {
         let sessions = Session::open_all(&links(&flags.dir)?, &known).await?;
         flags.anchors = sessions.into_iter().map(|session| session.address).collect();
