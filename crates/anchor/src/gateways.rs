@@ -208,10 +208,13 @@ impl Connection {
                     }
                 });
             }
-            FromGateway::Follow { .. } if self.follower.following() >= MAX_FOLLOWS => {
+            FromGateway::Follow { .. } | FromGateway::Revive { .. }
+                if self.follower.following() >= MAX_FOLLOWS =>
+            {
                 return Err(CloseReason::TooManyFollows);
             }
             FromGateway::Follow { stream, from } => self.follower.follow(stream, from),
+            FromGateway::Revive { stream, from } => self.follower.revive(stream, from),
             FromGateway::GetReport { request_id, named } => {
                 self.reports.spawn(report(self.service.clone(), request_id, named));
             }

@@ -197,7 +197,7 @@ impl Upstream {
         asked: Instant,
     ) -> Reply {
         let OpenStream { stream, caller, resuming, background, .. } = *opening;
-        let transcript = self.router().follow(stream, opened.owner, repeatable || background);
+        let transcript = self.router().follow(stream, &opened, repeatable || background);
         let asked = (!resuming).then_some(asked);
         let mut reply =
             Reply::new(self, stream, &opening.chat.stop, opened, transcript, seen, asked);
@@ -214,7 +214,7 @@ impl Upstream {
         opened: Opened,
         stop: &[String],
     ) -> Reply {
-        let transcript = self.router().follow(stream, opened.owner, true);
+        let transcript = self.router().follow(stream, &opened, true);
         Reply::new(self.clone(), stream, stop, opened, transcript, Position(0), None)
     }
 

@@ -118,6 +118,8 @@ pub(crate) struct Heartbeat {
     /// that no one reads is eventually abandoned.
     pub followed: Vec<StreamId>,
     pub cancelled: Vec<StreamId>,
+    /// Abandoned streams whose gateways have returned, and still hold their clients' connections.
+    pub to_revive: Vec<StreamId>,
 }
 
 /// An anchor's load, as its scheduler reported it. The report includes only the streams that the

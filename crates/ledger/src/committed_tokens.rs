@@ -95,6 +95,8 @@ struct Cursor {
     /// replica yet. So it is reported as gone only once the count of catch-ups with the leader
     /// reaches this number, which takes one that began after the follow did.
     certain_after: u64,
+    /// If the stream has been abandoned, it is to be revived, and that end is not delivered.
+    revives: bool,
 }
 
 impl Follower {
@@ -110,8 +112,17 @@ impl Follower {
 
     /// Follows a stream from a position in its reply, in place of any earlier follow.
     pub fn follow(&mut self, stream: StreamId, from: Position) {
+        self.add_cursor(stream, from, false);
+    }
+
+    /// Follows a stream, and has it revived if it has been abandoned.
+    pub fn revive(&mut self, stream: StreamId, from: Position) {
+        self.add_cursor(stream, from, true);
+    }
+
+    fn add_cursor(&mut self, stream: StreamId, from: Position, revives: bool) {
         let certain_after = self.catch_ups_done + u64::from(self.catching_up.is_some()) + 1;
-        let cursor = Cursor { next: from, epoch: Epoch::default(), certain_after };
+        let cursor = Cursor { next: from, epoch: Epoch::default(), certain_after, revives };
         if self.cursors.insert(stream, cursor).is_none() {
             self.local.outbox.follow(stream);
         }
@@ -157,7 +168,16 @@ impl Follower {
                 cursor.epoch = running.epoch;
                 updates.migrated.push((stream, running.epoch, running.placement.owner));
             }
-            match running.map(|it| (&*it.reply, None)).or_else(|| state.reply(stream)) {
+            let mut reply = running.map(|it| (&*it.reply, None)).or_else(|| state.reply(stream));
+            if let Some((_, end @ Some(End::Abandoned))) = &mut reply
+                && cursor.revives
+            {
+                *end = None;
+                if !state.awaits_revival(stream) {
+                    self.local.outbox.revive(stream);
+                }
+            }
+            match reply {
                 None if cursor.certain_after <= self.catch_ups_done => updates.gone.push(stream),
                 None => in_doubt = true,
                 Some((reply, None)) if reply.len() <= cursor.next.index() => {}

@@ -40,9 +40,11 @@ pub(crate) enum Decision {
     /// Declares an anchor dead and ends its session. Skipped if the anchor's count of heartbeats
     /// has passed `heartbeats`, since it was then alive after all.
     Evict { anchor: AnchorId, heartbeats: u64 },
-    /// Cancels a stream that no client is reading, unless one has read it since the time
+    /// Stops a stream that no gateway follows, unless one has followed it since the time
     /// `followed`.
     Abandon { stream: StreamId, followed: Duration },
+    /// Runs an abandoned stream again, if it still awaits that.
+    Revive { stream: StreamId, to: Destination },
     /// Ends a stream that no anchor can run, unless it has migrated since `epoch`.
     Abort { stream: StreamId, epoch: Epoch, end: End },
     /// Forgets some records of one kind.

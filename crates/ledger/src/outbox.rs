@@ -34,6 +34,7 @@ pub(crate) struct Outbox {
 struct Contents {
     appends: BTreeMap<StreamId, Append>,
     cancelled: BTreeSet<StreamId>,
+    to_revive: BTreeSet<StreamId>,
     /// How many gateways follow each stream through this anchor.
     followers: BTreeMap<StreamId, usize>,
     /// Followed at some time since the last report, though perhaps no longer.
@@ -60,6 +61,11 @@ impl Outbox {
 
     pub(crate) fn cancel(&self, stream: StreamId) {
         note(&mut self.contents().cancelled, stream);
+    }
+
+    /// Asks for an abandoned stream to run again. The request is not repeated if it is lost.
+    pub(crate) fn revive(&self, stream: StreamId) {
+        note(&mut self.contents().to_revive, stream);
     }
 
     pub(crate) fn report_peers(&self, peers: PeerSupply) {
@@ -122,6 +128,7 @@ impl Outbox {
             mirrored: take(&mut contents.mirrored).into_iter().collect(),
             appends,
             cancelled: take(&mut contents.cancelled).into_iter().collect(),
+            to_revive: take(&mut contents.to_revive).into_iter().collect(),
             followed: followed.into_iter().collect(),
             ..Heartbeat::default()
         }

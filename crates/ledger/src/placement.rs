@@ -17,6 +17,7 @@ mod policy_panics;
 mod prefix_index;
 mod private_streams;
 mod retention_clock;
+mod revival;
 mod standbys;
 mod storage_quota;
 mod tpot_estimate;
@@ -225,6 +226,7 @@ impl Planner {
         let mut plan = self.begin(state);
         plan.place_orphans();
         let after_failure = !plan.decisions.is_empty();
+        plan.revive();
         plan.admit_pending();
         if upkeep || after_failure {
             plan.drain(&overdue);

@@ -8,12 +8,13 @@ mod anchors;
 mod charges;
 mod decisions;
 mod expiring;
+mod revival;
 mod running;
 mod stream;
 mod target;
 mod terminals;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -67,6 +68,8 @@ pub(crate) struct State {
     /// `most_bytes`.
     running_charges: Charges,
     ended: Expiring<StreamId, Arc<Ended>>,
+    /// The abandoned streams that gateways have asked for, until the leader finds room for them.
+    revivals: BTreeSet<StreamId>,
     /// What has been erased or has expired, by [`StreamId::completion`].
     tombstones: Expiring<StreamId, ()>,
     /// The strictest privacy level that each chat has had. Chats that were always open are left
@@ -353,7 +356,7 @@ impl State {
     fn act(&mut self, stream: StreamId, action: StreamAction) -> Result<Opened, Refusal> {
         match action {
             StreamAction::Find => {}
-            StreamAction::Cancel => self.end(stream, End::Cancelled),
+            StreamAction::Cancel => self.cancel(stream),
             StreamAction::Erase => {
                 // All erasures of unknown streams are charged to one shared account, so a flood of
                 // them cannot push out the tombstones of real streams.
@@ -380,7 +383,8 @@ impl State {
             return Outcome::SessionEnded;
         }
         // An evicted anchor's cancellations are ignored, since their ids may have been used again.
-        heartbeat.cancelled.iter().for_each(|&stream| self.end(stream, End::Cancelled));
+        heartbeat.cancelled.iter().for_each(|&stream| self.cancel(stream));
+        heartbeat.to_revive.iter().for_each(|&stream| self.ask_for_revival(stream));
         for &(stream, standby) in &heartbeat.mirrored {
             if let Some(mut stream) = self.running.get_mut(stream) {
                 stream.mirrored |=

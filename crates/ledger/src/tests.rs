@@ -13,6 +13,7 @@ mod histories;
 mod operator;
 mod recorded_log;
 mod records;
+mod revival;
 mod routing;
 mod storage;
 

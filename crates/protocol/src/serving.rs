@@ -35,6 +35,14 @@ pub enum FromGateway {
         /// The first token wanted, counted from the start of the reply.
         from: Position,
     },
+    /// As `Follow`, but if the stream has been [abandoned](End::Abandoned), run it again. A gateway
+    /// sends this only for a client that has been connected since before the stream was abandoned.
+    Revive {
+        /// The stream.
+        stream: StreamId,
+        /// The first token wanted, counted from the start of the reply.
+        from: Position,
+    },
     /// Stop sending a stream's tokens. If no one follows it for a while, it is abandoned.
     Unfollow(StreamId),
     /// End a stream that no client can come back to.
@@ -266,8 +274,10 @@ pub struct Opened {
     pub created: u64,
     /// How many tokens had been committed when this answer was made.
     pub committed: Position,
-    /// The stream has ended, so no more tokens will be committed.
+    /// The stream has ended, so no more tokens will be committed unless it is revived.
     pub ended: bool,
+    /// It ended by being [abandoned](End::Abandoned).
+    pub abandoned: bool,
     /// How to find reasoning and tool calls in its text.
     pub format: ReplyFormat,
     /// As in the [`OpenStream`].
@@ -382,12 +392,15 @@ pub struct PieceLogprobs {
 pub enum End {
     /// The reply is complete.
     Finished(Finish, DraftCounts),
-    /// It was cancelled or abandoned, and the reply is not complete.
+    /// It was cancelled, and the reply is not complete.
     Cancelled,
     /// Its anchor was lost, and no other has a KV cache large enough for it.
     NoRoom,
     /// Every anchor that ran it crashed, so it is not run again.
     Deadly,
+    /// No gateway followed it for the grace period, and the reply is not complete. This is the only
+    /// end that can be undone, by [`FromGateway::Revive`].
+    Abandoned,
 }
 
 /// Statistics of a stream's drafts, counted only on the anchor that finished it.

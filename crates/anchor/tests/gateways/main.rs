@@ -204,13 +204,29 @@ fn a_stream_that_is_cancelled_or_unfollowed_ends_and_is_later_erased() {
         gateway.follow(1).await;
         gateway.until_all_end().await;
         for (&stream, reply) in &gateway.replies {
-            assert_eq!(reply.end, Some(End::Cancelled));
+            assert_eq!(reply.end, Some([End::Cancelled, End::Abandoned][stream as usize]));
             assert!(truth(stream).starts_with(&reply.tokens));
         }
         while gateway.open(opening(1)).await.is_ok() {
             sleep(RETENTION / 4).await;
         }
         assert_eq!(gateway.open(opening(1)).await, Err(Refusal::Erased));
+    });
+}
+
+#[test]
+fn an_abandoned_stream_that_a_gateway_revives_has_the_tokens_that_it_would_have_had() {
+    Cluster::start().with_gateway(1, async |gateway| {
+        gateway.open(opening(1)).await.unwrap();
+        sleep(GRACE + GRACE / 4).await;
+        gateway.follow(1).await;
+        gateway.until_all_end().await;
+        let reply = gateway.replies.get_mut(&1).unwrap();
+        assert_eq!(reply.end.take(), Some(End::Abandoned));
+        let from = protocol::Position::after(&reply.tokens);
+        gateway.send(FromGateway::Revive { stream: StreamId(1), from }).await;
+        gateway.until_all_end().await;
+        assert_eq!(gateway.replies[&1].tokens, truth(1));
     });
 }
 

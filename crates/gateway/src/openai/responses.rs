@@ -145,7 +145,8 @@ pub(crate) async fn retrieve(
     responses((status = OK, body = ResponseObject)))]
 pub(crate) async fn cancel(stored: StoredResponse) -> Result<Response, ApiError> {
     let mut head = stored.act(StreamAction::Find).await?;
-    if !head.opened.ended {
+    // Cancelling an abandoned response keeps any gateway from reviving it.
+    if !head.opened.ended || head.opened.abandoned {
         head = stored.act(StreamAction::Cancel).await?;
     }
     stored.describe(head).await

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use protocol::cluster::{Awaited, LedgerId};
 use protocol::page::Page;
 use protocol::report::{GatewayReport, Report};
-use protocol::serving::{Delivery, FromGateway, Refusal, Status, ToGateway};
+use protocol::serving::{Delivery, End, FromGateway, Opened, Refusal, Status, ToGateway};
 use protocol::{Address, AnchorId, Epoch, StreamId};
 use tokio::sync::{mpsc, watch};
 
@@ -56,6 +56,9 @@ struct Follow {
     readers: usize,
     /// Whether a client who has left could come back.
     resumable: bool,
+    /// A reader found the stream running, and this gateway has wanted it ever since. So if the ledger
+    /// has abandoned it, that is because the gateway was paused or cut off.
+    may_revive: bool,
     owner: AnchorId,
     /// The latest epoch that any anchor has reported. It is kept because an anchor that lags may
     /// report an earlier owner.
@@ -189,7 +192,7 @@ impl AnchorRouter {
             }
             _ if !self.connections[connection.0].is_ours() => {}
             ToGateway::Deliveries(deliveries) => {
-                deliveries.into_iter().for_each(|delivery| self.deliver(delivery));
+                deliveries.into_iter().for_each(|delivery| self.deliver(connection, delivery));
             }
             ToGateway::Anchors(listed) => self.handle_listing(listed),
             ToGateway::Migrated(migrations) => {
@@ -260,19 +263,21 @@ impl AnchorRouter {
     pub(super) fn follow(
         &mut self,
         stream: StreamId,
-        owner: AnchorId,
+        opened: &Opened,
         resumable: bool,
     ) -> watch::Receiver<Transcript> {
         let follow = self.follows.entry(stream).or_insert_with(|| Follow {
             transcript: watch::Sender::default(),
             readers: 0,
             resumable,
-            owner,
+            may_revive: false,
+            owner: opened.owner,
             epoch: Epoch::default(),
             via: None,
             gap: false,
         });
         follow.readers += 1;
+        follow.may_revive |= !opened.ended;
         follow.route(stream, &mut self.connections);
         let transcript = follow.transcript.subscribe();
         self.metrics.followed.set(self.follows.len() as i64);
@@ -407,14 +412,19 @@ impl AnchorRouter {
 
     /// Adds delivered tokens to their stream's transcript. They may come from any connection, since
     /// committed tokens are the same on every anchor.
-    fn deliver(&mut self, delivery: Delivery) {
+    fn deliver(&mut self, connection: ConnectionId, mut delivery: Delivery) {
         let stream = delivery.stream;
         let Some(follow) = self.follows.get_mut(&stream) else { return };
+        let revives = delivery.end.take_if(|end| follow.may_revive && *end == End::Abandoned);
         let mut merge = Merge::Repeat;
         follow.transcript.send_if_modified(|transcript| {
             merge = transcript.add(delivery);
             matches!(merge, Merge::Grew | Merge::Ended)
         });
+        if revives.is_some() && follow.via == Some(connection) {
+            let from = follow.transcript.borrow().length();
+            self.connections[connection.0].send(FromGateway::Revive { stream, from });
+        }
         match merge {
             Merge::Repeat => {}
             Merge::Grew => follow.gap = false,

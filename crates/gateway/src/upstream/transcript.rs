@@ -92,7 +92,8 @@ impl Transcript {
         let grows = pieces.len() > known.len();
         let agrees = known.iter().zip(&pieces).all(|(known, piece)| known.unpack() == *piece);
         let ends_in_time = match end {
-            None => true,
+            // A replica that lags may not know yet that the stream has been revived.
+            None | Some(End::Abandoned) => true,
             Some(
                 End::Cancelled | End::NoRoom | End::Deadly | End::Finished(Finish::GrammarLimit, _),
             ) => pieces.len() >= known.len(),
@@ -109,7 +110,7 @@ impl Transcript {
             End::Finished(finish, drafts) => {
                 StreamError::of(finish).map_or(Ok((finish, drafts)), Err)
             }
-            End::Cancelled => Err(StreamError::Cancelled),
+            End::Cancelled | End::Abandoned => Err(StreamError::Cancelled),
             End::Deadly => Err(StreamError::Deadly),
             End::NoRoom => Err(StreamError::NoRoom),
         });

@@ -303,3 +303,31 @@ async fn health_fails_while_no_anchor_has_room_for_a_new_request() {
         assert_eq!(rig.get("/health").await.status, health);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_that_was_abandoned_while_its_client_stayed_is_revived_through_any_anchor() {
+    let mut rig = Rig::start().await;
+    let (stream, mut response) = rig.stream(&[]).await;
+    let from = Position(1);
+    rig.deliver(OWNER, stream, 0, &["a"], Some(End::Abandoned));
+    assert_eq!(rig.hear().await, (OWNER, FromGateway::Revive { stream, from }));
+
+    rig.set_health(OWNER, Health::Killed);
+    let (other, _) = rig.hear().await;
+    rig.deliver(other, stream, 1, &[""; 0], Some(End::Abandoned));
+    assert_eq!(rig.hear().await, (other, FromGateway::Revive { stream, from }));
+    rig.deliver(other, stream, 1, &["b"], FINISHED);
+    assert_eq!(tokens(&response.events().await), [(1, "a"), (2, "b")]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_returns_after_its_stream_was_abandoned_is_told_that_it_was_cancelled() {
+    let mut rig = Rig::start().await;
+    let response = rig.ask(&[("idempotency-key", "one")], json!({"stream": false}));
+    let asked = rig.hear_open().await;
+    rig.answer(&asked, Ok(Opened { ended: true, abandoned: true, ..opened() }));
+    rig.hear().await;
+    rig.deliver(OWNER, asked.opening.stream, 0, &["a"], Some(End::Abandoned));
+    assert_eq!(response.await.unwrap().json().await["error"]["code"], "stream_cancelled");
+    assert_eq!(rig.all_heard().await, [(OWNER, FromGateway::Unfollow(asked.opening.stream))]);
+}

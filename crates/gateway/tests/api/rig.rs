@@ -230,6 +230,7 @@ pub(crate) fn opened() -> Opened {
         created: 1234,
         committed: Position(1000),
         ended: false,
+        abandoned: false,
         format: Default::default(),
         label: Default::default(),
     }

@@ -20,6 +20,7 @@ impl State {
             for decision in round.decisions {
                 self.record(decision, events);
             }
+            self.forget_moot_revivals();
         }
         Outcome::Recorded
     }
@@ -51,9 +52,10 @@ impl State {
             }
             Decision::Abandon { stream, followed } => {
                 self.running.get(&stream).filter(|stream| stream.followed == followed)?;
-                self.end(stream, End::Cancelled);
+                self.end(stream, End::Abandoned);
                 events.push(Event::Abandoned(stream));
             }
+            Decision::Revive { stream, to } => self.revive(stream, self.check_destination(to)?)?,
             Decision::Abort { stream, epoch, end } => {
                 self.in_epoch(stream, epoch)?;
                 self.end(stream, end);

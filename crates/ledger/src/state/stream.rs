@@ -71,8 +71,9 @@ pub(crate) struct Wait {
     pub revision: u64,
 }
 
-/// A stream that has ended, with only what a resume needs. Its prompt is not kept.
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+/// A stream that has ended, with only what a resume needs. Its prompt is not kept, unless it was
+/// abandoned.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Ended {
     pub body: BodyDigest,
     pub opened: Opened,
@@ -80,6 +81,14 @@ pub(crate) struct Ended {
     pub logprobs: Vector<Logprobs>,
     pub origins: Box<[Origin]>,
     pub end: End,
+    pub abandoned: Option<Box<Abandoned>>,
+}
+
+/// What else is needed to [revive](super::revival) an abandoned stream.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Abandoned {
+    pub request: StreamRequest,
+    pub epoch: Epoch,
 }
 
 /// Why an append was refused.
@@ -103,8 +112,12 @@ pub(crate) enum Alarm {
 }
 
 impl Ended {
-    /// The memory that it takes. That is never more than its request's `most_bytes`.
+    /// The memory that it takes. That is never more than its request's `most_bytes`. An abandoned
+    /// stream is charged all of that, so that there is always storage to revive it.
     pub(super) fn bytes(&self) -> u64 {
+        if let Some(abandoned) = &self.abandoned {
+            return abandoned.request.most_bytes;
+        }
         let Opened { label, format, model, .. } = &self.opened;
         STREAM_BYTES
             + (label.len()
@@ -149,6 +162,7 @@ impl Running {
             created: self.request.created,
             committed: Position::after(&self.reply),
             ended: false,
+            abandoned: false,
             format: generation.format.clone(),
             label: self.request.label.clone(),
         }
@@ -261,8 +275,10 @@ impl Running {
         // Copy the reply to an allocation of the exact size. Shrinking the vector in place would
         // fragment the heap.
         let reply = self.reply.as_slice().into();
-        let opened = Opened { ended: true, ..self.opened() };
+        let opened = Opened { ended: true, abandoned: end == End::Abandoned, ..self.opened() };
         let (logprobs, origins) = (self.logprobs, self.origins.into());
-        Ended { body: self.request.body, opened, reply, logprobs, origins, end }
+        let (body, epoch, request) = (self.request.body, self.epoch, self.request);
+        let abandoned = opened.abandoned.then(|| Box::new(Abandoned { request, epoch }));
+        Ended { body, opened, reply, logprobs, origins, end, abandoned }
     }
 }

@@ -44,7 +44,7 @@ fn a_stream_that_no_one_follows_is_cancelled_after_the_grace() {
     cluster.open(&opening(2)).unwrap();
     cluster.run(GRACE, &[0, 1, 2]);
     let ends = [1, 2, 3].map(|stream| cluster.progress(stream).unwrap().1);
-    assert_eq!(ends, [None, None, Some(End::Cancelled)]);
+    assert_eq!(ends, [None, None, Some(End::Abandoned)]);
 }
 
 #[test]

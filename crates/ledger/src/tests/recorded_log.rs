@@ -148,6 +148,8 @@ fn history() -> Vec<Command> {
     cluster.send(0, |heartbeat| heartbeat.intent = Intent::Leave);
     cluster.run(2 * SECOND, &[2, 1]);
     cluster.change(0, AnchorChange::Forget);
+    cluster.send(1, |heartbeat| heartbeat.to_revive = vec![StreamId(9), StreamId(11)]);
+    cluster.run(TICK, &[2, 1]);
 
     let (stream, epoch) = (StreamId(22), cluster.running(22).epoch);
     let Command::Decide(mut round) = cluster.plan(TICK) else { unreachable!() };

@@ -84,7 +84,7 @@ impl Ledger {
                 rig.say(anchor, ToGateway::Answer { request_id, outcome: self.describe(stream) });
             }
             FromGateway::Cancel(stream) => self.run(rig, stream, StreamAction::Cancel),
-            FromGateway::Follow { stream, .. } => {
+            FromGateway::Follow { stream, .. } | FromGateway::Revive { stream, .. } => {
                 self.followers.insert(stream, anchor);
                 self.deliver(rig, stream);
             }

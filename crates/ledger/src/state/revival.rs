@@ -1,0 +1,82 @@
+//! Abandoning a stream that no gateway follows, and reviving it if its client had never left.
+//!
+//! The ledger cannot tell a client that has gone from a gateway that is paused or cut off. So an
+//! abandoned stream gives up its anchor, but keeps its request for as long as it keeps its reply. A
+//! gateway that returns with the client still connected asks for it to be revived.
+
+use std::sync::Arc;
+
+use protocol::serving::{End, Opened};
+use protocol::{Epoch, StreamId};
+
+use super::stream::{Abandoned, Ended};
+use super::{Entry, Running, State};
+use crate::StreamRequest;
+use crate::decision::Destination;
+
+impl State {
+    /// Whether a gateway has asked for this abandoned stream, and it has not been given an owner yet.
+    pub(crate) fn awaits_revival(&self, stream: StreamId) -> bool {
+        self.revivals.contains(&stream)
+    }
+
+    /// The request of each stream that awaits revival, and the length of its reply so far.
+    pub(crate) fn revivals(&self) -> impl Iterator<Item = (&StreamRequest, u64)> {
+        self.revivals.iter().filter_map(|&stream| {
+            let ended = self.ended.get(stream)?;
+            Some((&ended.abandoned.as_ref()?.request, ended.reply.len() as u64))
+        })
+    }
+
+    pub(super) fn ask_for_revival(&mut self, stream: StreamId) {
+        if self.abandoned(stream).is_some() {
+            self.revivals.insert(stream);
+        }
+    }
+
+    /// Runs an abandoned stream again, from where it stopped. Returns `None` if it does not await
+    /// that.
+    pub(super) fn revive(&mut self, id: StreamId, to: Destination) -> Option<()> {
+        self.revivals.take(&id)?;
+        let Abandoned { request, epoch } = self.abandoned(id)?.clone();
+        if request.model != self.target.model {
+            self.cancel(id);
+            return None;
+        }
+        let ended = self.ended.remove(id)?.value;
+        let revision = self.anchors.assign(to.placement.owner, id);
+        self.running_charges.add(request.account, request.most_bytes);
+        self.running.insert(Running {
+            // Appends that its last owner made before it was abandoned may still be on their way.
+            epoch: Epoch(epoch.0 + 1),
+            reply: ended.reply.to_vec(),
+            logprobs: ended.logprobs.clone(),
+            origins: ended.origins.to_vec(),
+            ..Running::new(request, to, revision, self.now)
+        });
+        self.restart_retention(id);
+        Some(())
+    }
+
+    /// Ends a stream for good, whether it is pending, running or abandoned.
+    pub(super) fn cancel(&mut self, id: StreamId) {
+        self.end(id, End::Cancelled);
+        if self.abandoned(id).is_some()
+            && let Some(entry) = self.ended.remove(id)
+        {
+            let ended = Arc::unwrap_or_clone(entry.value);
+            let opened = Opened { abandoned: false, ..ended.opened };
+            let value = Arc::new(Ended { opened, end: End::Cancelled, abandoned: None, ..ended });
+            self.ended.insert(id, Entry { bytes: value.bytes(), value, ..entry });
+        }
+    }
+
+    /// Stops awaiting the revival of streams that have been cancelled or erased, or have expired.
+    pub(super) fn forget_moot_revivals(&mut self) {
+        self.revivals = self.revivals().map(|(request, _)| request.stream).collect();
+    }
+
+    fn abandoned(&self, stream: StreamId) -> Option<&Abandoned> {
+        self.ended.get(stream)?.abandoned.as_deref()
+    }
+}

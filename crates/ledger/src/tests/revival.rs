@@ -1,0 +1,87 @@
+//! An abandoned stream runs again if a gateway asks for that, and never otherwise.
+
+use super::operator::{NEW, OLD};
+use super::*;
+
+/// Stream 1 has five tokens, and no gateway has followed it for longer than the grace period.
+fn with_an_abandoned_stream() -> Cluster {
+    let mut cluster = Cluster::new();
+    cluster.open(&opening(1)).unwrap();
+    cluster.append(append(1, 0, 0..5));
+    cluster.run(GRACE + SECOND, &[0, 1, 2]);
+    assert_eq!(cluster.progress(1), Some((5, Some(End::Abandoned))));
+    cluster
+}
+
+fn ask_for_revival(cluster: &mut Cluster) {
+    cluster.send(2, |heartbeat| heartbeat.to_revive = vec![StreamId(1)]);
+    cluster.run(2 * TICK, &[0, 1, 2]);
+}
+
+#[test]
+fn a_revived_stream_goes_on_from_its_last_token_in_a_new_epoch() {
+    let mut cluster = with_an_abandoned_stream();
+    assert_eq!(cluster.usage().reserved_tokens, 0);
+    ask_for_revival(&mut cluster);
+    cluster.append(append(1, 0, 5..9));
+    cluster.append(ending(Finish::Stop, append(1, 1, 5..7)));
+    assert_eq!(cluster.progress(1), Some((7, finished(Finish::Stop))));
+    assert_eq!((cluster.state.running_charges().total(), cluster.loads()), (0, vec![0, 0, 0]));
+}
+
+#[test]
+fn neither_a_repeat_nor_a_follower_revives_a_stream() {
+    let mut cluster = with_an_abandoned_stream();
+    assert!(cluster.open(&opening(1)).unwrap().ended);
+    cluster.send(2, |heartbeat| heartbeat.followed = vec![StreamId(1)]);
+    cluster.run(SECOND, &[0, 1, 2]);
+    assert_eq!(cluster.progress(1), Some((5, Some(End::Abandoned))));
+}
+
+#[test]
+fn an_abandoned_stream_that_is_then_cancelled_or_erased_is_not_revived() {
+    let cancelled = Some((5, Some(End::Cancelled)));
+    for (action, left) in [(StreamAction::Cancel, cancelled), (StreamAction::Erase, None)] {
+        let mut cluster = with_an_abandoned_stream();
+        cluster.send(2, |heartbeat| heartbeat.to_revive = vec![StreamId(1)]);
+        let revival = cluster.plan(TICK);
+        _ = cluster.act(1, action);
+        cluster.apply(revival);
+        ask_for_revival(&mut cluster);
+        assert_eq!(cluster.progress(1), left);
+    }
+}
+
+#[test]
+fn in_a_full_cluster_a_revival_waits_and_gets_the_next_room() {
+    let mut cluster = with_an_abandoned_stream();
+    let mut last = 100;
+    for max_tokens in [50_000, 5_000, MAX_TOKENS] {
+        let sized = |stream| {
+            let mut opening = opening_by(CallerId(stream as u64), stream);
+            opening.chat.max_tokens = Some(max_tokens);
+            opening
+        };
+        while cluster.open(&sized(last + 1)).is_ok() {
+            last += 1;
+        }
+    }
+    ask_for_revival(&mut cluster);
+    assert!(cluster.state.awaits_revival(StreamId(1)));
+    cluster.finish(last);
+    cluster.apply(submit(request(&opening_by(CallerId(2), 2))));
+    cluster.decide(TICK);
+    assert_eq!((cluster.progress(1), cluster.progress(2)), (Some((5, None)), None));
+}
+
+#[test]
+fn a_stream_is_not_revived_for_another_model() {
+    let mut cluster = Cluster::new();
+    (0..3).for_each(|anchor| _ = cluster.join_with(anchor, OLD));
+    cluster.submit(StreamRequest { model: Some(OLD), ..request(&opening(1)) }).unwrap();
+    cluster.order(OLD, NEW, true);
+    cluster.run(GRACE + 5 * SECOND, &[0, 1, 2]);
+    (0..3).for_each(|anchor| _ = cluster.join_with(anchor, NEW));
+    ask_for_revival(&mut cluster);
+    assert_eq!(cluster.progress(1), Some((0, Some(End::Cancelled))));
+}

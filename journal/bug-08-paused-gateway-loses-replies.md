@@ -1,0 +1,29 @@
+# Bug 8: a gateway that was paused or cut off for over `--grace` lost the replies of clients who had never left
+
+## How it showed
+An independent check paused a gateway for 40 s, and in another run cut its links to the anchors for 35 s. Its client stayed
+connected, and the reply ended with `stream_cancelled`. A resume got the same error.
+
+## Cause
+The ledger took "no gateway follows this stream" to mean that the client had gone, and cancelled the stream for good.
+
+## Fix
+Abandonment is now an end of its own, and the ledger keeps an abandoned stream's request (`state/revival.rs`). A gateway that
+hears of that end asks for a revival if one of its connected clients had found the stream running. The leader then gives
+the stream an owner in a new epoch, before any new request, once there is room (`placement/revival.rs`). A client that
+opens the stream after it was abandoned gets `stream_cancelled`, as before.
+
+A stream is not revived once it has been cancelled or erased, once its retention is over or its account's newer streams
+have taken its storage, or after the cluster has changed its model.
+
+## Test
+- In the gateway, `a_stream_that_was_abandoned_while_its_client_stayed_is_revived_through_any_anchor` and
+  `a_client_that_returns_after_its_stream_was_abandoned_is_told_that_it_was_cancelled`.
+- With whole anchors, `an_abandoned_stream_that_a_gateway_revives_has_the_tokens_that_it_would_have_had`.
+- In the ledger, `tests/revival.rs`.
+
+Two older tests expected `End::Cancelled` of an abandoned stream, and now expect `End::Abandoned`.
+
+## Cost
+An abandoned stream's prompt is kept until its retention ends, where before only its reply was. Until then its account is charged
+storage as for a running stream. The link has a new message and a new end, and the ledger a new decision.
