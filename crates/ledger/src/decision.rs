@@ -13,6 +13,7 @@ use protocol::{AccountId, AnchorId, Epoch, StreamId};
 use serde::{Deserialize, Serialize};
 
 use crate::Placement;
+use crate::state::Trial;
 
 /// One round of the leader's planner.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -61,6 +62,8 @@ pub(crate) struct Destination {
     pub prefill_tokens: u64,
     /// Another anchor that has KV blocks which the owner could use.
     pub cached_at: Option<AnchorId>,
+    /// Set if the stream is suspected of crashing its owners.
+    pub trial: Option<Trial>,
 }
 
 /// The kinds of record that the ledger keeps for a limited time.

@@ -118,7 +118,7 @@ impl OwnershipChanges {
                         request: request.generation.clone(),
                         reply: stream.reply.clone(),
                         pause: stream.waited(state.now()),
-                        lost_a_pass: stream.crashes.count > 0,
+                        lost_a_pass: stream.crashes.count(|loss| loss.is_recent) > 0,
                     },
                     standby,
                     cached_at: stream.cached_at,

@@ -6,6 +6,7 @@
 
 mod anchors;
 mod charges;
+mod crashes;
 mod decisions;
 mod expiring;
 mod revival;
@@ -30,6 +31,7 @@ use serde::{Deserialize, Serialize};
 pub use self::anchors::Member;
 pub(crate) use self::anchors::{Anchor, AnchorTable};
 pub(crate) use self::charges::Charges;
+pub(crate) use self::crashes::{Cause, Loss, Trial};
 use self::expiring::{Entry, Expiring};
 pub(crate) use self::running::{Owned, Sum, Totals};
 use self::running::{RunningStreams, StreamMut};
@@ -295,6 +297,8 @@ impl State {
         }
         // If the anchor still has a session, it crashed and restarted before it was evicted.
         self.crash(join.anchor);
+        let cause = if join.after_eviction { Cause::Silence } else { Cause::Crash };
+        self.running.change_each(|stream| stream.crashes.explain(join.anchor, cause));
         if !join.kept_copies {
             self.running.change_each(|stream| _ = stream.earlier_copies.remove(&join.anchor));
         }
@@ -308,8 +312,8 @@ impl State {
             self.last_crash = self.now;
         }
         self.running.change_each(|stream| {
-            if stream.placement.owner == anchor {
-                stream.count_crash(self.now);
+            if stream.placement.owner == anchor && !stream.orphaned {
+                stream.crashes.note_loss(anchor, self.now);
             }
         });
         self.end_session(anchor);
@@ -402,7 +406,7 @@ impl State {
 
     fn append(&mut self, anchor: AnchorId, append: &Append) -> Result<(), Rejection> {
         let mut stream = self.running.get_mut(append.stream).ok_or(Rejection::Stale)?;
-        let appended = stream.append(anchor, append);
+        let appended = stream.append(anchor, append, self.now);
         match (appended, append.finish) {
             (Ok(()), Some((finish, counts))) => {
                 drop(stream);

@@ -12,6 +12,7 @@ use std::time::Duration;
 use protocol::{AnchorId, StreamId};
 
 use super::Plan;
+use super::crashing_streams::distrust;
 use super::loads::resuming_tokens;
 use crate::Placement;
 use crate::decision::Decision;
@@ -130,8 +131,10 @@ impl Plan<'_> {
                 let behind = if stream.reply.is_empty() { 0 } else { prompts };
                 let ahead = self.loads.anchors[&busiest].resuming.saturating_sub(behind) as f64
                     - self.tokens(UNEVEN_BACKLOG_S);
-                let is_sooner =
-                    |&owner: &AnchorId| (self.resumes_after(owner, stream) as f64) < ahead;
+                let is_sooner = |&owner: &AnchorId| {
+                    (self.resumes_after(owner, stream) as f64) < ahead
+                        && self.is_worth_the_risk(stream, owner)
+                };
                 if let Some(owner) = self.new_owner(stream).filter(is_sooner) {
                     prompts -= if stream.reply.is_empty() { resuming_tokens(stream) } else { 0 };
                     self.migrate(stream, owner);
@@ -162,6 +165,7 @@ impl Plan<'_> {
             if there < (1.0 - self.policy.imbalance) * here
                 && (holding.private_streams == 0 || hosts.contains(&standby))
                 && to.has_room(holding.reserved)
+                && self.is_worth_the_risk(stream, standby)
                 && self.departures.is_due(stream)
                 && self.has_time(standby, stream)
             {
@@ -173,7 +177,7 @@ impl Plan<'_> {
     /// Chooses a stream's next owner. The first choice is its standby, if the stream is fully
     /// mirrored there, and the next is an anchor that still has most of an earlier copy. Otherwise
     /// it is the anchor that would resume the stream soonest, with a preference for the standby,
-    /// which may have part of a copy.
+    /// which may have part of a copy. An anchor that keeps failing under the stream comes last.
     pub(super) fn new_owner(&self, stream: &Running) -> Option<AnchorId> {
         let room = self.loads.holding(stream).reserved;
         let able = self.loads.available().filter(|(_, anchor)| anchor.has_room(room));
@@ -183,7 +187,13 @@ impl Plan<'_> {
             let head_start = if is_standby { stream.text_tokens() } else { 0 };
             let wait = self.resumes_after(id, stream) - head_start.min(self.price(stream, id));
             let lacks_most = 2 * stream.copied_tokens(id) < stream.text_tokens();
-            (!(is_standby && stream.mirrored), lacks_most, wait, anchor.holding.streams)
+            (
+                distrust(stream, id),
+                !(is_standby && stream.mirrored),
+                lacks_most,
+                wait,
+                anchor.holding.streams,
+            )
         });
         best.map(|(id, _)| id)
     }
@@ -210,6 +220,7 @@ impl Plan<'_> {
 
     pub(super) fn migrate(&mut self, stream: &Running, owner: AnchorId) {
         let mut to = self.destination(owner, self.price(stream, owner));
+        to.trial = self.trial(stream);
         to.cached_at = match stream.orphaned {
             true => stream.placement.standby.filter(|&standby| standby != owner),
             false => Some(stream.placement.owner),

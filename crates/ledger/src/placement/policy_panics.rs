@@ -51,7 +51,7 @@ pub(super) fn decisions(state: &State) -> Vec<Decision> {
         *count += 1;
         let (placement, prefill_tokens) =
             (Placement { owner, standby: None }, stream.text_tokens());
-        let to = Destination { placement, prefill_tokens, cached_at: None };
+        let to = Destination { placement, prefill_tokens, cached_at: None, trial: None };
         Some(Decision::Migrate { stream: id, epoch: stream.epoch, to })
     });
     let refusals =

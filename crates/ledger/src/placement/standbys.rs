@@ -15,7 +15,7 @@ const UNMIRRORED_TOKENS: u64 = 8_000;
 impl Plan<'_> {
     pub(super) fn destination(&self, owner: AnchorId, prefill_tokens: u64) -> Destination {
         let placement = Placement { owner, standby: self.standby_for(owner) };
-        Destination { placement, prefill_tokens, cached_at: None }
+        Destination { placement, prefill_tokens, cached_at: None, trial: None }
     }
 
     /// Replaces standbys that have stopped working, and gives an anchor that has returned its share.

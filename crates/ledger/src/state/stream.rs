@@ -9,6 +9,7 @@ use protocol::serving::{End, Opened, Origin};
 use protocol::{AnchorId, Append, Epoch, Position};
 use serde::{Deserialize, Serialize};
 
+use super::crashes::Crashes;
 use crate::StreamRequest;
 use crate::decision::Destination;
 use crate::request::{BodyDigest, STREAM_BYTES, reply_bytes};
@@ -48,16 +49,6 @@ pub(crate) struct Running {
     /// When a client was last known to be reading the stream or asking for it.
     pub followed: Duration,
     pub crashes: Crashes,
-}
-
-/// The crashes of a stream's owners since its last token.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Crashes {
-    pub count: u32,
-    /// The time of the cluster's most recent crash, as of when the stream last moved.
-    pub(super) calm_since: Duration,
-    /// The time from `calm_since` until the stream's new owner crashed.
-    pub interval: Duration,
 }
 
 /// A stream's wait for its first token, or for the first after a migration.
@@ -195,14 +186,6 @@ impl Running {
         }
     }
 
-    /// Notes that its owner has crashed, unless it had lost that owner already.
-    pub(super) fn count_crash(&mut self, now: Duration) {
-        if !self.orphaned {
-            self.crashes.count += 1;
-            self.crashes.interval = now - self.crashes.calm_since;
-        }
-    }
-
     pub(super) fn orphan(&mut self, now: Duration) {
         self.remember_copies();
         self.orphaned = true;
@@ -231,7 +214,12 @@ impl Running {
     }
 
     /// Adds an append from `anchor` to the reply, either whole or not at all.
-    pub(super) fn append(&mut self, anchor: AnchorId, append: &Append) -> Result<(), Rejection> {
+    pub(super) fn append(
+        &mut self,
+        anchor: AnchorId,
+        append: &Append,
+        now: Duration,
+    ) -> Result<(), Rejection> {
         // The epoch alone is not enough. A stream's id can be used again once the ledger has
         // forgotten it, and an anchor that was cut off all that time still has the old tokens.
         if append.epoch != self.epoch || anchor != self.placement.owner {
@@ -245,7 +233,7 @@ impl Running {
         self.origins.extend(drafted_by.map(|&drafted_by| Origin { anchor, drafted_by }));
         self.wait.take_if(|_| !self.orphaned);
         if !fresh.is_empty() {
-            self.crashes.count = 0;
+            self.crashes.note_token(now);
         }
         Ok(())
     }

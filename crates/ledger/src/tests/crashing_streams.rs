@@ -80,3 +80,115 @@ fn a_stream_whose_owner_is_killed_again_and_again_is_never_held_back_while_it_ma
     }
     assert_all_go_on(&mut cluster, 0..60);
 }
+
+/// Cuts an anchor off until it has been evicted.
+fn silence(cluster: &mut Cluster, anchor: u32) {
+    let others = Vec::from_iter((0..3).filter(|&other| other != anchor));
+    while cluster.alive().contains(&anchor) {
+        cluster.run(TICK, &others);
+    }
+}
+
+/// Waits until some anchor runs the stream, and returns it. `None` if the stream ends first.
+fn next_runner(cluster: &mut Cluster, stream: u128) -> Option<u32> {
+    while runner(cluster, stream).is_none() && cluster.progress(stream)?.1.is_none() {
+        assert!(cluster.state.now() < 1000 * SECOND, "it is held back for ever");
+        cluster.advance(false);
+        cluster.run(TICK, &[0, 1, 2]);
+    }
+    runner(cluster, stream)
+}
+
+#[test]
+fn owners_that_were_only_paused_or_cut_off_count_against_no_stream() {
+    for refuses_connections in [false, true] {
+        let mut cluster = busy();
+        for _ in 0..50 {
+            let owner = runner(&cluster, 0).expect("it is placed at once");
+            match refuses_connections {
+                true => cluster.crash(owner),
+                false => silence(&mut cluster, owner),
+            }
+            cluster.apply(Command::Join(Join { after_eviction: true, ..join(owner) }));
+            cluster.run(TICK, &[0, 1, 2]);
+        }
+        assert_all_go_on(&mut cluster, 0..60);
+    }
+}
+
+#[test]
+fn a_stream_is_ended_if_its_owners_are_evicted_for_silence_and_then_restart() {
+    let (mut cluster, mut crashes) = (busy(), 0);
+    while let Some(owner) = next_runner(&mut cluster, DEADLY) {
+        silence(&mut cluster, owner);
+        restart(&mut cluster, owner);
+        crashes += 1;
+    }
+    assert_eq!((crashes, cluster.progress(DEADLY)), (6, Some((1, Some(End::Deadly)))));
+    assert_all_go_on(&mut cluster, 1..60);
+}
+
+#[test]
+fn a_stream_that_kills_each_owner_after_a_token_is_ended_and_no_other_is() {
+    let (mut cluster, mut crashes) = (busy(), 0);
+    while cluster.progress(DEADLY).unwrap().1.is_none() {
+        let owner = runner(&cluster, DEADLY);
+        if owner.is_some() || cluster.state.now().subsec_millis() == 0 {
+            cluster.advance(false);
+        }
+        match owner {
+            Some(owner) => restart(&mut cluster, owner),
+            None => cluster.run(TICK, &[0, 1, 2]),
+        }
+        crashes += u32::from(owner.is_some());
+        assert!(crashes <= 40 && cluster.state.now() < 200 * SECOND, "it is never ended");
+    }
+    assert_eq!(cluster.progress(DEADLY).unwrap().1, Some(End::Deadly));
+    assert_all_go_on(&mut cluster, 1..60);
+}
+
+#[test]
+fn streams_that_make_progress_survive_any_number_of_crashes_with_another_cause() {
+    for between in [TICK, SECOND, 8 * SECOND] {
+        let mut cluster = busy();
+        for _ in 0..50 {
+            (0..3).for_each(|anchor| restart(&mut cluster, anchor));
+            cluster.advance(false);
+            cluster.run(between, &[0, 1, 2]);
+        }
+        cluster.run(2 * between, &[0, 1, 2]);
+        assert_all_go_on(&mut cluster, 0..60);
+    }
+}
+
+#[test]
+fn a_stream_is_not_sent_back_again_and_again_to_an_anchor_that_keeps_crashing() {
+    let slow = LoadReport { prefill_tokens_per_s: 200.0, ..MEASURED };
+    let mut cluster = Cluster::with(|cluster| cluster.report = slow);
+    for stream in 0..9 {
+        let opening =
+            OpenStream { background: true, ..opening_by(CallerId(stream), stream.into()) };
+        cluster.submit(request_with(&opening, vec![Token(stream as u32); 2000])).unwrap();
+    }
+    for _ in 0..10 {
+        cluster.crash(2);
+        cluster.join(2);
+        cluster.run(3 * SECOND, &[0, 1, 2]);
+    }
+    assert!((0..9).all(|stream| matches!(runner(&cluster, stream), Some(0 | 1))));
+}
+
+#[test]
+fn an_anchor_that_keeps_crashing_does_not_hold_a_suspect_back_from_a_sound_one() {
+    let mut cluster = busy();
+    for _ in 0..4 {
+        let owner = runner(&cluster, 0).unwrap();
+        restart(&mut cluster, owner);
+    }
+    for _ in 0..40 {
+        restart(&mut cluster, 2);
+        cluster.run(SECOND / 2, &[0, 1, 2]);
+        cluster.advance(false);
+    }
+    assert!(matches!(runner(&cluster, 0), Some(0 | 1)));
+}

@@ -1,0 +1,98 @@
+//! The owners that a stream has lost, and why. `placement/crashing_streams.rs` draws the conclusions.
+//!
+//! When an anchor is evicted, no one knows yet whether its process has died or is only paused or cut
+//! off. That shows when it joins again, so each loss is recorded first and explained later.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use protocol::AnchorId;
+use serde::{Deserialize, Serialize};
+
+/// The most losses that are remembered for one stream.
+const MOST_LOSSES: usize = 64;
+/// A stream that has been making tokens under one owner for this long is cleared of all its losses.
+const TIME_TO_CLEAR: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Crashes {
+    losses: VecDeque<Loss>,
+    /// When the stream last lost an owner.
+    pub latest: Duration,
+    /// The time of the cluster's most recent crash, as of when the stream last moved.
+    calm_since: Duration,
+    /// The time from `calm_since` until the stream lost its new owner. Trials only lengthen it.
+    pub interval: Duration,
+    trial: Option<Trial>,
+    /// When its present owner made its first token.
+    first_token: Option<Duration>,
+}
+
+/// An owner that was evicted or restarted while it ran the stream.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Loss {
+    pub anchor: AnchorId,
+    pub cause: Cause,
+    /// The stream has had no token since.
+    pub is_recent: bool,
+    /// The trial that the stream was on at the time.
+    pub trial: Option<Trial>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Cause {
+    /// The anchor has not joined again yet.
+    Unknown,
+    /// The anchor came back as a new process.
+    Crash,
+    /// The same process came back, so it had only been paused or cut off.
+    Silence,
+}
+
+/// The conditions under which the leader has placed a stream that it had been holding back.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Trial {
+    /// The cluster had stayed up while the stream was held back.
+    pub after_calm: bool,
+    /// Its owner runs no other suspect.
+    pub is_isolated: bool,
+    /// If the stream makes tokens for this long, it is cleared of all its losses.
+    pub length: Duration,
+}
+
+impl Crashes {
+    pub(crate) fn count(&self, is_counted: impl Fn(&Loss) -> bool) -> usize {
+        self.losses.iter().filter(|loss| is_counted(loss)).count()
+    }
+
+    /// Notes that the stream has a new owner. `last_crash` is the cluster's.
+    pub(super) fn note_move(&mut self, trial: Option<Trial>, last_crash: Duration) {
+        (self.trial, self.calm_since, self.first_token) = (trial, last_crash, None);
+    }
+
+    pub(super) fn note_loss(&mut self, anchor: AnchorId, now: Duration) {
+        let trial = self.trial.take();
+        if self.losses.len() == MOST_LOSSES {
+            // Silences go first, so that they cannot push out the record of crashes.
+            let silence = self.losses.iter().position(|loss| loss.cause == Cause::Silence);
+            self.losses.remove(silence.unwrap_or(0));
+        }
+        self.losses.push_back(Loss { anchor, cause: Cause::Unknown, is_recent: true, trial });
+        let shortest = if trial.is_some() { self.interval } else { Duration::ZERO };
+        (self.latest, self.interval) = (now, (now - self.calm_since).max(shortest));
+    }
+
+    /// Records why the stream lost `anchor`, if it did, now that the anchor has joined again.
+    pub(super) fn explain(&mut self, anchor: AnchorId, cause: Cause) {
+        let unexplained = self.losses.iter_mut().filter(|loss| loss.cause == Cause::Unknown);
+        unexplained.filter(|loss| loss.anchor == anchor).for_each(|loss| loss.cause = cause);
+    }
+
+    pub(super) fn note_token(&mut self, now: Duration) {
+        let needed = self.trial.map_or(TIME_TO_CLEAR, |trial| trial.length.min(TIME_TO_CLEAR));
+        if now - *self.first_token.get_or_insert(now) >= needed {
+            (self.losses, self.trial) = (VecDeque::new(), None);
+        }
+        self.losses.iter_mut().for_each(|loss| loss.is_recent = false);
+    }
+}
