@@ -10,6 +10,9 @@
 //! service runs in the calling thread with no limits, which suits most tests. A test that needs the
 //! limits calls [`init`] before `main`, as `tests/limits.rs` does.
 //!
+//! This crate holds the programs' allocator, so it is also where a server watches its own memory:
+//! see [`watch_resident_memory`].
+//!
 //! The sandbox limits cost and contains crashes. It is not a security boundary against code that an
 //! attacker controls.
 
@@ -18,6 +21,7 @@ mod child;
 mod frame;
 mod memory;
 mod pool;
+mod resident;
 #[cfg(unix)]
 mod stack;
 #[cfg_attr(unix, path = "unix.rs")]
@@ -33,6 +37,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::memory::heap_bytes;
 pub use crate::pool::Pool;
+pub use crate::resident::watch_resident_memory;
 pub use crate::worker::Worker;
 
 /// Tells a process that it is a worker, and for which service.

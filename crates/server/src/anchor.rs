@@ -138,6 +138,8 @@ pub(crate) fn main(mut flags: Flags) -> Result<()> {
     if flags.try_model.is_some() {
         return try_model(&flags);
     }
+    // An anchor's usual size depends on its model, so only growth makes it return freed memory.
+    sandbox::watch_resident_memory(usize::MAX, |_| {})?;
     let (program, runtime) = (std::env::current_exe(), Runtime::new()?);
     let folder = flags.model_folder.clone();
     let ended = runtime.block_on(run(flags));
