@@ -38,6 +38,11 @@ const QUORUM_TIMEOUT: Duration = Duration::from_secs(4);
 /// How often the gateway asks again for tokens that it missed, and forgets requests that no client
 /// waits for.
 const SWEEP_EVERY: Duration = Duration::from_millis(100);
+/// A link's queue has room for every choice of every client to be opened, followed, unfollowed and
+/// cancelled through one anchor at once. It takes memory only for the messages that are in it.
+const MESSAGES_PER_STREAM: usize = 4;
+/// Further room in that queue, for reports and for the streams of clients that have just left.
+const SPARE_MESSAGES: usize = 4096;
 
 /// How a client reads the stream that it opens. Only the gateway needs to know this.
 #[derive(Clone, Copy, Default)]
@@ -71,9 +76,10 @@ impl Upstream {
             ids_made: AtomicU64::new(0),
             requests_sent: AtomicUsize::new(0),
             metrics,
-            // Large enough for the case that every client's open, follow and cancel go to one
-            // anchor at once.
-            outbox_capacity: 4 * settings.max_connections,
+            outbox_capacity: SPARE_MESSAGES
+                + MESSAGES_PER_STREAM
+                    * usize::from(StreamId::MAX_CHOICES)
+                    * settings.max_connections,
         }
     }
 

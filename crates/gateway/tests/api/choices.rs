@@ -1,9 +1,12 @@
 //! Several choices in one completion.
 
+use std::time::Duration;
+
 use protocol::serving::FromGateway;
 use serde_json::{Value, json};
+use tokio::time::sleep;
 
-use crate::rig::{Event, FINISHED, Ledger, Rig, body};
+use crate::rig::{Event, FINISHED, Health, Ledger, Rig, body};
 
 const CHAT: &str = "POST /v1/chat/completions";
 const KEY: (&str, &str) = ("idempotency-key", "three");
@@ -74,4 +77,25 @@ async fn choices_resume_after_any_event_and_are_all_erased_together() {
 
     ledger.call(&mut rig, "DELETE /v1/chat/completions", &[KEY], &Value::Null).await;
     assert!(ledger.streams.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_with_few_connections_follows_every_choice_again_after_losing_its_links() {
+    for max_connections in [1, 8, 32] {
+        let mut ledger = Ledger::new(&["a"], None);
+        let mut rig = Rig::with(|settings| settings.max_connections = max_connections).await;
+        let mut replies = Vec::new();
+        for _ in 0..(max_connections * 3 / 4).max(1) {
+            replies.push(ledger.call(&mut rig, CHAT, &[], &request(json!({"n": 16}))).await);
+        }
+        assert!(replies.iter().all(|reply| reply.status == 200));
+        (0..3).for_each(|anchor| rig.set_health(anchor, Health::Killed));
+        rig.all_heard().await;
+        rig.set_health(0, Health::Up);
+        sleep(Duration::from_secs(1)).await;
+
+        let heard = rig.all_heard().await.into_iter();
+        let follows = heard.filter(|it| matches!(it, (0, FromGateway::Follow { .. })));
+        assert_eq!(follows.count(), 16 * replies.len());
+    }
 }
