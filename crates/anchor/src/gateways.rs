@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use ledger::{Committed, Follower, Ledger, Lookup, StreamRequest, Updates};
 use link::{Link, Sender};
 use model::Tokenizer;
@@ -139,6 +140,10 @@ impl Connection {
                     let answer = answer.expect("opening a stream never panics");
                     if let ToGateway::Tokenized { request_id, .. } = &answer {
                         self.working.remove(request_id);
+                    }
+                    // Tokens go first, or a flood of answers would pause every reply on this link.
+                    if let Some(updates) = self.follower.next().now_or_never() {
+                        self.deliver(updates).await?;
                     }
                     self.send(answer).await?;
                 }

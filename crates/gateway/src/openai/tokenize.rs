@@ -21,6 +21,9 @@ use crate::state::Gateway;
 /// The memory that the answer takes for each token. Before a text is tokenized, each of its bytes
 /// is assumed to be a token.
 const ANSWER_BYTES_PER_TOKEN: usize = 16;
+/// The same for each byte that the anchor sent. A text is held twice, and written twice as JSON, in
+/// which a byte can take six.
+const ANSWER_BYTES_PER_SENT_BYTE: usize = 14;
 
 /// A text, or else the `messages` and `tools` of a chat completion.
 #[derive(Deserialize, ToSchema)]
@@ -69,6 +72,8 @@ pub(crate) async fn tokenize(
         None if body.get("messages").is_some() => read_chat(&body)?.chat,
         None => return Err(missing("prompt")),
     };
+    // The parsed JSON takes many times the memory of its text, and an anchor may take seconds.
+    drop(body);
     let Tokenized { tokens, context_tokens, .. } =
         run(&gateway, &caller, model, TokenizerTask::Encode(Box::new(chat))).await?;
     Ok(Json(Tokens { count: tokens.len(), tokens, max_model_len: context_tokens }))
@@ -95,13 +100,23 @@ async fn run(
     task: TokenizerTask,
 ) -> Result<Tokenized, ApiError> {
     gateway.model(model.as_deref()).await?;
-    // Reserve for the answer twice: as the anchor sent it, and as JSON.
     caller.permit.reserve_memory(match &task {
         TokenizerTask::Encode(chat) => ANSWER_BYTES_PER_TOKEN * protocol::encoded_len(chat),
         TokenizerTask::Decode(tokens) => ANSWER_BYTES_PER_TOKEN * tokens.len(),
     })?;
-    let answer = gateway.upstream.tokenize(caller.permit.account(), task).await;
+    // The answer may be far larger than the request, so it is paid for like a stored response: under
+    // a turn, and in a task of its own, which goes on if the client hangs up.
+    let turn = caller.permit.turn_at_ledger().await?;
+    let (upstream, permit) = (gateway.upstream.clone(), caller.permit.clone());
+    let asking = tokio::spawn(async move {
+        let _turn = turn;
+        let answer = upstream.tokenize(permit.account(), task).await?;
+        let bytes = protocol::encoded_len(&answer);
+        permit.pay_for_read(bytes).await?;
+        permit.reserve_memory(ANSWER_BYTES_PER_SENT_BYTE * bytes).map(|()| answer)
+    });
+    let answer = asking.await.unwrap_or_else(|_| Err(Refusal::Unavailable.into()));
     // The model may have changed while the request waited for an anchor.
     gateway.model(model.as_deref()).await?;
-    answer.map_err(Refusal::into)
+    answer
 }

@@ -3,7 +3,7 @@
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use protocol::serving::FromGateway;
+use protocol::serving::{FromGateway, ToGateway, Tokenized};
 use secrets::KeyLimits;
 use serde_json::{Value, json};
 use tokio::io::AsyncWriteExt;
@@ -196,4 +196,26 @@ async fn an_error_quotes_only_the_start_of_a_long_value() {
     let error = &refusal.await.unwrap().json().await["error"];
     assert_eq!(error["param"], "max_tokens");
     assert!(error.to_string().len() < 4_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_answers_of_the_tokenizer_come_only_at_their_keys_traffic() {
+    let mut rig = Rig::start().await;
+    let request = json!({"tokens": [1]}).to_string().into_bytes();
+    let _clients: Vec<_> =
+        (0..200).map(|_| rig.send("POST /detokenize", &[], request.clone())).collect();
+    let (began, mut answers) = (Instant::now(), 0);
+    while let heard = rig.all_heard().await
+        && !heard.is_empty()
+    {
+        assert!(heard.len() <= 16, "{} answers would queue on the links at once", heard.len());
+        for (anchor, message) in heard {
+            let FromGateway::Tokenize { request_id, .. } = message else { panic!("{message:?}") };
+            let outcome = Ok(Tokenized { text: "x".repeat(500_000), ..Tokenized::default() });
+            rig.say(anchor, ToGateway::Tokenized { request_id, outcome });
+            answers += 1;
+        }
+    }
+    let allowed = 16.0 + (2.0 + began.elapsed().as_secs_f64()) * f64::from(16 << 20) / 500e3;
+    assert!((60.0..allowed).contains(&f64::from(answers)), "{answers} answers");
 }
