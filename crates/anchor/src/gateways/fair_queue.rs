@@ -2,14 +2,23 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use protocol::AccountId;
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
+
+/// Work that takes this long is costly. An ordinary short prompt takes a few milliseconds.
+const COSTLY: Duration = Duration::from_millis(200);
+/// How long an account is remembered for its costly work.
+const COSTLY_MEMORY: Duration = Duration::from_secs(60);
 
 pub(super) struct FairQueue {
     places: usize,
     width_per_account: usize,
     threads: Semaphore,
+    /// The threads that may be used by accounts whose last work was costly, all together.
+    costly_threads: Semaphore,
     occupancy: Mutex<Occupancy>,
 }
 
@@ -17,6 +26,8 @@ pub(super) struct FairQueue {
 struct Occupancy {
     taken: usize,
     accounts: BTreeMap<AccountId, Share>,
+    /// The accounts whose last work was costly, and when it ended.
+    costly: BTreeMap<AccountId, Instant>,
 }
 
 struct Share {
@@ -37,13 +48,20 @@ impl FairQueue {
     /// A queue with room for `places` pieces of work, of which `width` run at once.
     pub(super) fn new(places: usize, width: usize) -> Self {
         let (threads, occupancy) = (Semaphore::new(width), Mutex::default());
-        Self { places, width_per_account: width, threads, occupancy }
+        let costly_threads = Semaphore::new(width);
+        Self { places, width_per_account: width, threads, costly_threads, occupancy }
     }
 
     /// Lets one account use only `width` of the threads. That is for work which can take so long that
     /// another account should not have to wait for any of it.
     pub(super) fn with_width_per_account(self, width: usize) -> Self {
         Self { width_per_account: width, ..self }
+    }
+
+    /// Lets the accounts whose last work was costly use only `width` of the threads between them. That
+    /// is for work whose size does not tell how long it will take.
+    pub(super) fn with_width_for_costly(self, width: usize) -> Self {
+        Self { costly_threads: Semaphore::new(width), ..self }
     }
 
     /// Does `work` when its turn comes. `None` if there is no place for this account.
@@ -54,8 +72,19 @@ impl FairQueue {
     ) -> Option<T> {
         let place = self.enter(account)?;
         let _turn = place.in_flight.acquire().await.expect("a semaphore is never closed");
+        let is_costly = self.occupancy().costly.contains_key(&account);
+        let _costly = if is_costly { self.costly_threads.acquire().await.ok() } else { None };
         let _thread = self.threads.acquire().await.expect("a semaphore is never closed");
-        Some(work.await)
+        let began = Instant::now();
+        let outcome = work.await;
+        self.note_cost(account, began.elapsed());
+        Some(outcome)
+    }
+
+    fn note_cost(&self, account: AccountId, took: Duration) {
+        let costly = &mut self.occupancy().costly;
+        costly.retain(|&other, ended| other != account && ended.elapsed() < COSTLY_MEMORY);
+        costly.extend((took >= COSTLY).then(|| (account, Instant::now())));
     }
 
     /// Takes a place in the queue, if the account holds no more than are still free. So one account

@@ -55,7 +55,9 @@ impl RequestTokenizer {
         context_tokens: usize,
         tokenizing: Tokenizing,
     ) -> Self {
-        let (ordinary, long) = (FairQueue::new(2048, 2), FairQueue::new(64, 1));
+        // A template can make even a short prompt slow, so no account may use all of a queue's threads.
+        let ordinary = FairQueue::new(2048, 4).with_width_per_account(2).with_width_for_costly(1);
+        let long = FairQueue::new(64, 2).with_width_per_account(1);
         let trials = FairQueue::new(4096, TRIALS).with_width_per_account(TRIALS_PER_ACCOUNT);
         Self { tokenizer, context_tokens, tokenizing, ordinary, long, trials }
     }
@@ -258,6 +260,30 @@ mod tests {
     #[test]
     fn a_flood_of_long_prompts_delays_another_callers_by_one() {
         assert_eq!(with_all_offered_first(served_first([CallerId(1); 200].into_iter())), 1);
+    }
+
+    /// How long a short prompt waits, if it comes when `accounts` have for some time been sending short
+    /// prompts that take 0.7 s each.
+    async fn wait_beside_slow_prompts(accounts: u64, after: Duration) -> Duration {
+        let tokenizer = &new_tokenizer(Tokenizing::Inline);
+        let slow = (2..2 + accounts).flat_map(|other| [CallerId(other); 50]).map(|other| {
+            let rendering = async { tokio::time::sleep(Duration::from_millis(700)).await };
+            tokenizer.ordinary.run(other.into(), rendering)
+        });
+        let ask = async {
+            tokio::time::sleep(after).await;
+            let chat = Chat::new(vec![Message::new(Role::User, "Are you open?")]);
+            let began = Instant::now();
+            tokenizer.prepare(OpenStream::new(StreamId(0), CallerId(1), chat)).await.unwrap();
+            began.elapsed()
+        };
+        tokio::join!(futures::future::join_all(slow), ask).1
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn short_prompts_that_are_slow_to_render_do_not_delay_another_accounts() {
+        assert_eq!(wait_beside_slow_prompts(1, Duration::from_millis(10)).await, Duration::ZERO);
+        assert_eq!(wait_beside_slow_prompts(8, Duration::from_secs(10)).await, Duration::ZERO);
     }
 
     /// Asks for a new schema as caller 1, while each of `others` has trials that take five seconds.
