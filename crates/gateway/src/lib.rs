@@ -37,6 +37,8 @@ use link::{Acceptor, Identity, Links, Network};
 use prometheus_client::registry::Registry;
 use protocol::{Address, ClusterId};
 use secrets::Keyring;
+use tokio::runtime::Handle;
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 pub use admin::overview;
@@ -81,6 +83,11 @@ pub struct Settings {
     pub max_connections: usize,
     /// How long running replies may take to finish once the gateway is told to stop.
     pub drain: Duration,
+    /// The memory that the process really holds. New work is refused as it nears the limit.
+    pub resident_bytes: watch::Receiver<usize>,
+    /// Where the links to the anchors run, so that no work for clients can make them fall silent.
+    /// With `None` they share the clients' runtime, as in a simulation.
+    pub links_runtime: Option<Handle>,
 }
 
 impl Settings {
@@ -100,6 +107,8 @@ impl Settings {
             allowed_origins: Vec::new(),
             max_connections: 8192,
             drain: Duration::from_secs(30),
+            resident_bytes: watch::channel(0).1,
+            links_runtime: None,
         }
     }
 }
@@ -122,7 +131,10 @@ pub fn run<Stop: Future<Output = ()>>(
         let upstream = Arc::new(Upstream::new(&settings, metrics.clone()));
         let tls = settings.certificate.clone().unwrap_or_else(|| identity.acceptor());
         let authority = identity.authority().to_vec();
-        let _connections = upstream.connect(&Links::new(network, identity), &settings.anchors);
+        let _connections = {
+            let _entered = settings.links_runtime.as_ref().map(Handle::enter);
+            upstream.connect(&Links::new(network, identity), &settings.anchors)
+        };
         let (gateway, mut monitor) = (Gateway::new(upstream, &settings, authority), JoinSet::new());
         if let Some(name) = settings.name.clone() {
             monitor.spawn(admin::sample(gateway.clone(), name));

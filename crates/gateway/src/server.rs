@@ -61,7 +61,7 @@ pub(crate) async fn serve(
     let (limits, closed) = (ConnectionLimits::new(settings), CancellationToken::new());
     let server =
         Arc::new(Server { tls, behind_proxy: settings.behind_proxy, router, limits, closed });
-    let mut stop = pin!(stop);
+    let (mut stop, mut resident_bytes) = (pin!(stop), settings.resident_bytes.clone());
     let shutdown = GracefulShutdown::new();
     let mut connections = JoinSet::new();
     loop {
@@ -70,6 +70,9 @@ pub(crate) async fn serve(
         tokio::select! {
             biased;
             () = &mut stop => break,
+            Ok(()) = resident_bytes.changed() => {
+                server.limits.shed_if_crowded(*resident_bytes.borrow());
+            }
             Some(ended) = connections.join_next() => ended.expect("no request causes a panic"),
             accepted = listener.accept_from(), if has_room => match accepted {
                 Ok((io, from)) => {
@@ -102,7 +105,7 @@ impl Server {
         };
         tokio::select! {
             biased;
-            ended = serving => if let Err(error) = ended {
+            ended = client.take_turns(serving) => if let Err(error) = ended {
                 tracing::debug!(%error, "a client's connection failed");
             },
             () = client.until_evicted() => tracing::debug!("evicted a client"),

@@ -194,6 +194,9 @@ impl Identity {
     }
 }
 
+/// The most that is kept for a client that is not reading: one record, where rustls would keep four.
+const UNSENT_BYTES: usize = 16 << 10;
+
 /// The server's side of TLS, for those who show no certificate.
 #[derive(Clone)]
 pub struct Acceptor(Option<Arc<RwLock<TlsAcceptor>>>);
@@ -212,8 +215,9 @@ impl Acceptor {
 
     /// Performs the TLS handshake, with no time limit.
     pub async fn accept(&self, io: impl Io) -> io::Result<Box<dyn Io>> {
+        let limit = |tls: &mut rustls::ServerConnection| tls.set_buffer_limit(Some(UNSENT_BYTES));
         match &self.0 {
-            Some(tls) => Ok(Box::new(read(tls).accept(io).await?)),
+            Some(tls) => Ok(Box::new(read(tls).accept_with(io, limit).await?)),
             None => Ok(Box::new(io)),
         }
     }

@@ -1,10 +1,12 @@
 //! `draftmesh gateway`: the OpenAI API, in front of the anchors.
 
 use std::fs::read_to_string;
+use std::io;
 use std::net::SocketAddr;
 use std::num::NonZeroU16;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::thread::available_parallelism;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -13,8 +15,15 @@ use link::{Acceptor, Tcp};
 use prometheus_client::registry::Registry;
 use protocol::Address;
 use secrets::{Folder, Role};
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::sync::watch;
 
 use cli::{scraping, stop};
+
+/// A gateway holds less memory than this unless it is flooded.
+const USUAL_BYTES: usize = 256 << 20;
+/// With two, a large message on one link does not hold up the others.
+const LINK_THREADS: usize = 2;
 
 /// The flags of `draftmesh gateway`.
 #[derive(clap::Args)]
@@ -60,7 +69,26 @@ pub(crate) struct Flags {
 }
 
 /// Serves until SIGTERM or SIGINT, and then lets running replies finish.
-pub(crate) async fn run(flags: Flags) -> Result<()> {
+pub(crate) fn main(flags: Flags) -> Result<()> {
+    let (measured, resident_bytes) = watch::channel(0);
+    sandbox::watch_resident_memory(USUAL_BYTES, move |bytes| _ = measured.send(bytes))?;
+    let links = runtime(Builder::new_multi_thread().worker_threads(LINK_THREADS), "links")?;
+    let mut clients = Builder::new_multi_thread();
+    // One account may use half of the threads, so there must be two even on one core.
+    if available_parallelism().is_ok_and(|cores| cores.get() == 1) {
+        clients.worker_threads(2);
+    }
+    let serving = run(flags, resident_bytes, links.handle().clone());
+    let ended = runtime(&mut clients, "clients")?.block_on(serving);
+    links.shutdown_background();
+    ended
+}
+
+fn runtime(builder: &mut Builder, name: &str) -> io::Result<Runtime> {
+    builder.thread_name(name).enable_all().build()
+}
+
+async fn run(flags: Flags, resident_bytes: watch::Receiver<usize>, links: Handle) -> Result<()> {
     let secrets = Folder::at(&flags.secrets);
     let identity = secrets.followed_identity(Role::Gateway).context("cannot use --secrets")?;
     let settings = Settings {
@@ -77,6 +105,8 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
         seed: rand::random(),
         max_connections: flags.max_connections.get().into(),
         drain: flags.drain,
+        resident_bytes,
+        links_runtime: Some(links),
     };
     let (tls, mut registry) = (identity.acceptor(), Registry::default());
     let gateway = gateway::run(settings, Arc::new(Tcp), identity, &mut registry, stop::signal()?);

@@ -78,7 +78,7 @@ struct External {
 pub fn main() -> ExitCode {
     cli::main(cli::SERVER_SERVICES, |command| match command {
         Command::Anchor(flags) => anchor::main(*flags),
-        Command::Gateway(flags) => Runtime::new()?.block_on(gateway::run(flags)),
+        Command::Gateway(flags) => gateway::main(flags),
         Command::Status(flags) => Runtime::new()?.block_on(status::run(flags)),
         Command::Anchors(flags) => Runtime::new()?.block_on(anchors::run(flags)),
         Command::Secrets(flags) => Runtime::new()?.block_on(secrets::run(flags)),

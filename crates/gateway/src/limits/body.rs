@@ -10,6 +10,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Mutex;
+use tokio::task::yield_now;
 use tokio::time::timeout;
 
 use super::memory;
@@ -57,6 +58,8 @@ pub(crate) async fn read(body: Body, permit: &Permit) -> Result<Vec<u8>, ApiErro
         ApiError::new(StatusCode::REQUEST_TIMEOUT, "body_too_slow", "the body came too slowly")
     })??;
     permit.charge_traffic(bytes.len())?;
+    // The request may have arrived in a turn of its address. It is parsed in one of its account's.
+    yield_now().await;
     Ok(bytes)
 }
 

@@ -6,23 +6,31 @@
 
 use std::net::IpAddr;
 use std::num::NonZeroU32;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use axum::http::request::Parts;
 use link::PendingConnections;
 use protocol::CallerId;
 use secrets::{Grant, KeyLimits, Keyring};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep_until};
 
+use crate::limits::memory::CROWDED_RESIDENT_BYTES;
 use crate::limits::quotas::{Permit, QuotaOwner, Quotas};
 use crate::limits::request_kind::RequestKind;
+use crate::limits::turns::{self, Payer, Turns};
 use crate::limits::unmetered::UnmeteredRequests;
 use crate::{ApiError, Settings};
 
 /// One place in this many is kept for pending connections and never given to a running request, so
 /// that a new client can always connect.
 const PENDING_SHARE: usize = 8;
+/// How many pending connections are kept while memory is short.
+const PENDING_WHEN_CROWDED: usize = 512;
+/// However many unmetered requests its address has sent, a connection gets an answer this often, and
+/// its first at once. A proxy or a library is one address, where one client must not delay the others.
+const SLOWEST_PACE: Duration = Duration::from_millis(100);
 /// The quota of the patrons at one address. It is ample for a large branch.
 const PATRONS_AT_ONCE: Option<NonZeroU32> = NonZeroU32::new(128);
 const PATRONS_PER_MINUTE: Option<NonZeroU32> = NonZeroU32::new(1200);
@@ -34,6 +42,7 @@ pub(crate) struct ConnectionLimits {
     pending: PendingConnections,
     quotas: Quotas,
     unmetered: UnmeteredRequests,
+    turns: Turns,
     keys: Keyring,
 }
 
@@ -43,12 +52,16 @@ pub(crate) struct ClientConnection {
     limits: Arc<ConnectionLimits>,
     from: IpAddr,
     serving: watch::Sender<Option<Admitted>>,
+    origins_turns: Arc<Semaphore>,
+    /// When it last had an answer that was charged to no quota.
+    last_unmetered: Arc<Mutex<Option<Instant>>>,
 }
 
 /// A request in progress.
 struct Admitted {
     /// The grant of the request's key. `None` for a patron.
     grant: Option<Arc<Grant>>,
+    accounts_turns: Arc<Semaphore>,
     _permit: Arc<Permit>,
 }
 
@@ -58,21 +71,43 @@ pub(crate) struct RequestGuard(ClientConnection);
 impl ConnectionLimits {
     pub(crate) fn new(settings: &Settings) -> Arc<Self> {
         let Settings { max_connections, behind_proxy, ref keys, .. } = *settings;
-        let quotas = Quotas::new(max_connections - max_connections / PENDING_SHARE);
+        let capacity = max_connections - max_connections / PENDING_SHARE;
+        let quotas = Quotas::new(capacity, settings.resident_bytes.clone());
         Arc::new(Self {
             max_connections,
             behind_proxy,
             pending: PendingConnections::default(),
             quotas,
             unmetered: UnmeteredRequests::default(),
+            turns: Turns::default(),
             keys: keys.clone(),
         })
+    }
+
+    /// Evicts most pending connections if the process holds too much memory. Those of the addresses
+    /// that have most go first.
+    pub(crate) fn shed_if_crowded(&self, resident_bytes: usize) {
+        if resident_bytes > CROWDED_RESIDENT_BYTES {
+            self.pending.trim(PENDING_WHEN_CROWDED);
+        }
     }
 }
 
 impl ClientConnection {
     pub(crate) fn new(limits: Arc<ConnectionLimits>, from: IpAddr) -> Self {
-        Self { limits, from, serving: watch::Sender::new(None) }
+        let origins_turns = limits.turns.of(Payer::Origin(link::origin(from)));
+        let (serving, last_unmetered) = (watch::Sender::new(None), Arc::default());
+        Self { limits, from, serving, origins_turns, last_unmetered }
+    }
+
+    /// Does the connection's `work` within the share of the threads that belongs to the account
+    /// that it serves, or else to its address.
+    pub(crate) async fn take_turns<T>(&self, work: impl Future<Output = T>) -> T {
+        let turns = || match &*self.serving.borrow() {
+            Some(request) => request.accounts_turns.clone(),
+            None => self.origins_turns.clone(),
+        };
+        turns::take(turns, work).await
     }
 
     pub(crate) fn of(request: &Parts) -> &Self {
@@ -114,7 +149,12 @@ impl ClientConnection {
 
     fn serve(&self, grant: Option<Arc<Grant>>, permit: Permit) -> Arc<Permit> {
         let permit = Arc::new(permit);
-        self.serving.send_replace(Some(Admitted { grant, _permit: permit.clone() }));
+        let accounts_turns = self.limits.turns.of(Payer::Account(permit.account()));
+        self.serving.send_replace(Some(Admitted {
+            grant,
+            accounts_turns,
+            _permit: permit.clone(),
+        }));
         permit
     }
 
@@ -148,11 +188,16 @@ impl RequestGuard {
     /// Waits before an answer is sent, if its request was charged to no quota and its address has sent
     /// too many of those.
     pub(crate) async fn pace(&self) {
-        let ClientConnection { limits, from, serving } = &self.0;
-        let is_metered = serving.borrow().is_some();
-        if !is_metered && let Some(due) = limits.unmetered.charge(*from, Instant::now()) {
-            sleep_until(due).await;
+        let ClientConnection { limits, from, serving, last_unmetered, .. } = &self.0;
+        if serving.borrow().is_some() {
+            return;
         }
+        let last_unmetered = || last_unmetered.lock().expect("no holder panics");
+        let (now, last) = (Instant::now(), *last_unmetered());
+        if let (Some(due), Some(last)) = (limits.unmetered.charge(*from, now), last) {
+            sleep_until(due.min(last + SLOWEST_PACE)).await;
+        }
+        *last_unmetered() = Some(Instant::now());
     }
 }
 

@@ -3,16 +3,28 @@
 //! Memory is reserved before it is used: for a request's body as it arrives, for any earlier
 //! responses that it reads from the ledger, and for the longest reply that it could get. The
 //! reservation lasts until the request has been answered.
+//!
+//! A reservation is an estimate, so the process's real memory is measured too. As that nears its
+//! limit the free room shrinks, and the accounts that hold most are the first to be refused.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use link::RateLimiter;
 use protocol::AccountId;
+use tokio::sync::watch;
 use tokio::time::Instant;
 
-/// What all requests together may hold. With the connections' buffers, a gateway stays under 1.5 GiB.
+/// What all requests together may hold.
 const CAPACITY_BYTES: usize = 768 << 20;
+/// Nothing more is reserved while the process really holds this much. The rest of a gateway's 1.5 GiB
+/// is for what has been reserved and is not yet in use.
+const MOST_RESIDENT_BYTES: usize = 1280 << 20;
+/// Connections with no request in progress are charged to no one, so most of them are closed while
+/// the process holds more than this. It leaves room for all that requests may reserve.
+pub(super) const CROWDED_RESIDENT_BYTES: usize = 640 << 20;
+/// What the buffers of TLS and HTTP hold for a connection whose client has stopped reading.
+pub(super) const CONNECTION_BYTES: usize = 144 << 10;
 /// An account may hold this many times what is still free, so one alone can take four fifths.
 const SHARE_OF_FREE_ROOM: usize = 4;
 /// The most that one request could ever be given.
@@ -32,28 +44,42 @@ pub(super) const UNMETERED_TRAFFIC_BYTES: usize = 32 << 10;
 const COPIES_OF_TEXT: usize = 4;
 /// The most that one element or member takes once it is parsed, however short it was as text.
 const JSON_VALUE_BYTES: usize = 512;
+/// The same for an array and for an object, with its first element or member. Each has room for
+/// several from the start, and a schema is copied twice.
+const JSON_ARRAY_BYTES: usize = 1024;
+const JSON_OBJECT_BYTES: usize = 1536;
 
 /// The most memory that this JSON text, or this part of one, takes while its request is served.
 pub(crate) fn for_json(text: &[u8]) -> usize {
-    let values = text.iter().filter(|byte| b"{[,".contains(byte)).count();
-    COPIES_OF_TEXT * text.len() + JSON_VALUE_BYTES * values
+    let parsed = text.iter().map(|byte| match byte {
+        b',' => JSON_VALUE_BYTES,
+        b'[' => JSON_ARRAY_BYTES,
+        b'{' => JSON_OBJECT_BYTES,
+        _ => 0,
+    });
+    COPIES_OF_TEXT * text.len() + parsed.sum::<usize>()
 }
 
 /// The memory that each account has reserved. Anyone can use many addresses, so all patrons
 /// together are also limited as if they were one key.
-#[derive(Default)]
 pub(super) struct Memory {
+    resident_bytes: watch::Receiver<usize>,
     accounts: BTreeMap<AccountId, usize>,
     patrons: usize,
     total: usize,
 }
 
 impl Memory {
+    pub(super) fn new(resident_bytes: watch::Receiver<usize>) -> Self {
+        Self { resident_bytes, accounts: BTreeMap::new(), patrons: 0, total: 0 }
+    }
+
     /// Says whether the account had room for `bytes` more, which it then holds.
     pub(super) fn reserve(&mut self, account: AccountId, bytes: usize) -> bool {
         let own = self.accounts.get(&account).copied().unwrap_or(0);
         let held = if account.is_patrons() { self.patrons } else { own };
-        let share = (CAPACITY_BYTES - self.total) * SHARE_OF_FREE_ROOM;
+        let really_free = MOST_RESIDENT_BYTES.saturating_sub(*self.resident_bytes.borrow());
+        let share = (CAPACITY_BYTES - self.total).min(really_free) * SHARE_OF_FREE_ROOM;
         // Each byte that the account takes also lowers its share, since the share is a multiple of
         // what is free.
         let room = share.saturating_sub(held) / (SHARE_OF_FREE_ROOM + 1);
@@ -112,7 +138,7 @@ mod tests {
 
     #[test]
     fn one_address_leaves_room_for_other_patrons_and_all_patrons_leave_room_for_a_key() {
-        let mut memory = Memory::default();
+        let mut memory = Memory::new(watch::channel(0).1);
         assert_eq!(fill(&mut memory, AccountId::of_address(0)), 307);
         assert_eq!(fill(&mut memory, AccountId::of_address(2)), 153);
         (2..100).for_each(|address| _ = fill(&mut memory, AccountId::of_address(2 * address)));

@@ -11,10 +11,10 @@ use axum::http::StatusCode;
 use protocol::serving::Refusal;
 use protocol::{AccountId, CallerId};
 use secrets::KeyLimits;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::memory::{Memory, Traffic, UNMETERED_TRAFFIC_BYTES};
+use super::memory::{CONNECTION_BYTES, Memory, Traffic, UNMETERED_TRAFFIC_BYTES};
 use super::usage::{RETRY_AFTER, Usage};
 use crate::ApiError;
 use crate::limits::request_kind::RequestKind;
@@ -100,14 +100,14 @@ pub(crate) struct Permit {
 
 impl Quotas {
     /// For at most `capacity` requests at once.
-    pub(crate) fn new(capacity: usize) -> Self {
+    pub(crate) fn new(capacity: usize, resident_bytes: watch::Receiver<usize>) -> Self {
         Self(Arc::new(Mutex::new(QuotaTable {
             capacity,
             in_progress: 0,
             keyless: 0,
             accounts: BTreeMap::new(),
             sweep_at: 0,
-            memory: Memory::default(),
+            memory: Memory::new(resident_bytes),
             traffic: Traffic::default(),
         })))
     }
@@ -144,7 +144,8 @@ impl Quotas {
         table.in_progress += 1;
         table.keyless += usize::from(owner.is_keyless());
         let charged_as = Mutex::new(charged_as);
-        Ok(Permit {
+        drop(table);
+        let permit = Permit {
             quotas: self.clone(),
             owner,
             account: owner.account(),
@@ -154,7 +155,9 @@ impl Quotas {
             limits: *limits,
             charged_as,
             over_quota,
-        })
+        };
+        permit.reserve_memory(CONNECTION_BYTES)?;
+        Ok(permit)
     }
 
     fn table(&self) -> MutexGuard<'_, QuotaTable> {
@@ -239,9 +242,9 @@ impl Permit {
         timeout(LEDGER_WAIT, paid).await.map_err(|_| asking_too_much())
     }
 
-    /// Waits for a turn to make a costly request to the ledger: reading a stored response, whose
-    /// size is not known until it has come, or opening a completion's second or later choice. The
-    /// limit on a key's requests does not bound these, since one request can make many.
+    /// Waits for a turn to make a costly request to the ledger: reading a stored response or
+    /// running the tokenizer, whose answers are of unknown size until they have come, or opening a
+    /// completion's second or later choice. The limit on a key's requests does not bound these.
     pub(crate) async fn turn_at_ledger(&self) -> Result<OwnedSemaphorePermit, ApiError> {
         let ledger_turns = self.quotas.table().account(self).ledger_turns.clone();
         let turn = timeout(LEDGER_WAIT, ledger_turns.acquire_owned()).await;
@@ -319,7 +322,7 @@ fn no_room(kind: RequestKind) -> ApiError {
 }
 
 fn asking_too_much() -> ApiError {
-    busy("you are asking for stored replies or for choices too fast")
+    busy("you are asking for stored replies, tokens or choices too fast")
 }
 
 fn busy(reason: &str) -> ApiError {
@@ -333,7 +336,7 @@ mod tests {
 
     #[test]
     fn patrons_at_many_addresses_still_leave_room_for_a_key() {
-        let (quotas, limits) = (Quotas::new(90), KeyLimits::default());
+        let (quotas, limits) = (Quotas::new(90, watch::channel(0).1), KeyLimits::default());
         let flood = || -> Vec<Permit> {
             let patrons = (0..200).map(|host| QuotaOwner::Origin([10, 0, 0, host].into()));
             patrons

@@ -1,9 +1,8 @@
 //! Paces the requests that no quota covers: pages, `/health`, unknown paths, and requests that are
 //! refused for their key or their quota.
 //!
-//! They are answered on the threads that also carry the anchors' links, so a flood of them could stop
-//! every reply. An address that sends too many has its answers delayed. That holds up the connection on
-//! which each came, and so limits the rate, without refusing anything.
+//! An address that sends too many has its answers delayed. That holds up the connection on which each
+//! came, and so limits the rate, without refusing anything.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -16,9 +15,8 @@ use tokio::time::Instant;
 /// One address gets 500 answers a second, which is about 25 loads of the chat page.
 const PRICE: Duration = Duration::from_millis(2);
 const BURST: Duration = Duration::from_secs(1);
-/// No answer waits for longer. Otherwise a client that hung up without waiting could build up a debt
-/// that others at its address would pay for hours.
-const LONGEST_DELAY: Duration = Duration::from_secs(20);
+/// The most that an address can owe, so that it is no longer slowed soon after a flood has ended.
+const LARGEST_DEBT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct UnmeteredRequests(Mutex<Addresses>);
@@ -40,7 +38,7 @@ impl UnmeteredRequests {
         }
         let rate = rates.entry(link::origin(from)).or_insert_with(|| RateLimiter::new(BURST));
         let due = rate.charge(PRICE, now)?;
-        if due > now + LONGEST_DELAY {
+        if due > now + LARGEST_DEBT {
             rate.refund(PRICE);
         }
         Some(due)

@@ -12,10 +12,12 @@ use serde_json::Value;
 use utoipa::ToSchema;
 
 use crate::ApiError;
+use crate::limits::json_shape;
 
 /// The JSON object that a body holds. A member that is null counts as absent.
 pub(crate) fn parse(body: &[u8]) -> Result<Value, ApiError> {
-    let mut members: serde_json::Map<_, _> = serde_json::from_slice(body).map_err(|error| {
+    let parsed = json_shape::check(body).and_then(|()| serde_json::from_slice(body));
+    let mut members: serde_json::Map<_, _> = parsed.map_err(|error| {
         let message = format!("the body must be a JSON object: {error}");
         ApiError::new(StatusCode::BAD_REQUEST, "invalid_json", message)
     })?;

@@ -7,6 +7,7 @@ use protocol::report::Count;
 use protocol::serving::{DraftCounts, Opened, Origin};
 use protocol::{CallerId, Position, StreamId};
 use tokio::sync::watch;
+use tokio::task::yield_now;
 use tokio::time::Instant;
 
 use super::Upstream;
@@ -128,6 +129,10 @@ impl Reply {
             let read = self.read;
             let news =
                 |transcript: &Transcript| transcript.length() > read || transcript.end().is_some();
+            // A reader that is far behind must not keep its thread until it has caught up.
+            if self.transcript.borrow().length() > read + MAX_STEPS {
+                yield_now().await;
+            }
             drop(self.transcript.wait_for(news).await.expect("a follow lasts until it ends"));
             let progress = self.decode_new();
             if !progress.steps.is_empty() || progress.end.is_some() {

@@ -197,3 +197,26 @@ async fn an_address_that_floods_without_a_key_is_slowed_and_its_requests_with_a_
     reading.await.unwrap().unwrap();
     assert!((4 * SECOND..6 * SECOND).contains(&began.elapsed()), "{:?}", began.elapsed());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_without_a_key_does_not_delay_health_checks_or_pages_from_the_same_address() {
+    let rig = Rig::with(|settings| settings.behind_proxy = true).await;
+    let mut flood = Vec::new();
+    for _ in 0..6 {
+        for _ in 0..500 {
+            let mut connection = rig.connect().await.unwrap();
+            connection.write_all(&b"GET /none HTTP/1.1\r\n\r\n".repeat(3)).await.unwrap();
+            flood.push(connection);
+        }
+        settle().await;
+    }
+    let began = Instant::now();
+    assert_eq!((rig.get("/health").await.status, rig.get("/").await.status), (200, 200));
+    assert_eq!(began.elapsed(), Duration::ZERO);
+
+    let mut kept_open = rig.connect().await.unwrap();
+    let requests = "GET /health HTTP/1.1\r\n\r\n".repeat(3) + "GET /health HTTP/1.0\r\n\r\n";
+    kept_open.write_all(requests.as_bytes()).await.unwrap();
+    kept_open.read_to_end(&mut Vec::new()).await.unwrap();
+    assert!(began.elapsed() < SECOND / 2, "{:?}", began.elapsed());
+}

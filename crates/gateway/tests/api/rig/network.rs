@@ -39,6 +39,12 @@ impl Memory {
         *self.1.lock().unwrap() = Some(address.parse().unwrap());
     }
 
+    /// Has `address` accept a connection that the test itself plays.
+    pub(crate) fn offer(&self, address: &str, io: impl Io, from: &str) {
+        let backlog = self.0.lock().unwrap()[address].backlog.clone();
+        assert!(backlog.try_send((Box::new(io), from.parse().unwrap())).is_ok());
+    }
+
     pub(crate) fn set(&self, address: &Address, health: Health) {
         self.0.lock().unwrap()[address].health.send_replace(health);
     }

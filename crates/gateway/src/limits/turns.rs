@@ -1,0 +1,69 @@
+//! Shares the threads that serve clients between accounts.
+//!
+//! The runtime serves connections in the order in which they become ready, so an account with
+//! thousands of busy connections would put thousands of tasks ahead of everyone else's. Instead, a
+//! connection runs only while it holds one of its account's turns, and an account has turns for half
+//! of the threads. This needs no estimate of what the work costs: whether it is parsing, encoding or
+//! encrypting, the turn is held for as long as it really takes.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::pin::pin;
+use std::sync::{Arc, Mutex, Weak};
+
+use protocol::AccountId;
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+
+/// Whose turns a connection uses.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Payer {
+    Account(AccountId),
+    /// The client's address, while the connection serves no request of an account.
+    Origin(IpAddr),
+}
+
+#[derive(Default)]
+pub(super) struct Turns(Mutex<Payers>);
+
+#[derive(Default)]
+struct Payers {
+    turns: BTreeMap<Payer, Weak<Semaphore>>,
+    /// Payers that have no connection are dropped whenever there are this many.
+    sweep_at: usize,
+}
+
+impl Turns {
+    /// The turns that all of this payer's connections share.
+    pub(super) fn of(&self, payer: Payer) -> Arc<Semaphore> {
+        let Payers { turns, sweep_at } = &mut *self.0.lock().expect("no holder panics");
+        if turns.len() >= *sweep_at {
+            turns.retain(|_, shared| shared.strong_count() > 0);
+            *sweep_at = 2 * turns.len();
+        }
+        let shared = turns.entry(payer).or_default();
+        shared.upgrade().unwrap_or_else(|| {
+            let threads = Handle::current().metrics().num_workers();
+            let new = Arc::new(Semaphore::new((threads / 2).max(1)));
+            *shared = Arc::downgrade(&new);
+            new
+        })
+    }
+}
+
+/// Runs `work`. Whenever it can go on, it first waits for one of the turns that `turns` then gives.
+pub(super) async fn take<T>(
+    turns: impl Fn() -> Arc<Semaphore>,
+    work: impl Future<Output = T>,
+) -> T {
+    let mut work = pin!(work);
+    loop {
+        let turn = turns().acquire_owned().await.expect("the semaphore is never closed");
+        if let std::task::Poll::Ready(outcome) = futures::poll!(&mut work) {
+            return outcome;
+        }
+        drop(turn);
+        // `work` has arranged for this task to be woken.
+        futures::pending!();
+    }
+}
