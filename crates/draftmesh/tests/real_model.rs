@@ -158,8 +158,16 @@ async fn serve_through_lies_and_a_kill(file: &str) {
     let complaint = String::from_utf8_lossy(&stranger.stderr);
     assert!(!stranger.status.success() && complaint.contains("vocabulary"), "{complaint}");
 
-    let honest = |anchor| peer(&cluster, anchor).args(["--model", file, "--threads", "1"]).spawn();
-    let _peers = [honest(0).unwrap(), honest(1).unwrap()];
+    // Streams go where they are fastest, and three that share a prompt may all be fastest on one
+    // anchor. So that every peer has a stream to draft for, only one anchor takes any at first.
+    let administer_the_others = async |verb| {
+        for name in ["anchor-0", "anchor-1"] {
+            cluster.administer(verb, name).await.unwrap();
+        }
+    };
+    administer_the_others("drain").await;
+    let honest = || peer(&cluster, 2).args(["--model", file, "--threads", "1"]).spawn().unwrap();
+    let _peers = [honest(), honest()];
     let (liar, lies) = start_liar(&cluster, 2, file.as_ref());
     let manifest = cluster.manifest();
     let client = Client::new(&manifest.urls, &manifest.api_keys).asking_for(&manifest.model);
@@ -179,6 +187,7 @@ async fn serve_through_lies_and_a_kill(file: &str) {
         exchanges.extend(send(&client, sent..sent + 3, 1).await);
     }
 
+    administer_the_others("resume").await;
     let sent = exchanges.len() as u64;
     let kill = async { (kill_in_mid_reply(&cluster).await, client.epoch().elapsed()) };
     let (last, (victim, killed)) = tokio::join!(send(&client, sent..sent + 6, 6), kill);

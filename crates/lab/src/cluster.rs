@@ -170,7 +170,7 @@ impl Cluster {
     }
 
     /// Runs `draftmesh anchors VERB` on an anchor, such as `drain`, and waits for it to take effect.
-    pub(crate) async fn administer(&self, verb: &str, name: &str) -> Result<()> {
+    pub async fn administer(&self, verb: &str, name: &str) -> Result<()> {
         let node = self.node(name)?;
         let flag = |flag| node.flag(flag).with_context(|| format!("{name} has no {flag}"));
         let output = Command::new(&node.command[0])

@@ -103,3 +103,19 @@ fn streams_that_share_a_prefix_reserve_less_and_one_anchors_loss_still_fits() {
     (0..500).for_each(|stream| cluster.finish(stream));
     assert_eq!(cluster.usage().reserved_tokens, 0);
 }
+
+#[test]
+fn an_anchor_is_left_idle_only_while_streams_are_faster_beside_their_cached_prompt() {
+    let mut cluster = Cluster::measured();
+    let mut open = |streams: std::ops::Range<u128>| {
+        for stream in streams {
+            let prompt = vec![Token(7); 336];
+            cluster.submit(request_with(&opening(stream), prompt)).unwrap();
+            cluster.advance(false);
+            cluster.run(SECOND / 4, &[0, 1, 2]);
+        }
+        cluster.loads().into_iter().filter(|&streams| streams == 0).count()
+    };
+    assert!(open(0..3) > 0);
+    assert_eq!(open(3..60), 0);
+}
