@@ -1,13 +1,15 @@
 //! Replicas on real folders, sockets and threads.
 
 use std::collections::BTreeMap;
+use std::fs::DirEntry;
 use std::path::Path;
-use std::sync::{Arc, Barrier, Mutex};
+use std::sync::{Arc, Mutex};
 
 use draftmesh_replication::{Disk, Error, Folder, Machine, Replica, Settings};
 use link::{Identity, Links, Tcp};
 use model::Fingerprint;
 use protocol::AnchorId;
+use tokio::sync::RwLock;
 use tokio::task::JoinSet;
 use tokio::time::{Duration, sleep, timeout};
 
@@ -85,11 +87,14 @@ impl Running {
     }
 }
 
+fn files(folder: &Path, prefix: &str) -> impl Iterator<Item = DirEntry> {
+    let files = std::fs::read_dir(folder).unwrap().flatten();
+    files.filter(move |file| file.file_name().to_string_lossy().starts_with(prefix))
+}
+
 /// Whether any file whose name starts with `prefix` holds `text`.
 fn holds(folder: &Path, prefix: &str, text: &str) -> bool {
-    let files = std::fs::read_dir(folder).unwrap().flatten();
-    let files = files.filter(|file| file.file_name().to_string_lossy().starts_with(prefix));
-    let mut contents = files.filter_map(|file| std::fs::read(file.path()).ok());
+    let mut contents = files(folder, prefix).filter_map(|file| std::fs::read(file.path()).ok());
     contents.any(|bytes| bytes.windows(text.len()).any(|window| window == text.as_bytes()))
 }
 
@@ -176,20 +181,19 @@ async fn a_ledger_of_another_version_is_refused() {
     assert_eq!(replica.unwrap().failed().await, Error::OtherVersion { found: 0, expected: 1 });
 }
 
-/// Its snapshot takes until the test says so to encode.
-struct Stalling(Arc<Barrier>);
+/// Its snapshots cannot be encoded while the test holds this lock. A replica encodes any number of
+/// them, both to store them and to digest them, and a test that fails lets go of the lock too.
+struct Stalling(Arc<RwLock<()>>);
 
 #[derive(serde::Deserialize)]
 struct StallingSnapshot {
     #[serde(skip)]
-    barrier: Option<Arc<Barrier>>,
+    gate: Arc<RwLock<()>>,
 }
 
 impl serde::Serialize for StallingSnapshot {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let barrier = self.barrier.as_ref().unwrap();
-        barrier.wait();
-        barrier.wait();
+        drop(futures::executor::block_on(self.gate.read()));
         serializer.serialize_unit()
     }
 }
@@ -202,7 +206,7 @@ impl Machine for Stalling {
     fn apply(&mut self, (): ()) {}
 
     fn snapshot(&self) -> StallingSnapshot {
-        StallingSnapshot { barrier: Some(self.0.clone()) }
+        StallingSnapshot { gate: self.0.clone() }
     }
 
     fn restore(&mut self, _: StallingSnapshot) {}
@@ -210,18 +214,21 @@ impl Machine for Stalling {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn storing_a_snapshot_holds_up_neither_commits_nor_stopping() {
-    let (folder, barrier) = (tempfile::tempdir().unwrap(), Arc::new(Barrier::new(2)));
+    let (folder, gate) = (tempfile::tempdir().unwrap(), Arc::new(RwLock::new(())));
+    let stall = gate.write().await;
     let anchors = BTreeMap::from([(AnchorId(0), "unused".into())]);
     let mut settings = Settings::new(AnchorId(0), anchors, Fingerprint([0; 16]));
     settings.compact_every = Duration::from_millis(50);
     let links = Links::new(Arc::new(Tcp), Identity::unchecked());
     let disk = Arc::new(Folder::new(folder.path()));
-    let replica = Replica::start(settings, Stalling(barrier.clone()), links, disk).await.unwrap();
-    barrier.wait();
+    let replica = Replica::start(settings, Stalling(gate.clone()), links, disk).await.unwrap();
+    // A snapshot's file is made before the snapshot is encoded into it.
+    eventually(async || files(folder.path(), "snapshot").next().is_some()).await;
     eventually(async || replica.propose(()).await.is_ok()).await;
-    let mut status = replica.status();
+    let status = replica.status();
+    eventually(async || status.borrow().leader.is_some()).await;
     drop(replica);
-    _ = status.wait_for(|status| status.leader.is_none()).await;
-    barrier.wait();
+    eventually(async || status.borrow().leader.is_none()).await;
+    drop(stall);
     eventually(async || Folder::new(folder.path()).list().is_ok()).await;
 }
