@@ -10,11 +10,20 @@
 const SILENCE_MS = 10_000;
 const PAUSE_MS = 100;
 const RETRIED_STATUSES = [502, 503, 504];
+// A gateway that cannot serve a request says so within this time.
+const REFUSAL_MS = 5000;
+// The codes of a connection that was made, and then broke.
+const BREAKS = ["UND_ERR_SOCKET", "ECONNRESET", "EPIPE", "CUT_SHORT"];
+// Only these end a stream. The end of the body does not, since a proxy may end it for a dead gateway.
+const LAST_EVENT =
+  /(^|\n)(data: \[DONE\]|data: \{"error"|event: (response\.(completed|incomplete|failed)|error)\n)/;
 // Node.js 18, which Debian 12 has, lacks the global.
 const crypto = globalThis.crypto ?? (await import("node:crypto"));
 
 const isEvents = (response) =>
   response.headers.get("content-type")?.startsWith("text/event-stream");
+
+const isBreak = (error) => BREAKS.includes(error.cause?.code);
 
 /** It gives up after failing for `giveUpMs`, which should be less than the anchors' --grace. */
 export function resumingFetch(gateways, { giveUpMs = 25_000, fetch = globalThis.fetch } = {}) {
@@ -41,6 +50,7 @@ class Call {
   deadline;
   // Events since the last one with an id. A repeat sends those again.
   unnumbered = 0;
+  hasEnded = false;
 
   constructor(shared, url, init) {
     Object.assign(this, { shared, url, init, headers: new Headers(init.headers) });
@@ -55,6 +65,7 @@ class Call {
     for (;;) {
       try {
         [this.gateway, this.attempt] = [this.shared.gateways[0], new AbortController()];
+        this.began = Date.now();
         const url = new URL(this.url.pathname + this.url.search, this.gateway);
         this.signals = [this.attempt.signal, this.cancelled.signal, this.init.signal].filter(
           Boolean,
@@ -63,11 +74,12 @@ class Call {
         const response = await this.unlessSilent(this.shared.fetch.call(undefined, url, init));
         if (isEvents(response)) return response;
         const body = await response.arrayBuffer();
-        if (!RETRIED_STATUSES.includes(response.status) || !(await this.mayRetry())) {
+        const { status } = response;
+        if (!RETRIED_STATUSES.includes(status) || !(await this.mayRetry(status === 502))) {
           return new Response(body.byteLength ? body : null, response);
         }
       } catch (error) {
-        if (!(await this.mayRetry())) throw error;
+        if (!(await this.mayRetry(isBreak(error)))) throw error;
       }
     }
   }
@@ -79,8 +91,10 @@ class Call {
           response.body.pipeThrough(new TextDecoderStream()).getReader(),
         );
       } catch (error) {
-        if (!(await this.mayRetry())) throw error;
+        if (this.hasEnded) return;
+        if (!(await this.mayRetry(isBreak(error)))) throw error;
       }
+      this.stepBack();
       response = await this.send();
     }
     throw new Error(`the stream cannot be resumed: ${response.status} ${await response.text()}`);
@@ -92,13 +106,26 @@ class Call {
     for (let chunk; !(chunk = await this.unlessSilent(reader.read())).done;) {
       const events = (partial + chunk.value).split("\n\n");
       partial = events.pop();
-      for (const event of events.filter(() => toSkip-- <= 0)) {
+      if (partial.endsWith(": ping\n")) this.deadline = undefined;
+      for (const event of events) {
+        this.hasEnded ||= LAST_EVENT.test(event);
+        if (toSkip-- > 0) continue;
         const id = event.match(/(?:^|\n)id: (\d+)/)?.[1];
         if (id) this.headers.set("last-event-id", id);
         [this.deadline, this.unnumbered] = [undefined, id ? 0 : this.unnumbered + 1];
         yield `${event}\n\n`;
       }
     }
+    if (this.hasEnded) return;
+    throw new Error("the stream was cut short", { cause: { code: "CUT_SHORT" } });
+  }
+
+  /** A stream that starts after its last event is empty. Asking for one event more shows that. */
+  stepBack() {
+    const after = Number(this.url.searchParams.get("starting_after"));
+    if (!(after > 0) || this.unnumbered > 0) return;
+    this.url.searchParams.set("starting_after", after - 1);
+    this.unnumbered = 1;
   }
 
   unlessSilent(promise) {
@@ -107,10 +134,13 @@ class Call {
   }
 
   /** Notes a failure. The gateway goes to the back of the list, for later requests too. */
-  async mayRetry() {
+  async mayRetry(isBroken) {
     if (this.init.signal?.aborted || this.cancelled.signal.aborted) return false;
     this.shared.gateways.sort((a, b) => (a === this.gateway) - (b === this.gateway));
-    this.deadline ??= Date.now() + this.shared.giveUpMs;
+    // A connection that lasted before it broke was being served, so this failure is a new one.
+    const { giveUpMs } = this.shared;
+    const hasLasted = Date.now() - this.began > Math.min(REFUSAL_MS, giveUpMs / 2);
+    if (!this.deadline || (isBroken && hasLasted)) this.deadline = Date.now() + giveUpMs;
     await new Promise((resolve) => setTimeout(resolve, PAUSE_MS));
     return Date.now() < this.deadline;
   }

@@ -9,6 +9,7 @@ for again after its last whole event, and the caller sees every event exactly on
 """
 
 import json
+import re
 import time
 import uuid
 
@@ -24,6 +25,15 @@ SILENCE_S = 10
 CONNECT_S = 2
 PAUSE_S = 0.1
 RETRIED_STATUSES = (502, 503, 504)
+# A gateway that cannot serve a request says so within this time.
+REFUSAL_S = 5
+# The errors of a connection that was made, and then broke.
+BREAKS = (httpx.ReadError, httpx.WriteError, httpx.RemoteProtocolError)
+# Only these end a stream. The end of the body does not, since a proxy may end it for a dead gateway.
+LAST_EVENT = re.compile(
+    rb'^(data: \[DONE\]|data: \{"error"|event: (response\.(completed|incomplete|failed)|error)$)',
+    re.MULTILINE,
+)
 
 
 class _Call:
@@ -40,10 +50,12 @@ class _Call:
         self.deadline = None
         # Events since the last one with an id. A repeat sends those again.
         self.unnumbered = 0
+        self.url, self.has_ended = request.url, False
 
     def attempt(self):
+        self.began = time.monotonic()
         self.partial, self.to_skip, self.gateway = b"", self.unnumbered, self.gateways[0]
-        url = self.request.url.copy_with(
+        url = self.url.copy_with(
             scheme=self.gateway.scheme, host=self.gateway.host, port=self.gateway.port
         )
         return httpx.Request(
@@ -54,15 +66,28 @@ class _Call:
             extensions={"timeout": self.timeout},
         )
 
-    def may_retry(self):
+    def may_retry(self, is_broken):
         """Notes a failure. The gateway goes to the back of the list, for later requests too."""
         self.gateways[:] = sorted(self.gateways, key=lambda gateway: gateway == self.gateway)
-        self.deadline = self.deadline or time.monotonic() + self.give_up_s
-        return time.monotonic() < self.deadline
+        # A connection that lasted before it broke was being served, so this failure is a new one.
+        now = time.monotonic()
+        has_lasted = now - self.began > min(REFUSAL_S, self.give_up_s / 2)
+        if self.deadline is None or (is_broken and has_lasted):
+            self.deadline = now + self.give_up_s
+        return now < self.deadline
+
+    def step_back(self):
+        """A stream that starts after its last event is empty. Asking for one event more shows that."""
+        after = int(self.url.params.get("starting_after", 0))
+        if after > 0 and self.unnumbered == 0:
+            self.url, self.unnumbered = self.url.copy_set_param("starting_after", after - 1), 1
 
     def new_events(self, chunk):
         """The whole events that `chunk` completes, and that the caller has not had."""
         *events, self.partial = (self.partial + chunk).split(b"\n\n")
+        self.has_ended |= any(map(LAST_EVENT.search, events))
+        if self.partial.endswith(b": ping\n"):
+            self.deadline = None
         skipped = min(self.to_skip, len(events))
         self.to_skip -= skipped
         for event in events[skipped:]:
@@ -110,10 +135,11 @@ class ResumingTransport(httpx.BaseTransport):
                 response = self.inner.handle_request(call.attempt())
                 if not _is_events(response):
                     response.read()
-                if response.status_code not in RETRIED_STATUSES or not call.may_retry():
+                status = response.status_code
+                if status not in RETRIED_STATUSES or not call.may_retry(status == 502):
                     return response
-            except httpx.TransportError:
-                if not call.may_retry():
+            except httpx.TransportError as error:
+                if not call.may_retry(isinstance(error, BREAKS)):
                     raise
             time.sleep(PAUSE_S)
 
@@ -129,11 +155,14 @@ class _Events(httpx.SyncByteStream):
         while _is_events(self.response):
             try:
                 yield from map(self.call.new_events, self.response.iter_raw())
-                return
-            except httpx.TransportError:
+                raise httpx.ReadError("the stream was cut short")
+            except httpx.TransportError as error:
                 self.response.close()
-                if not self.call.may_retry():
+                if self.call.has_ended:
+                    return
+                if not self.call.may_retry(isinstance(error, BREAKS)):
                     raise
+            self.call.step_back()
             time.sleep(PAUSE_S)
             self.response = self.transport.send(self.call)
         raise _cannot_resume(self.response)
@@ -164,10 +193,11 @@ class AsyncResumingTransport(httpx.AsyncBaseTransport):
                 response = await self.inner.handle_async_request(call.attempt())
                 if not _is_events(response):
                     await response.aread()
-                if response.status_code not in RETRIED_STATUSES or not call.may_retry():
+                status = response.status_code
+                if status not in RETRIED_STATUSES or not call.may_retry(status == 502):
                     return response
-            except httpx.TransportError:
-                if not call.may_retry():
+            except httpx.TransportError as error:
+                if not call.may_retry(isinstance(error, BREAKS)):
                     raise
             await anyio.sleep(PAUSE_S)
 
@@ -184,11 +214,14 @@ class _AsyncEvents(httpx.AsyncByteStream):
             try:
                 async for chunk in self.response.aiter_raw():
                     yield self.call.new_events(chunk)
-                return
-            except httpx.TransportError:
+                raise httpx.ReadError("the stream was cut short")
+            except httpx.TransportError as error:
                 await self.response.aclose()
-                if not self.call.may_retry():
+                if self.call.has_ended:
+                    return
+                if not self.call.may_retry(isinstance(error, BREAKS)):
                     raise
+            self.call.step_back()
             await anyio.sleep(PAUSE_S)
             self.response = await self.transport.send(self.call)
         raise _cannot_resume(self.response)

@@ -1,6 +1,7 @@
 //! The official openai SDKs against real processes, and the oracle that they are compared with.
 
-use std::path::Path;
+use std::net::{Ipv4Addr, TcpListener};
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -10,8 +11,9 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
+use tokio::net::TcpStream;
 use tokio::process::{Child, ChildStdout, Command};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_draftmesh");
 const PYTHON: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../.venv/bin/python");
@@ -67,8 +69,48 @@ async fn run(interpreter: &str, script: &str, manifest: &Path, asks: &Value) -> 
     serde_json::from_slice(&output.stdout).unwrap()
 }
 
+/// How a script reaches the gateways.
+#[derive(Clone, Copy)]
+enum Route {
+    Direct,
+    /// Through nginx with its defaults, which ends a body cleanly when its gateway dies.
+    Nginx,
+}
+
+/// Starts nginx in front of each gateway. Also returns a manifest that has its addresses for theirs.
+async fn start_nginx(cluster: &Cluster, folder: &Path) -> (Child, PathBuf) {
+    // No other process uses this address, so its ports stay free until nginx takes them.
+    let host = Ipv4Addr::from_bits(0x7f80_0000 | std::process::id());
+    let mut manifest = cluster.manifest();
+    let free = Vec::from_iter(manifest.urls.iter().map(|_| TcpListener::bind((host, 0)).unwrap()));
+    let addresses = Vec::from_iter(free.into_iter().map(|it| it.local_addr().unwrap()));
+    let mut http = String::from("access_log off;");
+    for kind in ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"] {
+        http += &format!("{kind}_temp_path .;");
+    }
+    for (url, address) in manifest.urls.iter_mut().zip(&addresses) {
+        http += &format!("server {{ listen {address}; location / {{ proxy_pass {url}; }} }}");
+        *url = format!("http://{address}");
+    }
+    let config = format!("daemon off; master_process off; pid pid; events {{}} http {{ {http} }}");
+    std::fs::write(folder.join("nginx.conf"), config).unwrap();
+    let mut nginx = Command::new("nginx");
+    nginx.args(["-e", "nginx.log", "-c", "nginx.conf", "-p"]).arg(folder).kill_on_drop(true);
+    let mut nginx = nginx.spawn().expect("run scripts/test, which installs nginx");
+    while TcpStream::connect(addresses.last().unwrap()).await.is_err() {
+        assert_eq!(nginx.try_wait().unwrap(), None);
+        sleep(Duration::from_millis(10)).await;
+    }
+    let path = folder.join("proxied.json");
+    let mut proxied: Value =
+        serde_json::from_slice(&std::fs::read(cluster.manifest_path()).unwrap()).unwrap();
+    proxied["urls"] = manifest.urls.into();
+    std::fs::write(&path, proxied.to_string()).unwrap();
+    (nginx, path)
+}
+
 /// What a script prints when it asks a cluster of two gateways for each body.
-async fn ask_cluster(interpreter: &str, script: &str, bodies: &[Value]) -> Value {
+async fn ask_cluster(interpreter: &str, script: &str, bodies: &[Value], route: Route) -> Value {
     let folder = tempfile::tempdir().unwrap();
     let settings = Settings {
         gateways: 2,
@@ -80,12 +122,17 @@ async fn ask_cluster(interpreter: &str, script: &str, bodies: &[Value]) -> Value
         ..Settings::new(PROGRAM, folder.path())
     };
     let cluster = Cluster::start(&settings).await.unwrap();
-    run(interpreter, script, cluster.manifest_path(), &bodies.into()).await
+    let nginx = match route {
+        Route::Direct => None,
+        Route::Nginx => Some(start_nginx(&cluster, folder.path()).await),
+    };
+    let manifest = nginx.as_ref().map_or(cluster.manifest_path(), |(_, manifest)| manifest);
+    run(interpreter, script, manifest, &bodies.into()).await
 }
 
-async fn texts_are_the_oracles(interpreter: &str, script: &str, bodies: Vec<Value>) {
+async fn texts_are_the_oracles(interpreter: &str, script: &str, bodies: Vec<Value>, route: Route) {
     let expected = oracle::replies(PROGRAM.as_ref(), &bodies).await.unwrap();
-    let got = ask_cluster(interpreter, script, &bodies).await;
+    let got = ask_cluster(interpreter, script, &bodies, route).await;
     let got: Vec<Vec<String>> = serde_json::from_value(got).unwrap();
     assert_eq!(got.len(), expected.len());
     for (texts, reply) in got.iter().zip(expected) {
@@ -139,7 +186,8 @@ async fn the_official_sdk_gets_from_up_what_generate_gives() {
 
 #[tokio::test]
 async fn the_python_sdks_helpers_read_responses_across_an_anchors_and_a_gateways_death() {
-    texts_are_the_oracles(PYTHON, "sdk_responses.py", responses(25, 700).await).await;
+    texts_are_the_oracles(PYTHON, "sdk_responses.py", responses(25, 700).await, Route::Direct)
+        .await;
 }
 
 #[tokio::test]
@@ -147,24 +195,48 @@ async fn the_node_sdk_gets_from_each_api_what_generate_gives() {
     let chat = json!({"model": "stand-in", "messages": messages(), "seed": 1, "max_tokens": 40});
     let text =
         json!({"model": "default", "prompt": "The library opens", "seed": 2, "max_tokens": 40});
-    texts_are_the_oracles("node", "sdk.mjs", [vec![chat, text], responses(1, 80).await].concat())
-        .await;
+    texts_are_the_oracles(
+        "node",
+        "sdk.mjs",
+        [vec![chat, text], responses(1, 80).await].concat(),
+        Route::Direct,
+    )
+    .await;
 }
 
 #[tokio::test]
 async fn the_node_sdk_with_our_fetch_outlives_its_gateway() {
+    node_outlives_its_gateway(Route::Direct).await;
+}
+
+#[tokio::test]
+async fn the_node_sdk_with_our_fetch_outlives_its_gateway_behind_nginx() {
+    node_outlives_its_gateway(Route::Nginx).await;
+}
+
+async fn node_outlives_its_gateway(route: Route) {
     let chat = json!({"model": "default", "messages": messages(), "seed": 1, "max_tokens": 300,
                       "ignore_eos": true});
     texts_are_the_oracles(
         "node",
         "sdk_resuming.mjs",
         [vec![chat], responses(1, 300).await].concat(),
+        route,
     )
     .await;
 }
 
 #[tokio::test]
 async fn the_python_sdk_with_our_transport_gets_every_feature_exactly_across_two_deaths() {
+    python_outlives_two_deaths(Route::Direct).await;
+}
+
+#[tokio::test]
+async fn the_python_sdk_with_our_transport_gets_every_feature_exactly_behind_nginx() {
+    python_outlives_two_deaths(Route::Nginx).await;
+}
+
+async fn python_outlives_two_deaths(route: Route) {
     let notes = json!({"type": "array", "items": {"type": "string"}, "minItems": 8});
     let schema = json!({"type": "object", "properties": {"notes": notes}, "required": ["notes"]});
     let tools = json!([{"type": "function", "function": {"name": "file", "parameters": schema}}]);
@@ -181,7 +253,7 @@ async fn the_python_sdk_with_our_transport_gets_every_feature_exactly_across_two
             json!({"messages": messages(), "seed": seed, "max_tokens": 300, "ignore_eos": true});
         body.as_object_mut().unwrap().extend(common.as_object().unwrap().clone());
     }
-    let got = ask_cluster(PYTHON, "sdk_resuming.py", &bodies).await;
+    let got = ask_cluster(PYTHON, "sdk_resuming.py", &bodies, route).await;
 
     let mut generate = Draftmesh::start(&["generate"]);
     for (index, body) in bodies.iter().enumerate() {
@@ -208,4 +280,19 @@ async fn generate_answers_a_bad_line_with_an_error_and_goes_on() {
     let again = generate.answer(json!({"messages": messages(), "seed": unseeded["seed"]})).await;
     assert!(again["text"].is_string());
     assert_eq!(again["text"], unseeded["text"]);
+}
+
+#[tokio::test]
+async fn the_transports_end_only_at_a_last_event_and_give_up_only_after_failing_throughout() {
+    let cases: Value = serde_json::from_str(include_str!("scripted_gateways.json")).unwrap();
+    let cases = cases.as_object().unwrap();
+    let attempts = Value::from_iter(cases.values().map(|case| case["attempts"].clone()));
+    for (interpreter, script) in
+        [(PYTHON, "scripted_gateways.py"), ("node", "scripted_gateways.mjs")]
+    {
+        let got = run(interpreter, script, Path::new("unused"), &attempts).await;
+        for (index, (name, case)) in cases.iter().enumerate() {
+            assert_eq!(got[index], case["outcome"], "{script}: {name}");
+        }
+    }
 }
