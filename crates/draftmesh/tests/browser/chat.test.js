@@ -199,6 +199,42 @@ test("a reply that ends with an error says so, and is not asked for again", asyn
   }
 });
 
+/** Answers the page's requests for a reply in turn: with tokens from an id, or with an error. */
+async function script(patron, answers) {
+  await patron.page.route(COMPLETIONS, async (route, request) => {
+    if (request.method() !== "POST") return route.continue();
+    const { status, error, tokens, reloads } = answers.shift() ?? { status: 503 };
+    if (reloads) return patron.page.reload();
+    if (status) return route.fulfill({ status, json: { error } });
+    const events = tokens.map(([delta, finish_reason], index) => {
+      return `id: ${index + 1}\ndata: ${JSON.stringify({ choices: [{ delta, finish_reason }] })}\n\n`;
+    });
+    return route.fulfill({ body: events.slice(request.headers()["last-event-id"]).join("") });
+  });
+}
+
+test("a reply that is asked for again is kept, and never joined to another", async (t) => {
+  const [thinks, says] = [(it) => [{ reasoning_content: it }], (it) => [{ content: it }]];
+  const [begun, end] = [
+    [thinks("Hm."), says("Yes")],
+    [{ content: "!" }, "stop"],
+  ];
+  const lapsed = { status: 410, error: { code: "stream_erased" } };
+  for (const repeat of [
+    [{ tokens: [thinks("Hm."), thinks(""), says("No"), end] }],
+    [{ tokens: [thinks("Oh."), says("Yes"), end] }],
+    [{ tokens: [thinks("Hm."), [{ content: "Y" }, "stop"]] }],
+    [{ reloads: true }, { tokens: [thinks("Hm."), says("No"), end] }],
+    [{ status: 400, error: { code: "context_length_exceeded", param: "messages" } }],
+  ]) {
+    const patron = await arrive(t, 10);
+    await script(patron, [{ tokens: begun }, lapsed, ...repeat]);
+    await patron.ask("May I?");
+    await patron.sees("The service could not answer this");
+    assert.equal(await patron.reply(), "Yes");
+  }
+});
+
 test("a question that is too long goes back to its box, with advice that fits", async (t) => {
   const patron = await arrive(t, 10);
   const box = patron.page.getByLabel("Your question");

@@ -74,7 +74,9 @@ async function write(turn) {
     body: chat.request(turn),
     key: turn.keys.at(-1),
     seen: turn.seen,
+    isRepeat: turn.isRepeat,
     shown: () => turn.reply,
+    shownReasoning: () => turn.reasoning,
     newKey: () => chat.newKey(turn),
     onTrouble: (trouble) => keepingUp(() => setText(status, trouble ? say(trouble) : "")),
     signal,
@@ -90,7 +92,7 @@ async function write(turn) {
       if (signal.aborted) return;
       turn.reasoning += token.reasoning;
       turn.reply += token.text;
-      turn.seen = token.id;
+      [turn.seen, turn.isRepeat] = [token.id, false];
       if (frame === null) frame = requestAnimationFrame(drawOnce);
       turn.end = token.finish ?? null;
       putOffErasure();
@@ -98,7 +100,7 @@ async function write(turn) {
     if (!signal.aborted) finish(turn, turn.end);
   } catch (error) {
     if (signal.aborted) return;
-    if (["messages", "max_tokens"].includes(error.param)) return takeBack(turn);
+    if (!turn.seen && ["messages", "max_tokens"].includes(error.param)) return takeBack(turn);
     if (error.status === 401) askForKey();
     finish(turn, "refused");
   }

@@ -100,6 +100,8 @@ export class Conversation {
   /** Saved before it is used, so that no stream can exist that this chat could not erase. */
   newKey(turn) {
     turn.keys.push(secret());
+    // Until the new stream has been compared with what is shown, a reload must not skip its start.
+    turn.isRepeat = turn.seen > 0;
     this.save();
     return turn.keys.at(-1);
   }

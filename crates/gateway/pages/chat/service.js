@@ -35,10 +35,13 @@ export async function erase(credential, key) {
  * Yields a reply's tokens after the first `seen`, each once, through any number of broken
  * connections. Throws a Refusal, or the signal's reason.
  *
- * `shown` returns the text so far. `newKey` records and returns a new Idempotency-Key. `onTrouble` hears "busy", "offline" or null.
+ * `shown` and `shownReasoning` return the answer and the reasoning so far. `newKey` records and
+ * returns a new Idempotency-Key. `isRepeat` says that `key` came from it, and has not yet yielded a
+ * token. `onTrouble` hears "busy", "offline" or null.
  */
-export async function* follow({ credential, body, key, seen, shown, newKey, onTrouble, signal }) {
-  let [resumeAfter, repeated] = [seen, ""];
+export async function* follow({ key, seen, isRepeat, ...options }) {
+  const { credential, body, shown, shownReasoning, newKey, onTrouble, signal } = options;
+  let [resumeAfter, text, reasoning] = [isRepeat ? 0 : seen, "", ""];
   for (let failures = 0; ; failures++) {
     let waitMs = Math.min(200 * 2 ** failures, 3000);
     try {
@@ -48,8 +51,11 @@ export async function* follow({ credential, body, key, seen, shown, newKey, onTr
         if (token.id <= seen) {
           // Collect the repeated text, to compare it with what is shown. It differs if the operator
           // has changed the model or the system prompt.
-          repeated += token.text;
-          if (!shown().startsWith(repeated)) throw new Refusal(409, {});
+          [text, reasoning] = [text + token.text, reasoning + token.reasoning];
+          const agrees = (part, all = part) =>
+            token.id < seen ? all.startsWith(part) : all === part;
+          const isSame = agrees(text, shown()) && agrees(reasoning, shownReasoning?.());
+          if (!isSame || token.finish) throw new Refusal(409, {});
           continue;
         }
         [seen, failures, waitMs] = [token.id, 0, 200];
@@ -61,7 +67,7 @@ export async function* follow({ credential, body, key, seen, shown, newKey, onTr
       signal.throwIfAborted();
       if (hasLapsed(error, resumeAfter)) {
         // The body names its seed, so a new stream repeats the old one, and then goes on.
-        [key, resumeAfter, repeated] = [newKey(), 0, ""];
+        [key, resumeAfter, text, reasoning] = [newKey(), 0, "", ""];
       } else if (error.status === 429) {
         waitMs = Math.max(waitMs, 1000);
         onTrouble("busy");
@@ -76,7 +82,7 @@ export async function* follow({ credential, body, key, seen, shown, newKey, onTr
   }
 }
 
-/** The stream was given up while no one read it. The second case is a reload while repeating one. */
+/** The stream was given up while no one read it. In the second case its key is forgotten too. */
 function hasLapsed(error, resumeAfter) {
   const isGone = ["stream_cancelled", "stream_erased"].includes(error.code);
   return isGone || (resumeAfter > 0 && error.param === "Last-Event-ID");
