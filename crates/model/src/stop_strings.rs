@@ -66,6 +66,14 @@ impl ReplyText {
         self.decode(whole)
     }
 
+    /// How many of the characters that are held back come before the one in which `next` begins.
+    pub fn held_before(&self, next: &[u8]) -> usize {
+        let joined = [&self.partial, &next[..next.len().min(1)]].concat();
+        let characters = String::from_utf8_lossy(&joined).chars().count();
+        // An unfinished character that `next` does not continue becomes one of its own.
+        self.held.chars().count() + characters.saturating_sub(next.len().min(1))
+    }
+
     /// The reply is over: returns what was held back.
     pub fn finish(&mut self) -> String {
         self.decode(self.partial.len()) + &mem::take(&mut self.held)

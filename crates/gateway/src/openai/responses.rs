@@ -131,13 +131,21 @@ pub(crate) async fn retrieve(
         return stored.describe(head).await;
     }
     let seen = query.starting_after.map_or(0, |last| u64::from(last) + 1);
-    if let Some(total) = events::events_so_far(&head.opened).filter(|&total| seen > total) {
+    let beyond_the_end = |total: u64| {
         let message = format!("this response's latest event is number {}", total - 1);
-        return Err(ApiError::invalid("starting_after", message));
+        ApiError::invalid("starting_after", message)
+    };
+    let total = events::events_so_far(&head.opened);
+    if let Some(total) = total.filter(|&total| seen > total) {
+        return Err(beyond_the_end(total));
     }
     let (stream_headers, reply) =
         (stream_headers(&head.opened), stored.reread(&head, whole_copies(true)).await?);
-    Ok((stream_headers, sse::respond(ResponseEvents::new(reply, head, seen))).into_response())
+    let mut events = ResponseEvents::new(reply, head, seen);
+    if total.is_none() {
+        events.skip_seen().await.map_err(beyond_the_end)?;
+    }
+    Ok((stream_headers, sse::respond(events)).into_response())
 }
 
 /// End a response, and keep its text so far.

@@ -53,6 +53,8 @@ pub(crate) struct Step {
     pub(crate) token: Token,
     pub(crate) origin: Option<Origin>,
     pub(crate) parts: ReplyParts,
+    /// Whether the token began within the reasoning.
+    pub(crate) is_reasoning: bool,
     /// The token again, if it has log probabilities.
     pub(crate) logprob: Option<PackedPiece>,
     /// How many characters of content, and how many calls, came before.
@@ -142,6 +144,12 @@ impl Reply {
         }
     }
 
+    /// Whether it has read every token that was committed when it was opened, and the stream was
+    /// still running then.
+    pub(crate) fn has_caught_up(&self) -> bool {
+        !self.opened.ended && self.read >= self.opened.committed
+    }
+
     /// Waits for the end, and returns all that had not been read.
     pub(crate) async fn whole(&mut self) -> (Vec<Step>, Result<Finished, StreamError>) {
         let mut all_steps = Vec::new();
@@ -160,13 +168,15 @@ impl Reply {
         for packed in transcript.pieces()[self.read.index()..].iter().take(MAX_STEPS) {
             let piece = packed.unpack();
             self.read = self.read + 1;
-            self.reasoning_tokens += u32::from(self.parser.is_reasoning());
+            let is_reasoning = self.parser.is_reasoning();
+            self.reasoning_tokens += u32::from(is_reasoning);
+            let text_offset = self.characters + self.text.held_before(&piece.bytes);
             let mut parts = self.parser.push(self.text.push(&piece.bytes));
             if self.read == transcript.length() && matches!(transcript.end(), Some(Ok(_))) {
                 parts.extend(&self.parser.push(self.text.finish()));
                 parts.extend(&self.parser.finish());
             }
-            let (text_offset, earlier_calls) = (self.characters, self.calls);
+            let earlier_calls = self.calls;
             self.characters += parts.content.chars().count();
             self.calls += parts.calls.len();
             if self.read > self.seen {
@@ -177,6 +187,7 @@ impl Reply {
                     token,
                     origin: piece.origin,
                     parts,
+                    is_reasoning,
                     logprob,
                     text_offset,
                     earlier_calls,

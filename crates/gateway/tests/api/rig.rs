@@ -189,15 +189,7 @@ impl Rig {
         texts: &[impl AsRef<[u8]>],
         end: Option<End>,
     ) {
-        let pieces = (from..).zip(texts);
-        let pieces = pieces.map(|(id, text)| Piece {
-            token: Token(id),
-            bytes: text.as_ref().into(),
-            logprobs: None,
-            origin: None,
-        });
-        let delivery = Delivery { stream, from: Position(from), pieces: pieces.collect(), end };
-        self.say(anchor, ToGateway::Deliveries(vec![delivery]));
+        self.say(anchor, ToGateway::Deliveries(vec![delivery(stream, from, texts, end)]));
     }
 
     pub(crate) fn set_serving(&self, anchor: usize, serving: bool) {
@@ -211,6 +203,16 @@ impl Rig {
     pub(crate) fn say(&self, anchor: usize, message: ToGateway) {
         self.to_gateway[anchor].send(message).unwrap();
     }
+}
+
+fn delivery(stream: StreamId, from: u32, texts: &[impl AsRef<[u8]>], end: Option<End>) -> Delivery {
+    let pieces = (from..).zip(texts).map(|(id, text)| Piece {
+        token: Token(id),
+        bytes: text.as_ref().into(),
+        logprobs: None,
+        origin: None,
+    });
+    Delivery { stream, from: Position(from), pieces: pieces.collect(), end }
 }
 
 pub(crate) fn body(fields: Value) -> Vec<u8> {

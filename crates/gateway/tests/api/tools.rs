@@ -201,3 +201,68 @@ async fn a_response_can_be_continued_only_by_its_own_key_and_only_while_it_is_ke
             .eq(["One", "a", "More", "a", "More"])
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_id_continues_assistant_messages_in_a_row_as_the_history_spelt_out_does() {
+    let says = |role, content| json!({"role": role, "content": content});
+    let call = json!({"type": "function_call", "call_id": "7", "name": "find", "arguments": "{}"});
+    let result = json!({"type": "function_call_output", "call_id": "7", "output": "Shelf 3"});
+    for second in ["I will look.", ""] {
+        let mut ledger = Ledger::new(&["Here."], FINISHED);
+        let mut input = vec![says("assistant", "Hello."), says("assistant", second)];
+        input.extend([call.clone(), result.clone()]);
+        let first = respond(&mut ledger, &[], json!({"input": input})).await;
+        respond(&mut ledger, &[], json!({"previous_response_id": first["id"], "input": "Thanks"}))
+            .await;
+        let by_id = ledger.latest.take().unwrap().chat.messages;
+        input.extend([says("assistant", "Here."), says("user", "Thanks")]);
+        respond(&mut ledger, &[], json!({"input": input})).await;
+        assert_eq!(by_id, ledger.latest.unwrap().chat.messages);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn resuming_beyond_the_latest_event_is_refused_when_there_are_tools_too() {
+    for end in [FINISHED, None] {
+        let (mut ledger, mut rig) = (calling_ledger(), Rig::start().await);
+        let body = json!({"model": "default", "input": "Hello", "stream": true});
+        let events = ledger.call(&mut rig, RESPONSES, &[], &body).await.events().await;
+        let id = events[0].json()["response"]["id"].as_str().unwrap();
+        // The last entry is the end of the body, and a running response lacks the event before it.
+        let latest = events.len() - if end.is_some() { 2 } else { 3 };
+        ledger.streams.values_mut().for_each(|stream| stream.1 = end);
+        let after = |number| format!("GET /v1/responses/{id}?stream=true&starting_after={number}");
+        let refused = ledger.call(&mut rig, &after(latest + 1), &[], &Value::Null).await;
+        assert_eq!(refused.status, 400);
+        assert_eq!(refused.error_param().await.1, "starting_after");
+        assert_eq!(ledger.call(&mut rig, &after(latest), &[], &Value::Null).await.status, 200);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_message_has_the_log_probabilities_of_tokens_whose_text_was_held_back() {
+    let (held, thought) = (["<to", "ol", "s> ", "too"], ["Hm.", "</think>", "<", "b>"]);
+    for (reasoning, texts, expected) in [
+        (Reasoning::None, &held[..], &held[..]),
+        (Reasoning::None, &["EN", "D"], &["EN", "D"]),
+        (Reasoning::Begun, &thought, &thought[2..]),
+    ] {
+        let mut ledger = Ledger::new(texts, FINISHED);
+        ledger.format = ReplyFormat { reasoning, ..calling_ledger().format };
+        let body = json!({"input": "Hello", "top_logprobs": 1, "stop": "END"});
+        let response = respond(&mut ledger, &[], body).await;
+        let message = response["output"].as_array().unwrap().last().unwrap();
+        let logprobs = message["content"][0]["logprobs"].as_array().unwrap();
+        assert!(logprobs.iter().map(|it| &it["token"]).eq(expected), "{message}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn text_offsets_count_text_that_was_held_back() {
+    let texts: [&[u8]; 7] = [b"an E", b"N", b"voy \xc3", b"\xa9", b"\xc3", b"E", b"!"];
+    let (mut ledger, mut rig) = (Ledger::new(&texts, FINISHED), Rig::start().await);
+    let body = json!({"model": "default", "prompt": "Hello", "logprobs": 0, "stop": "END"});
+    let whole = ledger.call(&mut rig, "POST /v1/completions", &[], &body).await.json().await;
+    assert_eq!(whole["choices"][0]["text"], "an ENvoy é\u{fffd}E!");
+    assert_eq!(whole["choices"][0]["logprobs"]["text_offset"], json!([0, 4, 5, 9, 10, 11, 12]));
+}

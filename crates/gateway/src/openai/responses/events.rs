@@ -15,7 +15,7 @@ use crate::ApiError;
 use crate::openai::error::ErrorDetails;
 use crate::openai::logprobs::TokenLogprob;
 use crate::openai::sse::{Batch, EventSource, data};
-use crate::upstream::{Reply, Step};
+use crate::upstream::{Reply, Step, StreamError};
 
 const OPENING_EVENTS: u64 = 4;
 const CLOSING_EVENTS: u64 = 4;
@@ -41,7 +41,9 @@ pub(super) struct ResponseEvents {
     /// The items that are done, and the one that is being written.
     output: Vec<OutputItem>,
     open: Option<TextItem>,
-    ending: Option<Ending>,
+    /// The log probabilities of tokens whose text is held back, and may yet begin a message.
+    held_logprobs: Vec<TokenLogprob>,
+    ending: Option<Result<Ending, StreamError>>,
 }
 
 /// Reasoning, or a message.
@@ -93,7 +95,8 @@ impl ResponseEvents {
         let mut writer = EventWriter { next_number: 0, seen, events: Vec::new() };
         writer.add("response.created", event!(response: head.in_progress()));
         writer.add("response.in_progress", event!(response: head.in_progress()));
-        let mut events = Self { reply, head, writer, output: Vec::new(), open: None, ending: None };
+        let (output, open, held_logprobs, ending) = Default::default();
+        let mut events = Self { reply, head, writer, output, open, held_logprobs, ending };
         if events.head.opened.format.is_plain() {
             events.open_text(false);
         }
@@ -103,35 +106,63 @@ impl ResponseEvents {
     /// The response as the events so far have left it.
     pub(super) fn object(&self) -> ResponseObject {
         let ended = |ending| self.head.ended(self.output.clone(), ending);
-        self.ending.map_or_else(|| self.head.in_progress(), ended)
+        self.ending.and_then(Result::ok).map_or_else(|| self.head.in_progress(), ended)
     }
 
     pub(super) fn into_output(self) -> (ResponseHead, Vec<OutputItem>) {
         (self.head, self.output)
     }
 
-    fn add_token(&mut self, step: Step) {
-        if !step.parts.reasoning.is_empty() {
-            self.add_text(true, &step.parts.reasoning, None);
+    /// Goes through the events that the client says it has seen. If there are not so many yet, the
+    /// error is how many there are.
+    pub(super) async fn skip_seen(&mut self) -> Result<(), u64> {
+        while self.writer.next_number < self.writer.seen {
+            match self.ending {
+                Some(Err(_)) => break,
+                None if !self.reply.has_caught_up() => self.read_more().await,
+                _ => return Err(self.writer.next_number),
+            }
         }
-        if !step.parts.content.is_empty() || self.open.as_ref().is_some_and(|it| !it.is_reasoning) {
-            self.add_text(false, &step.parts.content, step.logprob.map(TokenLogprob));
+        Ok(())
+    }
+
+    async fn read_more(&mut self) {
+        let progress = self.reply.next().await;
+        progress.steps.into_iter().for_each(|step| self.add_token(step));
+        match progress.end.map(Ending::of) {
+            None => {}
+            Some(Ok(ending)) => self.end(ending),
+            Some(Err(error)) => self.fail(error),
+        }
+    }
+
+    fn add_token(&mut self, step: Step) {
+        if step.is_reasoning || !step.parts.reasoning.is_empty() {
+            self.held_logprobs.clear();
+        }
+        if !step.parts.reasoning.is_empty() {
+            self.add_text(true, &step.parts.reasoning, Vec::new());
+        }
+        let is_message = !step.parts.content.is_empty()
+            || self.open.as_ref().is_some_and(|item| !item.is_reasoning);
+        if is_message || !step.is_reasoning {
+            self.held_logprobs.extend(step.logprob.map(TokenLogprob));
+        }
+        if is_message {
+            let logprobs = std::mem::take(&mut self.held_logprobs);
+            self.add_text(false, &step.parts.content, logprobs);
         }
         step.parts.calls.into_iter().for_each(|call| self.add_call(call));
     }
 
-    fn add_text(&mut self, is_reasoning: bool, delta: &str, logprob: Option<TokenLogprob>) {
+    fn add_text(&mut self, is_reasoning: bool, delta: &str, logprobs: Vec<TokenLogprob>) {
         if self.open.as_ref().is_none_or(|item| item.is_reasoning != is_reasoning) {
             self.open_text(is_reasoning);
         }
         let item = self.open.as_mut().expect("it has just been opened");
-        item.send(
-            &mut self.writer,
-            item.kind("delta"),
-            event!(delta: delta, logprobs: logprob.as_slice()),
-        );
+        item.send(&mut self.writer, item.kind("delta"), event!(delta: delta, logprobs: &logprobs));
         item.text += delta;
-        item.logprobs.extend(logprob);
+        item.logprobs.extend(logprobs);
     }
 
     fn open_text(&mut self, is_reasoning: bool) {
@@ -187,26 +218,29 @@ impl ResponseEvents {
         if self.output.is_empty() && self.open.is_none() {
             self.open_text(false);
         }
+        if let Some(message) = self.open.as_mut().filter(|item| !item.is_reasoning) {
+            message.logprobs.append(&mut self.held_logprobs);
+        }
         self.close_text(ending.status());
-        self.ending = Some(ending);
+        self.ending = Some(Ok(ending));
         self.writer.add(&format!("response.{}", ending.status()), event!(response: self.object()));
+    }
+
+    fn fail(&mut self, error: StreamError) {
+        self.ending = Some(Err(error));
+        // The stream may fail before it reaches the event at which the client resumed. The error
+        // must still be numbered after that event.
+        self.writer.next_number = self.writer.next_number.max(self.writer.seen);
+        self.writer.add("error", event!(error: ApiError::from(error).body().error));
     }
 }
 
 impl EventSource for ResponseEvents {
     async fn next(&mut self) -> Batch {
-        let mut end = None;
-        while self.writer.events.is_empty() && end.is_none() {
-            let progress = self.reply.next().await;
-            progress.steps.into_iter().for_each(|step| self.add_token(step));
-            end = progress.end.map(|end| Ending::of(end).map(|ending| self.end(ending)));
+        while self.writer.events.is_empty() && self.ending.is_none() {
+            self.read_more().await;
         }
-        if let Some(Err(error)) = end {
-            // The stream may fail before it reaches the event at which the client resumed. The
-            // error must still be numbered after that event.
-            self.writer.next_number = self.writer.next_number.max(self.writer.seen);
-            self.writer.add("error", event!(error: ApiError::from(error).body().error));
-        }
+        let end = self.ending.map(|ending| ending.map(drop));
         Batch { events: std::mem::take(&mut self.writer.events), end }
     }
 }

@@ -63,9 +63,12 @@ pub(super) async fn resolve(
     for input in inputs {
         let source = quotes(&input)?.map(|(id, _)| &quoted[&id]);
         let output = source.into_iter().flat_map(|source| &source.output);
-        let added: Vec<Message> = match input {
+        // A stored input has its calls inside their messages already, so it is not merged again.
+        let mut merged = 0;
+        let mut added: Vec<Message> = match input {
             Input::Message(message) => vec![message],
             Input::PreviousResponse(_) => {
+                merged = source.map_or(0, |it| it.settings.input.len());
                 let input = source.into_iter().flat_map(|it| it.settings.input.clone());
                 input.chain(output.filter_map(|(_, message)| message.clone())).collect()
             }
@@ -82,6 +85,7 @@ pub(super) async fn resolve(
                 .about("input"));
         }
         caller.permit.reserve_memory(source.map_or(0, |_| 2 * protocol::encoded_len(&added)))?;
+        messages.extend(added.drain(..merged));
         added.into_iter().for_each(|message| append(&mut messages, message));
     }
     Ok((messages, quoted.values().map(|it| it.settings.privacy).max().unwrap_or_default()))

@@ -5,11 +5,13 @@ use std::pin::pin;
 
 use bytes::Bytes;
 use model::ReplyFormat;
-use protocol::serving::{End, FromGateway, OpenStream, Opened, Refusal, StreamAction, ToGateway};
+use protocol::serving::{
+    End, FromGateway, OpenStream, Opened, PieceLogprobs, Refusal, StreamAction, ToGateway,
+};
 use protocol::{Position, StreamId};
 use serde_json::Value;
 
-use super::{Response, Rig, opened};
+use super::{Response, Rig, delivery, opened};
 
 /// The streams of all scripted anchors. It outlives any one gateway.
 pub(crate) struct Ledger {
@@ -138,7 +140,12 @@ impl Ledger {
         let mut from = 0;
         for texts in self.texts.chunks(self.batch) {
             let end = end.filter(|_| from + texts.len() == self.texts.len());
-            rig.deliver(anchor, stream, from as u32, texts, end);
+            let mut delivery = delivery(stream, from as u32, texts, end);
+            if self.latest.as_ref().is_some_and(|it| it.chat.logprobs.is_some()) {
+                let logprobs = Box::new(PieceLogprobs { logprob: -1.0, top: Vec::new() });
+                delivery.pieces.iter_mut().for_each(|it| it.logprobs = Some(logprobs.clone()));
+            }
+            rig.say(anchor, ToGateway::Deliveries(vec![delivery]));
             from += texts.len();
         }
     }
