@@ -11,6 +11,7 @@ x-node: &node
   security_opt: [no-new-privileges]
   # A core dump would put patrons' text on the disk.
   ulimits: { nofile: 65536, core: 0 }
+  logging: { driver: json-file, options: { max-size: 100m } }
   # A service fails until `init` or `join` has written its settings, and is then started again.
   restart: unless-stopped
 

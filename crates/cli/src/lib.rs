@@ -1,21 +1,20 @@
 //! Settings, logging, signals and the choice of model, for all three programs.
 
 mod config;
+pub mod log;
 pub mod models;
 pub mod scraping;
 pub mod shared_memory;
 pub mod stop;
 mod text;
 
-use std::io::{self, IsTerminal};
+use std::backtrace::{Backtrace, BacktraceStatus};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
 use clap::Parser;
 use sandbox::Entry;
-use tracing_subscriber::filter::{EnvFilter, LevelFilter, Targets};
-use tracing_subscriber::prelude::*;
 
 use crate::config::Config;
 pub use crate::text::read_text;
@@ -44,18 +43,21 @@ pub fn main<Flags: Parser>(services: &[Entry], run: impl FnOnce(Flags) -> Result
             return MISUSE.into();
         }
     };
+    log::start();
     abort_on_panic();
-    start_log();
     raise_file_limit();
     let matches = program.try_get_matches_from(&config.arguments);
     let flags = matches.and_then(|matches| Flags::from_arg_matches(&matches));
     let (message, code) = match flags.map(run) {
-        Ok(Ok(())) => return ExitCode::SUCCESS,
+        Ok(Ok(())) => {
+            log::flush();
+            return ExitCode::SUCCESS;
+        }
         Ok(Err(error)) => (format!("error: {error:#}\n"), ExitCode::FAILURE),
         Err(help) if !help.use_stderr() => help.exit(),
         Err(error) => (error.to_string(), MISUSE.into()),
     };
-    eprint!("{message}{}", config.explain(&message));
+    log::end_with(format!("{message}{}", config.explain(&message)));
     code
 }
 
@@ -89,20 +91,13 @@ pub fn raise_file_limit() {
 /// Makes a panic in any task or thread stop the whole process, since it means that an invariant is
 /// broken.
 fn abort_on_panic() {
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
+    std::panic::set_hook(Box::new(|panic| {
+        let (thread, backtrace) = (std::thread::current(), Backtrace::capture());
+        let mut reason = format!("thread '{}' {panic}\n", thread.name().unwrap_or("<unnamed>"));
+        if backtrace.status() == BacktraceStatus::Captured {
+            reason += &backtrace.to_string();
+        }
+        log::end_with(reason);
         std::process::abort();
     }));
-}
-
-fn start_log() {
-    let filter =
-        EnvFilter::try_from_env("DRAFTMESH_LOG").unwrap_or_else(|_| "info,openraft=off".into());
-    // Apply the level only to this project's crates. At debug level libraries log their payloads,
-    // which hold patrons' text and join tokens.
-    let ours =
-        Targets::new().with_target("draftmesh", LevelFilter::TRACE).with_default(LevelFilter::WARN);
-    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
-    log.with_ansi(io::stderr().is_terminal()).finish().with(ours).init();
 }

@@ -155,6 +155,7 @@ pub(crate) fn main(mut flags: Flags) -> Result<()> {
         }
         _ => return ended,
     }
+    cli::log::flush();
     let error = Command::new(program?).args(std::env::args_os().skip(1)).exec();
     Err(error).context("cannot restart; start this anchor again")
 }
