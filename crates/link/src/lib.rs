@@ -8,6 +8,7 @@ mod by_name;
 mod frames;
 mod handshake;
 mod links;
+mod names;
 mod network;
 mod pending_connections;
 mod purpose;

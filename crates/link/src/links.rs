@@ -45,8 +45,9 @@ impl Links {
         self.identity.since_replaced().is_some_and(|time| time < ROTATION_TIME)
     }
 
-    /// A link to the anchor at `address`. Gives up after about a second.
+    /// A link to the anchor at `address`. Gives up about a second after it knows where that is.
     pub async fn dial(&self, address: &Address, purpose: Purpose) -> Result<Link, Error> {
+        self.network.resolve(address).await?;
         let dialling = async {
             handshake::as_dialler(self.connect(address).await?, &self.identity, purpose).await
         };
@@ -130,4 +131,40 @@ async fn greet(
 ) -> Result<(Purpose, Link), Error> {
     let greeting = timeout(HANDSHAKE_TIMEOUT, handshake::as_listener(io, &identity));
     connection.during(greeting).await.and_then(Result::ok).ok_or(Error::Silent)?
+}
+
+#[cfg(test)]
+mod tests {
+    use async_trait::async_trait;
+    use tokio::sync::OnceCell;
+
+    use super::*;
+
+    /// A network whose first lookup takes 5 s, and whose one host then refuses connections.
+    #[derive(Default)]
+    struct SlowNames(OnceCell<()>);
+
+    #[async_trait]
+    impl Network for SlowNames {
+        async fn listen(&self, _: &Address) -> io::Result<Box<dyn Listener>> {
+            Err(io::ErrorKind::Unsupported.into())
+        }
+
+        async fn resolve(&self, _: &Address) -> io::Result<()> {
+            self.0.get_or_init(|| sleep(Duration::from_secs(5))).await;
+            Ok(())
+        }
+
+        async fn connect(&self, address: &Address) -> io::Result<Box<dyn Io>> {
+            self.resolve(address).await?;
+            Err(io::ErrorKind::ConnectionRefused.into())
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_lookup_does_not_use_up_the_time_for_a_dial() {
+        let links = Links::new(Arc::new(SlowNames::default()), Identity::unchecked());
+        let outcome = links.dial(&"mesh0:7400".into(), Purpose::Operator).await;
+        assert!(matches!(outcome, Err(Error::Io(_))), "it never reached the host");
+    }
 }

@@ -1,16 +1,22 @@
 //! The network as a trait, so that a simulation can replace it.
 
 use std::io;
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::{IpAddr, Ipv4Addr, ToSocketAddrs};
+use std::sync::LazyLock;
 
 use async_trait::async_trait;
 use protocol::Address;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
+use crate::names::Names;
+
 /// The usual length of the queue of connections to accept. It is large because every client of a dead
 /// gateway dials the others at once.
 const BACKLOG: u32 = 4096;
+
+static NAMES: LazyLock<Names> =
+    LazyLock::new(|| Names::new(|address| Ok(address.to_socket_addrs()?.collect())));
 
 /// A connection: ordered bytes, both ways.
 pub trait Io: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
@@ -31,6 +37,11 @@ pub trait Network: Send + Sync {
         _backlog: u32,
     ) -> io::Result<Box<dyn Listener>> {
         self.listen(address).await
+    }
+
+    /// Waits until connecting to `_address` needs no lookup of its name.
+    async fn resolve(&self, _address: &Address) -> io::Result<()> {
+        Ok(())
     }
 
     /// Connects to whoever listens at `address`.
@@ -77,8 +88,12 @@ impl Network for Tcp {
         Ok(Box::new(socket.listen(backlog)?))
     }
 
+    async fn resolve(&self, address: &Address) -> io::Result<()> {
+        NAMES.resolve(address).await.map(drop)
+    }
+
     async fn connect(&self, address: &Address) -> io::Result<Box<dyn Io>> {
-        without_delay(TcpStream::connect(address).await?)
+        without_delay(TcpStream::connect(&*NAMES.resolve(address).await?).await?)
     }
 }
 
