@@ -8,6 +8,7 @@ mod reports;
 mod retry;
 mod router;
 mod transcript;
+mod unstored;
 
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -49,7 +50,7 @@ const SPARE_MESSAGES: usize = 4096;
 pub(crate) struct Reading {
     /// The stream's id comes from an idempotency key, so the client can find it by asking again.
     pub(crate) repeatable: bool,
-    /// The stream is erased as soon as the client has all of it, or has gone.
+    /// The stream is erased as soon as the client has all of it, or can no longer come back for it.
     pub(crate) unstored: bool,
     /// How much of the reply the client has already.
     pub(crate) seen: Position,
@@ -207,7 +208,9 @@ impl Upstream {
         let asked = (!resuming).then_some(asked);
         let mut reply =
             Reply::new(self, stream, &opening.chat.stop, opened, transcript, seen, asked);
-        reply.unstored = unstored;
+        if unstored {
+            reply.erase_afterwards(repeatable);
+        }
         reply.charged_to = Some(caller.account());
         reply
     }

@@ -14,12 +14,13 @@ mod running;
 mod stream;
 mod target;
 mod terminals;
+mod unstored;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use imbl::Vector;
+use imbl::{OrdMap, Vector};
 use model::{Logprobs, Token};
 use protocol::keys::{Grant, Grants};
 use protocol::operating::AdminError;
@@ -40,6 +41,7 @@ pub(crate) use self::stream::{Alarm, Running};
 use self::stream::{Ended, Rejection};
 use self::target::Target;
 use self::terminals::TerminalTable;
+use self::unstored::LatestReader;
 use crate::command::{AnchorChange, Command, Heartbeat, Intent, Join, Outcome};
 use crate::decision::Records;
 use crate::{Lookup, StreamRequest};
@@ -72,6 +74,8 @@ pub(crate) struct State {
     ended: Expiring<StreamId, Arc<Ended>>,
     /// The abandoned streams that gateways have asked for, until the leader finds room for them.
     revivals: BTreeSet<StreamId>,
+    /// The streams, running or ended, that are to be erased once their client is done with them.
+    unstored: OrdMap<StreamId, LatestReader>,
     /// What has been erased or has expired, by [`StreamId::completion`].
     tombstones: Expiring<StreamId, ()>,
     /// The strictest privacy level that each chat has had. Chats that were always open are left
@@ -361,18 +365,23 @@ impl State {
         match action {
             StreamAction::Find => {}
             StreamAction::Cancel => self.cancel(stream),
-            StreamAction::Erase => {
-                // All erasures of unknown streams are charged to one shared account, so a flood of
-                // them cannot push out the tombstones of real streams.
-                let mut account = self.tombstones.account(stream.completion()).unwrap_or_default();
-                for choice in stream.choices() {
-                    self.end(choice, End::Cancelled);
-                    account = self.ended.remove(choice).map_or(account, |entry| entry.account);
-                }
-                self.add_tombstone(stream, account);
-            }
+            StreamAction::Erase => self.erase(stream),
+            StreamAction::Attach(reader) => self.attach(stream, reader),
+            StreamAction::Detach { reader, was_sent } => self.detach(stream, reader, was_sent),
         }
         self.describe(stream)
+    }
+
+    fn erase(&mut self, stream: StreamId) {
+        // All erasures of unknown streams are charged to one shared account, so a flood of them
+        // cannot push out the tombstones of real streams.
+        let mut account = self.tombstones.account(stream.completion()).unwrap_or_default();
+        for choice in stream.choices() {
+            self.end(choice, End::Cancelled);
+            account = self.ended.remove(choice).map_or(account, |entry| entry.account);
+            self.unstored.remove(&choice);
+        }
+        self.add_tombstone(stream, account);
     }
 
     fn heartbeat(&mut self, heartbeat: Heartbeat, events: &mut Vec<Event>) -> Outcome {
@@ -425,6 +434,9 @@ impl State {
     }
 
     fn mark_followed(&mut self, stream: StreamId) {
+        if let Some(reader) = self.unstored.get_mut(&stream) {
+            reader.last_wanted = reader.last_wanted.and(Some(self.now));
+        }
         if let Some(mut stream) = self.running.get_mut(stream) {
             stream.followed = self.now;
         }

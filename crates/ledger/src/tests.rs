@@ -16,6 +16,7 @@ mod records;
 mod revival;
 mod routing;
 mod storage;
+mod unstored;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

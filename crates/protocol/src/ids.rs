@@ -63,6 +63,11 @@ id! {
 }
 
 id! {
+    /// One client connection's reading of a stream.
+    ReaderId(u64), "{:016x}"
+}
+
+id! {
     /// One peer's work on one text. It means nothing beyond that peer's connection.
     JobId(u64), "{}"
 }

@@ -19,7 +19,7 @@ pub mod serving;
 pub use cache_scope::{BlockDigest, CacheScope};
 pub use ids::{
     AccountId, Address, AnchorId, CallerId, ChatId, ClusterId, Epoch, JobId, JoinTokenId, Position,
-    StreamId,
+    ReaderId, StreamId,
 };
 pub use load::{LoadReport, PeerShare, PeerSupply, SpeedUp};
 pub use ownership::{Append, OwnedStream};

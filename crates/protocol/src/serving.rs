@@ -15,7 +15,7 @@ use crate::cluster::{Awaited, LedgerId};
 use crate::keys::{Grant, KeyChange, KeyRefusal};
 use crate::page::{Page, PageChange, PageRefusal};
 use crate::report::{GatewayReport, Report};
-use crate::{AccountId, Address, AnchorId, CallerId, Epoch, Position, Privacy, StreamId};
+use crate::{AccountId, Address, AnchorId, CallerId, Epoch, Position, Privacy, ReaderId, StreamId};
 
 /// A message from a gateway to an anchor.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -128,6 +128,15 @@ pub enum StreamAction {
     /// End it and forget it, with the other [choices](StreamId::choice) of its completion. An `Open`
     /// that is still on its way will not start any of them.
     Erase,
+    /// Note that it is not to be stored, and that this reader takes the place of any earlier one.
+    Attach(ReaderId),
+    /// Note that a reader of an unstored stream is done. Ignored unless that is its latest reader.
+    Detach {
+        /// As in the `Attach`.
+        reader: ReaderId,
+        /// If so, the stream is erased at once. Otherwise the client has the grace period to return.
+        was_sent: bool,
+    },
 }
 
 /// A caller's request for a stream.

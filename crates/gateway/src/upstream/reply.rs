@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use super::Upstream;
 use super::transcript::{PackedPiece, StreamError, Transcript};
+use super::unstored::erase_after_reading;
 
 /// The most tokens in one write, so that writes to a client who is far behind stay small.
 pub(crate) const MAX_STEPS: usize = 32;
@@ -21,8 +22,8 @@ pub(crate) const MAX_STEPS: usize = 32;
 pub(crate) struct Reply {
     stream: StreamId,
     pub(crate) opened: Opened,
-    /// Dropping it also erases the stream.
-    pub(crate) unstored: bool,
+    /// For a stream that is not to be stored, tells the task that erases it whether its end was read.
+    was_sent: Option<watch::Sender<bool>>,
     /// The caller whose usage the reply counts towards. `None` if it is only being read again.
     pub(super) charged_to: Option<CallerId>,
     upstream: Arc<Upstream>,
@@ -113,7 +114,7 @@ impl Reply {
             calls: 0,
             reasoning_tokens: 0,
             opened,
-            unstored: false,
+            was_sent: None,
             charged_to: None,
             upstream,
             transcript,
@@ -123,6 +124,13 @@ impl Reply {
             asked,
             times: None,
         }
+    }
+
+    /// Has the stream erased once this is dropped. If the stream is `repeatable` and has not been read
+    /// to its end, its client has the grace period to come back first.
+    pub(crate) fn erase_afterwards(&mut self, repeatable: bool) {
+        let was_sent = self.was_sent.insert(watch::Sender::new(false)).subscribe();
+        tokio::spawn(erase_after_reading(self.upstream.clone(), self.stream, repeatable, was_sent));
     }
 
     /// Waits, through any outage, for new tokens or the end. Cancelling this loses nothing.
@@ -139,6 +147,9 @@ impl Reply {
             let progress = self.decode_new();
             if !progress.steps.is_empty() || progress.end.is_some() {
                 self.measure(&progress);
+                if let (Some(was_sent), Some(_)) = (&self.was_sent, progress.end) {
+                    was_sent.send_replace(true);
+                }
                 return progress;
             }
         }
@@ -253,13 +264,5 @@ impl Reply {
 impl Drop for Reply {
     fn drop(&mut self) {
         self.upstream.router().leave(self.stream, &self.transcript);
-        // Erase a stream that was not to be stored. If that fails, for lack of a runtime or a
-        // quorum, the ledger erases it when its retention ends.
-        if self.unstored
-            && let Ok(runtime) = tokio::runtime::Handle::try_current()
-        {
-            let (upstream, stream) = (self.upstream.clone(), self.stream);
-            runtime.spawn(async move { upstream.erase(stream).await });
-        }
     }
 }

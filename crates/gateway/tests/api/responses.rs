@@ -168,6 +168,22 @@ async fn a_response_that_is_not_to_be_stored_is_erased_once_it_has_been_sent() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_unstored_response_with_a_key_outlives_its_connection_until_it_has_been_sent() {
+    let (mut ledger, mut rig) = (Ledger::new(&["a", "b"], None), Rig::start().await);
+    let key = [("idempotency-key", "once")];
+    let body = request(json!({"store": false, "stream": true}));
+    drop(ledger.call(&mut rig, CREATE, &key, &body).await);
+    ledger.settle(&mut rig).await;
+    assert_eq!(ledger.streams.len(), 1);
+
+    ledger.streams.values_mut().for_each(|(_, end)| *end = FINISHED);
+    let events = ledger.call(&mut rig, CREATE, &key, &body).await.events().await;
+    assert_eq!(events[events.len() - 2].json()["type"], "response.completed");
+    ledger.settle(&mut rig).await;
+    assert!(ledger.streams.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_unstored_response_is_erased_though_its_client_left_before_it_opened() {
     let mut rig = Rig::start().await;
     let body = request(json!({"store": false})).to_string().into_bytes();

@@ -18,12 +18,14 @@ const REFUSAL_LIFE: Duration = Duration::from_secs(5);
 pub(super) fn abandonments(state: &State, now: Duration, settings: &Settings) -> Vec<Decision> {
     // No client can read a stream during an outage, so the grace period starts again when the
     // outage ends.
-    let is_abandoned = |stream: &Running| {
-        !stream.request.background
-            && now - stream.followed.max(state.last_outage()) > settings.grace
-    };
+    let is_overdue = |since: Duration| now - since.max(state.last_outage()) > settings.grace;
+    let is_abandoned = |stream: &Running| !stream.request.background && is_overdue(stream.followed);
     let abandoned = state.running().iter().filter(|(_, stream)| is_abandoned(stream));
-    abandoned.map(|(&stream, it)| Decision::Abandon { stream, followed: it.followed }).collect()
+    let unwanted = state.unwanted().filter(|&(_, last_wanted)| is_overdue(last_wanted));
+    abandoned
+        .map(|(&stream, it)| Decision::Abandon { stream, followed: it.followed })
+        .chain(unwanted.map(|(stream, last_wanted)| Decision::Erase { stream, last_wanted }))
+        .collect()
 }
 
 /// Forgets the records that are too old at `now`, which is a time by the retention clock.

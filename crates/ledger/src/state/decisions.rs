@@ -56,6 +56,10 @@ impl State {
                 events.push(Event::Abandoned(stream));
             }
             Decision::Revive { stream, to } => self.revive(stream, self.check_destination(to)?)?,
+            Decision::Erase { stream, last_wanted } => {
+                self.unstored.get(&stream).filter(|it| it.last_wanted == Some(last_wanted))?;
+                self.erase(stream);
+            }
             Decision::Abort { stream, epoch, end } => {
                 self.in_epoch(stream, epoch)?;
                 self.end(stream, end);
@@ -74,6 +78,7 @@ impl State {
 
     pub(super) fn expire_streams(&mut self, expired: Expired) {
         for (stream, account) in self.ended.expire(expired) {
+            self.unstored.remove(&stream);
             self.add_tombstone(stream, account);
         }
     }

@@ -114,6 +114,11 @@ fn history() -> Vec<Command> {
     {
         _ = cluster.act(stream, action);
     }
+    let reader = protocol::ReaderId(1);
+    for (stream, was_sent) in [(2, false), (5, true)] {
+        _ = cluster.act(stream, StreamAction::Attach(reader));
+        _ = cluster.act(stream, StreamAction::Detach { reader, was_sent });
+    }
     cluster.apply(Command::Resume(StreamId(10)));
     cluster.send(1, |it| (it.followed, it.cancelled) = (vec![StreamId(8)], vec![StreamId(9)]));
 

@@ -73,7 +73,9 @@ impl StoredResponse {
             return Err(Refusal::Conflict.into());
         }
         let mut reply = self.reread(&head, whole_copies(streamed)).await?;
-        reply.unstored = !head.label.store;
+        if !head.label.store {
+            reply.erase_afterwards(true);
+        }
         Ok(Some((reply, head)))
     }
 

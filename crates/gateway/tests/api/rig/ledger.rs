@@ -109,7 +109,7 @@ impl Ledger {
     fn run(&mut self, rig: &Rig, stream: StreamId, action: StreamAction) {
         match (action, self.streams.get_mut(&stream)) {
             (StreamAction::Cancel, Some((_, end @ None))) => *end = Some(End::Cancelled),
-            (StreamAction::Erase, _) => {
+            (StreamAction::Erase | StreamAction::Detach { was_sent: true, .. }, _) => {
                 self.streams.retain(|id, _| id.completion() != stream.completion())
             }
             _ => return,

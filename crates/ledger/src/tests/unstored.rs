@@ -1,0 +1,59 @@
+//! A stream that is not to be stored lasts for as long as its latest reader could want it.
+
+use protocol::ReaderId;
+
+use super::*;
+
+fn attach(cluster: &mut Cluster, reader: u64) {
+    cluster.open(&opening(1)).unwrap();
+    cluster.act(1, StreamAction::Attach(ReaderId(reader))).unwrap();
+}
+
+fn detach(cluster: &mut Cluster, reader: u64, was_sent: bool) {
+    _ = cluster.act(1, StreamAction::Detach { reader: ReaderId(reader), was_sent });
+}
+
+#[test]
+fn an_unstored_stream_is_erased_a_grace_period_after_its_reader_has_left() {
+    for finishes in [false, true] {
+        let mut cluster = Cluster::new();
+        attach(&mut cluster, 1);
+        detach(&mut cluster, 1, false);
+        cluster.act(1, StreamAction::Attach(ReaderId(1))).unwrap();
+        if finishes {
+            cluster.finish(1);
+        }
+        cluster.run(GRACE, &[0, 1, 2]);
+        assert!(cluster.progress(1).is_some());
+        cluster.run(TICK, &[0, 1, 2]);
+        assert_eq!(cluster.open(&opening(1)), Err(Refusal::Erased));
+        assert_eq!(cluster.state.unwanted().count(), 0);
+    }
+}
+
+#[test]
+fn only_the_latest_reader_of_an_unstored_stream_can_have_it_erased() {
+    for was_sent in [false, true] {
+        let mut cluster = Cluster::new();
+        (1..=2).for_each(|reader| attach(&mut cluster, reader));
+        detach(&mut cluster, 1, was_sent);
+        // The second reader's gateway is paused for all this time.
+        cluster.run(2 * GRACE, &[0, 1, 2]);
+        assert!(cluster.progress(1).is_some());
+        detach(&mut cluster, 2, true);
+        assert_eq!(cluster.progress(1), None);
+    }
+}
+
+#[test]
+fn a_repeat_voids_the_erasure_that_it_overtakes() {
+    let mut cluster = Cluster::new();
+    attach(&mut cluster, 1);
+    cluster.finish(1);
+    detach(&mut cluster, 1, false);
+    cluster.run(GRACE, &[0, 1, 2]);
+    let erasure = cluster.plan(TICK);
+    cluster.open(&opening(1)).unwrap();
+    cluster.apply(erasure);
+    assert!(cluster.progress(1).is_some());
+}

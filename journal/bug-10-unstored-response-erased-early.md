@@ -1,0 +1,24 @@
+# Bug 10: with `store: false` and an `Idempotency-Key`, a broken connection erased the running response
+
+## How it showed
+An independent check hung up in the middle of such a response, and repeated the request at another gateway. The repeat got
+`410 stream_erased`. If it repeated first and hung up afterwards, the response was erased while it was being read.
+
+## Cause
+A gateway erased an unstored stream whenever any reader of it was dropped.
+
+## Fix
+For a request with a key, the gateway tells the ledger when a reader begins and when it is done, and whether it was sent the
+end (`upstream/unstored.rs`). The ledger heeds only the latest reader (`state/unstored.rs`). It erases the stream at once if that
+reader was sent everything, and otherwise once no one has wanted the stream for `--grace`. Without a key, the stream is erased
+when its reader goes, as before.
+
+"Sent" means that the gateway has handed the last event to the connection. HTTP does not tell it whether that event arrived.
+
+## Test
+`an_unstored_response_with_a_key_outlives_its_connection_until_it_has_been_sent` in the gateway, and `tests/unstored.rs` in the
+ledger.
+
+## Cost
+Such a request takes one more entry in the ledger's log, which does not delay its tokens. The text of a response whose client
+has left stays for `--grace` longer. The link and the ledger have two new actions, and the ledger a new decision.
