@@ -2,6 +2,9 @@
 //!
 //! The gateway and the operator's commands on this server start from that list, and so does this
 //! anchor if it loses its disk. No one has to correct a setting when an anchor is added or removed.
+//!
+//! The folder also records which membership is in force. That outlasts the data folder, and keeps an
+//! erased anchor from taking up a copy of the ledger from before its own removal.
 
 use std::time::Duration;
 
@@ -15,7 +18,7 @@ const CHECK_EVERY: Duration = Duration::from_millis(200);
 
 /// Rewrites the list whenever the cluster's anchors change. Never returns.
 pub(crate) async fn record(folder: Folder, ledger: Ledger) {
-    let mut list = RecordedList::new(folder);
+    let (mut list, mut recorded_membership) = (RecordedList::new(folder.clone()), None);
     loop {
         // List only anchors that have joined, since only those are known to have a copy of the
         // ledger.
@@ -24,6 +27,15 @@ pub(crate) async fn record(folder: Folder, ledger: Ledger) {
         let anchors: Vec<_> = listed.map(|listing| listing.address.clone()).collect();
         if *ledger.serving().borrow() {
             list.update(anchors).await;
+        }
+        if let Some(membership) = ledger.membership()
+            && recorded_membership.replace(membership) != Some(membership)
+        {
+            let folder = folder.clone();
+            if let Ok(Err(error)) = spawn_blocking(move || folder.set_membership(membership)).await
+            {
+                tracing::warn!(%error, "cannot record the membership");
+            }
         }
         sleep(CHECK_EVERY).await;
     }

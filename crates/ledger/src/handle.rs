@@ -11,7 +11,7 @@ use std::time::Duration;
 use link::{Link, Links};
 use model::Fingerprint;
 use prometheus_client::registry::Registry;
-use protocol::cluster::{Awaited, LedgerId};
+use protocol::cluster::{Awaited, LedgerId, MembershipId};
 use protocol::drafting::TicketKey;
 use protocol::report::{LedgerReport, Listed};
 use protocol::{AnchorId, LoadReport, PeerShare, PeerSupply};
@@ -136,6 +136,11 @@ impl Ledger {
     /// Which ledger this is, once the anchor has one.
     pub fn id(&self) -> Option<LedgerId> {
         self.replica.ledger()
+    }
+
+    /// See [`Replica::membership`].
+    pub fn membership(&self) -> Option<MembershipId> {
+        self.replica.membership()
     }
 
     /// Watches the list of anchors that make up the cluster.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use model::Fingerprint;
+use protocol::cluster::MembershipId;
 use protocol::{Address, AnchorId, ClusterId};
 
 use crate::Policy;
@@ -22,6 +23,8 @@ pub struct Settings {
     pub join: Vec<Address>,
     /// The cluster that this anchor belongs to, if it has been told.
     pub cluster: Option<ClusterId>,
+    /// See [`replication::Settings::last_membership`].
+    pub last_membership: Option<MembershipId>,
     /// See [`replication::Settings::found`].
     pub found: bool,
     /// See [`replication::Settings::trust_disk`].
@@ -68,6 +71,7 @@ impl Settings {
             anchors,
             join: Vec::new(),
             cluster: None,
+            last_membership: None,
             found: false,
             trust_disk: false,
             changeable_model: false,
@@ -95,6 +99,7 @@ impl Settings {
             compact_every: self.retention.min(LONGEST_STAY_ON_DISK) / 3,
             join: self.join.clone(),
             cluster: self.cluster,
+            last_membership: self.last_membership,
             found: self.found,
             trust_disk: self.trust_disk,
             seed: self.seed,

@@ -22,6 +22,17 @@ impl LedgerId {
     }
 }
 
+/// Identifies one committed list of members, by the log entry that holds it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MembershipId {
+    /// The ledger whose log has the entry.
+    pub ledger: LedgerId,
+    /// The entry's term.
+    pub term: u64,
+    /// The entry's index.
+    pub index: u64,
+}
+
 /// What an anchor is waiting for before it can serve. When anchors give different answers, the
 /// later variant is closer to the root cause.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -34,6 +45,8 @@ pub enum Awaited {
     Quorum(Vec<AnchorId>),
     /// It is the leader, but its entries are not being committed.
     Commit,
+    /// The members have changed since the newest copy of the ledger that it can find was made.
+    LaterLedger,
     /// It has restarted, and has not heard from these voters.
     Voters(Vec<AnchorId>),
     /// No voter has the ledger any more, only a learner, so an operator must force a recovery.
@@ -54,6 +67,10 @@ impl fmt::Display for Awaited {
                 names(voters)
             ),
             Self::Commit => "waiting for a majority of the voters' disks to sync".into(),
+            Self::LaterLedger => "waiting for a later copy of the ledger, since the members have \
+                changed since this one; if this machine was retired, switch it off, and if every \
+                later copy is lost, run `draftmesh anchors recover`"
+                .into(),
             Self::Voters(missing) => format!(
                 "waiting to hear from {}, as an anchor that has restarted must; bring it back, \
                  or if it is lost run `draftmesh anchors recover`",

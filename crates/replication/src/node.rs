@@ -71,6 +71,7 @@ impl Node {
             id: self.settings.id,
             anchors: self.settings.anchors.clone(),
             cluster: self.settings.cluster,
+            last_membership: self.settings.last_membership,
             serving: self.status.borrow().serving,
             boot_id: self.settings.seed,
             model: self.settings.model,

@@ -9,7 +9,7 @@ use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
 use prometheus_client::registry::Registry;
 use protocol::AnchorId;
-use protocol::cluster::{Awaited, LedgerId};
+use protocol::cluster::{Awaited, LedgerId, MembershipId};
 use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -91,6 +91,13 @@ impl<M: Machine> Replica<M> {
     /// The ledger that this replica holds, if any. It does not change once the replica has served.
     pub fn ledger(&self) -> Option<LedgerId> {
         self.node.log.ledger()
+    }
+
+    /// The latest committed membership, while this replica serves.
+    pub fn membership(&self) -> Option<MembershipId> {
+        let ledger = self.ledger().filter(|_| self.node.status.borrow().serving)?;
+        let entry = (*self.node.applier.members().log_id())?;
+        Some(MembershipId { ledger, term: entry.leader_id.term, index: entry.index })
     }
 
     /// Watches the set of replicas whose process is dead, as shown by their ports refusing

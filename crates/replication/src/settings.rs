@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use model::Fingerprint;
+use protocol::cluster::MembershipId;
 use protocol::{Address, AnchorId, ClusterId};
 
 use crate::Error;
@@ -19,6 +20,9 @@ pub struct Settings {
     pub join: Vec<Address>,
     /// The cluster that this replica belongs to, if it has been told. It will be part of no other.
     pub cluster: Option<ClusterId>,
+    /// What [`Replica::membership`](crate::Replica::membership) last gave, kept apart from the disk.
+    /// No voter that hears of it resumes from a log that lacks that membership.
+    pub last_membership: Option<MembershipId>,
     /// Founds the cluster with no operator, by calling [`found`](crate::operator::found). It is
     /// meant for a test's first start.
     pub found: bool,
@@ -46,6 +50,7 @@ impl Settings {
             join: Vec::new(),
             replace_after: Duration::from_secs(10),
             cluster: None,
+            last_membership: None,
             found: false,
             trust_disk: false,
             model,

@@ -6,6 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use link::{Generation, Identity};
+use protocol::cluster::MembershipId;
 use protocol::{Address, ClusterId};
 
 use crate::durable::{self, EVERYONE, OWNER_ONLY, create_folder, write_private};
@@ -17,6 +18,7 @@ const ANCHORS: &str = "anchors";
 const AUTHORITY: &str = "authority.pem";
 const CLUSTER: &str = "cluster-id";
 const GRANTS: &str = "grants.json";
+const MEMBERSHIP: &str = "membership.json";
 /// Every file but the authority's certificate, which is written last since it marks a folder as
 /// complete.
 const NODE_FILES: [&str; 5] =
@@ -170,6 +172,18 @@ impl Folder {
     pub fn set_anchors(&self, anchors: &[Address]) -> Result<(), Error> {
         let _turn = self.lock()?;
         self.write(ANCHORS, &(anchors.join("\n") + "\n"), EVERYONE)
+    }
+
+    /// The last membership under which an anchor that uses this folder served, if any has.
+    pub fn membership(&self) -> Option<MembershipId> {
+        serde_json::from_str(&self.read(MEMBERSHIP).ok()?).ok()
+    }
+
+    /// Records the present membership.
+    pub fn set_membership(&self, membership: MembershipId) -> Result<(), Error> {
+        let _turn = self.lock()?;
+        let text = serde_json::to_string(&membership).expect("it holds only numbers");
+        self.write(MEMBERSHIP, &(text + "\n"), EVERYONE)
     }
 
     /// Every key and token that this folder has heard of.

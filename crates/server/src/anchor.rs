@@ -320,6 +320,7 @@ impl Flags {
         Ok(ledger::Settings {
             join,
             cluster,
+            last_membership: secrets.membership(),
             changeable_model: self.model_folder.is_some(),
             trust_disk: self.trust_disk,
             peer_address: self.peer_address.clone().unwrap_or(usual_peer_address),

@@ -125,7 +125,7 @@ async fn seek_admission(node: &Node) -> Result<Admission, Error> {
         check_id_is_free(settings, &survey)?;
         let trusted = settings.trust_disk && started.elapsed() > TRUST_DISK_AFTER;
         let admission = if survey.is_voter() {
-            let own_word = node.log.caught_up_in().filter(|_| trusted);
+            let own_word = node.log.caught_up_in().filter(|_| trusted && !survey.is_outdated());
             survey.admission().or(own_word.map(Admission::unconditional))
         } else {
             let is_new = !settings.join.is_empty() && node.log.summary().last.is_none();

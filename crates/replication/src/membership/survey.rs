@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::{join, join_all};
 use protocol::AnchorId;
-use protocol::cluster::Awaited;
+use protocol::cluster::{Awaited, MembershipId};
 
 use crate::Error;
 use crate::membership::bootstrap::{follow_recovery, founders};
@@ -127,6 +127,23 @@ impl<'a> Survey<'a> {
         own.zip(report.summary.ledger()).is_some_and(|(own, its)| own != its.cluster)
     }
 
+    /// Whether some voter has served under a later membership than the newest log has. That log's
+    /// voters may all have been retired since, and must not serve beside their successors.
+    pub(super) fn is_outdated(&self) -> bool {
+        let Some((ledger, entry)) = self.best.ledger().zip(*self.best.members.log_id()) else {
+            return false;
+        };
+        let own = self.node.report();
+        self.reports.values().chain([&own]).any(|report| match report.last_membership {
+            Some(MembershipId { ledger: its, term, index }) if its == ledger => {
+                (term, index) > (entry.leader_id.term, entry.index)
+            }
+            // If the voter still has its log, `bootstrap` decides between the two generations.
+            Some(last) => last.ledger.supersedes(ledger) && report.summary.last.is_none(),
+            None => false,
+        })
+    }
+
     fn missing(&self) -> Vec<AnchorId> {
         let heard = |id: &AnchorId| *id == self.node.settings.id || self.reports.contains_key(id);
         self.voters().into_keys().filter(|id| !heard(id)).collect()
@@ -181,6 +198,7 @@ impl<'a> Survey<'a> {
             () if !self.is_voter() => {
                 Some(Awaited::Quorum(self.best.members.voter_ids().collect()))
             }
+            () if self.is_outdated() => Some(Awaited::LaterLedger),
             () => (!some_voter_has_it).then_some(Awaited::Recovery),
         }
     }

@@ -9,7 +9,7 @@ use openraft::raft::{
     AppendEntriesRequest, AppendError, ConflictHint, SnapshotResponse, TransferLeaderRequest,
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
-use protocol::cluster::LedgerId;
+use protocol::cluster::{LedgerId, MembershipId};
 use protocol::{Address, AnchorId, ClusterId};
 use serde::{Deserialize, Serialize};
 
@@ -100,6 +100,7 @@ pub(crate) struct Report {
     /// The anchors that its settings list.
     pub(crate) anchors: BTreeMap<AnchorId, Address>,
     pub(crate) cluster: Option<ClusterId>,
+    pub(crate) last_membership: Option<MembershipId>,
     pub(crate) serving: bool,
     /// A random number that differs at every start, by which others can tell that it has restarted.
     pub(crate) boot_id: u64,

@@ -54,6 +54,7 @@ struct World {
     notes_proposed: u64,
     restarts: Vec<(usize, Error)>,
     idle: bool,
+    records_memberships: bool,
     bulk_bytes: usize,
     actions: BTreeMap<usize, Vec<Action>>,
 }
@@ -192,6 +193,11 @@ impl Cluster {
 
     pub(crate) fn set_idle(&self, idle: bool) {
         self.world.borrow_mut().idle = idle;
+    }
+
+    /// From now on each anchor keeps its last membership apart from its disk, as a server does.
+    pub(crate) fn record_memberships(&self) {
+        self.world.borrow_mut().records_memberships = true;
     }
 
     pub(crate) fn tell(&self, anchor: usize, action: Action) {
@@ -420,6 +426,9 @@ async fn run_anchor(anchor: usize, world: Rc<RefCell<World>>) -> turmoil::Result
 async fn load(anchor: usize, replica: Replica<Notes>, notes: Notes, world: Rc<RefCell<World>>) {
     for turn in 0u64.. {
         sleep(ms(20)).await;
+        if world.borrow().records_memberships && replica.membership().is_some() {
+            world.borrow_mut().hosts[anchor].settings.last_membership = replica.membership();
+        }
         let actions = world.borrow_mut().actions.remove(&anchor);
         for action in actions.into_iter().flatten() {
             match action {

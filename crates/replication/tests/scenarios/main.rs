@@ -12,4 +12,5 @@ mod notes;
 mod partial_failures;
 mod random_faults;
 mod recovery;
+mod removals;
 mod sockets;
