@@ -274,10 +274,9 @@ impl Anchor {
         tokio::select! {
             biased;
             error = self.ledger.failed() => {
-                // An anchor that is removed while it serves exits normally. It is an error only to
+                // An anchor that is removed while it runs exits normally. It is an error only to
                 // start an anchor that has already been removed.
-                let served = self.ledger.has_joined();
-                if error != replication::Error::Removed || !served {
+                if error != replication::Error::Removed || !self.ledger.has_been_member() {
                     return Err(error.into());
                 }
                 tracing::info!("removed from the cluster");

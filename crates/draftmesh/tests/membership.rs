@@ -43,10 +43,14 @@ fn with_one_address(nodes: &mut [Node]) -> anyhow::Result<()> {
 
 /// Runs `draftmesh anchors` through the last anchor, and returns what it said.
 async fn order(cluster: &Cluster, words: &[&str]) -> Result<String, String> {
-    let mut last = cluster.manifest().nodes.swap_remove(4);
+    order_through(cluster, 4, words).await
+}
+
+async fn order_through(cluster: &Cluster, anchor: usize, words: &[&str]) -> Result<String, String> {
+    let mut node = cluster.manifest().nodes.swap_remove(anchor);
     let mut command = Command::new(PROGRAM);
-    command.arg("anchors").args(words).args(["--anchors", flag(&mut last, "--listen")]);
-    let output = command.args(["--secrets", flag(&mut last, "--secrets")]).output().await.unwrap();
+    command.arg("anchors").args(words).args(["--anchors", flag(&mut node, "--listen")]);
+    let output = command.args(["--secrets", flag(&mut node, "--secrets")]).output().await.unwrap();
     let text = |bytes| String::from_utf8(bytes).unwrap();
     if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
 }
@@ -107,4 +111,28 @@ async fn no_stream_is_harmed_as_anchors_join_restart_in_turn_and_replace_all_the
     let harmed = exchanges.iter().find(|it| !it.is_finished() && it.outcome != Outcome::Cut);
     assert_eq!(harmed.map(|it| &it.outcome), None);
     assert_eq!(oracle::mismatches(PROGRAM.as_ref(), &exchanges).await.unwrap(), [""; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn resuming_an_anchor_calls_off_a_removal_that_could_not_finish() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(&Settings::new(PROGRAM, folder.path())).await.unwrap();
+    let order = async |words: &[&str]| order_through(&cluster, 0, words).await;
+    let story = async {
+        assert!(order(&["remove", "9"]).await.unwrap_err().contains("not in the cluster"));
+        cluster.kill("anchor-2").await.unwrap();
+        while !order(&["list"]).await.is_ok_and(|list| list.contains("learner")) {
+            sleep(Duration::from_millis(100)).await;
+        }
+        // The first request drains the anchor, and the second marks it as leaving.
+        for _ in 0..2 {
+            assert!(order(&["remove", "1", "--wait=0s"]).await.unwrap_err().contains("not done"));
+        }
+        order(&["resume", "1"]).await.unwrap();
+        // This is refused if anchor 1 is still leaving. It can be repeated once it has succeeded.
+        for _ in 0..2 {
+            assert!(order(&["remove", "2"]).await.unwrap().contains("anchor-1"));
+        }
+    };
+    timeout(TIMEOUT, story).await.unwrap();
 }

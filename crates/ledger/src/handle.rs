@@ -138,6 +138,11 @@ impl Ledger {
         self.replica.ledger()
     }
 
+    /// See [`Replica::has_been_member`].
+    pub fn has_been_member(&self) -> bool {
+        self.replica.has_been_member()
+    }
+
     /// See [`Replica::membership`].
     pub fn membership(&self) -> Option<MembershipId> {
         self.replica.membership()

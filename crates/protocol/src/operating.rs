@@ -12,7 +12,7 @@ pub enum AdminRequest {
     List,
     /// Give this anchor no more streams or peers, and move those it has.
     Drain(AnchorId),
-    /// Undo a `Drain`.
+    /// Undo a `Drain`, or a `Remove` that has not finished.
     Resume(AnchorId),
     /// Take the next step towards a cluster without this anchor. Repeat until it is not listed.
     Remove(AnchorId),
@@ -52,4 +52,7 @@ pub enum AdminError {
     /// The request may or may not have been carried out.
     #[error("the ledger has no quorum")]
     Unavailable,
+    /// The anchor's removal has gone too far to be undone.
+    #[error("{0} has been removed already; to bring it back, empty its --data and add it again")]
+    Removed(AnchorId),
 }

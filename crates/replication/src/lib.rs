@@ -38,6 +38,7 @@ pub use error::{Error, Unavailable};
 pub use machine::{Machine, Portable};
 pub use membership::policy::Listing;
 pub use replica::Replica;
+pub use rpc::messages::Removal;
 pub use settings::Settings;
 pub use status::Status;
 pub use storage::disk::{Disk, Folder, IoMode};

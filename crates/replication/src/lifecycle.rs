@@ -1,6 +1,7 @@
 //! The task that runs a replica: it reads the disk, rejoins, and takes part until it is stopped.
 
 use std::convert::Infallible;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -64,6 +65,7 @@ pub(crate) async fn start(
         bootstrap: Default::default(),
         confirmed: Default::default(),
         stalled: Default::default(),
+        was_member: Default::default(),
         awaited: Default::default(),
         crashed: Default::default(),
         checkpoint: Default::default(),
@@ -107,6 +109,7 @@ async fn run(node: Arc<Node>, disk: Arc<dyn Disk>, writer: Writer, data: Option<
 async fn take_part(node: &Node, data: Option<StoredSnapshot>) -> Result<Infallible, Error> {
     let began_empty = node.log.last().is_none();
     rejoin::prepare(node).await?;
+    node.was_member.store(true, Ordering::Relaxed);
     // Restore the snapshot only after rejoining, so that the machine never holds the state of a
     // disk from another cluster.
     if let Some((meta, data)) = data {

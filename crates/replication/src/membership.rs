@@ -2,11 +2,12 @@
 //!
 //! `policy` says who should vote, and `controller` has the leader bring that about. `rejoin` adds a
 //! rule that Raft lacks, by which a replica that cannot trust its disk may vote again. `bootstrap`
-//! begins a ledger.
+//! begins a ledger, and `requests` answers those who ask to join or to leave.
 
 pub(crate) mod bootstrap;
 pub(crate) mod controller;
 pub(crate) mod floor;
 pub(crate) mod policy;
 pub(crate) mod rejoin;
+pub(crate) mod requests;
 mod survey;

@@ -151,10 +151,11 @@ async fn try_to_recover(
         let term = ballots.map(|ballot| ballot.term + 1).max().unwrap_or(1);
         let voters = now.survivors.iter().copied().take(voters_among(now.survivors.len()));
         let voters = BTreeSet::from_iter(voters);
-        let members =
-            source.report.summary.members.nodes().map(|(id, member)| {
-                (*id, Member { consulted: voters.contains(id), ..member.clone() })
-            });
+        let members = source.report.summary.members.nodes().map(|(id, member)| {
+            let consulted = voters.contains(id);
+            let ever_consulted = consulted || member.ever_consulted;
+            (*id, Member { consulted, ever_consulted, ..member.clone() })
+        });
         let members = BTreeMap::from_iter(members);
         let members = Membership::new(vec![voters], members).expect("survivors are members");
         order(links, source, term, members).await;

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::marker::PhantomData;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use link::{Link, Links, MAX_MESSAGE_BYTES};
 use openraft::LogIdOptionExt;
@@ -17,7 +18,7 @@ use crate::applier::Raft;
 use crate::node::Node;
 use crate::raft::{Command, is_following};
 use crate::rpc::dispatch::{ask_member, through_leader};
-use crate::rpc::messages::{Reply, Request};
+use crate::rpc::messages::{Removal, Reply, Request};
 use crate::rpc::server;
 use crate::{Disk, Error, Listing, Machine, Settings, Status, Unavailable, lifecycle};
 
@@ -127,16 +128,34 @@ impl<M: Machine> Replica<M> {
         self.node.listings.subscribe()
     }
 
-    /// Asks for a replica, alive or dead, to be removed; `false` if too few would be left.
+    /// Asks for a replica, alive or dead, to be removed.
     ///
     /// The leader first gives its vote to another. The replica then drops out of the listings, and
     /// fails with [`Error::Removed`].
-    pub async fn remove(&self, id: AnchorId) -> Result<bool, Unavailable> {
-        let leader = self.node.status.borrow().leader.ok_or(Unavailable)?;
-        match ask_member(&self.node, leader, Request::Remove(id)).await {
-            Some(Reply::Removing(allowed)) => Ok(allowed),
+    pub async fn remove(&self, id: AnchorId) -> Result<Removal, Unavailable> {
+        let as_of = *self.node.applier.members().log_id();
+        match self.ask_leader(Request::Remove(id, as_of)).await {
+            Some(Reply::Removing(removal)) => Ok(removal),
             _ => Err(Unavailable),
         }
+    }
+
+    /// Calls off any removal of a replica that has been asked for; `false` if it is too late.
+    pub async fn keep(&self, id: AnchorId) -> Result<bool, Unavailable> {
+        match self.ask_leader(Request::Keep(id)).await {
+            Some(Reply::Kept(stays)) => Ok(stays),
+            _ => Err(Unavailable),
+        }
+    }
+
+    async fn ask_leader(&self, request: Request) -> Option<Reply> {
+        let leader = self.node.status.borrow().leader?;
+        ask_member(&self.node, leader, request).await
+    }
+
+    /// Whether this replica has been a member at any time since it started.
+    pub fn has_been_member(&self) -> bool {
+        self.node.was_member.load(Ordering::Relaxed)
     }
 
     /// Resolves if the replica stops. See [`Error::needs_restart`].

@@ -44,7 +44,7 @@ enum Verb {
     List,
     /// Move an anchor's streams and peers to the others, and give it no more, even after a restart
     Drain { id: u32 },
-    /// Put a drained anchor back to work
+    /// Put a drained anchor back to work, and call off its removal if that has not finished
     Resume { id: u32 },
     /// Drain an anchor, give its vote to another, and stop it. It may be dead already
     Remove { id: u32 },
@@ -80,7 +80,7 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
     if !is_done(request, &list) {
         bail!(
             "not done after --wait: the other anchors may have no room, or too few voters may be \
-             alive; run this again to go on"
+             alive; run this again to go on, or `draftmesh anchors resume` to call it off"
         );
     }
     Ok(())

@@ -67,20 +67,9 @@ impl Cluster {
                 self.drained.push((id, done));
             }
             Step::Remove(id) => {
-                let (is_founder, anchors) = (id < self.setup.anchors, self.addresses());
-                let done = self.spawn(async move {
-                    // Wait for the anchor to join first. Removing it sooner would do nothing, and
-                    // it would then join.
-                    let has_joined = |it: &AnchorInfo| it.id.0 == id && it.alive;
-                    if !is_founder {
-                        repeat(AdminRequest::List, anchors.clone(), |list| {
-                            list.iter().any(has_joined)
-                        })
-                        .await;
-                    }
-                    let is_gone = |list: &[AnchorInfo]| list.iter().all(|it| it.id.0 != id);
-                    repeat(AdminRequest::Remove(AnchorId(id)), anchors, is_gone).await;
-                });
+                let is_gone = move |list: &[AnchorInfo]| list.iter().all(|it| it.id.0 != id);
+                let request = AdminRequest::Remove(AnchorId(id));
+                let done = self.spawn(repeat(request, self.addresses(), is_gone));
                 self.leaving.insert(id, done);
             }
             Step::Destroy(id) => {

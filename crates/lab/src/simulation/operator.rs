@@ -30,9 +30,9 @@ pub(super) async fn repeat(
         match timeout(TIMEOUT, ask).await {
             Ok(Ok(Ok(list))) if is_done(&list) => return,
             Ok(Ok(Ok(list))) => anchors = list.into_iter().map(|it| it.address).collect(),
-            Ok(Ok(Err(AdminError::Unknown(_) | AdminError::LastAvailable)))
-                if !matches!(request, AdminRequest::Remove(_)) =>
-            {
+            Ok(Ok(Err(
+                AdminError::Unknown(_) | AdminError::Removed(_) | AdminError::LastAvailable,
+            ))) if !matches!(request, AdminRequest::Remove(_)) => {
                 return;
             }
             _ => {}

@@ -7,7 +7,7 @@ use protocol::maintenance::ModelChange;
 use protocol::operating::{AdminError, AdminRequest, AnchorInfo};
 use protocol::page::{Page, PageChange, PageRefusal};
 use protocol::serving::Refusal;
-use replication::Unavailable;
+use replication::{Removal, Unavailable};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -46,9 +46,7 @@ impl Ledger {
                 AdminRequest::Drain(anchor) => {
                     self.change_anchor(anchor, AnchorChange::Drain).await?
                 }
-                AdminRequest::Resume(anchor) => {
-                    self.change_anchor(anchor, AnchorChange::Resume).await?
-                }
+                AdminRequest::Resume(anchor) => self.resume(anchor).await?,
                 AdminRequest::Remove(anchor) => {
                     return self.remove(anchor, &anchors).await.map(|()| anchors);
                 }
@@ -93,17 +91,38 @@ impl Ledger {
     /// vote and its replica, and last its entry in the state is deleted.
     async fn remove(&self, anchor: AnchorId, anchors: &[AnchorInfo]) -> Result<(), AdminError> {
         let joined = self.members().iter().any(|member| member.id == anchor);
+        let voters = anchors.iter().filter(|info| info.voter).count();
         match anchors.iter().find(|info| info.id == anchor) {
-            None => self.change_anchor(anchor, AnchorChange::Forget).await,
-            Some(_) if anchors.len() <= 2 => Err(AdminError::TooFew),
+            None if joined => self.change_anchor(anchor, AnchorChange::Forget).await,
+            // Whether a lone voter can do without the other anchor is for the replica to say.
+            Some(info) if anchors.len() <= 2 && (info.voter || voters > 1) => {
+                Err(AdminError::TooFew)
+            }
             Some(info) if joined && (!info.draining || info.streams > 0) => {
                 self.change_anchor(anchor, AnchorChange::Drain).await
             }
-            Some(_) => match self.replica.remove(anchor).await.map_err(unavailable)? {
-                true => Ok(()),
-                false => Err(AdminError::TooFew),
+            _ => match self.replica.remove(anchor).await.map_err(unavailable)? {
+                Removal::Ordered => Ok(()),
+                Removal::TooFew => Err(AdminError::TooFew),
+                Removal::Unknown => Err(AdminError::Unknown(anchor)),
             },
         }
+    }
+
+    /// Undoes a drain, and a removal that has not finished. The drain goes first: a request to
+    /// remove the anchor that is still on its way has then either to drain it again, or was made
+    /// under a membership that the second step outdates.
+    async fn resume(&self, anchor: AnchorId) -> Result<(), AdminError> {
+        if !self.listings().borrow().contains_key(&anchor) {
+            return Err(AdminError::Unknown(anchor));
+        }
+        match self.change_anchor(anchor, AnchorChange::Resume).await {
+            // An anchor that is listed and has never served has no drain to undo.
+            Ok(()) | Err(AdminError::Unknown(_)) => {}
+            Err(error) => return Err(error),
+        }
+        let stays = self.replica.keep(anchor).await.map_err(unavailable)?;
+        if stays { Ok(()) } else { Err(AdminError::Removed(anchor)) }
     }
 
     async fn change_anchor(

@@ -27,7 +27,16 @@ pub(crate) fn founders(anchors: &BTreeMap<AnchorId, Address>) -> Membership<Anch
     let voters: BTreeSet<_> = anchors.keys().copied().take(voters_among(anchors.len())).collect();
     let members = anchors.iter().map(|(id, address)| {
         let (address, consulted) = (address.clone(), voters.contains(id));
-        (*id, Member { address, founder: true, consulted, leaving: false })
+        (
+            *id,
+            Member {
+                address,
+                founder: true,
+                consulted,
+                ever_consulted: consulted,
+                ..Member::default()
+            },
+        )
     });
     let members: BTreeMap<_, _> = members.collect();
     Membership::new(vec![voters], members).expect("every voter is a member")

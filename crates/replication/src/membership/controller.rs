@@ -1,5 +1,5 @@
-//! The leader's task that changes the membership: it adds and removes replicas, and keeps three or
-//! five healthy voters.
+//! The leader's task that changes the membership: it keeps three or five healthy voters, and takes
+//! away the replicas that are leaving.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -7,59 +7,19 @@ use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::Precondition;
-use openraft::{ChangeMembers, EntryPayload, Instant as _, Membership, RaftMetrics, ReadPolicy};
+use openraft::{
+    ChangeMembers, EntryPayload, Instant as _, LogIdOptionExt, Membership, RaftMetrics,
+};
 use protocol::AnchorId;
 use tokio::time::{Instant, sleep};
 
 use crate::applier::Raft;
 use crate::membership::policy::{Change, Health, Member, MemberState, next_change};
+use crate::membership::requests::unlist;
 use crate::node::Node;
 use crate::raft::{LEASE, Members, Types, is_following};
-use crate::rpc::messages::{Registered, Registration};
 
 const BETWEEN_CHANGES: Duration = Duration::from_millis(100);
-/// The most replicas in a cluster, which bounds every list of anchors. It is far more than one
-/// leader could keep up to date.
-const MAX_REPLICAS: usize = 512;
-
-/// Answers a replica that asks whether it is a learner, and adds it if it is new. `None` if this
-/// replica does not lead, or the asker must ask again.
-pub(crate) async fn register(node: &Node, raft: &Raft, asker: Registration) -> Option<Registered> {
-    let read = raft.get_read_linearizer(ReadPolicy::ReadIndex).await.ok()?;
-    let floor = *read.read_log_id().log_id();
-    let members = node.log.summary().members;
-    if *members.log_id() > Some(floor) {
-        return None;
-    }
-    // A lone replica accepts newcomers only if its cluster has an id of its own. Otherwise it has
-    // the id that all lone replicas share, and could be confused with any of them.
-    let cannot_grow = node.settings.is_lone() && node.settings.cluster.is_none();
-    let closed = cannot_grow || members.nodes().count() >= MAX_REPLICAS;
-    match (members.get_node(&asker.id), asker.address) {
-        (Some(Member { consulted: true, .. }), _) => None,
-        (Some(Member { leaving: true, .. }), _) | (None, None) => Some(Registered::Removed),
-        (Some(_), _) => Some(Registered::Learner { ballot: floor.leader_id, floor }),
-        (None, Some(_)) if closed => Some(Registered::Closed),
-        (None, Some(address)) => {
-            tracing::info!(address, "{} joins the cluster", asker.id);
-            set_member(raft, &members, asker.id, Member { address, ..Member::default() }).await;
-            None
-        }
-    }
-}
-
-/// Marks a replica as leaving. Returns false if that would leave fewer than two, since each anchor
-/// needs another as its standby.
-pub(crate) async fn remove(node: &Node, raft: &Raft, id: AnchorId) -> Option<bool> {
-    let members = node.log.summary().members;
-    let Some(member) = members.get_node(&id).filter(|member| !member.leaving) else {
-        return Some(true);
-    };
-    if members.nodes().filter(|(_, member)| !member.leaving).count() <= 2 {
-        return Some(false);
-    }
-    set_member(raft, &members, id, Member { leaving: true, ..member.clone() }).await.then_some(true)
-}
 
 /// Makes one change at a time, for as long as this replica leads.
 pub(crate) async fn run(node: &Node, raft: &Raft) -> Infallible {
@@ -120,18 +80,28 @@ async fn make(node: &Node, raft: &Raft, members: &Members, change: Change) -> bo
             return false;
         }
         Change::Consult(id) | Change::StopConsulting(id) => {
-            let member = Member { consulted: change == Change::Consult(id), ..nodes[&id].clone() };
+            let consulted = change == Change::Consult(id);
+            let member = Member { consulted, ever_consulted: true, ..nodes[&id].clone() };
             return set_member(raft, members, id, member).await;
         }
         Change::Promote(id) => _ = voters.insert(id),
         Change::Demote(id) => _ = voters.remove(&id),
-        Change::Remove(id) => _ = nodes.remove(&id),
+        Change::Remove(id) => {
+            unlist(&mut nodes, id, node.settings.id, members.log_id().next_index());
+            let change = ChangeMembers::ReplaceAllNodes(nodes);
+            return raft.change_membership_if(change, true, unchanged(members)).await.is_ok();
+        }
     }
-    let next = Membership::new(vec![voters], nodes).expect("only a learner is ever removed");
+    let next = Membership::new(vec![voters], nodes).expect("every voter is a member");
     raft.append_membership(next, EntryPayload::Blank, unchanged(members)).await.is_ok()
 }
 
-async fn set_member(raft: &Raft, members: &Members, id: AnchorId, member: Member) -> bool {
+pub(super) async fn set_member(
+    raft: &Raft,
+    members: &Members,
+    id: AnchorId,
+    member: Member,
+) -> bool {
     let change = ChangeMembers::SetNodes([(id, member)].into());
     raft.change_membership_if(change, true, unchanged(members)).await.is_ok()
 }

@@ -26,8 +26,13 @@ pub(crate) struct Member {
     pub(crate) founder: bool,
     /// A voter that restarts must hear from it.
     pub(crate) consulted: bool,
+    /// It is consulted, or has been. Until then it can have neither voted nor led.
+    pub(crate) ever_consulted: bool,
     /// The operator has asked for it to be removed.
     pub(crate) leaving: bool,
+    /// Replicas that have been removed, each with an index after the last membership that listed it.
+    /// Raft stores nothing beside its members, so each leader keeps the removals that it made.
+    pub(crate) removals: BTreeMap<AnchorId, u64>,
 }
 
 /// One replica of a cluster.

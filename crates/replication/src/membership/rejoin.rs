@@ -21,9 +21,11 @@
 //!
 //! The models in `tests/models` check the rule, and show that it fails with any part left out.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
+use openraft::LogIdOptionExt;
 use protocol::cluster::Awaited;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -123,12 +125,16 @@ async fn seek_admission(node: &Node) -> Result<Admission, Error> {
             return Err(refusal);
         }
         check_id_is_free(settings, &survey)?;
+        let is_new = !settings.join.is_empty() && node.log.summary().last.is_none();
+        let members = &survey.best().members;
+        if is_new && members.get_node(&settings.id).is_some() && !survey.is_outdated() {
+            record_joining(node, members.log_id().index()).await;
+        }
         let trusted = settings.trust_disk && started.elapsed() > TRUST_DISK_AFTER;
         let admission = if survey.is_voter() {
             let own_word = node.log.caught_up_in().filter(|_| trusted && !survey.is_outdated());
             survey.admission().or(own_word.map(Admission::unconditional))
         } else {
-            let is_new = !settings.join.is_empty() && node.log.summary().last.is_none();
             register(node, &survey, is_new).await?
         };
         if let Some(admission) = admission {
@@ -154,7 +160,8 @@ async fn register(node: &Node, survey: &Survey<'_>, new: bool) -> Result<Option<
     let Some(lineage) = survey.best().lineage else { return Ok(None) };
     node.log.join(lineage);
     let id = node.settings.id;
-    let asker = Registration { id, address: new.then(|| node.settings.address().clone()) };
+    let address = new.then(|| node.settings.address().clone());
+    let asker = Registration { id, address, since: node.log.joining_since() };
     let calls = survey.voters().into_iter().map(|(voter, member)| {
         let connection = node.connections.get(voter, &member);
         timeout(REGISTRATION_TIMEOUT, connection.control.call(Request::Register(asker.clone())))
@@ -165,11 +172,24 @@ async fn register(node: &Node, survey: &Survey<'_>, new: bool) -> Result<Option<
             Registered::Learner { ballot, floor } => {
                 Ok(Some(Admission { lineage, ballot: Some(ballot), floor: Some(floor) }))
             }
+            Registered::Unlisted { as_of } => {
+                record_joining(node, Some(as_of)).await;
+                Ok(None)
+            }
             Registered::Removed => Err(Error::Removed),
             Registered::Closed => Err(Error::Closed),
         };
     }
     Ok(None)
+}
+
+/// Makes it durable that this disk has taken part since the membership at `index`, unless it did
+/// already. Any later removal then holds for it: see `requests`.
+async fn record_joining(node: &Node, index: Option<u64>) {
+    if node.log.joining_since().is_none() {
+        node.was_member.store(true, Ordering::Relaxed);
+        node.log.set_joining_since(index).await;
+    }
 }
 
 /// Fails if a replica at another address has this one's id. Raft would take the two for one replica

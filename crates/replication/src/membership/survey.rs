@@ -63,9 +63,11 @@ impl<'a> Survey<'a> {
             None => return BTreeMap::new(),
         };
         // After a forced recovery, a replica may be the only voter. Its disk could be an old copy
-        // from that time, so it must still ask some other replica.
+        // from that time, so it must still ask some other replica. A lone anchor that has only
+        // invited others need not wait for them, since it could serve without them before.
         let is_alone = members.voter_ids().eq([settings.id]);
-        let consulted = members.nodes().filter(|(_, member)| member.consulted || is_alone);
+        let may_know = |it: &Member| is_alone && (it.ever_consulted || !settings.is_lone());
+        let consulted = members.nodes().filter(|(_, member)| member.consulted || may_know(member));
         consulted.map(|(id, member)| (*id, member.clone())).collect()
     }
 
@@ -78,6 +80,10 @@ impl<'a> Survey<'a> {
     /// replica knows of may all have been retired.
     pub(super) async fn round(&mut self) -> Result<(), Error> {
         let (node, mut asked) = (self.node, self.voters());
+        if asked.keys().eq([&node.settings.id]) {
+            // It waits for no one, but a newcomer that does answer may show that its disk is old.
+            asked.extend(self.best.members.nodes().map(|(id, member)| (*id, member.clone())));
+        }
         asked.remove(&node.settings.id);
         let calls = asked.iter().map(async |(id, member)| {
             match node.connections.get(*id, member).control.call(Request::Report).await {

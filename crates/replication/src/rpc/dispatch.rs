@@ -9,7 +9,7 @@ use openraft::async_runtime::WatchReceiver;
 use protocol::AnchorId;
 use tokio::time::{sleep, timeout};
 
-use crate::membership::controller;
+use crate::membership::requests;
 use crate::node::Node;
 use crate::raft::{Snapshot, SnapshotData};
 use crate::rpc::messages::{Reply, Request};
@@ -78,10 +78,11 @@ pub(crate) async fn ask_raft(
             let leads = node.status.borrow().leader == Some(node.settings.id);
             Reply::Applied(leads.then(|| node.applier.count())?)
         }
-        Request::Register(asker) => {
-            Reply::Registered(controller::register(node, raft, asker).await?)
+        Request::Register(asker) => Reply::Registered(requests::register(node, raft, asker).await?),
+        Request::Remove(id, as_of) => {
+            Reply::Removing(requests::remove(node, raft, id, as_of).await?)
         }
-        Request::Remove(id) => Reply::Removing(controller::remove(node, raft, id).await?),
+        Request::Keep(id) => Reply::Kept(requests::keep(node, raft, id).await?),
         Request::PreVote(_) if node.log.is_saving_ballot() => return None,
         Request::PreVote(request) if node.floor.admits(request.last_log_id) => {
             Reply::Voted(raft.pre_vote(request).await.ok()?)

@@ -55,7 +55,10 @@ pub(crate) enum Request {
     /// cluster.
     Bootstrap(Box<Bootstrap>),
     Register(Registration),
-    Remove(AnchorId),
+    /// Asks for a replica to be removed, if the membership is still the one at this entry.
+    Remove(AnchorId, Option<LogId>),
+    /// Calls off a removal.
+    Keep(AnchorId),
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),
     Append(AppendEntriesRequest<Types>),
@@ -77,8 +80,9 @@ pub(crate) enum Request {
 pub(crate) enum Reply {
     Report(Box<Report>),
     Registered(Registered),
-    /// Whether the replica may leave.
-    Removing(bool),
+    Removing(Removal),
+    /// Whether the replica stays.
+    Kept(bool),
     Voted(VoteResponse<Types>),
     Appended(Result<Option<LogId>, Rejection>),
     LeaderTransferred(TransferLeaderResponse<Types>),
@@ -128,6 +132,8 @@ pub(crate) struct Registration {
     pub(crate) id: AnchorId,
     /// Given by a replica that is new, and wants to be listed if it is not.
     pub(crate) address: Option<Address>,
+    /// The index of the membership that was in force when its disk first took part, if it has.
+    pub(crate) since: Option<u64>,
 }
 
 /// The leader's answer to a [`Registration`].
@@ -138,9 +144,24 @@ pub(crate) enum Registered {
         ballot: Ballot,
         floor: LogId,
     },
+    /// It is not a member as of this index, and will be added if it records that and asks again.
+    Unlisted {
+        as_of: u64,
+    },
     Removed,
     /// The cluster is a lone replica, or has too many replicas.
     Closed,
+}
+
+/// The answer to a request to remove a replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Removal {
+    /// It is being removed, or has been.
+    Ordered,
+    /// Too few replicas would be left.
+    TooFew,
+    /// It has never been a member, so nothing keeps it from joining.
+    Unknown,
 }
 
 /// Why a follower did not take entries.

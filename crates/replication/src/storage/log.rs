@@ -87,6 +87,8 @@ struct Unwritten {
     /// The callback that tells Raft that the latest append is durable. Reporting that one covers
     /// all earlier appends.
     flushed: Option<IOFlushed<Types>>,
+    /// Told once these changes are durable.
+    written: Option<oneshot::Sender<()>>,
     /// A new file for the writer to switch to, and where to send the old one to be deleted.
     fresh: Option<(LogFile, oneshot::Sender<LogFile>)>,
 }
@@ -213,6 +215,21 @@ impl Log {
     pub(crate) fn caught_up_in(&self) -> Option<Lineage> {
         let caught_up = lock(&self.0.memory).header.caught_up;
         self.summary().lineage.filter(|_| caught_up)
+    }
+
+    pub(crate) fn joining_since(&self) -> Option<u64> {
+        lock(&self.0.memory).header.joining_since
+    }
+
+    /// Returns once the change is durable.
+    pub(crate) async fn set_joining_since(&self, index: Option<u64>) {
+        let (written, is_written) = oneshot::channel();
+        self.change(|memory| {
+            memory.header.joining_since = index;
+            memory.unwritten.header = true;
+            memory.unwritten.written = Some(written);
+        });
+        _ = is_written.await;
     }
 
     pub(crate) fn raise_ballot(&self, ballot: Option<Ballot>) {

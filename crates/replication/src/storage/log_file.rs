@@ -19,7 +19,7 @@ pub(super) const NAME: &str = "log";
 pub(super) const NEXT_NAME: &str = "log.next";
 
 /// Raised whenever the meaning of any byte on the disk changes. A machine has its own version.
-const FORMAT: u32 = 5;
+const FORMAT: u32 = 6;
 /// The size of redb's cache. It can be small, since only the end of the log is ever written, and
 /// the whole log is in memory already.
 const CACHE_BYTES: usize = 4 << 20;
@@ -32,6 +32,8 @@ pub(super) struct Header {
     pub(super) lineage: Option<Lineage>,
     /// The log has reached a floor since it was last empty, and has lost nothing since.
     pub(super) caught_up: bool,
+    /// The index of the membership that was in force when this disk, still empty, first took part.
+    pub(super) joining_since: Option<u64>,
     pub(super) ballot: Option<Ballot>,
     pub(super) snapshot: Option<SnapshotFile>,
 }

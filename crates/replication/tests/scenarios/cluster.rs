@@ -63,6 +63,7 @@ pub(crate) enum Action {
     Propose(Command),
     TransferLeadership,
     Remove(usize),
+    Keep(usize),
 }
 
 pub(crate) struct Cluster {
@@ -437,6 +438,11 @@ async fn load(anchor: usize, replica: Replica<Notes>, notes: Notes, world: Rc<Re
                 }
                 Action::Remove(other) => {
                     while replica.remove(AnchorId(other as u32)).await.is_err() {
+                        sleep(ms(20)).await;
+                    }
+                }
+                Action::Keep(other) => {
+                    while replica.keep(AnchorId(other as u32)).await.is_err() {
                         sleep(ms(20)).await;
                     }
                 }

@@ -1,10 +1,12 @@
 //! A removal is final until an operator undoes it, and an undoing is final too.
 
 use draftmesh_replication::{Error, MemoryDisk};
+use protocol::ClusterId;
 use protocol::cluster::Awaited;
 
 use crate::cluster::{Action, Cluster, ms};
 use crate::membership::founded;
+use crate::sockets::Firewall;
 
 /// Replaces anchors 0 to 2 by 3 to 5. Anchor 0 is dead by then, so its disk knows nothing of that.
 fn retire_founders(trust_disk: bool, are_alive: bool) -> Cluster {
@@ -51,4 +53,86 @@ fn two_members_that_lose_their_disks_still_take_the_log_of_a_third_that_is_up_to
     (1..3).for_each(|anchor| cluster.restart_after(anchor, MemoryDisk::wipe));
     cluster.set_idle(false);
     cluster.recovers_on(&[1, 2, 3]);
+}
+
+/// Starts a newcomer that the others cannot dial, and runs until `leader` has added it.
+fn add_unreachable(cluster: &mut Cluster, newcomer: usize, leader: usize) {
+    cluster.start(newcomer);
+    cluster.run(ms(2));
+    cluster.set_firewall(newcomer, Firewall::InboundPort);
+    cluster.until(|cluster| cluster.members(leader)[1] == [newcomer]);
+}
+
+#[test]
+fn an_anchor_that_is_removed_before_it_has_the_log_joins_again_only_once_it_is_emptied() {
+    // One that loses power at once has not even heard that it was added.
+    for loses_power in [false, true] {
+        let mut cluster = founded(3, 1, 3);
+        let [leader] = cluster.roles();
+        let is_unlisted = |cluster: &Cluster| cluster.members(leader)[1].is_empty();
+        add_unreachable(&mut cluster, 3, leader);
+        if loses_power {
+            cluster.cut_power(3);
+        }
+        cluster.run(ms(1_000));
+        cluster.tell(leader, Action::Remove(3));
+        cluster.until(is_unlisted);
+        cluster.always(ms(2_000), is_unlisted);
+        cluster.restart_after(3, |_| {});
+        cluster.always(ms(2_000), is_unlisted);
+        assert_eq!(cluster.failure(3), Some(Error::Removed));
+
+        cluster.restart_after(3, MemoryDisk::wipe);
+        cluster.recovers();
+    }
+}
+
+#[test]
+fn a_removal_is_remembered_after_the_leader_that_made_it_has_been_removed_too() {
+    let mut cluster = founded(3, 1, 4);
+    let [leader] = cluster.roles();
+    let other = (leader + 1) % 3;
+    add_unreachable(&mut cluster, 3, leader);
+    cluster.cut_power(3);
+    for leaver in [3, leader] {
+        cluster.tell(other, Action::Remove(leaver));
+        cluster.until(|cluster| !cluster.members(other).concat().contains(&leaver));
+    }
+    cluster.start(3);
+    cluster.always(ms(3_000), |cluster| !cluster.members(other).concat().contains(&3));
+    assert_eq!(cluster.failure(3), Some(Error::Removed));
+}
+
+#[test]
+fn a_removal_that_is_called_off_does_not_go_ahead_once_it_could() {
+    let mut cluster = Cluster::serving(3, 5);
+    let [leader, leaver, dead] = cluster.roles();
+    cluster.kill(dead);
+    cluster.until(|cluster| cluster.members(leader)[1] == [dead]);
+    for action in [Action::Remove(leaver), Action::Keep(leaver)] {
+        cluster.tell(leader, action);
+        cluster.run(ms(1_000));
+    }
+    cluster.start(dead);
+    cluster.always(ms(5_000), |cluster| cluster.members(leader)[0].contains(&leaver));
+    cluster.recovers();
+}
+
+#[test]
+fn a_lone_anchor_restarts_without_a_newcomer_that_it_never_reached_and_can_remove_it() {
+    let mut cluster = founded(1, 1, 6);
+    cluster.configure(0, |settings| settings.cluster = Some(ClusterId(0)));
+    cluster.restart_after(0, |_| {});
+    cluster.recovers_on(&[0]);
+    add_unreachable(&mut cluster, 1, 0);
+    cluster.cut_power(1);
+    cluster.recovers_on(&[0]);
+
+    cluster.restart_after(0, |_| {});
+    cluster.recovers_on(&[0]);
+    assert_eq!(cluster.members(0), [vec![0], vec![1]]);
+    cluster.tell(0, Action::Remove(1));
+    cluster.until(|cluster| cluster.members(0) == [vec![0], vec![]]);
+    cluster.restart_after(1, MemoryDisk::wipe);
+    cluster.until(|cluster| cluster.members(0)[0] == [0, 1]);
 }

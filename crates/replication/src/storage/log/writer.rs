@@ -60,6 +60,9 @@ impl Writer {
         if let Some(flushed) = unwritten.flushed {
             flushed.io_completed(Ok(()));
         }
+        if let Some(written) = unwritten.written {
+            _ = written.send(());
+        }
         if let Some((old, moved)) = old {
             _ = moved.send(old);
         }
